@@ -1,0 +1,92 @@
+//! Requests that a compute host serves.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use types::{BranchKey, ComputeSpec, LogPoint, TemplateId, Term, envelope::Format};
+
+/// The role and the database that every template contains and every branch URL names.
+pub const OWNER_ROLE: &str = "owner";
+pub const DEFAULT_DATABASE: &str = "app";
+
+/// The startup parameter, passed through `options`, whose value is `tenant.branch`.
+pub const ROUTE_PARAMETER: &str = "bunting.route";
+
+crate::define_requests! {
+    StartCompute => ComputeStatus,
+    UpdateCompute => (),
+    StopCompute => (),
+    GetCompute => Option<ComputeStatus>,
+    ListComputes => Vec<ComputeStatus>,
+    BuildTemplate => TemplateInfo,
+}
+
+/// Starts the branch's compute unless it runs, and returns once it accepts connections.
+/// Fails with `Superseded` if the host or the log has seen a higher writer generation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StartCompute {
+    pub spec: ComputeSpec,
+}
+
+/// Gives a running compute a newer spec. Does nothing if the compute does not run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UpdateCompute {
+    pub spec: ComputeSpec,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StopMode {
+    /// A clean shutdown, which saves unlogged tables, statistics and free-space maps.
+    Suspend,
+    Kill,
+}
+
+/// Returns once every process of the compute has exited. The next connection starts it again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StopCompute {
+    pub key: BranchKey,
+    pub mode: StopMode,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetCompute {
+    pub key: BranchKey,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListComputes;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ComputeStatus {
+    pub key: BranchKey,
+    pub tenant_name: String,
+    /// The postmaster's process ID.
+    pub pid: u32,
+    pub term: Term,
+}
+
+/// Initializes a data directory and uploads it as a [`Template`] under a new ID.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BuildTemplate;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TemplateInfo {
+    pub id: TemplateId,
+    pub postgres_major_version: u32,
+    /// The end of the template's shutdown checkpoint record.
+    pub end: LogPoint,
+}
+
+/// The object at `TemplateId::get_object_key` is this envelope, compressed with zstd.
+pub const TEMPLATE_FORMAT: Format = Format {
+    name: "template",
+    magic: *b"BTPL",
+    version: 1,
+};
+
+/// A cleanly stopped data directory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Template {
+    pub info: TemplateInfo,
+    /// The files under `global`, `base`, `pg_xact` and `pg_multixact`, by relative path.
+    pub files: Vec<(String, Bytes)>,
+}

@@ -1,0 +1,23 @@
+//! Requests that a controller serves to other nodes.
+
+use serde::{Deserialize, Serialize};
+use types::{BranchId, ComputeSpec};
+
+crate::define_requests! {
+    GetComputeSpec => ComputeSpec,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum BranchSelector {
+    Name(String),
+    Id(BranchId),
+}
+
+/// Returns a branch's spec, after reassigning its compute or page shards if their nodes are down.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetComputeSpec {
+    pub tenant_name: String,
+    pub branch: BranchSelector,
+    /// The catalog version of a spec that did not work. The controller then rereads the catalog.
+    pub failed_version: Option<u64>,
+}

@@ -1,0 +1,148 @@
+//! Requests that a page node serves.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use types::{
+    BlockRange, BranchId, BranchKey, BranchSpec, Fork, LogPoint, Lsn, RelationId, ShardId, Slru,
+    TenantId, Timestamp,
+};
+
+crate::define_requests! {
+    OpenBranch => (),
+    GetBootState => BootState,
+    GetPages => Bytes,
+    WaitForIngest => IngestStatus,
+    FindCut => LogPoint,
+    FlushBranch => IngestStatus,
+    CollectGarbage => (),
+    VerifyBranch => VerifyReport,
+    CloseBranches => (),
+}
+
+/// Starts ingest, or updates the spec of an open branch. A branch closes itself when unused.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenBranch {
+    pub spec: BranchSpec,
+    pub shard: ShardId,
+}
+
+/// Sent to shard 0. Opens the branch and waits until the committed position `lsn` is ingested.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetBootState {
+    pub spec: BranchSpec,
+    pub lsn: Lsn,
+}
+
+/// Everything in a data directory at one LSN, except the contents of pages.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BootState {
+    /// The start of the record that ends at the requested LSN.
+    pub last_record_lsn: Lsn,
+    /// The template's `global/pg_control`.
+    pub control_file: Bytes,
+    /// PostgreSQL's `CheckPoint` struct with every counter valid for the requested LSN.
+    pub checkpoint: Bytes,
+    /// Includes database 0, the shared catalogs.
+    pub databases: Vec<DatabaseFiles>,
+    pub slru_segments: Vec<SlruSegment>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseFiles {
+    pub database: u32,
+    /// The contents of `pg_filenode.map`.
+    pub relation_map: Bytes,
+    pub forks: Vec<ForkSize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForkSize {
+    pub relation: RelationId,
+    pub fork: Fork,
+    pub block_count: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlruSegment {
+    pub slru: Slru,
+    pub segment_number: u32,
+    pub block_count: u32,
+}
+
+/// Returns the pages of `ranges` at `lsn`, concatenated. Every block must belong to `shard`.
+/// A block that the log never wrote, or that lies past the end of its file, is all zeros.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetPages {
+    pub key: BranchKey,
+    pub shard: ShardId,
+    pub lsn: Lsn,
+    pub ranges: Vec<BlockRange>,
+}
+
+/// Returns when `lsn` is ingested, or after a second. Each call keeps the branch open.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WaitForIngest {
+    pub key: BranchKey,
+    pub shard: ShardId,
+    pub lsn: Lsn,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IngestStatus {
+    pub ingested_lsn: Lsn,
+    /// Published layers hold every version up to this position.
+    pub durable_lsn: Lsn,
+}
+
+/// Sent to shard 0. Searches the branch's own log up to the committed position `through_lsn` for
+/// the first commit record stamped after `time`, and returns the end of the commit record before
+/// it. Without such a record it returns the last commit, and without any commit the branch point.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindCut {
+    pub spec: BranchSpec,
+    pub time: Timestamp,
+    pub through_lsn: Lsn,
+}
+
+/// Returns once published layers hold every version up to the committed position `lsn`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FlushBranch {
+    pub spec: BranchSpec,
+    pub shard: ShardId,
+    pub lsn: Lsn,
+}
+
+/// Carries one published state of the catalog. Any such state is safe to act on, however old,
+/// because a later branch point is at or above `horizon` or equal to one of `pins`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CollectGarbage {
+    pub spec: BranchSpec,
+    pub shard: ShardId,
+    /// Every LSN at or above this position, and every time at or after `horizon_time`, stays readable.
+    pub horizon: LogPoint,
+    pub horizon_time: Timestamp,
+    /// The branch points of the children.
+    pub pins: Vec<Lsn>,
+}
+
+/// Reads and checks every manifest and layer of the branch itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VerifyBranch {
+    pub spec: BranchSpec,
+    pub shard: ShardId,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VerifyReport {
+    pub object_count: u64,
+    pub byte_count: u64,
+    /// Each entry names a missing or damaged object.
+    pub problems: Vec<String>,
+}
+
+/// Stops all work on one branch, or on all of a tenant's, before their objects are deleted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CloseBranches {
+    pub tenant: TenantId,
+    pub branch: Option<BranchId>,
+}

@@ -1,0 +1,16 @@
+//! Identifiers, log positions and descriptions that every role shares. No I/O.
+
+pub mod envelope;
+mod frame;
+mod id;
+mod log;
+mod page;
+mod spec;
+mod time;
+
+pub use frame::{FRAME_HEADER_BYTES, FRAME_PAYLOAD_BYTES_MAX, Frame, FrameError};
+pub use id::{BranchId, BranchKey, DiskId, NodeAddress, TemplateId, TenantId};
+pub use log::{LogConfiguration, LogMember, LogPoint, LogSpec, Lsn, Term};
+pub use page::{BlockRange, FileId, Fork, Key, PAGE_BYTES, RelationId, ShardId, Slru};
+pub use spec::{Ancestor, BranchSpec, ComputeSettings, ComputeSpec, PageShard};
+pub use time::{CLOCK_SKEW_MAX, Clock, SystemClock, Timestamp};

@@ -1,0 +1,110 @@
+//! Positions in a branch's log, and the nodes that hold it.
+
+use crate::{BranchKey, DiskId, NodeAddress, Timestamp};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// A byte position in PostgreSQL's WAL. A record's version is visible at the record's end LSN.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Lsn(pub u64);
+
+impl Lsn {
+    pub const ZERO: Self = Self(0);
+    pub const MAX: Self = Self(u64::MAX);
+
+    /// Returns zero if `earlier` is past `self`.
+    pub fn bytes_since(self, earlier: Self) -> u64 {
+        self.0.saturating_sub(earlier.0)
+    }
+}
+
+impl std::ops::Add<u64> for Lsn {
+    type Output = Self;
+
+    fn add(self, byte_count: u64) -> Self {
+        Self(self.0 + byte_count)
+    }
+}
+
+impl fmt::Display for Lsn {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:X}/{:X}", self.0 >> 32, self.0 as u32)
+    }
+}
+
+impl fmt::Debug for Lsn {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+/// A writer's term. The upper 32 bits are the catalog's writer generation and the lower 32 bits
+/// count elections within it, so a compute host with an outdated assignment cannot win an election.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Term(pub u64);
+
+impl Term {
+    pub const ZERO: Self = Self(0);
+
+    pub fn new(writer_generation: u32, election_count: u32) -> Self {
+        Self(u64::from(writer_generation) << 32 | u64::from(election_count))
+    }
+
+    pub fn get_writer_generation(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
+}
+
+impl fmt::Display for Term {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}.{}", self.0 >> 32, self.0 as u32)
+    }
+}
+
+/// A position at which a branch can start: the end of a commit record, or of a template's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LogPoint {
+    /// The 8-byte-aligned end of the last included record.
+    pub lsn: Lsn,
+    /// The start of the last included record, which the next record stores as `xl_prev`.
+    pub last_record_lsn: Lsn,
+    /// The latest commit timestamp at or below `lsn` in the whole lineage.
+    pub max_commit_time: Timestamp,
+}
+
+/// A voter. A node whose disk identity differs from `disk` is not this member.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogMember {
+    pub node: NodeAddress,
+    pub disk: DiskId,
+}
+
+/// The members of one log. The catalog orders configurations by `generation`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogConfiguration {
+    pub generation: u32,
+    pub members: Vec<LogMember>,
+    /// Present during a membership change, when a quorum is a majority of each list.
+    pub next_members: Option<Vec<LogMember>>,
+}
+
+impl LogConfiguration {
+    /// Iterates over the members of both lists, without duplicates.
+    pub fn iter_members(&self) -> impl Iterator<Item = &LogMember> {
+        let next_members = self.next_members.iter().flatten();
+        self.members
+            .iter()
+            .chain(next_members.filter(|member| !self.members.contains(member)))
+    }
+}
+
+/// Everything needed to reach one branch's log. A member creates its copy on first use.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LogSpec {
+    pub key: BranchKey,
+    /// The branch point. The branch's own log starts at `start.lsn`.
+    pub start: LogPoint,
+    pub configuration: LogConfiguration,
+}

@@ -1,0 +1,61 @@
+//! What the controller derives from the catalog and hands to other nodes, which therefore serve an
+//! open branch without reading the catalog.
+
+use crate::{BranchId, LogPoint, LogSpec, NodeAddress, TemplateId};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ancestor {
+    pub branch: BranchId,
+    /// Where this ancestor's own log starts. It is visible up to the start of its child.
+    pub start: LogPoint,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageShard {
+    pub node: NodeAddress,
+    /// Increases whenever the catalog reassigns the shard. A lower value never displaces a higher.
+    pub assignment_generation: u32,
+}
+
+/// The storage of one branch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BranchSpec {
+    /// The version of the catalog record. Of two specs for one branch, the higher version wins.
+    pub catalog_version: u64,
+    pub log: LogSpec,
+    /// Parent first. An ancestor's log is archived up to the point where its child starts.
+    pub ancestors: Vec<Ancestor>,
+    /// The state at the start of the oldest ancestor.
+    pub template: TemplateId,
+    /// Indexed by shard index; the length is the shard count.
+    pub page_shards: Vec<PageShard>,
+}
+
+/// A tenant's compute size and limits. `None` selects the compute host's default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ComputeSettings {
+    pub shared_buffers_bytes: Option<u64>,
+    pub disk_budget_bytes: Option<u64>,
+    pub memory_limit_bytes: Option<u64>,
+    pub cpu_limit_millicores: Option<u32>,
+    pub max_connections: Option<u32>,
+    pub log_bytes_per_second: Option<u64>,
+    pub page_reads_per_second: Option<u64>,
+    pub idle_timeout: Option<Duration>,
+    pub early_lock_release: Option<bool>,
+}
+
+/// Everything a compute host needs to run PostgreSQL on one branch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ComputeSpec {
+    pub branch: BranchSpec,
+    pub tenant_name: String,
+    pub host: NodeAddress,
+    /// Increases when the branch moves to another host or its routes are revoked. See `Term`.
+    pub writer_generation: u32,
+    /// The owner role's SCRAM verifier, which overrides the one stored in the branch.
+    pub owner_scram_verifier: String,
+    pub settings: ComputeSettings,
+}
