@@ -119,7 +119,7 @@ mod tests {
             prop_assert_eq!(Frame::decode(&mut encoded.clone().into()), Ok(frame));
             let index = index.index(encoded.len());
             prop_assert!(Frame::decode(&mut encoded[..index].to_vec().into()).is_err());
-            encoded[index] ^= 1 << bit;
+            encoded[index] ^= 1u8 << bit;
             prop_assert!(Frame::decode(&mut encoded.into()).is_err());
         }
     }
