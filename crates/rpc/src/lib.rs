@@ -1,10 +1,22 @@
 //! Authenticated, multiplexed calls between nodes, and each service's messages.
+//!
+//! A connection carries either calls or one raw byte stream. Both ends prove that they know the
+//! cluster secret, and every connection that leaves the loopback interface is encrypted.
 
+mod client;
 pub mod compute;
 pub mod controller;
+mod credentials;
 mod error;
+mod handshake;
 pub mod page;
 mod request;
+mod server;
+mod wire;
 
+pub use client::Client;
+pub use credentials::Credentials;
 pub use error::{Error, ErrorKind, Result};
+pub use handshake::{IncomingStream, Stream};
 pub use request::Request;
+pub use server::Router;

@@ -1,0 +1,212 @@
+//! The calling side: a small pool of multiplexed connections to each address.
+
+use crate::{
+    Credentials, Error, ErrorKind, Request, Result, Stream,
+    handshake::{self, ConnectionKind},
+    wire,
+};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::{
+    collections::HashMap,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+use tokio::{
+    io::BufReader,
+    sync::{mpsc, oneshot},
+};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Several connections keep a small response from waiting behind a large one.
+const CONNECTIONS_PER_ADDRESS: usize = 4;
+
+/// Cheap to clone. A connection's task runs on the runtime of the call that opened it.
+#[derive(Clone)]
+pub struct Client {
+    inner: Arc<ClientState>,
+}
+
+struct ClientState {
+    credentials: Credentials,
+    next_call_id: AtomicU64,
+    pools: Mutex<HashMap<String, Vec<Arc<Connection>>>>,
+}
+
+/// Dropping it closes `queue`, which ends the connection's task.
+struct Connection {
+    queue: mpsc::Sender<Vec<u8>>,
+    calls: Arc<Mutex<Calls>>,
+}
+
+#[derive(Default)]
+struct Calls {
+    pending: HashMap<u64, oneshot::Sender<Bytes>>,
+    response_count: u64,
+    /// Why the connection ended. Once set, `pending` stays empty.
+    failure: Option<String>,
+    /// Set when a call timed out with no response on the connection, which then gets no new calls.
+    is_unresponsive: bool,
+}
+
+/// Removes a call from `Calls::pending` when its future completes or is dropped.
+struct PendingCall<'a> {
+    calls: &'a Mutex<Calls>,
+    call_id: u64,
+}
+
+impl Drop for PendingCall<'_> {
+    fn drop(&mut self) {
+        self.calls.lock().pending.remove(&self.call_id);
+    }
+}
+
+impl Client {
+    pub fn new(credentials: Credentials) -> Self {
+        Self {
+            inner: Arc::new(ClientState {
+                credentials,
+                next_call_id: AtomicU64::new(0),
+                pools: Mutex::default(),
+            }),
+        }
+    }
+
+    /// Sends `request` once and waits up to 10 s. Dropping the future is safe.
+    pub async fn call<R: Request>(&self, address: &str, request: &R) -> Result<R::Response> {
+        self.call_with_timeout(address, request, DEFAULT_TIMEOUT)
+            .await
+    }
+
+    pub async fn call_with_timeout<R: Request>(
+        &self,
+        address: &str,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Response> {
+        let call_id = self.inner.next_call_id.fetch_add(1, Ordering::Relaxed);
+        let message = wire::encode_message(call_id, &(R::METHOD, request))?;
+        let body = self
+            .get_connection(address)
+            .exchange(call_id, message, timeout)
+            .await
+            .map_err(|reason| build_unavailable_error(R::METHOD, address, &reason))?;
+        wire::decode_value::<Result<R::Response>>(&body)?.0
+    }
+
+    /// Opens a connection of its own, on the current runtime, to the node's stream handler.
+    pub async fn open_stream(&self, address: &str) -> Result<Stream> {
+        handshake::connect(address, ConnectionKind::Stream, &self.inner.credentials)
+            .await
+            .map_err(|error| build_unavailable_error("stream", address, &error.to_string()))
+    }
+
+    fn get_connection(&self, address: &str) -> Arc<Connection> {
+        let mut pools = self.inner.pools.lock();
+        let pool = pools.entry(address.to_owned()).or_default();
+        pool.retain(|connection| connection.is_usable());
+        let least_busy = pool
+            .iter()
+            .map(|connection| (connection.calls.lock().pending.len(), connection))
+            .min_by_key(|(call_count, _)| *call_count);
+        match least_busy {
+            Some((call_count, connection))
+                if call_count == 0 || pool.len() == CONNECTIONS_PER_ADDRESS =>
+            {
+                connection.clone()
+            }
+            _ => {
+                let connection = Connection::open(address, self.inner.credentials.clone());
+                pool.push(connection.clone());
+                connection
+            }
+        }
+    }
+}
+
+fn build_unavailable_error(method: &str, address: &str, reason: &str) -> Error {
+    ErrorKind::Unavailable.with_message(format!("{method} to {address} failed: {reason}"))
+}
+
+impl Connection {
+    fn open(address: &str, credentials: Credentials) -> Arc<Self> {
+        let (queue, receiver) = mpsc::channel(wire::SEND_QUEUE_MESSAGES_MAX);
+        let calls = Arc::new(Mutex::new(Calls::default()));
+        let (address, task_calls) = (address.to_owned(), calls.clone());
+        tokio::spawn(async move {
+            let result = run_connection(&address, &credentials, receiver, &task_calls).await;
+            let mut calls = task_calls.lock();
+            calls.failure = Some(result.map_or_else(|error| error.to_string(), |()| String::new()));
+            calls.pending.clear();
+        });
+        Arc::new(Self { queue, calls })
+    }
+
+    fn is_usable(&self) -> bool {
+        let calls = self.calls.lock();
+        calls.failure.is_none() && !calls.is_unresponsive && !self.queue.is_closed()
+    }
+
+    async fn exchange(
+        &self,
+        call_id: u64,
+        message: Vec<u8>,
+        timeout: Duration,
+    ) -> std::result::Result<Bytes, String> {
+        let (sender, receiver) = oneshot::channel();
+        let response_count = {
+            let mut calls = self.calls.lock();
+            if let Some(failure) = &calls.failure {
+                return Err(failure.clone());
+            }
+            calls.pending.insert(call_id, sender);
+            calls.response_count
+        };
+        let calls = &*self.calls;
+        let _pending_call = PendingCall { calls, call_id };
+        let response = async {
+            self.queue.send(message).await.ok()?;
+            receiver.await.ok()
+        };
+        let outcome = tokio::time::timeout(timeout, response).await;
+        match outcome {
+            Ok(Some(body)) => Ok(body),
+            Ok(None) => Err((calls.lock().failure.clone()).unwrap_or("connection closed".into())),
+            Err(_) => {
+                let mut calls = calls.lock();
+                calls.is_unresponsive |= calls.response_count == response_count;
+                Err(format!("no response within {timeout:?}"))
+            }
+        }
+    }
+}
+
+async fn run_connection(
+    address: &str,
+    credentials: &Credentials,
+    queue: mpsc::Receiver<Vec<u8>>,
+    calls: &Mutex<Calls>,
+) -> io::Result<()> {
+    let stream = handshake::connect(address, ConnectionKind::Calls, credentials).await?;
+    let (input, output) = tokio::io::split(stream);
+    let mut input = BufReader::with_capacity(wire::BUFFER_BYTES, input);
+    let read_responses = async {
+        loop {
+            let (call_id, body) = wire::read_message(&mut input).await?;
+            let mut calls = calls.lock();
+            calls.response_count += 1;
+            if let Some(sender) = calls.pending.remove(&call_id) {
+                // The caller may have been dropped since.
+                let _ = sender.send(body);
+            }
+        }
+    };
+    tokio::select! {
+        result = read_responses => result,
+        result = wire::write_messages(output, queue) => result,
+    }
+}

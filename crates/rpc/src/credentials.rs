@@ -1,0 +1,73 @@
+//! Keys derived from the cluster secret.
+
+use crate::{ErrorKind, Result};
+use rustls::pki_types::{PrivatePkcs8KeyDer, ServerName};
+use std::sync::Arc;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+const SECRET_BYTES_MIN: usize = 16;
+const TLS_SERVER_NAME: &str = "node.bunting.invalid";
+
+/// The PKCS #8 header of an Ed25519 private key, which the 32-byte seed follows (RFC 8410).
+const ED25519_PKCS8_HEADER: &[u8] =
+    b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+/// Every node derives the same TLS key from the secret, so there are no certificates to distribute.
+#[derive(Clone)]
+pub struct Credentials {
+    pub(crate) challenge_key: [u8; 32],
+    pub(crate) connector: TlsConnector,
+    pub(crate) acceptor: TlsAcceptor,
+    pub(crate) encrypts_loopback: bool,
+}
+
+impl Credentials {
+    pub fn from_secret(secret: &str) -> Result<Self> {
+        if secret.len() < SECRET_BYTES_MIN {
+            return Err(ErrorKind::InvalidRequest.with_message(format!(
+                "the cluster secret has {} bytes, but needs at least {SECRET_BYTES_MIN}",
+                secret.len()
+            )));
+        }
+        let seed = blake3::derive_key("bunting rpc 1 tls key", secret.as_bytes());
+        let (connector, acceptor) =
+            build_tls(&seed).map_err(|error| ErrorKind::Internal.with_message(error))?;
+        Ok(Self {
+            challenge_key: blake3::derive_key("bunting rpc 1 challenge", secret.as_bytes()),
+            connector,
+            acceptor,
+            encrypts_loopback: false,
+        })
+    }
+
+    /// Also encrypts outgoing connections on the loopback interface.
+    pub fn with_loopback_encryption(mut self, encrypts_loopback: bool) -> Self {
+        self.encrypts_loopback = encrypts_loopback;
+        self
+    }
+
+    pub(crate) fn get_server_name() -> ServerName<'static> {
+        ServerName::try_from(TLS_SERVER_NAME).expect("TLS_SERVER_NAME must be a DNS name")
+    }
+}
+
+fn build_tls(
+    seed: &[u8; 32],
+) -> std::result::Result<(TlsConnector, TlsAcceptor), Box<dyn std::error::Error>> {
+    let key = PrivatePkcs8KeyDer::from([ED25519_PKCS8_HEADER, seed].concat());
+    let key_pair = rcgen::KeyPair::from_pkcs8_der_and_sign_algo(&key, &rcgen::PKCS_ED25519)?;
+    let certificate =
+        rcgen::CertificateParams::new([TLS_SERVER_NAME.to_owned()])?.self_signed(&key_pair)?;
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(certificate.der().clone())?;
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let client = rustls::ClientConfig::builder_with_provider(provider.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    let server = rustls::ServerConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_no_client_auth()
+        .with_single_cert(vec![certificate.der().clone()], key.into())?;
+    Ok((Arc::new(client).into(), Arc::new(server).into()))
+}

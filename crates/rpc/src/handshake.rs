@@ -1,0 +1,159 @@
+//! Connection set-up: a cleartext preamble, TLS unless on loopback, then a mutual challenge.
+
+use crate::Credentials;
+use std::{io, time::Duration};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::timeout,
+};
+use tokio_rustls::TlsStream;
+use tokio_util::either::Either;
+
+/// An authenticated byte stream: `Left` is cleartext on loopback, `Right` is TLS.
+/// TLS buffers its output, so call `flush` after writing.
+pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+
+/// The magic number and the protocol version.
+const PROTOCOL: [u8; 6] = *b"BNTRP1";
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The kernel closes a connection whose peer acknowledges nothing for this long.
+const PEER_TIMEOUT: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ConnectionKind {
+    Calls = 0,
+    Stream = 1,
+}
+
+/// An accepted connection that is not yet authenticated and belongs to no runtime, so its handler
+/// can move it to another thread before it calls [`IncomingStream::authenticate`].
+pub struct IncomingStream {
+    socket: std::net::TcpStream,
+    uses_tls: bool,
+    credentials: Credentials,
+}
+
+impl IncomingStream {
+    pub(crate) async fn read_preamble(
+        mut socket: TcpStream,
+        credentials: Credentials,
+    ) -> io::Result<(ConnectionKind, Self)> {
+        configure_socket(&socket)?;
+        let mut preamble = [0; 8];
+        timeout(HANDSHAKE_TIMEOUT, socket.read_exact(&mut preamble)).await??;
+        let (kind, uses_tls) = match preamble.strip_prefix(&PROTOCOL) {
+            Some([0, tls @ (0 | 1)]) => (ConnectionKind::Calls, *tls == 1),
+            Some([1, tls @ (0 | 1)]) => (ConnectionKind::Stream, *tls == 1),
+            _ => return Err(io::Error::other("unknown protocol or protocol version")),
+        };
+        if !uses_tls && !is_loopback(&socket)? {
+            return Err(io::Error::other("TLS is required outside loopback"));
+        }
+        let incoming = Self {
+            socket: socket.into_std()?,
+            uses_tls,
+            credentials,
+        };
+        Ok((kind, incoming))
+    }
+
+    /// Completes the handshake on the current runtime.
+    pub async fn authenticate(self) -> io::Result<Stream> {
+        let handshake = async {
+            let socket = TcpStream::from_std(self.socket)?;
+            let mut stream = match self.uses_tls {
+                true => {
+                    let tls = self.credentials.acceptor.accept(socket).await?;
+                    Either::Right(Box::new(tls.into()))
+                }
+                false => Either::Left(socket),
+            };
+            exchange_proofs(&mut stream, &self.credentials, b"server", b"client").await?;
+            Ok(stream)
+        };
+        timeout(HANDSHAKE_TIMEOUT, handshake).await?
+    }
+}
+
+pub(crate) async fn connect(
+    address: &str,
+    kind: ConnectionKind,
+    credentials: &Credentials,
+) -> io::Result<Stream> {
+    let handshake = async {
+        let mut socket = TcpStream::connect(address).await?;
+        configure_socket(&socket)?;
+        let uses_tls = credentials.encrypts_loopback || !is_loopback(&socket)?;
+        let preamble = [&PROTOCOL[..], &[kind as u8, uses_tls.into()]].concat();
+        socket.write_all(&preamble).await?;
+        let mut stream = match uses_tls {
+            true => {
+                let server_name = Credentials::get_server_name();
+                let tls = credentials.connector.connect(server_name, socket).await?;
+                Either::Right(Box::new(tls.into()))
+            }
+            false => Either::Left(socket),
+        };
+        exchange_proofs(&mut stream, credentials, b"client", b"server").await?;
+        Ok(stream)
+    };
+    timeout(HANDSHAKE_TIMEOUT, handshake).await?
+}
+
+/// Each side sends a nonce and then a MAC of its role and both nonces. The MAC also covers the
+/// TLS session's exported key material, so a proof cannot be relayed to another session.
+async fn exchange_proofs(
+    stream: &mut Stream,
+    credentials: &Credentials,
+    own_role: &[u8; 6],
+    peer_role: &[u8; 6],
+) -> io::Result<()> {
+    let binding = export_channel_binding(stream).map_err(io::Error::other)?;
+    let compute_proof = |role: &[u8], prover_nonce: &[u8], verifier_nonce: &[u8]| {
+        let input = [role, prover_nonce, verifier_nonce, &binding].concat();
+        blake3::keyed_hash(&credentials.challenge_key, &input)
+    };
+    let own_nonce: [u8; 32] = rand::random();
+    let peer_nonce = exchange(stream, &own_nonce).await?;
+    let own_proof = compute_proof(own_role, &own_nonce, &peer_nonce);
+    let peer_proof = exchange(stream, own_proof.as_bytes()).await?;
+    // `blake3::Hash` compares in constant time.
+    match compute_proof(peer_role, &peer_nonce, &own_nonce) == peer_proof {
+        true => Ok(()),
+        false => Err(io::Error::other("the peer has a different cluster secret")),
+    }
+}
+
+fn export_channel_binding(stream: &Stream) -> Result<[u8; 32], rustls::Error> {
+    const LABEL: &[u8] = b"EXPORTER-Channel-Binding";
+    let Either::Right(tls) = stream else {
+        return Ok([0; 32]);
+    };
+    match &**tls {
+        TlsStream::Client(tls) => tls.get_ref().1.export_keying_material([0; 32], LABEL, None),
+        TlsStream::Server(tls) => tls.get_ref().1.export_keying_material([0; 32], LABEL, None),
+    }
+}
+
+async fn exchange(stream: &mut Stream, output: &[u8; 32]) -> io::Result<[u8; 32]> {
+    stream.write_all(output).await?;
+    stream.flush().await?;
+    let mut input = [0; 32];
+    stream.read_exact(&mut input).await?;
+    Ok(input)
+}
+
+fn is_loopback(socket: &TcpStream) -> io::Result<bool> {
+    Ok(socket.peer_addr()?.ip().to_canonical().is_loopback())
+}
+
+fn configure_socket(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    let socket = socket2::SockRef::from(socket);
+    let keepalive = socket2::TcpKeepalive::new()
+        .with_time(PEER_TIMEOUT / 3)
+        .with_interval(PEER_TIMEOUT / 3);
+    socket.set_tcp_keepalive(&keepalive)?;
+    socket.set_tcp_user_timeout(Some(PEER_TIMEOUT))
+}

@@ -1,0 +1,101 @@
+use bytes::Bytes;
+use rpc::{Client, Credentials, ErrorKind, Router};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    task::JoinHandle,
+};
+
+const SECRET: &str = "0123456789abcdef";
+
+#[derive(Serialize, Deserialize)]
+struct Echo(Bytes);
+#[derive(Serialize, Deserialize)]
+struct Hang;
+#[derive(Serialize, Deserialize)]
+struct Panic;
+#[derive(Serialize, Deserialize)]
+struct Unrouted;
+rpc::define_requests! { Echo => Bytes, Hang => (), Panic => (), Unrouted => () }
+
+async fn start_server(address: &str) -> (String, JoinHandle<()>) {
+    let listener = TcpListener::bind(address).await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let router = Router::new()
+        .route((), |(), request: Echo| async move { Ok(request.0) })
+        .route((), |(), _: Hang| std::future::pending())
+        .route((), |(), _: Panic| async { panic!("expected by the test") })
+        .route_streams(|incoming| {
+            tokio::spawn(async move {
+                let mut stream = incoming.authenticate().await?;
+                let value = stream.read_u32().await?;
+                stream.write_u32(value + 1).await?;
+                stream.flush().await
+            });
+        });
+    let credentials = Credentials::from_secret(SECRET).unwrap();
+    (address, tokio::spawn(router.serve(listener, credentials)))
+}
+
+fn create_client(secret: &str, uses_tls: bool) -> Client {
+    let credentials = Credentials::from_secret(secret).unwrap();
+    Client::new(credentials.with_loopback_encryption(uses_tls))
+}
+
+#[tokio::test]
+async fn matches_concurrent_responses_to_their_calls() {
+    let (address, _server) = start_server("127.0.0.1:0").await;
+    for uses_tls in [false, true] {
+        let client = create_client(SECRET, uses_tls);
+        let calls = (0..200usize).map(async |index| {
+            let payload = Bytes::from(vec![index as u8; index * index * 20]);
+            assert_eq!(
+                client.call(&address, &Echo(payload.clone())).await,
+                Ok(payload)
+            );
+        });
+        futures::future::join_all(calls).await;
+        let mut stream = client.open_stream(&address).await.unwrap();
+        assert_eq!(matches!(stream, rpc::Stream::Right(_)), uses_tls);
+        stream.write_u32(41).await.unwrap();
+        stream.flush().await.unwrap();
+        assert_eq!(stream.read_u32().await.unwrap(), 42);
+    }
+}
+
+#[tokio::test]
+async fn refuses_other_secrets_and_protocols() {
+    let (address, _server) = start_server("127.0.0.1:0").await;
+    for uses_tls in [false, true] {
+        let client = create_client("another secret value", uses_tls);
+        assert!(client.call(&address, &Echo(Bytes::new())).await.is_err());
+        assert!(client.open_stream(&address).await.is_err());
+    }
+    let mut socket = TcpStream::connect(&address).await.unwrap();
+    socket.write_all(b"GET / HT").await.unwrap();
+    assert_eq!(socket.read(&mut [0]).await.unwrap(), 0);
+    assert!(Credentials::from_secret("short").is_err());
+}
+
+#[tokio::test]
+async fn classifies_failures_and_reconnects() {
+    let (address, server) = start_server("127.0.0.1:0").await;
+    let client = create_client(SECRET, false);
+    let timed_out = client.call_with_timeout(&address, &Hang, Duration::from_millis(50));
+    assert_eq!(timed_out.await.unwrap_err().kind, ErrorKind::Unavailable);
+    assert_eq!(
+        client.call(&address, &Panic).await.unwrap_err().kind,
+        ErrorKind::Internal
+    );
+    let unrouted = client.call(&address, &Unrouted).await.unwrap_err();
+    assert_eq!(unrouted.message, "this node does not serve Unrouted");
+    server.abort();
+    assert_eq!(
+        client.call(&address, &Hang).await.unwrap_err().kind,
+        ErrorKind::Unavailable
+    );
+    let _server = start_server(&address).await;
+    assert!(client.call(&address, &Echo(Bytes::new())).await.is_ok());
+}
