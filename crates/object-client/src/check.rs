@@ -1,0 +1,87 @@
+//! The start-up check that the store enforces preconditions.
+
+use bytes::Bytes;
+
+use crate::{CasOutcome, Error, ObjectClient, Result, Version};
+
+/// A step with an unknown outcome proves nothing, so the check starts again with a new key.
+const CHECK_ATTEMPTS_MAX: usize = 20;
+
+impl ObjectClient {
+    /// Fails with [`Error::Configuration`] if the store ignores or mishandles `If-None-Match` or
+    /// `If-Match`. On such a store, concurrent catalog and manifest writes would be lost silently.
+    pub async fn check_conditional_writes(&self) -> Result<()> {
+        for _ in 0..CHECK_ATTEMPTS_MAX {
+            let key = format!("checks/{:032x}", rand::random::<u128>());
+            // Gives an unreachable store or wrong credentials their own error.
+            self.get(&key).await?;
+            let verdict = self.probe_preconditions(&key).await;
+            self.delete(&key).await?;
+            match verdict {
+                Ok(()) => return Ok(()),
+                Err(Failure::Inconclusive) => continue,
+                Err(Failure::Error(error)) => return Err(error),
+            }
+        }
+        Err(Error::Configuration(format!(
+            "the check of conditional writes was inconclusive {CHECK_ATTEMPTS_MAX} times"
+        )))
+    }
+
+    async fn probe_preconditions(&self, key: &str) -> Result<(), Failure> {
+        let first = self.expect_written(key, None, "first").await?;
+        self.expect_written(key, Some(&first), "second").await?;
+        tokio::try_join!(
+            self.expect_refused(key, None, "If-None-Match: * on an existing key"),
+            self.expect_refused(key, Some(&first), "If-Match with an outdated ETag"),
+        )?;
+        match self.get(key).await? {
+            Some(object) if object.bytes == "second" => Ok(()),
+            _ => Err(report_defect("a refused write changed the object")),
+        }
+    }
+
+    async fn expect_written(
+        &self,
+        key: &str,
+        expected: Option<&Version>,
+        body: &'static str,
+    ) -> Result<Version, Failure> {
+        match self.compare_and_swap(key, expected, body.into()).await? {
+            CasOutcome::Written(version) => Ok(version),
+            CasOutcome::Conflict => Err(report_defect("it refused a true precondition")),
+            CasOutcome::Indeterminate => Err(Failure::Inconclusive),
+        }
+    }
+
+    async fn expect_refused(
+        &self,
+        key: &str,
+        expected: Option<&Version>,
+        precondition: &'static str,
+    ) -> Result<(), Failure> {
+        let body = Bytes::from(precondition);
+        match self.compare_and_swap(key, expected, body).await? {
+            CasOutcome::Written(_) => Err(report_defect(&format!("it accepted {precondition}"))),
+            // The final read shows whether the write took effect.
+            CasOutcome::Conflict | CasOutcome::Indeterminate => Ok(()),
+        }
+    }
+}
+
+enum Failure {
+    Inconclusive,
+    Error(Error),
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::Error(error)
+    }
+}
+
+fn report_defect(defect: &str) -> Failure {
+    Failure::Error(Error::Configuration(format!(
+        "the store does not support conditional writes: {defect}"
+    )))
+}

@@ -1,0 +1,153 @@
+//! The object store as the rest of Bunting uses it: bounded calls with retries, hedged requests,
+//! parallel range reads, and conditional writes whose outcome is never guessed.
+//!
+//! A key is a string of non-empty segments separated by `/`. A prefix is a whole number of
+//! segments, with or without the trailing `/`: `log/a` matches `log/a/1` and not `log/ab/1`.
+
+mod check;
+mod error;
+mod list;
+mod options;
+mod read;
+mod request;
+mod write;
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use object_store::ObjectStore;
+use object_store::path::Path;
+use tokio::sync::Semaphore;
+
+pub use error::{Error, Result};
+pub use options::ObjectStoreOptions;
+pub use write::CasOutcome;
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+const READ_REQUESTS_MAX: usize = 512;
+const WRITE_REQUESTS_MAX: usize = 256;
+/// Bounds the extra load from hedging when the store is slow for every request.
+const HEDGED_REQUESTS_MAX: usize = 32;
+/// Keys that share this many leading segments (`log/TENANT/BRANCH`) share a partition.
+const PARTITION_SEGMENT_COUNT: usize = 3;
+
+/// An object's ETag. It may be a hash of the content, so a record that is replaced by
+/// compare-and-swap must never repeat a body.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct Version(String);
+
+/// A whole object.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Object {
+    pub bytes: Bytes,
+    pub version: Version,
+}
+
+/// An object's metadata.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ObjectInfo {
+    pub key: String,
+    pub size: u64,
+    /// By the store's clock, which is independent of the caller's. S3 truncates it to seconds.
+    pub modified_at: SystemTime,
+}
+
+/// A handle to one bucket. Clones share connections and concurrency limits.
+#[derive(Debug, Clone)]
+pub struct ObjectClient {
+    shared: Arc<Shared>,
+    timeout: Duration,
+}
+
+#[derive(Debug)]
+struct Shared {
+    partitions: Vec<Arc<dyn ObjectStore>>,
+    hedge_delay: Option<Duration>,
+    // Separate limits, so that stalled uploads never block reads.
+    read_permits: Semaphore,
+    write_permits: Semaphore,
+    hedge_permits: Semaphore,
+}
+
+impl ObjectClient {
+    /// Builds an S3 client. Sends no request.
+    pub fn new(options: &ObjectStoreOptions) -> Result<Self> {
+        let hedge_delay = Some(options.hedge_delay).filter(|delay| !delay.is_zero());
+        Ok(Self::from_partitions(options.build_stores()?, hedge_delay))
+    }
+
+    /// An empty store in this process, for tests.
+    pub fn in_memory() -> Self {
+        Self::from_store(Arc::new(object_store::memory::InMemory::new()))
+    }
+
+    /// Wraps `store`, without hedging. `store` must not retry conditional writes itself.
+    pub fn from_store(store: Arc<dyn ObjectStore>) -> Self {
+        Self::from_partitions(vec![store], None)
+    }
+
+    fn from_partitions(
+        partitions: Vec<Arc<dyn ObjectStore>>,
+        hedge_delay: Option<Duration>,
+    ) -> Self {
+        let shared = Shared {
+            partitions,
+            hedge_delay,
+            read_permits: Semaphore::new(READ_REQUESTS_MAX),
+            write_permits: Semaphore::new(WRITE_REQUESTS_MAX),
+            hedge_permits: Semaphore::new(HEDGED_REQUESTS_MAX),
+        };
+        Self {
+            shared: Arc::new(shared),
+            timeout: DEFAULT_TIMEOUT,
+        }
+    }
+
+    /// A clone whose calls fail after `timeout`, queueing and retries included. The default is
+    /// 30 s. For a listing or a batch delete, it applies to each 1,000 keys.
+    #[must_use]
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self {
+            shared: self.shared.clone(),
+            timeout,
+        }
+    }
+
+    fn get_partition_index(&self, path: &Path) -> usize {
+        let segments = path.parts().take(PARTITION_SEGMENT_COUNT);
+        let hash = segments.fold(0, |hash, segment| {
+            crc32c::crc32c_append(hash, segment.as_ref().as_bytes())
+        });
+        hash as usize % self.shared.partitions.len()
+    }
+
+    fn get_partition(&self, path: &Path) -> &dyn ObjectStore {
+        &*self.shared.partitions[self.get_partition_index(path)]
+    }
+}
+
+fn parse_key(key: &str) -> Result<Path> {
+    Path::parse(key).map_err(|error| Error::Rejected {
+        key: key.to_owned(),
+        message: error.to_string(),
+    })
+}
+
+impl Version {
+    fn from_etag(etag: Option<String>) -> object_store::Result<Self> {
+        etag.map(Self).ok_or(object_store::Error::NotSupported {
+            source: "the response has no ETag".into(),
+        })
+    }
+}
+
+impl From<object_store::ObjectMeta> for ObjectInfo {
+    fn from(meta: object_store::ObjectMeta) -> Self {
+        Self {
+            key: meta.location.into(),
+            size: meta.size,
+            modified_at: meta.last_modified.into(),
+        }
+    }
+}

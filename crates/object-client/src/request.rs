@@ -1,0 +1,196 @@
+//! Deadlines, retries, hedging, concurrency limits and metrics, shared by every operation.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::{Either, select};
+use object_store::path::Path;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::{Error, ObjectClient, Result};
+
+const BACKOFF_MIN: Duration = Duration::from_millis(10);
+const BACKOFF_MAX: Duration = Duration::from_millis(500);
+/// The first attempt's timeout, before the allowance for its size. It doubles after each timeout.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
+const EXPECTED_BYTES_PER_SECOND: f64 = 100e6;
+const SLOWEST_BYTES_PER_SECOND: f64 = 5e6;
+/// Larger transfers are bound by bandwidth, which a second request would only consume.
+const HEDGED_BYTES_MAX: u64 = 4 << 20;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Method {
+    Get,
+    List,
+    Put,
+    Delete,
+}
+
+impl Method {
+    fn get_name(self) -> &'static str {
+        match self {
+            Self::Get => "GET",
+            Self::List => "LIST",
+            Self::Put => "PUT",
+            Self::Delete => "DELETE",
+        }
+    }
+}
+
+/// One logical request, which may take several attempts.
+#[derive(Clone, Copy)]
+pub(crate) struct Request<'a> {
+    pub client: &'a ObjectClient,
+    pub method: Method,
+    pub path: &'a Path,
+    pub byte_count: u64,
+    pub is_hedged: bool,
+    pub deadline: Instant,
+}
+
+impl ObjectClient {
+    pub(crate) fn start_request<'a>(&'a self, method: Method, path: &'a Path) -> Request<'a> {
+        Request {
+            client: self,
+            method,
+            path,
+            byte_count: 0,
+            is_hedged: method != Method::Delete,
+            deadline: Instant::now() + self.timeout,
+        }
+    }
+}
+
+impl Request<'_> {
+    /// Runs `attempt` until it succeeds, fails permanently or the deadline passes. `attempt` maps
+    /// the statuses that are answers (404, 412) to `Ok`.
+    pub async fn send<T, F>(self, attempt: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
+        let started_at = Instant::now();
+        let mut last_error = "no response".to_owned();
+        let result = timeout_at(self.deadline, self.retry(&attempt, &mut last_error)).await;
+        metrics::histogram!("bunting_object_store_request_seconds", &self.get_labels())
+            .record(started_at.elapsed());
+        result.unwrap_or_else(|_| {
+            Err(Error::Unavailable {
+                method: self.method.get_name(),
+                key: self.path.to_string(),
+                timeout: self.client.timeout,
+                last_error,
+            })
+        })
+    }
+
+    async fn retry<T, F>(self, attempt: &impl Fn() -> F, last_error: &mut String) -> Result<T>
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
+        let permits = match self.method {
+            Method::Get | Method::List => &self.client.shared.read_permits,
+            Method::Put | Method::Delete => &self.client.shared.write_permits,
+        };
+        let mut backoff = BACKOFF_MIN;
+        let mut attempt_timeout =
+            ATTEMPT_TIMEOUT + self.get_transfer_time(SLOWEST_BYTES_PER_SECOND);
+        loop {
+            let permit = permits.acquire().await;
+            *last_error = match timeout(attempt_timeout, self.hedge(attempt)).await {
+                Ok(Ok(value)) => return Ok(value),
+                Ok(Err(error)) if is_permanent(&error) => {
+                    return Err(Error::Rejected {
+                        key: self.path.to_string(),
+                        message: error.to_string(),
+                    });
+                }
+                Ok(Err(error)) => error.to_string(),
+                Err(_) => {
+                    attempt_timeout *= 2;
+                    "the attempt timed out".to_owned()
+                }
+            };
+            drop(permit);
+            tracing::debug!(key = %self.path, error = last_error, "object store attempt failed");
+            metrics::counter!("bunting_object_store_errors_total", &self.get_labels()).increment(1);
+            sleep(backoff.mul_f64(rand::random_range(0.5..1.5))).await;
+            backoff = (backoff * 2).min(BACKOFF_MAX);
+        }
+    }
+
+    /// Starts a second attempt if the first is slow, and returns the first success.
+    async fn hedge<T, F>(self, attempt: &impl Fn() -> F) -> object_store::Result<T>
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
+        let shared = &self.client.shared;
+        let start_attempt = || {
+            metrics::counter!("bunting_object_store_requests_total", &self.get_labels())
+                .increment(1);
+            Box::pin(attempt())
+        };
+        let mut first = start_attempt();
+        let is_hedged = self.is_hedged && self.byte_count <= HEDGED_BYTES_MAX;
+        let Some(hedge_delay) = shared.hedge_delay.filter(|_| is_hedged) else {
+            return first.await;
+        };
+        let hedge_delay = hedge_delay + self.get_transfer_time(EXPECTED_BYTES_PER_SECOND);
+        if let Ok(result) = timeout(hedge_delay, &mut first).await {
+            return result;
+        }
+        let Ok(_permit) = shared.hedge_permits.try_acquire() else {
+            return first.await;
+        };
+        metrics::counter!("bunting_object_store_hedges_total", &self.get_labels()).increment(1);
+        let (Either::Left((result, other)) | Either::Right((result, other))) =
+            pin!(select(first, start_attempt())).await;
+        match result {
+            Ok(value) => Ok(value),
+            Err(_) => other.await,
+        }
+    }
+
+    fn get_transfer_time(&self, bytes_per_second: f64) -> Duration {
+        Duration::from_secs_f64(self.byte_count as f64 / bytes_per_second)
+    }
+
+    pub fn record_bytes(&self, byte_count: usize) {
+        metrics::counter!("bunting_object_store_bytes_total", &self.get_labels())
+            .increment(byte_count as u64);
+    }
+
+    fn get_labels(&self) -> [(&'static str, metrics::SharedString); 2] {
+        let prefix = self.path.as_ref().split('/').next().unwrap_or_default();
+        [
+            ("method", self.method.get_name().into()),
+            ("prefix", prefix.to_owned().into()),
+        ]
+    }
+}
+
+fn is_permanent(error: &object_store::Error) -> bool {
+    use object_store::Error as StoreError;
+    matches!(
+        error,
+        StoreError::NotFound { .. }
+            | StoreError::InvalidPath { .. }
+            | StoreError::NotSupported { .. }
+            | StoreError::NotImplemented { .. }
+            | StoreError::PermissionDenied { .. }
+            | StoreError::Unauthenticated { .. }
+    ) || is_missing_bucket(error)
+}
+
+/// S3 answers 404 for a missing bucket too, which must not be read as an absent key.
+pub(crate) fn is_missing_bucket(error: &object_store::Error) -> bool {
+    error.to_string().contains("<Code>NoSuchBucket</Code>")
+}
+
+/// Maps a 404 for the key to `None`.
+pub(crate) fn map_absence<T>(result: object_store::Result<T>) -> object_store::Result<Option<T>> {
+    match result {
+        Ok(value) => Ok(Some(value)),
+        Err(error @ object_store::Error::NotFound { .. }) if !is_missing_bucket(&error) => Ok(None),
+        Err(error) => Err(error),
+    }
+}
