@@ -1,0 +1,321 @@
+//! The structure of one record: header, block references and main data.
+
+use crate::{DecodeError, FieldReader};
+use smallvec::SmallVec;
+use types::{Fork, Lsn, PAGE_BYTES, RelationId, Timestamp};
+
+pub const RECORD_HEADER_BYTES: usize = 24;
+pub const DEFAULT_TABLESPACE: u32 = 1663;
+pub const GLOBAL_TABLESPACE: u32 = 1664;
+
+pub(crate) const CHECKSUM_OFFSET: usize = 20;
+const BLOCK_ID_MAX: u8 = 32;
+pub(crate) const TAG_TOP_LEVEL_XID: u8 = 252;
+const TAG_ORIGIN: u8 = 253;
+pub(crate) const TAG_LONG_MAIN_DATA: u8 = 254;
+pub(crate) const TAG_SHORT_MAIN_DATA: u8 = 255;
+
+pub(crate) const BLOCK_HAS_IMAGE: u8 = 0x10;
+pub(crate) const BLOCK_HAS_DATA: u8 = 0x20;
+pub(crate) const BLOCK_WILL_INITIALIZE: u8 = 0x40;
+const BLOCK_SAME_RELATION: u8 = 0x80;
+
+pub(crate) const IMAGE_HAS_HOLE: u8 = 0x01;
+pub(crate) const IMAGE_APPLY: u8 = 0x02;
+
+/// Values of [`Record::info`] for [`ResourceManager::Xlog`].
+pub mod xlog_info {
+    pub const CHECKPOINT_SHUTDOWN: u8 = 0x00;
+    pub const CHECKPOINT_ONLINE: u8 = 0x10;
+    pub const NOOP: u8 = 0x20;
+    pub const NEXT_OID: u8 = 0x30;
+    pub const SWITCH: u8 = 0x40;
+    pub const BACKUP_END: u8 = 0x50;
+    pub const PARAMETER_CHANGE: u8 = 0x60;
+    pub const RESTORE_POINT: u8 = 0x70;
+    pub const FULL_PAGE_WRITES_CHANGE: u8 = 0x80;
+    pub const END_OF_RECOVERY: u8 = 0x90;
+    pub const PAGE_IMAGE_FOR_HINT: u8 = 0xA0;
+    pub const PAGE_IMAGE: u8 = 0xB0;
+    pub const OVERWRITE_CONTINUATION: u8 = 0xD0;
+}
+
+macro_rules! define_resource_managers {
+    ($($name:ident),*) => {
+        /// The built-in resource managers. Discriminants are PostgreSQL's IDs.
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub enum ResourceManager { #[default] $($name),* }
+
+        impl ResourceManager {
+            pub const ALL: &[Self] = &[$(Self::$name),*];
+        }
+    };
+}
+
+define_resource_managers! {
+    Xlog, Transaction, Storage, Clog, Database, Tablespace, Multixact, RelationMap, Standby, Heap2,
+    Heap, Btree, Hash, Gin, Gist, Sequence, SpGist, Brin, CommitTimestamp, ReplicationOrigin,
+    Generic, LogicalMessage
+}
+
+/// A record whose checksum and structure are valid.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Record<'a> {
+    pub start_lsn: Lsn,
+    /// The record boundary that follows this record.
+    pub end_lsn: Lsn,
+    /// The start of the preceding record.
+    pub previous_lsn: Lsn,
+    /// The transaction or subtransaction that wrote the record, or 0.
+    pub xid: u32,
+    /// With `wal_level=logical`, present in a subtransaction's first record.
+    pub top_level_xid: Option<u32>,
+    pub resource_manager: ResourceManager,
+    /// The resource manager's half of `xl_info`; the low four bits are zero.
+    pub info: u8,
+    /// In ascending order of `id`.
+    pub blocks: SmallVec<[BlockReference<'a>; 2]>,
+    pub main_data: &'a [u8],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockReference<'a> {
+    /// Identifies the block's role in the record.
+    pub id: u8,
+    pub tablespace: u32,
+    pub relation: RelationId,
+    pub fork: Fork,
+    pub block_number: u32,
+    /// Redo does not depend on the page's earlier contents.
+    pub will_initialize: bool,
+    pub image: Option<PageImage<'a>>,
+    pub data: &'a [u8],
+}
+
+/// A page with a run of zeros, the hole, removed from its middle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PageImage<'a> {
+    pub before_hole: &'a [u8],
+    pub after_hole: &'a [u8],
+    /// False for an image that only `wal_consistency_checking` added.
+    pub replaces_redo: bool,
+}
+
+impl PageImage<'_> {
+    pub fn copy_to_page(&self, page: &mut [u8; PAGE_BYTES]) {
+        let hole = self.before_hole.len()..PAGE_BYTES - self.after_hole.len();
+        page[..hole.start].copy_from_slice(self.before_hole);
+        page[hole.end..].copy_from_slice(self.after_hole);
+        page[hole].fill(0);
+    }
+}
+
+impl<'a> Record<'a> {
+    pub fn get_block(&self, id: u8) -> Option<&BlockReference<'a>> {
+        self.blocks.iter().find(|block| block.id == id)
+    }
+
+    /// Returns the timestamp of a commit record, and `None` for any other record.
+    pub fn get_commit_time(&self) -> Option<Timestamp> {
+        if !is_commit(self.resource_manager as u8, self.info) {
+            return None;
+        }
+        let microseconds = FieldReader::new(self.main_data).read_i64().ok()?;
+        Some(Timestamp::from_postgres(microseconds))
+    }
+
+    /// Parses a contiguous record, header included, without verifying its checksum.
+    #[inline]
+    pub fn parse(bytes: &'a [u8], start_lsn: Lsn, end_lsn: Lsn) -> Result<Self, DecodeError> {
+        let mut fields = FieldReader::new(bytes);
+        fields.skip_bytes(4)?;
+        let xid = fields.read_u32()?;
+        let previous_lsn = Lsn(fields.read_u64()?);
+        let [info, manager_id, ..] = fields.read_array::<8>()?;
+        let resource_manager = *ResourceManager::ALL
+            .get(usize::from(manager_id))
+            .ok_or(DecodeError::UnknownResourceManager(manager_id))?;
+        let mut record = Self {
+            start_lsn,
+            end_lsn,
+            previous_lsn,
+            xid,
+            top_level_xid: None,
+            resource_manager,
+            info: info & 0xF0,
+            blocks: SmallVec::new(),
+            main_data: &[],
+        };
+        record.parse_body(fields)?;
+        Ok(record)
+    }
+
+    /// The body is a list of headers followed by their payloads in the same order. The list ends
+    /// at the main data's header, or where the described payloads fill the rest of the record.
+    #[inline]
+    fn parse_body(&mut self, mut fields: FieldReader<'a>) -> Result<(), DecodeError> {
+        let mut block_lengths = SmallVec::<[PayloadLengths; 8]>::new();
+        let mut expected = 0;
+        while fields.get_remaining().len() > expected {
+            match fields.read_u8()? {
+                TAG_ORIGIN => fields.skip_bytes(2)?,
+                TAG_TOP_LEVEL_XID => self.top_level_xid = Some(fields.read_u32()?),
+                tag @ (TAG_SHORT_MAIN_DATA | TAG_LONG_MAIN_DATA) => {
+                    expected += read_main_data_length(tag, &mut fields)?;
+                    break;
+                }
+                id => {
+                    let (block, lengths) = parse_block_header(id, &mut fields, self.blocks.last())?;
+                    expected += usize::from(lengths.image) + usize::from(lengths.data);
+                    self.blocks.push(block);
+                    block_lengths.push(lengths);
+                }
+            }
+        }
+        let actual = fields.get_remaining().len();
+        if actual != expected {
+            return Err(DecodeError::PayloadLengthMismatch { actual, expected });
+        }
+        for (block, lengths) in self.blocks.iter_mut().zip(&block_lengths) {
+            if let Some(image) = &mut block.image {
+                let bytes = fields.read_bytes(lengths.image.into())?;
+                (image.before_hole, image.after_hole) = bytes.split_at(lengths.hole_offset.into());
+            }
+            block.data = fields.read_bytes(lengths.data.into())?;
+        }
+        self.main_data = fields.read_remaining();
+        Ok(())
+    }
+}
+
+/// Matches both COMMIT and COMMIT PREPARED.
+pub(crate) fn is_commit(manager_id: u8, info: u8) -> bool {
+    manager_id == ResourceManager::Transaction as u8 && matches!(info & 0x70, 0x00 | 0x30)
+}
+
+pub(crate) fn is_switch(manager_id: u8, info: u8) -> bool {
+    manager_id == ResourceManager::Xlog as u8 && info & 0xF0 == xlog_info::SWITCH
+}
+
+pub(crate) fn compute_checksum(record: &[u8]) -> u32 {
+    let body_checksum = crc32c::crc32c(&record[RECORD_HEADER_BYTES..]);
+    crc32c::crc32c_append(body_checksum, &record[..CHECKSUM_OFFSET])
+}
+
+fn read_main_data_length(tag: u8, fields: &mut FieldReader) -> Result<usize, DecodeError> {
+    Ok(match tag {
+        TAG_SHORT_MAIN_DATA => fields.read_u8()?.into(),
+        _ => fields.read_u32()? as usize,
+    })
+}
+
+/// Advances `fields`, the body of a record without block references, to its main data.
+pub(crate) fn skip_to_main_data(fields: &mut FieldReader) -> Result<(), DecodeError> {
+    loop {
+        match fields.read_u8()? {
+            TAG_ORIGIN => fields.skip_bytes(2)?,
+            TAG_TOP_LEVEL_XID => fields.skip_bytes(4)?,
+            tag @ (TAG_SHORT_MAIN_DATA | TAG_LONG_MAIN_DATA) => {
+                return read_main_data_length(tag, fields).map(drop);
+            }
+            id => {
+                let problem = "no meaning in this record type";
+                return Err(DecodeError::InvalidBlock { id, problem });
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct PayloadLengths {
+    image: u16,
+    hole_offset: u16,
+    data: u16,
+}
+
+/// Returns a reference whose slices are still empty, and their lengths.
+#[inline]
+fn parse_block_header<'a>(
+    id: u8,
+    fields: &mut FieldReader,
+    previous: Option<&BlockReference>,
+) -> Result<(BlockReference<'a>, PayloadLengths), DecodeError> {
+    let reject = |problem| DecodeError::InvalidBlock { id, problem };
+    if id > BLOCK_ID_MAX || previous.is_some_and(|previous| previous.id >= id) {
+        return Err(reject("an ID that is out of range or out of order"));
+    }
+    let flags = fields.read_u8()?;
+    let fork = match flags & 0x0F {
+        0 => Fork::Main,
+        1 => Fork::FreeSpaceMap,
+        2 => Fork::VisibilityMap,
+        3 => Fork::Init,
+        _ => return Err(reject("an unknown fork number")),
+    };
+    let mut lengths = PayloadLengths {
+        data: fields.read_u16()?,
+        ..PayloadLengths::default()
+    };
+    if (flags & BLOCK_HAS_DATA != 0) != (lengths.data > 0) {
+        return Err(reject("a data flag that contradicts its data length"));
+    }
+    let image = match flags & BLOCK_HAS_IMAGE {
+        0 => None,
+        _ => Some(parse_image_header(id, fields, &mut lengths)?),
+    };
+    let (tablespace, relation) = if flags & BLOCK_SAME_RELATION != 0 {
+        let previous = previous.ok_or(reject("no preceding block to take its relation from"))?;
+        (previous.tablespace, previous.relation)
+    } else {
+        let tablespace = fields.read_u32()?;
+        let relation = RelationId {
+            database: fields.read_u32()?,
+            file_number: fields.read_u32()?,
+        };
+        (tablespace, relation)
+    };
+    let block_number = fields.read_u32()?;
+    if block_number == u32::MAX {
+        return Err(reject("the invalid block number"));
+    }
+    let block = BlockReference {
+        id,
+        tablespace,
+        relation,
+        fork,
+        block_number,
+        will_initialize: flags & BLOCK_WILL_INITIALIZE != 0,
+        image,
+        data: &[],
+    };
+    Ok((block, lengths))
+}
+
+fn parse_image_header<'a>(
+    id: u8,
+    fields: &mut FieldReader,
+    lengths: &mut PayloadLengths,
+) -> Result<PageImage<'a>, DecodeError> {
+    lengths.image = fields.read_u16()?;
+    lengths.hole_offset = fields.read_u16()?;
+    let flags = fields.read_u8()?;
+    if flags & !(IMAGE_HAS_HOLE | IMAGE_APPLY) != 0 {
+        return Err(DecodeError::CompressedImage(id));
+    }
+    let is_valid = match flags & IMAGE_HAS_HOLE {
+        0 => usize::from(lengths.image) == PAGE_BYTES && lengths.hole_offset == 0,
+        _ => {
+            usize::from(lengths.image) < PAGE_BYTES
+                && (1..=lengths.image).contains(&lengths.hole_offset)
+        }
+    };
+    if !is_valid {
+        let problem = "an image whose length and hole do not form a page";
+        return Err(DecodeError::InvalidBlock { id, problem });
+    }
+    Ok(PageImage {
+        before_hole: &[],
+        after_hole: &[],
+        replaces_redo: flags & IMAGE_APPLY != 0,
+    })
+}
