@@ -1,0 +1,155 @@
+//! The compute host's end of the channel.
+
+use crate::layout::{Mapping, RING_BYTES, Shared, WAITER_COUNT_MAX, get_boot_time_nanoseconds};
+use rustix::{
+    event::EventfdFlags,
+    fs::{MemfdFlags, SealFlags},
+};
+use std::{
+    io,
+    os::fd::{AsFd, BorrowedFd, OwnedFd},
+    slice,
+    sync::{Mutex, atomic::Ordering::SeqCst},
+    time::Duration,
+};
+
+pub struct HostEnd {
+    shared: Mapping,
+    memory: OwnedFd,
+    wakeup: OwnedFd,
+    /// Orders `set_lease` against `revoke_lease`.
+    is_lease_revoked: Mutex<bool>,
+}
+
+/// What keeps a compute from suspending.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Activity {
+    pub client_count: u32,
+    pub autovacuum_count: u32,
+    /// Counts from the creation of the channel if no client has disconnected.
+    pub time_since_disconnect: Duration,
+}
+
+impl HostEnd {
+    /// Creates a channel for an instance whose log is durable up to, and continues at, `start_lsn`.
+    pub fn create(start_lsn: u64) -> io::Result<Self> {
+        let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+        let memory = rustix::fs::memfd_create("bunting-commit", flags)?;
+        rustix::fs::ftruncate(&memory, size_of::<Shared>() as u64)?;
+        rustix::fs::fcntl_add_seals(&memory, SealFlags::SHRINK | SealFlags::GROW)?;
+        let shared = Mapping::new(&memory)?;
+        shared.published_lsn.store(start_lsn, SeqCst);
+        shared.consumed_lsn.store(start_lsn, SeqCst);
+        shared.durable_lsn.store(start_lsn, SeqCst);
+        (shared.control.last_disconnect_time).store(get_boot_time_nanoseconds(), SeqCst);
+        Ok(Self {
+            shared,
+            memory,
+            wakeup: rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
+            is_lease_revoked: Mutex::new(false),
+        })
+    }
+
+    pub fn get_memory_descriptor(&self) -> BorrowedFd<'_> {
+        self.memory.as_fd()
+    }
+
+    /// The eventfd. An edge-triggered poller need not read it: every write is a new edge.
+    pub fn get_wakeup_descriptor(&self) -> BorrowedFd<'_> {
+        self.wakeup.as_fd()
+    }
+
+    /// Asks for one wake-up at the next event. Check for work after this call and before sleeping.
+    pub fn arm_wakeup(&self) {
+        self.shared.is_wakeup_armed.store(true, SeqCst);
+    }
+
+    pub fn get_unread_byte_count(&self) -> usize {
+        let published_lsn = self.shared.published_lsn.load(SeqCst);
+        let byte_count = published_lsn.saturating_sub(self.shared.consumed_lsn.load(SeqCst));
+        byte_count.min(RING_BYTES as u64) as usize
+    }
+
+    /// Passes the next published bytes, at most `byte_count_max`, to `consume` and frees their
+    /// space. Returns their count. Only one thread may call this.
+    pub fn read_wal(&self, byte_count_max: usize, mut consume: impl FnMut(&[u8])) -> usize {
+        let byte_count = self.get_unread_byte_count().min(byte_count_max);
+        let start_lsn = self.shared.consumed_lsn.load(SeqCst);
+        let end_lsn = start_lsn.saturating_add(byte_count as u64);
+        for (address, length) in self.shared.get_ring_parts(start_lsn..end_lsn) {
+            // SAFETY: the part lies inside the ring. PostgreSQL does not change published bytes
+            // until `consumed_lsn` has passed them.
+            consume(unsafe { slice::from_raw_parts(address, length) });
+        }
+        self.shared.consumed_lsn.store(end_lsn, SeqCst);
+        let control = &self.shared.control;
+        if control.is_space_requested.load(SeqCst) && control.is_space_requested.swap(false, SeqCst)
+        {
+            control.space_event.notify_all();
+        }
+        byte_count
+    }
+
+    /// Publishes the quorum's commit position, and wakes the backends that it satisfies.
+    pub fn set_durable_lsn(&self, durable_lsn: u64) {
+        self.shared.durable_lsn.fetch_max(durable_lsn, SeqCst);
+        let waiter_count = self.shared.control.waiter_count.load(SeqCst) as usize;
+        for waiter in &self.shared.waiters[..waiter_count.min(WAITER_COUNT_MAX)] {
+            let lsn = waiter.lsn.load(SeqCst);
+            if (1..=durable_lsn).contains(&lsn)
+                && waiter.lsn.compare_exchange(lsn, 0, SeqCst, SeqCst).is_ok()
+            {
+                waiter.event.notify_all();
+            }
+        }
+    }
+
+    /// Returns true from a request for a lease until the next `set_lease`.
+    pub fn is_lease_requested(&self) -> bool {
+        self.shared.control.is_lease_requested.load(SeqCst)
+    }
+
+    /// Lets PostgreSQL serve until `expiry`, in nanoseconds on `CLOCK_BOOTTIME`. A request in the
+    /// second half of that time asks for a renewal. Has no effect after `revoke_lease`.
+    pub fn set_lease(&self, expiry: u64) {
+        let is_revoked = self
+            .is_lease_revoked
+            .lock()
+            .expect("lock must not be poisoned");
+        if *is_revoked {
+            return;
+        }
+        let control = &self.shared.control;
+        let remaining = expiry.saturating_sub(get_boot_time_nanoseconds());
+        control.lease_expiry.store(expiry, SeqCst);
+        control
+            .lease_renewal_time
+            .store(expiry - remaining / 2, SeqCst);
+        control.is_lease_requested.store(false, SeqCst);
+        control.lease_event.notify_all();
+    }
+
+    /// No request that arrives after this call is ever served.
+    pub fn revoke_lease(&self) {
+        let mut is_revoked = self
+            .is_lease_revoked
+            .lock()
+            .expect("lock must not be poisoned");
+        *is_revoked = true;
+        self.shared.control.lease_renewal_time.store(0, SeqCst);
+        self.shared.control.lease_expiry.store(0, SeqCst);
+    }
+
+    pub fn get_activity(&self) -> Activity {
+        let control = &self.shared.control;
+        // A client records its disconnect time before it lowers the count.
+        let client_count = control.client_count.load(SeqCst);
+        let disconnect_time = control.last_disconnect_time.load(SeqCst);
+        let elapsed = get_boot_time_nanoseconds().saturating_sub(disconnect_time);
+        Activity {
+            client_count,
+            autovacuum_count: control.autovacuum_count.load(SeqCst),
+            time_since_disconnect: Duration::from_nanos(elapsed),
+        }
+    }
+}

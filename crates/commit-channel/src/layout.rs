@@ -1,0 +1,181 @@
+//! The contents of the shared memory, and the system calls that both ends use.
+
+use rustix::{
+    mm::{MapFlags, ProtFlags},
+    thread::futex,
+    time::{ClockId, Timespec},
+};
+use std::{
+    cell::UnsafeCell,
+    io,
+    ops::{Deref, Range},
+    os::fd::AsFd,
+    ptr::{self, NonNull},
+    sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst},
+    time::Duration,
+};
+
+/// 25 ms of log at 80 MB/s. The host drains the ring into its own buffers.
+pub(crate) const RING_BYTES: usize = 2 << 20;
+
+/// Bounds PostgreSQL's backend IDs, and so `max_connections`.
+pub const WAITER_COUNT_MAX: usize = 16_384;
+
+/// Invariant: `consumed_lsn <= published_lsn <= consumed_lsn + RING_BYTES`.
+///
+/// Each wake-up is a pair of sequentially consistent "store mine, then load yours" sequences, so
+/// at least one side sees the other.
+#[repr(C)]
+pub(crate) struct Shared {
+    /// The ring holds final WAL below this position, which may lie inside a record.
+    pub published_lsn: CacheLine<AtomicU64>,
+    /// Set by the host before it sleeps. Whoever clears it writes to the eventfd.
+    pub is_wakeup_armed: CacheLine<AtomicBool>,
+    /// The host has copied the ring below this position.
+    pub consumed_lsn: CacheLine<AtomicU64>,
+    /// A quorum of log nodes has committed the log below this position.
+    pub durable_lsn: CacheLine<AtomicU64>,
+    pub control: CacheLine<Control>,
+    /// Indexed by backend ID.
+    pub waiters: [Waiter; WAITER_COUNT_MAX],
+    /// The byte at LSN `n` has index `n % RING_BYTES`.
+    ring: UnsafeCell<[u8; RING_BYTES]>,
+}
+
+/// Fields that change a few times per second at most.
+#[repr(C)]
+pub(crate) struct Control {
+    /// On `CLOCK_BOOTTIME`, in nanoseconds.
+    pub lease_expiry: AtomicU64,
+    /// A request that arrives after this instant asks for a renewal.
+    pub lease_renewal_time: AtomicU64,
+    pub is_lease_requested: AtomicBool,
+    pub lease_event: Event,
+    pub is_space_requested: AtomicBool,
+    pub space_event: Event,
+    /// One more than the highest index of `waiters` ever used.
+    pub waiter_count: AtomicU32,
+    pub client_count: AtomicU32,
+    pub autovacuum_count: AtomicU32,
+    /// When a client last disconnected, on `CLOCK_BOOTTIME`, in nanoseconds.
+    pub last_disconnect_time: AtomicU64,
+}
+
+#[repr(C)]
+pub(crate) struct Waiter {
+    /// The position that the backend waits for, or zero.
+    pub lsn: AtomicU64,
+    pub event: Event,
+}
+
+#[repr(C, align(128))]
+pub(crate) struct CacheLine<T>(T);
+
+impl<T> Deref for CacheLine<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+/// A futex word that counts notifications.
+#[repr(transparent)]
+pub(crate) struct Event(AtomicU32);
+
+impl Event {
+    pub fn notify_all(&self) {
+        self.0.fetch_add(1, SeqCst);
+        // Waking fails only for an invalid address.
+        let _ = futex::wake(&self.0, futex::Flags::empty(), i32::MAX as u32);
+    }
+
+    /// Returns true if `is_ready` holds. Otherwise sleeps until a notification, a signal or the
+    /// timeout, and returns false.
+    pub fn wait_once(&self, timeout: Option<Duration>, is_ready: impl FnOnce() -> bool) -> bool {
+        let notification_count = self.0.load(SeqCst);
+        if is_ready() {
+            return true;
+        }
+        let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
+        // The caller checks its condition again after every outcome.
+        let _ = futex::wait(
+            &self.0,
+            futex::Flags::empty(),
+            notification_count,
+            timeout.as_ref(),
+        );
+        false
+    }
+}
+
+impl Shared {
+    /// Returns the one or two contiguous parts of the ring that hold `range`.
+    pub fn get_ring_parts(&self, range: Range<u64>) -> [(*mut u8, usize); 2] {
+        let length = (range.end - range.start) as usize;
+        assert!(length <= RING_BYTES, "range must not exceed RING_BYTES");
+        let index = range.start as usize % RING_BYTES;
+        let first_length = length.min(RING_BYTES - index);
+        let ring = self.ring.get().cast::<u8>();
+        [
+            (ring.wrapping_add(index), first_length),
+            (ring, length - first_length),
+        ]
+    }
+}
+
+/// One process's mapping of a [`Shared`].
+pub(crate) struct Mapping(NonNull<Shared>);
+
+// SAFETY: `Shared` consists of atomics and of the ring, whose accesses those atomics order.
+unsafe impl Send for Mapping {}
+// SAFETY: as for `Send`.
+unsafe impl Sync for Mapping {}
+
+impl Mapping {
+    pub fn new(memory: impl AsFd) -> io::Result<Self> {
+        let length = size_of::<Shared>();
+        if rustix::fs::fstat(&memory)?.st_size != length as i64 {
+            return Err(io::Error::other(
+                "the commit channel has an unexpected size",
+            ));
+        }
+        let protection = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: a new mapping aliases no Rust object, and all zeros are a valid `Shared`.
+        let address = unsafe {
+            rustix::mm::mmap(
+                ptr::null_mut(),
+                length,
+                protection,
+                MapFlags::SHARED,
+                memory,
+                0,
+            )?
+        };
+        Ok(Self(
+            NonNull::new(address.cast()).expect("mmap must not return null"),
+        ))
+    }
+}
+
+impl Deref for Mapping {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        // SAFETY: the memory stays mapped until `drop`, and its size is sealed.
+        unsafe { self.0.as_ref() }
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: no reference into the mapping outlives `self`.
+        let _ = unsafe { rustix::mm::munmap(self.0.as_ptr().cast(), size_of::<Shared>()) };
+    }
+}
+
+/// Reads `CLOCK_BOOTTIME`, which cannot be set and keeps running while the machine is suspended.
+pub fn get_boot_time_nanoseconds() -> u64 {
+    let time = rustix::time::clock_gettime(ClockId::Boottime);
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}

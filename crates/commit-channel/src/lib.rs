@@ -1,0 +1,27 @@
+//! The shared memory through which PostgreSQL hands its WAL to the compute host, and learns which
+//! part is durable and whether it may serve requests.
+//!
+//! The host creates one [`HostEnd`] per PostgreSQL instance. The postmaster inherits two
+//! descriptors and maps a [`PostgresEnd`], which its children inherit. PostgreSQL wakes the host
+//! through an eventfd, and the host wakes PostgreSQL processes through futexes.
+//!
+//! The host never uses a value from this memory as an index or a length without bounding it.
+
+#![allow(unsafe_code)]
+
+mod host;
+mod layout;
+mod postgres;
+
+pub use host::{Activity, HostEnd};
+pub use layout::{WAITER_COUNT_MAX, get_boot_time_nanoseconds};
+pub use postgres::{PostgresEnd, ProcessKind};
+
+/// Holds the numbers of the inherited memory and eventfd descriptors, separated by a comma.
+pub const DESCRIPTORS_VARIABLE: &str = "BUNTING_COMMIT_DESCRIPTORS";
+
+/// The directory, relative to the data directory, of the only socket that admits a superuser.
+pub const OPERATOR_SOCKET_DIRECTORY: &str = "operator";
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,146 @@
+//! PostgreSQL's end of the channel. Nothing here allocates or calls an interposed libc function.
+
+use crate::layout::{Mapping, RING_BYTES, get_boot_time_nanoseconds};
+use std::{
+    io,
+    os::fd::{AsFd, OwnedFd},
+    ptr,
+    sync::atomic::{AtomicU32, Ordering::SeqCst},
+    time::Duration,
+};
+
+const WAL_PAGE_BYTES: u64 = 8192;
+
+/// A writer that does not commit wakes the host once this much is unread.
+const BATCH_BYTES: u64 = RING_BYTES as u64 / 8;
+
+pub struct PostgresEnd {
+    shared: Mapping,
+    wakeup: OwnedFd,
+}
+
+/// The processes that keep a compute from suspending.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProcessKind {
+    Client,
+    Autovacuum,
+}
+
+impl PostgresEnd {
+    pub fn open(memory: impl AsFd, wakeup: OwnedFd) -> io::Result<Self> {
+        let shared = Mapping::new(memory)?;
+        Ok(Self { shared, wakeup })
+    }
+
+    /// Copies whole WAL pages that start at `start_lsn` into the ring, blocking while it is full.
+    ///
+    /// The caller holds `WALWriteLock`. Every page but the last is final and gets published. The
+    /// last can hold half-inserted records, so only `publish_wal` releases bytes from it.
+    pub fn write_wal(&self, start_lsn: u64, pages: &[u8]) {
+        let end_lsn = start_lsn + pages.len() as u64;
+        let last_page_lsn = end_lsn.saturating_sub(WAL_PAGE_BYTES);
+        let mut lsn = start_lsn.max(self.shared.published_lsn.load(SeqCst));
+        while lsn < end_lsn {
+            let batch_end_lsn = end_lsn.min(lsn + BATCH_BYTES);
+            self.wait_for_space(batch_end_lsn);
+            let mut source = &pages[(lsn - start_lsn) as usize..];
+            for (address, length) in self.shared.get_ring_parts(lsn..batch_end_lsn) {
+                // SAFETY: the part lies inside the ring, and the host has consumed its old bytes.
+                unsafe { ptr::copy_nonoverlapping(source[..length].as_ptr(), address, length) };
+                source = &source[length..];
+            }
+            lsn = batch_end_lsn;
+            let final_lsn = lsn.min(last_page_lsn);
+            self.shared.published_lsn.fetch_max(final_lsn, SeqCst);
+            if final_lsn.saturating_sub(self.shared.consumed_lsn.load(SeqCst)) >= BATCH_BYTES {
+                self.wake_host();
+            }
+        }
+    }
+
+    fn wait_for_space(&self, end_lsn: u64) {
+        let control = &self.shared.control;
+        let has_space = || end_lsn <= self.shared.consumed_lsn.load(SeqCst) + RING_BYTES as u64;
+        while !has_space() {
+            control.space_event.wait_once(None, || {
+                control.is_space_requested.store(true, SeqCst);
+                self.wake_host();
+                has_space()
+            });
+        }
+    }
+
+    /// Lets the host ship the log up to `flush_lsn`, which `write_wal` has already received.
+    pub fn publish_wal(&self, flush_lsn: u64) {
+        let published_lsn = self.shared.published_lsn.fetch_max(flush_lsn, SeqCst);
+        if published_lsn.max(flush_lsn) > self.shared.consumed_lsn.load(SeqCst) {
+            self.wake_host();
+        }
+    }
+
+    fn wake_host(&self) {
+        let is_armed = &self.shared.is_wakeup_armed;
+        if is_armed.load(SeqCst) && is_armed.swap(false, SeqCst) {
+            // Adding to an eventfd fails only when its 64-bit counter is full.
+            let _ = rustix::io::write(&self.wakeup, &1u64.to_ne_bytes());
+        }
+    }
+
+    pub fn get_durable_lsn(&self) -> u64 {
+        self.shared.durable_lsn.load(SeqCst)
+    }
+
+    /// Blocks until a quorum has committed the published position `lsn`. Signals do not end the
+    /// wait. No two live processes may share a `waiter_index`.
+    pub fn wait_until_durable(&self, waiter_index: usize, lsn: u64) {
+        let waiter = &self.shared.waiters[waiter_index];
+        let waiter_count = &self.shared.control.waiter_count;
+        if waiter_count.load(SeqCst) as usize <= waiter_index {
+            waiter_count.fetch_max(waiter_index as u32 + 1, SeqCst);
+        }
+        waiter.lsn.store(lsn, SeqCst);
+        while !waiter
+            .event
+            .wait_once(None, || self.get_durable_lsn() >= lsn)
+        {}
+        waiter.lsn.store(0, SeqCst);
+    }
+
+    /// Returns whether the lease is valid now, and asks for a renewal if one is due.
+    pub fn check_lease(&self) -> bool {
+        let control = &self.shared.control;
+        let now = get_boot_time_nanoseconds();
+        if now < control.lease_renewal_time.load(SeqCst) {
+            return true;
+        }
+        if !control.is_lease_requested.load(SeqCst) {
+            control.is_lease_requested.store(true, SeqCst);
+            self.wake_host();
+        }
+        now < control.lease_expiry.load(SeqCst)
+    }
+
+    /// Like `check_lease`, but on failure sleeps until a renewal, a signal or `timeout`.
+    pub fn wait_for_lease(&self, timeout: Duration) -> bool {
+        let event = &self.shared.control.lease_event;
+        event.wait_once(Some(timeout), || self.check_lease())
+    }
+
+    pub fn register_process(&self, kind: ProcessKind) {
+        self.get_process_count(kind).fetch_add(1, SeqCst);
+    }
+
+    pub fn unregister_process(&self, kind: ProcessKind) {
+        if kind == ProcessKind::Client {
+            (self.shared.control.last_disconnect_time).store(get_boot_time_nanoseconds(), SeqCst);
+        }
+        self.get_process_count(kind).fetch_sub(1, SeqCst);
+    }
+
+    fn get_process_count(&self, kind: ProcessKind) -> &AtomicU32 {
+        match kind {
+            ProcessKind::Client => &self.shared.control.client_count,
+            ProcessKind::Autovacuum => &self.shared.control.autovacuum_count,
+        }
+    }
+}
