@@ -1,0 +1,110 @@
+//! The committed log of every branch, in the object store.
+//!
+//! An object holds the WAL of one LSN range, and both ends of the range are record boundaries.
+//! Only committed WAL is archived, so objects that overlap agree on the bytes that they share.
+//! `docs/formats/log-archive.md` describes the keys and the encoding.
+
+mod format;
+mod listing;
+mod read;
+mod verify;
+
+pub use format::decode_object;
+pub use listing::ArchivedObject;
+pub use verify::VerifyReport;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_client::ObjectClient;
+use types::{BranchKey, FRAME_PAYLOAD_BYTES_MAX, Frame, Lsn};
+
+/// An uploader closes an object once it holds this much WAL.
+pub const OBJECT_WAL_BYTES_TARGET: u64 = 16 << 20;
+/// No object holds more WAL, which bounds the search for the object that contains an LSN.
+pub const OBJECT_WAL_BYTES_MAX: u64 = OBJECT_WAL_BYTES_TARGET + FRAME_PAYLOAD_BYTES_MAX as u64;
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// A retry may succeed.
+    #[error(transparent)]
+    Store(#[from] object_client::Error),
+    /// No object contains `lsn`: it is not archived yet, below the horizon, or lost.
+    #[error("the log archive of branch {key} does not contain {lsn}")]
+    Missing { key: BranchKey, lsn: Lsn },
+    #[error("log object {object_key} is unreadable: {reason}")]
+    Corrupt { object_key: String, reason: String },
+}
+
+/// Committed WAL, page headers included, that starts and ends on record boundaries.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WalChunk {
+    pub start_lsn: Lsn,
+    pub wal: Bytes,
+}
+
+impl WalChunk {
+    pub fn get_end_lsn(&self) -> Lsn {
+        self.start_lsn + self.wal.len() as u64
+    }
+}
+
+/// The archive of one branch's own log. Cheap to create and to clone.
+#[derive(Clone, Debug)]
+pub struct Archive {
+    objects: ObjectClient,
+    key: BranchKey,
+}
+
+impl Archive {
+    pub fn new(objects: ObjectClient, key: BranchKey) -> Self {
+        Self { objects, key }
+    }
+
+    /// Stores `frames` as one object. `Ok` means that the store holds their WAL.
+    ///
+    /// # Panics
+    /// If `frames` hold no WAL or more than [`OBJECT_WAL_BYTES_MAX`], or are not contiguous.
+    pub async fn upload(&self, frames: Vec<Frame>) -> Result<ArchivedObject> {
+        let (object, encoded) = format::encode_object(self.key, frames).await;
+        let object_key = object.get_key(self.key);
+        match (self.objects.put_immutable(&object_key, encoded.clone())).await {
+            // The existing object is damaged or another encoding of the same WAL, so any version
+            // that a delayed write leaves behind is at least as good.
+            Err(object_client::Error::AlreadyExists { .. }) => {
+                if self.read_object(object).await.is_err() {
+                    self.objects.put(&object_key, encoded).await?;
+                }
+            }
+            result => result?,
+        }
+        Ok(object)
+    }
+
+    /// Deletes the objects that end below `horizon`, and returns their number.
+    pub async fn delete_below(&self, horizon: Lsn) -> Result<usize> {
+        let mut pages = std::pin::pin!(self.list_pages(Lsn::ZERO));
+        let mut deleted_count = 0;
+        while let Some(page) = pages.try_next().await? {
+            let expired = page.iter().take_while(|object| object.end_lsn < horizon);
+            let keys: Vec<String> = expired.map(|object| object.get_key(self.key)).collect();
+            self.objects.delete_batch(&keys).await?;
+            deleted_count += keys.len();
+            if keys.len() < page.len() {
+                break;
+            }
+        }
+        Ok(deleted_count)
+    }
+}
+
+/// Runs CPU-bound work outside the async worker threads.
+async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(value) => value,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down and drops this task too.
+        Err(_) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,87 @@
+//! Checks a range of the archive for gaps and damaged objects.
+
+use crate::{Archive, ArchivedObject, Error, OBJECT_WAL_BYTES_MAX, Result};
+use futures::{TryStreamExt, future::ready};
+use std::{ops::Range, pin::pin};
+use types::Lsn;
+
+const PARALLEL_READS_MAX: usize = 8;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct VerifyReport {
+    /// The intact objects that overlap the range.
+    pub object_count: u64,
+    /// The WAL in those objects, before compression.
+    pub byte_count: u64,
+    /// Each entry names a gap or a damaged object.
+    pub problems: Vec<String>,
+}
+
+impl Archive {
+    /// Reads and checks every object that overlaps `range`. `Err` means that the store failed.
+    pub async fn verify(&self, range: Range<Lsn>) -> Result<VerifyReport> {
+        let is_within_reach =
+            |object: &ArchivedObject| object.end_lsn.bytes_since(range.end) <= OBJECT_WAL_BYTES_MAX;
+        let read_object = |object| async move {
+            let result = self.read_object(object).await.map(drop);
+            Ok((object, result))
+        };
+        let mut results = pin!(
+            self.list_objects(range.start)
+                .try_take_while(|object| ready(Ok(is_within_reach(object))))
+                .try_filter(|object| ready(object.start_lsn.max(range.start) < range.end))
+                .map_ok(read_object)
+                .try_buffered(PARALLEL_READS_MAX)
+        );
+        let mut report = VerifyReport::default();
+        let mut coverage = Coverage::new(range.start);
+        while let Some((object, result)) = results.try_next().await? {
+            match result {
+                Ok(()) => {
+                    report.object_count += 1;
+                    report.byte_count += object.get_wal_length();
+                    coverage.add_object(object);
+                }
+                Err(error @ Error::Store(_)) => return Err(error),
+                Err(error @ Error::Corrupt { .. }) => report.problems.push(error.to_string()),
+                Err(Error::Missing { .. }) => {}
+            }
+        }
+        let describe_gap = |gap: Range<Lsn>| {
+            let (key, start, end) = (self.key, gap.start, gap.end);
+            format!("the log archive of branch {key} has a gap from {start} to {end}")
+        };
+        (report.problems).extend(coverage.into_gaps(range.end).map(describe_gap));
+        Ok(report)
+    }
+}
+
+/// The gaps between objects that arrive ordered by end LSN.
+struct Coverage {
+    end_lsn: Lsn,
+    gaps: Vec<Range<Lsn>>,
+}
+
+impl Coverage {
+    fn new(start_lsn: Lsn) -> Self {
+        Self {
+            end_lsn: start_lsn,
+            gaps: Vec::new(),
+        }
+    }
+
+    fn add_object(&mut self, object: ArchivedObject) {
+        self.gaps.push(self.end_lsn..object.end_lsn);
+        self.end_lsn = object.end_lsn;
+        // The object covers everything from its start to the end of the last gap.
+        self.gaps.retain_mut(|gap| {
+            gap.end = gap.end.min(object.start_lsn);
+            gap.start < gap.end
+        });
+    }
+
+    fn into_gaps(mut self, end_lsn: Lsn) -> impl Iterator<Item = Range<Lsn>> {
+        self.gaps.push(self.end_lsn..end_lsn);
+        self.gaps.into_iter().filter(|gap| gap.start < gap.end)
+    }
+}

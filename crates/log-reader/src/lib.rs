@@ -1,0 +1,110 @@
+//! Follows the committed log of one branch, from its log nodes or from the archive.
+
+mod follower;
+mod messages;
+
+pub use log_archive::{Error, WalChunk};
+pub use messages::{READ_WAIT_MAX, ReadCommitted, ReadOutcome};
+
+use follower::Follower;
+use log_archive::Archive;
+use object_client::ObjectClient;
+use tokio::sync::{mpsc, watch};
+use tokio_util::task::AbortOnDropHandle;
+use types::{BranchKey, LogConfiguration, Lsn};
+
+/// The reader fetches the next chunk while the consumer processes the current one.
+const QUEUED_CHUNKS_MAX: usize = 1;
+
+/// Yields contiguous chunks of committed WAL. Dropping it stops all of its requests.
+pub struct LogReader {
+    chunks: mpsc::Receiver<Result<WalChunk, Error>>,
+    control: ReaderControl,
+    _follower: AbortOnDropHandle<()>,
+}
+
+/// Steers a [`LogReader`] from other tasks. Cheap to clone.
+#[derive(Clone)]
+pub struct ReaderControl {
+    demand: watch::Sender<Demand>,
+}
+
+#[derive(Clone)]
+struct Demand {
+    configuration: Option<LogConfiguration>,
+    /// The highest committed position that a caller waits for.
+    requested_lsn: Lsn,
+}
+
+impl LogReader {
+    /// Starts reading at the record boundary `start_lsn` of the branch's own log. Without a
+    /// `configuration` it reads only the archive. Must be called inside a Tokio runtime.
+    pub fn open(
+        client: rpc::Client,
+        objects: ObjectClient,
+        key: BranchKey,
+        configuration: Option<LogConfiguration>,
+        start_lsn: Lsn,
+    ) -> Self {
+        let (output, chunks) = mpsc::channel(QUEUED_CHUNKS_MAX);
+        let (demand, demand_receiver) = watch::channel(Demand {
+            configuration,
+            requested_lsn: start_lsn,
+        });
+        let follower = Follower {
+            client,
+            archive: Archive::new(objects, key),
+            key,
+            lsn: start_lsn,
+            demand: demand_receiver,
+            output,
+            // Spreads the branches over their members.
+            preferred_index: key.branch.0 as usize,
+            has_backlog: false,
+        };
+        Self {
+            chunks,
+            control: ReaderControl { demand },
+            _follower: AbortOnDropHandle::new(tokio::spawn(follower.run())),
+        }
+    }
+
+    /// Waits for the next chunk, which is never empty and starts where the previous one ended.
+    /// Cancel-safe.
+    ///
+    /// An error means that committed WAL exists but the archive did not deliver it: the log nodes
+    /// have trimmed it, or it was requested and there is no configuration. The reader retries after
+    /// a delay, so the caller may call this again.
+    pub async fn read_chunk(&mut self) -> Result<WalChunk, Error> {
+        let chunk = self.chunks.recv().await;
+        chunk.expect("the follower must run until the reader is dropped")
+    }
+
+    pub fn get_control(&self) -> ReaderControl {
+        self.control.clone()
+    }
+}
+
+impl ReaderControl {
+    /// Declares that a caller waits for the committed position `lsn`. Up to that position the
+    /// reader adds no batching delay and turns to the other members after 2 ms without a response.
+    pub fn request_lsn(&self, lsn: Lsn) {
+        self.demand.send_if_modified(|demand| {
+            let is_higher = lsn > demand.requested_lsn;
+            demand.requested_lsn = demand.requested_lsn.max(lsn);
+            is_higher
+        });
+    }
+
+    /// Switches to `configuration`, unless its generation is not higher than the current one.
+    pub fn set_configuration(&self, configuration: LogConfiguration) {
+        self.demand.send_if_modified(|demand| {
+            let generation = demand.configuration.as_ref().map(|known| known.generation);
+            let is_newer = generation < Some(configuration.generation);
+            if is_newer {
+                demand.configuration = Some(configuration);
+            }
+            is_newer
+        });
+    }
+}
