@@ -9,6 +9,7 @@ pub mod controller;
 mod credentials;
 mod error;
 mod handshake;
+pub mod log;
 pub mod page;
 mod request;
 mod server;

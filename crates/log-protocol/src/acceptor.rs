@@ -1,0 +1,326 @@
+//! A log node's side of the protocol, for one log.
+
+use crate::{
+    AcceptorState, Answer, Command, LogPosition, Now, Record, Rejection, Reply, Request, Status,
+    TermHistory, lease::GrantedLease,
+};
+use std::time::Duration;
+use types::{CLOCK_SKEW_MAX, DiskId, Frame, LogSpec, Lsn, Term};
+
+/// What an acceptor needs to know about its node.
+#[derive(Clone, Copy, Debug)]
+pub struct Context {
+    pub disk: DiskId,
+    pub now: Now,
+    /// False refuses frames. Other records are small and must still be accepted.
+    pub has_space: bool,
+}
+
+/// The effects of one request.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[must_use]
+pub struct Outcome {
+    /// To be appended to the journal, in order.
+    pub records: Vec<Record>,
+    /// To be sent only once every `State` and `Frames` record that this acceptor has produced so
+    /// far is durable, those of earlier requests included.
+    pub reply: Reply,
+    /// The sender proved that this disk has lost acknowledged data. The node must stop answering
+    /// under its disk identity, for all logs.
+    pub is_disk_rolled_back: bool,
+}
+
+/// Its state runs ahead of the disk: it changes when a record is produced, not when it is durable.
+/// It needs no timer.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Acceptor {
+    state: AcceptorState,
+    /// Whether `state` has changes that no record describes yet.
+    is_dirty: bool,
+    lease: GrantedLease,
+}
+
+impl Acceptor {
+    /// Creates the acceptor that handles `request`, on a node that has no state for its log.
+    pub fn create(request: &Request, disk: DiskId) -> Result<Self, Reply> {
+        if request.disk != disk {
+            return Err(Reply::WrongDisk);
+        }
+        let spec = request.spec.as_deref().ok_or(Reply::SpecRequired)?;
+        Ok(Self {
+            state: AcceptorState::new(spec.clone()),
+            is_dirty: true,
+            lease: GrantedLease::default(),
+        })
+    }
+
+    /// Resumes from the durable `state`. `started_at` is the monotonic time of the node's start.
+    pub fn recover(state: AcceptorState, started_at: Duration) -> Self {
+        Self {
+            lease: GrantedLease::assume_after_restart(state.term, started_at),
+            state,
+            is_dirty: false,
+        }
+    }
+
+    /// Frames below `commit` may be archived and served to readers, even before they are durable
+    /// on this node. A `Record::State` of this value replaces all earlier records but the frames.
+    pub fn get_state(&self) -> &AcceptorState {
+        &self.state
+    }
+
+    pub fn handle_request(&mut self, request: Request, context: &Context) -> Outcome {
+        let is_disk_rolled_back = request.disk == context.disk && self.is_rolled_back(&request);
+        let mut records = Vec::new();
+        let reply = match request.disk != context.disk || is_disk_rolled_back {
+            true => Reply::WrongDisk,
+            false => self.build_reply(request, context, &mut records),
+        };
+        records.extend(self.take_state_record());
+        Outcome {
+            records,
+            reply,
+            is_disk_rolled_back,
+        }
+    }
+
+    /// Notes that the archive holds the whole log up to `archived`, whoever uploaded it. A log
+    /// that is shorter, or has diverged below that position, skips ahead to it.
+    #[must_use]
+    pub fn advance_archived(&mut self, archived: LogPosition) -> Option<Record> {
+        if !self.state.is_deleted {
+            self.apply_archived(archived);
+        }
+        self.take_state_record()
+    }
+
+    pub fn get_status(&self, now: Duration) -> Status {
+        let state = &self.state;
+        Status {
+            generation: state.spec.configuration.generation,
+            term: state.term,
+            is_synchronized: state.is_synchronized(),
+            last_log_term: state.history.get_term_at(state.end.lsn),
+            end: state.end,
+            commit: state.commit,
+            archived: state.get_archived(),
+            prior_term_lease: self.lease.get_prior_term_remainder(state.term, now),
+            prior_configuration_lease: self.lease.get_prior_configuration_remainder(now),
+        }
+    }
+
+    fn take_state_record(&mut self) -> Option<Record> {
+        std::mem::take(&mut self.is_dirty).then(|| Record::State(Box::new(self.state.clone())))
+    }
+
+    fn is_rolled_back(&self, request: &Request) -> bool {
+        let Command::Synchronize {
+            history,
+            acknowledged_lsn: Some(acknowledged_lsn),
+        } = &request.command
+        else {
+            return false;
+        };
+        let state = &self.state;
+        let generation = state.spec.configuration.generation;
+        let acknowledged = (history.get_writer_term(), *acknowledged_lsn);
+        // An out-of-band archived position can replace the history, and lower the end with it.
+        let has_lost_frames = (Some(state.term), state.end.lsn) < acknowledged
+            && (state.first_lsn < state.end.lsn
+                || state.is_synchronized()
+                || Some(state.term) < acknowledged.0);
+        !state.is_deleted && generation <= request.generation && has_lost_frames
+    }
+
+    fn build_reply(
+        &mut self,
+        request: Request,
+        context: &Context,
+        records: &mut Vec<Record>,
+    ) -> Reply {
+        if request.command == Command::Delete && !self.state.is_deleted {
+            self.state.discard_log();
+            self.state.is_deleted = true;
+            self.is_dirty = true;
+        }
+        if self.state.is_deleted {
+            return Reply::Deleted;
+        }
+        if request.generation > self.state.spec.configuration.generation {
+            match request.spec {
+                Some(spec) => self.install_spec(*spec, context.disk),
+                None => return Reply::SpecRequired,
+            }
+        }
+        let result = match self.is_member(context.disk) {
+            true => self.execute_command(request.command, context, records),
+            false => Err(Rejection::NotMember),
+        };
+        let configuration = &self.state.spec.configuration;
+        Reply::Answered {
+            status: self.get_status(context.now.monotonic),
+            configuration: (configuration.generation > request.generation)
+                .then(|| Box::new(configuration.clone())),
+            answer: result.unwrap_or_else(Answer::Rejected),
+        }
+    }
+
+    fn is_member(&self, disk: DiskId) -> bool {
+        let mut members = self.state.spec.configuration.iter_members();
+        members.any(|member| member.disk == disk)
+    }
+
+    /// A removed member keeps the configuration, so that it can redirect outdated writers.
+    fn install_spec(&mut self, spec: LogSpec, disk: DiskId) {
+        self.state.spec = spec;
+        self.lease.note_configuration_change();
+        self.is_dirty = true;
+        if !self.is_member(disk) {
+            self.state.discard_log();
+        }
+    }
+
+    fn execute_command(
+        &mut self,
+        command: Command,
+        context: &Context,
+        records: &mut Vec<Record>,
+    ) -> Result<Answer, Rejection> {
+        match command {
+            Command::Query => Ok(Answer::History(self.state.history.clone())),
+            Command::Vote { term } if term <= self.state.term => Err(Rejection::StaleTerm),
+            Command::Vote { term } => {
+                self.raise_term(term);
+                Ok(Answer::VoteGranted(self.state.history.clone()))
+            }
+            Command::Synchronize { history, .. } => self.synchronize_log(history),
+            Command::Append {
+                term,
+                frames,
+                commit,
+                archived,
+            } => {
+                self.require_synchronized(term)?;
+                self.apply_archived(archived);
+                records.extend(self.take_state_record());
+                self.require_synchronized(term)?;
+                let result = self.append_frames(frames, context, records);
+                records.extend(self.advance_commit(commit));
+                result
+            }
+            Command::RenewLease { term, requested_at } => {
+                self.require_synchronized(term)?;
+                self.lease.grant(term, context.now.monotonic);
+                Ok(Answer::LeaseGranted {
+                    requested_at,
+                    granted_at: context.now.wall,
+                })
+            }
+            Command::ReleaseLease { term } => {
+                self.lease.release(term);
+                Ok(Answer::Accepted)
+            }
+            Command::Delete => unreachable!("build_reply handles Delete"),
+        }
+    }
+
+    fn raise_term(&mut self, term: Term) {
+        self.is_dirty |= term > self.state.term;
+        self.state.term = self.state.term.max(term);
+    }
+
+    fn require_synchronized(&self, term: Term) -> Result<(), Rejection> {
+        if term < self.state.term {
+            Err(Rejection::StaleTerm)
+        } else if term > self.state.term || !self.state.is_synchronized() {
+            Err(Rejection::NotSynchronized)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn synchronize_log(&mut self, mut history: TermHistory) -> Result<Answer, Rejection> {
+        let term = history.get_writer_term().ok_or(Rejection::StaleHistory)?;
+        match self.require_synchronized(term) {
+            Err(Rejection::NotSynchronized) => {}
+            result => return result.map(|()| Answer::Accepted),
+        }
+        let state = &mut self.state;
+        if state.commit.lsn >= history.get_archived().lsn && !history.contains(state.commit) {
+            return Err(Rejection::StaleHistory);
+        }
+        match state.history.find_common_position(state.end, &history) {
+            Some(common) => {
+                assert!(common.lsn >= state.commit.lsn, "truncation below commit");
+                state.end = common;
+                state.commit.advance_to(history.get_archived());
+            }
+            None => state.skip_to(history.get_archived()),
+        }
+        history.advance_archived(state.get_archived());
+        state.history = history;
+        state.term = term;
+        self.is_dirty = true;
+        Ok(Answer::Accepted)
+    }
+
+    fn apply_archived(&mut self, archived: LogPosition) {
+        let state = &mut self.state;
+        if archived.lsn <= state.get_archived().lsn {
+            return;
+        }
+        let is_contained = state.history.contains(archived);
+        match is_contained {
+            true => state.history.advance_archived(archived),
+            false => state.history = TermHistory::new(archived),
+        }
+        if !is_contained || archived.lsn > state.end.lsn {
+            state.skip_to(archived);
+        }
+        state.commit.advance_to(archived);
+        self.raise_term(archived.term);
+        self.is_dirty = true;
+    }
+
+    /// Appends all frames that are not stored yet, or none.
+    fn append_frames(
+        &mut self,
+        mut frames: Vec<Frame>,
+        context: &Context,
+        records: &mut Vec<Record>,
+    ) -> Result<Answer, Rejection> {
+        let state = &mut self.state;
+        frames.retain(|frame| frame.get_end_lsn() > state.end.lsn);
+        if frames.is_empty() {
+            return Ok(Answer::Accepted);
+        }
+        let mut end = state.end;
+        for frame in &frames {
+            let frame_end = LogPosition::from_frame_end(frame);
+            if frame.start_lsn != end.lsn || !state.history.contains(frame_end) {
+                return Err(Rejection::Gap);
+            }
+            // A recovered frame may be committed already, so only new ones can be refused.
+            let latest_time = (context.now.wall + CLOCK_SKEW_MAX).max(end.max_commit_time);
+            if frame.term == state.term && frame.max_commit_time > latest_time {
+                return Err(Rejection::CommitTimeInFuture);
+            }
+            end = frame_end;
+        }
+        if !context.has_space {
+            return Err(Rejection::DiskFull);
+        }
+        state.end = end;
+        records.push(Record::Frames(frames));
+        Ok(Answer::Accepted)
+    }
+
+    fn advance_commit(&mut self, commit: LogPosition) -> Option<Record> {
+        let state = &mut self.state;
+        let commit = std::cmp::min_by_key(commit, state.end, |position| -> Lsn { position.lsn });
+        state
+            .commit
+            .advance_to(commit)
+            .then_some(Record::Commit(commit))
+    }
+}

@@ -1,0 +1,72 @@
+//! Time as the protocol sees it, and the read lease that an acceptor has granted.
+
+use std::time::Duration;
+use types::{Term, Timestamp};
+
+/// How long a writer may serve reads, counted from its request.
+pub const LEASE_DURATION: Duration = Duration::from_millis(1000);
+
+/// How long an acceptor honours a lease, counted from its grant. The excess over
+/// [`LEASE_DURATION`] covers monotonic clocks whose rates differ by up to 5%.
+pub const GRANTED_LEASE_DURATION: Duration = Duration::from_millis(1050);
+
+/// One reading of a process's two clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Now {
+    /// The time since any origin that is fixed for the life of the process. It never steps.
+    pub monotonic: Duration,
+    pub wall: Timestamp,
+}
+
+/// The latest lease that an acceptor granted. One suffices: a writer requests a lease only after
+/// its first commit, by which time the leases of all earlier terms have ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct GrantedLease {
+    /// The holder's term, or an upper bound on it if `is_holder_unknown`.
+    term: Term,
+    is_holder_unknown: bool,
+    expiry: Duration,
+    /// The expiry of the latest lease granted under an earlier configuration.
+    prior_configuration_expiry: Duration,
+}
+
+impl GrantedLease {
+    /// Grants are not stored, so a restarted acceptor assumes that it made one just now.
+    pub fn assume_after_restart(term: Term, now: Duration) -> Self {
+        let expiry = now + GRANTED_LEASE_DURATION;
+        Self {
+            term,
+            is_holder_unknown: true,
+            expiry,
+            prior_configuration_expiry: expiry,
+        }
+    }
+
+    pub fn grant(&mut self, term: Term, now: Duration) {
+        self.term = term;
+        self.is_holder_unknown = false;
+        self.expiry = now + GRANTED_LEASE_DURATION;
+    }
+
+    pub fn release(&mut self, term: Term) {
+        if self.term <= term {
+            *self = Self::default();
+        }
+    }
+
+    pub fn note_configuration_change(&mut self) {
+        self.prior_configuration_expiry = self.expiry;
+    }
+
+    /// Returns how long a writer with a term below `term` may still hold the lease.
+    pub fn get_prior_term_remainder(&self, term: Term, now: Duration) -> Duration {
+        match self.is_holder_unknown || self.term < term {
+            true => self.expiry.saturating_sub(now),
+            false => Duration::ZERO,
+        }
+    }
+
+    pub fn get_prior_configuration_remainder(&self, now: Duration) -> Duration {
+        self.prior_configuration_expiry.saturating_sub(now)
+    }
+}

@@ -1,0 +1,128 @@
+//! Messages to and from an acceptor. Each request has one reply.
+
+use crate::{LogPosition, TermHistory};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use types::{BranchKey, DiskId, Frame, LogConfiguration, LogSpec, Lsn, Term, Timestamp};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Request {
+    pub key: BranchKey,
+    /// The disk identity of the member that is addressed.
+    pub disk: DiskId,
+    /// The generation of the sender's configuration.
+    pub generation: u32,
+    /// Creates the log or installs a newer configuration. Omitted on the commit path.
+    pub spec: Option<Box<LogSpec>>,
+    pub command: Command,
+}
+
+impl Request {
+    /// Builds a request that carries `spec`.
+    pub fn new(spec: &LogSpec, disk: DiskId, command: Command) -> Self {
+        Self {
+            key: spec.key,
+            disk,
+            generation: spec.configuration.generation,
+            spec: Some(Box::new(spec.clone())),
+            command,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Command {
+    /// Returns the status and the term history.
+    Query,
+    /// Granted only if `term` exceeds the acceptor's, so each term has at most one winner.
+    Vote { term: Term },
+    /// Adopts the history of an elected writer, and truncates the log where it differs.
+    Synchronize {
+        history: TermHistory,
+        /// The end that this member has acknowledged under the same term and generation.
+        acknowledged_lsn: Option<Lsn>,
+    },
+    /// Appends consecutive frames, if any, and advances the two positions.
+    Append {
+        term: Term,
+        frames: Vec<Frame>,
+        commit: LogPosition,
+        archived: LogPosition,
+    },
+    /// `requested_at` is the writer's monotonic time, which the reply repeats.
+    RenewLease { term: Term, requested_at: Duration },
+    /// The writer of `term` will never serve a read again.
+    ReleaseLease { term: Term },
+    /// Discards the log and leaves a tombstone.
+    Delete,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Reply {
+    Answered {
+        status: Status,
+        /// The acceptor's configuration, if its generation exceeds the request's.
+        configuration: Option<Box<LogConfiguration>>,
+        answer: Answer,
+    },
+    /// The node's disk is not the addressed one, so the node is not that member.
+    WrongDisk,
+    /// The request had no spec, and the acceptor lacks the log or the request's configuration.
+    SpecRequired,
+    Deleted,
+}
+
+/// An acceptor's state after a request. All but `commit` and the leases is durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Status {
+    pub generation: u32,
+    /// The acceptor accepts no frames from a lower term.
+    pub term: Term,
+    /// Whether the log is a prefix of the log of `term`'s writer.
+    pub is_synchronized: bool,
+    pub last_log_term: Term,
+    pub end: LogPosition,
+    pub commit: LogPosition,
+    pub archived: LogPosition,
+    /// How long a writer with a lower term may still hold this acceptor's lease.
+    pub prior_term_lease: Duration,
+    /// How long a lease granted under a lower generation may still last.
+    pub prior_configuration_lease: Duration,
+}
+
+impl Status {
+    /// The log with the highest rank in a quorum contains every committed frame.
+    pub fn get_rank(&self) -> (Term, Lsn) {
+        (self.last_log_term, self.end.lsn)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Answer {
+    Accepted,
+    /// Answers `Query`.
+    History(TermHistory),
+    VoteGranted(TermHistory),
+    LeaseGranted {
+        requested_at: Duration,
+        /// The acceptor's wall clock.
+        granted_at: Timestamp,
+    },
+    Rejected(Rejection),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Rejection {
+    /// `Status::term` is too high for the request.
+    StaleTerm,
+    /// The sender's log lacks a committed position, so a later term has superseded it.
+    StaleHistory,
+    NotMember,
+    /// `Synchronize` must come first.
+    NotSynchronized,
+    /// A frame does not continue the log at `Status::end`.
+    Gap,
+    DiskFull,
+    /// A frame's commit time exceeds the acceptor's clock by more than `CLOCK_SKEW_MAX`.
+    CommitTimeInFuture,
+}

@@ -1,0 +1,86 @@
+//! What an acceptor stores, and the journal records that change it.
+
+use crate::{LogPosition, TermHistory};
+use serde::{Deserialize, Serialize};
+use types::{Frame, LogSpec, Lsn, Term};
+
+/// The persistent state of one member's copy of a log, apart from the frames.
+///
+/// Invariant: `first_lsn <= archived <= commit <= end`, and `history` contains all three positions.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AcceptorState {
+    /// Holds the highest configuration seen.
+    pub spec: LogSpec,
+    pub term: Term,
+    pub history: TermHistory,
+    /// Stored frames below this LSN are invalid: the log skipped ahead to an archived position.
+    pub first_lsn: Lsn,
+    pub commit: LogPosition,
+    pub end: LogPosition,
+    pub is_deleted: bool,
+}
+
+/// One atomic journal entry. A log's records become durable in order.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Record {
+    /// Replaces the state, and discards every stored frame outside `first_lsn..end.lsn`.
+    State(Box<AcceptorState>),
+    /// Consecutive frames that start at the log's end; never empty.
+    Frames(Vec<Frame>),
+    /// A hint. No reply waits for it, and the journal may delay or drop it.
+    Commit(LogPosition),
+}
+
+impl AcceptorState {
+    pub fn new(spec: LogSpec) -> Self {
+        let start = LogPosition::from_start(&spec.start);
+        Self {
+            spec,
+            term: Term::ZERO,
+            history: TermHistory::new(start),
+            first_lsn: start.lsn,
+            commit: start,
+            end: start,
+            is_deleted: false,
+        }
+    }
+
+    /// Frames below this position may be trimmed, once a record with this state is durable.
+    pub fn get_archived(&self) -> LogPosition {
+        self.history.get_archived()
+    }
+
+    /// Replays `record`.
+    pub fn apply_record(&mut self, record: &Record) {
+        match record {
+            Record::State(state) => self.clone_from(state),
+            Record::Frames(frames) => {
+                for frame in frames {
+                    assert_eq!(frame.start_lsn, self.end.lsn, "frame must start at end.lsn");
+                    self.end = LogPosition::from_frame_end(frame);
+                }
+            }
+            Record::Commit(commit) => {
+                assert!(commit.lsn <= self.end.lsn, "commit must not exceed end");
+                self.commit.advance_to(*commit);
+            }
+        }
+    }
+
+    pub(crate) fn is_synchronized(&self) -> bool {
+        self.history.get_writer_term() == Some(self.term)
+    }
+
+    /// Discards all frames and continues with an empty log at `position`, which is archived.
+    pub(crate) fn skip_to(&mut self, position: LogPosition) {
+        self.first_lsn = position.lsn;
+        self.commit = position;
+        self.end = position;
+    }
+
+    pub(crate) fn discard_log(&mut self) {
+        let start = LogPosition::from_start(&self.spec.start);
+        self.history = TermHistory::new(start);
+        self.skip_to(start);
+    }
+}
