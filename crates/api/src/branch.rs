@@ -1,0 +1,116 @@
+//! Branches, restores and computes. Times in responses are RFC 3339 in UTC with microseconds.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Branch {
+    pub tenant: String,
+    pub branch: String,
+    pub parent: Option<String>,
+    /// The log position at which the branch starts.
+    pub lsn: String,
+    pub url: String,
+    /// The time of the last commit that the branch inherited.
+    pub last_inherited_commit: Option<String>,
+    pub created_at: String,
+    pub expires_at: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deleted_at: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct BranchDetails {
+    #[serde(flatten)]
+    pub branch: Branch,
+    pub earliest_restorable: String,
+    pub latest_restorable: String,
+    pub log_nodes: Vec<String>,
+    pub page_nodes: Vec<String>,
+    pub compute: Option<Compute>,
+    /// The IDs in the keys of the branch's objects.
+    pub tenant_id: String,
+    pub branch_id: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Compute {
+    pub host: String,
+    /// The postmaster's process ID.
+    pub pid: u32,
+    pub term: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct BranchList {
+    pub branches: Vec<Branch>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateBranch {
+    pub name: String,
+    /// Defaults to `main`.
+    pub from: Option<String>,
+    /// When to delete the branch: a time, or a duration such as `2 hours`.
+    pub expires_at: Option<String>,
+    /// Operators only: start at the last record boundary at or before this LSN of `from`'s own log.
+    pub lsn: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Restore {
+    /// RFC 3339, a timestamp with an offset as psql prints it, or `10 minutes ago`.
+    pub at: String,
+    /// Defaults to `main`.
+    pub from: Option<String>,
+    /// Defaults to a name that contains the restored time.
+    pub name: Option<String>,
+    /// When to delete the branch: a time, or a duration such as `2 hours`.
+    pub expires_at: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SetExpiry {
+    /// A time, a duration such as `2 hours`, or null for no expiry.
+    pub expires_at: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Undelete {
+    /// A new name, for when a live branch has taken the old one.
+    pub name: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Promote {
+    /// The branch whose name and URL the promoted branch takes. Defaults to `main`.
+    pub replace: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Promotion {
+    #[serde(flatten)]
+    pub branch: Branch,
+    /// The replaced branch, under its new name.
+    pub previous: Branch,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RestartCompute {
+    /// Kill the compute instead of shutting it down cleanly.
+    #[serde(default)]
+    pub kill: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ComputeState {
+    pub tenant: String,
+    pub branch: String,
+    pub compute: Option<Compute>,
+}

@@ -1,0 +1,66 @@
+//! The body of every failed response.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ErrorBody {
+    pub error: ApiError,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ApiError {
+    pub code: ErrorCode,
+    pub message: String,
+    /// With `time_out_of_range`: the closest instant that can be restored.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub nearest_reachable: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    InvalidValue,
+    Unauthorized,
+    Forbidden,
+    NotFound,
+    AlreadyExists,
+    TimeOutOfRange,
+    LimitExceeded,
+    /// The request may have taken effect, and is safe to repeat.
+    Unavailable,
+    VerificationFailed,
+    Internal,
+}
+
+impl ErrorCode {
+    pub fn with_message(self, message: impl std::fmt::Display) -> ApiError {
+        ApiError {
+            code: self,
+            message: format!("{message:#}"),
+            nearest_reachable: None,
+        }
+    }
+
+    pub fn get_http_status(self) -> u16 {
+        match self {
+            Self::InvalidValue => 400,
+            Self::Unauthorized => 401,
+            Self::Forbidden => 403,
+            Self::NotFound => 404,
+            Self::AlreadyExists => 409,
+            Self::TimeOutOfRange => 422,
+            Self::LimitExceeded => 429,
+            Self::VerificationFailed | Self::Internal => 500,
+            Self::Unavailable => 503,
+        }
+    }
+}
+
+impl std::fmt::Display for ApiError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.message)
+    }
+}
+
+impl std::error::Error for ApiError {}

@@ -1,0 +1,18 @@
+//! The JSON bodies of the REST API, which the controller serves and the CLI prints.
+
+mod branch;
+mod error;
+mod node;
+mod tenant;
+pub mod time;
+
+pub use branch::*;
+pub use error::{ApiError, ErrorBody, ErrorCode};
+pub use node::*;
+pub use tenant::*;
+
+/// The branch that a new tenant has, and that requests mean when they name none.
+pub const DEFAULT_BRANCH: &str = "main";
+
+/// Creating requests that repeat this header's value create nothing twice.
+pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";

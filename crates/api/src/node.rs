@@ -1,0 +1,38 @@
+//! The nodes of a cluster, as one controller sees them.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Node {
+    pub name: String,
+    pub role: String,
+    pub zone: String,
+    pub address: String,
+    pub state: NodeState,
+    /// The number of active branches.
+    pub load: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Up,
+    Down,
+    /// Gets no new work, and its work is being moved.
+    Draining,
+    /// Holds no work, and can be stopped.
+    Drained,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct NodeList {
+    pub nodes: Vec<Node>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Rebalancing {
+    pub tenant_count: u64,
+    pub changed_tenant_count: u64,
+    pub failed_tenant_count: u64,
+}

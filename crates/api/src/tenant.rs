@@ -1,0 +1,78 @@
+//! Tenants, their settings and their credentials.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateTenant {
+    pub name: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TenantName {
+    pub tenant: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TenantList {
+    pub tenants: Vec<TenantName>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Tenant {
+    pub tenant: String,
+    pub tenant_id: String,
+    pub created_at: String,
+    pub postgres_major_version: u32,
+    pub branch_count: usize,
+    /// The page node of each shard.
+    pub page_nodes: Vec<String>,
+    pub settings: TenantSettings,
+}
+
+/// In a request, an absent field is left unchanged and 0 restores the compute host's default.
+/// A running compute takes new settings at its next start.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TenantSettings {
+    pub shared_buffers_bytes: Option<u64>,
+    pub disk_budget_bytes: Option<u64>,
+    pub memory_limit_bytes: Option<u64>,
+    pub cpu_limit_millicores: Option<u32>,
+    pub max_connections: Option<u32>,
+    pub log_bytes_per_second: Option<u64>,
+    pub page_reads_per_second: Option<u64>,
+    pub idle_timeout_seconds: Option<u64>,
+    pub early_lock_release: Option<bool>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SplitShards {
+    /// A power of two, at least the current count.
+    pub shard_count: u8,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TenantToken {
+    pub tenant: String,
+    /// Shown only once.
+    pub token: String,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Verify {
+    /// Checks this branch and its ancestors. Defaults to every branch.
+    pub branch: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Verification {
+    pub branch_count: u64,
+    pub object_count: u64,
+    pub byte_count: u64,
+    /// Each entry names a gap, or a missing or damaged object.
+    pub problems: Vec<String>,
+}

@@ -1,0 +1,140 @@
+//! Times as users type them.
+
+use crate::{ApiError, ErrorCode};
+use jiff::{Span, civil, tz::TimeZone};
+use types::Timestamp;
+
+const EXAMPLES: &str = "2027-01-06T13:05:09Z, \"2027-01-06 14:05:09.12+01\" or \"10 minutes ago\"";
+
+/// Parses an instant with a UTC offset, `now`, or a duration that ends in `ago`.
+pub fn parse_time(text: &str, now: Timestamp) -> Result<Timestamp, ApiError> {
+    match parse_expression(text)? {
+        Expression::Instant(time) => Ok(time),
+        Expression::Offset(span) if span.is_positive() => Err(refuse(
+            text,
+            &format!(
+                "a relative time ends in \"ago\", as in \"{} ago\"",
+                text.trim()
+            ),
+        )),
+        Expression::Offset(span) => add_span(text, now, span),
+    }
+}
+
+/// Parses a future instant with a UTC offset, or a duration from `now`.
+pub fn parse_expiry(text: &str, now: Timestamp) -> Result<Timestamp, ApiError> {
+    let time = match parse_expression(text.trim().trim_start_matches("in "))? {
+        Expression::Instant(time) => time,
+        Expression::Offset(span) => add_span(text, now, span)?,
+    };
+    match time > now {
+        true => Ok(time),
+        false => Err(refuse(text, "an expiry time must be in the future")),
+    }
+}
+
+enum Expression {
+    Instant(Timestamp),
+    Offset(Span),
+}
+
+fn parse_expression(text: &str) -> Result<Expression, ApiError> {
+    let words = text.split_whitespace().collect::<Vec<_>>().join(" ");
+    let lowercase = words.to_ascii_lowercase();
+    if lowercase == "now" {
+        return Ok(Expression::Offset(Span::new()));
+    }
+    // psql and `date` separate the offset with a space, or print the zone's name.
+    let instant = (words.to_ascii_uppercase())
+        .replace(" UTC", "Z")
+        .replace(" +", "+")
+        .replace(" -", "-");
+    if let Ok(time) = instant.parse::<jiff::Timestamp>() {
+        return Ok(Expression::Instant(truncate_to_microseconds(time)));
+    }
+    if instant.parse::<civil::DateTime>().is_ok() {
+        return Err(refuse(
+            text,
+            "it is ambiguous, because it has no UTC offset; append Z for UTC, or an offset like +01",
+        ));
+    }
+    lowercase.parse().map(Expression::Offset).map_err(|_| {
+        refuse(
+            text,
+            &format!("expected a date and time with an offset, or a relative time: {EXAMPLES}"),
+        )
+    })
+}
+
+fn add_span(text: &str, now: Timestamp, span: Span) -> Result<Timestamp, ApiError> {
+    jiff::Timestamp::from_microsecond(now.0)
+        .and_then(|now| now.to_zoned_datetime(TimeZone::UTC).checked_add(span))
+        .map(|time| truncate_to_microseconds(time.timestamp()))
+        .map_err(|error| refuse(text, &error.to_string()))
+}
+
+/// Commit timestamps are whole microseconds, so truncation selects the same commits.
+fn truncate_to_microseconds(time: jiff::Timestamp) -> Timestamp {
+    Timestamp(time.as_microsecond())
+}
+
+fn refuse(text: &str, reason: &str) -> ApiError {
+    let text: String = text.chars().take(100).collect();
+    ErrorCode::InvalidValue.with_message(format!("invalid time {text:?}: {reason}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// 2027-01-06T13:15:09.12Z
+    const NOW: Timestamp = Timestamp(1_799_241_309_120_000);
+
+    #[test]
+    fn accepts_every_spelling_of_one_instant() {
+        for text in [
+            "2027-01-06T13:05:09.120000Z",
+            "2027-01-06t13:05:09.120000999z",
+            "2027-01-06 14:05:09.12+01",
+            "2027-01-06 18:35:09.12+05:30",
+            "2027-01-06 08:05:09.12 -0500",
+            " 2027-01-06  13:05:09.12 UTC\r\n",
+            "10 minutes ago",
+            "10 Minutes  AGO",
+            "10m ago",
+            "9 minutes 60 seconds ago",
+        ] {
+            let time = parse_time(text, NOW).unwrap();
+            assert_eq!(time.to_string(), "2027-01-06T13:05:09.120000Z", "{text}");
+        }
+        assert_eq!(parse_time("now", NOW), Ok(NOW));
+        let time = parse_time("2 days ago", NOW).unwrap();
+        assert_eq!(time.to_string(), "2027-01-04T13:15:09.120000Z");
+    }
+
+    #[test]
+    fn names_the_cause_of_a_bad_time() {
+        for (text, expected) in [
+            ("2027-01-06 14:05:09", "no UTC offset"),
+            ("2027-01-06", "no UTC offset"),
+            ("10 minutes", "\"10 minutes ago\""),
+            ("2027-02-30T00:00:00Z", "expected a date and time"),
+            ("06/01/2027 14:05", "expected a date and time"),
+            ("", "expected a date and time"),
+        ] {
+            let error = parse_time(text, NOW).unwrap_err();
+            assert!(error.message.contains(expected), "{text}: {error}");
+        }
+    }
+
+    #[test]
+    fn accepts_only_future_expiry_times() {
+        for text in ["2 hours", "in 2h", "2027-01-06T15:15:09.12Z"] {
+            assert_eq!(
+                parse_expiry(text, NOW),
+                Ok(Timestamp(NOW.0 + 7_200_000_000))
+            );
+        }
+        assert!(parse_expiry("2 hours ago", NOW).is_err());
+    }
+}

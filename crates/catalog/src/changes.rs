@@ -1,0 +1,249 @@
+//! The changes of a tenant's record. No I/O.
+//!
+//! Each change checks before it modifies, so a refused one leaves the record as it was. Each is
+//! also idempotent, because it is applied again after a write whose outcome is unknown.
+
+use crate::{BranchRecord, BranchState, Horizon, OperationId, TenantRecord};
+use std::sync::Arc;
+use types::{BranchId, LogConfiguration, LogPoint, NodeAddress, Timestamp};
+
+/// Bounds the size of a record. Deleted branches count until they are purged.
+pub const BRANCH_COUNT_MAX: usize = 50_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("tenant {tenant:?} does not exist")]
+    UnknownTenant { tenant: String },
+    #[error("tenant {tenant:?} already exists")]
+    DuplicateTenant { tenant: String },
+    #[error("tenant {tenant:?} has no branch {branch:?}")]
+    UnknownBranch { tenant: String, branch: String },
+    #[error("tenant {tenant:?} has no recoverable deleted branch {branch:?}")]
+    UnknownDeletedBranch { tenant: String, branch: String },
+    #[error("tenant {tenant:?} already has a branch {branch:?}")]
+    DuplicateBranch { tenant: String, branch: String },
+    #[error("tenant {tenant:?} has reached the limit of {BRANCH_COUNT_MAX} branches")]
+    TooManyBranches { tenant: String },
+    #[error("the branch point is below the cleanup horizon")]
+    BelowHorizon,
+    #[error("the catalog record changed during the operation")]
+    Outdated,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct NewBranch {
+    pub id: BranchId,
+    pub operation: OperationId,
+    pub name: String,
+    pub created_at: Timestamp,
+    pub expires_at: Option<Timestamp>,
+    pub source: Option<BranchId>,
+    /// The branch in which `start` was found; `None` for a tenant's first branch.
+    pub parent: Option<BranchId>,
+    pub start: LogPoint,
+    pub log_configuration: LogConfiguration,
+    pub compute_host: NodeAddress,
+}
+
+impl TenantRecord {
+    pub fn add_branch(&mut self, new: NewBranch) -> Result<(), Refusal> {
+        if self.find_created_branch(new.operation).is_some() {
+            return Ok(());
+        }
+        self.check_name_is_free(&new.name)?;
+        if self.branches.len() >= BRANCH_COUNT_MAX {
+            let tenant = self.name.clone();
+            return Err(Refusal::TooManyBranches { tenant });
+        }
+        if let Some(source) = new.source {
+            self.get_live_branch(source)?;
+        }
+        let parent = match new.parent {
+            Some(parent) => self.check_branch_point(parent, new.start)?,
+            None => None,
+        };
+        let branch = BranchRecord {
+            id: new.id,
+            name: new.name,
+            state: BranchState::Live,
+            creation: new.operation,
+            promotion: None,
+            created_at: new.created_at,
+            expires_at: new.expires_at,
+            source: new.source,
+            parent,
+            start: new.start,
+            horizon: Horizon {
+                time: Timestamp::ZERO,
+                cut: new.start,
+            },
+            log_configuration: new.log_configuration,
+            compute_host: new.compute_host,
+            writer_generation: 1,
+        };
+        self.branches.insert(branch.id, Arc::new(branch));
+        Ok(())
+    }
+
+    /// Returns the branch whose own log contains `point`, if cleanup still keeps that position.
+    fn check_branch_point(
+        &self,
+        id: BranchId,
+        point: LogPoint,
+    ) -> Result<Option<BranchId>, Refusal> {
+        let branch = self.get_branch(id)?;
+        if matches!(branch.state, BranchState::Purging { .. }) {
+            return Err(self.refuse_unknown_branch(&branch.name));
+        }
+        if point.lsn == branch.start.lsn {
+            // `branch` itself pins this position in its parent.
+            return Ok(branch.parent);
+        }
+        match point.lsn >= branch.horizon.cut.lsn || self.get_pins(id).contains(&point.lsn) {
+            true => Ok(Some(id)),
+            false => Err(Refusal::BelowHorizon),
+        }
+    }
+
+    /// A horizon only moves forward. The caller has made the layers durable up to `horizon.cut`.
+    pub fn advance_horizon(&mut self, id: BranchId, horizon: Horizon) -> Result<(), Refusal> {
+        let current = self.get_branch(id)?.horizon;
+        if horizon.time > current.time && horizon.cut.lsn >= current.cut.lsn {
+            self.get_branch_mut(id)?.horizon = horizon;
+            self.horizon_time = self.horizon_time.max(horizon.time);
+        }
+        Ok(())
+    }
+
+    /// Also revokes the branch's routes, by incrementing its writer generation.
+    pub fn delete_branch(&mut self, id: BranchId, now: Timestamp) -> Result<(), Refusal> {
+        let branch = self.get_branch_mut(id)?;
+        if branch.state == BranchState::Live {
+            branch.state = BranchState::Deleted { at: now };
+            branch.writer_generation += 1;
+        }
+        Ok(())
+    }
+
+    pub fn undelete_branch(&mut self, id: BranchId, name: &str) -> Result<(), Refusal> {
+        match self.get_branch(id)?.state {
+            BranchState::Live => return Ok(()),
+            BranchState::Deleted { .. } => self.check_name_is_free(name)?,
+            BranchState::Purging { .. } => return Err(self.refuse_unknown_branch(name)),
+        }
+        let branch = self.get_branch_mut(id)?;
+        branch.state = BranchState::Live;
+        branch.name = name.to_owned();
+        branch.expires_at = None;
+        branch.writer_generation += 1;
+        Ok(())
+    }
+
+    /// Gives `promoted` the name of `replaced`, renames `replaced` to `replaced_name`, and revokes
+    /// the routes to both.
+    pub fn promote_branch(
+        &mut self,
+        operation: OperationId,
+        promoted: BranchId,
+        replaced: BranchId,
+        replaced_name: &str,
+    ) -> Result<(), Refusal> {
+        if self.find_promotion(operation).is_some() {
+            return Ok(());
+        }
+        self.get_live_branch(promoted)?;
+        let name = self.get_live_branch(replaced)?.name.clone();
+        self.check_name_is_free(replaced_name)?;
+        self.get_branch_mut(promoted)?.promotion = Some((operation, replaced));
+        for (id, name) in [(promoted, name), (replaced, replaced_name.to_owned())] {
+            let branch = self.get_branch_mut(id)?;
+            branch.name = name;
+            branch.expires_at = None;
+            branch.writer_generation += 1;
+        }
+        Ok(())
+    }
+
+    /// Marks as purging each childless branch that was deleted before `deleted_before`.
+    pub fn start_purges(&mut self, deleted_before: Timestamp, now: Timestamp) {
+        let parents: std::collections::BTreeSet<BranchId> = self
+            .iter_branches()
+            .filter_map(|branch| branch.parent)
+            .collect();
+        for (id, branch) in &mut self.branches {
+            if matches!(branch.state, BranchState::Deleted { at } if at < deleted_before)
+                && !parents.contains(id)
+            {
+                Arc::make_mut(branch).state = BranchState::Purging { at: now };
+            }
+        }
+    }
+
+    /// Removes a purging branch whose objects are gone, which releases its pin.
+    pub fn finish_purge(&mut self, id: BranchId) {
+        let Some(purged) = self.branches.get(&id).cloned() else {
+            return;
+        };
+        if !matches!(purged.state, BranchState::Purging { .. }) {
+            return;
+        }
+        self.branches.remove(&id);
+        for branch in self.branches.values_mut() {
+            if branch.source == Some(id) {
+                Arc::make_mut(branch).source = purged.source;
+            }
+        }
+    }
+
+    /// Moves the compute to `host`, unless the branch has left writer generation `generation`.
+    pub fn move_compute(
+        &mut self,
+        id: BranchId,
+        generation: u32,
+        host: &NodeAddress,
+    ) -> Result<(), Refusal> {
+        if self.get_branch(id)?.writer_generation == generation {
+            let branch = self.get_branch_mut(id)?;
+            branch.compute_host = host.clone();
+            branch.writer_generation += 1;
+        }
+        Ok(())
+    }
+
+    /// Stores `configuration` if it directly succeeds the current one.
+    pub fn set_log_configuration(
+        &mut self,
+        id: BranchId,
+        configuration: &LogConfiguration,
+    ) -> Result<(), Refusal> {
+        let current = &self.get_branch(id)?.log_configuration;
+        if current.generation + 1 == configuration.generation {
+            self.get_branch_mut(id)?.log_configuration = configuration.clone();
+        } else if current != configuration {
+            return Err(Refusal::Outdated);
+        }
+        Ok(())
+    }
+
+    pub fn set_expiry(&mut self, id: BranchId, time: Option<Timestamp>) -> Result<(), Refusal> {
+        self.get_live_branch(id)?;
+        self.get_branch_mut(id)?.expires_at = time;
+        Ok(())
+    }
+
+    pub fn check_name_is_free(&self, name: &str) -> Result<(), Refusal> {
+        match self.find_live_branch(name) {
+            Err(_) => Ok(()),
+            Ok(_) => Err(Refusal::DuplicateBranch {
+                tenant: self.name.clone(),
+                branch: name.to_owned(),
+            }),
+        }
+    }
+
+    fn get_branch_mut(&mut self, id: BranchId) -> Result<&mut BranchRecord, Refusal> {
+        self.get_branch(id)?;
+        let branch = self.branches.get_mut(&id).expect("checked above");
+        Ok(Arc::make_mut(branch))
+    }
+}

@@ -1,0 +1,73 @@
+//! The cluster's own record. It changes rarely, and no request of a tenant writes it.
+
+use crate::{Catalog, Error, store::STORE_TIMEOUT};
+use object_client::{CasOutcome, Version};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeSet, time::Instant};
+use types::{LogPoint, TemplateId, envelope::Format};
+
+const KEY: &str = "catalog/cluster";
+const FORMAT: Format = Format {
+    name: "cluster record",
+    magic: *b"BCLU",
+    version: 1,
+};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterRecord {
+    pub version: u64,
+    /// What new tenants start from.
+    pub template: Option<TemplateRecord>,
+    pub draining_nodes: BTreeSet<String>,
+    /// A hash of the nodes' states for which a repair of every tenant has completed.
+    pub repaired_topology: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TemplateRecord {
+    pub id: TemplateId,
+    pub postgres_major_version: u32,
+    pub end: LogPoint,
+}
+
+impl Catalog {
+    pub async fn get_cluster(&self) -> Result<ClusterRecord, Error> {
+        Ok(self.read_cluster().await?.0)
+    }
+
+    /// Applies the idempotent `change`, and returns a published record that includes it.
+    pub async fn update_cluster(
+        &self,
+        change: impl Fn(&mut ClusterRecord),
+    ) -> Result<ClusterRecord, Error> {
+        let deadline = Instant::now() + STORE_TIMEOUT;
+        while Instant::now() < deadline {
+            let (current, version) = self.read_cluster().await?;
+            let mut record = current.clone();
+            change(&mut record);
+            if record == current {
+                return Ok(record);
+            }
+            record.version += 1;
+            let bytes = FORMAT.encode(&record).into();
+            let outcome = self
+                .objects
+                .compare_and_swap(KEY, version.as_ref(), bytes)
+                .await?;
+            if let CasOutcome::Written(_) = outcome {
+                return Ok(record);
+            }
+        }
+        Err(Error::unconfirmed_write())
+    }
+
+    async fn read_cluster(&self) -> Result<(ClusterRecord, Option<Version>), Error> {
+        let Some(object) = self.objects.get(KEY).await? else {
+            return Ok(Default::default());
+        };
+        let record = FORMAT
+            .decode(&object.bytes)
+            .map_err(|error| Error::corrupt(KEY, error))?;
+        Ok((record, Some(object.version)))
+    }
+}

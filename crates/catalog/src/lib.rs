@@ -1,0 +1,18 @@
+//! The control state in the object store: one record per tenant, one for the cluster, and the
+//! schedule of maintenance work. No lock or object is shared by all tenants.
+
+mod changes;
+mod cluster;
+mod record;
+mod schedule;
+mod store;
+mod stored;
+mod update;
+
+pub use changes::{BRANCH_COUNT_MAX, NewBranch, Refusal};
+pub use cluster::{ClusterRecord, TemplateRecord};
+pub use record::{
+    BranchRecord, BranchState, Horizon, LineageSegment, OperationId, OwnerCredentials, TenantRecord,
+};
+pub use schedule::Visit;
+pub use store::{Catalog, DeletedTenant, Error};

@@ -1,0 +1,261 @@
+//! A tenant's catalog record, and what is derived from it. No I/O.
+
+use crate::Refusal;
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+use types::{
+    Ancestor, BranchId, BranchKey, BranchSpec, ComputeSettings, ComputeSpec, LogConfiguration,
+    LogPoint, LogSpec, Lsn, NodeAddress, PageShard, TemplateId, TenantId, Timestamp,
+};
+
+/// Everything known about one tenant. It is replaced as a whole by compare-and-swap.
+///
+/// Invariant: the `start` of each branch is at or above its parent's horizon, or was so when the
+/// branch was added. Adding a branch and advancing a horizon change this same record, so one of
+/// them always sees the other.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantRecord {
+    pub id: TenantId,
+    pub name: String,
+    /// Incremented by every write, because an ETag is only a hash of the content.
+    pub version: u64,
+    pub created_at: Timestamp,
+    /// Once set, no other change is accepted.
+    pub is_deleted: bool,
+    pub template: TemplateId,
+    pub postgres_major_version: u32,
+    pub owner: OwnerCredentials,
+    /// Hashes of the API tokens that reach only this tenant.
+    pub token_hashes: Vec<[u8; 32]>,
+    pub settings: ComputeSettings,
+    pub page_shards: Vec<PageShard>,
+    /// The latest horizon time of any branch. No earlier instant is restorable.
+    pub horizon_time: Timestamp,
+    pub branches: BTreeMap<BranchId, Arc<BranchRecord>>,
+}
+
+/// Identifies one client request across its retries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct OperationId(pub u64);
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnerCredentials {
+    pub password: String,
+    pub scram_verifier: String,
+}
+
+impl std::fmt::Debug for OwnerCredentials {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("<secret>")
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BranchRecord {
+    pub id: BranchId,
+    /// Unique among the tenant's live branches.
+    pub name: String,
+    pub state: BranchState,
+    pub creation: OperationId,
+    /// The last promotion of this branch, and the branch that it replaced.
+    pub promotion: Option<(OperationId, BranchId)>,
+    pub created_at: Timestamp,
+    pub expires_at: Option<Timestamp>,
+    /// The branch that the user branched from, which the API reports as the parent.
+    pub source: Option<BranchId>,
+    /// The branch whose own log contains `start`; `None` if `start` is the template's end.
+    pub parent: Option<BranchId>,
+    pub start: LogPoint,
+    pub horizon: Horizon,
+    pub log_configuration: LogConfiguration,
+    pub compute_host: NodeAddress,
+    pub writer_generation: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum BranchState {
+    Live,
+    /// Recoverable, and kept for as long as it has children.
+    Deleted {
+        at: Timestamp,
+    },
+    /// Has no children and accepts none; its objects are being removed.
+    Purging {
+        at: Timestamp,
+    },
+}
+
+/// Cleanup keeps every instant at or after `time`, whose cut in the branch's own log is `cut`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Horizon {
+    pub time: Timestamp,
+    pub cut: LogPoint,
+}
+
+/// The part of a lineage that holds the cut for some time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LineageSegment<'a> {
+    pub branch: &'a BranchRecord,
+    /// Where the lineage leaves `branch`; `None` if it ends there.
+    pub end: Option<Lsn>,
+}
+
+impl TenantRecord {
+    pub fn get_branch(&self, id: BranchId) -> Result<&BranchRecord, Refusal> {
+        let branch = self.branches.get(&id).map(Arc::as_ref);
+        branch.ok_or_else(|| self.refuse_unknown_branch(id))
+    }
+
+    pub fn get_live_branch(&self, id: BranchId) -> Result<&BranchRecord, Refusal> {
+        let branch = self.get_branch(id)?;
+        match branch.state {
+            BranchState::Live => Ok(branch),
+            _ => Err(self.refuse_unknown_branch(&branch.name)),
+        }
+    }
+
+    pub fn find_live_branch(&self, name: &str) -> Result<&BranchRecord, Refusal> {
+        self.iter_branches()
+            .find(|branch| branch.state == BranchState::Live && branch.name == name)
+            .ok_or_else(|| self.refuse_unknown_branch(name))
+    }
+
+    /// Returns the most recently deleted branch of that name that is still recoverable.
+    pub fn find_deleted_branch(&self, name: &str) -> Result<&BranchRecord, Refusal> {
+        self.iter_branches()
+            .filter_map(|branch| match branch.state {
+                BranchState::Deleted { at } if branch.name == name => Some((at, branch)),
+                _ => None,
+            })
+            .max_by_key(|(at, _)| *at)
+            .map(|(_, branch)| branch)
+            .ok_or_else(|| Refusal::UnknownDeletedBranch {
+                tenant: self.name.clone(),
+                branch: name.to_owned(),
+            })
+    }
+
+    pub fn find_created_branch(&self, operation: OperationId) -> Option<&BranchRecord> {
+        self.iter_branches()
+            .find(|branch| branch.creation == operation)
+    }
+
+    /// Returns the promoted branch and the one that it replaced.
+    pub fn find_promotion(&self, operation: OperationId) -> Option<(BranchId, BranchId)> {
+        self.iter_branches()
+            .find_map(|branch| match branch.promotion {
+                Some((id, replaced)) if id == operation => Some((branch.id, replaced)),
+                _ => None,
+            })
+    }
+
+    /// Returns `base`, with a numeric suffix if a live branch has that name.
+    pub fn choose_free_name(&self, base: &str) -> String {
+        let live_branches = self
+            .iter_branches()
+            .filter(|branch| branch.state == BranchState::Live);
+        let used: BTreeSet<&str> = live_branches
+            .map(|branch| branch.name.as_str())
+            .filter(|name| name.starts_with(base))
+            .collect();
+        std::iter::once(base.to_owned())
+            .chain((2..).map(|suffix| format!("{base}-{suffix}")))
+            .find(|name| !used.contains(name.as_str()))
+            .expect("the sequence of names is infinite")
+    }
+
+    pub fn iter_branches(&self) -> impl Iterator<Item = &BranchRecord> {
+        self.branches.values().map(Arc::as_ref)
+    }
+
+    /// Iterates over `branch` and then its ancestors, parent first.
+    pub fn iter_lineage<'a>(
+        &'a self,
+        branch: &'a BranchRecord,
+    ) -> impl Iterator<Item = &'a BranchRecord> {
+        std::iter::successors(Some(branch), |branch| {
+            branch.parent.map(|parent| &*self.branches[&parent])
+        })
+    }
+
+    /// Returns the segment of `branch`'s lineage that holds the first commit stamped after `time`,
+    /// or the last segment if no earlier one does.
+    pub fn find_segment<'a>(
+        &'a self,
+        branch: &'a BranchRecord,
+        time: Timestamp,
+    ) -> LineageSegment<'a> {
+        let mut segment = LineageSegment { branch, end: None };
+        for parent in self.iter_lineage(branch).skip(1) {
+            if segment.branch.start.max_commit_time <= time {
+                break;
+            }
+            segment = LineageSegment {
+                branch: parent,
+                end: Some(segment.branch.start.lsn),
+            };
+        }
+        segment
+    }
+
+    /// Returns the sorted, distinct branch points of the children of `id`.
+    pub fn get_pins(&self, id: BranchId) -> Vec<Lsn> {
+        let children = self
+            .iter_branches()
+            .filter(|child| child.parent == Some(id));
+        let mut pins: Vec<Lsn> = children.map(|child| child.start.lsn).collect();
+        pins.sort_unstable();
+        pins.dedup();
+        pins
+    }
+
+    pub fn get_key(&self, branch: &BranchRecord) -> BranchKey {
+        BranchKey {
+            tenant: self.id,
+            branch: branch.id,
+        }
+    }
+
+    pub fn build_log_spec(&self, branch: &BranchRecord) -> LogSpec {
+        LogSpec {
+            key: self.get_key(branch),
+            start: branch.start,
+            configuration: branch.log_configuration.clone(),
+        }
+    }
+
+    pub fn build_branch_spec(&self, branch: &BranchRecord) -> BranchSpec {
+        let ancestors = self.iter_lineage(branch).skip(1).map(|ancestor| Ancestor {
+            branch: ancestor.id,
+            start: ancestor.start,
+        });
+        BranchSpec {
+            catalog_version: self.version,
+            log: self.build_log_spec(branch),
+            ancestors: ancestors.collect(),
+            template: self.template,
+            page_shards: self.page_shards.clone(),
+        }
+    }
+
+    pub fn build_compute_spec(&self, branch: &BranchRecord) -> ComputeSpec {
+        ComputeSpec {
+            branch: self.build_branch_spec(branch),
+            tenant_name: self.name.clone(),
+            host: branch.compute_host.clone(),
+            writer_generation: branch.writer_generation,
+            owner_scram_verifier: self.owner.scram_verifier.clone(),
+            settings: self.settings.clone(),
+        }
+    }
+
+    pub(crate) fn refuse_unknown_branch(&self, branch: impl ToString) -> Refusal {
+        Refusal::UnknownBranch {
+            tenant: self.name.clone(),
+            branch: branch.to_string(),
+        }
+    }
+}

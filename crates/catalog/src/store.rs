@@ -1,0 +1,296 @@
+//! Cached reads of tenant records, and the creation and deletion of tenants.
+
+use crate::{
+    Refusal, TenantRecord,
+    stored::{self, Entry},
+    update::UpdateQueues,
+};
+use object_client::{CasOutcome, ObjectClient, Version};
+use quick_cache::{Weighter, sync::Cache};
+use serde::{Deserialize, Serialize};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use types::{TenantId, Timestamp, envelope::Format};
+
+pub(crate) const STORE_TIMEOUT: Duration = Duration::from_secs(8);
+/// The cache's capacity, in branches.
+const CACHED_BRANCHES_MAX: u64 = 500_000;
+const DELETED_PREFIX: &str = "catalog/deleted/";
+const DELETED_FORMAT: Format = Format {
+    name: "deleted tenant",
+    magic: *b"BDEL",
+    version: 1,
+};
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// A change may have taken effect, or may do so later.
+    #[error("the catalog is unavailable: {0}")]
+    Unavailable(String),
+    #[error("catalog object {key} is unreadable: {reason}")]
+    Corrupt { key: String, reason: String },
+}
+
+impl Error {
+    pub(crate) fn corrupt(key: &str, reason: impl ToString) -> Self {
+        let (key, reason) = (key.to_owned(), reason.to_string());
+        Self::Corrupt { key, reason }
+    }
+
+    pub(crate) fn unconfirmed_write() -> Self {
+        Self::Unavailable(format!("no write was confirmed within {STORE_TIMEOUT:?}"))
+    }
+}
+
+impl From<object_client::Error> for Error {
+    fn from(error: object_client::Error) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+/// What a tenant's key held at some moment at or after `observed_at`.
+#[derive(Clone)]
+pub(crate) struct Snapshot {
+    pub stored: Option<(Entry, Version)>,
+    pub observed_at: Instant,
+}
+
+impl Snapshot {
+    pub(crate) fn get_tenant(&self, name: &str) -> Result<&Arc<TenantRecord>, Refusal> {
+        let tenant = self.get_record().filter(|record| !record.is_deleted);
+        tenant.ok_or_else(|| Refusal::UnknownTenant {
+            tenant: name.to_owned(),
+        })
+    }
+
+    fn get_record(&self) -> Option<&Arc<TenantRecord>> {
+        match &self.stored {
+            Some((Entry::Tenant(record), _)) => Some(record),
+            _ => None,
+        }
+    }
+
+    fn get_version(&self) -> u64 {
+        self.stored
+            .as_ref()
+            .map_or(0, |(entry, _)| entry.get_version())
+    }
+}
+
+#[derive(Clone)]
+struct BranchCountWeighter;
+
+impl Weighter<String, Snapshot> for BranchCountWeighter {
+    fn weight(&self, _: &String, snapshot: &Snapshot) -> u64 {
+        // A record heavier than one shard of the cache would not be cached at all.
+        1 + snapshot
+            .get_record()
+            .map_or(0, |record| record.branches.len().min(1000) as u64)
+    }
+}
+
+/// The last record of a deleted tenant, kept until its logs and objects are gone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeletedTenant {
+    pub record: Arc<TenantRecord>,
+    pub deleted_at: Timestamp,
+}
+
+pub struct Catalog {
+    pub(crate) objects: ObjectClient,
+    pub(crate) update_queues: UpdateQueues,
+    cache: Cache<String, Snapshot, BranchCountWeighter>,
+    /// Makes the version comparison and the insertion into `cache` atomic.
+    cache_update_lock: parking_lot::Mutex<()>,
+}
+
+impl Catalog {
+    pub fn new(objects: &ObjectClient) -> Arc<Self> {
+        Arc::new(Self {
+            objects: objects.with_timeout(STORE_TIMEOUT),
+            update_queues: UpdateQueues::default(),
+            cache: Cache::with_weighter(30_000, CACHED_BRANCHES_MAX, BranchCountWeighter),
+            cache_update_lock: parking_lot::Mutex::default(),
+        })
+    }
+
+    /// Returns a record that was current at most `age_max` before the call. An absent tenant is
+    /// always confirmed by a read.
+    pub async fn get_tenant(
+        &self,
+        name: &str,
+        age_max: Duration,
+    ) -> Result<Arc<TenantRecord>, Error> {
+        match self.get_cached_tenant(name, age_max) {
+            Some(record) => Ok(record),
+            None => Ok(self.read_snapshot(name).await?.get_tenant(name)?.clone()),
+        }
+    }
+
+    pub fn get_cached_tenant(&self, name: &str, age_max: Duration) -> Option<Arc<TenantRecord>> {
+        let snapshot = self.get_cached_snapshot(name)?;
+        let record = snapshot.get_tenant(name).ok()?;
+        (snapshot.observed_at.elapsed() < age_max).then(|| record.clone())
+    }
+
+    /// Returns the sorted names of all tenants.
+    pub async fn list_tenants(&self) -> Result<Vec<String>, Error> {
+        let objects = self.objects.list(stored::TENANT_PREFIX).await?.into_iter();
+        Ok(objects
+            .filter(|object| object.size > stored::TOMBSTONE_BYTES_MAX)
+            .map(|object| object.key[stored::TENANT_PREFIX.len()..].to_owned())
+            .collect())
+    }
+
+    /// Stores `record`, whose only branch identifies the operation. If an earlier attempt of that
+    /// operation created the tenant, returns that tenant.
+    pub async fn create_tenant(
+        &self,
+        mut record: TenantRecord,
+    ) -> Result<Arc<TenantRecord>, Error> {
+        let name = record.name.clone();
+        let operation = record.iter_branches().next().map(|branch| branch.creation);
+        let deadline = Instant::now() + STORE_TIMEOUT;
+        // Most names are new, so the first attempt assumes that the key is absent.
+        let mut snapshot = Snapshot {
+            stored: None,
+            observed_at: Instant::now(),
+        };
+        loop {
+            match snapshot.get_record() {
+                Some(existing) if existing.is_deleted => self.finish_deletion(&name).await?,
+                Some(existing) => {
+                    return match operation.and_then(|id| existing.find_created_branch(id)) {
+                        Some(_) => Ok(existing.clone()),
+                        None => Err(Refusal::DuplicateTenant { tenant: name }.into()),
+                    };
+                }
+                None => {
+                    record.version = snapshot.get_version() + 1;
+                    let record = Arc::new(record.clone());
+                    if self
+                        .write(&name, &snapshot, Entry::Tenant(record.clone()))
+                        .await?
+                    {
+                        return Ok(record);
+                    }
+                }
+            }
+            if Instant::now() > deadline {
+                return Err(Error::unconfirmed_write());
+            }
+            snapshot = self.read_snapshot(&name).await?;
+        }
+    }
+
+    /// If the tenant is marked as deleted, queues it for purging and frees its name.
+    pub async fn finish_deletion(&self, name: &str) -> Result<(), Error> {
+        let deadline = Instant::now() + STORE_TIMEOUT;
+        while Instant::now() < deadline {
+            let snapshot = self.read_snapshot(name).await?;
+            let Some(record) = snapshot.get_record().filter(|record| record.is_deleted) else {
+                return Ok(());
+            };
+            let deleted = DELETED_FORMAT.encode(&DeletedTenant {
+                record: record.clone(),
+                deleted_at: Timestamp::now(),
+            });
+            self.objects
+                .put(&get_deleted_key(record.id), deleted.into())
+                .await?;
+            let version = record.version + 1;
+            if self
+                .write(name, &snapshot, Entry::Tombstone { version })
+                .await?
+            {
+                return Ok(());
+            }
+        }
+        Err(Error::unconfirmed_write())
+    }
+
+    pub async fn list_deleted_tenants(&self) -> Result<Vec<TenantId>, Error> {
+        let objects = self.objects.list(DELETED_PREFIX).await?.into_iter();
+        Ok(objects
+            .filter_map(|object| object.key[DELETED_PREFIX.len()..].parse().ok())
+            .collect())
+    }
+
+    pub async fn get_deleted_tenant(&self, id: TenantId) -> Result<Option<DeletedTenant>, Error> {
+        let key = get_deleted_key(id);
+        let object = self.objects.get(&key).await?;
+        let decoded = object.map(|object| DELETED_FORMAT.decode(&object.bytes));
+        decoded
+            .transpose()
+            .map_err(|error| Error::corrupt(&key, error))
+    }
+
+    pub async fn remove_deleted_tenant(&self, id: TenantId) -> Result<(), Error> {
+        Ok(self.objects.delete(&get_deleted_key(id)).await?)
+    }
+
+    pub(crate) fn get_cached_snapshot(&self, name: &str) -> Option<Snapshot> {
+        self.cache.get(name)
+    }
+
+    pub(crate) async fn read_snapshot(&self, name: &str) -> Result<Snapshot, Error> {
+        let key = stored::get_tenant_key(name);
+        let observed_at = Instant::now();
+        let stored = match self.objects.get(&key).await? {
+            Some(object) => Some((Entry::decode(&key, &object.bytes)?, object.version)),
+            None => None,
+        };
+        let snapshot = Snapshot {
+            stored,
+            observed_at,
+        };
+        self.cache_snapshot(name, &snapshot);
+        Ok(snapshot)
+    }
+
+    /// Returns whether `entry` is known to have replaced `expected`.
+    pub(crate) async fn write(
+        &self,
+        name: &str,
+        expected: &Snapshot,
+        entry: Entry,
+    ) -> Result<bool, Error> {
+        let key = stored::get_tenant_key(name);
+        let bytes = entry.encode(rand::random()).into();
+        let expected = expected.stored.as_ref().map(|(_, version)| version);
+        let observed_at = Instant::now();
+        match self.objects.compare_and_swap(&key, expected, bytes).await? {
+            CasOutcome::Written(version) => {
+                let stored = Some((entry, version));
+                self.cache_snapshot(
+                    name,
+                    &Snapshot {
+                        stored,
+                        observed_at,
+                    },
+                );
+                Ok(true)
+            }
+            CasOutcome::Conflict | CasOutcome::Indeterminate => Ok(false),
+        }
+    }
+
+    fn cache_snapshot(&self, name: &str, snapshot: &Snapshot) {
+        let get_order = |snapshot: &Snapshot| (snapshot.get_version(), snapshot.observed_at);
+        let _guard = self.cache_update_lock.lock();
+        let cached = self.cache.peek(name);
+        if snapshot.stored.is_some()
+            && cached.is_none_or(|old| get_order(&old) < get_order(snapshot))
+        {
+            self.cache.insert(name.to_owned(), snapshot.clone());
+        }
+    }
+}
+
+fn get_deleted_key(id: TenantId) -> String {
+    format!("{DELETED_PREFIX}{id}")
+}

@@ -1,0 +1,52 @@
+//! The keys and encodings of tenant records.
+//!
+//! The key of a name is never deleted, because a delayed DELETE could remove a later tenant of
+//! that name. A deleted tenant leaves a tombstone instead.
+
+use crate::{Error, TenantRecord};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use types::envelope::Format;
+
+pub(crate) const TENANT_PREFIX: &str = "catalog/tenants/";
+
+/// A tombstone is smaller than this and a record is larger, so a listing tells them apart.
+pub(crate) const TOMBSTONE_BYTES_MAX: u64 = 64;
+
+const TENANT_FORMAT: Format = Format {
+    name: "tenant record",
+    magic: *b"BTEN",
+    version: 1,
+};
+const COMPRESSION_LEVEL: i32 = 1;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Entry {
+    Tombstone { version: u64 },
+    Tenant(Arc<TenantRecord>),
+}
+
+impl Entry {
+    pub(crate) fn get_version(&self) -> u64 {
+        match self {
+            Self::Tombstone { version } => *version,
+            Self::Tenant(record) => record.version,
+        }
+    }
+
+    /// `write_id` makes the bytes of each write distinct, also between two equal changes.
+    pub(crate) fn encode(&self, write_id: u64) -> Vec<u8> {
+        let envelope = TENANT_FORMAT.encode(&(write_id, self));
+        zstd::bulk::compress(&envelope, COMPRESSION_LEVEL).expect("compression cannot fail")
+    }
+
+    pub(crate) fn decode(key: &str, bytes: &[u8]) -> Result<Self, Error> {
+        let envelope = zstd::decode_all(bytes).map_err(|error| Error::corrupt(key, error))?;
+        let decoded = TENANT_FORMAT.decode::<(u64, Self)>(&envelope);
+        Ok(decoded.map_err(|error| Error::corrupt(key, error))?.1)
+    }
+}
+
+pub(crate) fn get_tenant_key(name: &str) -> String {
+    format!("{TENANT_PREFIX}{name}")
+}

@@ -1,0 +1,139 @@
+//! Group commit of changes to one tenant's record: the changes that arrive during one
+//! compare-and-swap share the next.
+
+use crate::{
+    Catalog, Error, Refusal, TenantRecord,
+    store::{STORE_TIMEOUT, Snapshot},
+    stored::Entry,
+};
+use parking_lot::Mutex;
+use std::{
+    collections::{HashMap, hash_map},
+    sync::Arc,
+    time::Instant,
+};
+use tokio::sync::oneshot;
+use types::TenantId;
+
+const QUEUED_UPDATES_MAX: usize = 10_000;
+
+/// A tenant has an entry exactly while a task writes its updates.
+pub(crate) type UpdateQueues = Mutex<HashMap<String, Vec<Update>>>;
+type Change = Box<dyn Fn(&mut TenantRecord) -> Result<(), Refusal> + Send + Sync>;
+
+pub(crate) struct Update {
+    tenant: TenantId,
+    change: Change,
+    reply: oneshot::Sender<Result<Arc<TenantRecord>, Error>>,
+}
+
+impl Catalog {
+    /// Applies `change` to the current record of `tenant`, and returns a published record that
+    /// includes it. `change` must be idempotent, and must not modify the record if it refuses.
+    /// A refusal, too, rests on a record that was current during the call.
+    pub async fn update_tenant(
+        self: &Arc<Self>,
+        tenant: &TenantRecord,
+        change: impl Fn(&mut TenantRecord) -> Result<(), Refusal> + Send + Sync + 'static,
+    ) -> Result<Arc<TenantRecord>, Error> {
+        let (reply, receiver) = oneshot::channel();
+        let update = Update {
+            tenant: tenant.id,
+            change: Box::new(change),
+            reply,
+        };
+        match self.update_queues.lock().entry(tenant.name.clone()) {
+            hash_map::Entry::Occupied(queue) if queue.get().len() >= QUEUED_UPDATES_MAX => {
+                let reason = format!("{QUEUED_UPDATES_MAX} changes of this tenant are queued");
+                return Err(Error::Unavailable(reason));
+            }
+            hash_map::Entry::Occupied(queue) => queue.into_mut().push(update),
+            hash_map::Entry::Vacant(queue) => {
+                queue.insert(vec![update]);
+                tokio::spawn(self.clone().write_queued_updates(tenant.name.clone()));
+            }
+        }
+        receiver
+            .await
+            .unwrap_or_else(|_| Err(Error::unconfirmed_write()))
+    }
+
+    async fn write_queued_updates(self: Arc<Self>, name: String) {
+        while let Some(updates) = self.take_queued_updates(&name) {
+            let outcomes = self.write_updates(&name, &updates).await;
+            for (index, update) in updates.into_iter().enumerate() {
+                let outcome = match &outcomes {
+                    Ok((record, results)) => match &results[index] {
+                        Ok(()) => Ok(record.clone()),
+                        Err(refusal) => Err(refusal.clone().into()),
+                    },
+                    Err(error) => Err(error.clone()),
+                };
+                // The caller may have gone away.
+                let _ = update.reply.send(outcome);
+            }
+        }
+    }
+
+    fn take_queued_updates(&self, name: &str) -> Option<Vec<Update>> {
+        let mut queues = self.update_queues.lock();
+        let updates = std::mem::take(queues.get_mut(name)?);
+        if updates.is_empty() {
+            queues.remove(name);
+            return None;
+        }
+        Some(updates)
+    }
+
+    async fn write_updates(
+        &self,
+        name: &str,
+        updates: &[Update],
+    ) -> Result<(Arc<TenantRecord>, Vec<Result<(), Refusal>>), Error> {
+        let started_at = Instant::now();
+        let cached = self.get_cached_snapshot(name);
+        let mut snapshot = match cached.filter(|snapshot| snapshot.get_tenant(name).is_ok()) {
+            Some(snapshot) => snapshot,
+            None => self.read_snapshot(name).await?,
+        };
+        loop {
+            let (mut record, results) = apply_updates(name, &snapshot, updates)?;
+            let current = snapshot.get_tenant(name)?;
+            if record != **current {
+                record.version += 1;
+                let record = Arc::new(record);
+                if self
+                    .write(name, &snapshot, Entry::Tenant(record.clone()))
+                    .await?
+                {
+                    return Ok((record, results));
+                }
+            } else if snapshot.observed_at >= started_at {
+                return Ok((current.clone(), results));
+            }
+            if started_at.elapsed() > STORE_TIMEOUT {
+                return Err(Error::unconfirmed_write());
+            }
+            snapshot = self.read_snapshot(name).await?;
+        }
+    }
+}
+
+fn apply_updates(
+    name: &str,
+    snapshot: &Snapshot,
+    updates: &[Update],
+) -> Result<(TenantRecord, Vec<Result<(), Refusal>>), Refusal> {
+    let mut record = TenantRecord::clone(snapshot.get_tenant(name)?);
+    let results =
+        updates.iter().map(
+            |update| match update.tenant == record.id && !record.is_deleted {
+                true => (update.change)(&mut record),
+                false => Err(Refusal::UnknownTenant {
+                    tenant: name.to_owned(),
+                }),
+            },
+        );
+    let results = results.collect();
+    Ok((record, results))
+}

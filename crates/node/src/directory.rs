@@ -1,0 +1,180 @@
+//! Discovery of other nodes through their records under `nodes/` in the object store.
+
+use crate::{NodeRecord, Role};
+use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
+use object_client::ObjectClient;
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use rpc::{ErrorKind, Request};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant, SystemTime},
+};
+use types::envelope::Format;
+
+const PREFIX: &str = "nodes/";
+const FORMAT: Format = Format {
+    name: "node record",
+    magic: *b"BNOD",
+    version: 1,
+};
+const STORE_TIMEOUT: Duration = Duration::from_secs(3);
+const REGISTRATION_RETRY_DELAY: Duration = Duration::from_millis(500);
+const LISTING_AGE_MAX: Duration = Duration::from_secs(1);
+/// A controller that has not answered after this delay is raced against the next one.
+const CONTROLLER_HEDGE_DELAY: Duration = Duration::from_millis(200);
+const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Cheap to clone. Keeps its last listing while the object store is unavailable.
+#[derive(Clone)]
+pub struct Directory {
+    objects: ObjectClient,
+    client: rpc::Client,
+    state: Arc<Mutex<State>>,
+    /// Held during a refresh; the value is when the last one ended.
+    refreshed_at: Arc<tokio::sync::Mutex<Option<Instant>>>,
+}
+
+#[derive(Default)]
+struct State {
+    /// By object key, with the object's modification time.
+    records: BTreeMap<String, (SystemTime, NodeRecord)>,
+    preferred_controller: Option<String>,
+}
+
+impl Directory {
+    pub fn new(objects: ObjectClient, client: rpc::Client) -> Self {
+        Self {
+            objects: objects.with_timeout(STORE_TIMEOUT),
+            client,
+            state: Arc::default(),
+            refreshed_at: Arc::default(),
+        }
+    }
+
+    /// Returns the nodes of the last listing, sorted by name.
+    pub fn get_known_nodes(&self) -> Vec<NodeRecord> {
+        let state = self.state.lock();
+        state
+            .records
+            .values()
+            .map(|(_, record)| record.clone())
+            .collect()
+    }
+
+    /// Returns the nodes of `role`, from a listing at most a second old if the store answers.
+    pub async fn get_recent_nodes(&self, role: Role) -> Vec<NodeRecord> {
+        self.refresh().await;
+        self.get_known_nodes_of(role)
+    }
+
+    /// Lists the nodes again, unless that was tried within the last second.
+    pub async fn refresh(&self) {
+        let mut refreshed_at = self.refreshed_at.lock().await;
+        if refreshed_at.is_some_and(|time| time.elapsed() < LISTING_AGE_MAX) {
+            return;
+        }
+        if let Err(error) = self.read_records().await {
+            tracing::debug!("cannot list the nodes: {error:#}");
+        }
+        *refreshed_at = Some(Instant::now());
+    }
+
+    /// Removes the record of a node that is gone for good.
+    pub async fn remove(&self, name: &str) -> object_client::Result<()> {
+        let key = format!("{PREFIX}{name}");
+        self.objects.delete(&key).await?;
+        self.state.lock().records.remove(&key);
+        Ok(())
+    }
+
+    /// Sends `request`, which must be idempotent, to the controllers until one of them serves it.
+    pub async fn call_controller<R: Request>(&self, request: &R) -> rpc::Result<R::Response> {
+        let known = self.get_known_nodes_of(Role::Controller);
+        let error = match self.race_controllers(known.clone(), request).await {
+            Err(error) if error.kind == ErrorKind::Unavailable => error,
+            result => return result,
+        };
+        let mut added = self.get_recent_nodes(Role::Controller).await;
+        added.retain(|controller| !known.contains(controller));
+        match added.is_empty() {
+            true => Err(error),
+            false => self.race_controllers(added, request).await,
+        }
+    }
+
+    pub(crate) async fn register(self, record: NodeRecord) {
+        let key = format!("{PREFIX}{}", record.node.name);
+        while let Err(error) = self.objects.put(&key, FORMAT.encode(&record).into()).await {
+            tracing::warn!(%error, "cannot register this node yet");
+            tokio::time::sleep(REGISTRATION_RETRY_DELAY).await;
+        }
+        // A later outage must not find this node without a controller's address.
+        while self.get_recent_nodes(Role::Controller).await.is_empty() {
+            tokio::time::sleep(REGISTRATION_RETRY_DELAY).await;
+        }
+    }
+
+    fn get_known_nodes_of(&self, role: Role) -> Vec<NodeRecord> {
+        let mut records = self.get_known_nodes();
+        records.retain(|record| record.role == role);
+        records
+    }
+
+    async fn read_records(&self) -> anyhow::Result<()> {
+        let known = self.state.lock().records.clone();
+        let reads = self
+            .objects
+            .list(PREFIX)
+            .await?
+            .into_iter()
+            .map(async |info| {
+                let record = match known.get(&info.key) {
+                    Some((modified_at, record)) if *modified_at == info.modified_at => {
+                        record.clone()
+                    }
+                    _ => match self.objects.get(&info.key).await? {
+                        Some(object) => FORMAT.decode(&object.bytes)?,
+                        None => return anyhow::Ok(None),
+                    },
+                };
+                Ok(Some((info.key, (info.modified_at, record))))
+            });
+        let records: Vec<_> = reads.collect::<FuturesUnordered<_>>().try_collect().await?;
+        self.state.lock().records = records.into_iter().flatten().collect();
+        Ok(())
+    }
+
+    async fn race_controllers<R: Request>(
+        &self,
+        mut waiting: Vec<NodeRecord>,
+        request: &R,
+    ) -> rpc::Result<R::Response> {
+        let preferred = self.state.lock().preferred_controller.clone();
+        waiting.shuffle(&mut rand::rng());
+        waiting.sort_by_key(|record| Some(&record.node.name) == preferred.as_ref());
+        let mut calls = FuturesUnordered::new();
+        let mut last_error = ErrorKind::Unavailable.with_message("no controller is registered");
+        loop {
+            calls.extend(waiting.pop().map(|record| async move {
+                let address = &record.node.address;
+                let call = self
+                    .client
+                    .call_with_timeout(address, request, CONTROLLER_TIMEOUT);
+                (call.await, record.node.name)
+            }));
+            match tokio::time::timeout(CONTROLLER_HEDGE_DELAY, calls.next()).await {
+                Ok(None) => return Err(last_error),
+                Ok(Some((Err(error), _))) if error.kind == ErrorKind::Unavailable => {
+                    last_error = error;
+                }
+                Ok(Some((result, name))) => {
+                    self.state.lock().preferred_controller = Some(name);
+                    return result;
+                }
+                Err(_) => {}
+            }
+        }
+    }
+}

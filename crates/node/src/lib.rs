@@ -1,0 +1,171 @@
+//! What every server role shares: options, registration, pings, telemetry and shutdown.
+
+mod directory;
+mod options;
+mod record;
+mod telemetry;
+mod tls;
+
+pub use directory::Directory;
+pub use options::{NodeOptions, Secret, parse_name};
+pub use record::{NodeRecord, NodeStatus, Ping, Role};
+pub use telemetry::{LogFormat, init_logging};
+pub use tls::TlsOptions;
+
+use anyhow::Context;
+use object_client::ObjectClient;
+use parking_lot::Mutex;
+use std::{
+    fs::File,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    signal::unix::{SignalKind, signal},
+};
+use tokio_util::sync::CancellationToken;
+use types::{DiskId, NodeAddress, Timestamp};
+
+/// The only file that `Node::start` creates in the data directory.
+pub const LOCK_FILE_NAME: &str = "node.lock";
+const LISTEN_BACKLOG: u32 = 4096;
+
+/// One running server process. Cheap to clone.
+#[derive(Clone)]
+pub struct Node {
+    pub role: Role,
+    pub address: NodeAddress,
+    pub zone: String,
+    /// Absolute, existing, and locked against a second process.
+    pub data_directory: PathBuf,
+    pub client: rpc::Client,
+    pub credentials: rpc::Credentials,
+    pub objects: ObjectClient,
+    pub directory: Directory,
+    /// Cancelled on SIGTERM or SIGINT.
+    pub shutdown: CancellationToken,
+    load: Arc<AtomicU64>,
+    listener: Arc<Mutex<Option<TcpListener>>>,
+    telemetry: telemetry::Telemetry,
+    _lock_file: Arc<File>,
+}
+
+impl Node {
+    /// Sets up logging and metrics, locks the data directory and binds the listeners.
+    pub async fn start(role: Role, options: NodeOptions) -> anyhow::Result<Self> {
+        init_logging(options.log_format);
+        let credentials = rpc::Credentials::from_secret(options.cluster_secret.expose())?
+            .with_loopback_encryption(options.encrypt_loopback);
+        let (data_directory, lock_file) = lock_data_directory(&options.data_directory)?;
+        let listener = bind_listener(options.listen)?;
+        let address = match options.advertise {
+            Some(address) => address,
+            None if options.listen.ip().is_unspecified() => {
+                anyhow::bail!("--listen {} needs --advertise HOST:PORT", options.listen)
+            }
+            None => listener.local_addr()?.to_string(),
+        };
+        let client = rpc::Client::new(credentials.clone());
+        let objects = ObjectClient::new(&options.object_store)?;
+        Ok(Self {
+            role,
+            address: NodeAddress {
+                name: options.name,
+                address,
+            },
+            zone: options.zone,
+            data_directory,
+            directory: Directory::new(objects.clone(), client.clone()),
+            client,
+            credentials,
+            objects,
+            shutdown: watch_signals()?,
+            load: Arc::default(),
+            listener: Arc::new(Mutex::new(Some(listener))),
+            telemetry: telemetry::Telemetry::start(options.metrics_listen)?,
+            _lock_file: Arc::new(lock_file),
+        })
+    }
+
+    /// Sets the number of active branches, which controllers use for placement.
+    pub fn set_load(&self, active_branch_count: u64) {
+        self.load.store(active_branch_count, Ordering::Relaxed);
+    }
+
+    /// Serves `router` and pings, registers the node in the background, and returns once
+    /// `shutdown` is cancelled. Calls are served until the process exits, so the role can drain.
+    pub async fn serve(&self, router: rpc::Router, disk: Option<DiskId>) -> anyhow::Result<()> {
+        let listener = self.listener.lock().take();
+        let listener = listener.context("Node::serve was called twice")?;
+        let record = NodeRecord {
+            node: self.address.clone(),
+            role: self.role,
+            zone: self.zone.clone(),
+            disk,
+        };
+        let start_id = rand::random();
+        let state = (record.clone(), self.clone());
+        let router = router.route(state, move |(record, node), _: Ping| async move {
+            Ok(NodeStatus {
+                record,
+                start_id,
+                clock: Timestamp::now(),
+                load: node.load.load(Ordering::Relaxed),
+                is_stopping: node.shutdown.is_cancelled(),
+            })
+        });
+        tokio::spawn(router.serve(listener, self.credentials.clone()));
+        tokio::spawn(self.directory.clone().register(record));
+        self.telemetry.set_healthy(true);
+        tracing::info!(
+            name = self.address.name,
+            address = self.address.address,
+            "serving"
+        );
+        self.shutdown.cancelled().await;
+        self.telemetry.set_healthy(false);
+        tracing::info!("stopping");
+        Ok(())
+    }
+}
+
+/// Binds `address` with a backlog large enough for connection bursts.
+pub fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let bind = || {
+        let socket = match address {
+            SocketAddr::V4(_) => TcpSocket::new_v4()?,
+            SocketAddr::V6(_) => TcpSocket::new_v6()?,
+        };
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    bind().with_context(|| format!("cannot listen on {address}"))
+}
+
+fn lock_data_directory(path: &Path) -> anyhow::Result<(PathBuf, File)> {
+    let lock = || {
+        std::fs::create_dir_all(path)?;
+        let file = File::create(path.join(LOCK_FILE_NAME))?;
+        file.try_lock().context("another process uses it")?;
+        anyhow::Ok((path.canonicalize()?, file))
+    };
+    lock().with_context(|| format!("cannot use data directory {}", path.display()))
+}
+
+fn watch_signals() -> anyhow::Result<CancellationToken> {
+    let shutdown = CancellationToken::new();
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let (mut signals, shutdown) = (signal(kind)?, shutdown.clone());
+        tokio::spawn(async move {
+            signals.recv().await;
+            shutdown.cancel();
+        });
+    }
+    Ok(shutdown)
+}

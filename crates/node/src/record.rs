@@ -1,0 +1,52 @@
+//! What a node says about itself, in the object store and in reply to a ping.
+
+use serde::{Deserialize, Serialize};
+use types::{DiskId, NodeAddress, Timestamp};
+
+rpc::define_requests! { Ping => NodeStatus }
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Role {
+    LogNode,
+    PageNode,
+    ComputeHost,
+    Controller,
+    Proxy,
+}
+
+impl Role {
+    /// Returns the role's subcommand name.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::LogNode => "log-node",
+            Self::PageNode => "page-node",
+            Self::ComputeHost => "compute-host",
+            Self::Controller => "controller",
+            Self::Proxy => "proxy",
+        }
+    }
+}
+
+/// Stored at `nodes/NAME`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    pub node: NodeAddress,
+    pub role: Role,
+    pub zone: String,
+    /// Present on log nodes.
+    pub disk: Option<DiskId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ping;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub record: NodeRecord,
+    /// Random, and different after each restart of the process.
+    pub start_id: u64,
+    pub clock: Timestamp,
+    /// The number of active branches.
+    pub load: u64,
+    pub is_stopping: bool,
+}

@@ -1,0 +1,81 @@
+//! Logs on stderr, and the HTTP endpoints `/metrics` and `/health`.
+
+use axum::{http::StatusCode, routing::get};
+use metrics_exporter_prometheus::{Matcher, PrometheusBuilder};
+use std::{
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+use tracing_subscriber::{EnvFilter, filter::LevelFilter};
+
+const HISTOGRAM_UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
+const DURATION_BUCKET_SECONDS: [f64; 16] = [
+    0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5,
+    10.0, 60.0,
+];
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+/// Only the first call in a process has an effect.
+pub fn init_logging(format: LogFormat) {
+    let filter = EnvFilter::builder()
+        .with_default_directive(LevelFilter::INFO.into())
+        .with_env_var("BUNTING_LOG")
+        .from_env_lossy();
+    let builder = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_ansi(false)
+        .with_writer(std::io::stderr);
+    let _ = match format {
+        LogFormat::Text => builder.try_init(),
+        LogFormat::Json => builder.json().flatten_event(true).try_init(),
+    };
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Telemetry {
+    is_healthy: Arc<AtomicBool>,
+}
+
+impl Telemetry {
+    /// Without an `address`, no metrics are recorded.
+    pub(crate) fn start(address: Option<SocketAddr>) -> anyhow::Result<Self> {
+        let telemetry = Self::default();
+        let Some(address) = address else {
+            return Ok(telemetry);
+        };
+        let listener = crate::bind_listener(address)?;
+        let recorder = PrometheusBuilder::new()
+            .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &DURATION_BUCKET_SECONDS)?
+            .install_recorder()?;
+        let upkeep_recorder = recorder.clone();
+        tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(HISTOGRAM_UPKEEP_INTERVAL).await;
+                upkeep_recorder.run_upkeep();
+            }
+        });
+        let is_healthy = telemetry.is_healthy.clone();
+        let get_health = async move || match is_healthy.load(Ordering::Relaxed) {
+            true => (StatusCode::OK, "serving\n"),
+            false => (StatusCode::SERVICE_UNAVAILABLE, "starting or stopping\n"),
+        };
+        let router = axum::Router::new()
+            .route("/metrics", get(async move || recorder.render()))
+            .route("/health", get(get_health));
+        tokio::spawn(axum::serve(listener, router).into_future());
+        Ok(telemetry)
+    }
+
+    pub(crate) fn set_healthy(&self, is_healthy: bool) {
+        self.is_healthy.store(is_healthy, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,65 @@
+//! The PostgreSQL endpoint: reads a client's startup message, wakes the branch's compute and
+//! connects the two. PostgreSQL authenticates the client.
+
+mod connection;
+mod forward;
+mod refusal;
+mod routing;
+mod startup;
+
+use connection::Proxy;
+use node::{Node, NodeOptions, Role, TlsOptions};
+use std::{net::SocketAddr, num::NonZeroU32, sync::Arc, time::Duration};
+use tokio::net::TcpListener;
+
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Debug, clap::Args)]
+#[group(skip)]
+pub struct Options {
+    #[command(flatten)]
+    pub node: NodeOptions,
+    /// The IP:PORT on which PostgreSQL clients connect
+    #[arg(long, env = "BUNTING_POSTGRES_LISTEN")]
+    pub postgres_listen: SocketAddr,
+    #[command(flatten)]
+    pub tls: TlsOptions,
+    /// Relay also for a compute on this machine, instead of passing it the client's socket.
+    /// Relaying is slower; it is needed where the proxy cannot reach the compute host's files.
+    #[arg(long, env = "BUNTING_ALWAYS_RELAY")]
+    pub always_relay: bool,
+    /// How many route lookups and compute starts one client IP address may cause per second.
+    /// Ten times as many are allowed in a burst.
+    #[arg(long, env = "BUNTING_WAKES_PER_SECOND", default_value = "200")]
+    pub wakes_per_second: NonZeroU32,
+}
+
+pub async fn run(options: Options) -> anyhow::Result<()> {
+    let node = Node::start(Role::Proxy, options.node).await?;
+    let tls = options.tls.load_server_config(options.postgres_listen)?;
+    let listener = node::bind_listener(options.postgres_listen)?;
+    let router = routing::Router::new(node.clone(), options.wakes_per_second);
+    let proxy = Arc::new(Proxy::new(
+        router,
+        tls.map(Into::into),
+        options.always_relay,
+    ));
+    tokio::select! {
+        result = node.serve(rpc::Router::new(), None) => result,
+        () = accept_clients(listener, proxy) => Ok(()),
+    }
+}
+
+async fn accept_clients(listener: TcpListener, proxy: Arc<Proxy>) {
+    loop {
+        match listener.accept().await {
+            Ok((socket, peer)) => {
+                tokio::spawn(proxy.clone().serve_client(socket, peer));
+            }
+            Err(error) => {
+                tracing::warn!(%error, "accept failed");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! Finds a route's compute host and gets a client admitted there.
+//!
+//! A cached spec only reaches a compute that already runs under the same writer generation.
+//! Moving, renaming or deleting a branch increments that generation, so an outdated route fails
+//! instead of reaching the wrong branch. A start uses a controller's spec whenever one answers.
+
+use crate::{refusal::Refusal, startup::Route};
+use governor::{DefaultKeyedRateLimiter, Quota};
+use node::{Node, Role};
+use quick_cache::sync::Cache;
+use rpc::{
+    ErrorKind, Stream,
+    controller::{BranchSelector, GetComputeSpec},
+    ingress::{self, Admission, CancelQuery, ConnectClient},
+};
+use std::{net::IpAddr, num::NonZeroU32, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep, timeout};
+use types::ComputeSpec;
+
+const CACHED_ROUTES_MAX: usize = 50_000;
+const RATE_LIMITED_ADDRESSES_MAX: usize = 100_000;
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// While a compute host does not answer, how often to ask whether the branch has moved.
+const MOVE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const CANCEL_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Router {
+    node: Node,
+    specs: Cache<Route, Arc<ComputeSpec>>,
+    wake_limiter: DefaultKeyedRateLimiter<IpAddr>,
+}
+
+impl Router {
+    pub fn new(node: Node, wakes_per_second: NonZeroU32) -> Self {
+        let burst = wakes_per_second.saturating_mul(const { NonZeroU32::new(10).unwrap() });
+        Self {
+            node,
+            specs: Cache::new(CACHED_ROUTES_MAX),
+            wake_limiter: governor::RateLimiter::keyed(
+                Quota::per_second(wakes_per_second).allow_burst(burst),
+            ),
+        }
+    }
+
+    pub async fn admit(&self, route: &Route, peer: IpAddr) -> Result<(Stream, Admission), Refusal> {
+        let mut failed_version = None;
+        if let Some(spec) = self.specs.get(route) {
+            match self.connect_unless_moved(route, &spec, false).await {
+                Ok(admitted) => return Ok(admitted),
+                Err(error) if error.kind == ErrorKind::NotOpen => {}
+                Err(_) => failed_version = Some(spec.branch.catalog_version),
+            }
+        }
+        self.check_rate(peer)?;
+        let deadline = Instant::now() + ADMISSION_TIMEOUT;
+        loop {
+            let attempt = async {
+                let spec = self.get_spec(route, failed_version).await?;
+                failed_version = Some(spec.branch.catalog_version);
+                self.connect_unless_moved(route, &spec, true).await
+            };
+            let error = match tokio::time::timeout_at(deadline, attempt).await {
+                Ok(Ok(admitted)) => return Ok(admitted),
+                Ok(Err(error)) => error,
+                Err(_) => ErrorKind::Unavailable.with_message(format!(
+                    "its compute did not start in {ADMISSION_TIMEOUT:?}"
+                )),
+            };
+            let is_transient = matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Superseded);
+            if !is_transient || Instant::now() + RETRY_DELAY * 2 >= deadline {
+                return Err(error.into());
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    pub async fn cancel_query(&self, request: CancelQuery, peer: IpAddr) -> Result<(), Refusal> {
+        self.check_rate(peer)?;
+        let hosts = self
+            .node
+            .directory
+            .get_recent_nodes(Role::ComputeHost)
+            .await;
+        let calls = hosts.iter().map(|host| {
+            (self.node.client).call_with_timeout(&host.node.address, &request, CANCEL_TIMEOUT)
+        });
+        // Only the host that runs the backend succeeds, and the protocol reports no outcome.
+        futures::future::join_all(calls).await;
+        Ok(())
+    }
+
+    fn check_rate(&self, peer: IpAddr) -> Result<(), Refusal> {
+        if self.wake_limiter.len() > RATE_LIMITED_ADDRESSES_MAX {
+            self.wake_limiter.retain_recent();
+        }
+        self.wake_limiter.check_key(&peer).map_err(|_| {
+            Refusal::over_limit(format!(
+                "too many connections from {peer} to suspended or unknown branches; retry later"
+            ))
+        })
+    }
+
+    /// Asks a controller. While none can answer, the cached spec serves.
+    async fn get_spec(
+        &self,
+        route: &Route,
+        failed_version: Option<u64>,
+    ) -> rpc::Result<Arc<ComputeSpec>> {
+        let request = GetComputeSpec {
+            tenant_name: route.tenant.clone(),
+            branch: BranchSelector::Name(route.branch.clone()),
+            failed_version,
+        };
+        match self.node.directory.call_controller(&request).await {
+            Ok(spec) => {
+                let spec = Arc::new(spec);
+                self.specs.insert(route.clone(), spec.clone());
+                Ok(spec)
+            }
+            Err(error) if error.kind == ErrorKind::Unavailable => {
+                self.specs.get(route).ok_or(error)
+            }
+            Err(error) => {
+                self.specs.remove(route);
+                Err(error)
+            }
+        }
+    }
+
+    /// A paused host accepts connections but never answers, so this also watches for a move.
+    async fn connect_unless_moved(
+        &self,
+        route: &Route,
+        spec: &ComputeSpec,
+        may_start: bool,
+    ) -> rpc::Result<(Stream, Admission)> {
+        let identify = |spec: &ComputeSpec| (spec.branch.log.key, spec.writer_generation);
+        let wait_for_move = async {
+            loop {
+                sleep(MOVE_POLL_INTERVAL).await;
+                match self.get_spec(route, None).await {
+                    Ok(current) if identify(&current) == identify(spec) => {}
+                    Ok(_) => return ErrorKind::Superseded.with_message("the branch has moved"),
+                    Err(error) => return error,
+                }
+            }
+        };
+        let connect = async {
+            let mut stream = self.node.client.open_stream(&spec.host.address).await?;
+            let spec = spec.clone();
+            ingress::write_value(&mut stream, &ConnectClient { spec, may_start }).await?;
+            let admission = ingress::read_value::<rpc::Result<Admission>>(&mut stream).await??;
+            Ok((stream, admission))
+        };
+        tokio::select! {
+            result = timeout(ADMISSION_TIMEOUT, connect) => {
+                result.map_err(|error| ErrorKind::Unavailable.with_message(error))?
+            }
+            error = wait_for_move => Err(error),
+        }
+    }
+}
