@@ -17,8 +17,9 @@ pub use host::{Activity, HostEnd};
 pub use layout::{WAITER_COUNT_MAX, get_boot_time_nanoseconds};
 pub use postgres::{PostgresEnd, ProcessKind};
 
-/// Holds the numbers of the inherited memory and eventfd descriptors, separated by a comma.
-pub const DESCRIPTORS_VARIABLE: &str = "BUNTING_COMMIT_DESCRIPTORS";
+/// The environment variables that hold the numbers of the inherited descriptors.
+pub const MEMORY_VARIABLE: &str = "BUNTING_COMMIT_MEMORY";
+pub const WAKEUP_VARIABLE: &str = "BUNTING_COMMIT_WAKEUP";
 
 /// The directory, relative to the data directory, of the only socket that admits a superuser.
 pub const OPERATOR_SOCKET_DIRECTORY: &str = "operator";

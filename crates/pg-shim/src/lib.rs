@@ -17,6 +17,8 @@ mod symbols;
 mod commit;
 mod files;
 mod privileges;
+mod process;
+mod report;
 
 use std::ffi::c_int;
 

@@ -1,3 +1,122 @@
 //! Limits on what a tenant's roles can obtain.
+//!
+//! PostgreSQL itself keeps a role with CREATEROLE from superuser, REPLICATION and BYPASSRLS. The
+//! template marks the three server-access roles as superusers, so that it also refuses to grant
+//! those. This module adds what PostgreSQL has no rule for.
 
-pub fn install_hooks() {}
+use crate::report::{Level, Report};
+use commit_channel::OPERATOR_SOCKET_DIRECTORY;
+use std::{
+    ffi::{CStr, c_char, c_int, c_void},
+    mem::ManuallyDrop,
+    os::{fd::FromRawFd, unix::net::UnixStream},
+    path::Path,
+};
+
+const OWNER_ROLE: &CStr = c"owner";
+const STATUS_OK: c_int = 0;
+const OAT_DROP: c_int = 1;
+const OAT_POST_ALTER: c_int = 2;
+const OAT_FUNCTION_EXECUTE: c_int = 4;
+const PG_AUTHID_OID: u32 = 1260;
+/// The two overloads of `pg_logical_emit_message`, whose record can exceed the size of a frame.
+const EMIT_MESSAGE_OIDS: [u32; 2] = [3577, 3578];
+
+const SUPERUSER_LOGIN: Report = Report {
+    level: Level::Fatal,
+    sqlstate: *b"28000",
+    message: c"a superuser cannot log in through this address",
+    hint: c"Use the role and password of the branch's URL.",
+};
+const OWNER_CHANGE: Report = Report {
+    level: Level::Error,
+    sqlstate: *b"42501",
+    message: c"role \"owner\" is managed by Bunting: SQL cannot drop or rename it, \
+        or change its password or attributes",
+    hint: c"To change its password, run `bunting tenant rotate-password`.",
+};
+const LOGICAL_MESSAGE: Report = Report {
+    level: Level::Error,
+    sqlstate: *b"42501",
+    message: c"permission denied for function pg_logical_emit_message",
+    hint: c"Bunting does not support logical decoding.",
+};
+
+/// The start of `Port`.
+#[repr(C)]
+struct Port {
+    socket: c_int,
+    _other_fields: [u64; 41],
+    user_name: *const c_char,
+}
+
+type AuthenticationHook = unsafe extern "C" fn(*mut Port, c_int);
+type ObjectAccessHook = unsafe extern "C" fn(c_int, u32, u32, c_int, *mut c_void);
+
+postgres_functions! {
+    fn get_role_oid(name: *const c_char, is_missing_ok: bool) -> u32;
+    fn superuser() -> bool;
+    fn superuser_arg(role: u32) -> bool;
+}
+
+postgres_variables! {
+    static ClientAuthentication_hook: Option<AuthenticationHook>;
+    static object_access_hook: Option<ObjectAccessHook>;
+}
+
+/// The shim is the first preloaded library, so there is no earlier hook to call.
+pub fn install_hooks() {
+    // SAFETY: the postmaster has one thread.
+    unsafe {
+        *ClientAuthentication_hook() = Some(check_login);
+        *object_access_hook() = Some(check_object_access);
+    }
+}
+
+/// `pg_hba.conf` cannot tell the operator's Unix socket from the one for clients.
+unsafe extern "C" fn check_login(port: *mut Port, status: c_int) {
+    if status != STATUS_OK {
+        return;
+    }
+    // SAFETY: PostgreSQL passes its `Port`, inside the transaction that initializes the backend.
+    unsafe {
+        let is_superuser = superuser_arg(get_role_oid((*port).user_name, true));
+        if is_superuser && !is_operator_socket((*port).socket) {
+            SUPERUSER_LOGIN.raise();
+        }
+    }
+    crate::commit::register_client();
+}
+
+fn is_operator_socket(socket: c_int) -> bool {
+    // SAFETY: the socket stays open, and is not closed here. A TCP socket yields an error below.
+    let stream = ManuallyDrop::new(unsafe { UnixStream::from_raw_fd(socket) });
+    stream.local_addr().is_ok_and(|address| {
+        let directory = address.as_pathname().and_then(Path::parent);
+        directory.is_some_and(|directory| directory.ends_with(OPERATOR_SOCKET_DIRECTORY))
+    })
+}
+
+unsafe extern "C" fn check_object_access(
+    access: c_int,
+    catalog: u32,
+    object: u32,
+    _column: c_int,
+    _argument: *mut c_void,
+) {
+    // SAFETY: PostgreSQL calls the hook inside a transaction. A rename is not yet visible then.
+    unsafe {
+        let report = match (access, catalog) {
+            (OAT_DROP | OAT_POST_ALTER, PG_AUTHID_OID)
+                if object == get_role_oid(OWNER_ROLE.as_ptr(), true) =>
+            {
+                &OWNER_CHANGE
+            }
+            (OAT_FUNCTION_EXECUTE, _) if EMIT_MESSAGE_OIDS.contains(&object) => &LOGICAL_MESSAGE,
+            _ => return,
+        };
+        if !superuser() {
+            report.raise();
+        }
+    }
+}

@@ -1,7 +1,46 @@
-//! The commit path.
+//! The commit path: no commit is visible or acknowledged before a quorum of log nodes has it, and
+//! no request is served without a read lease.
 
+mod activity;
+mod lease;
+mod wait;
 pub mod wal;
 
-pub fn initialize() {}
+use commit_channel::{MEMORY_VARIABLE, PostgresEnd, WAKEUP_VARIABLE};
+use std::sync::OnceLock;
 
-pub fn install_hooks() {}
+pub use activity::register_client;
+
+static CHANNEL: OnceLock<PostgresEnd> = OnceLock::new();
+
+pub fn initialize() {
+    let memory = crate::symbols::take_inherited_descriptor(MEMORY_VARIABLE);
+    let wakeup = crate::symbols::take_inherited_descriptor(WAKEUP_VARIABLE);
+    if let (Some(memory), Some(wakeup)) = (memory, wakeup) {
+        let channel = PostgresEnd::open(memory, wakeup).expect("the commit channel must map");
+        CHANNEL.get_or_init(|| channel);
+    }
+}
+
+pub fn install_hooks() {
+    if get_channel().is_some() {
+        wait::install_hooks();
+        activity::install_hooks();
+        // SAFETY: the handler takes no arguments and does not unwind.
+        unsafe { libc::atexit(handle_exit) };
+    }
+}
+
+/// Returns `None` if no compute host started this server. WAL is then discarded.
+fn get_channel() -> Option<&'static PostgresEnd> {
+    CHANNEL.get()
+}
+
+/// Runs in each process that exits in order. Any other exit stops the whole server.
+extern "C" fn handle_exit() {
+    // The checkpointer exits directly after it flushes the shutdown checkpoint.
+    if wal::has_unpublished_writes() {
+        wal::publish_flushed();
+    }
+    activity::unregister_process();
+}

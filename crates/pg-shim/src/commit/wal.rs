@@ -1,7 +1,39 @@
 //! Receives what PostgreSQL writes to WAL segments.
+//!
+//! A write holds whole pages, and does not say where the valid part of its last page ends. That is
+//! the flush position, which a process publishes when it next waits or exits.
+
+use super::get_channel;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+postgres_functions! {
+    fn GetFlushRecPtr(timeline: *mut u32) -> u64;
+}
+
+static HAS_UNPUBLISHED_WRITES: AtomicBool = AtomicBool::new(false);
 
 /// Takes the place of a `pwrite` of `bytes` at position `lsn`. The segment file stays sparse.
-pub fn write(_lsn: u64, _bytes: &[u8]) {}
+pub fn write(lsn: u64, bytes: &[u8]) {
+    if let Some(channel) = get_channel() {
+        channel.write_wal(lsn, bytes);
+        HAS_UNPUBLISHED_WRITES.store(true, Relaxed);
+    }
+}
 
-/// Takes the place of `fsync` or `fdatasync` on a segment.
+/// Takes the place of `fsync` or `fdatasync` on a segment. The caller holds `WALWriteLock`, so a
+/// wait here would allow only one flush in flight.
 pub fn sync() {}
+
+pub(super) fn has_unpublished_writes() -> bool {
+    HAS_UNPUBLISHED_WRITES.load(Relaxed)
+}
+
+/// Must not run inside `write` or `sync`: `GetFlushRecPtr` overwrites the process-local position
+/// that `XLogWrite` is using.
+pub(super) fn publish_flushed() {
+    if let Some(channel) = get_channel() {
+        HAS_UNPUBLISHED_WRITES.store(false, Relaxed);
+        // SAFETY: shared memory is attached in every child of the postmaster.
+        channel.publish_wal(unsafe { GetFlushRecPtr(std::ptr::null_mut()) });
+    }
+}

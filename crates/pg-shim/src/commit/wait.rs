@@ -1,0 +1,198 @@
+//! Holds a committing transaction until its commit record is durable.
+//!
+//! PostgreSQL's wait for a synchronous standby is the only pause between the local flush of a
+//! commit record and its visibility. The server is configured with a standby that never connects,
+//! and this module completes the wait instead. It closes each way around that wait:
+//!
+//! | Way | Guard |
+//! |---|---|
+//! | A lower `synchronous_commit` | Overridden from pre-commit to the end of the transaction |
+//! | Cancel, terminate or postmaster death during the wait | The wait ignores them |
+//! | Cancel or terminate before the wait | The wait happens inside the warning that abandons it |
+//! | Any other | The process aborts before it acknowledges the commit |
+
+use super::{get_channel, wal};
+use std::{
+    ffi::{CStr, c_char, c_int, c_void},
+    ptr,
+    sync::atomic::{AtomicBool, AtomicI32, Ordering::Relaxed},
+};
+
+const SYNC_REP_WAITING: c_int = 1;
+const SYNC_REP_WAIT_COMPLETE: c_int = 2;
+const SYNCHRONOUS_COMMIT_ON: c_int = 3;
+const XACT_EVENT_COMMIT: c_int = 0;
+const XACT_EVENT_ABORT: c_int = 2;
+const XACT_EVENT_PRE_COMMIT: c_int = 5;
+
+/// The start of `PGPROC`, whose layout is fixed within a major version.
+#[repr(C)]
+struct ProcessEntry {
+    _other_fields: [u64; 19],
+    wait_lsn: u64,
+    sync_rep_state: c_int,
+}
+
+/// The start of `Latch`.
+#[repr(C)]
+struct Latch {
+    is_set: AtomicI32,
+}
+
+/// The start of `ErrorData`.
+#[repr(C)]
+struct ErrorData {
+    _level: c_int,
+    output_to_server: bool,
+    output_to_client: bool,
+    _file_name: *const c_char,
+    _line_number: c_int,
+    function_name: *const c_char,
+}
+
+pub(super) type TransactionCallback = extern "C" fn(event: c_int, argument: *mut c_void);
+type LogHook = unsafe extern "C" fn(*mut ErrorData);
+
+postgres_functions! {
+    pub(super) fn RegisterXactCallback(callback: TransactionCallback, argument: *mut c_void);
+    fn GetTopTransactionIdIfAny() -> u32;
+    fn SyncRepCleanupAtProcExit();
+    fn assign_synchronous_commit(level: c_int, extra: *mut c_void);
+}
+
+postgres_variables! {
+    static MyBackendId: c_int;
+    static MyLatch: *mut Latch;
+    static MyProc: *mut ProcessEntry;
+    static MyProcPort: *mut c_void;
+    static XactLastCommitEnd: u64;
+    static XactLastRecEnd: u64;
+    static emit_log_hook: Option<LogHook>;
+    static synchronous_commit: c_int;
+}
+
+/// The session's own `synchronous_commit` while it is overridden.
+static SESSION_COMMIT_LEVEL: AtomicI32 = AtomicI32::new(SYNCHRONOUS_COMMIT_ON);
+/// Whether the committing transaction has logged changes under a transaction ID.
+static MUST_BE_DURABLE: AtomicBool = AtomicBool::new(false);
+
+pub fn install_hooks() {
+    // SAFETY: the postmaster has one thread. The shim is the first preloaded library.
+    unsafe {
+        RegisterXactCallback(handle_transaction_event, ptr::null_mut());
+        *emit_log_hook() = Some(handle_log_message);
+    }
+}
+
+/// Returns the position that this process waits for, if it is in `SyncRepWaitForLSN`.
+fn get_awaited_lsn() -> Option<u64> {
+    // SAFETY: `MyProc` is null or this process's entry, whose wait state no other process writes.
+    let entry = unsafe { (*MyProc()).as_ref()? };
+    (entry.sync_rep_state == SYNC_REP_WAITING).then_some(entry.wait_lsn)
+}
+
+fn wait_for_quorum(lsn: u64) {
+    let channel = get_channel().expect("a server that waits for a quorum must have a channel");
+    wal::publish_flushed();
+    // SAFETY: the process is inside `SyncRepWaitForLSN` and holds no lightweight lock.
+    unsafe {
+        // Leaving PostgreSQL's queue before the sleep spares a woken group a convoy on its lock.
+        SyncRepCleanupAtProcExit();
+        channel.wait_until_durable(*MyBackendId() as usize, lsn);
+        (**MyProc()).sync_rep_state = SYNC_REP_WAIT_COMPLETE;
+    }
+}
+
+/// Every PostgreSQL process but the postmaster sleeps here.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn epoll_wait(
+    descriptor: c_int,
+    events: *mut libc::epoll_event,
+    event_count_max: c_int,
+    timeout: c_int,
+) -> c_int {
+    if get_channel().is_some() {
+        if let Some(lsn) = get_awaited_lsn() {
+            wait_for_quorum(lsn);
+            // After `EINTR` the caller checks its latch. `SetLatch` would also send a signal.
+            // SAFETY: a process that has a `PGPROC` has a latch.
+            unsafe { (**MyLatch()).is_set.store(1, Relaxed) };
+            crate::symbols::set_errno(libc::EINTR);
+            return -1;
+        }
+        // A background process may wait for the page service to ingest what another one flushed.
+        // SAFETY: reads two pointers of this process.
+        let is_background = unsafe { (*MyProcPort()).is_null() && !(*MyProc()).is_null() };
+        if is_background || wal::has_unpublished_writes() {
+            wal::publish_flushed();
+        }
+    }
+    // SAFETY: the arguments are the caller's.
+    unsafe {
+        call_next!(epoll_wait(
+            descriptor: c_int,
+            events: *mut libc::epoll_event,
+            event_count_max: c_int,
+            timeout: c_int
+        ) -> c_int)
+    }
+}
+
+/// PostgreSQL calls this for warnings because `log_min_messages` is fixed at `warning`.
+unsafe extern "C" fn handle_log_message(message: *mut ErrorData) {
+    let Some(lsn) = get_awaited_lsn() else { return };
+    // SAFETY: PostgreSQL passes a valid message, whose function name is null or a C string.
+    unsafe {
+        // The handler of SIGQUIT also logs during the wait, and must go on to exit.
+        let function_name = (*message).function_name;
+        if !function_name.is_null() && CStr::from_ptr(function_name) == c"SyncRepWaitForLSN" {
+            wait_for_quorum(lsn);
+            (*message).output_to_server = false;
+            (*message).output_to_client = false;
+        }
+    }
+}
+
+/// No code of the tenant runs between the pre-commit event and the commit record.
+extern "C" fn handle_transaction_event(event: c_int, _argument: *mut c_void) {
+    // SAFETY: reads and writes this process's own variables.
+    unsafe {
+        match event {
+            XACT_EVENT_PRE_COMMIT => {
+                let has_changes = *XactLastRecEnd() != 0 && GetTopTransactionIdIfAny() != 0;
+                MUST_BE_DURABLE.store(has_changes, Relaxed);
+                let session_level = *synchronous_commit();
+                if session_level != SYNCHRONOUS_COMMIT_ON {
+                    SESSION_COMMIT_LEVEL.store(session_level, Relaxed);
+                    set_commit_level(SYNCHRONOUS_COMMIT_ON);
+                }
+            }
+            XACT_EVENT_COMMIT | XACT_EVENT_ABORT => {
+                if event == XACT_EVENT_COMMIT && MUST_BE_DURABLE.load(Relaxed) {
+                    assert_durable(*XactLastCommitEnd());
+                }
+                let session_level = SESSION_COMMIT_LEVEL.swap(SYNCHRONOUS_COMMIT_ON, Relaxed);
+                if session_level != SYNCHRONOUS_COMMIT_ON {
+                    set_commit_level(session_level);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+fn set_commit_level(level: c_int) {
+    // SAFETY: this is how PostgreSQL itself assigns the parameter.
+    unsafe {
+        assign_synchronous_commit(level, ptr::null_mut());
+        *synchronous_commit() = level;
+    }
+}
+
+fn assert_durable(commit_lsn: u64) {
+    let durable_lsn = get_channel().map_or(0, |channel| channel.get_durable_lsn());
+    assert!(
+        commit_lsn <= durable_lsn,
+        "bunting: commit at {commit_lsn:X} bypassed the quorum wait; durable_lsn is {durable_lsn:X}"
+    );
+}
