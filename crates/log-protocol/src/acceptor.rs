@@ -42,6 +42,7 @@ pub struct Acceptor {
 
 impl Acceptor {
     /// Creates the acceptor that handles `request`, on a node that has no state for its log.
+    #[expect(clippy::result_large_err, reason = "the error is sent as it is")]
     pub fn create(request: &Request, disk: DiskId) -> Result<Self, Reply> {
         if request.disk != disk {
             return Err(Reply::WrongDisk);
@@ -218,7 +219,7 @@ impl Acceptor {
             }
             Command::ReleaseLease { term } => {
                 self.lease.release(term);
-                Ok(Answer::Accepted)
+                Ok(Answer::LeaseReleased)
             }
             Command::Delete => unreachable!("build_reply handles Delete"),
         }

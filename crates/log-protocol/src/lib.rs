@@ -1,16 +1,24 @@
 //! The log's consensus protocol, as state machines without I/O, clocks or PostgreSQL knowledge.
 //!
-//! A log node runs one [`Acceptor`] per log. Messages may be lost, delayed, duplicated and
-//! reordered. `docs/internals/log-protocol.md` gives the safety arguments.
+//! A log node runs one [`Acceptor`] per log. A compute host or a controller runs a [`Proposer`].
+//! Messages may be lost, delayed, duplicated and reordered.
+//! `docs/internals/log-protocol.md` gives the safety arguments.
 
 mod acceptor;
 mod history;
 mod lease;
 mod message;
+mod output;
+mod poll;
+mod proposer;
+mod quorum;
+mod replicator;
 mod state;
 
 pub use acceptor::{Acceptor, Context, Outcome};
 pub use history::{LogPosition, TermHistory};
 pub use lease::{GRANTED_LEASE_DURATION, LEASE_DURATION, Now};
 pub use message::{Answer, Command, Rejection, Reply, Request, Status};
+pub use output::{Output, Read};
+pub use proposer::{Completion, Goal, Proposer, StopReason, WriterStart};
 pub use state::{AcceptorState, Record};

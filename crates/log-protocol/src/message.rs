@@ -108,6 +108,7 @@ pub enum Answer {
         /// The acceptor's wall clock.
         granted_at: Timestamp,
     },
+    LeaseReleased,
     Rejected(Rejection),
 }
 

@@ -1,0 +1,39 @@
+//! Runs the log protocol's proposers over streams to the log nodes.
+//!
+//! All logs of one [`LogClient`] share one stream per log node. An append writes to the sockets on
+//! the caller's thread, and the task that reads an acknowledgement calls the observer, so a commit
+//! on a current-thread runtime involves no other thread.
+
+mod driver;
+mod link;
+mod maintenance;
+mod session;
+mod timer;
+mod writer;
+
+pub use log_protocol::{LEASE_DURATION, LogPosition, StopReason, WriterStart};
+pub use maintenance::Head;
+pub use timer::get_monotonic_time;
+pub use writer::{LogWriter, WriterObserver};
+
+use driver::Driver;
+use std::sync::Arc;
+use tokio_util::sync::DropGuard;
+
+/// Cheap to clone. Its tasks end when the last clone and the last writer are dropped.
+#[derive(Clone)]
+pub struct LogClient {
+    driver: Arc<Driver>,
+    _shutdown: Arc<DropGuard>,
+}
+
+impl LogClient {
+    /// Must be called within a Tokio runtime, on which all the client's tasks then run.
+    pub fn new(client: rpc::Client) -> Self {
+        let driver = Driver::start(client);
+        Self {
+            _shutdown: Arc::new(driver.shutdown.clone().drop_guard()),
+            driver,
+        }
+    }
+}

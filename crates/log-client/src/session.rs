@@ -1,0 +1,108 @@
+//! One proposer, the channels to its members, and what has been reported about it.
+
+use crate::WriterObserver;
+use log_protocol::{Proposer, StopReason};
+use std::{sync::Arc, time::Duration};
+use tokio::sync::Notify;
+use types::{DiskId, Lsn};
+
+/// A channel ID, which requests and replies carry, is a session ID followed by a channel index.
+pub(crate) const CHANNEL_INDEX_BITS: u32 = 16;
+
+/// The route to one member. Two members share a link if a node has replaced its disk.
+#[derive(Clone, Copy)]
+pub(crate) struct Channel {
+    pub disk: DiskId,
+    pub link_index: usize,
+}
+
+pub(crate) enum Event {
+    Commit(Lsn),
+    Lease(Duration),
+    Stop(StopReason),
+    Stall,
+}
+
+pub(crate) type Events = Vec<(Arc<dyn WriterObserver>, Event)>;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Progress {
+    commit_lsn: Lsn,
+    lease_expiry: Duration,
+}
+
+pub(crate) struct Session {
+    pub proposer: Proposer,
+    /// Only grows, so that a late reply cannot be attributed to another member.
+    pub channels: Vec<Channel>,
+    pub armed_deadline: Option<Duration>,
+    /// Wakes the tasks that wait for a condition on `proposer`.
+    pub changed: Arc<Notify>,
+    pub observer: Option<Arc<dyn WriterObserver>>,
+    reported: Progress,
+    /// The progress at the last health check, if the writer was waiting then.
+    checked: Option<Progress>,
+}
+
+impl Session {
+    pub fn new(proposer: Proposer, observer: Option<Arc<dyn WriterObserver>>) -> Self {
+        Self {
+            proposer,
+            channels: Vec::new(),
+            armed_deadline: None,
+            changed: Arc::default(),
+            observer,
+            reported: Progress::default(),
+            checked: None,
+        }
+    }
+
+    pub fn find_address(&self, disk: DiskId) -> Option<&str> {
+        let mut members = self.proposer.get_spec().configuration.iter_members();
+        let member = members.find(|member| member.disk == disk)?;
+        Some(&member.node.address)
+    }
+
+    /// Returns the current members that `link_index` leads to.
+    pub fn list_disks(&self, link_index: usize) -> Vec<DiskId> {
+        let channels = self.channels.iter();
+        channels
+            .filter(|channel| channel.link_index == link_index)
+            .map(|channel| channel.disk)
+            .filter(|disk| self.find_address(*disk).is_some())
+            .collect()
+    }
+
+    pub fn collect_events(&mut self, events: &mut Events) {
+        self.changed.notify_waiters();
+        let Some(observer) = &self.observer else {
+            return;
+        };
+        if let Some(commit) = self.proposer.get_commit()
+            && commit.lsn > self.reported.commit_lsn
+        {
+            self.reported.commit_lsn = commit.lsn;
+            events.push((observer.clone(), Event::Commit(commit.lsn)));
+        }
+        if let Some(expiry) = self.proposer.get_lease_expiry()
+            && expiry > self.reported.lease_expiry
+        {
+            self.reported.lease_expiry = expiry;
+            events.push((observer.clone(), Event::Lease(expiry)));
+        }
+        if let Some(reason) = self.proposer.get_stop_reason() {
+            events.extend(self.observer.take().zip(Some(Event::Stop(reason))));
+        }
+    }
+
+    /// Reports a writer that has made no progress since the last check. Returns whether it needs
+    /// another check.
+    pub fn check_health(&mut self, events: &mut Events) -> bool {
+        let progress = self.proposer.is_waiting().then_some(self.reported);
+        if progress.is_some() && progress == self.checked {
+            events.extend(self.observer.clone().zip(Some(Event::Stall)));
+        }
+        self.checked = progress;
+        progress.is_some()
+    }
+}

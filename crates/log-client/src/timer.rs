@@ -1,0 +1,60 @@
+//! The clocks, and one timer queue for all sessions of a client.
+
+use log_protocol::Now;
+use rustix::time::{ClockId, clock_gettime};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use tokio::sync::Notify;
+use types::Timestamp;
+
+/// Reads `CLOCK_BOOTTIME`, the clock of lease expiries, which also runs while a machine sleeps.
+pub fn get_monotonic_time() -> Duration {
+    let time = clock_gettime(ClockId::Boottime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+pub(crate) fn get_now() -> Now {
+    Now {
+        monotonic: get_monotonic_time(),
+        wall: Timestamp::now(),
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Timer {
+    Session(u64),
+    /// Looks for stalled writers and unresponsive log nodes.
+    HealthCheck,
+}
+
+#[derive(Default)]
+pub(crate) struct TimerQueue {
+    entries: BTreeSet<(Duration, Timer)>,
+    /// Notified when the earliest deadline moves forward.
+    pub changed: Arc<Notify>,
+}
+
+impl TimerQueue {
+    /// Makes `timer` fire no later than `deadline`. `armed` is the deadline that it has now. A timer
+    /// is never postponed or cancelled, so the commit path rarely touches the queue.
+    pub fn arm_timer(&mut self, timer: Timer, armed: &mut Option<Duration>, deadline: Duration) {
+        if armed.is_some_and(|armed| armed <= deadline) {
+            return;
+        }
+        if let Some(previous) = armed.replace(deadline) {
+            self.entries.remove(&(previous, timer));
+        }
+        if self.get_deadline().is_none_or(|first| deadline < first) {
+            self.changed.notify_one();
+        }
+        self.entries.insert((deadline, timer));
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.entries.first().map(|(deadline, _)| *deadline)
+    }
+
+    pub fn take_due_timer(&mut self, now: Duration) -> Option<Timer> {
+        self.get_deadline().filter(|deadline| *deadline <= now)?;
+        self.entries.pop_first().map(|(_, timer)| timer)
+    }
+}

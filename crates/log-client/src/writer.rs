@@ -1,0 +1,103 @@
+//! A compute's handle on its log.
+
+use crate::{LogClient, driver::SessionHandle, session::Session, timer::get_now};
+use bytes::Bytes;
+use log_protocol::{Goal, LEASE_DURATION, Proposer, StopReason, WriterStart};
+use std::{sync::Arc, time::Duration};
+use types::{LogSpec, Lsn, Timestamp};
+
+/// Called on the client's tasks, with no lock held; methods must not block. On a multi-threaded
+/// runtime calls can overlap and overtake each other, so keep the maximum of the reported values.
+pub trait WriterObserver: Send + Sync {
+    /// A quorum holds the log up to `lsn`.
+    fn on_commit(&self, lsn: Lsn);
+    /// Reads may be served until `expiry`, on `CLOCK_BOOTTIME`.
+    fn on_lease(&self, expiry: Duration);
+    /// The writer will neither commit nor renew its lease again.
+    fn on_stop(&self, reason: StopReason);
+    /// An election, a commit or a lease has made no progress for 0.5 s; repeats until it does.
+    /// The log may have moved to other nodes: see [`LogWriter::update_spec`].
+    fn on_stall(&self);
+}
+
+/// Dropping it without [`LogWriter::close`] makes the next writer wait for the lease to expire.
+pub struct LogWriter {
+    session: SessionHandle,
+    _client: LogClient,
+}
+
+impl LogClient {
+    /// Starts an election for a term within `writer_generation`.
+    pub fn start_writer(
+        &self,
+        spec: LogSpec,
+        writer_generation: u32,
+        observer: Arc<dyn WriterObserver>,
+    ) -> LogWriter {
+        let proposer = Proposer::start(spec, Goal::Write { writer_generation });
+        LogWriter {
+            session: self
+                .driver
+                .add_session(Session::new(proposer, Some(observer))),
+            _client: self.clone(),
+        }
+    }
+}
+
+impl LogWriter {
+    /// Waits, without a timeout, until the recovered tail is committed and no earlier writer holds
+    /// a lease. The first lease has been requested by then.
+    pub async fn wait_until_started(&self) -> Result<WriterStart, StopReason> {
+        let check = |proposer: &Proposer| match proposer.get_stop_reason() {
+            Some(reason) => Some(Err(reason)),
+            None => proposer.get_writer_start().map(Ok),
+        };
+        self.session.wait_until(check).await
+    }
+
+    /// Sends one frame, and returns its end LSN, or `Lsn::ZERO` if the writer is not running.
+    /// `payload` continues the log, ends on a record boundary, and has 1 to
+    /// `FRAME_PAYLOAD_BYTES_MAX` bytes.
+    pub fn append(&self, payload: Bytes, max_commit_time: Timestamp) -> Lsn {
+        let end = self
+            .session
+            .update_session(|session| session.proposer.append_frame(payload, max_commit_time));
+        end.map_or(Lsn::ZERO, |end| end.lsn)
+    }
+
+    /// Returns false while 64 MiB are uncommitted. The caller must then stop appending.
+    pub fn has_space(&self) -> bool {
+        self.session.inspect_proposer(Proposer::has_space)
+    }
+
+    /// Also returns when the writer stops.
+    pub async fn wait_for_space(&self) {
+        let check = |proposer: &Proposer| proposer.has_space().then_some(());
+        self.session.wait_until(check).await;
+    }
+
+    /// Extends the lease, unless a request is outstanding. Retries until it is granted.
+    pub fn request_lease(&self) {
+        self.session
+            .update_session(|session| session.proposer.request_lease(get_now()));
+    }
+
+    /// Ignores a configuration that is not newer than the writer's.
+    pub fn update_spec(&self, spec: LogSpec) {
+        self.session
+            .update_session(|session| session.proposer.update_configuration(spec.configuration));
+    }
+
+    /// Sends the final commit position and releases the lease, which must no longer be in use.
+    /// The observer gets no further events. Also valid after a stop.
+    pub async fn close(&self) {
+        let observer = self.session.update_session(|session| {
+            session.proposer.close();
+            session.observer.take()
+        });
+        drop(observer);
+        // After `LEASE_DURATION` there is nothing left to release.
+        let release = self.session.wait_until(Proposer::get_stop_reason);
+        let _ = tokio::time::timeout(LEASE_DURATION, release).await;
+    }
+}

@@ -1,0 +1,46 @@
+//! The I/O that a proposer asks its driver to perform.
+
+use crate::{Command, Request};
+use std::collections::VecDeque;
+use types::{DiskId, LogSpec, Lsn};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Output {
+    /// Send it to the member whose disk is `Request::disk`, or drop it while disconnected.
+    Send(Request),
+    /// Read stored frames, and pass them to `Proposer::handle_frames`; none if the read failed.
+    Read(Read),
+}
+
+/// A read from `source` of frames that `target` lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Read {
+    pub source: DiskId,
+    pub target: DiskId,
+    pub start_lsn: Lsn,
+}
+
+/// A proposer's configuration, and the outputs addressed with it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Outbox {
+    pub spec: LogSpec,
+    pub queue: VecDeque<Output>,
+}
+
+impl Outbox {
+    pub fn send_command(&mut self, disk: DiskId, command: Command) {
+        let needs_spec = !matches!(command, Command::Append { .. } | Command::RenewLease { .. });
+        self.queue.push_back(Output::Send(Request {
+            key: self.spec.key,
+            disk,
+            generation: self.spec.configuration.generation,
+            spec: needs_spec.then(|| Box::new(self.spec.clone())),
+            command,
+        }));
+    }
+
+    pub fn list_disks(&self) -> Vec<DiskId> {
+        let members = self.spec.configuration.iter_members();
+        members.map(|member| member.disk).collect()
+    }
+}

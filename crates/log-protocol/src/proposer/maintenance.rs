@@ -1,0 +1,129 @@
+//! A controller's goals. Each starts with a query. An undecided tail is then relayed under its own
+//! term, which does not disturb a live writer; only an abandoned election requires a new term.
+
+use super::{Completion, Goal, Phase, Proposer};
+use crate::{
+    Now, Status, TermHistory,
+    poll::Poll,
+    quorum::{has_all_added_members, has_majority, has_quorum},
+    replicator::{RETRY_DELAY, Replicator},
+};
+use std::time::Duration;
+use types::{LogConfiguration, Term};
+
+/// How long another candidate has to finish its election before a controller starts one.
+const ELECTION_TIMEOUT: Duration = Duration::from_millis(500);
+/// Without progress for this long, the holder of the tail may be down: query again.
+const RELAY_TIMEOUT: Duration = Duration::from_millis(500);
+
+impl Proposer {
+    pub(super) fn check_query(&mut self, now: Now) {
+        let Phase::Polling(poll) = &self.phase else {
+            return;
+        };
+        let configuration = &self.outbox.spec.configuration;
+        let Some((best, history)) = poll.find_best_log(configuration) else {
+            return;
+        };
+        let completion = summarize_poll(poll, &best);
+        let is_complete = match self.goal {
+            Goal::GetArchived => true,
+            Goal::ReachHead => completion.commit.lsn >= best.end.lsn,
+            // A quorum that has never voted proves that there is neither a frame nor a lease.
+            Goal::SynchronizeMembers => {
+                self.highest_term == Term::ZERO
+                    && has_all_added_members(configuration, |disk| poll.get_status(disk).is_some())
+            }
+            Goal::Fence { writer_generation } => poll.has_quorum(configuration, |status| {
+                status.term >= Term::new(writer_generation, 0) && status.prior_term_lease.is_zero()
+            }),
+            Goal::Write { .. } => unreachable!("a writer sends no query"),
+        };
+        if is_complete {
+            self.enter_phase(Phase::Completed(completion));
+        } else if matches!(self.goal, Goal::Fence { .. }) || self.highest_term == Term::ZERO {
+            self.timer.get_or_insert(now.monotonic + RETRY_DELAY);
+        } else {
+            self.decide_tail(&best, history, now);
+        }
+    }
+
+    fn decide_tail(&mut self, best: &Status, history: TermHistory, now: Now) {
+        if best.is_synchronized && best.last_log_term == self.highest_term {
+            let replicator = Replicator::start(history, best, &mut self.outbox);
+            self.enter_phase(Phase::Replicating(replicator));
+            return self.check_maintenance(true, now);
+        }
+        let term = self.highest_term;
+        self.unfinished_election
+            .take_if(|(earlier_term, _)| *earlier_term < term);
+        let (_, first_seen_at) = *self
+            .unfinished_election
+            .get_or_insert((term, now.monotonic));
+        match now.monotonic >= first_seen_at + ELECTION_TIMEOUT {
+            true => self.start_election(Term::ZERO),
+            false => self.back_off(now),
+        }
+    }
+
+    pub(super) fn check_maintenance(&mut self, has_progressed: bool, now: Now) {
+        let Phase::Replicating(replicator) = &mut self.phase else {
+            return;
+        };
+        let completion = summarize_replicator(replicator);
+        let is_committed = replicator.commit.lsn >= replicator.end.lsn;
+        let is_complete = match self.goal {
+            Goal::ReachHead => true,
+            Goal::SynchronizeMembers => {
+                is_membership_synchronized(replicator, &self.outbox.spec.configuration)
+            }
+            _ => return,
+        };
+        if is_committed {
+            replicator.send_commit(&mut self.outbox);
+        }
+        if is_complete && is_committed && !completion.holders.is_empty() {
+            self.enter_phase(Phase::Completed(completion));
+        } else if has_progressed {
+            self.timer = Some(now.monotonic + RELAY_TIMEOUT);
+        }
+    }
+}
+
+/// A joint quorum holds the log under one term, so a quorum of the next members holds every commit
+/// and knows the highest elected term; and no lease that only the old members granted is left.
+fn is_membership_synchronized(replicator: &Replicator, configuration: &LogConfiguration) -> bool {
+    let has_log =
+        |disk| replicator.check_peer(disk, |peer| peer.has_acknowledged(replicator.end.lsn));
+    replicator.is_established
+        && has_quorum(configuration, has_log)
+        && has_all_added_members(configuration, has_log)
+        && has_majority(&configuration.members, |disk| {
+            replicator.check_peer(disk, |peer| peer.has_no_prior_configuration_lease)
+        })
+}
+
+fn summarize_poll(poll: &Poll, best: &Status) -> Completion {
+    let (mut commit, mut archived) = (best.commit, best.archived);
+    for (_, status) in poll.iter_statuses() {
+        commit.advance_to(status.commit);
+        archived.advance_to(status.archived);
+    }
+    let statuses = poll.iter_statuses();
+    let holders = statuses.filter(|(_, status)| status.commit == commit);
+    Completion {
+        commit,
+        archived,
+        holders: holders.map(|(disk, _)| disk).collect(),
+    }
+}
+
+fn summarize_replicator(replicator: &Replicator) -> Completion {
+    let peers = replicator.peers.iter();
+    let holders = peers.filter(|peer| peer.commit_lsn >= replicator.commit.lsn);
+    Completion {
+        commit: replicator.commit,
+        archived: replicator.get_archived(),
+        holders: holders.map(|peer| peer.disk).collect(),
+    }
+}

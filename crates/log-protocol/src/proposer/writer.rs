@@ -1,0 +1,110 @@
+//! The operations of a proposer whose goal is `Write`.
+
+use super::{Phase, Proposer, StopReason, WriterStart};
+use crate::{Command, LogPosition, Now, poll::Poll, replicator::Replicator};
+use bytes::Bytes;
+use std::time::Duration;
+use types::{FRAME_PAYLOAD_BYTES_MAX, Frame, Timestamp};
+
+const UNCOMMITTED_BYTES_MAX: u64 = 64 << 20;
+
+impl Proposer {
+    /// Returns the writer's term and starting point, once its recovered tail is committed.
+    pub fn get_writer_start(&self) -> Option<WriterStart> {
+        self.writer_start
+    }
+
+    /// Returns the commit position of a running writer.
+    pub fn get_commit(&self) -> Option<LogPosition> {
+        self.get_running_writer().map(|writer| writer.commit)
+    }
+
+    /// Returns the monotonic time until which a running writer may serve reads.
+    pub fn get_lease_expiry(&self) -> Option<Duration> {
+        self.get_running_writer().map(Replicator::get_lease_expiry)
+    }
+
+    /// Returns false while the caller should hold back frames, which bounds memory.
+    pub fn has_space(&self) -> bool {
+        self.get_running_writer().is_none_or(|writer| {
+            writer.end.lsn.bytes_since(writer.commit.lsn) < UNCOMMITTED_BYTES_MAX
+        })
+    }
+
+    /// Returns whether an election, a commit or a lease is outstanding.
+    pub fn is_waiting(&self) -> bool {
+        match self.get_running_writer() {
+            Some(writer) => writer.commit.lsn < writer.end.lsn || writer.is_lease_requested(),
+            None => !self.is_finished(),
+        }
+    }
+
+    /// Appends one frame and returns its end, or `None` if the writer is not running.
+    pub fn append_frame(
+        &mut self,
+        payload: Bytes,
+        max_commit_time: Timestamp,
+    ) -> Option<LogPosition> {
+        assert!(
+            (1..=FRAME_PAYLOAD_BYTES_MAX).contains(&payload.len()),
+            "payload length {} must be in 1..={FRAME_PAYLOAD_BYTES_MAX}",
+            payload.len()
+        );
+        let (Some(_), Phase::Replicating(writer)) = (self.writer_start, &mut self.phase) else {
+            return None;
+        };
+        let frame = Frame {
+            term: writer.term,
+            start_lsn: writer.end.lsn,
+            max_commit_time: max_commit_time.max(writer.end.max_commit_time),
+            payload,
+        };
+        writer.append_frame(frame, &mut self.outbox);
+        Some(writer.end)
+    }
+
+    /// Extends the lease of a running writer, retrying until that succeeds.
+    pub fn request_lease(&mut self, now: Now) {
+        if let (Some(_), Phase::Replicating(writer)) = (self.writer_start, &mut self.phase)
+            && !writer.is_lease_requested()
+        {
+            writer.request_lease(now, &mut self.outbox);
+        }
+    }
+
+    /// Announces the commit position and releases the lease, which the caller must no longer use.
+    /// The stop reason becomes `Closed` when a quorum has confirmed that.
+    pub fn close(&mut self) {
+        if let Phase::Replicating(writer) = &mut self.phase {
+            writer.send_commit(&mut self.outbox);
+        }
+        // A release also ends earlier terms' leases, so only an established term may send one.
+        let phase = match self.writer_start {
+            Some(WriterStart { term, .. }) => Phase::Releasing(Poll::start(
+                Command::ReleaseLease { term },
+                &mut self.outbox,
+            )),
+            None => Phase::Stopped(StopReason::Closed),
+        };
+        self.enter_phase(phase);
+    }
+
+    pub(super) fn check_writer(&mut self, now: Now) {
+        let Phase::Replicating(writer) = &mut self.phase else {
+            return;
+        };
+        if writer.is_clock_skewed(&self.outbox.spec.configuration) {
+            self.enter_phase(Phase::Stopped(StopReason::ClockSkew));
+        } else if writer.is_established && self.writer_start.is_none() {
+            self.writer_start = Some(WriterStart {
+                term: writer.term,
+                end: writer.end,
+            });
+            writer.request_lease(now, &mut self.outbox);
+        }
+    }
+
+    fn get_running_writer(&self) -> Option<&Replicator> {
+        self.writer_start.and(self.get_replicator())
+    }
+}

@@ -1,0 +1,88 @@
+//! The writer's side of the read lease, which also compares its wall clock with the members'.
+
+use super::{PeerPhase, RETRY_DELAY, Replicator};
+use crate::{Answer, Command, LEASE_DURATION, Now, output::Outbox, quorum::has_quorum};
+use std::time::Duration;
+use types::{CLOCK_SKEW_MAX, LogConfiguration};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct HeldLease {
+    expiry: Duration,
+    /// When the request that is still unanswered was last sent.
+    requested_at: Option<Duration>,
+}
+
+impl HeldLease {
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.requested_at.map(|time| time + RETRY_DELAY)
+    }
+}
+
+impl Replicator {
+    pub fn get_lease_expiry(&self) -> Duration {
+        self.lease.expiry
+    }
+
+    pub fn is_lease_requested(&self) -> bool {
+        self.lease.requested_at.is_some()
+    }
+
+    pub fn request_lease(&mut self, now: Now, outbox: &mut Outbox) {
+        assert!(self.is_established, "a lease requires an established term");
+        self.lease.requested_at = Some(now.monotonic);
+        (0..self.peers.len()).for_each(|index| self.resend_lease_request(index, now, outbox));
+    }
+
+    pub(super) fn resend_lease_request(&self, index: usize, now: Now, outbox: &mut Outbox) {
+        let peer = &self.peers[index];
+        // A member that refuses frames, such as one with a full disk, still grants leases.
+        if self.is_lease_requested() && peer.phase != PeerPhase::Synchronizing {
+            let command = Command::RenewLease {
+                term: self.term,
+                requested_at: now.monotonic,
+            };
+            outbox.send_command(peer.disk, command);
+        }
+    }
+
+    pub(super) fn record_lease_grant(
+        &mut self,
+        index: usize,
+        answer: &Answer,
+        now: Now,
+        outbox: &Outbox,
+    ) {
+        let Answer::LeaseGranted {
+            requested_at,
+            granted_at,
+        } = *answer
+        else {
+            return;
+        };
+        let round_trip = now.monotonic.saturating_sub(requested_at);
+        let plausible_times = now.wall - round_trip - CLOCK_SKEW_MAX..=now.wall + CLOCK_SKEW_MAX;
+        let peer = &mut self.peers[index];
+        peer.is_clock_skewed = !plausible_times.contains(&granted_at);
+        if !peer.is_clock_skewed {
+            peer.lease_expiry = peer.lease_expiry.max(requested_at + LEASE_DURATION);
+        }
+        let expiries = self.peers.iter().map(|peer| peer.lease_expiry);
+        let quorum_expiry = expiries.filter(|&expiry| {
+            has_quorum(&outbox.spec.configuration, |disk| {
+                self.check_peer(disk, |peer| peer.lease_expiry >= expiry)
+            })
+        });
+        let expiry = quorum_expiry.max().unwrap_or_default();
+        if expiry > self.lease.expiry {
+            self.lease.expiry = expiry;
+            self.lease.requested_at.take_if(|_| expiry > now.monotonic);
+        }
+    }
+
+    /// Returns whether so many members disagree with this clock that no quorum agrees with it.
+    pub fn is_clock_skewed(&self, configuration: &LogConfiguration) -> bool {
+        !has_quorum(configuration, |disk| {
+            self.check_peer(disk, |peer| !peer.is_clock_skewed)
+        })
+    }
+}
