@@ -1,0 +1,27 @@
+# Tools that cannot be installed system-wide go here.
+TOOLS := $(CURDIR)/.cache
+TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
+export PATH := $(TOOLS)/bin:$(TOOLS)/postgresql/usr/lib/postgresql/15/bin:$(PATH)
+
+.PHONY: build demo test lint postgresql nextest
+
+build: postgresql
+	cargo build --release --locked --package bunting
+
+demo: build
+	scripts/demo $(TARGET)/release/bunting
+
+test: postgresql nextest
+	cargo nextest run --workspace --locked
+	cargo test --workspace --locked --doc
+
+lint: postgresql
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets --locked -- -D warnings
+
+postgresql:
+	@scripts/install-postgresql $(TOOLS)/postgresql
+
+nextest:
+	@cargo nextest --version >/dev/null 2>&1 || \
+		cargo install --locked --root $(TOOLS) cargo-nextest@0.9.143

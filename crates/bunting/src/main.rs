@@ -1,0 +1,145 @@
+//! The `bunting` binary: server roles, the local cluster and the client commands.
+
+mod client;
+mod launcher;
+mod output;
+
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand};
+
+use output::Output;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// PostgreSQL on separated storage, where any second of the past week opens as a new branch
+#[derive(Parser)]
+#[command(name = "bunting", version)]
+struct Arguments {
+    /// Print one JSON object on stdout
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+#[allow(clippy::large_enum_variant, reason = "one value per process")]
+enum Command {
+    /// Start a local cluster, or resume the one in the data directory
+    Up(launcher::UpOptions),
+    /// Stop every process of the local cluster
+    Down(launcher::DownOptions),
+    /// Show the nodes of the local cluster
+    Status(launcher::DataDirectory),
+    #[command(flatten)]
+    Client(client::Command),
+    /// Manage nodes
+    #[command(subcommand)]
+    Node(NodeCommand),
+    /// Run or control the local object store
+    #[command(subcommand)]
+    ObjectStore(ObjectStoreCommand),
+    /// Run a proxy, which routes PostgreSQL connections to computes
+    Proxy(proxy::Options),
+    /// Print a completion script for a shell
+    Completion { shell: clap_complete::Shell },
+}
+
+#[derive(Subcommand)]
+enum NodeCommand {
+    #[command(flatten)]
+    Local(launcher::NodeCommand),
+    #[command(flatten)]
+    Client(client::NodeCommand),
+}
+
+#[derive(Subcommand)]
+enum ObjectStoreCommand {
+    /// Run an S3-compatible object store on a local directory
+    Serve {
+        #[command(flatten)]
+        options: local_s3::Options,
+        /// The format of the log on stderr; BUNTING_LOG sets its level
+        #[arg(long, env = "BUNTING_LOG_FORMAT", default_value = "text")]
+        log_format: node::LogFormat,
+    },
+    /// Change the injected faults; with no option, show them
+    Fault(launcher::FaultOptions),
+    /// Show request counts by method and prefix
+    Statistics(launcher::DataDirectory),
+}
+
+fn main() -> ExitCode {
+    let arguments = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) => return output::report_usage_error(&error),
+    };
+    let output = Output {
+        is_json: arguments.json,
+    };
+    // A node holds a descriptor for each connection and cached file. The inherited limit still works.
+    let _ = rlimit::increase_nofile_limit(u64::MAX);
+    let result = tokio::runtime::Runtime::new().map(|runtime| {
+        let result = runtime.block_on(run_command(arguments.command, output));
+        runtime.shutdown_background();
+        result
+    });
+    match result.unwrap_or_else(|error| Err(error.into())) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => output.report_error(&error),
+    }
+}
+
+async fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
+    match command {
+        Command::Up(options) => launcher::start_cluster(options, output).await,
+        Command::Down(options) => launcher::stop_cluster(&options, output),
+        Command::Status(directory) => launcher::print_status(&directory, output),
+        Command::Client(command) => client::run_command(command, output).await,
+        Command::Node(NodeCommand::Local(command)) => {
+            launcher::run_node_command(command, output).await
+        }
+        Command::Node(NodeCommand::Client(command)) => {
+            client::run_node_command(command, output).await
+        }
+        Command::ObjectStore(command) => run_object_store_command(command, output).await,
+        Command::Proxy(options) => proxy::run(options).await,
+        Command::Completion { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Arguments::command(), "bunting", &mut script);
+            let script = String::from_utf8(script)?;
+            output.print(&serde_json::json!({ "script": script }), || script.clone())
+        }
+    }
+}
+
+async fn run_object_store_command(
+    command: ObjectStoreCommand,
+    output: Output,
+) -> anyhow::Result<()> {
+    match command {
+        ObjectStoreCommand::Serve {
+            options,
+            log_format,
+        } => {
+            node::init_logging(log_format);
+            local_s3::run(options).await
+        }
+        ObjectStoreCommand::Fault(options) => launcher::change_faults(options, output).await,
+        ObjectStoreCommand::Statistics(directory) => {
+            launcher::print_statistics(&directory, output).await
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn command_definitions_are_consistent() {
+        Arguments::command().debug_assert();
+    }
+}

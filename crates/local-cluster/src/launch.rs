@@ -1,0 +1,281 @@
+//! Creating a cluster and starting its nodes.
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder, File};
+use std::io::ErrorKind;
+use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use futures::future::try_join_all;
+
+use crate::configuration::Configuration;
+use crate::ports::check_port;
+use crate::readiness::Waiter;
+use crate::{
+    CONFIGURATION_FILE, ClusterOptions, Error, LocalCluster, NodeConfiguration, ProcessId, Role,
+    find_descendants, kill_processes, lock_directory, replace_file,
+};
+
+/// How long a node that was just killed may take to exit before it counts as running.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Starts nodes from one `bunting` binary.
+#[derive(Clone, Debug)]
+pub struct Launcher {
+    pub binary: PathBuf,
+    /// Settings for the nodes. They override those stored when the cluster was created.
+    pub environment: BTreeMap<String, String>,
+}
+
+impl Launcher {
+    /// Uses this process's executable and `BUNTING_*` variables.
+    pub fn from_current_process() -> anyhow::Result<Self> {
+        let variables = std::env::vars_os()
+            .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
+        Ok(Self {
+            binary: std::env::current_exe()?,
+            environment: variables
+                .filter(|(name, _)| name.starts_with("BUNTING_"))
+                .collect(),
+        })
+    }
+
+    /// Creates the cluster in `directory`, or starts the nodes of an existing one that are down.
+    /// Returns once it serves. After a failure, no node that this call started is left running,
+    /// and a cluster that it created is removed.
+    pub async fn start_cluster(
+        &self,
+        directory: &Path,
+        options: &ClusterOptions,
+    ) -> anyhow::Result<LocalCluster> {
+        let is_directory_new = !directory.exists();
+        fs::create_dir_all(directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+        let _lock = lock_directory(directory)?;
+        if directory.join(CONFIGURATION_FILE).exists() {
+            let cluster = LocalCluster::open(directory)?;
+            self.start_missing_nodes(&cluster).await?;
+            return Ok(cluster);
+        }
+        let result = self.create_cluster(directory, options).await;
+        if result.is_err() && is_directory_new {
+            let _ = fs::remove_dir(directory);
+        }
+        result
+    }
+
+    async fn create_cluster(
+        &self,
+        directory: &Path,
+        options: &ClusterOptions,
+    ) -> anyhow::Result<LocalCluster> {
+        let cluster = LocalCluster {
+            directory: directory.canonicalize()?,
+            configuration: Configuration::new(options.clone(), self.environment.clone())?,
+        };
+        let node_names = cluster.get_nodes().iter().map(|node| &*node.name);
+        let names = node_names.chain(["logs", "run", CONFIGURATION_FILE]);
+        let paths: Vec<_> = names.map(|name| directory.join(name)).collect();
+        if let Some(path) = paths.iter().find(|path| path.exists()) {
+            let (path, directory) = (path.display(), directory.display());
+            bail!(Error::InvalidValue(format!(
+                "{path} exists, but {directory} has no {CONFIGURATION_FILE}: use another --data-dir"
+            )));
+        }
+        check_ports(cluster.get_nodes(), "choose another --base-port")?;
+        cluster.save_configuration()?;
+        let result = self.start_missing_nodes(&cluster).await;
+        if result.is_err() {
+            for path in paths {
+                let _ = fs::remove_dir_all(&path).or_else(|_| fs::remove_file(&path));
+            }
+        }
+        result.map(|()| cluster)
+    }
+
+    async fn start_missing_nodes(&self, cluster: &LocalCluster) -> anyhow::Result<()> {
+        let mut nodes = cluster.get_nodes().to_vec();
+        let deadline = Instant::now() + EXIT_TIMEOUT / 10;
+        nodes.retain(|node| {
+            let process = cluster.find_process(&node.name);
+            process.is_none_or(|process| process.wait_for_exit(deadline))
+        });
+        self.start_nodes(cluster, &nodes, true).await
+    }
+
+    /// Starts the node `name` on whatever its data directory holds, and returns once it serves.
+    pub async fn start_node(&self, cluster: &LocalCluster, name: &str) -> anyhow::Result<()> {
+        let node = cluster.get_node(name)?;
+        let _lock = lock_directory(&cluster.directory)?;
+        if let Some(process) = cluster.find_process(name)
+            && !process.wait_for_exit(Instant::now() + EXIT_TIMEOUT)
+        {
+            let (name, pid) = (name.to_owned(), process.pid);
+            bail!(Error::AlreadyRunning { name, pid });
+        }
+        self.start_nodes(cluster, std::slice::from_ref(node), false)
+            .await
+    }
+
+    /// Adds a node to the cluster in `directory` and starts it. Returns its name.
+    pub async fn add_node(&self, directory: &Path, role: Role) -> anyhow::Result<String> {
+        LocalCluster::open(directory)?;
+        let _lock = lock_directory(directory)?;
+        let mut cluster = LocalCluster::open(directory)?;
+        let nodes = [cluster.configuration.add_node(role)?];
+        check_ports(&nodes, "stop the program that holds it")?;
+        cluster.save_configuration()?;
+        self.start_nodes(&cluster, &nodes, false).await?;
+        Ok(nodes[0].name.clone())
+    }
+
+    async fn start_nodes(
+        &self,
+        cluster: &LocalCluster,
+        nodes: &[NodeConfiguration],
+        is_whole_cluster: bool,
+    ) -> anyhow::Result<()> {
+        check_ports(nodes, "stop the program that holds it")?;
+        let waiter = Waiter::new(cluster, nodes)?;
+        let start = async {
+            // Controllers start last, so that the first thing they see is a complete cluster.
+            let phases: [&[Role]; 3] = [
+                &[Role::ObjectStore],
+                &[
+                    Role::LogNode,
+                    Role::PageNode,
+                    Role::ComputeHost,
+                    Role::Proxy,
+                ],
+                &[Role::Controller],
+            ];
+            for roles in phases {
+                let nodes: Vec<_> = nodes
+                    .iter()
+                    .filter(|node| roles.contains(&node.role))
+                    .collect();
+                for node in &nodes {
+                    let result = self.spawn_node(cluster, node);
+                    result.with_context(|| format!("cannot start {}", node.name))?;
+                }
+                let waits = nodes
+                    .iter()
+                    .map(|node| waiter.wait_for_node(node, is_whole_cluster));
+                try_join_all(waits).await?;
+            }
+            Ok(())
+        };
+        let result = start.await;
+        if result.is_err() {
+            let processes = nodes
+                .iter()
+                .filter_map(|node| cluster.find_process(&node.name));
+            let mut processes: Vec<_> = processes.collect();
+            processes.extend(find_descendants(&processes));
+            kill_processes(&processes)?;
+        }
+        result
+    }
+
+    fn spawn_node(&self, cluster: &LocalCluster, node: &NodeConfiguration) -> anyhow::Result<()> {
+        let mut builder = DirBuilder::new();
+        builder.recursive(true).mode(0o700);
+        builder.create(cluster.directory.join("logs"))?;
+        builder.create(cluster.directory.join("run"))?;
+        // Under root, PostgreSQL runs as another user inside the compute host's directory.
+        if node.role != Role::ComputeHost {
+            builder.create(cluster.directory.join(&node.name))?;
+        }
+        let log_path = cluster.get_log_path(&node.name);
+        let log_file = File::options().create(true).append(true).open(log_path)?;
+        let mut child = self
+            .build_command(cluster, node)
+            .stdin(Stdio::null())
+            .stdout(log_file.try_clone()?)
+            .stderr(log_file)
+            .process_group(0)
+            .spawn()?;
+        let process = ProcessId::find(child.id().try_into()?);
+        let saved = replace_file(&cluster.get_process_path(&node.name), &process);
+        if saved.is_err() {
+            child.kill()?;
+        }
+        std::thread::spawn(move || child.wait());
+        saved.map(drop)
+    }
+
+    /// Secrets go into the environment, because other users can read a command line.
+    fn build_command(&self, cluster: &LocalCluster, node: &NodeConfiguration) -> Command {
+        let configuration = &cluster.configuration;
+        let store = &configuration.object_store;
+        let mut command = Command::new(&self.binary);
+        command
+            .envs(&configuration.environment)
+            .envs(&self.environment)
+            .env_remove("BUNTING_ADVERTISE")
+            .env_remove("BUNTING_API_TOKEN")
+            .env("BUNTING_CLUSTER_SECRET", &configuration.cluster_secret)
+            .env("BUNTING_S3_ENDPOINT", store.endpoints.join(","))
+            .env("BUNTING_S3_BUCKET", &store.bucket)
+            .env("BUNTING_S3_REGION", &store.region)
+            .env("BUNTING_S3_ACCESS_KEY_ID", &store.access_key_id)
+            .env("BUNTING_S3_SECRET_ACCESS_KEY", &store.secret_access_key)
+            .arg(node.role.get_name());
+        if node.role == Role::ObjectStore {
+            command.arg("serve");
+        } else {
+            command.args(["--name", &node.name, "--zone", &node.zone]);
+            command.arg(format!("--metrics-listen={}", node.get_metrics_address()));
+        }
+        command.arg(format!("--listen={}", node.get_internal_address()));
+        command
+            .arg("--data-dir")
+            .arg(cluster.directory.join(&node.name));
+        add_role_arguments(&mut command, configuration, node);
+        command
+    }
+}
+
+fn add_role_arguments(
+    command: &mut Command,
+    configuration: &Configuration,
+    node: &NodeConfiguration,
+) {
+    match node.role {
+        Role::Proxy => {
+            command.arg(format!("--postgres-listen={}", node.get_client_address()));
+        }
+        Role::Controller => {
+            let retention = humantime::format_duration(configuration.get_retention());
+            command.env("BUNTING_API_TOKEN", &configuration.api_token);
+            command.arg(format!("--api-listen={}", node.get_client_address()));
+            command.arg(format!("--retention={retention}"));
+            for proxy in configuration.find_nodes(Role::Proxy) {
+                command.arg(format!("--proxy-address={}", proxy.get_client_address()));
+            }
+        }
+        Role::ObjectStore | Role::LogNode | Role::PageNode | Role::ComputeHost => {}
+    }
+    if let Some(path) = &configuration.options.pg_config {
+        command.env("BUNTING_PG_CONFIG", path);
+    }
+}
+
+fn check_ports(nodes: &[NodeConfiguration], advice: &'static str) -> anyhow::Result<()> {
+    for node in nodes {
+        for port in node.get_ports() {
+            let name = node.name.clone();
+            match check_port(port) {
+                Err(error) if error.kind() == ErrorKind::AddrInUse => {
+                    bail!(Error::PortInUse { port, name, advice })
+                }
+                result => result.with_context(|| format!("{name} cannot listen on port {port}"))?,
+            }
+        }
+    }
+    Ok(())
+}

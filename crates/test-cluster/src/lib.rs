@@ -1,0 +1,216 @@
+//! A real local cluster for integration tests, driven through the `bunting` binary.
+//!
+//! ```no_run
+//! # async fn example() {
+//! use test_cluster::{TestCluster, query_i64};
+//!
+//! let cluster = TestCluster::builder().with_arguments(["--page-nodes", "2"]).start().await;
+//! let main = cluster.create_tenant("shop").await;
+//! let client = main.connect().await;
+//! cluster.kill_node("page-1");
+//! assert_eq!(query_i64(&client, "SELECT 1").await, 1);
+//! # }
+//! ```
+//!
+//! Methods panic on failure, unless their name starts with `try_`. When a test panics, the tail of
+//! each node's log is printed; with `BUNTING_TEST_KEEP=1` the directory is kept too. The processes
+//! are stopped even if the test is killed.
+
+mod commands;
+mod nodes;
+mod sql;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use local_cluster::{LocalCluster, PortBlock, TemporaryDirectory};
+use object_client::ObjectClient;
+
+pub use commands::{Branch, CommandFailure};
+pub use local_cluster::{NodeState, NodeStatus, ProcessId, Signal};
+pub use local_s3::{FaultRule, Method, Statistics};
+pub use sql::{connect, get_postgres_program, query_i64, query_rows, query_text, try_connect};
+pub use tokio_postgres::Client;
+
+/// Generous, because tests share the machine. A test that passes never waits this long.
+pub const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const LOG_TAIL_LINE_COUNT: usize = 40;
+
+#[derive(Default)]
+pub struct Builder {
+    arguments: Vec<String>,
+    environment: BTreeMap<String, String>,
+}
+
+impl Builder {
+    /// Adds arguments of `bunting up`.
+    pub fn with_arguments(mut self, arguments: impl IntoIterator<Item = impl ToString>) -> Self {
+        let arguments = arguments.into_iter();
+        self.arguments
+            .extend(arguments.map(|argument| argument.to_string()));
+        self
+    }
+
+    /// Sets a variable for every node and command.
+    pub fn with_environment(mut self, name: &str, value: impl ToString) -> Self {
+        self.environment.insert(name.to_owned(), value.to_string());
+        self
+    }
+
+    /// Reserves ports and a directory, and starts nothing.
+    pub fn prepare(self) -> TestCluster {
+        let binary = get_binary_path();
+        TestCluster {
+            directory: TemporaryDirectory::create(&binary, &std::env::temp_dir()).unwrap(),
+            ports: PortBlock::reserve().unwrap(),
+            binary,
+            builder: self,
+        }
+    }
+
+    pub async fn start(self) -> TestCluster {
+        let cluster = self.prepare();
+        cluster.start_all_nodes().await;
+        cluster
+    }
+}
+
+pub struct TestCluster {
+    // Dropped in this order: the nodes stop before their ports are released.
+    directory: TemporaryDirectory,
+    ports: PortBlock,
+    binary: PathBuf,
+    builder: Builder,
+}
+
+impl TestCluster {
+    pub fn builder() -> Builder {
+        Builder::default()
+    }
+
+    /// Starts a cluster with the default options.
+    pub async fn start() -> Self {
+        Self::builder().start().await
+    }
+
+    /// The cluster's nodes use ports from here upward. Those from 80 to 98 above it are the test's.
+    pub fn get_base_port(&self) -> u16 {
+        self.ports.base_port
+    }
+
+    /// Returns a directory for the test's own files.
+    pub fn get_scratch_directory(&self) -> &Path {
+        self.directory.get_path()
+    }
+
+    pub fn get_data_directory(&self) -> PathBuf {
+        self.directory.get_cluster_path()
+    }
+
+    /// Gives access to addresses, the API token and the cluster secret.
+    pub fn open_local_cluster(&self) -> LocalCluster {
+        LocalCluster::open(&self.get_data_directory()).unwrap()
+    }
+
+    /// Returns a client of the cluster's object store. Injected faults apply to it too.
+    pub fn connect_object_store(&self) -> ObjectClient {
+        ObjectClient::new(&self.open_local_cluster().get_object_store_options()).unwrap()
+    }
+
+    /// Returns the file that holds the object `key`, in a cluster with one object-store process.
+    pub fn get_object_path(&self, key: &str) -> PathBuf {
+        local_s3::get_object_path(&self.get_node("object-store").data_dir, key)
+    }
+
+    /// Injects faults, given as arguments of `bunting object-store fault`.
+    pub async fn inject_faults(&self, arguments: &[&str]) {
+        self.run(&[&["object-store", "fault"], arguments].concat())
+            .await;
+    }
+
+    pub async fn clear_faults(&self) {
+        self.inject_faults(&["--clear"]).await;
+    }
+
+    pub async fn get_object_store_statistics(&self) -> Statistics {
+        let admin = self
+            .open_local_cluster()
+            .connect_object_store_admin()
+            .unwrap();
+        admin.get_statistics().await.unwrap()
+    }
+
+    /// Returns an authenticated request for `path`, such as `/v1/tenants`, to a running controller.
+    pub fn build_api_request(&self, method: &str, path: &str) -> reqwest::RequestBuilder {
+        let cluster = self.open_local_cluster();
+        let url = format!("{}{path}", cluster.get_api_urls()[0]);
+        let request = build_http_client().request(method.parse().unwrap(), url);
+        request.bearer_auth(cluster.get_api_token())
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        let Ok(cluster) = LocalCluster::open(&self.get_data_directory()) else {
+            return;
+        };
+        if !std::thread::panicking() {
+            return;
+        }
+        for node in cluster.get_status() {
+            let tail = cluster.read_log_tail(&node.name, LOG_TAIL_LINE_COUNT);
+            eprintln!("--- {} ({:?}) ---\n{tail}", node.name, node.state);
+        }
+        if std::env::var_os("BUNTING_TEST_KEEP").is_some() && self.directory.keep_files().is_ok() {
+            eprintln!("kept {}", self.directory.get_path().display());
+        }
+    }
+}
+
+/// Returns `BUNTING_TEST_BINARY`, or else the binary that Cargo built for this test.
+pub fn get_binary_path() -> PathBuf {
+    let names = [
+        "BUNTING_TEST_BINARY",
+        "NEXTEST_BIN_EXE_bunting",
+        "CARGO_BIN_EXE_bunting",
+    ];
+    let path = names.into_iter().find_map(std::env::var_os);
+    path.expect("run this test through Cargo, or set BUNTING_TEST_BINARY")
+        .into()
+}
+
+fn build_http_client() -> reqwest::Client {
+    let builder = reqwest::Client::builder().no_proxy().tls_certs_only([]);
+    builder.build().unwrap()
+}
+
+/// Polls `is_met` until it returns true. Panics after [`WAIT_TIMEOUT`], naming `condition`.
+pub async fn wait_until(condition: &str, mut is_met: impl AsyncFnMut() -> bool) {
+    wait_for_value(condition, WAIT_TIMEOUT, async || {
+        is_met().await.then_some(())
+    })
+    .await;
+}
+
+/// Polls `get_value` until it returns `Some`. Panics after `timeout`, naming `condition`.
+pub async fn wait_for_value<T>(
+    condition: &str,
+    timeout: Duration,
+    mut get_value: impl AsyncFnMut() -> Option<T>,
+) -> T {
+    let deadline = Instant::now() + timeout;
+    loop {
+        match tokio::time::timeout_at(deadline.into(), get_value()).await {
+            Ok(Some(value)) => return value,
+            Ok(None) if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
+            _ => panic!("timed out after {timeout:?} waiting until {condition}"),
+        }
+    }
+}
+
+/// Returns the current time, truncated to the microseconds that commit timestamps have.
+pub fn get_current_time() -> jiff::Timestamp {
+    jiff::Timestamp::from_microsecond(jiff::Timestamp::now().as_microsecond()).unwrap()
+}
