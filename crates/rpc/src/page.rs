@@ -13,6 +13,7 @@ crate::define_requests! {
     GetPages => Bytes,
     WaitForIngest => IngestStatus,
     FindCut => LogPoint,
+    ResolveLsn => LogPoint,
     FlushBranch => IngestStatus,
     CollectGarbage => (),
     VerifyBranch => VerifyReport,
@@ -52,6 +53,7 @@ pub struct DatabaseFiles {
     pub database: u32,
     /// The contents of `pg_filenode.map`.
     pub relation_map: Bytes,
+    /// Sorted. Free-space maps are not stored, and an unlogged relation has only its init fork.
     pub forks: Vec<ForkSize>,
 }
 
@@ -68,6 +70,9 @@ pub struct SlruSegment {
     pub segment_number: u32,
     pub block_count: u32,
 }
+
+/// The most pages that one [`GetPages`] may request.
+pub const PAGES_PER_REQUEST_MAX: u64 = 4096;
 
 /// Returns the pages of `ranges` at `lsn`, concatenated. Every block must belong to `shard`.
 /// A block that the log never wrote, or that lies past the end of its file, is all zeros.
@@ -102,6 +107,14 @@ pub struct FindCut {
     pub spec: BranchSpec,
     pub time: Timestamp,
     pub through_lsn: Lsn,
+}
+
+/// Sent to shard 0. Returns the end of the last record that ends at or before `lsn`, which must lie
+/// between the branch point and the end of the committed log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ResolveLsn {
+    pub spec: BranchSpec,
+    pub lsn: Lsn,
 }
 
 /// Returns once published layers hold every version up to the committed position `lsn`.
