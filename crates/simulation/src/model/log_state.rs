@@ -1,0 +1,472 @@
+//! The states and transitions of [`LogModel`]. Node `n` has disk `n`.
+
+use super::log::{Action, Budget, LogModel};
+use crate::{
+    Violation,
+    fixture::{LOG_START, build_log_spec},
+    oracle::LogOracle,
+    replica::Replica,
+    require,
+};
+use bytes::Bytes;
+use log_protocol::{
+    Acceptor, Command, Context, GRANTED_LEASE_DURATION, Goal, LogPosition, Now, Output, Proposer,
+    Read, Record, Reply, Request, StopReason,
+};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+use types::{DiskId, Frame, LogConfiguration, Lsn, Term, Timestamp};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// A node discards frames of a superseded term.
+    Truncation,
+    /// A node jumps to an archived position.
+    Skip,
+    /// The actor completes its goal, or commits all its frames.
+    Success {
+        actor: usize,
+    },
+    Fenced {
+        actor: usize,
+    },
+    Lease {
+        actor: usize,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Node {
+    acceptor: Option<Acceptor>,
+    replica: Replica,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Connection {
+    requests: VecDeque<Request>,
+    replies: VecDeque<Reply>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Process {
+    proposer: Proposer,
+    connections: Vec<Arc<Connection>>,
+    reads: VecDeque<Read>,
+    /// A started writer's last position.
+    end: Option<LogPosition>,
+    appended_count: u8,
+    /// What `ReachHead` must cover.
+    acknowledged_before_start: Lsn,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct LogState {
+    pub violation: Option<Violation>,
+    budget: Budget,
+    time: Duration,
+    configuration_index: usize,
+    nodes: Vec<Arc<Node>>,
+    processes: Vec<Option<Arc<Process>>>,
+    oracle: Arc<LogOracle>,
+    has_truncated: bool,
+}
+
+impl LogState {
+    pub(super) fn new(model: &LogModel) -> Self {
+        let members = model.configurations.iter().flat_map(|c| c.iter_members());
+        let node_count = members.map(|member| member.disk.0 as usize + 1).max();
+        let mut state = Self {
+            violation: None,
+            budget: model.budget,
+            time: Duration::ZERO,
+            configuration_index: 0,
+            nodes: vec![Arc::default(); node_count.unwrap_or(0)],
+            processes: vec![None; model.actors.len()],
+            oracle: Arc::new(LogOracle::new(&LOG_START)),
+            has_truncated: false,
+        };
+        let mut next_action = Some(Action::Start { actor: 0 }).filter(|_| model.has_initial_writer);
+        while let Some(action) = next_action {
+            state.violation = state.apply_action(model, action).err();
+            let mut actions = Vec::new();
+            state.list_actions(model, &mut actions);
+            next_action = actions.into_iter().find(|action| {
+                matches!(
+                    action,
+                    Action::DeliverRequest { .. } | Action::DeliverReply { .. }
+                )
+            });
+        }
+        state
+    }
+
+    pub(super) fn has_event(&self, model: &LogModel, event: Event) -> bool {
+        let check_process = |actor: usize, predicate: &dyn Fn(&Process) -> bool| {
+            self.processes[actor].as_deref().is_some_and(predicate)
+        };
+        match event {
+            Event::Truncation => self.has_truncated,
+            Event::Skip => self.nodes.iter().any(|node| {
+                let state = node.replica.state.as_ref();
+                state.is_some_and(|state| state.first_lsn > LOG_START.lsn)
+            }),
+            Event::Success { actor } => check_process(actor, &|process| {
+                process.proposer.get_completion().is_some()
+                    || (process.appended_count == model.actors[actor].frame_count
+                        && process.end.is_some()
+                        && process.proposer.get_commit() == process.end)
+            }),
+            Event::Fenced { actor } => check_process(actor, &|process| {
+                let reason = process.proposer.get_stop_reason();
+                matches!(reason, Some(StopReason::Fenced { .. }))
+            }),
+            Event::Lease { actor } => check_process(actor, &|process| {
+                process.proposer.get_lease_expiry() > Some(self.time)
+            }),
+        }
+    }
+
+    fn get_configuration<'a>(&self, model: &'a LogModel) -> &'a LogConfiguration {
+        &model.configurations[self.configuration_index]
+    }
+
+    fn get_now(&self) -> Now {
+        Now {
+            monotonic: self.time,
+            wall: Timestamp::ZERO + self.time,
+        }
+    }
+
+    pub(super) fn list_actions(&self, model: &LogModel, actions: &mut Vec<Action>) {
+        if self.violation.is_some() {
+            return;
+        }
+        for actor in 0..self.processes.len() {
+            self.list_actor_actions(model, actor, actions);
+        }
+        for node in 0..self.nodes.len() {
+            self.list_node_actions(model, node, actions);
+        }
+        actions.extend((self.budget.tick_count > 0).then_some(Action::Tick));
+        actions.extend(
+            self.can_publish(model)
+                .then_some(Action::PublishConfiguration),
+        );
+    }
+
+    fn list_actor_actions(&self, model: &LogModel, actor: usize, actions: &mut Vec<Action>) {
+        let generation = self.get_configuration(model).generation;
+        let mut add = |is_enabled: bool, action| actions.extend(is_enabled.then_some(action));
+        let Some(process) = &self.processes[actor] else {
+            return add(
+                generation >= model.actors[actor].generation,
+                Action::Start { actor },
+            );
+        };
+        let is_running = process.proposer.get_commit().is_some();
+        let has_frames = process.appended_count < model.actors[actor].frame_count;
+        let is_outdated = process.proposer.get_spec().configuration.generation < generation;
+        add(is_running && has_frames, Action::Append { actor });
+        add(
+            is_running && self.budget.close_count > 0,
+            Action::Close { actor },
+        );
+        add(
+            is_running && is_outdated,
+            Action::UpdateConfiguration { actor },
+        );
+        add(!process.reads.is_empty(), Action::CompleteRead { actor });
+        for (node, connection) in process.connections.iter().enumerate() {
+            add(
+                !connection.requests.is_empty(),
+                Action::DeliverRequest { actor, node },
+            );
+            add(
+                !connection.replies.is_empty(),
+                Action::DeliverReply { actor, node },
+            );
+            let is_busy = **connection != Connection::default();
+            add(
+                is_busy && self.budget.reconnect_count > 0,
+                Action::Reconnect { actor, node },
+            );
+        }
+    }
+
+    fn list_node_actions(&self, model: &LogModel, node: usize, actions: &mut Vec<Action>) {
+        let Some(state) = &self.nodes[node].replica.state else {
+            return;
+        };
+        let mut add = |is_enabled: bool, action| actions.extend(is_enabled.then_some(action));
+        add(self.budget.restart_count > 0, Action::Restart { node });
+        let configuration = self.get_configuration(model);
+        let is_removed = configuration
+            .iter_members()
+            .all(|member| member.disk.0 != node as u64);
+        let is_outdated = state.spec.configuration.generation < configuration.generation;
+        add(is_removed && is_outdated, Action::Retire { node });
+        for (source, other) in self.nodes.iter().enumerate() {
+            let commit_lsn = other.replica.state.as_ref().map(|state| state.commit.lsn);
+            let is_news = commit_lsn > Some(state.get_archived().lsn);
+            add(
+                is_news && self.budget.archive_count > 0,
+                Action::Archive { source, node },
+            );
+        }
+    }
+
+    fn can_publish(&self, model: &LogModel) -> bool {
+        let current = self.get_configuration(model);
+        let Some(next) = model.configurations.get(self.configuration_index + 1) else {
+            return false;
+        };
+        let mut processes = model.actors.iter().zip(&self.processes);
+        next.members == current.members
+            || processes.any(|(actor, process)| {
+                actor.goal == Goal::SynchronizeMembers
+                    && process.as_ref().is_some_and(|process| {
+                        process.proposer.get_completion().is_some()
+                            && process.proposer.get_spec().configuration == *current
+                    })
+            })
+    }
+
+    pub(super) fn apply_action(
+        &mut self,
+        model: &LogModel,
+        action: Action,
+    ) -> Result<(), Violation> {
+        let now = self.get_now();
+        match action {
+            Action::Start { actor } => self.start_actor(model, actor),
+            Action::Append { actor } => self.append_frame(actor),
+            Action::Close { actor } => {
+                self.budget.close_count -= 1;
+                self.get_process(actor).proposer.close();
+            }
+            Action::DeliverRequest { actor, node } => {
+                let request = self.get_connection(actor, node).requests.pop_front();
+                let reply = self.handle_request(node, request.expect("the action is enabled"))?;
+                self.get_connection(actor, node).replies.push_back(reply);
+                if !model.delays_replies {
+                    self.deliver_reply(actor, node);
+                }
+            }
+            Action::DeliverReply { actor, node } => self.deliver_reply(actor, node),
+            Action::Reconnect { actor, node } => {
+                self.budget.reconnect_count -= 1;
+                *self.get_connection(actor, node) = Connection::default();
+                self.get_process(actor)
+                    .proposer
+                    .handle_connect(DiskId(node as u64));
+            }
+            Action::CompleteRead { actor } => {
+                let read = self.get_process(actor).reads.pop_front();
+                let read = read.expect("the action is enabled");
+                let source = &self.nodes[read.source.0 as usize];
+                let frames = source.replica.read_frames(read.start_lsn, 1);
+                self.get_process(actor)
+                    .proposer
+                    .handle_frames(read, frames, now);
+            }
+            Action::UpdateConfiguration { actor } => {
+                let configuration = self.get_configuration(model).clone();
+                self.get_process(actor)
+                    .proposer
+                    .update_configuration(configuration);
+            }
+            Action::Restart { node } => {
+                self.budget.restart_count -= 1;
+                let node = Arc::make_mut(&mut self.nodes[node]);
+                let state = node.replica.state.clone();
+                node.acceptor = state.map(|state| Acceptor::recover(state, now.monotonic));
+            }
+            Action::Archive { source, node } => self.archive_frames(source, node)?,
+            Action::PublishConfiguration => self.configuration_index += 1,
+            Action::Retire { node } => {
+                let spec = build_log_spec(self.get_configuration(model).clone());
+                self.handle_request(
+                    node,
+                    Request::new(&spec, DiskId(node as u64), Command::Query),
+                )?;
+            }
+            Action::Tick => self.advance_time(),
+        }
+        (0..self.processes.len()).try_for_each(|actor| self.observe_actor(model, actor))?;
+        self.check_invariants(model)
+    }
+
+    fn get_process(&mut self, actor: usize) -> &mut Process {
+        Arc::make_mut(
+            self.processes[actor]
+                .as_mut()
+                .expect("the actor has started"),
+        )
+    }
+
+    fn get_connection(&mut self, actor: usize, node: usize) -> &mut Connection {
+        Arc::make_mut(&mut self.get_process(actor).connections[node])
+    }
+
+    fn start_actor(&mut self, model: &LogModel, actor: usize) {
+        let spec = build_log_spec(self.get_configuration(model).clone());
+        let goal = model.actors[actor].goal;
+        self.processes[actor] = Some(Arc::new(Process {
+            proposer: Proposer::start(spec, goal),
+            connections: vec![Arc::default(); self.nodes.len()],
+            reads: VecDeque::new(),
+            end: None,
+            appended_count: 0,
+            acknowledged_before_start: match goal {
+                Goal::ReachHead => self.oracle.acknowledged_lsn,
+                _ => Lsn::ZERO,
+            },
+        }));
+    }
+
+    fn append_frame(&mut self, actor: usize) {
+        let process = self.get_process(actor);
+        let payload = Bytes::from_static(b"w");
+        let end = process
+            .proposer
+            .append_frame(payload.clone(), Timestamp::ZERO);
+        let end = end.expect("the writer is running");
+        let previous = process.end.replace(end).expect("the writer has started");
+        process.appended_count += 1;
+        let frame = Frame {
+            term: end.term,
+            start_lsn: previous.lsn,
+            max_commit_time: Timestamp::ZERO,
+            payload,
+        };
+        Arc::make_mut(&mut self.oracle).record_frame(previous, frame);
+    }
+
+    fn deliver_reply(&mut self, actor: usize, node: usize) {
+        let now = self.get_now();
+        let reply = self.get_connection(actor, node).replies.pop_front();
+        let reply = reply.expect("the action is enabled");
+        self.get_process(actor)
+            .proposer
+            .handle_reply(DiskId(node as u64), reply, now);
+    }
+
+    /// Timers fire at once. A late timer equals a delay of the requests that it causes.
+    fn advance_time(&mut self) {
+        self.budget.tick_count -= 1;
+        self.time += GRANTED_LEASE_DURATION / 2;
+        let now = self.get_now();
+        for process in self.processes.iter_mut().flatten() {
+            Arc::make_mut(process).proposer.handle_timeout(now);
+        }
+    }
+
+    fn handle_request(&mut self, node: usize, request: Request) -> Result<Reply, Violation> {
+        let context = Context {
+            disk: DiskId(node as u64),
+            now: self.get_now(),
+            has_space: true,
+        };
+        let acceptor = &mut Arc::make_mut(&mut self.nodes[node]).acceptor;
+        let acceptor = match acceptor {
+            Some(acceptor) => acceptor,
+            None => match Acceptor::create(&request, context.disk) {
+                Ok(created) => acceptor.insert(created),
+                Err(reply) => return Ok(reply),
+            },
+        };
+        let previous_end_lsn = acceptor.get_state().end.lsn;
+        let is_synchronize = matches!(request.command, Command::Synchronize { .. });
+        let outcome = acceptor.handle_request(request, &context);
+        self.has_truncated |= is_synchronize && acceptor.get_state().end.lsn < previous_end_lsn;
+        require!(
+            !outcome.is_disk_rolled_back,
+            "node {node} reports a rollback of an intact disk"
+        );
+        self.store_records(node, &outcome.records)?;
+        Ok(outcome.reply)
+    }
+
+    fn archive_frames(&mut self, source: usize, node: usize) -> Result<(), Violation> {
+        self.budget.archive_count -= 1;
+        let archived = self.nodes[source]
+            .replica
+            .state
+            .as_ref()
+            .map(|state| state.commit);
+        let acceptor = Arc::make_mut(&mut self.nodes[node]).acceptor.as_mut();
+        let (acceptor, archived) = acceptor.zip(archived).expect("the action is enabled");
+        let record = acceptor.advance_archived(archived);
+        self.store_records(node, record.as_slice())
+    }
+
+    fn store_records(&mut self, node: usize, records: &[Record]) -> Result<(), Violation> {
+        let node = Arc::make_mut(&mut self.nodes[node]);
+        records
+            .iter()
+            .for_each(|record| node.replica.apply_record(record));
+        require!(
+            node.replica.state.as_ref() == node.acceptor.as_ref().map(Acceptor::get_state),
+            "the records do not reproduce the acceptor's state: {node:?}"
+        );
+        Arc::make_mut(&mut self.oracle).check_replica(&node.replica)
+    }
+
+    /// Routes the outputs of an actor that has just taken a step, and records its claims.
+    fn observe_actor(&mut self, model: &LogModel, actor: usize) -> Result<(), Violation> {
+        // A step leaves its actor unshared with the previous state.
+        let Some(process) = self.processes[actor].as_mut().and_then(Arc::get_mut) else {
+            return Ok(());
+        };
+        while let Some(output) = process.proposer.take_output() {
+            match output {
+                Output::Send(request) => {
+                    let node = request.disk.0 as usize;
+                    let is_lease = matches!(request.command, Command::RenewLease { .. });
+                    if (model.has_leases || !is_lease) && !model.partitions.contains(&(actor, node))
+                    {
+                        let connection = &mut process.connections[node];
+                        Arc::make_mut(connection).requests.push_back(request);
+                    }
+                }
+                Output::Read(read) => process.reads.push_back(read),
+            }
+        }
+        let oracle = Arc::make_mut(&mut self.oracle);
+        if let (None, Some(start)) = (process.end, process.proposer.get_writer_start()) {
+            process.end = Some(start.end);
+            oracle.record_writer_start(start)?;
+        }
+        if let Some(commit) = process.proposer.get_commit() {
+            oracle.record_acknowledgement(commit)?;
+        }
+        if let Some(completion) = process.proposer.get_completion() {
+            require!(
+                completion.commit.lsn >= process.acknowledged_before_start,
+                "head {completion:?} lacks an acknowledged commit"
+            );
+            oracle.record_commit(completion.commit)?;
+            if let Goal::Fence { writer_generation } = model.actors[actor].goal {
+                oracle.record_fence(Term::new(writer_generation, 0));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_invariants(&self, model: &LogModel) -> Result<(), Violation> {
+        for process in self.processes.iter().flatten() {
+            let proposer = &process.proposer;
+            if let (Some(start), Some(commit), Some(expiry)) = (
+                proposer.get_writer_start(),
+                proposer.get_commit(),
+                proposer.get_lease_expiry(),
+            ) {
+                self.oracle
+                    .check_lease(start.term, commit.lsn, expiry, self.time)?;
+            }
+        }
+        self.oracle
+            .check_durability(self.get_configuration(model), |disk| {
+                Some(&self.nodes[disk.0 as usize].replica)
+            })
+    }
+}

@@ -1,0 +1,153 @@
+//! The safety properties of one log, judged from every frame that any writer created. It uses no
+//! term history, so it shares no logic with the protocol.
+
+use crate::{Violation, replica::Replica, require};
+use log_protocol::{LogPosition, WriterStart};
+use std::{collections::BTreeMap, time::Duration};
+use types::{DiskId, Frame, LogConfiguration, LogMember, LogPoint, Lsn, Term};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct LogOracle {
+    start: LogPosition,
+    /// Each frame by its end, with the position that it follows. The frames form a tree.
+    frames: BTreeMap<(Lsn, Term), (Frame, LogPosition)>,
+    /// The highest position that anyone has treated as committed.
+    committed: LogPosition,
+    /// The highest position that a writer has acknowledged to its clients.
+    pub acknowledged_lsn: Lsn,
+    started_terms: Vec<Term>,
+    /// No writer below this term may serve a read.
+    lowest_readable_term: Term,
+}
+
+impl LogOracle {
+    pub fn new(start: &LogPoint) -> Self {
+        let start = LogPosition::from_start(start);
+        Self {
+            start,
+            frames: BTreeMap::new(),
+            committed: start,
+            acknowledged_lsn: start.lsn,
+            started_terms: Vec::new(),
+            lowest_readable_term: Term::ZERO,
+        }
+    }
+
+    pub fn get_committed(&self) -> LogPosition {
+        self.committed
+    }
+
+    pub fn record_frame(&mut self, previous: LogPosition, frame: Frame) {
+        let key = (frame.get_end_lsn(), frame.term);
+        self.frames.insert(key, (frame, previous));
+    }
+
+    /// Iterates backward over the frames of the log that ends at `end`.
+    pub fn iter_frames(&self, end: LogPosition) -> impl Iterator<Item = &Frame> {
+        let find = |end: &LogPosition| self.frames.get(&(end.lsn, end.term));
+        std::iter::successors(find(&end), move |(_, previous)| find(previous))
+            .map(|(frame, _)| frame)
+    }
+
+    fn is_prefix(&self, prefix: LogPosition, end: LogPosition) -> bool {
+        let ends = self.iter_frames(end).map(LogPosition::from_frame_end);
+        let mut ends = ends.chain([self.start]);
+        ends.find(|position| position.lsn <= prefix.lsn) == Some(prefix)
+    }
+
+    /// All positions that are ever treated as committed must lie in one log.
+    pub fn record_commit(&mut self, position: LogPosition) -> Result<(), Violation> {
+        let committed = self.committed;
+        require!(
+            self.is_prefix(position, committed) || self.is_prefix(committed, position),
+            "committed positions diverge: {position:?} and {committed:?}"
+        );
+        self.committed.advance_to(position);
+        Ok(())
+    }
+
+    pub fn record_acknowledgement(&mut self, position: LogPosition) -> Result<(), Violation> {
+        self.acknowledged_lsn = self.acknowledged_lsn.max(position.lsn);
+        self.record_commit(position)
+    }
+
+    pub fn record_writer_start(&mut self, start: WriterStart) -> Result<(), Violation> {
+        let Err(index) = self.started_terms.binary_search(&start.term) else {
+            return Err(format!("two writers have term {}", start.term));
+        };
+        self.started_terms.insert(index, start.term);
+        self.record_fence(start.term);
+        self.record_acknowledgement(start.end)
+    }
+
+    pub fn record_fence(&mut self, term: Term) {
+        self.lowest_readable_term = self.lowest_readable_term.max(term);
+    }
+
+    /// A writer with a valid lease must have no successor, and must know every acknowledged commit.
+    pub fn check_lease(
+        &self,
+        term: Term,
+        commit_lsn: Lsn,
+        expiry: Duration,
+        now: Duration,
+    ) -> Result<(), Violation> {
+        let (lowest_term, acknowledged_lsn) = (self.lowest_readable_term, self.acknowledged_lsn);
+        require!(
+            expiry <= now || (term >= lowest_term && commit_lsn >= acknowledged_lsn),
+            "stale read: term {term} holds a lease at {commit_lsn}, \
+             after term {lowest_term} and commit {acknowledged_lsn}"
+        );
+        Ok(())
+    }
+
+    /// A replica must store exactly the unarchived frames of the log that it claims to hold.
+    pub fn check_replica(&mut self, replica: &Replica) -> Result<(), Violation> {
+        let Some(state) = &replica.state else {
+            return Ok(());
+        };
+        let archived = state.get_archived();
+        let frames = self.iter_frames(state.end);
+        let expected = frames.take_while(|frame| frame.start_lsn >= archived.lsn);
+        require!(
+            expected.eq(replica.frames.iter().rev()) && self.is_prefix(state.commit, state.end),
+            "replica holds the wrong frames: {replica:?}"
+        );
+        self.record_commit(archived)?;
+        self.record_commit(state.commit)
+    }
+
+    /// Whichever quorum an election hears from, its best log must contain every commit.
+    /// `get_replica` returns `None` for a lost disk, which is in no quorum.
+    pub fn check_durability<'a>(
+        &self,
+        configuration: &LogConfiguration,
+        get_replica: impl Fn(DiskId) -> Option<&'a Replica>,
+    ) -> Result<(), Violation> {
+        let get_rank = |member: &LogMember| {
+            let state = get_replica(member.disk)?.state.as_ref();
+            Some(state.map_or((Term::ZERO, self.start), |state| {
+                (state.history.get_term_at(state.end.lsn), state.end)
+            }))
+        };
+        for best in configuration.iter_members() {
+            let Some((term, end)) = get_rank(best) else {
+                continue;
+            };
+            let has_majority = |members: &[LogMember]| {
+                let ranks = members.iter().filter_map(get_rank);
+                let outranked = ranks.filter(|other| (other.0, other.1.lsn) <= (term, end.lsn));
+                outranked.count() * 2 > members.len()
+            };
+            let can_win = has_majority(&configuration.members)
+                && (configuration.next_members.as_deref()).is_none_or(has_majority);
+            require!(
+                !can_win || self.is_prefix(self.committed, end),
+                "lost commit: the log of disk {} can win an election but ends at {end:?}, without {:?}",
+                best.disk,
+                self.committed
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,245 @@
+//! Exhaustive checks of the log protocol. Each prints its number of states.
+
+use log_protocol::Goal;
+use simulation::{
+    fixture::build_configuration,
+    model::{
+        check_model,
+        log::{Actor, Budget, Event, LogModel},
+    },
+};
+use types::LogConfiguration;
+
+fn build_writer(writer_generation: u32, frame_count: u8) -> Actor {
+    Actor {
+        goal: Goal::Write { writer_generation },
+        frame_count,
+        generation: 1,
+    }
+}
+
+fn build_controller(goal: Goal, generation: u32) -> Actor {
+    Actor {
+        goal,
+        frame_count: 0,
+        generation,
+    }
+}
+
+/// Three members, and a first writer that is already elected.
+fn build_model(actors: &[Actor], budget: Budget, expected_events: &[Event]) -> LogModel {
+    LogModel {
+        configurations: vec![build_configuration(1, &[0, 1, 2], None)],
+        actors: actors.to_vec(),
+        budget,
+        has_initial_writer: true,
+        expected_events: expected_events.to_vec(),
+        ..LogModel::default()
+    }
+}
+
+/// Moves the log through `member_lists`, with a joint configuration between each two.
+fn build_configurations(member_lists: &[&[u64]]) -> Vec<LogConfiguration> {
+    let mut configurations = vec![build_configuration(1, member_lists[0], None)];
+    for (lists, generation) in member_lists.windows(2).zip((2..).step_by(2)) {
+        configurations.push(build_configuration(generation, lists[0], Some(lists[1])));
+        configurations.push(build_configuration(generation + 1, lists[1], None));
+    }
+    configurations
+}
+
+fn run_model(model: LogModel) {
+    println!("{} states", check_model(model));
+}
+
+#[test]
+fn elects_one_writer_per_term() {
+    let actors = [build_writer(1, 1), build_writer(2, 1)];
+    let events = [
+        Event::Success { actor: 0 },
+        Event::Success { actor: 1 },
+        Event::Truncation,
+    ];
+    run_model(LogModel {
+        has_initial_writer: false,
+        ..build_model(&actors, Budget::default(), &events)
+    });
+}
+
+#[test]
+fn keeps_commits_with_delayed_replies() {
+    let actors = [build_writer(1, 1), build_writer(2, 0)];
+    let events = [
+        Event::Success { actor: 1 },
+        Event::Fenced { actor: 0 },
+        Event::Truncation,
+    ];
+    run_model(LogModel {
+        delays_replies: true,
+        ..build_model(&actors, Budget::default(), &events)
+    });
+}
+
+#[test]
+fn keeps_commits_through_three_terms() {
+    let actors = [build_writer(1, 1), build_writer(2, 1), build_writer(3, 0)];
+    let events = [Event::Success { actor: 2 }, Event::Truncation];
+    run_model(build_model(&actors, Budget::default(), &events));
+}
+
+#[test]
+fn skips_to_the_archived_position() {
+    let actors = [build_writer(1, 2), build_writer(2, 1)];
+    let budget = Budget {
+        archive_count: 1,
+        ..Budget::default()
+    };
+    run_model(build_model(
+        &actors,
+        budget,
+        &[Event::Skip, Event::Success { actor: 1 }],
+    ));
+}
+
+#[test]
+fn reaches_a_head_with_every_acknowledged_commit() {
+    let actors = [
+        build_writer(1, 1),
+        build_controller(Goal::ReachHead, 1),
+        build_writer(2, 0),
+    ];
+    run_model(build_model(
+        &actors,
+        Budget::default(),
+        &[Event::Success { actor: 1 }],
+    ));
+}
+
+#[test]
+fn waits_for_the_lease_across_a_restart_or_release() {
+    let actors = [build_writer(1, 0), build_writer(2, 0)];
+    let budget = Budget {
+        tick_count: 2,
+        restart_count: 1,
+        close_count: 1,
+        ..Budget::default()
+    };
+    run_model(LogModel {
+        has_leases: true,
+        ..build_model(&actors, budget, &[Event::Lease { actor: 1 }])
+    });
+}
+
+#[test]
+fn fences_a_writer_generation() {
+    let actors = [
+        build_writer(1, 1),
+        build_controller(
+            Goal::Fence {
+                writer_generation: 2,
+            },
+            1,
+        ),
+    ];
+    let budget = Budget {
+        tick_count: 2,
+        restart_count: 1,
+        ..Budget::default()
+    };
+    run_model(LogModel {
+        has_leases: true,
+        ..build_model(&actors, budget, &[Event::Success { actor: 1 }])
+    });
+}
+
+#[test]
+fn survives_lost_messages() {
+    let actors = [build_writer(1, 1), build_writer(2, 1)];
+    let budget = Budget {
+        reconnect_count: 1,
+        ..Budget::default()
+    };
+    run_model(build_model(&actors, budget, &[Event::Success { actor: 1 }]));
+}
+
+/// The writer reaches a quorum of the old members that overlaps the controller's in one node.
+#[test]
+fn replaces_one_of_three_members_under_a_running_writer() {
+    let actors = [
+        build_writer(1, 1),
+        build_controller(Goal::SynchronizeMembers, 2),
+    ];
+    let events = [Event::Success { actor: 0 }, Event::Success { actor: 1 }];
+    run_model(LogModel {
+        configurations: build_configurations(&[&[0, 1, 2], &[0, 1, 3]]),
+        partitions: vec![(0, 0), (1, 2)],
+        ..build_model(&actors, Budget::default(), &events)
+    });
+}
+
+/// With one member per list, the old and the new quorum are disjoint.
+#[test]
+fn replaces_all_members_during_an_election() {
+    let controller = build_controller(Goal::SynchronizeMembers, 2);
+    let actors = [build_writer(1, 1), controller, build_writer(2, 1)];
+    let events = [Event::Success { actor: 1 }, Event::Success { actor: 2 }];
+    run_model(LogModel {
+        configurations: build_configurations(&[&[0], &[1]]),
+        ..build_model(&actors, Budget::default(), &events)
+    });
+}
+
+#[test]
+fn adds_a_removed_member_again() {
+    let [first, second] =
+        [2, 4].map(|generation| build_controller(Goal::SynchronizeMembers, generation));
+    let actors = [build_writer(1, 1), first, second];
+    run_model(LogModel {
+        configurations: build_configurations(&[&[0], &[1], &[0]]),
+        ..build_model(&actors, Budget::default(), &[Event::Success { actor: 2 }])
+    });
+}
+
+#[test]
+fn ends_old_leases_before_a_membership_change_completes() {
+    let successor = Actor {
+        generation: 3,
+        ..build_writer(2, 0)
+    };
+    let actors = [
+        build_writer(1, 0),
+        build_controller(Goal::SynchronizeMembers, 2),
+        successor,
+    ];
+    let budget = Budget {
+        tick_count: 2,
+        ..Budget::default()
+    };
+    run_model(LogModel {
+        configurations: build_configurations(&[&[0], &[1]]),
+        has_leases: true,
+        ..build_model(&actors, budget, &[Event::Success { actor: 2 }])
+    });
+}
+
+/// The writer can stop in the middle of its election, after which the controller runs its own.
+#[test]
+fn reaches_the_head_after_an_abandoned_election() {
+    let actors = [
+        build_writer(1, 1),
+        build_writer(2, 0),
+        build_controller(Goal::ReachHead, 1),
+    ];
+    let budget = Budget {
+        tick_count: 1,
+        ..Budget::default()
+    };
+    run_model(LogModel {
+        partitions: vec![(1, 1), (1, 2), (2, 2)],
+        ..build_model(
+            &actors,
+            budget,
+            &[Event::Success { actor: 2 }, Event::Fenced { actor: 0 }],
+        )
+    });
+}
