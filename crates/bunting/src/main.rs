@@ -41,6 +41,8 @@ enum Command {
     /// Run or control the local object store
     #[command(subcommand)]
     ObjectStore(ObjectStoreCommand),
+    /// Run a log node, which stores and archives the log of many branches
+    LogNode(log_node::Options),
     /// Run a proxy, which routes PostgreSQL connections to computes
     Proxy(proxy::Options),
     /// Print a completion script for a shell
@@ -105,6 +107,7 @@ async fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
             client::run_node_command(command, output).await
         }
         Command::ObjectStore(command) => run_object_store_command(command, output).await,
+        Command::LogNode(options) => log_node::run(options).await,
         Command::Proxy(options) => proxy::run(options).await,
         Command::Completion { shell } => {
             let mut script = Vec::new();

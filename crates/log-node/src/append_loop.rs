@@ -1,0 +1,286 @@
+//! The commit path. One thread reads all writers' streams, runs the acceptors, writes the journal
+//! and sends the replies, so a commit crosses no thread boundary inside the node.
+//!
+//! A round costs four system calls: `epoll_wait`, `recv`, `pwrite` and `send`. Requests that arrive
+//! during the write wait in their sockets and form the next group commit.
+
+use crate::{
+    journal::Writer,
+    shared::{Failure, Shared},
+    store::DiskRolledBack,
+};
+use bytes::BytesMut;
+use log_protocol::{Answer, Rejection, Reply, Request};
+use metrics::{Counter, Histogram, counter, histogram};
+use std::{
+    future::poll_fn,
+    io,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
+    time::Instant,
+};
+use tokio::{
+    io::AsyncWrite,
+    sync::{mpsc, oneshot},
+};
+use tokio_util::io::{poll_read_buf, poll_write_buf};
+
+/// What one stream contributes to a round, unless a single message is larger.
+const INPUT_BUFFER_BYTES: usize = 512 << 10;
+/// A stream whose peer leaves this many reply bytes unread is not read from.
+const OUTPUT_BYTES_MAX: usize = 1 << 20;
+const TASKS_PER_ROUND_MAX: usize = 256;
+
+pub enum Task {
+    Call(Box<Request>, oneshot::Sender<Reply>),
+    /// Writes the open batch even if no reply depends on it.
+    Flush(oneshot::Sender<()>),
+    AcceptStream(rpc::IncomingStream),
+    AddStream(rpc::Stream),
+    Stop,
+}
+
+enum Origin {
+    Stream { index: usize, session_id: u64 },
+    Call(oneshot::Sender<Reply>),
+}
+
+struct Connection {
+    stream: rpc::Stream,
+    input: BytesMut,
+    output: BytesMut,
+    is_closed: bool,
+}
+
+impl Connection {
+    /// Reads what has arrived, up to the buffer's capacity, and decodes the complete requests.
+    fn poll_requests(
+        &mut self,
+        context: &mut Context<'_>,
+        mut add_request: impl FnMut(u64, Request),
+    ) -> Poll<io::Result<()>> {
+        if self.output.len() >= OUTPUT_BYTES_MAX {
+            return Poll::Pending;
+        }
+        if self.input.is_empty() && self.input.capacity() > 4 * INPUT_BUFFER_BYTES {
+            self.input = BytesMut::new();
+        }
+        // The last round's frames are dropped by now, so this reuses their memory.
+        self.input
+            .reserve(INPUT_BUFFER_BYTES.saturating_sub(self.input.len()));
+        let mut poll = Poll::Pending;
+        while self.input.len() < self.input.capacity() {
+            match poll_read_buf(Pin::new(&mut self.stream), context, &mut self.input)? {
+                Poll::Ready(0) => {
+                    self.is_closed = true;
+                    poll = Poll::Ready(Ok(()));
+                    break;
+                }
+                Poll::Ready(_) => poll = Poll::Ready(Ok(())),
+                Poll::Pending => break,
+            }
+        }
+        while let Some((session_id, request)) = rpc::log::decode_request(&mut self.input)? {
+            add_request(session_id, request);
+        }
+        poll
+    }
+
+    fn poll_output(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while !self.output.is_empty() {
+            if ready!(poll_write_buf(
+                Pin::new(&mut self.stream),
+                context,
+                &mut self.output
+            ))? == 0
+            {
+                return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
+            }
+        }
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn close_on_error(&mut self, poll: &Poll<io::Result<()>>) {
+        if let Poll::Ready(Err(error)) = poll {
+            tracing::debug!(%error, "log stream failed");
+            self.is_closed = true;
+        }
+    }
+}
+
+struct Metrics {
+    requests: Counter,
+    refused_appends: Counter,
+    written_bytes: Counter,
+    write_seconds: Histogram,
+}
+
+pub struct AppendLoop {
+    shared: Arc<Shared>,
+    tasks: mpsc::Receiver<Task>,
+    connections: Vec<Connection>,
+    requests: Vec<(Origin, Request)>,
+    replies: Vec<(Origin, Reply)>,
+    flushes: Vec<oneshot::Sender<()>>,
+    is_stopping: bool,
+    metrics: Metrics,
+}
+
+impl AppendLoop {
+    pub fn new(shared: Arc<Shared>, tasks: mpsc::Receiver<Task>) -> Self {
+        Self {
+            shared,
+            tasks,
+            connections: Vec::new(),
+            requests: Vec::new(),
+            replies: Vec::new(),
+            flushes: Vec::new(),
+            is_stopping: false,
+            metrics: Metrics {
+                requests: counter!("bunting_log_node_requests_total"),
+                refused_appends: counter!("bunting_log_node_refused_appends_total"),
+                written_bytes: counter!("bunting_log_node_journal_written_bytes_total"),
+                write_seconds: histogram!("bunting_log_node_journal_write_seconds"),
+            },
+        }
+    }
+
+    /// Blocks in journal writes, so it needs a thread and a single-threaded runtime of its own.
+    pub async fn run(mut self) -> Result<(), Failure> {
+        let mut writer = Writer::new(self.shared.segments.clone());
+        while !self.is_stopping {
+            poll_fn(|context| self.poll_input(context)).await;
+            writer = self.run_round(writer).await?;
+            // Refreshes the readiness of all sockets, so that a busy one starves no other.
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let mut has_work = false;
+        for _ in 0..TASKS_PER_ROUND_MAX {
+            let Poll::Ready(task) = self.tasks.poll_recv(context) else {
+                break;
+            };
+            self.add_task(task.unwrap_or(Task::Stop));
+            has_work = true;
+        }
+        self.connections.retain(|connection| !connection.is_closed);
+        for (index, connection) in self.connections.iter_mut().enumerate() {
+            let output_poll = connection.poll_output(context);
+            connection.close_on_error(&output_poll);
+            let input_poll = connection.poll_requests(context, |session_id, request| {
+                (self.requests).push((Origin::Stream { index, session_id }, request));
+            });
+            connection.close_on_error(&input_poll);
+            has_work |= input_poll.is_ready() || connection.is_closed;
+        }
+        match has_work {
+            true => Poll::Ready(()),
+            false => Poll::Pending,
+        }
+    }
+
+    fn add_task(&mut self, task: Task) {
+        match task {
+            Task::Call(request, sender) => self.requests.push((Origin::Call(sender), *request)),
+            Task::Flush(sender) => self.flushes.push(sender),
+            Task::AcceptStream(incoming) => {
+                let tasks = self.shared.tasks.clone();
+                tokio::spawn(async move {
+                    match incoming.authenticate().await {
+                        Ok(stream) => drop(tasks.send(Task::AddStream(stream)).await),
+                        Err(error) => tracing::debug!(%error, "log stream handshake failed"),
+                    }
+                });
+            }
+            Task::AddStream(stream) => self.connections.push(Connection {
+                stream,
+                input: BytesMut::new(),
+                output: BytesMut::new(),
+                is_closed: false,
+            }),
+            Task::Stop => self.is_stopping = true,
+        }
+    }
+
+    async fn run_round(&mut self, mut writer: Writer) -> Result<Writer, Failure> {
+        self.metrics.requests.increment(self.requests.len() as u64);
+        let (batch, notifications) = {
+            let mut store = self.shared.store.lock();
+            // A lease counts from a time after its request arrived.
+            let now = self.shared.get_now();
+            for (origin, request) in self.requests.drain(..) {
+                let reply = (store.handle_request(request, now)).map_err(describe_rollback)?;
+                self.replies.push((origin, reply));
+            }
+            let tail = &mut store.appender.tail;
+            let is_flush = self.is_stopping || !self.flushes.is_empty();
+            let batch = (is_flush || tail.is_write_required()).then(|| tail.seal_batch());
+            (batch.flatten(), std::mem::take(&mut store.notifications))
+        };
+        let write_start = Instant::now();
+        if let Some(batch) = &batch {
+            writer = (writer.write_batch(batch))
+                .map_err(|error| Failure::Fatal(format!("a journal write failed: {error}")))?;
+        }
+        let write_duration = write_start.elapsed();
+        if let Some(failure) = &*self.shared.failure.borrow() {
+            return Err(failure.clone());
+        }
+        self.send_replies().await;
+        // Waking another thread is a system call, so it comes after the replies.
+        self.shared.send_notifications(notifications);
+        if let Some(batch) = batch {
+            self.shared
+                .durable_sector
+                .send_replace(batch.get_sectors().end);
+            self.metrics
+                .written_bytes
+                .increment(batch.payload.len() as u64);
+            self.metrics.write_seconds.record(write_duration);
+        }
+        for flush in self.flushes.drain(..) {
+            let _ = flush.send(());
+        }
+        Ok(writer)
+    }
+
+    async fn send_replies(&mut self) {
+        for (origin, reply) in self.replies.drain(..) {
+            if let Reply::Answered {
+                answer: Answer::Rejected(Rejection::DiskFull),
+                ..
+            } = reply
+            {
+                self.metrics.refused_appends.increment(1);
+            }
+            match origin {
+                Origin::Stream { index, session_id } => {
+                    rpc::log::encode_reply(session_id, &reply, &mut self.connections[index].output);
+                }
+                // The caller may have been dropped since.
+                Origin::Call(sender) => drop(sender.send(reply)),
+            }
+        }
+        // What a socket does not take now is sent by `poll_input`.
+        poll_fn(|context| {
+            for connection in &mut self.connections {
+                if !connection.output.is_empty() {
+                    let poll = connection.poll_output(context);
+                    connection.close_on_error(&poll);
+                }
+            }
+            Poll::Ready(())
+        })
+        .await
+    }
+}
+
+fn describe_rollback(DiskRolledBack(key): DiskRolledBack) -> Failure {
+    Failure::DiskInvalid(format!(
+        "the writer of log {key} holds an acknowledgement that this disk lacks"
+    ))
+}

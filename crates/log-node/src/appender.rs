@@ -1,0 +1,142 @@
+//! Turns a log's records into journal entries, and remembers which logs each segment holds.
+
+use crate::{
+    index::{Extent, FrameIndex},
+    journal::{Entry, SECTOR_BYTES, Tail},
+};
+use bytes::{BufMut, BytesMut};
+use log_protocol::LogPosition;
+use std::collections::{HashMap, VecDeque};
+use types::{BranchKey, Frame, Lsn};
+
+/// An entry ends once it holds this much WAL, which bounds what a read fetches in vain.
+pub const ENTRY_WAL_BYTES_TARGET: u64 = 256 << 10;
+
+/// The batches that start in one segment, which are reclaimed together.
+pub struct SegmentContents {
+    pub first_sector: u64,
+    /// The logs with a state or frames in these batches, each with the highest LSN of its frames.
+    pub end_lsns: HashMap<BranchKey, Lsn>,
+}
+
+/// The contents of the journal's segments, oldest first.
+pub struct SegmentUsage {
+    segment_sectors: u64,
+    segments: VecDeque<SegmentContents>,
+}
+
+impl SegmentUsage {
+    pub fn new(segment_sectors: u64) -> Self {
+        Self {
+            segment_sectors,
+            segments: VecDeque::new(),
+        }
+    }
+
+    pub fn note_entry(&mut self, batch_first_sector: u64, key: BranchKey, end_lsn: Lsn) {
+        let get_segment = |sector| sector / self.segment_sectors;
+        let last_segment = self
+            .segments
+            .back()
+            .map(|last| get_segment(last.first_sector));
+        if last_segment != Some(get_segment(batch_first_sector)) {
+            self.segments.push_back(SegmentContents {
+                first_sector: batch_first_sector,
+                end_lsns: HashMap::new(),
+            });
+        }
+        let last_index = self.segments.len() - 1;
+        let highest = self.segments[last_index].end_lsns.entry(key).or_default();
+        *highest = end_lsn.max(*highest);
+    }
+
+    /// Removes the oldest segment unless it is the only one, and returns it with its end sector.
+    pub fn pop_oldest(&mut self) -> Option<(SegmentContents, u64)> {
+        let end_sector = self.segments.get(1)?.first_sector;
+        Some((self.segments.pop_front()?, end_sector))
+    }
+}
+
+pub struct Appender {
+    pub tail: Tail,
+    pub usage: SegmentUsage,
+    /// The start that the control file has durably. Sectors below it may be overwritten.
+    pub start_sector: u64,
+}
+
+impl Appender {
+    pub fn get_journal_bytes(&self) -> u64 {
+        (self.tail.get_open_sector() - self.start_sector) * SECTOR_BYTES as u64
+            + self.tail.get_open_length() as u64
+    }
+
+    /// Returns the first sector of the entry's batch.
+    pub fn append_state(&mut self, key: BranchKey, encoded_state: &[u8]) -> u64 {
+        let length = encoded_state.len() as u32;
+        (self.tail).append_entry(Entry::State { key, length }, |output| {
+            output.put_slice(encoded_state)
+        });
+        let sector = self.tail.get_open_sector();
+        self.usage.note_entry(sector, key, Lsn::ZERO);
+        sector
+    }
+
+    pub fn append_commit(&mut self, key: BranchKey, commit: LogPosition) {
+        self.tail
+            .append_entry(Entry::Commit { key, commit }, |_| {});
+    }
+
+    pub fn append_frames(&mut self, key: BranchKey, mut frames: &[Frame], index: &mut FrameIndex) {
+        while let Some(start_lsn) = frames.first().map(|frame| frame.start_lsn) {
+            let is_included = |frame: &Frame| {
+                frame.get_end_lsn().bytes_since(start_lsn) <= ENTRY_WAL_BYTES_TARGET
+            };
+            let mut count = frames.partition_point(is_included);
+            if count == 0 || frames[count - 1].get_end_lsn() == start_lsn {
+                count = frames.len().min(count + 1);
+            }
+            let (included, rest) = frames.split_at(count);
+            let entry = Entry::Frames {
+                key,
+                start_lsn,
+                end: LogPosition::from_frame_end(&included[count - 1]),
+                length: get_encoded_length(included),
+            };
+            self.append_extent(key, entry, included, index);
+            frames = rest;
+        }
+    }
+
+    /// `frames` must be exactly the frames of some consecutive extents of `index`.
+    pub fn relocate_frames(&mut self, key: BranchKey, frames: &[Frame], index: &mut FrameIndex) {
+        let entry = Entry::RelocatedFrames {
+            key,
+            start_lsn: frames[0].start_lsn,
+            end_lsn: frames[frames.len() - 1].get_end_lsn(),
+            length: get_encoded_length(frames),
+        };
+        self.append_extent(key, entry, frames, index);
+    }
+
+    fn append_extent(
+        &mut self,
+        key: BranchKey,
+        entry: Entry,
+        frames: &[Frame],
+        index: &mut FrameIndex,
+    ) {
+        let write_body =
+            |output: &mut BytesMut| frames.iter().for_each(|frame| frame.encode(output));
+        let extent = Extent {
+            start_lsn: frames[0].start_lsn,
+            end_lsn: frames[frames.len() - 1].get_end_lsn(),
+            location: self.tail.append_entry(entry, write_body),
+        };
+        (self.usage).note_entry(self.tail.get_open_sector(), key, extent.end_lsn);
+        index.insert_extent(extent);
+    }
+}
+
+fn get_encoded_length(frames: &[Frame]) -> u32 {
+    frames.iter().map(Frame::get_encoded_length).sum::<usize>() as u32
+}

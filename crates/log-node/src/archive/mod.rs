@@ -1,0 +1,71 @@
+//! Copies committed frames to the object store.
+//!
+//! Each log with unarchived frames has one task on each member. The members are ranked; the first
+//! uploads, and another takes over when the archived position stands still. Two uploaders at once
+//! only cost duplicates.
+
+mod peers;
+mod schedule;
+mod upload;
+
+pub use peers::exchange_archived;
+
+use crate::{shared::Shared, waiters::Threshold};
+use log_protocol::LogPosition;
+use rpc::{ErrorKind, log::ArchiveLog};
+use schedule::LogArchiver;
+use std::{sync::Arc, time::Duration};
+use tokio::{sync::mpsc, task::JoinSet};
+use types::BranchKey;
+use upload::UploadMemory;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Runs an archiver for each log that `unarchived_logs` yields.
+pub async fn run_archivers(
+    shared: Arc<Shared>,
+    mut unarchived_logs: mpsc::UnboundedReceiver<BranchKey>,
+) -> anyhow::Result<()> {
+    let memory = Arc::new(UploadMemory::new());
+    let mut archivers = JoinSet::new();
+    loop {
+        tokio::select! {
+            Some(key) = unarchived_logs.recv() => {
+                archivers.spawn(LogArchiver::new(shared.clone(), memory.clone(), key).run());
+            }
+            Some(result) = archivers.join_next() => result?,
+        }
+    }
+}
+
+pub async fn archive_log(shared: Arc<Shared>, request: ArchiveLog) -> rpc::Result<LogPosition> {
+    let ArchiveLog { key, lsn } = request;
+    let refuse = |reason: String| {
+        ErrorKind::Unavailable
+            .with_message(format!("log {key} is not archived up to {lsn}: {reason}"))
+    };
+    shared.update_store(|store| match store.get_progress(key).commit {
+        commit if commit < lsn => Err(refuse(format!(
+            "this node knows it committed up to {commit}"
+        ))),
+        _ => {
+            store.request_archive(key, lsn);
+            Ok(())
+        }
+    })?;
+    let threshold = Threshold {
+        archived: lsn,
+        ..Threshold::NEVER
+    };
+    let _ = tokio::time::timeout(REQUEST_TIMEOUT, shared.wait_for_progress(key, threshold)).await;
+    let archived = shared
+        .store
+        .lock()
+        .get_state(key)
+        .map(|state| state.get_archived());
+    (archived.filter(|archived| archived.lsn >= lsn)).ok_or_else(|| {
+        refuse(format!(
+            "the object store did not confirm the upload within {REQUEST_TIMEOUT:?}"
+        ))
+    })
+}

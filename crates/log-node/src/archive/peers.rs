@@ -1,0 +1,90 @@
+//! How the members of a log tell each other its archived position, with or without a writer.
+
+use crate::shared::Shared;
+use futures::future::join_all;
+use log_protocol::{AcceptorState, Command, LogPosition, Request};
+use serde::{Deserialize, Serialize};
+use std::{sync::Arc, time::Duration};
+use types::{BranchKey, DiskId};
+
+rpc::define_requests! { ExchangeArchived => PeerLog }
+
+const CALL_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExchangeArchived {
+    key: BranchKey,
+    archived: LogPosition,
+    /// The sender's rank, if its own upload has just advanced `archived`.
+    uploader_rank: Option<usize>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerLog {
+    Absent,
+    Deleted,
+    Archived(LogPosition),
+}
+
+/// Returns the position of `disk` in the order in which members become the uploader. The order
+/// differs between branches, which spreads the uploads over the nodes.
+pub fn get_uploader_rank(state: &AcceptorState, disk: DiskId) -> usize {
+    let members = || state.spec.configuration.iter_members();
+    let count = members().count();
+    let index = members().position(|member| member.disk == disk);
+    index.map_or(count, |index| {
+        (index + state.spec.key.branch.0 as usize % count) % count
+    })
+}
+
+pub async fn exchange_archived(
+    shared: Arc<Shared>,
+    request: ExchangeArchived,
+) -> rpc::Result<PeerLog> {
+    Ok(shared.update_store(|store| {
+        if let Some(log) = store.active.get_mut(&request.key) {
+            log.reported_uploader_rank = request.uploader_rank.or(log.reported_uploader_rank);
+        }
+        store.advance_archived(request.key, request.archived);
+        match store.get_state(request.key) {
+            None => PeerLog::Absent,
+            Some(state) if state.is_deleted => PeerLog::Deleted,
+            Some(state) => PeerLog::Archived(state.get_archived()),
+        }
+    }))
+}
+
+/// Sends the archived position to the other members and adopts what they know.
+pub async fn exchange_with_peers(shared: Arc<Shared>, key: BranchKey, has_uploaded: bool) {
+    let Some(state) = (shared.store.lock().get_state(key)).map(|state| state.into_owned()) else {
+        return;
+    };
+    let request = ExchangeArchived {
+        key,
+        archived: state.get_archived(),
+        uploader_rank: has_uploaded.then(|| get_uploader_rank(&state, shared.disk)),
+    };
+    let peers =
+        (state.spec.configuration.iter_members()).filter(|member| member.disk != shared.disk);
+    let exchanges = peers.map(async |peer| {
+        let address = &peer.node.address;
+        match (shared
+            .client
+            .call_with_timeout(address, &request, CALL_TIMEOUT))
+        .await
+        {
+            Ok(PeerLog::Archived(archived)) => {
+                shared.update_store(|store| store.advance_archived(key, archived));
+            }
+            // This node missed the deletion, and must not upload under a purged prefix.
+            Ok(PeerLog::Deleted) => {
+                let request = Request::new(&state.spec, shared.disk, Command::Delete);
+                let _ =
+                    shared.update_store(|store| store.handle_request(request, shared.get_now()));
+            }
+            Ok(PeerLog::Absent) => {}
+            Err(error) => tracing::debug!(%key, %error, "cannot exchange the archived position"),
+        }
+    });
+    join_all(exchanges).await;
+}

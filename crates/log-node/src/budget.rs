@@ -1,0 +1,95 @@
+//! The disk budget. As the journal fills it slows writers, then stops them; the log with the most
+//! unarchived WAL goes first, so that it cannot take the last space from the others.
+
+use crate::journal::SECTOR_BYTES;
+use std::time::Duration;
+
+pub const BUDGET_BYTES_MIN: u64 = 32 << 20;
+/// Segments that are preallocated past the one being written.
+pub const SPARE_SEGMENTS_MAX: u64 = 4;
+/// The spares, two partly used segments, and room for state records and relocated frames.
+const RESERVED_SEGMENTS: u64 = SPARE_SEGMENTS_MAX + 4;
+const SEGMENT_BYTES_MAX: u64 = 16 << 20;
+/// Archived frames stay readable within this much journal, for readers that lag slightly.
+const RETAINED_BYTES_MAX: u64 = 128 << 20;
+/// A slowed log may write at the rate that would use up its headroom in this time.
+const SLOWDOWN_PERIOD: Duration = Duration::from_secs(2);
+/// Bounds the memory of the frame indexes, at 32 bytes an extent.
+const EXTENTS_MAX: usize = 8 << 20;
+/// A log with fewer extents is admitted even when `EXTENTS_MAX` is reached.
+const GUARANTEED_EXTENTS: usize = 256;
+
+pub fn select_segment_sectors(budget_bytes: u64) -> u64 {
+    (1 << (budget_bytes / 64).min(SEGMENT_BYTES_MAX).ilog2()) / SECTOR_BYTES as u64
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    configured_bytes: u64,
+    segment_bytes: u64,
+    /// The size of the segment files, while the file system refuses another.
+    pub device_limit_bytes: Option<u64>,
+    /// The extents of all logs, as last counted.
+    pub extent_count: usize,
+}
+
+/// One log's use of the journal.
+pub struct LogUsage {
+    pub unarchived_bytes: u64,
+    pub extent_count: usize,
+}
+
+impl Budget {
+    pub fn new(configured_bytes: u64, segment_sectors: u64) -> Self {
+        Self {
+            configured_bytes,
+            segment_bytes: segment_sectors * SECTOR_BYTES as u64,
+            device_limit_bytes: None,
+            extent_count: 0,
+        }
+    }
+
+    /// Returns the journal size at which no log may append frames.
+    fn get_usable_bytes(&self) -> u64 {
+        let configured = (self.configured_bytes)
+            .saturating_sub(RESERVED_SEGMENTS * self.segment_bytes)
+            .max(self.configured_bytes / 2);
+        let device =
+            (self.device_limit_bytes).map(|bytes| bytes.saturating_sub(self.segment_bytes * 5 / 2));
+        configured.min(device.unwrap_or(u64::MAX))
+    }
+
+    /// Returns how long a log must pause after it appends `byte_count`, or `None` to refuse them.
+    pub fn admit_frames(
+        &self,
+        journal_bytes: u64,
+        log: &LogUsage,
+        byte_count: u64,
+    ) -> Option<Duration> {
+        if self.extent_count > EXTENTS_MAX && log.extent_count > GUARANTEED_EXTENTS {
+            return None;
+        }
+        let usable_bytes = self.get_usable_bytes();
+        let headroom = usable_bytes.checked_sub(journal_bytes + log.unarchived_bytes / 4)?;
+        match headroom {
+            _ if headroom <= byte_count => None,
+            _ if headroom > usable_bytes / 8 => Some(Duration::ZERO),
+            _ => Some(SLOWDOWN_PERIOD.mul_f64(byte_count as f64 / headroom as f64)),
+        }
+    }
+
+    /// Returns the journal size up to which nothing is reclaimed. It grows with the state records,
+    /// which are rewritten once per cycle.
+    pub fn get_retained_bytes(&self, state_bytes: u64) -> u64 {
+        (RETAINED_BYTES_MAX + 8 * state_bytes).min(self.get_usable_bytes() / 8)
+    }
+
+    /// Returns whether copying unarchived frames out of the oldest segment frees enough space.
+    pub fn is_relocation_due(&self, journal_bytes: u64, live_bytes: u64) -> bool {
+        let usable_bytes = self.get_usable_bytes();
+        let dead_bytes = journal_bytes.saturating_sub(live_bytes + live_bytes / 16);
+        let is_mostly_dead = dead_bytes > 8 * RETAINED_BYTES_MAX + 2 * live_bytes;
+        let is_filling = journal_bytes > usable_bytes / 2 && dead_bytes > usable_bytes / 16;
+        is_mostly_dead || is_filling
+    }
+}

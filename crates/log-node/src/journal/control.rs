@@ -1,0 +1,96 @@
+//! The control file: the disk's identity and the journal's start.
+//!
+//! It holds two copies that are overwritten one after the other, so an update needs no free space,
+//! and neither a torn update nor one damaged copy loses it.
+
+use super::{Error, Result, sync_directory};
+use crate::witness::StartHistory;
+use serde::{Deserialize, Serialize};
+use std::{
+    fs::{self, File, OpenOptions},
+    io,
+    os::unix::fs::FileExt,
+    path::Path,
+};
+use types::{
+    DiskId,
+    envelope::{EnvelopeError, Format},
+};
+
+/// Its version covers the segments too.
+const FORMAT: Format = Format {
+    name: "journal control file",
+    magic: *b"BJRN",
+    version: 1,
+};
+const FILE_NAME: &str = "control";
+const COPY_BYTES: usize = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Control {
+    pub disk: DiskId,
+    pub node_name: String,
+    pub segment_sectors: u64,
+    /// The first batch that recovery reads.
+    pub start_sector: u64,
+    /// The journal was durable up to this sector when the file was written.
+    pub durable_sector: u64,
+    pub starts: StartHistory,
+}
+
+pub struct ControlFile {
+    file: File,
+    control: Control,
+}
+
+impl ControlFile {
+    pub fn create(directory: &Path, control: Control) -> io::Result<()> {
+        let path = directory.join("control.tmp");
+        let file = File::create(&path)?;
+        Self { file, control }.update(|_| {})?;
+        fs::rename(path, directory.join(FILE_NAME))?;
+        sync_directory(directory)
+    }
+
+    pub fn open(directory: &Path) -> Result<Self> {
+        let path = directory.join(FILE_NAME);
+        if !path.try_exists()? {
+            return Err(Error::Damaged("the control file is missing".into()));
+        }
+        let file = OpenOptions::new().read(true).write(true).open(&path)?;
+        // The first copy is written first, so it is never the older one.
+        for copy in fs::read(&path)?.chunks(COPY_BYTES) {
+            let encoded = (copy.split_first_chunk())
+                .and_then(|(length, rest)| rest.get(..u16::from_le_bytes(*length).into()));
+            match FORMAT.decode(encoded.unwrap_or_default()) {
+                Ok(control) => return Ok(Self { file, control }),
+                Err(error @ EnvelopeError::Corrupt { .. }) => tracing::warn!(%error),
+                Err(error) => return Err(io::Error::other(error).into()),
+            }
+        }
+        Err(Error::Damaged(
+            "both copies in the control file are invalid".into(),
+        ))
+    }
+
+    pub fn get_control(&self) -> &Control {
+        &self.control
+    }
+
+    /// Returns once the change is durable.
+    pub fn update(&mut self, change: impl FnOnce(&mut Control)) -> io::Result<()> {
+        change(&mut self.control);
+        let encoded = FORMAT.encode(&self.control);
+        let mut copy = [&(encoded.len() as u16).to_le_bytes()[..], &encoded].concat();
+        assert!(
+            copy.len() <= COPY_BYTES,
+            "the control record must fit in {COPY_BYTES} bytes"
+        );
+        copy.resize(COPY_BYTES, 0);
+        for offset in [0, COPY_BYTES as u64] {
+            self.file.write_all_at(&copy, offset)?;
+            self.file.sync_data()?;
+        }
+        Ok(())
+    }
+}

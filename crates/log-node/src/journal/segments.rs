@@ -1,0 +1,296 @@
+//! The segment files. Each is named by its number and filled with zeros or old content before it is
+//! used, so a synchronous write to it changes no file system metadata.
+
+use super::{
+    Error, Location, Result,
+    sector::{
+        AlignedBuffer, BLOCK_SECTORS, SECTOR_BYTES, SECTOR_PAYLOAD_BYTES, SectorState,
+        classify_sector,
+    },
+    sync_directory,
+};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeSet,
+    fs::{self, File, OpenOptions},
+    io,
+    ops::Range,
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering},
+};
+
+/// Small synchronous writes keep a disk cache flush for a commit from waiting behind many zeros.
+const ZERO_FILL_SECTORS: u64 = 1024;
+/// Bodies that are at most this far apart are fetched with one read.
+const READ_GAP_SECTORS_MAX: u64 = 128;
+const READ_SECTORS_TARGET: u64 = 8192;
+/// Unused segments beyond this number are deleted.
+const FREE_SEGMENTS_MAX: usize = 16;
+
+pub struct Segments {
+    directory: PathBuf,
+    segment_sectors: u64,
+    /// The numbers of the files. Held while a file is renamed into the sequence.
+    numbers: Mutex<BTreeSet<u64>>,
+    /// One past the highest number whose directory entry is durable.
+    end_number: AtomicU64,
+}
+
+/// Consecutive sectors of one segment.
+pub(super) struct Piece {
+    pub segment: u64,
+    pub offset: u64,
+    pub sectors: Range<u64>,
+}
+
+impl Piece {
+    pub fn get_length(&self) -> usize {
+        (self.sectors.end - self.sectors.start) as usize * SECTOR_BYTES
+    }
+}
+
+impl Segments {
+    /// Checks that the segments from `start_sector` on exist without a gap.
+    pub fn open(directory: &Path, segment_sectors: u64, start_sector: u64) -> Result<Self> {
+        let mut numbers = BTreeSet::new();
+        for file in fs::read_dir(directory)? {
+            let file = file?;
+            let name = file.file_name();
+            let Some(number) = (name.to_str()).and_then(|name| u64::from_str_radix(name, 16).ok())
+            else {
+                continue;
+            };
+            let length = file.metadata()?.len();
+            if length != segment_sectors * SECTOR_BYTES as u64 {
+                return Err(Error::Damaged(format!(
+                    "segment {number} has {length} bytes"
+                )));
+            }
+            numbers.insert(number);
+        }
+        let start_number = start_sector / segment_sectors;
+        let end_number = numbers.last().map_or(0, |number| number + 1);
+        if let Some(number) = (start_number..end_number).find(|number| !numbers.contains(number)) {
+            return Err(Error::Damaged(format!("segment {number} is missing")));
+        }
+        // A process that was killed may have left a rename unsynchronized.
+        sync_directory(directory)?;
+        Ok(Self {
+            directory: directory.to_owned(),
+            segment_sectors,
+            numbers: Mutex::new(numbers),
+            end_number: AtomicU64::new(end_number),
+        })
+    }
+
+    pub fn get_segment_sectors(&self) -> u64 {
+        self.segment_sectors
+    }
+
+    /// Returns the first sector for which no file exists.
+    pub fn get_end_sector(&self) -> u64 {
+        self.end_number.load(Ordering::Acquire) * self.segment_sectors
+    }
+
+    pub fn get_allocated_bytes(&self) -> u64 {
+        self.numbers.lock().len() as u64 * self.segment_sectors * SECTOR_BYTES as u64
+    }
+
+    /// Adds a segment at the end, recycling one that lies below `start_sector` if there is one.
+    pub fn add_segment(&self, start_sector: u64) -> io::Result<()> {
+        let mut numbers = self.numbers.lock();
+        if let Some(&free) = numbers.range(..start_sector / self.segment_sectors).next() {
+            numbers.remove(&free);
+            return self.link_segment(&mut numbers, &self.get_path(free));
+        }
+        drop(numbers);
+        let path = self.directory.join("zero-filled.tmp");
+        let file = self.create_file(&path)?;
+        let result = self.write_zeros(0..self.segment_sectors, |_| file.try_clone());
+        result.inspect_err(|_| drop(fs::remove_file(&path)))?;
+        self.link_segment(&mut self.numbers.lock(), &path)
+    }
+
+    /// Deletes some of the segments below `start_sector` if there are many.
+    pub fn delete_surplus(&self, start_sector: u64) -> io::Result<()> {
+        let mut numbers = self.numbers.lock();
+        let free = numbers.range(..start_sector / self.segment_sectors).rev();
+        let surplus: Vec<u64> = free.skip(FREE_SEGMENTS_MAX).copied().collect();
+        numbers.retain(|number| !surplus.contains(number));
+        drop(numbers);
+        (surplus.into_iter()).try_for_each(|number| fs::remove_file(self.get_path(number)))
+    }
+
+    /// If preallocation has fallen behind, creates a sparse segment, which is slower to write.
+    pub(super) fn open_for_append(&self, number: u64) -> io::Result<File> {
+        if number >= self.end_number.load(Ordering::Acquire) {
+            let mut numbers = self.numbers.lock();
+            if !numbers.contains(&number) {
+                metrics::counter!("bunting_log_node_sparse_segments_total").increment(1);
+                let path = self.directory.join("sparse.tmp");
+                self.create_file(&path)?;
+                self.link_segment(&mut numbers, &path)?;
+            }
+        }
+        self.open_segment(number)
+    }
+
+    pub(super) fn split_sectors(
+        &self,
+        mut sectors: Range<u64>,
+        piece_sectors_max: u64,
+    ) -> impl Iterator<Item = Piece> + use<> {
+        let segment_sectors = self.segment_sectors;
+        std::iter::from_fn(move || {
+            let (start, index) = (sectors.start, sectors.start % segment_sectors);
+            let end = start + piece_sectors_max.min(segment_sectors - index);
+            sectors.start = end.min(sectors.end);
+            (start < sectors.end).then(|| Piece {
+                segment: start / segment_sectors,
+                offset: index * SECTOR_BYTES as u64,
+                sectors: start..sectors.start,
+            })
+        })
+    }
+
+    /// Calls `visit` with each of `sectors`, whose bounds must be multiples of `BLOCK_SECTORS`.
+    pub(super) fn read_sectors(
+        &self,
+        sectors: Range<u64>,
+        mut visit: impl FnMut(u64, &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let mut buffer = AlignedBuffer::new(READ_SECTORS_TARGET.min(sectors.end - sectors.start));
+        for piece in self.split_sectors(sectors, READ_SECTORS_TARGET) {
+            let buffer = &mut buffer[..piece.get_length()];
+            let result = (self.open_segment(piece.segment))
+                .and_then(|file| file.read_exact_at(buffer, piece.offset));
+            result.map_err(|error| classify_read_error(piece.segment, error))?;
+            for (number, sector) in piece.sectors.zip(buffer.chunks_exact(SECTOR_BYTES)) {
+                visit(number, sector)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the bodies at `locations`, in the same order.
+    pub fn read_bodies(&self, locations: &[Location]) -> Result<Vec<Bytes>> {
+        let mut order: Vec<usize> = (0..locations.len()).collect();
+        order.sort_by_key(|&index| locations[index].position);
+        let get_sectors = |index: usize| locations[index].get_sectors();
+        let mut bodies = vec![Bytes::new(); locations.len()];
+        let is_near = |&left: &usize, &right: &usize| {
+            get_sectors(right).start <= get_sectors(left).end + READ_GAP_SECTORS_MAX
+        };
+        for run in order.chunk_by(is_near) {
+            let start = get_sectors(run[0]).start / BLOCK_SECTORS * BLOCK_SECTORS;
+            let end = (get_sectors(run[run.len() - 1]).end).next_multiple_of(BLOCK_SECTORS);
+            let run_locations: Vec<Location> = run.iter().map(|&index| locations[index]).collect();
+            let mut content = self.read_run(start..end, &run_locations)?;
+            for &index in run {
+                bodies[index] = content.split_to(locations[index].length as usize);
+            }
+        }
+        Ok(bodies)
+    }
+
+    /// Returns the concatenated bodies at the ascending `locations`, which lie within `sectors`.
+    fn read_run(&self, sectors: Range<u64>, mut locations: &[Location]) -> Result<Bytes> {
+        let length = locations
+            .iter()
+            .map(|location| location.length as usize)
+            .sum();
+        let mut content = Vec::with_capacity(length);
+        self.read_sectors(sectors, |number, sector| {
+            let overlaps = |location: &&Location| location.get_sectors().start <= number;
+            let sector_position = number * SECTOR_PAYLOAD_BYTES as u64;
+            while let Some(location) = locations.first().filter(overlaps) {
+                if !matches!(classify_sector(sector, number), SectorState::Current(_)) {
+                    return Err(Error::Damaged(format!("sector {number} is invalid")));
+                }
+                let start = location.position.saturating_sub(sector_position) as usize;
+                let end =
+                    (location.position + u64::from(location.length) - sector_position) as usize;
+                content.extend_from_slice(&sector[start..end.min(SECTOR_PAYLOAD_BYTES)]);
+                if end > SECTOR_PAYLOAD_BYTES {
+                    break;
+                }
+                locations = &locations[1..];
+            }
+            Ok(())
+        })?;
+        Ok(content.into())
+    }
+
+    pub(super) fn erase_sectors(&self, sectors: Range<u64>) -> io::Result<()> {
+        self.write_zeros(sectors, |number| self.open_segment(number))
+    }
+
+    /// Makes durable what a killed process may have left in a volatile cache.
+    pub(super) fn sync_sectors(&self, sectors: Range<u64>) -> io::Result<()> {
+        let mut pieces = self.split_sectors(sectors, self.segment_sectors);
+        pieces.try_for_each(|piece| self.open_segment(piece.segment)?.sync_data())
+    }
+
+    fn write_zeros(
+        &self,
+        sectors: Range<u64>,
+        open_file: impl Fn(u64) -> io::Result<File>,
+    ) -> io::Result<()> {
+        let zeros = AlignedBuffer::new(ZERO_FILL_SECTORS);
+        (self.split_sectors(sectors, ZERO_FILL_SECTORS)).try_for_each(|piece| {
+            open_file(piece.segment)?.write_all_at(&zeros[..piece.get_length()], piece.offset)
+        })
+    }
+
+    fn link_segment(&self, numbers: &mut BTreeSet<u64>, path: &Path) -> io::Result<()> {
+        let number = self.end_number.load(Ordering::Acquire);
+        fs::rename(path, self.get_path(number))?;
+        sync_directory(&self.directory)?;
+        numbers.insert(number);
+        self.end_number.store(number + 1, Ordering::Release);
+        Ok(())
+    }
+
+    fn create_file(&self, path: &Path) -> io::Result<File> {
+        let file = File::create(path)?;
+        file.set_len(self.segment_sectors * SECTOR_BYTES as u64)?;
+        file.sync_all()?;
+        open_synchronous(path)
+    }
+
+    fn open_segment(&self, number: u64) -> io::Result<File> {
+        open_synchronous(&self.get_path(number))
+    }
+
+    fn get_path(&self, number: u64) -> PathBuf {
+        self.directory.join(format!("{number:016x}"))
+    }
+}
+
+/// Opens `path` so that each write is durable when it returns. A file system without direct I/O
+/// rejects `O_DIRECT` with `EINVAL`.
+fn open_synchronous(path: &Path) -> io::Result<File> {
+    let open = |flags| {
+        (OpenOptions::new()
+            .read(true)
+            .write(true)
+            .custom_flags(flags))
+        .open(path)
+    };
+    match open(libc::O_DSYNC | libc::O_DIRECT) {
+        Err(error) if error.raw_os_error() == Some(libc::EINVAL) => open(libc::O_DSYNC),
+        result => result,
+    }
+}
+
+/// A missing or short file is damage. Any other error may be transient, like a lack of descriptors.
+fn classify_read_error(segment: u64, error: io::Error) -> Error {
+    match error.kind() {
+        io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => {
+            Error::Damaged(format!("cannot read segment {segment}: {error}"))
+        }
+        _ => error.into(),
+    }
+}

@@ -1,0 +1,117 @@
+//! A log node: stores the unarchived end of many branches' logs in one journal, votes in their
+//! elections, serves them to readers and copies them to the archive.
+//!
+//! `docs/internals/log-node.md` gives an overview.
+
+mod append_loop;
+mod appender;
+mod archive;
+mod budget;
+mod index;
+mod journal;
+mod maintenance;
+mod reads;
+mod reclaim;
+mod recovery;
+mod service;
+mod shared;
+mod store;
+mod waiters;
+mod witness;
+
+pub use service::{LogService, Settings};
+pub use shared::Failure;
+
+use anyhow::Context;
+use bytesize::ByteSize;
+use node::{Node, NodeOptions, Role};
+use std::{os::unix::process::CommandExt, process::Command, time::Duration};
+
+const LOAD_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, clap::Args)]
+#[group(skip)]
+pub struct Options {
+    #[command(flatten)]
+    pub node: NodeOptions,
+
+    /// The most disk space that the journal uses. Writers slow down and then stop as unarchived log
+    /// approaches it.
+    #[arg(
+        long,
+        env = "BUNTING_LOG_DISK_BUDGET",
+        default_value = "32GiB",
+        value_name = "SIZE"
+    )]
+    pub log_disk_budget: ByteSize,
+
+    /// The memory for the end of the journal, which serves page nodes and uploads.
+    #[arg(
+        long,
+        env = "BUNTING_LOG_CACHE_SIZE",
+        default_value = "128MiB",
+        value_name = "SIZE"
+    )]
+    pub log_cache_size: ByteSize,
+
+    /// How long committed log waits for an upload when there is less than 16 MiB of it.
+    #[arg(
+        long,
+        env = "BUNTING_ARCHIVE_INTERVAL",
+        default_value = "10s",
+        value_name = "DURATION",
+        value_parser = parse_archive_interval
+    )]
+    pub archive_interval: Duration,
+}
+
+fn parse_archive_interval(text: &str) -> anyhow::Result<Duration> {
+    let interval = humantime::parse_duration(text)?;
+    let range = Duration::from_millis(10)..=Duration::from_secs(3600);
+    anyhow::ensure!(
+        range.contains(&interval),
+        "the interval must be within {range:?}"
+    );
+    Ok(interval)
+}
+
+/// Serves until a signal or a fatal error. If the disk loses its identity, the process executes
+/// itself again, so that nothing in memory outlives that identity.
+pub async fn run(options: Options) -> anyhow::Result<()> {
+    let node = Node::start(Role::LogNode, options.node).await?;
+    let settings = Settings {
+        node_name: node.address.name.clone(),
+        data_directory: node.data_directory.clone(),
+        disk_budget_bytes: options.log_disk_budget.as_u64(),
+        cache_bytes: options.log_cache_size.as_u64(),
+        archive_interval: options.archive_interval,
+    };
+    let mut service =
+        LogService::start(settings, node.client.clone(), node.objects.clone()).await?;
+    let failure = tokio::select! {
+        result = node.serve(service.build_router(), Some(service.get_disk())) => result.map(|()| None)?,
+        () = publish_load(&node, service.build_load_counter()) => None,
+        failure = service.wait_for_failure() => Some(failure),
+    };
+    service.stop().await?;
+    match failure {
+        None => Ok(()),
+        Some(failure @ Failure::Fatal(_)) => Err(failure.into()),
+        Some(failure @ Failure::DiskInvalid(_)) => {
+            tracing::error!("{failure}; restarting with a new disk identity");
+            let mut arguments = std::env::args_os();
+            let error = Command::new(std::env::current_exe()?)
+                .arg0(arguments.next().unwrap_or_default())
+                .args(arguments)
+                .exec();
+            Err(error).context("cannot restart the log node")
+        }
+    }
+}
+
+async fn publish_load(node: &Node, count_active_logs: impl Fn() -> u64) {
+    loop {
+        node.set_load(count_active_logs());
+        tokio::time::sleep(LOAD_UPDATE_INTERVAL).await;
+    }
+}

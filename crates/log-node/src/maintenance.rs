@@ -1,0 +1,116 @@
+//! Periodic work: preallocation of segments, flushing of hints, idle logs and gauges.
+
+use crate::{budget::SPARE_SEGMENTS_MAX, shared::Shared};
+use metrics::gauge;
+use std::{io, sync::Arc, time::Duration};
+use tokio::time::sleep;
+
+const PREALLOCATION_INTERVAL: Duration = Duration::from_millis(25);
+const DEVICE_FULL_RETRY_DELAY: Duration = Duration::from_millis(250);
+const HINT_FLUSH_DELAY: Duration = Duration::from_millis(200);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Keeps segments ready ahead of the append thread. A full file system lowers the budget.
+pub async fn preallocate_segments(shared: Arc<Shared>) -> anyhow::Result<()> {
+    loop {
+        let (start_sector, open_sector) = shared.update_store(|store| {
+            (
+                store.appender.start_sector,
+                store.appender.tail.get_open_sector(),
+            )
+        });
+        let segments = shared.segments.clone();
+        let segment_sectors = segments.get_segment_sectors();
+        // A node that has written little preallocates little.
+        let open_segment = open_sector / segment_sectors;
+        let spare_count = (open_sector * 4 / segment_sectors).clamp(1, SPARE_SEGMENTS_MAX);
+        if segments.get_end_sector() > (open_segment + spare_count) * segment_sectors {
+            sleep(PREALLOCATION_INTERVAL).await;
+            continue;
+        }
+        let result = shared
+            .change_files(move || segments.add_segment(start_sector))
+            .await;
+        let device_limit_bytes = match result {
+            Ok(()) => None,
+            Err(error) if is_device_full(&error) => Some(shared.segments.get_allocated_bytes()),
+            Err(error) => return Err(error.into()),
+        };
+        let previous = shared.update_store(|store| {
+            std::mem::replace(&mut store.budget.device_limit_bytes, device_limit_bytes)
+        });
+        if let Some(limit_bytes) = device_limit_bytes {
+            if previous.is_none() {
+                tracing::warn!(
+                    limit_bytes,
+                    "the file system is full, so the journal cannot grow"
+                );
+            }
+            sleep(DEVICE_FULL_RETRY_DELAY).await;
+        }
+    }
+}
+
+fn is_device_full(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+    )
+}
+
+/// Writes commit and archive positions that no group commit has carried to the disk.
+pub async fn flush_hints(shared: Arc<Shared>) -> anyhow::Result<()> {
+    let mut previous_sector = None;
+    loop {
+        sleep(HINT_FLUSH_DELAY).await;
+        let pending_sector = shared.update_store(|store| {
+            let tail = &store.appender.tail;
+            (tail.get_open_length() > 0).then(|| tail.get_open_sector())
+        });
+        if pending_sector.is_some() && pending_sector == previous_sector {
+            shared.flush_journal().await?;
+        }
+        previous_sector = pending_sector;
+    }
+}
+
+pub async fn sweep_logs(shared: Arc<Shared>) -> anyhow::Result<()> {
+    loop {
+        sleep(SWEEP_INTERVAL).await;
+        let now = shared.started_at.elapsed();
+        let unused_logs = shared.store.lock().list_unused_logs(now);
+        for key in unused_logs {
+            shared.store.lock().deactivate_if_unused(key, now);
+        }
+        shared.store.lock().waiters.remove_cancelled();
+        let start_sector = update_statistics(&shared);
+        let segments = shared.segments.clone();
+        shared
+            .change_files(move || segments.delete_surplus(start_sector))
+            .await?;
+    }
+}
+
+/// Returns the journal's start sector.
+fn update_statistics(shared: &Shared) -> u64 {
+    let mut store = shared.store.lock();
+    let (mut extent_count, mut unarchived_bytes) = (0, 0);
+    for log in store.active.values() {
+        let progress = log.get_progress();
+        extent_count += log.index.get_extent_count();
+        unarchived_bytes += progress.end.bytes_since(progress.archived);
+    }
+    store.budget.extent_count = extent_count;
+    let (active_count, idle_count) = (store.active.len(), store.idle.len());
+    let (journal_bytes, start_sector) = (
+        store.appender.get_journal_bytes(),
+        store.appender.start_sector,
+    );
+    drop(store);
+    gauge!("bunting_log_node_logs", "state" => "active").set(active_count as f64);
+    gauge!("bunting_log_node_logs", "state" => "idle").set(idle_count as f64);
+    gauge!("bunting_log_node_unarchived_bytes").set(unarchived_bytes as f64);
+    gauge!("bunting_log_node_journal_bytes").set(journal_bytes as f64);
+    gauge!("bunting_log_node_disk_budget_bytes").set(shared.settings.disk_budget_bytes as f64);
+    start_sector
+}

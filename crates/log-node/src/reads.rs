@@ -1,0 +1,194 @@
+//! Reads frames from the journal's cache or its disk, away from the append thread.
+
+use crate::{
+    index::Extent,
+    journal::{self, Location},
+    shared::{Failure, Shared, run_blocking},
+    waiters::Threshold,
+};
+use bytes::Bytes;
+use log_reader::{READ_WAIT_MAX, ReadCommitted, ReadOutcome};
+use rpc::{ErrorKind, log::ReadStoredFrames};
+use std::{ops::Range, sync::Arc};
+use types::{BranchKey, Frame, Lsn};
+
+/// Bounds how long one step of a read holds the store's lock.
+const EXTENTS_PER_STEP_MAX: usize = 256;
+const COMMITTED_READ_BYTES_TARGET: u64 = 2 << 20;
+const STORED_READ_BYTES_MAX: u64 = 16 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Visibility {
+    Committed,
+    Stored,
+}
+
+/// An extent of one log, with its body if that is in memory.
+pub struct ExtentRead {
+    pub key: BranchKey,
+    pub extent: Extent,
+    pub body: Option<Bytes>,
+}
+
+pub async fn read_committed(
+    shared: Arc<Shared>,
+    request: ReadCommitted,
+) -> rpc::Result<ReadOutcome> {
+    let ReadCommitted { key, start_lsn } = request;
+    let threshold = Threshold {
+        commit: Lsn(start_lsn.0.saturating_add(1)),
+        ..Threshold::NEVER
+    };
+    let wait = tokio::time::timeout(READ_WAIT_MAX, shared.wait_for_progress(key, threshold));
+    let Ok(progress) = wait.await else {
+        return Ok(ReadOutcome::Timeout);
+    };
+    let range = start_lsn..progress.commit.min(start_lsn + COMMITTED_READ_BYTES_TARGET);
+    let frames = read_frames(&shared, key, range, Visibility::Committed).await?;
+    let Some(last) = frames.last() else {
+        return match shared.store.lock().get_progress(key).archived > start_lsn {
+            true => Ok(ReadOutcome::Trimmed),
+            false => Err(ErrorKind::Unavailable.with_message(format!("log {key} was discarded"))),
+        };
+    };
+    let has_more = last.get_end_lsn() < progress.commit;
+    let mut payloads: Vec<&[u8]> = frames.iter().map(|frame| &frame.payload[..]).collect();
+    payloads[0] = &payloads[0][start_lsn.bytes_since(frames[0].start_lsn) as usize..];
+    let wal = payloads.concat().into();
+    Ok(ReadOutcome::Wal { wal, has_more })
+}
+
+pub async fn read_stored(
+    shared: Arc<Shared>,
+    request: ReadStoredFrames,
+) -> rpc::Result<Vec<Frame>> {
+    let length = u64::from(request.max_bytes).clamp(1, STORED_READ_BYTES_MAX);
+    let range = request.start_lsn..Lsn(request.start_lsn.0.saturating_add(length));
+    let mut frames = read_frames(&shared, request.key, range, Visibility::Stored).await?;
+    if frames
+        .first()
+        .is_some_and(|first| first.start_lsn != request.start_lsn)
+    {
+        frames.clear();
+    }
+    Ok(frames)
+}
+
+/// Returns the consecutive frames that overlap `range`, as far as the node has them. The result is
+/// empty if no frame contains `range.start`.
+pub async fn read_frames(
+    shared: &Shared,
+    key: BranchKey,
+    range: Range<Lsn>,
+    visibility: Visibility,
+) -> rpc::Result<Vec<Frame>> {
+    let mut frames: Vec<Frame> = Vec::new();
+    loop {
+        let lsn = frames.last().map_or(range.start, Frame::get_end_lsn);
+        let (reads, end_lsn) = find_extents(shared, key, lsn..range.end, visibility);
+        if reads.is_empty() {
+            return Ok(frames);
+        }
+        let Some(extent_frames) = fetch_extents(shared, &reads).await? else {
+            continue;
+        };
+        let overlapping = (extent_frames.into_iter().flatten())
+            .filter(|frame| frame.get_end_lsn() > lsn && frame.start_lsn < end_lsn);
+        let mut overlapping = overlapping.peekable();
+        // Between two steps, a truncation may have replaced the frames.
+        if !frames.is_empty() && overlapping.peek().is_some_and(|next| next.start_lsn != lsn) {
+            return Ok(frames);
+        }
+        frames.extend(overlapping);
+    }
+}
+
+/// Returns the first extents that overlap `range`, and the end of its visible part.
+fn find_extents(
+    shared: &Shared,
+    key: BranchKey,
+    range: Range<Lsn>,
+    visibility: Visibility,
+) -> (Vec<ExtentRead>, Lsn) {
+    let store = shared.store.lock();
+    let Some(log) = store.active.get(&key) else {
+        return (Vec::new(), range.start);
+    };
+    let end_lsn = match visibility {
+        Visibility::Committed => range.end.min(log.get_progress().commit),
+        Visibility::Stored => range.end,
+    };
+    let mut extents = log.index.iter_from(range.start).peekable();
+    if range.start >= end_lsn
+        || extents
+            .peek()
+            .is_none_or(|first| first.start_lsn > range.start)
+    {
+        return (Vec::new(), range.start);
+    }
+    let reads = (extents.take_while(|extent| extent.start_lsn < end_lsn))
+        .take(EXTENTS_PER_STEP_MAX)
+        .map(|&extent| ExtentRead {
+            key,
+            extent,
+            body: store.appender.tail.get_cached_body(extent.location),
+        });
+    (reads.collect(), end_lsn)
+}
+
+/// Returns the frames of each extent, or `None` if the caller must look the extents up again.
+pub async fn fetch_extents(
+    shared: &Shared,
+    reads: &[ExtentRead],
+) -> rpc::Result<Option<Vec<Vec<Frame>>>> {
+    match decode_extents(shared, reads).await {
+        Ok(frames) => Ok(Some(frames)),
+        Err(journal::Error::Damaged(reason)) => handle_damage(shared, reads, reason).map(|()| None),
+        Err(error) => Err(ErrorKind::Unavailable.with_message(error)),
+    }
+}
+
+async fn decode_extents(shared: &Shared, reads: &[ExtentRead]) -> journal::Result<Vec<Vec<Frame>>> {
+    let uncached = reads.iter().filter(|read| read.body.is_none());
+    let locations: Vec<Location> = uncached.map(|read| read.extent.location).collect();
+    let mut fetched = Vec::new().into_iter();
+    if !locations.is_empty() {
+        metrics::counter!("bunting_log_node_uncached_extents_total")
+            .increment(locations.len() as u64);
+        let segments = shared.segments.clone();
+        fetched = (run_blocking(move || segments.read_bodies(&locations)).await?).into_iter();
+    }
+    let decode_read = |read: &ExtentRead| {
+        let body = read.body.clone().or_else(|| fetched.next());
+        decode_extent(read.extent, body.unwrap_or_default())
+    };
+    reads.iter().map(decode_read).collect()
+}
+
+fn decode_extent(extent: Extent, mut body: Bytes) -> journal::Result<Vec<Frame>> {
+    let mut frames = Vec::new();
+    let mut lsn = extent.start_lsn;
+    while lsn < extent.end_lsn {
+        let frame = Frame::decode(&mut body).ok();
+        let frame = (frame.filter(|frame| frame.start_lsn == lsn))
+            .ok_or_else(|| journal::Error::Damaged(format!("the frame at {lsn} is invalid")))?;
+        lsn = frame.get_end_lsn();
+        frames.push(frame);
+    }
+    Ok(frames)
+}
+
+/// A read that raced with the recycling of its segment is repeated. Any other invalid content ends
+/// the disk's identity, as it would at the next start.
+fn handle_damage(shared: &Shared, reads: &[ExtentRead], reason: String) -> rpc::Result<()> {
+    let start_sector = shared.store.lock().appender.start_sector;
+    if reads
+        .iter()
+        .any(|read| read.extent.is_below_sector(start_sector))
+    {
+        return Ok(());
+    }
+    let message = format!("the journal is damaged: {reason}");
+    shared.report_failure(Failure::DiskInvalid(message.clone()));
+    Err(ErrorKind::Unavailable.with_message(message))
+}

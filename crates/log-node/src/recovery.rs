@@ -1,0 +1,232 @@
+//! Opens the data directory: rebuilds the store from the journal, or starts a new disk identity.
+
+use crate::{
+    Settings,
+    appender::{Appender, SegmentUsage},
+    budget::{Budget, select_segment_sectors},
+    index::{Extent, FrameIndex},
+    journal::{
+        Control, ControlFile, Entry, Error, Location, Result, Segments, Tail, decode_entries,
+        scan_journal, sync_directory,
+    },
+    store::{ActiveLog, Store},
+    witness::StartHistory,
+};
+use log_protocol::{Acceptor, AcceptorState};
+use std::{collections::HashMap, fs, io, path::Path, time::Duration};
+use types::{BranchKey, DiskId, Lsn};
+
+const JOURNAL_DIRECTORY: &str = "journal";
+/// The last journal that lost its identity. Never read; kept for an operator to examine or delete.
+const RETIRED_DIRECTORY: &str = "journal.retired";
+
+pub struct Disk {
+    pub store: Store,
+    pub segments: Segments,
+    pub control_file: ControlFile,
+    /// Whether the identity was created by this start, so that no witness can contradict it.
+    pub is_new: bool,
+}
+
+pub fn open_disk(settings: &Settings) -> Result<Disk> {
+    let directory = settings.data_directory.join(JOURNAL_DIRECTORY);
+    if directory.try_exists()? {
+        match recover_journal(&directory, settings) {
+            Err(error @ Error::Damaged(_)) => {
+                tracing::error!("{error}; continuing with a new disk identity");
+                retire_journal(&settings.data_directory)?;
+            }
+            result => return result,
+        }
+    }
+    create_journal(&directory, settings)?;
+    let disk = recover_journal(&directory, settings)?;
+    Ok(Disk {
+        is_new: true,
+        ..disk
+    })
+}
+
+/// Ends the disk's identity: the next start finds no journal.
+pub fn retire_journal(data_directory: &Path) -> io::Result<()> {
+    let retired_directory = data_directory.join(RETIRED_DIRECTORY);
+    remove_directory(&retired_directory)?;
+    fs::rename(data_directory.join(JOURNAL_DIRECTORY), retired_directory)?;
+    sync_directory(data_directory)
+}
+
+fn remove_directory(directory: &Path) -> io::Result<()> {
+    match directory.try_exists()? {
+        true => fs::remove_dir_all(directory),
+        false => Ok(()),
+    }
+}
+
+fn create_journal(directory: &Path, settings: &Settings) -> Result<()> {
+    let temporary_directory = directory.with_extension("tmp");
+    remove_directory(&temporary_directory)?;
+    fs::create_dir(&temporary_directory)?;
+    let control = Control {
+        disk: DiskId::generate(),
+        node_name: settings.node_name.clone(),
+        segment_sectors: select_segment_sectors(settings.disk_budget_bytes),
+        start_sector: 0,
+        durable_sector: 0,
+        starts: StartHistory::default(),
+    };
+    Segments::open(&temporary_directory, control.segment_sectors, 0)?.add_segment(0)?;
+    ControlFile::create(&temporary_directory, control)?;
+    fs::rename(temporary_directory, directory)?;
+    // The data directory itself may have been created a moment ago.
+    (directory.ancestors().skip(1).take(2)).try_for_each(sync_directory)?;
+    Ok(())
+}
+
+fn recover_journal(directory: &Path, settings: &Settings) -> Result<Disk> {
+    let mut control_file = ControlFile::open(directory)?;
+    let control = control_file.get_control().clone();
+    if control.node_name != settings.node_name {
+        return Err(Error::Io(io::Error::other(format!(
+            "{} belongs to node {}, not to {}",
+            directory.display(),
+            control.node_name,
+            settings.node_name
+        ))));
+    }
+    let (start_sector, segment_sectors) = (control.start_sector, control.segment_sectors);
+    let segments = Segments::open(directory, segment_sectors, start_sector)?;
+    let mut replay = Replay::new(segment_sectors);
+    let replay_batch = |first_sector, payload: &[u8]| replay.apply_batch(first_sector, payload);
+    let end_sector = scan_journal(
+        &segments,
+        start_sector,
+        control.durable_sector,
+        replay_batch,
+    )?;
+    let appender = Appender {
+        tail: Tail::new(end_sector, settings.cache_bytes),
+        usage: replay.usage,
+        start_sector,
+    };
+    let budget = Budget::new(settings.disk_budget_bytes, segment_sectors);
+    let mut store = Store::new(control.disk, appender, budget);
+    for (key, log) in replay.logs {
+        store.add_recovered_log(key, log.into_active_log(key)?);
+    }
+    control_file.update(|control| {
+        control.durable_sector = end_sector;
+        control.starts.add_start(end_sector);
+    })?;
+    Ok(Disk {
+        store,
+        segments,
+        control_file,
+        is_new: false,
+    })
+}
+
+/// The journal lacks its oldest entries, so a log's frames may precede its first state.
+#[derive(Default)]
+struct ReplayedLog {
+    state: Option<Box<AcceptorState>>,
+    state_sector: u64,
+    index: FrameIndex,
+}
+
+impl ReplayedLog {
+    fn into_active_log(mut self, key: BranchKey) -> Result<ActiveLog> {
+        let state =
+            (self.state).ok_or_else(|| Error::Damaged(format!("log {key} has no state")))?;
+        let (archived_lsn, end_lsn) = (state.get_archived().lsn, state.end.lsn);
+        let start_lsn = self.index.retain_contiguous(end_lsn);
+        if start_lsn > archived_lsn {
+            return Err(Error::Damaged(format!(
+                "log {key} lacks frames between {archived_lsn} and {start_lsn}"
+            )));
+        }
+        let acceptor = Acceptor::recover(*state, Duration::ZERO);
+        Ok(ActiveLog::new(acceptor, self.index, self.state_sector))
+    }
+}
+
+pub struct Replay {
+    logs: HashMap<BranchKey, ReplayedLog>,
+    usage: SegmentUsage,
+}
+
+impl Replay {
+    pub fn new(segment_sectors: u64) -> Self {
+        Self {
+            logs: HashMap::new(),
+            usage: SegmentUsage::new(segment_sectors),
+        }
+    }
+
+    pub fn apply_batch(&mut self, first_sector: u64, payload: &[u8]) -> Result<()> {
+        decode_entries(first_sector, payload, |entry, location, body| {
+            (self.apply_entry(first_sector, entry, location, body)).ok_or_else(|| {
+                Error::Damaged(format!(
+                    "{entry:?} at sector {first_sector} is inconsistent"
+                ))
+            })
+        })
+    }
+
+    fn apply_entry(
+        &mut self,
+        sector: u64,
+        entry: Entry,
+        location: Location,
+        body: &[u8],
+    ) -> Option<()> {
+        let (key, start_lsn, end_lsn) = match entry {
+            Entry::Padding => return Some(()),
+            Entry::State { key, .. } => {
+                let state: Box<AcceptorState> = postcard::from_bytes(body).ok()?;
+                let log = self.logs.entry(key).or_default();
+                log.index.retain_range(state.first_lsn..state.end.lsn);
+                (log.state, log.state_sector) = (Some(state), sector);
+                self.usage.note_entry(sector, key, Lsn::ZERO);
+                return Some(());
+            }
+            Entry::Commit { key, commit } => {
+                if let Some(state) = self.get_state(key) {
+                    state.commit.advance_to(commit);
+                    return (commit.lsn <= state.end.lsn).then_some(());
+                }
+                return Some(());
+            }
+            Entry::Frames {
+                key,
+                start_lsn,
+                end,
+                ..
+            } => {
+                if let Some(state) = self.get_state(key)
+                    && std::mem::replace(&mut state.end, end).lsn != start_lsn
+                {
+                    return None;
+                }
+                (key, start_lsn, end.lsn)
+            }
+            Entry::RelocatedFrames {
+                key,
+                start_lsn,
+                end_lsn,
+                ..
+            } => (key, start_lsn, end_lsn),
+        };
+        (start_lsn <= end_lsn).then_some(())?;
+        self.usage.note_entry(sector, key, end_lsn);
+        (self.logs.entry(key).or_default().index).insert_extent(Extent {
+            start_lsn,
+            end_lsn,
+            location,
+        });
+        Some(())
+    }
+
+    fn get_state(&mut self, key: BranchKey) -> Option<&mut AcceptorState> {
+        self.logs.get_mut(&key)?.state.as_deref_mut()
+    }
+}

@@ -1,0 +1,203 @@
+//! Assembles a log node from its parts, without the process around it.
+
+use crate::{
+    append_loop::{AppendLoop, Task},
+    archive,
+    budget::BUDGET_BYTES_MIN,
+    maintenance, reads, reclaim,
+    recovery::{open_disk, retire_journal},
+    shared::{Failure, Shared, run_blocking},
+    witness::{self, Reporter, WitnessedStamps},
+};
+use anyhow::Context;
+use object_client::ObjectClient;
+use parking_lot::Mutex;
+use rpc::log::CallAcceptor;
+use std::{
+    path::PathBuf,
+    sync::Arc,
+    thread::JoinHandle,
+    time::{Duration, Instant},
+};
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    task::JoinSet,
+};
+use types::DiskId;
+
+const TASK_QUEUE_LENGTH: usize = 4096;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub node_name: String,
+    /// Must exist, and be used by no other service.
+    pub data_directory: PathBuf,
+    pub disk_budget_bytes: u64,
+    pub cache_bytes: u64,
+    pub archive_interval: Duration,
+}
+
+/// A running log node. Call [`LogService::stop`] before another service opens its directory.
+pub struct LogService {
+    shared: Arc<Shared>,
+    background_tasks: JoinSet<anyhow::Result<()>>,
+    append_thread: Option<JoinHandle<()>>,
+}
+
+impl LogService {
+    /// Recovers the journal. An empty or damaged one is replaced, under a new disk identity.
+    pub async fn start(
+        settings: Settings,
+        client: rpc::Client,
+        objects: ObjectClient,
+    ) -> anyhow::Result<Self> {
+        anyhow::ensure!(
+            settings.disk_budget_bytes >= BUDGET_BYTES_MIN,
+            "the log disk budget is {} bytes, and must be at least {BUDGET_BYTES_MIN}",
+            settings.disk_budget_bytes
+        );
+        let (recovery_settings, recovery_start) = (settings.clone(), Instant::now());
+        let disk = run_blocking(move || open_disk(&recovery_settings)).await?;
+        let control = disk.control_file.get_control().clone();
+        tracing::info!(
+            disk = %control.disk,
+            is_new = disk.is_new,
+            log_count = disk.store.active.len() + disk.store.idle.len(),
+            journal_bytes = disk.store.appender.get_journal_bytes(),
+            duration = ?recovery_start.elapsed(),
+            "opened the journal"
+        );
+        let (tasks, task_receiver) = mpsc::channel(TASK_QUEUE_LENGTH);
+        let (unarchived_logs, unarchived_receiver) = mpsc::unbounded_channel();
+        let shared = Arc::new(Shared {
+            settings,
+            disk: control.disk,
+            client,
+            objects,
+            store: Mutex::new(disk.store),
+            segments: Arc::new(disk.segments),
+            // No lease of an earlier process was granted after this time.
+            started_at: recovery_start,
+            tasks,
+            unarchived_logs,
+            durable_sector: watch::Sender::new(control.durable_sector),
+            failure: watch::Sender::new(None),
+            is_stopped: Arc::default(),
+        });
+        // Hands over the recovered logs that need an archiver.
+        shared.update_store(|_| {});
+        let (admission, admission_receiver) = oneshot::channel();
+        let reporter = Reporter {
+            shared: shared.clone(),
+            starts: control.starts,
+        };
+        let mut background_tasks = JoinSet::new();
+        background_tasks.spawn(reporter.run(disk.is_new, admission));
+        background_tasks.spawn(archive::run_archivers(shared.clone(), unarchived_receiver));
+        background_tasks.spawn(reclaim::reclaim_segments(shared.clone(), disk.control_file));
+        background_tasks.spawn(maintenance::preallocate_segments(shared.clone()));
+        background_tasks.spawn(maintenance::flush_hints(shared.clone()));
+        background_tasks.spawn(maintenance::sweep_logs(shared.clone()));
+        let append_thread = spawn_append_thread(shared.clone(), task_receiver, admission_receiver)?;
+        Ok(Self {
+            shared,
+            background_tasks,
+            append_thread: Some(append_thread),
+        })
+    }
+
+    pub fn get_disk(&self) -> DiskId {
+        self.shared.disk
+    }
+
+    /// Returns a function that counts the logs in recent use.
+    pub fn build_load_counter(&self) -> impl Fn() -> u64 + use<> {
+        let shared = self.shared.clone();
+        move || shared.store.lock().active.len() as u64
+    }
+
+    pub fn build_router(&self) -> rpc::Router {
+        let shared = &self.shared;
+        let tasks = shared.tasks.clone();
+        rpc::Router::new()
+            .route(shared.clone(), |shared, CallAcceptor(request)| async move {
+                (shared.run_task(|sender| Task::Call(Box::new(request), sender))).await
+            })
+            .route(shared.clone(), reads::read_committed)
+            .route(shared.clone(), reads::read_stored)
+            .route(shared.clone(), archive::archive_log)
+            .route(shared.clone(), archive::exchange_archived)
+            .route(WitnessedStamps::default(), witness::record_stamp)
+            // A full queue closes the stream, and the writer connects again.
+            .route_streams(move |incoming| drop(tasks.try_send(Task::AcceptStream(incoming))))
+    }
+
+    /// Returns when the service has stopped answering protocol requests by itself. Cancel-safe.
+    pub async fn wait_for_failure(&mut self) -> Failure {
+        let mut failure = self.shared.failure.subscribe();
+        loop {
+            if let Some(failure) = failure.borrow_and_update().clone() {
+                return failure;
+            }
+            tokio::select! {
+                _ = failure.changed() => {}
+                Some(result) = self.background_tasks.join_next() => {
+                    let result = result.unwrap_or_else(|error| Err(error.into()));
+                    let error = result.err().unwrap_or(anyhow::anyhow!("it returned"));
+                    let message = format!("a background task of the log node failed: {error:#}");
+                    self.shared.report_failure(Failure::Fatal(message));
+                }
+            }
+        }
+    }
+
+    /// Writes pending hints and stops. After [`Failure::DiskInvalid`], retires the journal.
+    pub async fn stop(mut self) -> anyhow::Result<()> {
+        self.background_tasks.shutdown().await;
+        let _ = self.shared.tasks.send(Task::Stop).await;
+        let (shared, append_thread) = (self.shared.clone(), self.append_thread.take());
+        run_blocking(move || {
+            // A panic has been reported as a failure.
+            let _ = append_thread.map(JoinHandle::join);
+            *shared.is_stopped.write() = true;
+            match *shared.failure.borrow() {
+                Some(Failure::DiskInvalid(_)) => retire_journal(&shared.settings.data_directory),
+                Some(Failure::Fatal(_)) | None => Ok(()),
+            }
+        })
+        .await
+        .context("cannot retire the journal")
+    }
+}
+
+impl Drop for LogService {
+    fn drop(&mut self) {
+        let _ = self.shared.tasks.try_send(Task::Stop);
+    }
+}
+
+fn spawn_append_thread(
+    shared: Arc<Shared>,
+    tasks: mpsc::Receiver<Task>,
+    admission: oneshot::Receiver<()>,
+) -> std::io::Result<JoinHandle<()>> {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let thread = std::thread::Builder::new().name("log-append".into());
+    thread.spawn(move || {
+        if admission.blocking_recv().is_err() {
+            return;
+        }
+        let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+            let runtime = builder.enable_all().build();
+            let runtime = runtime.map_err(|error| Failure::Fatal(error.to_string()))?;
+            // The loop limits each round itself.
+            runtime.block_on(tokio::task::unconstrained(
+                AppendLoop::new(shared.clone(), tasks).run(),
+            ))
+        }));
+        let panic = |_| Err(Failure::Fatal("the append thread panicked".into()));
+        if let Err(failure) = result.unwrap_or_else(panic) {
+            shared.report_failure(failure);
+        }
+    })
+}

@@ -1,0 +1,292 @@
+//! All logs of this node in memory. Performs no I/O: changes go to the journal's open batch.
+
+use crate::{
+    appender::Appender,
+    budget::{Budget, LogUsage},
+    index::FrameIndex,
+    waiters::{Progress, Threshold, Waiters},
+};
+use log_protocol::{
+    Acceptor, AcceptorState, Command, Context, LogPosition, Now, Record, Reply, Request,
+};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet, HashMap, hash_map::Entry},
+    time::Duration,
+};
+use tokio::sync::oneshot;
+use types::{BranchKey, DiskId, Lsn};
+
+/// Exceeds the lease duration, because an idle log does not remember its lease.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+const _: () = assert!(IDLE_TIMEOUT.as_millis() > log_protocol::GRANTED_LEASE_DURATION.as_millis());
+/// A typical size of a state entry.
+const STATE_ENTRY_BYTES: u64 = 256;
+
+/// A log that was used recently or has unarchived frames.
+pub struct ActiveLog {
+    pub acceptor: Acceptor,
+    pub index: FrameIndex,
+    /// The batch of the log's last state entry.
+    pub state_sector: u64,
+    pub has_archiver: bool,
+    pub requested_lsn: Lsn,
+    /// The rank of the member that last reported an upload, until the archiver takes it.
+    pub reported_uploader_rank: Option<usize>,
+    used_at: Duration,
+    /// Frames are refused until this time.
+    paused_until: Duration,
+}
+
+impl ActiveLog {
+    pub fn new(acceptor: Acceptor, index: FrameIndex, state_sector: u64) -> Self {
+        Self {
+            acceptor,
+            index,
+            state_sector,
+            has_archiver: false,
+            requested_lsn: Lsn::ZERO,
+            reported_uploader_rank: None,
+            used_at: Duration::ZERO,
+            paused_until: Duration::ZERO,
+        }
+    }
+
+    pub fn get_progress(&self) -> Progress {
+        Progress::new(self.acceptor.get_state(), self.requested_lsn)
+    }
+
+    fn apply_record(&mut self, key: BranchKey, record: Record, appender: &mut Appender) {
+        match record {
+            Record::State(state) => {
+                self.index.retain_range(state.first_lsn..state.end.lsn);
+                self.state_sector = appender.append_state(key, &encode_state(&state));
+            }
+            Record::Frames(frames) => appender.append_frames(key, &frames, &mut self.index),
+            Record::Commit(commit) => appender.append_commit(key, commit),
+        }
+    }
+}
+
+/// A completely archived log, reduced to its encoded state.
+pub struct IdleLog {
+    pub encoded_state: Box<[u8]>,
+    pub state_sector: u64,
+}
+
+impl IdleLog {
+    fn decode_state(&self) -> AcceptorState {
+        postcard::from_bytes(&self.encoded_state).expect("an encoded state must decode")
+    }
+}
+
+pub fn encode_state(state: &AcceptorState) -> Box<[u8]> {
+    // Copying leaves no oversized allocation behind.
+    postcard::to_stdvec(state).expect("a state must serialize")[..].into()
+}
+
+/// Work for other tasks, which is handed over after the store's lock is released.
+#[derive(Default)]
+pub struct Notifications {
+    /// Dropping a sender wakes its waiter.
+    pub waiters: Vec<oneshot::Sender<()>>,
+    /// Logs that need an archiver task.
+    pub unarchived_logs: Vec<BranchKey>,
+}
+
+/// A writer proved that this disk has lost data that it acknowledged.
+#[derive(Debug)]
+pub struct DiskRolledBack(pub BranchKey);
+
+/// Monotonic times count from the start of the node.
+pub struct Store {
+    disk: DiskId,
+    pub active: HashMap<BranchKey, ActiveLog>,
+    pub idle: BTreeMap<BranchKey, IdleLog>,
+    pub appender: Appender,
+    pub budget: Budget,
+    pub waiters: Waiters,
+    pub notifications: Notifications,
+    /// The addresses of the nodes that share a log with this one.
+    pub peers: BTreeSet<String>,
+}
+
+impl Store {
+    pub fn new(disk: DiskId, appender: Appender, budget: Budget) -> Self {
+        Self {
+            disk,
+            active: HashMap::new(),
+            idle: BTreeMap::new(),
+            appender,
+            budget,
+            waiters: Waiters::default(),
+            notifications: Notifications::default(),
+            peers: BTreeSet::new(),
+        }
+    }
+
+    pub fn add_recovered_log(&mut self, key: BranchKey, log: ActiveLog) {
+        note_peers(&mut self.peers, log.acceptor.get_state(), self.disk);
+        self.active.insert(key, log);
+        self.publish_progress(key);
+        self.deactivate_log(key);
+    }
+
+    /// The reply must not be sent until the journal has written all that it requires.
+    pub fn handle_request(&mut self, request: Request, now: Now) -> Result<Reply, DiskRolledBack> {
+        let key = request.key;
+        self.activate_log(key);
+        let log = match self.active.entry(key) {
+            Entry::Occupied(log) => log.into_mut(),
+            Entry::Vacant(vacant) => match Acceptor::create(&request, self.disk) {
+                Ok(acceptor) => vacant.insert(ActiveLog::new(acceptor, FrameIndex::default(), 0)),
+                Err(reply) => return Ok(reply),
+            },
+        };
+        log.used_at = now.monotonic;
+        let before = log.get_progress();
+        let usage = LogUsage {
+            unarchived_bytes: before.end.bytes_since(before.archived),
+            extent_count: log.index.get_extent_count(),
+        };
+        let journal_bytes = self.appender.get_journal_bytes();
+        let pause = (self.budget).admit_frames(journal_bytes, &usage, get_frame_bytes(&request));
+        let context = Context {
+            disk: self.disk,
+            now,
+            has_space: pause.is_some() && now.monotonic >= log.paused_until,
+        };
+        let outcome = log.acceptor.handle_request(request, &context);
+        if outcome.is_disk_rolled_back {
+            return Err(DiskRolledBack(key));
+        }
+        for record in outcome.records {
+            match &record {
+                Record::State(state) => note_peers(&mut self.peers, state, self.disk),
+                Record::Frames(_) => log.paused_until = now.monotonic + pause.unwrap_or_default(),
+                Record::Commit(_) => {}
+            }
+            log.apply_record(key, record, &mut self.appender);
+        }
+        if log.get_progress() != before {
+            self.publish_progress(key);
+        }
+        Ok(outcome.reply)
+    }
+
+    /// Notes that the archive holds the whole log up to `archived`.
+    pub fn advance_archived(&mut self, key: BranchKey, archived: LogPosition) {
+        if self.get_progress(key).archived >= archived.lsn {
+            return;
+        }
+        self.activate_log(key);
+        if let Some(log) = self.active.get_mut(&key)
+            && let Some(record) = log.acceptor.advance_archived(archived)
+        {
+            log.apply_record(key, record, &mut self.appender);
+            self.publish_progress(key);
+        }
+    }
+
+    /// Asks the log's archiver to upload up to the committed position `lsn` at once.
+    pub fn request_archive(&mut self, key: BranchKey, lsn: Lsn) {
+        if let Some(log) = self.active.get_mut(&key) {
+            log.requested_lsn = log.requested_lsn.max(lsn);
+            self.publish_progress(key);
+        }
+    }
+
+    pub fn get_state(&self, key: BranchKey) -> Option<Cow<'_, AcceptorState>> {
+        match self.active.get(&key) {
+            Some(log) => Some(Cow::Borrowed(log.acceptor.get_state())),
+            None => Some(Cow::Owned(self.idle.get(&key)?.decode_state())),
+        }
+    }
+
+    pub fn get_progress(&self, key: BranchKey) -> Progress {
+        match (self.active.get(&key), self.idle.get(&key)) {
+            (Some(log), _) => log.get_progress(),
+            (None, Some(log)) => Progress::new(&log.decode_state(), Lsn::ZERO),
+            (None, None) => Progress::default(),
+        }
+    }
+
+    pub fn get_state_bytes(&self) -> u64 {
+        (self.active.len() + self.idle.len()) as u64 * STATE_ENTRY_BYTES
+    }
+
+    /// Estimates the journal bytes that recovery needs.
+    pub fn estimate_live_bytes(&self) -> u64 {
+        let get_bytes =
+            |log: &ActiveLog| log.index.estimate_bytes_above(log.get_progress().archived);
+        self.active.values().map(get_bytes).sum::<u64>() + self.get_state_bytes()
+    }
+
+    pub fn list_unused_logs(&self, now: Duration) -> Vec<BranchKey> {
+        let unused = (self.active.iter()).filter(|(_, log)| log.used_at + IDLE_TIMEOUT <= now);
+        unused.map(|(key, _)| *key).collect()
+    }
+
+    pub fn deactivate_if_unused(&mut self, key: BranchKey, now: Duration) {
+        if (self.active.get(&key)).is_some_and(|log| log.used_at + IDLE_TIMEOUT <= now) {
+            self.deactivate_log(key);
+        }
+    }
+
+    fn deactivate_log(&mut self, key: BranchKey) {
+        if let Entry::Occupied(log) = self.active.entry(key)
+            && let progress = log.get().get_progress()
+            && progress.archived == progress.end
+            && !log.get().has_archiver
+        {
+            let log = log.remove();
+            let idle_log = IdleLog {
+                encoded_state: encode_state(log.acceptor.get_state()),
+                state_sector: log.state_sector,
+            };
+            self.idle.insert(key, idle_log);
+        }
+    }
+
+    fn activate_log(&mut self, key: BranchKey) {
+        if let Entry::Vacant(vacant) = self.active.entry(key)
+            && let Some(log) = self.idle.remove(&key)
+        {
+            let acceptor = Acceptor::recover(log.decode_state(), Duration::ZERO);
+            vacant.insert(ActiveLog::new(
+                acceptor,
+                FrameIndex::default(),
+                log.state_sector,
+            ));
+        }
+    }
+
+    fn publish_progress(&mut self, key: BranchKey) {
+        let log = self.active.get_mut(&key).expect("the log must be active");
+        let progress = log.get_progress();
+        let is_complete = progress.archived == progress.end;
+        if !is_complete && !std::mem::replace(&mut log.has_archiver, true) {
+            self.notifications.unarchived_logs.push(key);
+        }
+        // A discarded log is complete without reaching a threshold, and its archiver must stop.
+        let is_ready = |threshold: &Threshold| is_complete || threshold.is_reached(&progress);
+        (self.waiters).take_waiters(key, is_ready, &mut self.notifications.waiters);
+    }
+}
+
+fn note_peers(peers: &mut BTreeSet<String>, state: &AcceptorState, own_disk: DiskId) {
+    for member in state.spec.configuration.iter_members() {
+        if member.disk != own_disk && !peers.contains(&member.node.address) {
+            peers.insert(member.node.address.clone());
+        }
+    }
+}
+
+fn get_frame_bytes(request: &Request) -> u64 {
+    match &request.command {
+        Command::Append { frames, .. } => {
+            (frames.iter().map(|frame| frame.get_encoded_length() as u64)).sum()
+        }
+        _ => 0,
+    }
+}
