@@ -45,6 +45,8 @@ enum Command {
     LogNode(log_node::Options),
     /// Run a proxy, which routes PostgreSQL connections to computes
     Proxy(proxy::Options),
+    /// Measure a commit load with restores during it, or another scenario, on a temporary cluster
+    Bench(bench::Options),
     /// Print a completion script for a shell
     Completion { shell: clap_complete::Shell },
 }
@@ -109,6 +111,10 @@ async fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         Command::ObjectStore(command) => run_object_store_command(command, output).await,
         Command::LogNode(options) => log_node::run(options).await,
         Command::Proxy(options) => proxy::run(options).await,
+        Command::Bench(options) => {
+            let report = bench::run(options).await?;
+            output.print(&report, || report.format_text())
+        }
         Command::Completion { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "bunting", &mut script);

@@ -11,6 +11,7 @@
 mod configuration;
 mod launch;
 mod ports;
+mod postgres;
 mod process;
 mod readiness;
 mod stop;
@@ -27,6 +28,7 @@ use serde::{Deserialize, Serialize};
 pub use configuration::{ClusterOptions, NodeConfiguration, Role};
 pub use launch::Launcher;
 pub use ports::PortBlock;
+pub use postgres::find_postgres_program;
 pub use process::{NodeState, ProcessId, find_descendants};
 pub use rustix::process::Signal;
 pub use stop::{find_postgres_processes, kill_processes};

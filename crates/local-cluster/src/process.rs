@@ -71,6 +71,11 @@ impl ProcessId {
         Some((convert(stat.utime + stat.stime), convert(child_ticks)))
     }
 
+    /// Returns the most memory that the process has had resident.
+    pub fn read_peak_memory_bytes(self) -> Option<u64> {
+        Some(Process::new(self.pid).ok()?.status().ok()?.vmhwm? * 1024)
+    }
+
     /// Has no effect on a process that has exited.
     pub fn send_signal(self, signal: Signal) -> std::io::Result<()> {
         let Some(pid) = Pid::from_raw(self.pid).filter(|_| self.is_alive()) else {

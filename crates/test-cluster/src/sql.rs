@@ -45,10 +45,5 @@ pub async fn query_i64(client: &Client, sql: &str) -> i64 {
 
 /// Returns the path of a PostgreSQL program, such as `pgbench`.
 pub fn get_postgres_program(name: &str) -> PathBuf {
-    let pg_config = std::env::var_os("BUNTING_PG_CONFIG").unwrap_or("pg_config".into());
-    let output = std::process::Command::new(pg_config)
-        .arg("--bindir")
-        .output();
-    let directory = String::from_utf8(output.expect("cannot run pg_config").stdout).unwrap();
-    PathBuf::from(directory.trim_end()).join(name)
+    local_cluster::find_postgres_program(None, name).unwrap()
 }

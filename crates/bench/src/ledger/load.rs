@@ -1,0 +1,184 @@
+//! The writers.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::Context;
+use futures::future::{join_all, try_join_all};
+use jiff::Timestamp;
+use rand_distr::{Distribution, Zipf};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until};
+use tokio_postgres::types::ToSql;
+use tokio_postgres::{Client, Statement};
+
+use super::{Commit, Ledger};
+
+const WRITERS_PER_THREAD: usize = 24;
+/// A prime above every account count. Multiplying by it spreads the busy accounts over the table.
+const RANK_MULTIPLIER: u64 = 2_654_435_761;
+
+const UPDATE: &str = "UPDATE accounts
+    SET writer = $1, sequence = $2, balance = balance + $4, payload = $5 WHERE id = $3";
+const INSERT: &str =
+    "INSERT INTO events (writer, sequence, account, amount) VALUES ($1, $2, $3, $4)";
+
+#[derive(Clone, Copy, Debug)]
+pub struct LoadOptions {
+    pub zipf_exponent: f64,
+    /// Transactions per second over all writers; `None` is as fast as possible.
+    pub rate: Option<f64>,
+    /// Sends BEGIN, each statement and COMMIT separately, instead of one statement for everything.
+    pub is_interactive: bool,
+}
+
+/// Running writers. A writer stops at its first error.
+pub struct Load {
+    is_stopping: Arc<AtomicBool>,
+    results: Vec<oneshot::Receiver<anyhow::Result<()>>>,
+}
+
+impl Ledger {
+    /// Returns once every writer is connected. The writers have their own threads, so that other
+    /// work in this process does not show as commit latency.
+    pub async fn start_load(&self, url: &str, options: LoadOptions) -> anyhow::Result<Load> {
+        let mut load = Load {
+            is_stopping: Arc::default(),
+            results: Vec::new(),
+        };
+        let writers: Vec<i32> = (0..self.commits.len().try_into()?).collect();
+        let mut connections = Vec::new();
+        for writers in writers.chunks(WRITERS_PER_THREAD).map(<[i32]>::to_vec) {
+            let (connected_sender, connected) = oneshot::channel();
+            let (result_sender, result) = oneshot::channel();
+            let (ledger, url, is_stopping) =
+                (self.clone(), url.to_owned(), load.is_stopping.clone());
+            let run_writers = async move {
+                let connect = |writer| Writer::connect(&ledger, &url, writer, options);
+                let writers = try_join_all(writers.into_iter().map(connect)).await?;
+                let _ = connected_sender.send(());
+                let tasks = writers
+                    .into_iter()
+                    .map(|writer| tokio::spawn(writer.run(is_stopping.clone())));
+                join_all(tasks)
+                    .await
+                    .into_iter()
+                    .try_for_each(|result| result?)
+            };
+            let runtime = tokio::runtime::Builder::new_current_thread()
+                .enable_all()
+                .build()?;
+            std::thread::spawn(move || result_sender.send(runtime.block_on(run_writers)));
+            connections.push(connected);
+            load.results.push(result);
+        }
+        match try_join_all(connections).await {
+            Ok(_) => Ok(load),
+            Err(error) => load.stop().await.and(Err(error.into())),
+        }
+    }
+}
+
+impl Load {
+    /// Waits for the transactions in progress. Returns the first error of any writer.
+    pub async fn stop(mut self) -> anyhow::Result<()> {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        let results = join_all(std::mem::take(&mut self.results)).await;
+        results.into_iter().try_for_each(|result| result?)
+    }
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+    }
+}
+
+struct Writer {
+    ledger: Ledger,
+    id: i32,
+    options: LoadOptions,
+    client: Client,
+    /// The update and the insert, or one statement that does both.
+    statements: Vec<Statement>,
+}
+
+impl Writer {
+    async fn connect(
+        ledger: &Ledger,
+        url: &str,
+        id: i32,
+        options: LoadOptions,
+    ) -> anyhow::Result<Self> {
+        let client = crate::connect(url).await?;
+        let texts = match options.is_interactive {
+            true => vec![UPDATE.to_owned(), INSERT.to_owned()],
+            false => vec![format!("WITH updated AS ({UPDATE}) {INSERT}")],
+        };
+        let statements = try_join_all(texts.iter().map(|text| client.prepare(text))).await?;
+        Ok(Self {
+            ledger: ledger.clone(),
+            id,
+            options,
+            client,
+            statements,
+        })
+    }
+
+    async fn run(self, is_stopping: Arc<AtomicBool>) -> anyhow::Result<()> {
+        let account_count = self.ledger.account_count;
+        let ranks = Zipf::new(f64::from(account_count), self.options.zipf_exponent)?;
+        let writer_count = self.ledger.commits.len() as f64;
+        let interval = self
+            .options
+            .rate
+            .map(|rate| Duration::from_secs_f64(writer_count / rate));
+        let mut due_at = Instant::now() + interval.unwrap_or_default().mul_f64(rand::random());
+        while !is_stopping.load(Ordering::Relaxed) {
+            // A transaction that is late because of the previous one counts its wait as latency.
+            let mut delay = Duration::ZERO;
+            if let Some(interval) = interval {
+                delay = due_at.elapsed();
+                if delay.is_zero() {
+                    sleep_until(due_at).await;
+                }
+                due_at += interval;
+            }
+            let rank = ranks.sample(&mut rand::rng()) as u64;
+            let account = (rank * RANK_MULTIPLIER % account_count as u64) as i32;
+            let result = self.commit_transaction(account, delay).await;
+            result.with_context(|| format!("writer {} cannot commit", self.id))?;
+        }
+        Ok(())
+    }
+
+    async fn commit_transaction(&self, account: i32, delay: Duration) -> anyhow::Result<()> {
+        let commits = &self.ledger.commits[self.id as usize];
+        let index = commits.lock().len();
+        let sequence = index as i64;
+        let amount = self.ledger.generate_amount(self.id, sequence);
+        let payload = self.ledger.generate_payload(self.id, sequence);
+        let values: [&(dyn ToSql + Sync); 5] = [&self.id, &sequence, &account, &amount, &payload];
+        let record_commit = || {
+            commits.lock().push(Commit {
+                account,
+                delay_microseconds: delay.as_micros().try_into().unwrap_or(u32::MAX),
+                sent_at: Timestamp::now().as_microsecond(),
+                acknowledged_at: i64::MAX,
+            })
+        };
+        if let [update, insert] = &self.statements[..] {
+            self.client.batch_execute("BEGIN").await?;
+            self.client.execute(update, &values).await?;
+            self.client.execute(insert, &values[..4]).await?;
+            record_commit();
+            self.client.batch_execute("COMMIT").await?;
+        } else {
+            record_commit();
+            self.client.execute(&self.statements[0], &values).await?;
+        }
+        commits.lock()[index].acknowledged_at = Timestamp::now().as_microsecond();
+        Ok(())
+    }
+}

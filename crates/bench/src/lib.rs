@@ -1,0 +1,137 @@
+//! `bunting bench`: measurements of the main job, with every answer checked.
+//!
+//! Each scenario starts its own cluster in a temporary directory, runs, and removes it. With
+//! `--peer`, it then runs the same way on stock PostgreSQL.
+
+pub mod ledger;
+mod report;
+mod scenarios;
+mod systems;
+mod usage;
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use bytesize::ByteSize;
+use local_cluster::ClusterOptions;
+use local_s3::FaultRule;
+use tokio_postgres::{Client, NoTls};
+
+pub use report::Report;
+use systems::{Peer, System};
+
+#[derive(clap::Args)]
+#[group(skip)]
+#[command(args_conflicts_with_subcommands = true)]
+pub struct Options {
+    #[command(subcommand)]
+    scenario: Option<Scenario>,
+    #[command(flatten)]
+    main_job: WithSetup<scenarios::main_job::Options>,
+}
+
+#[derive(clap::Subcommand)]
+enum Scenario {
+    /// Restore, scan and point reads with empty page node and compute caches
+    Cold(WithSetup<scenarios::cold::Options>),
+    /// Wake of a suspended branch, to the first query result
+    Wake(WithSetup<scenarios::wake::Options>),
+    /// pgbench's load and scripts
+    Pgbench(WithSetup<scenarios::pgbench::Options>),
+}
+
+#[derive(clap::Args)]
+#[group(skip)]
+struct WithSetup<T: clap::Args> {
+    #[command(flatten)]
+    scenario: T,
+    #[command(flatten)]
+    setup: Setup,
+}
+
+/// The systems to measure and their configuration.
+#[derive(clap::Args)]
+struct Setup {
+    /// Also measure stock PostgreSQL, in each of these configurations
+    #[arg(long = "peer", value_name = "KIND", num_args = 0..=1, value_delimiter = ',')]
+    #[arg(default_missing_value = "standbys")]
+    peers: Vec<Peer>,
+    /// Measure the peers only
+    #[arg(long, requires = "peers")]
+    only_peers: bool,
+    /// Where to create the temporary directory. Commit latency depends on this disk
+    #[arg(long, value_name = "DIR", default_value = "/var/tmp")]
+    directory: PathBuf,
+    /// PostgreSQL's shared buffers, the same for every system
+    #[arg(long, env = "BUNTING_SHARED_BUFFERS", default_value = "256MiB")]
+    shared_buffers: ByteSize,
+    /// NAME=VALUE for the postgresql.conf of every system; may be repeated
+    #[arg(long = "postgres-setting", value_name = "SETTING")]
+    #[arg(env = "BUNTING_POSTGRES_SETTINGS", value_delimiter = ';')]
+    postgres_settings: Vec<String>,
+    /// Kill this node of the cluster after the data is loaded, such as log-3; may be repeated
+    #[arg(long = "kill-node", value_name = "NAME")]
+    killed_nodes: Vec<String>,
+    #[command(flatten, next_help_heading = "Cluster")]
+    cluster: ClusterOptions,
+    #[command(
+        flatten,
+        next_help_heading = "Object store faults, after the data is loaded"
+    )]
+    faults: FaultRule,
+}
+
+pub async fn run(options: Options) -> anyhow::Result<Report> {
+    use scenarios::{cold, main_job, pgbench, wake};
+    match &options.scenario {
+        None => measure_systems(&options.main_job, main_job::run).await,
+        Some(Scenario::Cold(options)) => measure_systems(options, cold::run).await,
+        Some(Scenario::Wake(options)) => measure_systems(options, wake::run).await,
+        Some(Scenario::Pgbench(options)) => measure_systems(options, pgbench::run).await,
+    }
+}
+
+/// Runs a scenario on each system in turn, so that they never compete for the machine.
+async fn measure_systems<T: clap::Args>(
+    options: &WithSetup<T>,
+    run_scenario: impl AsyncFn(&System, &T) -> anyhow::Result<report::Figures>,
+) -> anyhow::Result<Report> {
+    let setup = &options.setup;
+    let bunting = (!setup.only_peers).then_some(None);
+    let mut report = Report::default();
+    for peer in bunting
+        .into_iter()
+        .chain(setup.peers.iter().copied().map(Some))
+    {
+        let name = peer.map_or("bunting", Peer::get_name);
+        let system = System::start(peer, setup).await?;
+        eprintln!("{name}: started in {}", system.get_directory().display());
+        let result = run_scenario(&system, &options.scenario).await;
+        if result.is_err() {
+            system.print_logs();
+        }
+        report.add_system(name, result.with_context(|| format!("measuring {name}"))?);
+    }
+    Ok(report)
+}
+
+async fn connect(url: &str) -> Result<Client, tokio_postgres::Error> {
+    let (client, connection) = tokio_postgres::connect(url, NoTls).await?;
+    tokio::spawn(connection);
+    Ok(client)
+}
+
+/// Runs `command` to its end, and returns its stdout.
+async fn run_program(command: &mut tokio::process::Command) -> anyhow::Result<String> {
+    let program = command.as_std().get_program().display().to_string();
+    let output = command.kill_on_drop(true).output().await;
+    let output = output.with_context(|| format!("cannot run {program}"))?;
+    let [stdout, stderr] =
+        [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+    anyhow::ensure!(
+        output.status.success(),
+        "{program}: {}\n{stdout}{stderr}",
+        output.status
+    );
+    Ok(stdout.into_owned())
+}

@@ -1,0 +1,115 @@
+//! A commit load, with restores to random instants while it runs.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use jiff::Timestamp;
+use tokio::time::sleep;
+
+use super::{LedgerOptions, OpenCopy, add_restore_figures};
+use crate::ledger::{Commit, Depth, choose_instant};
+use crate::report::Figures;
+use crate::systems::System;
+use crate::usage::{Usage, add_peak_memory};
+
+const WARM_UP_TIME: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub(crate) struct Options {
+    #[command(flatten)]
+    ledger: LedgerOptions,
+    /// Restores, started at even intervals during the load
+    #[arg(long = "restores", value_name = "N", default_value_t = 30)]
+    restore_count: u32,
+    /// The same for a peer, where each restore copies the database and replays its log
+    #[arg(long = "peer-restores", value_name = "N", default_value_t = 2)]
+    peer_restore_count: u32,
+    /// Start this many restores at once each time, on Bunting
+    #[arg(long = "burst", value_name = "N", default_value_t = 1)]
+    burst_size: u32,
+}
+
+pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Figures> {
+    let (restore_count, burst_size) = match system.is_peer() {
+        true => (options.peer_restore_count, 1),
+        false => (options.restore_count, options.burst_size),
+    };
+    let duration = options.ledger.duration;
+    let (source, ledger) = options.ledger.create_ledger(system).await?;
+    if restore_count > 0 {
+        system.enable_restores(&source).await?;
+    }
+    system.finish_loading(std::slice::from_ref(&source)).await?;
+    let clients = [crate::connect(&source.url).await?];
+    eprintln!(
+        "committing for {duration:?}, with {} restores",
+        restore_count * burst_size
+    );
+    let history_start = Timestamp::now();
+    let load = ledger
+        .start_load(&source.url, options.ledger.get_load_options())
+        .await?;
+    sleep(WARM_UP_TIME).await;
+
+    let measure_load = async {
+        let (before, start) = (Usage::sample(system, &clients).await?, Timestamp::now());
+        sleep(duration).await;
+        let (end, after) = (Timestamp::now(), Usage::sample(system, &clients).await?);
+        load.stop().await?;
+        anyhow::Ok((start, end, before, after))
+    };
+    let (source, ledger) = (&source, &ledger);
+    let run_burst = |index| async move {
+        sleep(duration * (2 * index + 1) / (2 * restore_count)).await;
+        let start = Timestamp::now();
+        let copies = try_join_all((0..burst_size).map(|_| {
+            let time = choose_instant(system.get_oldest_instant(history_start), start);
+            OpenCopy::restore(system, source, ledger, time)
+        }));
+        let (copies, end) = (copies.await?, Timestamp::now());
+        let mut restores = Vec::new();
+        for copy in copies {
+            restores.push(copy.check_and_delete(system, ledger, Depth::Sample).await?);
+        }
+        anyhow::Ok((restores, start..end))
+    };
+    let run_bursts = try_join_all((0..restore_count).map(run_burst));
+    let ((start, end, before, after), bursts) = tokio::try_join!(measure_load, run_bursts)?;
+
+    let mut figures = Figures::default();
+    let commits = ledger.find_commits(start, end);
+    figures.add(
+        "tps",
+        commits.len() as f64 / end.duration_since(start).as_secs_f64(),
+    );
+    figures.add_latencies("commit", commits.iter().map(get_latency).collect());
+    let (restores, periods): (Vec<_>, Vec<_>) = bursts.into_iter().unzip();
+    add_restore_figures(&mut figures, "restore", &restores.concat());
+    if burst_size > 1 {
+        let commits = periods
+            .iter()
+            .flat_map(|period| ledger.find_commits(period.start, period.end));
+        figures.add_latencies(
+            "commit_in_burst",
+            commits.map(|commit| get_latency(&commit)).collect(),
+        );
+    }
+    after.add_figures(&before, commits.len() as f64, "", &mut figures);
+    add_peak_memory(system, &mut figures);
+
+    eprintln!("checking every row");
+    if !system.is_peer() {
+        // The time of this restore shows how far the page service is behind.
+        let copy = OpenCopy::restore(system, source, ledger, end).await?;
+        let [.., time] = copy.check_and_delete(system, ledger, Depth::Full).await?;
+        figures.add("restore_of_end_ms", time.as_secs_f64() * 1e3);
+    }
+    ledger.check_and_reconcile(&clients[0]).await?;
+    Ok(figures)
+}
+
+fn get_latency(commit: &Commit) -> Duration {
+    let microseconds = (commit.acknowledged_at - commit.sent_at).unsigned_abs();
+    Duration::from_micros(microseconds + u64::from(commit.delay_microseconds))
+}

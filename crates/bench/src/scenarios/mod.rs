@@ -1,0 +1,117 @@
+//! What is measured, and the steps that scenarios share.
+
+pub(crate) mod cold;
+pub(crate) mod main_job;
+pub(crate) mod pgbench;
+pub(crate) mod wake;
+
+use std::time::{Duration, Instant};
+
+use clap::value_parser;
+use jiff::Timestamp;
+use tokio_postgres::Client;
+
+use crate::ledger::{Depth, Ledger, LoadOptions};
+use crate::systems::{Database, System};
+
+/// The size and the load of the ledger workload.
+#[derive(clap::Args)]
+pub(crate) struct LedgerOptions {
+    /// Rows in the accounts table, at 4 kB each
+    #[arg(long = "accounts", value_name = "N", default_value_t = 250_000, value_parser = value_parser!(i32).range(1..))]
+    account_count: i32,
+    /// Connections that commit
+    #[arg(long = "clients", value_name = "N", default_value_t = 96, value_parser = value_parser!(u16).range(1..))]
+    client_count: u16,
+    /// How long the load runs
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// Transactions per second; time spent behind this schedule counts as latency [default: unlimited]
+    #[arg(long, value_name = "TPS", value_parser = value_parser!(u32).range(1..))]
+    rate: Option<u32>,
+    /// The exponent of the accounts' Zipf distribution
+    #[arg(long, value_name = "S", default_value_t = 0.8)]
+    zipf_exponent: f64,
+}
+
+impl LedgerOptions {
+    fn get_load_options(&self) -> LoadOptions {
+        LoadOptions {
+            zipf_exponent: self.zipf_exponent,
+            rate: self.rate.map(f64::from),
+            is_interactive: false,
+        }
+    }
+
+    async fn create_ledger(&self, system: &System) -> anyhow::Result<(Database, Ledger)> {
+        let database = system.create_database("ledger").await?;
+        eprintln!("loading {} accounts", self.account_count);
+        let ledger = Ledger::create(&database.url, self.account_count, self.client_count.into());
+        let ledger = ledger.await?;
+        Ok((database, ledger))
+    }
+}
+
+/// A copy whose first query has been answered and checked.
+struct OpenCopy {
+    database: Database,
+    client: Client,
+    time: Timestamp,
+    /// From the restore request to its response, to the connection, and to the first result.
+    phase_ends: [Duration; 3],
+}
+
+impl OpenCopy {
+    async fn restore(
+        system: &System,
+        source: &Database,
+        ledger: &Ledger,
+        time: Timestamp,
+    ) -> anyhow::Result<Self> {
+        let started_at = Instant::now();
+        let database = system.restore(source, time).await?;
+        let response_time = started_at.elapsed();
+        let client = crate::connect(&database.url).await?;
+        let connection_time = started_at.elapsed();
+        ledger.check_first_query(&client, time).await?;
+        Ok(Self {
+            database,
+            client,
+            time,
+            phase_ends: [response_time, connection_time, started_at.elapsed()],
+        })
+    }
+
+    /// Returns `phase_ends`.
+    async fn check_and_delete(
+        self,
+        system: &System,
+        ledger: &Ledger,
+        depth: Depth,
+    ) -> anyhow::Result<[Duration; 3]> {
+        ledger.check_copy(&self.client, self.time, depth).await?;
+        drop(self.client);
+        system.delete_copy(self.database).await?;
+        Ok(self.phase_ends)
+    }
+}
+
+/// Adds the percentiles of the whole restores, and the mean of each phase.
+fn add_restore_figures(
+    figures: &mut crate::report::Figures,
+    name: &str,
+    restores: &[[Duration; 3]],
+) {
+    if restores.is_empty() {
+        return;
+    }
+    figures.add(format!("{name}_count"), restores.len() as f64);
+    figures.add_latencies(name, restores.iter().map(|ends| ends[2]).collect());
+    let mut previous_mean = 0.0;
+    for (index, phase) in ["request", "connect", "query"].into_iter().enumerate() {
+        let total: Duration = restores.iter().map(|ends| ends[index]).sum();
+        let mean = total.as_secs_f64() * 1e3 / restores.len() as f64;
+        figures.add(format!("{name}_mean_ms.{phase}"), mean - previous_mean);
+        previous_mean = mean;
+    }
+}

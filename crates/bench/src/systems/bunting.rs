@@ -1,0 +1,173 @@
+//! A local Bunting cluster, used through its command line.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use jiff::Timestamp;
+use local_cluster::{
+    ClusterOptions, Launcher, LocalCluster, PortBlock, ProcessId, Role, Signal, kill_processes,
+};
+use local_s3::FaultRule;
+use serde_json::Value;
+use tokio::process::Command;
+
+use super::Database;
+use crate::Setup;
+
+const STOP_TIMEOUT: Duration = Duration::from_secs(60);
+const LOG_TAIL_LINE_COUNT: usize = 10;
+
+pub(crate) struct Bunting {
+    launcher: Launcher,
+    cluster: LocalCluster,
+    faults: FaultRule,
+    killed_nodes: Vec<String>,
+    _ports: PortBlock,
+}
+
+impl Bunting {
+    pub async fn start(directory: &Path, setup: &Setup) -> anyhow::Result<Self> {
+        let ports = PortBlock::reserve()?;
+        let options = ClusterOptions {
+            base_port: setup.cluster.base_port.or(Some(ports.base_port)),
+            ..setup.cluster.clone()
+        };
+        let mut launcher = Launcher::from_current_process()?;
+        let mut set = |name: &str, value| launcher.environment.insert(name.to_owned(), value);
+        set(
+            "BUNTING_SHARED_BUFFERS",
+            setup.shared_buffers.as_u64().to_string(),
+        );
+        if !setup.postgres_settings.is_empty() {
+            set(
+                "BUNTING_POSTGRES_SETTINGS",
+                setup.postgres_settings.join(";"),
+            );
+        }
+        Ok(Self {
+            cluster: launcher.start_cluster(directory, &options).await?,
+            launcher,
+            faults: setup.faults.clone(),
+            killed_nodes: setup.killed_nodes.clone(),
+            _ports: ports,
+        })
+    }
+
+    pub async fn run(&self, arguments: &[&str]) -> anyhow::Result<Value> {
+        let mut command = Command::new(&self.launcher.binary);
+        command
+            .env_remove("BUNTING_API_URL")
+            .env_remove("BUNTING_API_TOKEN")
+            .env("BUNTING_DATA_DIR", self.cluster.get_directory());
+        let output = crate::run_program(command.arg("--json").args(arguments)).await;
+        Ok(serde_json::from_str(
+            &output.with_context(|| arguments.join(" "))?,
+        )?)
+    }
+
+    async fn create_branch(&self, arguments: &[&str]) -> anyhow::Result<Database> {
+        let branch = self.run(arguments).await?;
+        let get_field = |name: &str| {
+            let field = branch[name].as_str().map(str::to_owned);
+            field.with_context(|| format!("the branch object has no {name}"))
+        };
+        Ok(Database {
+            source: get_field("tenant")?,
+            name: get_field("branch")?,
+            url: get_field("url")?,
+        })
+    }
+
+    pub async fn create_tenant(&self, name: &str) -> anyhow::Result<Database> {
+        self.create_branch(&["tenant", "create", name]).await
+    }
+
+    pub async fn restore(
+        &self,
+        source: &Database,
+        name: &str,
+        time: Timestamp,
+    ) -> anyhow::Result<Database> {
+        let time = format!("{time:.6}");
+        self.create_branch(&["restore", &source.source, "--at", &time, "--name", name])
+            .await
+    }
+
+    pub async fn suspend_compute(&self, database: &Database) -> anyhow::Result<()> {
+        self.run(&["compute", "suspend", &database.source, &database.name])
+            .await
+            .map(drop)
+    }
+
+    pub fn get_retention(&self) -> Option<Duration> {
+        self.cluster.get_options().retention
+    }
+
+    pub async fn inject_faults(&self) -> anyhow::Result<()> {
+        for name in &self.killed_nodes {
+            self.cluster.get_node(name)?;
+            kill_processes(self.cluster.find_process(name).as_slice())?;
+        }
+        if self.faults != FaultRule::default() {
+            self.cluster
+                .connect_object_store_admin()?
+                .inject_faults(&self.faults)
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Restarts every compute host and page node on an empty disk.
+    pub async fn empty_caches(&self) -> anyhow::Result<()> {
+        let find_nodes = |role| {
+            self.cluster
+                .get_nodes()
+                .iter()
+                .filter(move |node| node.role == role)
+        };
+        let nodes: Vec<_> = find_nodes(Role::ComputeHost)
+            .chain(find_nodes(Role::PageNode))
+            .collect();
+        for node in &nodes {
+            if let Some(process) = self.cluster.find_process(&node.name) {
+                process.send_signal(Signal::TERM)?;
+                let has_exited = process.wait_for_exit(Instant::now() + STOP_TIMEOUT);
+                anyhow::ensure!(
+                    has_exited,
+                    "{} did not stop within {STOP_TIMEOUT:?}",
+                    node.name
+                );
+            }
+            std::fs::remove_dir_all(self.cluster.get_node_status(node).data_dir)?;
+        }
+        for node in nodes.iter().rev() {
+            self.launcher.start_node(&self.cluster, &node.name).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the number of requests that the local object store has received.
+    pub async fn count_object_requests(&self) -> anyhow::Result<u64> {
+        let statistics = self
+            .cluster
+            .connect_object_store_admin()?
+            .get_statistics()
+            .await?;
+        Ok(statistics.count_requests(None, None))
+    }
+
+    pub fn list_processes(&self) -> Vec<(String, ProcessId)> {
+        let names = self.cluster.get_nodes().iter().map(|node| &node.name);
+        names
+            .filter_map(|name| Some((name.clone(), self.cluster.find_process(name)?)))
+            .collect()
+    }
+
+    pub fn print_logs(&self) {
+        for node in self.cluster.get_nodes() {
+            let tail = self.cluster.read_log_tail(&node.name, LOG_TAIL_LINE_COUNT);
+            eprintln!("--- {} ---\n{tail}", node.name);
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! The systems under measurement, behind one interface.
+
+mod bunting;
+mod postgres;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::bail;
+use jiff::Timestamp;
+use local_cluster::{ProcessId, TemporaryDirectory, find_postgres_program};
+
+use crate::Setup;
+pub(crate) use bunting::Bunting;
+pub(crate) use postgres::Peer;
+use postgres::Postgres;
+
+pub(crate) struct System {
+    kind: Kind,
+    /// The directory of PostgreSQL's programs.
+    program_directory: PathBuf,
+    directory: TemporaryDirectory,
+}
+
+enum Kind {
+    Bunting(Box<Bunting>),
+    Postgres(Postgres),
+}
+
+/// A database, or a restored copy of one.
+pub(crate) struct Database {
+    /// The tenant, or the peer's primary.
+    pub source: String,
+    pub name: String,
+    pub url: String,
+}
+
+impl System {
+    pub async fn start(peer: Option<Peer>, setup: &Setup) -> anyhow::Result<Self> {
+        let program_directory = find_postgres_program(setup.cluster.pg_config.as_deref(), "")?;
+        let directory = TemporaryDirectory::create(&std::env::current_exe()?, &setup.directory)?;
+        let kind = match peer {
+            None => Kind::Bunting(
+                Bunting::start(&directory.get_cluster_path(), setup)
+                    .await?
+                    .into(),
+            ),
+            Some(peer) => Kind::Postgres(Postgres::new(
+                peer,
+                directory.get_path(),
+                &program_directory,
+                setup,
+            )?),
+        };
+        Ok(Self {
+            kind,
+            program_directory,
+            directory,
+        })
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        self.directory.get_path()
+    }
+
+    pub fn get_program(&self, name: &str) -> PathBuf {
+        self.program_directory.join(name)
+    }
+
+    pub fn is_peer(&self) -> bool {
+        matches!(self.kind, Kind::Postgres(_))
+    }
+
+    /// For the scenarios that have no counterpart on stock PostgreSQL.
+    pub fn get_bunting(&self) -> anyhow::Result<&Bunting> {
+        match &self.kind {
+            Kind::Bunting(bunting) => Ok(bunting),
+            Kind::Postgres(_) => bail!("this scenario does not run on a peer"),
+        }
+    }
+
+    pub async fn create_database(&self, name: &str) -> anyhow::Result<Database> {
+        match &self.kind {
+            Kind::Bunting(bunting) => bunting.create_tenant(name).await,
+            Kind::Postgres(postgres) => postgres.create_primary(name).await,
+        }
+    }
+
+    /// Ends the untimed preparation: Bunting gets its faults, and a peer a checkpoint.
+    pub async fn finish_loading(&self, databases: &[Database]) -> anyhow::Result<()> {
+        match &self.kind {
+            Kind::Bunting(bunting) => bunting.inject_faults().await,
+            Kind::Postgres(_) => {
+                for database in databases {
+                    let client = crate::connect(&database.url).await?;
+                    client.batch_execute("CHECKPOINT").await?;
+                }
+                Ok(())
+            }
+        }
+    }
+
+    /// Makes every instant from now on restorable. A peer needs a base backup for that.
+    pub async fn enable_restores(&self, database: &Database) -> anyhow::Result<()> {
+        match &self.kind {
+            Kind::Bunting(_) => Ok(()),
+            Kind::Postgres(postgres) => postgres.take_base_backup(database).await,
+        }
+    }
+
+    /// Returns the oldest instant since `start` that is safely inside the retention window.
+    pub fn get_oldest_instant(&self, start: Timestamp) -> Timestamp {
+        let retention = self.get_bunting().ok().and_then(Bunting::get_retention);
+        let margin =
+            |retention: Duration| Timestamp::now().checked_sub(retention.mul_f64(0.8)).ok();
+        retention
+            .and_then(margin)
+            .map_or(start, |oldest| oldest.max(start))
+    }
+
+    pub async fn restore(&self, source: &Database, time: Timestamp) -> anyhow::Result<Database> {
+        let name = format!("copy{:08x}", rand::random::<u32>());
+        match &self.kind {
+            Kind::Bunting(bunting) => bunting.restore(source, &name, time).await,
+            Kind::Postgres(postgres) => postgres.restore(source, &name, time).await,
+        }
+    }
+
+    pub async fn delete_copy(&self, copy: Database) -> anyhow::Result<()> {
+        match &self.kind {
+            Kind::Bunting(bunting) => bunting
+                .run(&["branch", "delete", &copy.source, &copy.name])
+                .await
+                .map(drop),
+            Kind::Postgres(postgres) => postgres.delete_server(&copy.name).await,
+        }
+    }
+
+    /// Returns each top-level process, with the name under which its CPU time is reported.
+    pub fn list_processes(&self) -> Vec<(String, ProcessId)> {
+        match &self.kind {
+            Kind::Bunting(bunting) => bunting.list_processes(),
+            Kind::Postgres(postgres) => postgres.list_processes(),
+        }
+    }
+
+    pub fn print_logs(&self) {
+        if let Kind::Bunting(bunting) = &self.kind {
+            bunting.print_logs();
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! CPU time by process, and the log that a database writes.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use local_cluster::{ProcessId, find_descendants};
+use tokio_postgres::Client;
+
+use crate::report::Figures;
+use crate::systems::System;
+
+/// The counters at one instant.
+pub(crate) struct Usage {
+    pub sampled_at: Instant,
+    cpu_times: BTreeMap<String, Duration>,
+    wal_position: i64,
+}
+
+impl Usage {
+    /// `clients` has one connection to each database under load.
+    pub async fn sample(system: &System, clients: &[Client]) -> anyhow::Result<Self> {
+        let mut wal_position = 0;
+        for client in clients {
+            let sql = "SELECT (pg_current_wal_insert_lsn() - '0/0')::bigint";
+            wal_position += client.query_one(sql, &[]).await?.get::<_, i64>(0);
+        }
+        let mut cpu_times = BTreeMap::<String, Duration>::new();
+        for (name, process) in system.list_processes() {
+            let (own_time, exited_children_time) = process.read_cpu_times().unwrap_or_default();
+            let descendants = find_descendants(&[process]).into_iter();
+            let times = descendants.filter_map(ProcessId::read_cpu_times);
+            let children_time = times.map(|(own, exited)| own + exited).sum::<Duration>();
+            let children_name = if name.starts_with("compute") {
+                "postgres"
+            } else {
+                &name
+            };
+            *cpu_times.entry(children_name.to_owned()).or_default() +=
+                children_time + exited_children_time;
+            *cpu_times.entry(name).or_default() += own_time;
+        }
+        let benchmark = ProcessId::find(std::process::id().try_into()?);
+        let (own_time, _) = benchmark
+            .and_then(ProcessId::read_cpu_times)
+            .unwrap_or_default();
+        cpu_times.insert("bench".to_owned(), own_time);
+        Ok(Self {
+            sampled_at: Instant::now(),
+            cpu_times,
+            wal_position,
+        })
+    }
+
+    /// Adds the throughput and the cost per transaction since `earlier`, with names after `prefix`.
+    pub fn add_figures(&self, earlier: &Self, count: f64, prefix: &str, figures: &mut Figures) {
+        let seconds = (self.sampled_at - earlier.sampled_at).as_secs_f64();
+        let log_bytes = (self.wal_position - earlier.wal_position) as f64;
+        figures.add(format!("{prefix}log_mb_per_s"), log_bytes / 1e6 / seconds);
+        figures.add(format!("{prefix}log_bytes_per_txn"), log_bytes / count);
+        let mut total_microseconds = 0.0;
+        for (name, time) in &self.cpu_times {
+            let earlier_time = earlier.cpu_times.get(name).copied().unwrap_or_default();
+            let microseconds = time.saturating_sub(earlier_time).as_secs_f64() * 1e6 / count;
+            total_microseconds += microseconds;
+            if microseconds >= 0.5 {
+                figures.add(format!("{prefix}cpu_us_per_txn.{name}"), microseconds);
+            }
+        }
+        figures.add(format!("{prefix}cpu_us_per_txn"), total_microseconds);
+    }
+}
+
+/// Adds the peak resident memory of the storage nodes.
+pub(crate) fn add_peak_memory(system: &System, figures: &mut Figures) {
+    for (name, process) in system.list_processes() {
+        if let Some(byte_count) = process.read_peak_memory_bytes()
+            && (name.starts_with("log-") || name.starts_with("page-"))
+        {
+            figures.add(format!("peak_memory_mb.{name}"), byte_count as f64 / 1e6);
+        }
+    }
+}
