@@ -17,7 +17,8 @@ use types::DiskId;
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 const READ_BYTES: u32 = 2 << 20;
-const READ_TIMEOUT: Duration = Duration::from_secs(3);
+/// Allows for one frame of the largest size.
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Driver {
     pub client: rpc::Client,

@@ -13,7 +13,7 @@ use tokio::io::AsyncWrite;
 const READ_BUFFER_BYTES: usize = 64 << 10;
 /// An output buffer that grew past this size is freed once it is empty.
 const IDLE_OUTPUT_BYTES_MAX: usize = 4 << 20;
-/// A stream that owes a reply for this long is closed, which frees its buffers.
+/// A stream that owes a reply and moves no bytes for this long is closed, which frees its buffers.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Link {
@@ -73,6 +73,7 @@ impl Connection {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                 byte_count => self.output.advance(byte_count),
             }
+            self.unresponsive_since = None;
         }
         ready!(Pin::new(&mut self.stream).poll_flush(context))?;
         if self.output.try_reclaim(IDLE_OUTPUT_BYTES_MAX) {

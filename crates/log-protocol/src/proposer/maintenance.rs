@@ -5,7 +5,7 @@ use super::{Completion, Goal, Phase, Proposer};
 use crate::{
     Now, Status, TermHistory,
     poll::Poll,
-    quorum::{has_all_added_members, has_majority, has_quorum},
+    quorum::{has_all_added_members, has_majority},
     replicator::{RETRY_DELAY, Replicator},
 };
 use std::time::Duration;
@@ -13,8 +13,6 @@ use types::{LogConfiguration, Term};
 
 /// How long another candidate has to finish its election before a controller starts one.
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(500);
-/// Without progress for this long, the holder of the tail may be down: query again.
-const RELAY_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Proposer {
     pub(super) fn check_query(&mut self, now: Now) {
@@ -50,9 +48,7 @@ impl Proposer {
 
     fn decide_tail(&mut self, best: &Status, history: TermHistory, now: Now) {
         if best.is_synchronized && best.last_log_term == self.highest_term {
-            let replicator = Replicator::start(history, best, &mut self.outbox);
-            self.enter_phase(Phase::Replicating(replicator));
-            return self.check_maintenance(true, now);
+            return self.start_replication(history, best, now);
         }
         let term = self.highest_term;
         self.unfinished_election
@@ -66,26 +62,23 @@ impl Proposer {
         }
     }
 
-    pub(super) fn check_maintenance(&mut self, has_progressed: bool, now: Now) {
+    pub(super) fn check_maintenance(&mut self) {
         let Phase::Replicating(replicator) = &mut self.phase else {
             return;
         };
         let completion = summarize_replicator(replicator);
         let is_committed = replicator.commit.lsn >= replicator.end.lsn;
         let is_complete = match self.goal {
-            Goal::ReachHead => true,
             Goal::SynchronizeMembers => {
                 is_membership_synchronized(replicator, &self.outbox.spec.configuration)
             }
-            _ => return,
+            _ => true,
         };
         if is_committed {
             replicator.send_commit(&mut self.outbox);
         }
         if is_complete && is_committed && !completion.holders.is_empty() {
             self.enter_phase(Phase::Completed(completion));
-        } else if has_progressed {
-            self.timer = Some(now.monotonic + RELAY_TIMEOUT);
         }
     }
 }
@@ -96,7 +89,7 @@ fn is_membership_synchronized(replicator: &Replicator, configuration: &LogConfig
     let has_log =
         |disk| replicator.check_peer(disk, |peer| peer.has_acknowledged(replicator.end.lsn));
     replicator.is_established
-        && has_quorum(configuration, has_log)
+        && replicator.is_tail_copied(configuration)
         && has_all_added_members(configuration, has_log)
         && has_majority(&configuration.members, |disk| {
             replicator.check_peer(disk, |peer| peer.has_no_prior_configuration_lease)

@@ -4,13 +4,17 @@ mod maintenance;
 mod writer;
 
 use crate::{
-    Answer, Command, LogPosition, Now, Output, Read, Rejection, Reply, Status,
+    Answer, Command, LogPosition, Now, Output, Read, Rejection, Reply, Status, TermHistory,
     output::Outbox,
     poll::Poll,
     replicator::{RETRY_DELAY, Replicator},
 };
 use std::{collections::VecDeque, time::Duration};
 use types::{CLOCK_SKEW_MAX, DiskId, Frame, LogConfiguration, LogSpec, Term};
+
+/// The timeout doubles each time it expires, so that even the largest frame is copied in the end.
+const TRANSFER_TIMEOUT_MIN: Duration = Duration::from_millis(500);
+const TRANSFER_TIMEOUT_MAX: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Goal {
@@ -78,6 +82,7 @@ pub struct Proposer {
     highest_term: Term,
     /// When to abandon the phase and poll again.
     timer: Option<Duration>,
+    transfer_timeout: Duration,
     /// Set once a writer's term is established.
     writer_start: Option<WriterStart>,
     /// A term whose election was unfinished at the last query, and when that was first seen.
@@ -95,6 +100,7 @@ impl Proposer {
             phase: Phase::BackingOff,
             highest_term: Term::ZERO,
             timer: None,
+            transfer_timeout: TRANSFER_TIMEOUT_MIN,
             writer_start: None,
             unfinished_election: None,
         };
@@ -135,8 +141,21 @@ impl Proposer {
             replicator.handle_timeout(now, &mut self.outbox);
         }
         if self.timer.take_if(|time| *time <= now.monotonic).is_some() {
-            self.restart_poll();
+            self.handle_phase_timeout(now);
         }
+    }
+
+    fn handle_phase_timeout(&mut self, now: Now) {
+        if let Phase::Replicating(replicator) = &self.phase {
+            let configuration = &self.outbox.spec.configuration;
+            if matches!(self.goal, Goal::Write { .. }) && replicator.is_tail_copied(configuration) {
+                // Only an earlier writer's lease is left to wait for.
+                self.timer = Some(now.monotonic + self.transfer_timeout);
+                return;
+            }
+            self.transfer_timeout = (self.transfer_timeout * 2).min(TRANSFER_TIMEOUT_MAX);
+        }
+        self.restart_poll();
     }
 
     /// Requests sent to this member before now may have been lost.
@@ -229,10 +248,7 @@ impl Proposer {
                 }
                 let has_progressed =
                     replicator.handle_answer(disk, &status, &answer, now, &mut self.outbox);
-                match self.goal {
-                    Goal::Write { .. } => self.check_writer(now),
-                    _ => self.check_maintenance(has_progressed, now),
-                }
+                self.check_replication(has_progressed, now);
             }
             Phase::Releasing(poll) => {
                 poll.record_answer(disk, status, answer);
@@ -253,11 +269,27 @@ impl Proposer {
             self.handle_preemption(now);
         } else if let Some((best, mut history)) = poll.find_best_log(configuration) {
             history.start_term(term, best.end);
-            let replicator = Replicator::start(history, &best, &mut self.outbox);
-            self.enter_phase(Phase::Replicating(replicator));
-            self.check_maintenance(true, now);
+            self.start_replication(history, &best, now);
         } else if !poll.refusals.is_empty() {
             self.timer.get_or_insert(now.monotonic + RETRY_DELAY);
+        }
+    }
+
+    fn start_replication(&mut self, history: TermHistory, best: &Status, now: Now) {
+        let replicator = Replicator::start(history, best, &mut self.outbox);
+        self.enter_phase(Phase::Replicating(replicator));
+        self.check_replication(true, now);
+    }
+
+    /// The only holder of the recovered tail can fail or be removed before the tail is copied, so
+    /// a proposer whose transfer makes no progress polls again.
+    fn check_replication(&mut self, has_progressed: bool, now: Now) {
+        if has_progressed && self.writer_start.is_none() {
+            self.timer = Some(now.monotonic + self.transfer_timeout);
+        }
+        match self.goal {
+            Goal::Write { .. } => self.check_writer(now),
+            _ => self.check_maintenance(),
         }
     }
 

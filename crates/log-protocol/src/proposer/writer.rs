@@ -101,6 +101,7 @@ impl Proposer {
                 end: writer.end,
             });
             writer.request_lease(now, &mut self.outbox);
+            self.timer = None;
         }
     }
 

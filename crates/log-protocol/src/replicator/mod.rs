@@ -127,6 +127,13 @@ impl Replicator {
         peers.any(|peer| peer.disk == disk && predicate(peer))
     }
 
+    /// Returns whether a quorum holds the whole log under this term.
+    pub fn is_tail_copied(&self, configuration: &LogConfiguration) -> bool {
+        has_quorum(configuration, |disk| {
+            self.check_peer(disk, |peer| peer.has_acknowledged(self.end.lsn))
+        })
+    }
+
     fn find_peer(&self, disk: DiskId) -> Option<usize> {
         self.peers.iter().position(|peer| peer.disk == disk)
     }

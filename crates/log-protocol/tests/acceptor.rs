@@ -1,0 +1,167 @@
+//! Acceptor rules about faults that the model checks and the simulation do not inject.
+
+use bytes::Bytes;
+use log_protocol::{
+    Acceptor, Answer, Command, Context, Goal, Now, Output, Proposer, Rejection, Reply, Request,
+};
+use std::time::Duration;
+use types::{
+    BranchId, BranchKey, DiskId, LogConfiguration, LogMember, LogPoint, LogSpec, Lsn, NodeAddress,
+    TenantId, Timestamp,
+};
+
+const DISK: DiskId = DiskId(7);
+const CONTEXT: Context = Context {
+    disk: DISK,
+    now: Now {
+        monotonic: Duration::ZERO,
+        wall: Timestamp::ZERO,
+    },
+    has_space: true,
+};
+
+fn build_spec() -> LogSpec {
+    let node = NodeAddress {
+        name: "log-1".into(),
+        address: "127.0.0.1:1".into(),
+    };
+    LogSpec {
+        key: BranchKey {
+            tenant: TenantId(1),
+            branch: BranchId(1),
+        },
+        start: LogPoint {
+            lsn: Lsn(16),
+            last_record_lsn: Lsn(8),
+            max_commit_time: Timestamp::ZERO,
+        },
+        configuration: LogConfiguration {
+            generation: 1,
+            members: vec![LogMember { node, disk: DISK }],
+            next_members: None,
+        },
+    }
+}
+
+fn take_request(writer: &mut Proposer) -> Option<Request> {
+    writer.take_output().map(|output| match output {
+        Output::Send(request) => request,
+        Output::Read(read) => panic!("unexpected {read:?}"),
+    })
+}
+
+fn exchange_messages(writer: &mut Proposer, acceptor: &mut Acceptor) {
+    while let Some(request) = take_request(writer) {
+        let reply = acceptor.handle_request(request, &CONTEXT).reply;
+        writer.handle_reply(DISK, reply, CONTEXT.now);
+    }
+}
+
+/// Returns a writer that has committed one frame, and its acceptor before the election, before the
+/// frame and after it.
+fn commit_one_frame() -> (Proposer, [Acceptor; 3]) {
+    let query = Request::new(&build_spec(), DISK, Command::Query);
+    let mut acceptor = Acceptor::create(&query, DISK).unwrap();
+    let mut writer = Proposer::start(
+        build_spec(),
+        Goal::Write {
+            writer_generation: 1,
+        },
+    );
+    let before_election = acceptor.clone();
+    exchange_messages(&mut writer, &mut acceptor);
+    let before_frame = acceptor.clone();
+    let end = writer.append_frame(Bytes::from_static(b"record"), Timestamp::ZERO);
+    exchange_messages(&mut writer, &mut acceptor);
+    assert_eq!(writer.get_commit(), end);
+    (writer, [before_election, before_frame, acceptor])
+}
+
+#[test]
+fn a_reconnecting_writer_exposes_a_rolled_back_disk() {
+    let (mut writer, copies) = commit_one_frame();
+    writer.handle_connect(DISK);
+    let request = take_request(&mut writer).unwrap();
+    let outcomes = copies.map(|mut copy| copy.handle_request(request.clone(), &CONTEXT));
+    assert_eq!(
+        outcomes.each_ref().map(|it| it.is_disk_rolled_back),
+        [true, true, false]
+    );
+    assert_eq!(outcomes[1].reply, Reply::WrongDisk);
+}
+
+#[test]
+fn a_node_with_another_disk_does_not_vote() {
+    let (_, [.., mut acceptor]) = commit_one_frame();
+    let mut candidate = Proposer::start(
+        build_spec(),
+        Goal::Write {
+            writer_generation: 2,
+        },
+    );
+    let vote = take_request(&mut candidate).unwrap();
+    let disk = DiskId(8);
+    assert_eq!(Acceptor::create(&vote, disk), Err(Reply::WrongDisk));
+    let outcome = acceptor.handle_request(vote, &Context { disk, ..CONTEXT });
+    assert_eq!(
+        (outcome.reply, outcome.records),
+        (Reply::WrongDisk, Vec::new())
+    );
+}
+
+#[test]
+fn a_full_disk_refuses_frames_but_learns_the_commit_position() {
+    let (mut writer, [.., mut acceptor]) = commit_one_frame();
+    writer.append_frame(Bytes::from_static(b"record"), Timestamp::ZERO);
+    let context = Context {
+        has_space: false,
+        ..CONTEXT
+    };
+    let reply = acceptor
+        .handle_request(take_request(&mut writer).unwrap(), &context)
+        .reply;
+    let Reply::Answered { status, answer, .. } = reply else {
+        panic!("unexpected {reply:?}");
+    };
+    assert_eq!(answer, Answer::Rejected(Rejection::DiskFull));
+    assert_eq!(
+        [Some(status.end), Some(status.commit)],
+        [writer.get_commit(); 2]
+    );
+}
+
+#[test]
+fn a_tombstone_outlasts_a_restart_and_a_delayed_copy() {
+    let (mut writer, [.., mut acceptor]) = commit_one_frame();
+    let delete = Request::new(&build_spec(), DISK, Command::Delete);
+    let mut state = acceptor.get_state().clone();
+    for record in acceptor.handle_request(delete, &CONTEXT).records {
+        state.apply_record(&record);
+    }
+    let mut acceptor = Acceptor::recover(state, Duration::ZERO);
+    writer.handle_connect(DISK);
+    let outcome = acceptor.handle_request(take_request(&mut writer).unwrap(), &CONTEXT);
+    assert_eq!(
+        (outcome.reply, outcome.records),
+        (Reply::Deleted, Vec::new())
+    );
+    assert_eq!(
+        acceptor.advance_archived(writer.get_commit().unwrap()),
+        None
+    );
+}
+
+#[test]
+fn an_idle_writer_has_no_timer() {
+    let (mut writer, [.., mut acceptor]) = commit_one_frame();
+    let monotonic = writer
+        .get_deadline()
+        .expect("the commit position is unannounced");
+    writer.handle_timeout(Now {
+        monotonic,
+        ..CONTEXT.now
+    });
+    exchange_messages(&mut writer, &mut acceptor);
+    assert_eq!(Some(acceptor.get_state().commit), writer.get_commit());
+    assert_eq!(writer.get_deadline(), None);
+}
