@@ -289,3 +289,38 @@ async fn wait_for_witnesses(
         pending_count -= usize::from(!matches!(attempt, Attempt::RetryAnswered));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn restart(history: &StartHistory, recovered_sector: u64) -> StartHistory {
+        let mut history = history.clone();
+        history.add_start(recovered_sector);
+        history
+    }
+
+    #[test]
+    fn old_copy_is_detected_even_after_it_overtakes_the_stamp() {
+        let first = restart(&StartHistory::default(), 0);
+        let stamp = first.build_stamp(80).unwrap();
+        assert!(restart(&first, 80).contains(stamp, 80));
+        assert!(!restart(&first, 72).contains(stamp, 72));
+        assert!(!restart(&restart(&first, 72), 800).contains(stamp, 800));
+    }
+
+    #[test]
+    fn start_of_another_copy_is_detected() {
+        let first = restart(&StartHistory::default(), 0);
+        let stamp = restart(&first, 80).build_stamp(88).unwrap();
+        assert!(!first.contains(stamp, 800));
+        assert!(!restart(&first, 80).contains(stamp, 800));
+    }
+
+    #[test]
+    fn stamp_older_than_the_history_is_accepted() {
+        let first = restart(&StartHistory::default(), 0);
+        let latest = (0..2 * STARTS_MAX).fold(first.clone(), |history, _| restart(&history, 80));
+        assert!(latest.contains(first.build_stamp(80).unwrap(), 80));
+    }
+}

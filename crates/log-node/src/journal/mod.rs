@@ -9,6 +9,8 @@ mod scan;
 mod sector;
 mod segments;
 mod tail;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 pub use control::{Control, ControlFile};

@@ -1,0 +1,204 @@
+//! Disks that come back empty, damaged or old, and restarts that must keep their identity.
+
+use crate::{
+    harness::{LogCluster, START_LSN, copy_directory},
+    workload::TestLog,
+};
+use log_node::{Failure, LogService};
+use log_protocol::{Command, Reply};
+use log_reader::ReadCommitted;
+use std::{fs, os::unix::fs::FileExt, path::PathBuf, time::Duration};
+use tokio::time::{sleep, timeout};
+use types::{LogSpec, Term};
+
+/// Several times the interval at which a node reports to its witnesses.
+const WITNESS_DELAY: Duration = Duration::from_secs(3);
+
+async fn start_with_log() -> (LogCluster, TestLog) {
+    let cluster = LogCluster::start(|settings| {
+        (settings.cache_bytes, settings.archive_interval) = (0, Duration::from_secs(3600));
+    })
+    .await;
+    let mut log = TestLog::start(&cluster, 0).await;
+    log.commit_frames(20, 8000).await;
+    (cluster.wait_for_status(0, &log.spec, |status| status.commit.lsn == log.end_lsn)).await;
+    (cluster, log)
+}
+
+fn get_first_segment(cluster: &LogCluster) -> PathBuf {
+    cluster.get_journal_directory(0).join(format!("{:016x}", 0))
+}
+
+/// Flips one bit of the frame that starts the log, in node 0's journal.
+fn damage_first_frame(cluster: &LogCluster, log: &TestLog) {
+    let (path, wal) = (
+        get_first_segment(cluster),
+        log.build_wal(START_LSN..START_LSN + 16),
+    );
+    let content = fs::read(&path).unwrap();
+    let offset = content
+        .windows(16)
+        .position(|window| window == wal)
+        .unwrap();
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(&[content[offset] ^ 1], offset as u64)
+        .unwrap();
+    file.sync_all().unwrap();
+}
+
+async fn assert_not_a_member(cluster: &LogCluster, spec: &LogSpec) {
+    assert_ne!(cluster.nodes[0].disk, spec.configuration.members[0].disk);
+    let vote = Command::Vote {
+        term: Term(u64::MAX),
+    };
+    let reply = match cluster.call_acceptor(0, spec, vote.clone()).await {
+        Err(_) => cluster.call_acceptor(0, spec, vote).await,
+        reply => reply,
+    };
+    assert_eq!(reply, Ok(Reply::WrongDisk));
+}
+
+/// Leaves node 0 stopped, with a disk that lacks its latest acknowledgements.
+async fn roll_back_disk() -> (LogCluster, TestLog) {
+    let (mut cluster, mut log) = start_with_log().await;
+    let journal_directory = cluster.get_journal_directory(0);
+    let copy = journal_directory.with_extension("copy");
+    copy_directory(&journal_directory, &copy);
+    log.commit_frames(5, 800).await;
+    (cluster.wait_for_status(0, &log.spec, |status| status.end.lsn == log.end_lsn)).await;
+    log.close_writer().await;
+    sleep(WITNESS_DELAY).await;
+    cluster.stop_node(0).await;
+    copy_directory(&copy, &journal_directory);
+    (cluster, log)
+}
+
+async fn assert_rollback_is_detected(mut cluster: LogCluster, log: TestLog, witness: &str) {
+    cluster.start_node(0).await;
+    let query = timeout(WITNESS_DELAY, cluster.get_status(0, &log.spec));
+    assert!(query.await.is_err(), "the old copy must not answer");
+    let failure = cluster.wait_for_failure(0).await;
+    assert!(
+        matches!(&failure, Failure::DiskInvalid(reason) if reason.contains(witness)),
+        "{failure}"
+    );
+    cluster.start_node(0).await;
+    assert_not_a_member(&cluster, &log.spec).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn empty_disk_is_not_a_member() {
+    let (mut cluster, log) = start_with_log().await;
+    cluster.stop_node(0).await;
+    fs::remove_dir_all(&cluster.nodes[0].settings.data_directory).unwrap();
+    cluster.start_node(0).await;
+    assert_not_a_member(&cluster, &log.spec).await;
+    log.check_log(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn damaged_disk_is_not_a_member_after_a_restart() {
+    let (mut cluster, log) = start_with_log().await;
+    cluster.stop_node(0).await;
+    damage_first_frame(&cluster, &log);
+    cluster.start_node(0).await;
+    assert_not_a_member(&cluster, &log.spec).await;
+    assert!(
+        cluster
+            .get_journal_directory(0)
+            .with_extension("retired")
+            .exists()
+    );
+    log.check_log(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn damage_that_a_read_finds_is_not_served_and_ends_the_identity() {
+    let (mut cluster, log) = start_with_log().await;
+    damage_first_frame(&cluster, &log);
+    let request = ReadCommitted {
+        key: log.spec.key,
+        start_lsn: START_LSN,
+    };
+    assert!(
+        cluster
+            .client
+            .call(&cluster.nodes[0].address, &request)
+            .await
+            .is_err()
+    );
+    assert!(matches!(
+        cluster.wait_for_failure(0).await,
+        Failure::DiskInvalid(_)
+    ));
+    cluster.start_node(0).await;
+    assert_not_a_member(&cluster, &log.spec).await;
+    log.check_log(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn one_peer_detects_an_old_copy_while_the_other_and_the_store_are_down() {
+    let (mut cluster, log) = roll_back_disk().await;
+    cluster.stop_node(1).await;
+    cluster.start_outage(None).await;
+    let witness = cluster.nodes[2].address.clone();
+    assert_rollback_is_detected(cluster, log, &witness).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn store_detects_an_old_copy_after_all_nodes_have_restarted() {
+    let (mut cluster, log) = roll_back_disk().await;
+    cluster.stop_node(1).await;
+    cluster.restart_node(2).await;
+    assert_rollback_is_detected(cluster, log, "the object store").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn restart_rejoins_while_another_node_and_the_store_are_down() {
+    let (mut cluster, mut log) = start_with_log().await;
+    cluster.stop_node(1).await;
+    cluster.start_outage(None).await;
+    cluster.restart_node(0).await;
+    log.commit_frames(5, 800).await;
+    log.elect_writer().await;
+    log.check_log(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn failed_write_is_fatal_and_never_acknowledged() {
+    let (mut cluster, mut log) = start_with_log().await;
+    log.abandon_writer();
+    cluster.restart_node(0).await;
+    // The new service has not opened the segment for writing yet.
+    let segment = get_first_segment(&cluster);
+    fs::remove_file(&segment).unwrap();
+    std::os::unix::fs::symlink("/dev/full", &segment).unwrap();
+    for _ in 0..2 {
+        let vote = Command::Vote {
+            term: Term(u64::MAX),
+        };
+        assert!(cluster.call_acceptor(0, &log.spec, vote).await.is_err());
+    }
+    let failure = cluster.wait_for_failure(0).await;
+    assert!(
+        matches!(&failure, Failure::Fatal(reason) if reason.contains("journal write")),
+        "{failure}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn disk_of_another_node_is_refused_and_kept() {
+    let (mut cluster, _log) = start_with_log().await;
+    let disk = cluster.nodes[0].disk;
+    cluster.stop_node(0).await;
+    let mut settings = cluster.nodes[0].settings.clone();
+    settings.node_name = "log-9".into();
+    let result = LogService::start(settings, cluster.client.clone(), cluster.objects.clone()).await;
+    let message = result.err().unwrap().to_string();
+    assert!(
+        message.contains("belongs to node log-0, not to log-9"),
+        "{message}"
+    );
+    cluster.start_node(0).await;
+    assert_eq!(cluster.nodes[0].disk, disk);
+}

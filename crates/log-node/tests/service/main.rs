@@ -1,0 +1,7 @@
+//! Log services in this process, with real sockets, disks, writers and readers.
+
+mod archive;
+mod harness;
+mod identity;
+mod reclaim;
+mod workload;
