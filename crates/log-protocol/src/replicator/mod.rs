@@ -41,6 +41,8 @@ pub(crate) struct Peer {
     pub commit_lsn: Lsn,
     next_lsn: Lsn,
     sent_commit_lsn: Lsn,
+    /// Set by a refusal. Until its log grows again, it gets one batch at a time.
+    is_probing: bool,
     is_reading: bool,
     failed_source: Option<DiskId>,
     /// While streaming, when to ask for its status again.
@@ -61,6 +63,7 @@ impl Peer {
             commit_lsn: Lsn::ZERO,
             next_lsn: Lsn::ZERO,
             sent_commit_lsn: Lsn::ZERO,
+            is_probing: false,
             is_reading: false,
             failed_source: None,
             timer: None,
@@ -208,6 +211,7 @@ impl Replicator {
         if has_grown {
             peer.acknowledged = Some(status.end);
             peer.next_lsn = peer.next_lsn.max(status.end.lsn);
+            peer.is_probing = false;
             peer.is_clock_skewed = false;
         }
         peer.commit_lsn = peer.commit_lsn.max(status.commit.lsn);
@@ -254,6 +258,7 @@ impl Replicator {
 
     fn back_off(&mut self, index: usize, now: Now) {
         self.peers[index].phase = PeerPhase::BackingOff;
+        self.peers[index].is_probing = true;
         self.peers[index].timer = Some(now.monotonic + RETRY_DELAY);
     }
 

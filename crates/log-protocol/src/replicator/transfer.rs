@@ -30,9 +30,10 @@ impl Replicator {
     fn send_next_batch(&mut self, index: usize, outbox: &mut Outbox) -> bool {
         let peer = &self.peers[index];
         let next_lsn = peer.next_lsn;
+        let window_bytes = if peer.is_probing { 1 } else { WINDOW_BYTES };
         if peer.phase != PeerPhase::Streaming
             || next_lsn >= self.end.lsn
-            || next_lsn.bytes_since(peer.get_acknowledged_lsn()) >= WINDOW_BYTES
+            || next_lsn.bytes_since(peer.get_acknowledged_lsn()) >= window_bytes
         {
             return false;
         }
