@@ -1,0 +1,205 @@
+//! One task encodes frozen memtables as staged runs, and another uploads and publishes them.
+//! Staged runs are readable and go to disk when uploads fall behind, so ingest continues in an
+//! object-store outage.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::{Branch, BranchCore, FrozenMemtable, RETRY_DELAY, StagedRun, State};
+use crate::compaction::{Input, Retention, Rewrite, RunKind};
+use crate::memtable::Memtable;
+use crate::run::{Run, StagedObjects};
+use crate::{Error, Result};
+
+/// Further runs wait, unless the upload is stalled, in which case they are spilled.
+const STAGED_RUNS_MAX: usize = 8;
+const UPLOAD_STALL_DURATION: Duration = Duration::from_secs(3);
+const PARALLEL_UPLOADS_MAX: usize = 8;
+
+impl Branch {
+    /// Returns once published runs hold all that was appended. Waits through an outage.
+    pub async fn flush(&self) -> Result<()> {
+        self.core.flush().await
+    }
+}
+
+impl State {
+    fn is_upload_stalled(&self) -> bool {
+        (self.upload_start).is_some_and(|start| start.elapsed() >= UPLOAD_STALL_DURATION)
+    }
+}
+
+impl BranchCore {
+    pub(super) async fn flush(self: &Arc<Self>) -> Result<()> {
+        self.load().await?;
+        let lsn = self.state.lock().ingested.lsn;
+        self.freeze_memtable();
+        self.wait_until(|state| state.manifest.durable.lsn >= lsn)
+            .await
+    }
+
+    pub(super) fn start_encoding(self: &Arc<Self>, state: &mut State) {
+        if !std::mem::replace(&mut state.is_encoding, true) {
+            self.spawn(self.clone().encode_memtables());
+        }
+    }
+
+    async fn encode_memtables(self: Arc<Self>) {
+        let peek_frozen = |state: &mut State| {
+            state.is_encoding = !state.frozen.is_empty();
+            state.frozen.front().cloned()
+        };
+        while let Some(frozen) = self.update_state(peek_frozen) {
+            while !self.can_stage(&self.state.lock()) {
+                let changed = self.wait_until(|state| self.can_stage(state));
+                let _ = tokio::time::timeout(RETRY_DELAY, changed).await;
+            }
+            let run = match &frozen.memtable {
+                Some(memtable) => self.encode_memtable(memtable, &frozen).await.map(Some),
+                None => Ok(None),
+            };
+            match run {
+                Ok(run) => self.update_state(|state| {
+                    state.frozen.pop_front();
+                    let end = frozen.end.clone();
+                    state.staged.push_back(StagedRun { run, end });
+                    if state.upload_start.is_none() {
+                        state.upload_start = Some(Instant::now());
+                        self.spawn(self.clone().upload_staged_runs());
+                    }
+                }),
+                Err(error) => {
+                    tracing::warn!(branch = %self.key, %error, "cannot stage a layer");
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+            }
+            // Freeing a large memtable takes tens of milliseconds.
+            tokio::task::spawn_blocking(move || drop(frozen));
+        }
+    }
+
+    /// The backpressure that bounds the depth of a view and the size of the spill files. Depth is
+    /// not enforced while compaction cannot make progress, because ingest matters more.
+    fn can_stage(&self, state: &State) -> bool {
+        if state.is_upload_stalled() {
+            return self.store.spill_usage.get_byte_count()
+                < self.store.options.layer_spill_size.as_u64();
+        }
+        let depth = state.manifest.current.history.len() + state.staged.len();
+        let is_compacting = state.job_errors.is_empty()
+            && (state.running_job_count > 0 || !state.staged.is_empty());
+        state.staged.len() < STAGED_RUNS_MAX
+            && (depth < self.get_geometry().history_runs_max || !is_compacting)
+    }
+
+    async fn encode_memtable(
+        self: &Arc<Self>,
+        memtable: &Arc<Memtable>,
+        frozen: &FrozenMemtable,
+    ) -> Result<(Arc<Run>, Arc<StagedObjects>)> {
+        let tombstones = memtable.get_tombstones().as_slice().to_vec();
+        let memtable = memtable.clone();
+        let input = tokio::task::spawn_blocking(move || Input::Memtable {
+            key_groups: memtable.partition_keys(),
+            memtable,
+        });
+        let base_view = tokio::time::timeout(RETRY_DELAY, self.build_internal_view(frozen.floor));
+        let base_view = base_view
+            .await
+            .map_err(|error| Error::Unavailable(error.to_string()));
+        let rewrite = Rewrite {
+            kind: RunKind::Flush,
+            input: input.await?,
+            lsns: frozen.get_lsns(),
+            retention: Retention::All,
+            tombstones,
+            base_view: base_view.flatten(),
+        };
+        let mut output = rewrite.start(self, self.generate_run_id());
+        let mut staged = StagedObjects::default();
+        while let Some(object) = output.next_object().await? {
+            let store = self.store.clone();
+            let used_bytes = store.staged_memory_usage.get_byte_count() + object.len() as u64;
+            if used_bytes <= store.get_staged_memory_budget()
+                && !self.state.lock().is_upload_stalled()
+            {
+                staged.push_in_memory(object, store.staged_memory_usage.create_reservation());
+            } else {
+                let spill = move || {
+                    let reservation = store.spill_usage.create_reservation();
+                    (staged.push_spilled(&object, &store.directory, reservation)).map(|()| staged)
+                };
+                staged = tokio::task::spawn_blocking(spill).await??;
+            }
+        }
+        Ok((Arc::new(output.into_run()), Arc::new(staged)))
+    }
+
+    /// Publishes the staged runs in order, several with each manifest write.
+    async fn upload_staged_runs(self: Arc<Self>) {
+        let peek_staged = |state: &mut State| {
+            let runs: Vec<_> = state.staged.iter().take(STAGED_RUNS_MAX).cloned().collect();
+            state.upload_start = (!runs.is_empty()).then(Instant::now);
+            Some(runs).filter(|runs| !runs.is_empty())
+        };
+        while let Some(staged_runs) = self.update_state(peek_staged) {
+            if let Err(error) = self.publish_staged_runs(&staged_runs).await {
+                // The log still holds these versions, so the next handle ingests them again.
+                tracing::warn!(branch = %self.key, %error, "closing the branch after a failed flush");
+                return self.cancellation.cancel();
+            }
+        }
+    }
+
+    async fn publish_staged_runs(self: &Arc<Self>, staged_runs: &[StagedRun]) -> Result<()> {
+        let mut uploads = Vec::new();
+        for (run, objects) in staged_runs.iter().filter_map(|staged| staged.run.as_ref()) {
+            for index in 0..run.layout.get_object_count() {
+                uploads.push(self.upload_staged_object(run.clone(), objects.clone(), index));
+            }
+        }
+        let uploads = stream::iter(uploads)
+            .buffer_unordered(PARALLEL_UPLOADS_MAX)
+            .boxed();
+        uploads.try_collect::<()>().await?;
+        self.publish(|manifest| {
+            for staged in staged_runs {
+                manifest.add_flushed(staged.run.as_ref().map(|(run, _)| run), &staged.end);
+            }
+            true
+        })
+        .await?;
+        Ok(())
+    }
+
+    /// Retries until the object store has the object. Fails only if the local copy is damaged.
+    async fn upload_staged_object(
+        &self,
+        run: Arc<Run>,
+        objects: Arc<StagedObjects>,
+        index: u64,
+    ) -> Result<()> {
+        let bytes = tokio::task::spawn_blocking(move || objects.read_object(index)).await??;
+        let (cache, key) = (
+            self.store.cache.clone(),
+            run.id.get_object_key(self.key, index),
+        );
+        let cached_bytes = bytes.clone();
+        let offset = index * u64::from(run.layout.object_bytes);
+        let caching =
+            tokio::task::spawn_blocking(move || cache.insert_chunks(&run, offset, &cached_bytes));
+        while let Err(error) = self
+            .store
+            .cache
+            .objects
+            .put_immutable(&key, bytes.clone())
+            .await
+        {
+            tracing::warn!(%error, "cannot upload a layer");
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+        Ok(caching.await?)
+    }
+}

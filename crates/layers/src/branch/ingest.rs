@@ -1,0 +1,203 @@
+//! Appends, backpressure, and images of the keys that change often within one memtable.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use types::Lsn;
+
+use super::{Branch, BranchCore, FrozenMemtable};
+use crate::chain::{LsnRange, Position};
+use crate::memtable::Memtable;
+use crate::run::Access;
+use crate::{Batch, Checkpoint, Error, Result, VersionKind};
+
+const FROZEN_MEMTABLES_MAX: usize = 3;
+const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Bounds how long a view keeps flushed memtables alive while the object store does not answer.
+const IMAGE_TIMEOUT: Duration = Duration::from_secs(1);
+const BATCH_BYTES_MAX: usize = 1 << 30;
+
+impl Branch {
+    /// Adds `batch` atomically, and advances the ingested LSN to `end_lsn`. Waits for memory.
+    ///
+    /// Every LSN in `batch` must be above the ingested LSN and at most `end_lsn`. `state` is
+    /// returned with `end_lsn` when ingest resumes there. It is stored with each run, so keep it small.
+    pub async fn append(&self, batch: &Batch, end_lsn: Lsn, state: Bytes) -> Result<()> {
+        let core = &self.core;
+        core.load().await?;
+        core.wait_for_memory().await?;
+        let append_guard = core.append_lock.lock();
+        let floor = core.validate_batch(batch, end_lsn)?;
+        let memtable = (!batch.is_empty()).then(|| core.get_active_memtable());
+        if let Some(memtable) = &memtable {
+            memtable.insert(batch);
+        }
+        core.update_state(|branch| {
+            if end_lsn > floor {
+                let state = Some(state);
+                branch.ingested = Checkpoint {
+                    lsn: end_lsn,
+                    state,
+                };
+                branch.has_partial_append = false;
+            }
+        });
+        drop(append_guard);
+        metrics::counter!("bunting_page_layer_log_bytes_total")
+            .increment(end_lsn.bytes_since(floor));
+        match memtable {
+            Some(memtable) if core.is_full(&memtable) => core.freeze_memtable(),
+            Some(memtable) if memtable.has_image_requests() => core.start_imaging(),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Adds part of a change that is too large for one batch. It is neither visible nor durable
+    /// until the next [`Self::append`], whose `end_lsn` must cover it. Values beyond one memtable
+    /// go to disk. Only images are accepted, so repeating a part is harmless.
+    pub async fn append_partial(&self, batch: &Batch) -> Result<()> {
+        let core = &self.core;
+        if (batch.entries.iter()).any(|entry| entry.kind != VersionKind::Image) {
+            return Err(Error::Invalid(
+                "a partial append accepts only images".into(),
+            ));
+        }
+        core.load().await?;
+        core.wait_for_memory().await?;
+        let _append_guard = core.append_lock.lock();
+        core.validate_batch(batch, Lsn::MAX)?;
+        core.freeze_memtable_locked();
+        core.update_state(|state| state.has_partial_append = true);
+        let memtable = core.get_active_memtable();
+        if core.is_full(&memtable) {
+            memtable.insert_spilled(batch, &core.store.directory)?;
+        } else {
+            memtable.insert(batch);
+        }
+        Ok(())
+    }
+}
+
+impl BranchCore {
+    pub fn get_active_bytes(&self) -> u64 {
+        let active = self.state.lock().active.clone();
+        active.map_or(0, |memtable| memtable.get_byte_count())
+    }
+
+    /// Starts a flush of everything up to the ingested LSN.
+    pub fn freeze_memtable(self: &Arc<Self>) {
+        let _append_guard = self.append_lock.lock();
+        self.freeze_memtable_locked();
+    }
+
+    fn freeze_memtable_locked(self: &Arc<Self>) {
+        self.update_state(|state| {
+            if !state.has_partial_append && state.active_floor < state.ingested.lsn {
+                state.frozen.push_back(FrozenMemtable {
+                    memtable: state.active.take(),
+                    floor: std::mem::replace(&mut state.active_floor, state.ingested.lsn),
+                    end: state.ingested.clone(),
+                });
+                self.start_encoding(state);
+            }
+        });
+    }
+
+    fn is_full(&self, memtable: &Memtable) -> bool {
+        memtable.get_byte_count() >= self.store.options.memtable_size.as_u64()
+    }
+
+    fn get_active_memtable(&self) -> Arc<Memtable> {
+        let create_memtable = || {
+            let reservation = self.store.memtable_usage.create_reservation();
+            Arc::new(Memtable::new(reservation, *self.get_geometry()))
+        };
+        self.state
+            .lock()
+            .active
+            .get_or_insert_with(create_memtable)
+            .clone()
+    }
+
+    /// Returns the ingested LSN.
+    fn validate_batch(&self, batch: &Batch, end_lsn: Lsn) -> Result<Lsn> {
+        self.check_open()?;
+        let (branch, ingested_lsn) = (self.key, self.state.lock().ingested.lsn);
+        let lsns = LsnRange::new(ingested_lsn, end_lsn);
+        let byte_count = batch.get_byte_count();
+        let reason = if end_lsn < ingested_lsn {
+            format!("end_lsn {end_lsn} is below the ingested LSN {ingested_lsn}")
+        } else if let Some(lsn) = batch.iter_lsns().find(|&lsn| !lsns.contains(lsn)) {
+            format!("LSN {lsn} is outside ({ingested_lsn}, {end_lsn}]")
+        } else if byte_count > BATCH_BYTES_MAX {
+            format!("the batch has {byte_count} bytes, and the limit is {BATCH_BYTES_MAX}")
+        } else {
+            return Ok(ingested_lsn);
+        };
+        Err(Error::Invalid(format!(
+            "cannot append to branch {branch}: {reason}"
+        )))
+    }
+
+    async fn wait_for_memory(&self) -> Result<()> {
+        self.wait_until(|state| state.frozen.len() < FROZEN_MEMTABLES_MAX)
+            .await?;
+        // A partial append cannot be flushed, so it must be allowed to finish.
+        while self.store.memtable_usage.get_byte_count() > self.store.get_memtable_budget()
+            && !self.state.lock().has_partial_append
+        {
+            self.check_open()?;
+            self.store.freeze_largest_memtables();
+            metrics::counter!("bunting_page_memtable_stalls_total").increment(1);
+            tokio::time::sleep(MEMORY_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    fn start_imaging(self: &Arc<Self>) {
+        if !std::mem::replace(&mut self.state.lock().is_imaging, true) {
+            self.spawn(self.clone().write_requested_images());
+        }
+    }
+
+    /// Bounds the chains of the active memtable. Whatever this skips, the flush does.
+    async fn write_requested_images(self: Arc<Self>) {
+        while let Some((floor, requests)) = self.take_image_requests() {
+            for (key, lsn) in requests {
+                let read = async {
+                    let view = self.build_internal_view(lsn).await?;
+                    view.read(&[key], Access::Background).await?.remove(0)
+                };
+                let value = tokio::time::timeout(IMAGE_TIMEOUT, read).await;
+                let memtable = {
+                    let state = self.state.lock();
+                    state.active.clone().filter(|_| state.active_floor == floor)
+                };
+                match (memtable, value) {
+                    (None, _) => break,
+                    (Some(memtable), Ok(Ok(Some(value)))) => {
+                        memtable.insert_image((key, lsn), &value)
+                    }
+                    (Some(_), _) => {}
+                }
+                tokio::task::coop::consume_budget().await;
+            }
+        }
+    }
+
+    /// Returns the floor of the active memtable and its requests, or else ends the imaging task.
+    /// Under the append lock, every request is at or below the ingested LSN.
+    fn take_image_requests(&self) -> Option<(Lsn, Vec<Position>)> {
+        let _append_guard = self.append_lock.lock();
+        let mut state = self.state.lock();
+        let requests = state
+            .active
+            .as_ref()
+            .map(|memtable| memtable.take_image_requests());
+        let requests = requests.filter(|requests| !requests.is_empty());
+        state.is_imaging = requests.is_some();
+        requests.map(|requests| (state.active_floor, requests))
+    }
+}

@@ -1,0 +1,271 @@
+//! Loading and replacing the manifest: takeover, fencing and shard splits.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use object_client::{CasOutcome, Version};
+use types::ShardId;
+
+use super::{BranchCore, RETRY_DELAY};
+use crate::manifest::{
+    Epoch, MANIFEST_FORMAT, Manifest, SEGMENT_FORMAT, Segment, SegmentReference, get_manifest_key,
+    get_segment_key,
+};
+use crate::run::{Access, Generation};
+use crate::{Error, Result};
+
+type StoredManifest = (Manifest, Version);
+
+/// Returns the shards that `shard` descends from, nearest first.
+pub(super) fn list_parent_shards(shard: ShardId) -> impl Iterator<Item = ShardId> {
+    let get_parent = |shard: &ShardId| {
+        let count = shard.count / 2;
+        (count > 0).then(|| ShardId {
+            index: shard.index % count,
+            count,
+        })
+    };
+    std::iter::successors(get_parent(&shard), get_parent)
+}
+
+impl BranchCore {
+    /// Loads the manifest, unless that has been done.
+    pub(super) async fn load(self: &Arc<Self>) -> Result<Generation> {
+        match self.generation.get() {
+            Some(generation) => Ok(*generation),
+            None => Box::pin(self.generation.get_or_try_init(|| self.load_manifest()))
+                .await
+                .copied(),
+        }
+    }
+
+    async fn load_manifest(self: &Arc<Self>) -> Result<Generation> {
+        let (stored, version) = match self.fetch_manifest(self.shard).await? {
+            Some((manifest, version)) => (Some(manifest), Some(version)),
+            None => (self.adopt_parent_shard().await?, None),
+        };
+        let mut stored_version = self.stored_version.lock().await;
+        *stored_version = version;
+        let previous = stored
+            .as_ref()
+            .map_or_else(Generation::default, |it| it.generation);
+        if let Some(manifest) = stored {
+            self.update_state(|state| {
+                state.active_floor = manifest.durable.lsn;
+                state.ingested = manifest.durable.clone();
+                state.manifest = Arc::new(manifest);
+            });
+            // With the same assignment there is no other owner, so the first change takes over.
+            if previous.assignment < self.assignment_generation {
+                self.start_takeover();
+            }
+        }
+        if previous.assignment > self.assignment_generation || previous == Generation::SPLIT {
+            self.mark_fenced();
+        }
+        Ok(Generation {
+            assignment: self.assignment_generation,
+            takeover_count: previous.takeover_count.saturating_add(1),
+        })
+    }
+
+    fn start_takeover(self: &Arc<Self>) {
+        self.spawn(self.clone().take_over());
+    }
+
+    /// Fences every earlier owner, unless this handle has already done so.
+    pub(super) fn take_over(self: Arc<Self>) -> futures::future::BoxFuture<'static, Result<()>> {
+        Box::pin(async move {
+            let writer_id = self.writer_id;
+            self.publish(|manifest| manifest.writer_id != writer_id)
+                .await
+                .map(drop)
+        })
+    }
+
+    /// Fences the nearest shard that this one was split from, and returns its final state.
+    async fn adopt_parent_shard(&self) -> Result<Option<Manifest>> {
+        let shards: Vec<ShardId> = list_parent_shards(self.shard).collect();
+        loop {
+            let mut fetches = Vec::new();
+            shards
+                .iter()
+                .for_each(|&shard| fetches.push(self.fetch_manifest(shard)));
+            let mut candidates = shards.iter().zip(try_join_all(fetches).await?);
+            let Some((&shard, (mut manifest, version))) =
+                candidates.find_map(|(shard, stored)| Some((shard, stored?)))
+            else {
+                return Ok(None);
+            };
+            if manifest.generation != Generation::SPLIT {
+                manifest.generation = Generation::SPLIT;
+                (manifest.version, manifest.writer_id) = (manifest.version + 1, 0);
+                let (key, bytes) = (
+                    get_manifest_key(self.key, shard),
+                    MANIFEST_FORMAT.encode(&manifest),
+                );
+                let objects = &self.store.cache.objects;
+                let outcome = objects
+                    .compare_and_swap(&key, Some(&version), bytes.into())
+                    .await?;
+                if !matches!(outcome, CasOutcome::Written(_)) {
+                    continue;
+                }
+            }
+            manifest.generation = Generation::default();
+            return Ok(Some(manifest));
+        }
+    }
+
+    pub(super) async fn fetch_manifest(&self, shard: ShardId) -> Result<Option<StoredManifest>> {
+        let key = get_manifest_key(self.key, shard);
+        let Some(object) = self.store.cache.objects.get(&key).await? else {
+            return Ok(None);
+        };
+        match MANIFEST_FORMAT.decode(&object.bytes) {
+            Ok(manifest) => Ok(Some((manifest, object.version))),
+            Err(error) => Err(Error::Invalid(format!("object {key}: {error}"))),
+        }
+    }
+
+    /// Applies `edit` to the latest manifest and writes the result, unless `edit` returns false.
+    /// Returns what `edit` returned last. Fails only if the handle is fenced or closed, and the
+    /// edit may then have been published all the same. Must run in a task of the branch.
+    pub(super) async fn publish(
+        self: &Arc<Self>,
+        mut edit: impl FnMut(&mut Manifest) -> bool,
+    ) -> Result<bool> {
+        let generation = self.load().await?;
+        let mut stored_version = self.stored_version.lock().await;
+        loop {
+            self.check_open()?;
+            let mut manifest = Manifest::clone(&self.get_manifest());
+            if !edit(&mut manifest) {
+                return Ok(false);
+            }
+            manifest.version += 1;
+            (manifest.generation, manifest.writer_id) = (generation, self.writer_id);
+            if self.is_temporary {
+                self.install_manifest(manifest);
+                return Ok(true);
+            }
+            let stored = self.write_manifest(manifest, stored_version.as_ref()).await;
+            // A lower generation means that the previous owner wrote before this handle took over.
+            let is_usable = |(stored, _): &StoredManifest| {
+                stored.writer_id == self.writer_id || stored.generation < generation
+            };
+            let Some((stored, version)) = stored.filter(is_usable) else {
+                self.mark_fenced();
+                return Err(self.get_close_reason());
+            };
+            let is_written = stored.writer_id == self.writer_id;
+            *stored_version = Some(version);
+            self.install_manifest(stored);
+            if is_written {
+                return Ok(true);
+            }
+        }
+    }
+
+    /// Repeats one write until the stored version differs from `expected`, after which no delayed
+    /// attempt can take effect. Returns what is then stored.
+    async fn write_manifest(
+        &self,
+        manifest: Manifest,
+        expected: Option<&Version>,
+    ) -> Option<StoredManifest> {
+        let key = get_manifest_key(self.key, self.shard);
+        let bytes = Bytes::from(MANIFEST_FORMAT.encode(&manifest));
+        metrics::histogram!("bunting_page_manifest_bytes").record(bytes.len() as f64);
+        loop {
+            let outcome = self
+                .store
+                .cache
+                .objects
+                .compare_and_swap(&key, expected, bytes.clone());
+            let stored = match outcome.await {
+                Ok(CasOutcome::Written(version)) => return Some((manifest, version)),
+                Ok(CasOutcome::Conflict | CasOutcome::Indeterminate) => {
+                    self.fetch_manifest(self.shard).await
+                }
+                Err(error) => Err(error.into()),
+            };
+            match stored {
+                Ok(stored) if stored.as_ref().map(|(_, version)| version) != expected => {
+                    return stored;
+                }
+                Ok(_) => {}
+                Err(error) => tracing::warn!(%error, "cannot write a manifest"),
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+
+    fn install_manifest(self: &Arc<Self>, manifest: Manifest) {
+        self.update_state(|state| {
+            if manifest.writer_id == self.writer_id {
+                state
+                    .staged
+                    .retain(|staged| staged.end.lsn > manifest.durable.lsn);
+            }
+            let previous = std::mem::replace(&mut state.manifest, Arc::new(manifest));
+            state
+                .superseded
+                .retain(|manifest| manifest.strong_count() > 0);
+            state.superseded.push(Arc::downgrade(&previous));
+            self.start_jobs(state);
+        });
+    }
+
+    fn mark_fenced(&self) {
+        tracing::info!(branch = %self.key, shard = %self.shard, "fenced by another owner");
+        self.state.lock().is_fenced = true;
+        self.cancellation.cancel();
+    }
+
+    pub(super) async fn load_segment(
+        &self,
+        reference: &SegmentReference,
+        access: Access,
+    ) -> Result<Arc<Segment>> {
+        let (cache, cache_key) = (&self.store.cache, (reference.id.nonce, 0, 0));
+        if let Some(segment) = cache.get(cache_key).filter(|_| access != Access::Uncached) {
+            return Ok(segment);
+        }
+        let key = get_segment_key(self.key, reference.id);
+        let invalid =
+            |reason: &dyn std::fmt::Display| Error::Invalid(format!("object {key}: {reason}"));
+        let object = cache
+            .objects
+            .get(&key)
+            .await?
+            .ok_or_else(|| invalid(&"it does not exist"))?;
+        let segment: Arc<Segment> = SEGMENT_FORMAT
+            .decode(&object.bytes)
+            .map_err(|error| invalid(&error))?;
+        if segment.id != reference.id {
+            return Err(invalid(&format_args!("it holds segment {}", segment.id)));
+        }
+        if access == Access::Foreground {
+            cache.insert(cache_key, segment.clone());
+        }
+        Ok(segment)
+    }
+
+    /// Stores `epochs` and reads them back, because the segment will be their only description.
+    pub(super) async fn write_segment(&self, epochs: Vec<Epoch>) -> Result<SegmentReference> {
+        let segment = Segment {
+            id: self.generate_run_id(),
+            epochs,
+        };
+        let (key, reference) = (
+            get_segment_key(self.key, segment.id),
+            segment.get_reference(),
+        );
+        let bytes = SEGMENT_FORMAT.encode(&segment).into();
+        self.store.cache.objects.put_immutable(&key, bytes).await?;
+        self.load_segment(&reference, Access::Foreground).await?;
+        Ok(reference)
+    }
+}

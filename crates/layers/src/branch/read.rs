@@ -1,0 +1,229 @@
+//! Builds the view of a lineage at one LSN, and reads through it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio_util::task::AbortOnDropHandle;
+use types::{Key, Lsn};
+
+use super::{Branch, BranchCore, State};
+use crate::chain::LsnRange;
+use crate::compaction::plan::LINEAGE_BRANCHES_MIN;
+use crate::key_ranges::KeySet;
+use crate::manifest::{Epoch, Manifest};
+use crate::run::{Access, Run, RunReader};
+use crate::view::{Layer, Source, View};
+use crate::{Error, Result};
+
+/// A larger read is split over tasks, so that it is decoded on several cores.
+const KEYS_PER_TASK: usize = 128;
+const TASKS_PER_READ_MAX: usize = 32;
+
+impl Branch {
+    /// Returns the value of each of `keys` at `lsn`. Consecutive keys are cheapest.
+    ///
+    /// Does not wait for ingest, of this branch or of an ancestor. At or below the start LSN it
+    /// does not wait for this branch's manifest either.
+    pub async fn read(&self, keys: &[Key], lsn: Lsn) -> Result<Vec<Option<Bytes>>> {
+        let mut view = self.core.create_view();
+        self.core.extend_view(&mut view, lsn, true).await?;
+        metrics::histogram!("bunting_page_read_branches").record(view.branch_floors.len() as f64);
+        if view.branch_floors.len() > LINEAGE_BRANCHES_MIN && lsn >= self.core.start_lsn {
+            self.core.start_inheritance();
+        }
+        self.core.start_readahead(&view, keys);
+        if keys.len() <= KEYS_PER_TASK {
+            return view
+                .read(keys, Access::Foreground)
+                .await?
+                .into_iter()
+                .collect();
+        }
+        let view = Arc::new(view);
+        let groups: Vec<Vec<Key>> = keys.chunks(KEYS_PER_TASK).map(<[Key]>::to_vec).collect();
+        let spawn_read = move |keys: Vec<Key>| {
+            let view = view.clone();
+            let read = async move { view.read(&keys, Access::Foreground).await };
+            AbortOnDropHandle::new(tokio::spawn(read))
+        };
+        let results = stream::iter(groups)
+            .map(spawn_read)
+            .buffered(TASKS_PER_READ_MAX);
+        let values: Vec<_> = results.map(|result| result?).boxed().try_concat().await?;
+        values.into_iter().collect()
+    }
+}
+
+impl BranchCore {
+    /// Returns the view at `lsn` as long as the runs still hold that state, even below the horizon.
+    pub async fn build_internal_view(self: &Arc<Self>, lsn: Lsn) -> Result<View> {
+        let mut view = self.create_view();
+        self.extend_view(&mut view, lsn, false).await?;
+        Ok(view)
+    }
+
+    /// Returns the view at `lsn` through `epoch`, of which `lsn` may be the end.
+    pub(super) async fn build_epoch_view(
+        self: &Arc<Self>,
+        manifest: &Arc<Manifest>,
+        epoch: &Epoch,
+        lsn: Lsn,
+    ) -> Result<View> {
+        let mut view = self.create_view();
+        view.manifests.push(manifest.clone());
+        self.add_runs(&mut view, epoch.iter_runs().rev(), lsn);
+        self.extend_view(&mut view, self.start_lsn, false).await?;
+        Ok(view)
+    }
+
+    pub(super) fn create_view(&self) -> View {
+        View {
+            materializer: self.materializer.clone(),
+            sources: Vec::new(),
+            branch_floors: Vec::new(),
+            manifests: Vec::new(),
+        }
+    }
+
+    /// Adds the sources of this branch and its ancestors. Their horizons always apply.
+    async fn extend_view(
+        self: &Arc<Self>,
+        view: &mut View,
+        mut lsn: Lsn,
+        mut checks_horizon: bool,
+    ) -> Result<()> {
+        let mut next = Some(self);
+        while let Some(branch) = next {
+            let source_count = view.sources.len();
+            if lsn > branch.start_lsn {
+                branch.add_own_sources(view, lsn, checks_horizon).await?;
+                lsn = branch.start_lsn;
+            }
+            if lsn == branch.start_lsn {
+                let manifest = branch.get_manifest();
+                if let Some(run) = &manifest.inherited {
+                    branch.add_runs(view, [run], lsn);
+                    lsn = run.lsns.floor;
+                    view.manifests.push(manifest);
+                }
+            }
+            if view.sources.len() > source_count {
+                view.branch_floors.push(lsn);
+            }
+            next = branch.parent.as_ref().map(|parent| &parent.core);
+            checks_horizon = true;
+        }
+        Ok(())
+    }
+
+    async fn add_own_sources(
+        self: &Arc<Self>,
+        view: &mut View,
+        lsn: Lsn,
+        checks_horizon: bool,
+    ) -> Result<()> {
+        self.load().await?;
+        let manifest = {
+            let state = self.state.lock();
+            if lsn > state.ingested.lsn {
+                let (branch, ingested_lsn) = (self.key, state.ingested.lsn);
+                return Err(Error::NotIngested {
+                    branch,
+                    lsn,
+                    ingested_lsn,
+                });
+            }
+            self.add_unpublished_sources(view, &state, lsn);
+            state.manifest.clone()
+        };
+        if checks_horizon {
+            manifest.check_readable(lsn)?;
+        }
+        let segment_index = manifest
+            .segments
+            .partition_point(|segment| segment.end_lsn <= lsn);
+        let segment = match manifest.segments.get(segment_index) {
+            Some(reference) => {
+                Some(Box::pin(self.load_segment(reference, Access::Foreground)).await?)
+            }
+            None => None,
+        };
+        let epochs = segment
+            .as_ref()
+            .map_or(&manifest.sealed, |segment| &segment.epochs);
+        let epoch = epochs.get(epochs.partition_point(|epoch| epoch.end_lsn <= lsn));
+        let epoch = epoch.unwrap_or(&manifest.current);
+        if !epoch.can_read(lsn) {
+            return Err(manifest.report_expired(lsn));
+        }
+        self.add_runs(view, epoch.iter_runs().rev(), lsn);
+        view.manifests.push(manifest);
+        Ok(())
+    }
+
+    fn add_unpublished_sources(&self, view: &mut View, state: &State, lsn: Lsn) {
+        // A previous owner may have published part of what this handle has ingested.
+        let unpublished = LsnRange::new(state.manifest.durable.lsn, lsn);
+        let mut add_source = |lsns: LsnRange, create_layer: &dyn Fn() -> Layer| {
+            let lsns = lsns.intersect(unpublished);
+            if !lsns.is_empty() {
+                view.sources.push(Source {
+                    layer: create_layer(),
+                    lsns,
+                });
+            }
+        };
+        if let Some(memtable) = &state.active {
+            let lsns = LsnRange::new(state.active_floor, Lsn::MAX);
+            add_source(lsns, &|| Layer::Memtable(memtable.clone()));
+        }
+        for frozen in state.frozen.iter().rev() {
+            if let Some(memtable) = &frozen.memtable {
+                add_source(frozen.get_lsns(), &|| Layer::Memtable(memtable.clone()));
+            }
+        }
+        for (run, objects) in state.staged.iter().rev().filter_map(|it| it.run.as_ref()) {
+            add_source(run.lsns, &|| {
+                let staged = Some(objects.clone());
+                Layer::Run(RunReader {
+                    staged,
+                    ..self.create_reader(run)
+                })
+            });
+        }
+    }
+
+    /// Adds the parts of `runs`, newest first, up to `lsn`.
+    pub(super) fn add_runs<'a>(
+        &self,
+        view: &mut View,
+        runs: impl IntoIterator<Item = &'a Arc<Run>>,
+        lsn: Lsn,
+    ) {
+        for run in runs.into_iter().filter(|run| run.lsns.floor < lsn) {
+            view.sources.push(Source {
+                layer: Layer::Run(self.create_reader(run)),
+                lsns: run.lsns.intersect(LsnRange::new(Lsn::ZERO, lsn)),
+            });
+        }
+    }
+
+    fn start_readahead(&self, view: &View, keys: &[Key]) {
+        if keys.len() == 1 {
+            return;
+        }
+        let keys: KeySet = keys.iter().copied().collect();
+        for &range in keys.get_ranges() {
+            if let Some(ahead) = self.readahead.lock().record_read(range)
+                && let Ok(permit) = self.store.readahead_permits.clone().try_acquire_owned()
+            {
+                let view = view.clone();
+                tokio::spawn(async move {
+                    view.prefetch(ahead).await;
+                    drop(permit);
+                });
+            }
+        }
+    }
+}

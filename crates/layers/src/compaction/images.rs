@@ -1,0 +1,256 @@
+//! Decides which versions of a batch are kept and where images replace deltas. No I/O.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use types::{Key, Lsn};
+
+use crate::chain::{Chain, Version};
+use crate::run::BatchEncoder;
+use crate::tombstones::TombstoneSet;
+use crate::view::materialize;
+use crate::{Geometry, Materializer, VersionKind};
+
+#[derive(Clone, Debug)]
+pub(crate) enum Retention {
+    /// Every version stays readable.
+    All,
+    /// Only the values at these LSNs, ascending, stay readable.
+    At(Arc<[Lsn]>),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Action {
+    Keep,
+    /// Omitted, provided that the image which follows can be materialized.
+    Fold,
+    /// Replaced with the image of the key at this version.
+    Replace,
+}
+
+/// The value of a key before its first version in the batch.
+pub(super) enum PreviousValue {
+    Known(Option<Bytes>),
+    Unknown,
+}
+
+/// The versions of a batch that are kept, and what happens to each.
+pub(super) struct ImagePlan<'a> {
+    versions: Vec<Version<'a>>,
+    actions: Vec<Action>,
+    /// Each key and the end of its versions.
+    key_ends: Vec<(Key, usize)>,
+    /// The keys whose first image needs a value from before the batch, and their first LSNs.
+    pub missing_bases: Vec<(Key, Lsn)>,
+}
+
+/// The deltas since a key's last image.
+#[derive(Default)]
+struct ChainLength {
+    delta_count: usize,
+    byte_count: usize,
+}
+
+impl ChainLength {
+    fn add(&mut self, versions: &[Version<'_>]) {
+        for version in versions {
+            if version.kind.is_base() {
+                *self = Self::default();
+            }
+            if version.kind != VersionKind::Image {
+                self.delta_count += 1;
+                self.byte_count += version.value.len();
+            }
+        }
+    }
+
+    fn reaches(&self, delta_count: usize, byte_count: usize) -> bool {
+        self.delta_count > 0 && (self.delta_count >= delta_count || self.byte_count >= byte_count)
+    }
+}
+
+impl<'a> ImagePlan<'a> {
+    /// `chains` ascend by key and LSN. `continued_key` may have earlier versions in the same run.
+    pub fn new(
+        chains: &'a [Chain],
+        continued_key: Option<Key>,
+        tombstones: &TombstoneSet,
+        retention: &Retention,
+        geometry: &Geometry,
+    ) -> Self {
+        let mut plan = Self {
+            versions: Vec::new(),
+            actions: Vec::new(),
+            key_ends: Vec::new(),
+            missing_bases: Vec::new(),
+        };
+        let (mut versions, mut deletion_lsns) = (Vec::new(), Vec::new());
+        for chains in chains.chunk_by(|left, right| left.key == right.key) {
+            let (key, start) = (chains[0].key, plan.versions.len());
+            versions.clear();
+            versions.extend(chains.iter().flat_map(Chain::iter_versions));
+            deletion_lsns.clear();
+            tombstones.visit_overlapping(key.into(), |tombstone| deletion_lsns.push(tombstone.lsn));
+            deletion_lsns.sort_unstable();
+            mark_initializers(&mut versions, &deletion_lsns, continued_key == Some(key));
+            match retention {
+                Retention::All => plan.add_history(&versions, geometry),
+                Retention::At(lsns) => plan.add_values(&versions, &deletion_lsns, lsns, geometry),
+            }
+            let mut steps = plan.versions[start..].iter().zip(&plan.actions[start..]);
+            let first_stop =
+                steps.find(|(it, action)| it.kind.is_base() || **action == Action::Replace);
+            if first_stop.is_some_and(|(version, _)| !version.kind.is_base()) {
+                plan.missing_bases.push((key, plan.versions[start].lsn));
+            }
+            plan.key_ends.push((key, plan.versions.len()));
+        }
+        plan
+    }
+
+    fn add_history(&mut self, versions: &[Version<'a>], geometry: &Geometry) {
+        let mut length = ChainLength::default();
+        for group in versions.chunk_by(|left, right| left.lsn == right.lsn) {
+            let group = skip_superseded(group);
+            length.add(group);
+            let is_replaced = length.reaches(geometry.chain_deltas_max, geometry.chain_bytes_max);
+            self.add_group(group, is_replaced, &mut length);
+        }
+    }
+
+    fn add_values(
+        &mut self,
+        mut versions: &[Version<'a>],
+        deletion_lsns: &[Lsn],
+        retained_lsns: &[Lsn],
+        geometry: &Geometry,
+    ) {
+        let mut length = ChainLength::default();
+        while let Some(first) = versions.first()
+            && let Some(&lsn) =
+                retained_lsns.get(retained_lsns.partition_point(|&it| it < first.lsn))
+        {
+            let group;
+            (group, versions) = versions.split_at(versions.partition_point(|it| it.lsn <= lsn));
+            if !is_deleted_between(deletion_lsns, group[group.len() - 1].lsn, lsn) {
+                let group = skip_superseded(group);
+                length.add(group);
+                // A short chain without a base is smaller than its image.
+                let is_replaced = match group[0].kind.is_base() {
+                    true => length.delta_count > 0,
+                    false => {
+                        length.reaches(geometry.chain_deltas_max / 4, geometry.chain_bytes_max / 8)
+                    }
+                };
+                self.add_group(group, is_replaced, &mut length);
+            }
+        }
+    }
+
+    fn add_group(&mut self, group: &[Version<'a>], is_replaced: bool, length: &mut ChainLength) {
+        self.versions.extend_from_slice(group);
+        if is_replaced {
+            self.actions.resize(self.versions.len() - 1, Action::Fold);
+            self.actions.push(Action::Replace);
+            *length = ChainLength::default();
+        } else {
+            self.actions.resize(self.versions.len(), Action::Keep);
+        }
+    }
+
+    /// Encodes the batch. `bases` corresponds to `missing_bases`. Where an image cannot be
+    /// materialized its deltas are kept, so no version is lost and only reads of that key fail.
+    pub fn encode(
+        &self,
+        bases: Vec<PreviousValue>,
+        materializer: &dyn Materializer,
+        encoder: &mut BatchEncoder,
+    ) {
+        let mut bases = self.missing_bases.iter().zip(bases).peekable();
+        let mut start = 0;
+        for &(key, end) in &self.key_ends {
+            let base = bases.next_if(|((base_key, _), _)| *base_key == key);
+            let base = base.map_or(PreviousValue::Unknown, |(_, base)| base);
+            self.encode_key(key, start..end, base, materializer, encoder);
+            start = end;
+        }
+    }
+
+    fn encode_key(
+        &self,
+        key: Key,
+        indexes: std::ops::Range<usize>,
+        mut previous: PreviousValue,
+        materializer: &dyn Materializer,
+        encoder: &mut BatchEncoder,
+    ) {
+        let (mut chain_start, mut unwritten_start) = (indexes.start, indexes.start);
+        for index in indexes {
+            let version = self.versions[index];
+            if version.kind.is_base() {
+                (chain_start, previous) = (index, PreviousValue::Known(None));
+            }
+            if self.actions[index] == Action::Fold {
+                continue;
+            }
+            if let (Action::Replace, PreviousValue::Known(base)) = (self.actions[index], &previous)
+            {
+                let chain = &self.versions[chain_start..=index];
+                match materialize(materializer, key, base.as_deref(), chain) {
+                    Ok(image) => {
+                        let (kind, value) = (VersionKind::Image, &image[..]);
+                        encoder.push(
+                            key,
+                            Version {
+                                kind,
+                                value,
+                                ..version
+                            },
+                        );
+                        previous = PreviousValue::Known(Some(image));
+                        (chain_start, unwritten_start) = (index + 1, index + 1);
+                    }
+                    Err(error) => {
+                        tracing::warn!(%error, "keeping deltas in place of an image");
+                        metrics::counter!("bunting_page_image_failures_total").increment(1);
+                        previous = PreviousValue::Unknown;
+                    }
+                }
+            }
+            let unwritten = &self.versions[unwritten_start..=index];
+            unwritten
+                .iter()
+                .for_each(|&version| encoder.push(key, version));
+            unwritten_start = index + 1;
+        }
+    }
+}
+
+/// Turns each delta that follows a deletion into an initializer.
+fn mark_initializers(versions: &mut [Version<'_>], deletion_lsns: &[Lsn], is_continued: bool) {
+    if deletion_lsns.is_empty() {
+        return;
+    }
+    // An earlier batch may hold a version between an earlier deletion and the first version here.
+    let mut previous_lsn = match is_continued {
+        true => Lsn(versions[0].lsn.0 - 1),
+        false => Lsn::ZERO,
+    };
+    for version in versions {
+        if !version.kind.is_base() && is_deleted_between(deletion_lsns, previous_lsn, version.lsn) {
+            version.kind = VersionKind::Initializer;
+        }
+        previous_lsn = version.lsn;
+    }
+}
+
+/// Returns true if a deletion hides a version at `version_lsn` from a read at `read_lsn`.
+fn is_deleted_between(deletion_lsns: &[Lsn], version_lsn: Lsn, read_lsn: Lsn) -> bool {
+    let next = deletion_lsns.get(deletion_lsns.partition_point(|&lsn| lsn <= version_lsn));
+    next.is_some_and(|&lsn| lsn <= read_lsn)
+}
+
+fn skip_superseded<'a, 'b>(versions: &'b [Version<'a>]) -> &'b [Version<'a>] {
+    let last_base = versions.iter().rposition(|version| version.kind.is_base());
+    &versions[last_base.unwrap_or(0)..]
+}

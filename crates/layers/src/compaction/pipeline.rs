@@ -1,0 +1,420 @@
+//! Writes one run. The input is cut into batches by position, the batches are loaded and encoded
+//! on parallel threads, and the results are appended in order, so memory does not grow with the run.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio_util::task::AbortOnDropHandle;
+use types::{Key, Lsn};
+
+use super::images::{ImagePlan, PreviousValue, Retention};
+use crate::branch::BranchCore;
+use crate::chain::{Chain, LsnRange, Position};
+use crate::key_ranges::KeyRange;
+use crate::memtable::Memtable;
+use crate::run::{Access, BatchEncoder, EncodedBatch, Run, RunId, RunReader, RunWriter, Selection};
+use crate::tombstones::{Tombstone, TombstoneSet};
+use crate::view::View;
+use crate::{Error, Result};
+
+const PARALLEL_BATCHES_MAX: usize = 8;
+/// A flush leaves an image to a later rewrite if its base takes longer than this to read.
+const FLUSH_BASE_TIMEOUT: Duration = Duration::from_secs(1);
+const FIRST_POSITION: Position = (Key(0), Lsn::ZERO);
+
+/// Why a run is written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RunKind {
+    Flush,
+    Merge,
+    /// A merge of one run, to add the images that it lacks or to drop its expired part.
+    Rewrite,
+    Summary,
+    Thinning,
+}
+
+impl RunKind {
+    pub fn get_label(self) -> &'static str {
+        match self {
+            Self::Flush => "flush",
+            Self::Merge | Self::Rewrite => "merge",
+            Self::Summary => "summary",
+            Self::Thinning => "thinning",
+        }
+    }
+}
+
+pub(crate) enum Input {
+    Memtable {
+        memtable: Arc<Memtable>,
+        key_groups: Vec<Vec<Key>>,
+    },
+    /// Every chain of the runs, which are oldest first.
+    History {
+        readers: Vec<RunReader>,
+        batch_starts: Vec<Position>,
+    },
+    /// The final state of each key in a view that has no memtable.
+    FinalState {
+        view: View,
+        batch_starts: Vec<Position>,
+    },
+}
+
+impl Input {
+    pub async fn from_history(readers: Vec<RunReader>, batch_bytes: u64) -> Result<Self> {
+        let batch_starts = plan_batches(&readers, batch_bytes, Access::Background).await?;
+        Ok(Self::History {
+            readers,
+            batch_starts,
+        })
+    }
+
+    pub async fn from_final_state(view: View, batch_bytes: u64) -> Result<Self> {
+        let readers: Vec<RunReader> = view.iter_readers().cloned().collect();
+        assert_eq!(
+            readers.len(),
+            view.sources.len(),
+            "a summary reads only runs"
+        );
+        let mut batch_starts = plan_batches(&readers, batch_bytes, Access::Background).await?;
+        batch_starts.dedup_by_key(|(key, _)| *key);
+        Ok(Self::FinalState { view, batch_starts })
+    }
+
+    fn get_batch_count(&self) -> usize {
+        match self {
+            Self::Memtable { key_groups, .. } => key_groups.len(),
+            Self::History { batch_starts, .. } | Self::FinalState { batch_starts, .. } => {
+                batch_starts.len()
+            }
+        }
+    }
+}
+
+/// Returns the first position of each batch.
+async fn plan_batches(
+    readers: &[RunReader],
+    batch_bytes: u64,
+    access: Access,
+) -> Result<Vec<Position>> {
+    let mut leaves = Vec::new();
+    for reader in readers {
+        let references = reader.list_leaves(access).await?;
+        leaves.extend(references.iter().map(|leaf| (leaf.first, leaf.chain_bytes)));
+    }
+    leaves.sort();
+    let (mut starts, mut byte_count) = (vec![FIRST_POSITION], 0);
+    for (position, leaf_bytes) in leaves {
+        if byte_count >= batch_bytes {
+            starts.push(position);
+            byte_count = 0;
+        }
+        byte_count += leaf_bytes;
+    }
+    starts.dedup();
+    Ok(starts)
+}
+
+/// Returns the chains of one batch of one run, clipped to `lsns`, and adds to the run's `digest`.
+async fn load_history_batch(
+    reader: &RunReader,
+    batch_starts: &[Position],
+    lsns: LsnRange,
+    access: Access,
+    digest: &AtomicU64,
+) -> Result<Vec<Chain>> {
+    let selection = Selection::Between(batch_starts[0], batch_starts.get(1).copied());
+    let locations = reader.locate(&selection, access).await?;
+    let mut chains = Vec::with_capacity(locations.len());
+    let mut batch_digest = 0u64;
+    for chain in reader.load_chains(&locations, access).await? {
+        batch_digest = batch_digest.wrapping_add(chain.compute_digest());
+        chains.extend(reader.clip(chain, lsns)?);
+    }
+    digest.fetch_add(batch_digest, Ordering::Relaxed);
+    Ok(chains)
+}
+
+fn check_digest(reader: &RunReader, digest: &AtomicU64) -> Result<()> {
+    match (digest.load(Ordering::Relaxed), reader.run.layout.digest) {
+        (actual, expected) if actual == expected => Ok(()),
+        (actual, expected) => Err(reader.report_damage(format!(
+            "the digest of its chains is {actual:016x}, expected {expected:016x}"
+        ))),
+    }
+}
+
+/// Runs `process(index)` for each batch on a thread of its own, off the threads that serve reads.
+fn map_batches<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+    batch_count: usize,
+    permits: Arc<Semaphore>,
+    process: impl Fn(usize) -> F,
+) -> impl Stream<Item = Result<T>> {
+    let spawn_batch = move |index| {
+        let (future, permits) = (process(index), permits.clone());
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            let permit = permits.acquire_owned().await;
+            let run_batch = move || {
+                let _permit = permit;
+                Handle::current().block_on(future)
+            };
+            tokio::task::spawn_blocking(run_batch).await?
+        }))
+    };
+    let results = stream::iter(0..batch_count)
+        .map(spawn_batch)
+        .buffered(PARALLEL_BATCHES_MAX);
+    results.map(|result| result?)
+}
+
+/// Reads all of a run through its index, and compares its chains with its digest.
+pub(crate) async fn verify_run(
+    branch: &BranchCore,
+    reader: RunReader,
+    access: Access,
+) -> Result<()> {
+    let batch_bytes = branch.get_geometry().batch_bytes;
+    let batch_starts = plan_batches(std::slice::from_ref(&reader), batch_bytes, access).await?;
+    reader.load_tombstones(access).await?;
+    let batch_count = batch_starts.len();
+    let shared = Arc::new((reader, batch_starts, AtomicU64::new(0)));
+    let batch_shared = shared.clone();
+    let verify_batch = move |index: usize| {
+        let shared = batch_shared.clone();
+        async move {
+            let (reader, starts, digest) = &*shared;
+            load_history_batch(reader, &starts[index..], LsnRange::ALL, access, digest).await?;
+            Ok(())
+        }
+    };
+    let permits = branch.store.compaction_permits.clone();
+    let results = map_batches(batch_count, permits, verify_batch).boxed();
+    results.try_collect::<()>().await?;
+    check_digest(&shared.0, &shared.2)
+}
+
+/// The description of one run to write.
+pub(crate) struct Rewrite {
+    pub kind: RunKind,
+    pub input: Input,
+    pub lsns: LsnRange,
+    pub retention: Retention,
+    /// The tombstones of the output.
+    pub tombstones: Vec<Tombstone>,
+    /// The state at the floor of `lsns`.
+    pub base_view: Result<View>,
+}
+
+/// A run being written, which yields its objects in order.
+pub(crate) struct RunOutput {
+    job: Arc<RewriteJob>,
+    batches: stream::BoxStream<'static, Result<EncodedBatch>>,
+    writer: RunWriter,
+    run: Option<Run>,
+    id: RunId,
+}
+
+struct RewriteJob {
+    branch: Arc<BranchCore>,
+    rewrite: Rewrite,
+    /// The tombstones that the input's chains do not reflect yet.
+    tombstones: TombstoneSet,
+    input_digests: Vec<AtomicU64>,
+    lacks_images: AtomicBool,
+}
+
+impl Rewrite {
+    pub fn start(self, branch: &Arc<BranchCore>, id: RunId) -> RunOutput {
+        let (tombstones, run_count) = match &self.input {
+            Input::Memtable { .. } => (self.tombstones.clone(), 0),
+            Input::History { readers, .. } => (self.tombstones.clone(), readers.len()),
+            Input::FinalState { .. } => (Vec::new(), 0),
+        };
+        let permits = match self.kind {
+            RunKind::Flush => branch.store.flush_permits.clone(),
+            _ => branch.store.compaction_permits.clone(),
+        };
+        let batch_count = self.input.get_batch_count();
+        let job = Arc::new(RewriteJob {
+            branch: branch.clone(),
+            rewrite: self,
+            tombstones: TombstoneSet::new(tombstones),
+            input_digests: (0..run_count).map(|_| AtomicU64::new(0)).collect(),
+            lacks_images: AtomicBool::new(false),
+        });
+        let batch_job = job.clone();
+        let encode_batch = move |index| batch_job.clone().encode_batch(index);
+        RunOutput {
+            job,
+            batches: map_batches(batch_count, permits, encode_batch).boxed(),
+            writer: RunWriter::new(*branch.get_geometry()),
+            run: None,
+            id,
+        }
+    }
+}
+
+impl RunOutput {
+    pub async fn next_object(&mut self) -> Result<Option<Bytes>> {
+        loop {
+            if let Some(object) = self.writer.take_object() {
+                let kind = self.job.rewrite.kind.get_label();
+                metrics::counter!("bunting_page_layer_written_bytes_total", "kind" => kind)
+                    .increment(object.len() as u64);
+                return Ok(Some(object));
+            }
+            if self.run.is_some() {
+                return Ok(None);
+            }
+            match self.batches.try_next().await? {
+                Some(batch) => self.writer.append(batch),
+                None => self.finish()?,
+            }
+        }
+    }
+
+    /// Must be called after [`Self::next_object`] has returned `None`.
+    pub fn into_run(self) -> Run {
+        self.run.expect("every object must have been taken")
+    }
+
+    fn finish(&mut self) -> Result<()> {
+        let rewrite = &self.job.rewrite;
+        if let Input::History { readers, .. } = &rewrite.input {
+            let mut inputs = readers.iter().zip(&self.job.input_digests);
+            inputs.try_for_each(|(reader, digest)| check_digest(reader, digest))?;
+        }
+        let (layout, sample) = self.writer.finish(&rewrite.tombstones);
+        self.run = Some(Run {
+            id: self.id,
+            lsns: rewrite.lsns,
+            layout,
+            rebuild_checkpoint: None,
+            needs_rewrite: self.job.lacks_images.load(Ordering::Relaxed),
+            sample,
+        });
+        Ok(())
+    }
+}
+
+impl RewriteJob {
+    async fn encode_batch(self: Arc<Self>, index: usize) -> Result<EncodedBatch> {
+        let (geometry, materializer) = (self.branch.get_geometry(), &*self.branch.materializer);
+        let (mut chains, continued_key) = self.load_batch(index).await?;
+        chains.retain(|chain| materializer.retains_key(chain.key));
+        let retention = &self.rewrite.retention;
+        let plan = ImagePlan::new(
+            &chains,
+            continued_key,
+            &self.tombstones,
+            retention,
+            geometry,
+        );
+        let bases = self
+            .resolve_bases(&plan.missing_bases, continued_key)
+            .await?;
+        let mut encoder = BatchEncoder::new(*geometry);
+        plan.encode(bases, materializer, &mut encoder);
+        Ok(encoder.finish())
+    }
+
+    /// Returns the batch's chains, and the key that may also have chains in the previous batch.
+    async fn load_batch(&self, index: usize) -> Result<(Vec<Chain>, Option<Key>)> {
+        match &self.rewrite.input {
+            Input::Memtable {
+                memtable,
+                key_groups,
+            } => Ok((memtable.read_all(&key_groups[index])?, None)),
+            Input::History {
+                readers,
+                batch_starts,
+            } => {
+                let starts = &batch_starts[index..];
+                let mut loads = Vec::new();
+                for (reader, digest) in readers.iter().zip(&self.input_digests) {
+                    let lsns = reader.run.lsns.intersect(self.rewrite.lsns);
+                    loads.push(load_history_batch(
+                        reader,
+                        starts,
+                        lsns,
+                        Access::Background,
+                        digest,
+                    ));
+                }
+                let mut chains: Vec<Chain> =
+                    try_join_all(loads).await?.into_iter().flatten().collect();
+                chains.sort_by_key(|chain| chain.key);
+                Ok((chains, (index > 0).then_some(starts[0].0)))
+            }
+            Input::FinalState { view, batch_starts } => {
+                let last = (batch_starts.get(index + 1)).map_or(u128::MAX, |(key, _)| key.0 - 1);
+                let keys = std::iter::once(KeyRange::from((batch_starts[index].0, Key(last))));
+                let (chains, _) = view
+                    .collect_chains(&keys.collect(), Access::Background)
+                    .await?;
+                Ok((chains, None))
+            }
+        }
+    }
+
+    /// Reads the bases, or reports them as unknown if the kind of run can do without its images.
+    async fn resolve_bases(
+        &self,
+        positions: &[Position],
+        continued_key: Option<Key>,
+    ) -> Result<Vec<PreviousValue>> {
+        if positions.is_empty() {
+            return Ok(Vec::new());
+        }
+        let read = self.read_bases(positions, continued_key);
+        let values = match self.rewrite.kind {
+            RunKind::Summary | RunKind::Rewrite => Some(read.await?),
+            RunKind::Merge | RunKind::Thinning => read.await.ok(),
+            RunKind::Flush if self.lacks_images.load(Ordering::Relaxed) => None,
+            RunKind::Flush => {
+                let result = tokio::time::timeout(FLUSH_BASE_TIMEOUT, read).await;
+                result.ok().and_then(Result::ok)
+            }
+        };
+        Ok(values.unwrap_or_else(|| {
+            self.lacks_images.store(true, Ordering::Relaxed);
+            positions.iter().map(|_| PreviousValue::Unknown).collect()
+        }))
+    }
+
+    async fn read_bases(
+        &self,
+        mut positions: &[Position],
+        continued_key: Option<Key>,
+    ) -> Result<Vec<PreviousValue>> {
+        let mut values = Vec::new();
+        if let [(key, lsn), rest @ ..] = positions
+            && Some(*key) == continued_key
+        {
+            let view = self.branch.build_internal_view(Lsn(lsn.0 - 1)).await?;
+            values.extend(read_previous_values(&view, &[*key]).await?);
+            positions = rest;
+        }
+        let keys: Vec<Key> = positions.iter().map(|&(key, _)| key).collect();
+        let view = self.rewrite.base_view.as_ref().map_err(Error::clone)?;
+        // Bounds the memory of a batch whose chains are small and whose bases are large.
+        for keys in keys.chunks(1024) {
+            values.extend(read_previous_values(view, keys).await?);
+        }
+        Ok(values)
+    }
+}
+
+/// A key that cannot be materialized is unknown, so that it does not stop its whole run.
+async fn read_previous_values(view: &View, keys: &[Key]) -> Result<Vec<PreviousValue>> {
+    let to_previous = |value: Result<_>| value.map_or(PreviousValue::Unknown, PreviousValue::Known);
+    let values = view.read(keys, Access::Background).await?;
+    Ok(values.into_iter().map(to_previous).collect())
+}

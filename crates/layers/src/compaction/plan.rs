@@ -1,0 +1,211 @@
+//! Compaction decisions, as pure functions of a manifest. `journal/layer-layout.md` has the
+//! arithmetic behind them.
+
+use std::sync::Arc;
+
+use foldhash::HashSet;
+use types::Lsn;
+
+use crate::Geometry;
+use crate::manifest::{Epoch, Manifest, sum_bytes};
+use crate::run::{Run, RunId, estimate_summary_bytes};
+use crate::tombstones::TombstoneSet;
+
+pub(crate) const SUMMARY_COUNT_MAX: usize = 4;
+/// The most branches that a read consults, once the branch has its inherited summary.
+pub(crate) const LINEAGE_BRANCHES_MAX: usize = 8;
+/// A lineage of this many branches or fewer is not worth an inherited summary.
+pub(crate) const LINEAGE_BRANCHES_MIN: usize = 4;
+/// Summaries may take one stored byte for this many bytes of history.
+const HISTORY_BYTES_PER_SUMMARY_BYTE: u64 = 2;
+/// A summary absorbs an older one that is at most this many times its size.
+const SUMMARY_SIZE_RATIO: u64 = 3;
+/// Expiry must free at least one in this many of the bytes that it reads.
+const EXPIRY_BYTES_PER_FREED_BYTE: u64 = 3;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Job {
+    /// Replaces consecutive history runs with one.
+    Merge(Vec<Arc<Run>>),
+    /// Writes a summary at `lsn` and seals the current epoch there.
+    Summarize {
+        /// The summaries that it absorbs and the history runs that start below `lsn`.
+        inputs: Vec<Arc<Run>>,
+        /// The start of the epoch, and the floor of the new summary.
+        epoch_start_lsn: Lsn,
+        floor: Lsn,
+        lsn: Lsn,
+    },
+}
+
+impl Job {
+    pub fn get_inputs(&self) -> &[Arc<Run>] {
+        match self {
+            Self::Merge(inputs) | Self::Summarize { inputs, .. } => inputs,
+        }
+    }
+}
+
+/// What running jobs have claimed.
+#[derive(Debug, Default)]
+pub(crate) struct Claims {
+    runs: HashSet<RunId>,
+    is_summarizing: bool,
+}
+
+impl Claims {
+    pub fn add(&mut self, job: &Job) {
+        self.runs.extend(job.get_inputs().iter().map(|run| run.id));
+        self.is_summarizing |= matches!(job, Job::Summarize { .. });
+    }
+
+    pub fn remove(&mut self, job: &Job) {
+        (job.get_inputs().iter()).for_each(|run| _ = self.runs.remove(&run.id));
+        self.is_summarizing &= !matches!(job, Job::Summarize { .. });
+    }
+
+    fn contains(&self, run: &Run) -> bool {
+        self.runs.contains(&run.id)
+    }
+}
+
+/// Seals the epoch as soon as its history pays for the summary.
+pub(crate) fn plan_summary(
+    manifest: &Manifest,
+    claims: &Claims,
+    geometry: &Geometry,
+) -> Option<Job> {
+    let epoch = &manifest.current;
+    let run_count = epoch
+        .history
+        .iter()
+        .take_while(|run| !claims.contains(run))
+        .count();
+    let history = &epoch.history[..run_count];
+    let history_bytes = sum_bytes(history);
+    if claims.is_summarizing || history_bytes < geometry.epoch_bytes_min {
+        return None;
+    }
+    let no_tombstones = TombstoneSet::default();
+    let (kept_count, summary_bytes) = choose_summaries(epoch, history, &no_tombstones).next()?;
+    let cost = summary_bytes + manifest.summary_debt_bytes;
+    let lsn = history.last()?.lsns.ceiling;
+    (cost <= history_bytes / HISTORY_BYTES_PER_SUMMARY_BYTE)
+        .then(|| build_summary_job(epoch, kept_count, history, lsn))
+}
+
+/// Returns the debt after a summary of `summary_bytes` has sealed `history_bytes` of history.
+pub(crate) fn compute_summary_debt(debt_bytes: u64, summary_bytes: u64, history_bytes: u64) -> u64 {
+    (debt_bytes + summary_bytes).saturating_sub(history_bytes / HISTORY_BYTES_PER_SUMMARY_BYTE)
+}
+
+/// Seals the epoch at the horizon if that frees enough. A branch that writes slowly, or deletes
+/// much, needs this, because its history does not pay for a summary within one retention window.
+/// `tombstones` are those of the epoch up to the horizon.
+pub(crate) fn plan_expiry(
+    manifest: &Manifest,
+    claims: &Claims,
+    tombstones: &TombstoneSet,
+) -> Option<Job> {
+    let (epoch, horizon) = (&manifest.current, manifest.horizon);
+    let history = &epoch.history[..epoch
+        .history
+        .partition_point(|run| run.lsns.floor < horizon)];
+    if claims.is_summarizing || history.is_empty() || history.iter().any(|run| claims.contains(run))
+    {
+        return None;
+    }
+    let last = &history[history.len() - 1];
+    let unexpired_share = last.lsns.ceiling.bytes_since(horizon) as f64
+        / last.lsns.ceiling.bytes_since(last.lsns.floor) as f64;
+    let unexpired_bytes = (last.layout.byte_count as f64 * unexpired_share) as u64;
+    let count_freed_bytes = |(kept_count, summary_bytes): (usize, u64)| {
+        let input_bytes = sum_bytes(epoch.summaries[kept_count..].iter().chain(history));
+        let freed_bytes = input_bytes.saturating_sub(summary_bytes + unexpired_bytes);
+        (freed_bytes * EXPIRY_BYTES_PER_FREED_BYTE >= input_bytes).then_some(kept_count)
+    };
+    let kept_count =
+        (choose_summaries(epoch, history, tombstones).filter_map(count_freed_bytes)).last()?;
+    Some(build_summary_job(epoch, kept_count, history, horizon))
+}
+
+/// Yields each number of old summaries that a summary of `history` may leave alone, descending,
+/// with the estimated size of the new summary.
+fn choose_summaries(
+    epoch: &Epoch,
+    history: &[Arc<Run>],
+    tombstones: &TombstoneSet,
+) -> impl Iterator<Item = (usize, u64)> {
+    let estimate = move |kept_count: usize| {
+        let runs = epoch.summaries[kept_count..].iter().chain(history);
+        let runs: Vec<&Run> = runs.map(Arc::as_ref).collect();
+        (kept_count, estimate_summary_bytes(&runs, tombstones))
+    };
+    let must_absorb = |&(kept_count, byte_count): &(usize, u64)| {
+        let newest_kept = epoch.summaries[..kept_count].last();
+        newest_kept.is_some_and(|run| run.layout.byte_count <= byte_count * SUMMARY_SIZE_RATIO)
+    };
+    let kept_count_max = epoch.summaries.len().min(SUMMARY_COUNT_MAX - 1);
+    (0..=kept_count_max)
+        .rev()
+        .map(estimate)
+        .skip_while(must_absorb)
+}
+
+fn build_summary_job(epoch: &Epoch, kept_count: usize, history: &[Arc<Run>], lsn: Lsn) -> Job {
+    let absorbed = &epoch.summaries[kept_count..];
+    Job::Summarize {
+        inputs: [absorbed, history].concat(),
+        epoch_start_lsn: epoch.start_lsn,
+        floor: absorbed
+            .first()
+            .map_or(epoch.start_lsn, |run| run.lsns.floor),
+        lsn,
+    }
+}
+
+/// Merges `merge_fanout` consecutive runs of one tier. A tier reaches from the oldest remaining run
+/// to the last run that is nearly as large as the largest remaining one, so small runs between
+/// large ones do not add tiers.
+pub(crate) fn plan_merge(manifest: &Manifest, claims: &Claims, geometry: &Geometry) -> Option<Job> {
+    let history = &manifest.current.history;
+    let get_size = |run: &Arc<Run>| run.layout.byte_count.max(geometry.tier_bytes_min);
+    let tier_ratio = (geometry.merge_fanout as f64).powf(0.75);
+    for mut rest in history.split(|run| claims.contains(run)) {
+        while let Some(size_max) = rest.iter().map(get_size).max() {
+            let is_in_tier = |run| get_size(run) as f64 * tier_ratio >= size_max as f64;
+            let tier_length = rest.iter().rposition(is_in_tier)? + 1;
+            if tier_length >= geometry.merge_fanout {
+                return Some(Job::Merge(rest[..geometry.merge_fanout].to_vec()));
+            }
+            rest = &rest[tier_length..];
+        }
+    }
+    if history.len() >= geometry.history_runs_max && claims.runs.is_empty() {
+        let smallest = (history.windows(geometry.merge_fanout)).min_by_key(|runs| sum_bytes(*runs));
+        return smallest.map(|runs| Job::Merge(runs.to_vec()));
+    }
+    let needs_rewrite = |run: &&Arc<Run>| run.needs_rewrite && !claims.contains(run);
+    (history.iter().find(needs_rewrite)).map(|run| Job::Merge(vec![run.clone()]))
+}
+
+/// Returns how many of the nearest ancestors an inherited summary should replace, given the stored
+/// bytes that each contributes to a read, nearest first. The oldest is never copied.
+pub(crate) fn plan_inheritance(ancestor_bytes: &[u64], geometry: &Geometry) -> Option<usize> {
+    if ancestor_bytes.len() <= LINEAGE_BRANCHES_MIN {
+        return None;
+    }
+    let required_count = ancestor_bytes
+        .len()
+        .saturating_sub(LINEAGE_BRANCHES_MAX - 1);
+    let (mut count, mut total_bytes) = (0, 0);
+    for &byte_count in &ancestor_bytes[..ancestor_bytes.len() - 1] {
+        let limit = (total_bytes * SUMMARY_SIZE_RATIO).max(geometry.epoch_bytes_min);
+        if count >= required_count && byte_count > limit {
+            break;
+        }
+        count += 1;
+        total_bytes += byte_count;
+    }
+    (count >= 2 || required_count > 0).then_some(count)
+}

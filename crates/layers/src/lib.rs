@@ -1,0 +1,42 @@
+//! A versioned key-value store on object storage, with copy-on-write branches. It orders keys and
+//! LSNs, and leaves the meaning of values to a [`Materializer`].
+//!
+//! | Term | Meaning |
+//! |---|---|
+//! | chain | One key's consecutive versions, of which only the first may be a base |
+//! | run | An immutable B-tree of chains for one LSN range, cut into objects of a fixed size |
+//! | history run | A run that holds every version in its range |
+//! | summary | A run that holds only the final state of each key that changed in its range |
+//! | epoch | The summaries that give the state at one LSN, and the history runs that follow it |
+//! | view | The memtables and runs that a read at one LSN consults, newest first |
+//!
+//! Invariants: an object is written once and its key is never reused; the durable LSN and the set
+//! of live runs change only by compare-and-swap on the manifest; an object is deleted only after a
+//! published manifest has stopped naming it.
+
+mod batch;
+mod branch;
+mod cache;
+mod chain;
+mod compaction;
+mod error;
+mod key_ranges;
+mod manifest;
+mod materializer;
+mod memtable;
+mod options;
+mod readahead;
+mod run;
+mod store;
+mod tombstones;
+mod view;
+
+pub use batch::Batch;
+pub use branch::{Branch, BranchOptions, BranchStatistics, Rebuild, VerifyReport};
+pub use chain::VersionKind;
+pub use error::{Error, Result};
+pub use manifest::Checkpoint;
+pub use materializer::{Delta, Materializer};
+pub use options::{Geometry, StoreOptions};
+pub use run::RunId;
+pub use store::Store;

@@ -1,0 +1,88 @@
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use clap::Parser;
+
+/// The resources of one process's store.
+#[derive(Clone, Debug, Parser)]
+#[command(about = None, long_about = None)]
+#[group(skip)]
+pub struct StoreOptions {
+    /// Memory for versions that are not uploaded yet, over all branches
+    #[arg(long, env = "BUNTING_WRITE_BUFFER_SIZE", default_value = "1GiB")]
+    pub write_buffer_size: ByteSize,
+    /// Size at which one branch's memtable is flushed
+    #[arg(long, env = "BUNTING_MEMTABLE_SIZE", default_value = "64MiB")]
+    pub memtable_size: ByteSize,
+    /// Memory for decoded blocks and index nodes
+    #[arg(long, env = "BUNTING_MEMORY_CACHE_SIZE", default_value = "1GiB")]
+    pub memory_cache_size: ByteSize,
+    /// Disk space for cached parts of layers
+    #[arg(long, env = "BUNTING_DISK_CACHE_SIZE", default_value = "8GiB")]
+    pub disk_cache_size: ByteSize,
+    /// Disk space for layers that await upload in an object-store outage
+    #[arg(long, env = "BUNTING_LAYER_SPILL_SIZE", default_value = "8GiB")]
+    pub layer_spill_size: ByteSize,
+    /// Time between the manifest update that drops a layer and the layer's deletion
+    #[arg(
+        long,
+        env = "BUNTING_LAYER_DELETION_GRACE",
+        default_value = "20s",
+        value_parser = humantime::parse_duration
+    )]
+    pub layer_deletion_grace: Duration,
+    #[arg(skip)]
+    pub geometry: Geometry,
+}
+
+impl Default for StoreOptions {
+    /// The defaults of the flags, overridden by the environment.
+    fn default() -> Self {
+        Self::parse_from(["layers"])
+    }
+}
+
+/// Sizes that shape the stored data. Readers do not depend on them, so tests shrink them to reach
+/// deep structures with little data. `journal/layer-layout.md` derives the defaults.
+#[derive(Clone, Copy, Debug)]
+pub struct Geometry {
+    /// The size of every object of a run but the last. Must be a power of two.
+    pub object_bytes: u32,
+    /// The uncompressed size at which a block ends.
+    pub block_bytes: usize,
+    /// The most entries in an index node.
+    pub node_entries_max: usize,
+    /// The uncompressed input of one unit of flush or compaction work.
+    pub batch_bytes: u64,
+    /// An image replaces the delta that brings a chain to this count, or to `chain_bytes_max`.
+    pub chain_deltas_max: usize,
+    pub chain_bytes_max: usize,
+    /// The number of history runs of similar size that are merged into one.
+    pub merge_fanout: usize,
+    /// History runs below this size count as equal, so that tiny flushes add no tiers.
+    pub tier_bytes_min: u64,
+    /// Flushes wait for compaction while an epoch has this many history runs.
+    pub history_runs_max: usize,
+    /// The stored history below which an epoch is not sealed.
+    pub epoch_bytes_min: u64,
+    /// Sealed epochs move from the manifest's root to a segment at this many runs.
+    pub segment_run_count: usize,
+}
+
+impl Default for Geometry {
+    fn default() -> Self {
+        Self {
+            object_bytes: 16 << 20,
+            block_bytes: 32 << 10,
+            node_entries_max: 2048,
+            batch_bytes: 4 << 20,
+            chain_deltas_max: 256,
+            chain_bytes_max: 64 << 10,
+            merge_fanout: 6,
+            tier_bytes_min: 1 << 20,
+            history_runs_max: 60,
+            epoch_bytes_min: 64 << 20,
+            segment_run_count: 256,
+        }
+    }
+}

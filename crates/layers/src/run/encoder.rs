@@ -1,0 +1,159 @@
+//! Turns sorted versions into blocks and leaves. Batches are encoded in parallel, so offsets are
+//! relative to the batch until `RunWriter` places it.
+
+use types::{Key, Lsn};
+
+use super::index::StoredLeaf;
+use super::{Extent, KeySample, NodeReference};
+use crate::chain::{Position, Version, compute_digest, encode_version};
+use crate::{Geometry, VersionKind};
+
+#[derive(Default)]
+pub(crate) struct EncodedBatch {
+    pub(super) blocks: Vec<u8>,
+    pub(super) leaves: Vec<u8>,
+    /// `extent` is relative to `leaves`, and `blocks_offset` to `blocks`.
+    pub(super) references: Vec<NodeReference>,
+    pub(super) digest: u64,
+    pub(super) sample: KeySample,
+}
+
+struct ChainHeader {
+    position: Position,
+    kind: VersionKind,
+    length: u32,
+    first_value_length: u32,
+}
+
+pub(crate) struct BatchEncoder {
+    geometry: Geometry,
+    output: EncodedBatch,
+    block: Vec<u8>,
+    /// The chains and the finished blocks of the open leaf.
+    chains: Vec<ChainHeader>,
+    blocks: Vec<Extent>,
+    leaf_chain_bytes: u64,
+    last_lsn: Lsn,
+}
+
+impl BatchEncoder {
+    pub fn new(geometry: Geometry) -> Self {
+        Self {
+            geometry,
+            output: EncodedBatch::default(),
+            block: Vec::new(),
+            chains: Vec::new(),
+            blocks: Vec::new(),
+            leaf_chain_bytes: 0,
+            last_lsn: Lsn::ZERO,
+        }
+    }
+
+    /// Versions must ascend by key and LSN, and a base must be the first at its LSN.
+    pub fn push(&mut self, key: Key, version: Version<'_>) {
+        let last_position = (self.chains.last()).map(|chain| (chain.position.0, self.last_lsn));
+        if version.kind.is_base() || last_position.is_none_or(|(last_key, _)| last_key != key) {
+            assert!(
+                last_position < Some((key, version.lsn)),
+                "chains must ascend"
+            );
+            self.start_chain(key, version);
+        }
+        let increment = version.lsn.0.checked_sub(self.last_lsn.0);
+        let start = self.block.len();
+        let increment = increment.expect("the LSNs of a chain must ascend");
+        encode_version(&mut self.block, increment, version.value);
+        let chain = self.chains.last_mut().expect("a chain must be open");
+        chain.length += (self.block.len() - start) as u32;
+        self.last_lsn = version.lsn;
+    }
+
+    pub fn finish(mut self) -> EncodedBatch {
+        if !self.chains.is_empty() {
+            self.finish_leaf(None);
+        }
+        self.output
+    }
+
+    fn start_chain(&mut self, key: Key, version: Version<'_>) {
+        if self.chains.len() >= self.geometry.node_entries_max
+            || self.leaf_chain_bytes > self.geometry.batch_bytes / 2
+        {
+            self.finish_leaf(Some(key));
+        } else if self.block.len() >= self.geometry.block_bytes {
+            self.finish_block();
+        }
+        self.last_lsn = version.lsn;
+        self.chains.push(ChainHeader {
+            position: (key, version.lsn),
+            kind: version.kind,
+            length: 0,
+            first_value_length: version.value.len() as u32,
+        });
+    }
+
+    fn finish_block(&mut self) {
+        let mut rest = &self.block[..];
+        for chain in self.chains.iter().rev() {
+            if rest.is_empty() {
+                break;
+            }
+            let bytes;
+            (rest, bytes) = rest.split_at(rest.len() - chain.length as usize);
+            let digest = compute_digest(chain.position, chain.kind, bytes);
+            self.output.digest = self.output.digest.wrapping_add(digest);
+        }
+        (self.blocks).push(Extent::compress(&self.block, &mut self.output.blocks));
+        self.leaf_chain_bytes += self.block.len() as u64;
+        self.block.clear();
+    }
+
+    fn finish_leaf(&mut self, next_key: Option<Key>) {
+        self.finish_block();
+        let blocks_offset = self.blocks[0].offset;
+        self.sample_keys(self.output.blocks.len() as u64 - blocks_offset, next_key);
+        let lsns = self.chains.iter().map(|chain| chain.position.1.0);
+        let mut leaf = StoredLeaf {
+            lsn_base: lsns.min().expect("a leaf must have a chain"),
+            blocks: std::mem::take(&mut self.blocks),
+            ..StoredLeaf::default()
+        };
+        (leaf.blocks.iter_mut()).for_each(|block| block.offset -= blocks_offset);
+        let mut previous = (Key(0), Lsn(leaf.lsn_base));
+        for chain in &self.chains {
+            let (key, lsn) = chain.position;
+            let lsn_base = match key == previous.0 {
+                true => previous.1.0,
+                false => leaf.lsn_base,
+            };
+            leaf.key_increments.push(key.0 - previous.0.0);
+            leaf.lsn_increments.push(lsn.0 - lsn_base);
+            leaf.kinds.push(chain.kind);
+            leaf.lengths.push(chain.length);
+            previous = chain.position;
+        }
+        self.output.references.push(NodeReference {
+            first: self.chains[0].position,
+            last_key: previous.0,
+            extent: Extent::serialize(&leaf, &mut self.output.leaves),
+            blocks_offset,
+            chain_bytes: std::mem::take(&mut self.leaf_chain_bytes),
+        });
+        self.chains.clear();
+    }
+
+    fn sample_keys(&mut self, stored_bytes: u64, next_key: Option<Key>) {
+        let compression_ratio = stored_bytes as f32 / self.leaf_chain_bytes as f32;
+        for chains in (self.chains).chunk_by(|left, right| left.position.0 == right.position.0) {
+            let last = &chains[chains.len() - 1];
+            let length = match last.kind {
+                VersionKind::Image => last.first_value_length,
+                VersionKind::Initializer | VersionKind::Delta => last.length,
+            };
+            if Some(last.position.0) != next_key {
+                let byte_count = (length as f32 * compression_ratio) as u32;
+                (self.output.sample).add(last.position.0, last.kind, byte_count);
+            }
+        }
+    }
+}

@@ -1,0 +1,304 @@
+//! The encoding of blocks and index nodes, and searches within one node.
+//!
+//! A leaf lists every chain, so a lookup knows without reading a block whether the run has a key
+//! and whether an older run is needed.
+
+use std::cell::RefCell;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use types::{Key, Lsn};
+use zstd::bulk::{Compressor, Decompressor};
+
+use crate::VersionKind;
+use crate::chain::Position;
+use crate::error::FormatError;
+use crate::key_ranges::{KeyRange, KeySet};
+
+const COMPRESSION_LEVEL: i32 = 1;
+/// Bounds the allocation that an extent can cause.
+const UNCOMPRESSED_BYTES_MAX: u32 = 1 << 30;
+
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("zstd must allocate a context"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+/// One zstd frame in a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    pub offset: u64,
+    pub length: u32,
+    pub uncompressed_length: u32,
+    /// CRC-32C of the stored bytes.
+    #[serde(with = "postcard::fixint::le")]
+    pub checksum: u32,
+}
+
+impl Extent {
+    /// Appends `content`, compressed, to `output`, to which the offset is relative.
+    pub fn compress(content: &[u8], output: &mut Vec<u8>) -> Self {
+        let stored = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(content));
+        let stored = stored.expect("zstd must compress into a buffer of its own bound");
+        output.extend_from_slice(&stored);
+        Self {
+            offset: (output.len() - stored.len()) as u64,
+            length: stored.len() as u32,
+            uncompressed_length: content.len() as u32,
+            checksum: crc32c::crc32c(&stored),
+        }
+    }
+
+    pub fn serialize(value: &impl Serialize, output: &mut Vec<u8>) -> Self {
+        let content = postcard::to_stdvec(value).expect("stored types must serialize");
+        Self::compress(&content, output)
+    }
+
+    pub fn get_range(&self) -> Range<u64> {
+        self.offset..self.offset.saturating_add(self.length.into())
+    }
+
+    pub fn matches_checksum(&self, stored: &[u8]) -> bool {
+        crc32c::crc32c(stored) == self.checksum
+    }
+
+    pub fn decompress(&self, stored: &[u8]) -> Result<Vec<u8>, FormatError> {
+        if self.uncompressed_length > UNCOMPRESSED_BYTES_MAX {
+            return Err("an extent exceeds the size limit".into());
+        }
+        let length = self.uncompressed_length as usize;
+        match DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(stored, length)) {
+            Ok(content) if content.len() == length => Ok(content),
+            Ok(_) => Err("an extent has the wrong uncompressed length".into()),
+            Err(error) => Err(FormatError(error.to_string())),
+        }
+    }
+
+    pub fn deserialize<T: DeserializeOwned>(&self, stored: &[u8]) -> Result<T, FormatError> {
+        Ok(postcard::from_bytes(&self.decompress(stored)?)?)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct NodeReference {
+    pub first: Position,
+    pub last_key: Key,
+    pub extent: Extent,
+    /// For a leaf: the offset of its first block, and the uncompressed size of all its blocks.
+    pub blocks_offset: u64,
+    pub chain_bytes: u64,
+}
+
+/// A stored leaf, in columns because they compress better.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct StoredLeaf {
+    /// Each key minus the previous one, or minus zero.
+    pub key_increments: Vec<u128>,
+    /// Each first LSN minus the previous one if the key is the same, or else minus `lsn_base`.
+    pub lsn_increments: Vec<u64>,
+    pub lsn_base: u64,
+    pub kinds: Vec<VersionKind>,
+    pub lengths: Vec<u32>,
+    /// Offsets are relative to `NodeReference::blocks_offset`. Chains fill the blocks in order.
+    pub blocks: Vec<Extent>,
+}
+
+#[derive(Debug)]
+pub(crate) enum Node {
+    Inner(Vec<NodeReference>),
+    Leaf(Leaf),
+}
+
+#[derive(Debug)]
+pub(crate) struct Leaf {
+    entries: Vec<LeafEntry>,
+    blocks: Vec<Extent>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct LeafEntry {
+    key: Key,
+    first_lsn: Lsn,
+    /// The end of the chain in its block.
+    end: u32,
+    block_index: u16,
+    kind: VersionKind,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct ChainLocation {
+    pub key: Key,
+    pub first_lsn: Lsn,
+    pub kind: VersionKind,
+    pub block: Extent,
+    pub range: Range<u32>,
+}
+
+impl Node {
+    pub fn decode(
+        reference: &NodeReference,
+        is_leaf: bool,
+        stored: &[u8],
+    ) -> Result<Self, FormatError> {
+        if is_leaf {
+            let leaf = Leaf::new(
+                reference.extent.deserialize(stored)?,
+                reference.blocks_offset,
+            );
+            return Ok(Self::Leaf(leaf.ok_or("an index leaf is inconsistent")?));
+        }
+        let children: Vec<NodeReference> = reference.extent.deserialize(stored)?;
+        let is_valid = !children.is_empty()
+            && children.iter().all(|child| child.first.0 <= child.last_key)
+            && children.is_sorted_by(|left, right| {
+                left.first < right.first && left.last_key <= right.first.0
+            });
+        match is_valid {
+            true => Ok(Self::Inner(children)),
+            false => Err("an inner index node is inconsistent".into()),
+        }
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        match self {
+            Self::Inner(children) => size_of_val(&children[..]),
+            Self::Leaf(leaf) => size_of_val(&leaf.entries[..]) + size_of_val(&leaf.blocks[..]),
+        }
+    }
+}
+
+impl Leaf {
+    fn new(stored: StoredLeaf, blocks_offset: u64) -> Option<Self> {
+        let mut blocks = stored.blocks;
+        for block in &mut blocks {
+            block.offset = block.offset.checked_add(blocks_offset)?;
+        }
+        let mut entries: Vec<LeafEntry> = Vec::with_capacity(stored.key_increments.len());
+        let (mut block_index, mut block_length) = (0u16, 0u32);
+        for (index, &key_increment) in stored.key_increments.iter().enumerate() {
+            let previous = entries.last();
+            let lsn_increment = *stored.lsn_increments.get(index)?;
+            let lsn_base = match previous {
+                Some(_) if key_increment == 0 && lsn_increment == 0 => return None,
+                Some(previous) if key_increment == 0 => previous.first_lsn.0,
+                _ => stored.lsn_base,
+            };
+            let length = stored.lengths.get(index).filter(|&&length| length > 0)?;
+            let entry = LeafEntry {
+                key: Key(key_increment.checked_add(previous.map_or(0, |entry| entry.key.0))?),
+                first_lsn: Lsn(lsn_base.checked_add(lsn_increment)?),
+                end: block_length.checked_add(*length)?,
+                block_index,
+                kind: *stored.kinds.get(index)?,
+            };
+            let block = blocks.get(usize::from(block_index))?;
+            (block_index, block_length) = match block.uncompressed_length.checked_sub(entry.end)? {
+                0 => (block_index.checked_add(1)?, 0),
+                _ => (block_index, entry.end),
+            };
+            entries.push(entry);
+        }
+        let is_complete = !entries.is_empty() && usize::from(block_index) == blocks.len();
+        is_complete.then_some(Self { entries, blocks })
+    }
+
+    fn get_location(&self, index: usize) -> ChainLocation {
+        let entry = &self.entries[index];
+        let previous = index.checked_sub(1).map(|index| &self.entries[index]);
+        let previous = previous.filter(|previous| previous.block_index == entry.block_index);
+        ChainLocation {
+            key: entry.key,
+            first_lsn: entry.first_lsn,
+            kind: entry.kind,
+            block: self.blocks[usize::from(entry.block_index)],
+            range: previous.map_or(0, |previous| previous.end)..entry.end,
+        }
+    }
+
+    pub fn locate(&self, selection: &Selection<'_>, output: &mut Vec<ChainLocation>) {
+        selection.visit(&self.entries, |index| output.push(self.get_location(index)));
+    }
+
+    pub fn contains_any(&self, keys: KeyRange) -> bool {
+        let index = self.entries.partition_point(|entry| entry.key < keys.first);
+        (self.entries.get(index)).is_some_and(|entry| entry.key <= keys.last)
+    }
+}
+
+/// An entry of a node, which covers the chains from its first position to the next entry's.
+pub(super) trait Span {
+    fn get_first(&self) -> Position;
+    fn get_last_key(&self) -> Key;
+}
+
+impl Span for NodeReference {
+    fn get_first(&self) -> Position {
+        self.first
+    }
+
+    fn get_last_key(&self) -> Key {
+        self.last_key
+    }
+}
+
+impl Span for LeafEntry {
+    fn get_first(&self) -> Position {
+        (self.key, self.first_lsn)
+    }
+
+    fn get_last_key(&self) -> Key {
+        self.key
+    }
+}
+
+pub(crate) enum Selection<'a> {
+    /// For each of the keys, the last chain that starts at or below the LSN.
+    Latest(&'a KeySet, Lsn),
+    /// Every chain that starts at or after the first position and before the second, if any.
+    Between(Position, Option<Position>),
+}
+
+impl Selection<'_> {
+    /// Calls `visit` with the index of each of `spans` that may hold a selected chain, ascending.
+    pub(super) fn visit<T: Span>(&self, spans: &[T], mut visit: impl FnMut(usize)) {
+        let find_containing = |position: Position| {
+            (spans.partition_point(|span| span.get_first() <= position)).saturating_sub(1)
+        };
+        match *self {
+            Self::Between(start, end) => {
+                let is_before_end = |span: &T| end.is_none_or(|end| span.get_first() < end);
+                (find_containing(start)..spans.partition_point(is_before_end))
+                    .filter(|&index| spans[index].get_last_key() >= start.0)
+                    .for_each(visit);
+            }
+            Self::Latest(keys, lsn) => {
+                let covered = (
+                    spans[0].get_first().0,
+                    spans[spans.len() - 1].get_last_key(),
+                );
+                let mut next_index = 0;
+                for &range in keys.find_overlapping(covered.into()) {
+                    let mut index = find_containing((range.first, lsn)).max(next_index);
+                    while index < spans.len() && spans[index].get_first() <= (range.last, lsn) {
+                        let answered = find_answered_keys(&spans[index], spans.get(index + 1), lsn);
+                        if answered.is_some_and(|answered| answered.overlaps(range)) {
+                            visit(index);
+                            next_index = index + 1;
+                        }
+                        index += 1;
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// Returns the keys whose last chain at `lsn` may be in `span`.
+fn find_answered_keys<T: Span>(span: &T, next: Option<&T>, lsn: Lsn) -> Option<KeyRange> {
+    let ((first_key, first_lsn), last_key) = (span.get_first(), span.get_last_key());
+    let is_superseded = next.is_some_and(|next| next.get_first() <= (last_key, lsn));
+    let first = first_key.0.checked_add((first_lsn > lsn).into())?;
+    let last = last_key.0.checked_sub(is_superseded.into())?;
+    (first <= last).then(|| (Key(first), Key(last)).into())
+}

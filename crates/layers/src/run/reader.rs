@@ -1,0 +1,280 @@
+//! Lookups in one run. Each index level, and then all blocks, are fetched in one round trip.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use types::{BranchKey, Key, Lsn};
+
+pub(crate) use super::index::Selection;
+use super::{ChainLocation, Extent, Node, NodeReference, Run, StagedObjects};
+use crate::cache::{Cache, CacheItem, concatenate};
+use crate::chain::{Chain, LsnRange};
+use crate::error::FormatError;
+use crate::key_ranges::KeyRange;
+use crate::tombstones::TombstoneSet;
+use crate::{Error, Result};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Access {
+    Foreground,
+    /// Keeps blocks out of the memory cache.
+    Background,
+    /// Bypasses every cache, to learn what the object store holds.
+    Uncached,
+}
+
+#[derive(Clone)]
+pub(crate) struct RunReader {
+    pub cache: Arc<Cache>,
+    /// The branch under whose prefix the run is stored.
+    pub branch: BranchKey,
+    pub run: Arc<Run>,
+    /// The run's objects, if they were not uploaded yet when the reader was created.
+    pub staged: Option<Arc<StagedObjects>>,
+}
+
+impl RunReader {
+    pub fn report_damage(&self, reason: impl ToString) -> Error {
+        metrics::counter!("bunting_page_layer_damage_total").increment(1);
+        Error::Damaged {
+            branch: self.branch,
+            run: self.run.id,
+            reason: reason.to_string(),
+        }
+    }
+
+    /// Returns the selected chains in ascending order.
+    pub async fn locate(
+        &self,
+        selection: &Selection<'_>,
+        access: Access,
+    ) -> Result<Vec<ChainLocation>> {
+        let references = self.find_leaves(selection, access).await?;
+        let mut locations = Vec::new();
+        for node in self.load_nodes(&references, true, access).await? {
+            if let Node::Leaf(leaf) = &*node {
+                leaf.locate(selection, &mut locations);
+            }
+        }
+        match *selection {
+            // A key that spans two inner nodes yields a candidate from each.
+            Selection::Latest(..) => locations.dedup_by(|next, previous| {
+                let is_same_key = next.key == previous.key;
+                if is_same_key {
+                    std::mem::swap(next, previous);
+                }
+                is_same_key
+            }),
+            Selection::Between(start, _) => {
+                locations.retain(|location| (location.key, location.first_lsn) >= start);
+            }
+        }
+        Ok(locations)
+    }
+
+    pub async fn list_leaves(&self, access: Access) -> Result<Vec<NodeReference>> {
+        let selection = Selection::Between((Key(0), Lsn::ZERO), None);
+        self.find_leaves(&selection, access).await
+    }
+
+    async fn find_leaves(
+        &self,
+        selection: &Selection<'_>,
+        access: Access,
+    ) -> Result<Vec<NodeReference>> {
+        let mut references = Vec::new();
+        if let Some(root) = self.run.layout.root {
+            selection.visit(&[root], |_| references.push(root));
+        }
+        for _ in 0..self.run.layout.inner_level_count {
+            let nodes = self.load_nodes(&references, false, access).await?;
+            references.clear();
+            for node in nodes {
+                if let Node::Inner(children) = &*node {
+                    selection.visit(children, |index| references.push(children[index]));
+                }
+            }
+        }
+        Ok(references)
+    }
+
+    /// Returns true if the run stores a version of one of `keys`. Loads one node per level.
+    pub async fn contains_any(&self, keys: KeyRange) -> Result<bool> {
+        let mut candidate = self.run.layout.root;
+        let mut height = self.run.layout.inner_level_count;
+        while let Some(reference) = candidate.filter(|candidate| candidate.first.0 <= keys.last) {
+            let nodes = self
+                .load_nodes(&[reference], height == 0, Access::Background)
+                .await?;
+            match &*nodes[0] {
+                Node::Leaf(leaf) => return Ok(leaf.contains_any(keys)),
+                Node::Inner(children) => {
+                    let index = children.partition_point(|child| child.last_key < keys.first);
+                    candidate = children.get(index).copied();
+                    height = height.saturating_sub(1);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    pub async fn load_tombstones(&self, access: Access) -> Result<Option<Arc<TombstoneSet>>> {
+        let Some(extent) = self.run.layout.tombstones else {
+            return Ok(None);
+        };
+        let decode =
+            |_, stored: &[u8]| Ok(Arc::new(TombstoneSet::new(extent.deserialize(stored)?)));
+        Ok(self.load(&[extent], access, true, decode).await?.pop())
+    }
+
+    /// Returns the chains at `locations`. Each must pass through [`Self::clip`] before it is used.
+    pub async fn load_chains(
+        &self,
+        locations: &[ChainLocation],
+        access: Access,
+    ) -> Result<Vec<Chain>> {
+        let groups = || locations.chunk_by(|left, right| left.block == right.block);
+        let extents: Vec<Extent> = groups().map(|group| group[0].block).collect();
+        let decode =
+            |index: usize, stored: &[u8]| extents[index].decompress(stored).map(Bytes::from);
+        let is_retained = access == Access::Foreground;
+        let blocks = self.load(&extents, access, is_retained, decode).await?;
+        let mut chains = Vec::with_capacity(locations.len());
+        for (group, block) in groups().zip(blocks) {
+            chains.extend(group.iter().map(|location| Chain {
+                key: location.key,
+                first_lsn: location.first_lsn,
+                kind: location.kind,
+                bytes: block.slice(location.range.start as usize..location.range.end as usize),
+            }));
+        }
+        Ok(chains)
+    }
+
+    pub fn clip(&self, chain: Chain, lsns: LsnRange) -> Result<Option<Chain>> {
+        chain.clip(lsns).map_err(|error| self.report_damage(error))
+    }
+
+    /// Brings the blocks at `locations` into the disk cache.
+    pub async fn prefetch(&self, locations: &[ChainLocation]) {
+        if self.staged.is_none() {
+            let ranges = locations.iter().map(|location| location.block.get_range());
+            self.cache.prefetch(self, ranges).await;
+        }
+    }
+
+    async fn load_nodes(
+        &self,
+        references: &[NodeReference],
+        is_leaf: bool,
+        access: Access,
+    ) -> Result<Vec<Arc<Node>>> {
+        let extents: Vec<Extent> = references.iter().map(|node| node.extent).collect();
+        let decode = |index: usize, stored: &[u8]| {
+            Node::decode(&references[index], is_leaf, stored).map(Arc::new)
+        };
+        self.load(&extents, access, true, decode).await
+    }
+
+    /// Returns the decoded contents of `extents`, and caches them if `is_retained`.
+    async fn load<T: CacheItem>(
+        &self,
+        extents: &[Extent],
+        access: Access,
+        is_retained: bool,
+        decode: impl Fn(usize, &[u8]) -> Result<T, FormatError>,
+    ) -> Result<Vec<T>> {
+        let is_cached = access != Access::Uncached;
+        let get_key = |extent: &Extent| (self.run.id.nonce, extent.offset, extent.checksum);
+        let get_cached = |extent| is_cached.then(|| self.cache.get(get_key(extent))).flatten();
+        let mut items: Vec<Option<T>> = extents.iter().map(get_cached).collect();
+        let missing: Vec<usize> = (0..items.len())
+            .filter(|&index| items[index].is_none())
+            .collect();
+        if !missing.is_empty() {
+            let missing_extents: Vec<Extent> =
+                missing.iter().map(|&index| extents[index]).collect();
+            // Boxed, so that the future of a cache hit stays small.
+            let contents = Box::pin(self.read_extents(&missing_extents, access)).await?;
+            for (index, stored) in missing.into_iter().zip(contents) {
+                let item = decode(index, &stored).map_err(|error| self.report_damage(error))?;
+                if is_cached && is_retained {
+                    self.cache.insert(get_key(&extents[index]), item.clone());
+                }
+                items[index] = Some(item);
+            }
+        }
+        Ok(items.into_iter().flatten().collect())
+    }
+
+    /// Returns the stored bytes of `extents`, with verified checksums.
+    async fn read_extents(&self, extents: &[Extent], access: Access) -> Result<Vec<Bytes>> {
+        let ranges: Vec<Range<u64>> = extents.iter().map(Extent::get_range).collect();
+        if ranges
+            .iter()
+            .any(|range| range.end > self.run.layout.byte_count)
+        {
+            return Err(self.report_damage("an extent lies past the end of the run"));
+        }
+        let find_mismatch = |contents: &[Bytes]| {
+            let mut pairs = extents.iter().zip(contents);
+            pairs.position(|(extent, stored)| !extent.matches_checksum(stored))
+        };
+        if self.staged.is_none() && access != Access::Uncached {
+            let contents = self.cache.read_ranges(self, &ranges).await?;
+            if find_mismatch(&contents).is_none() {
+                return Ok(contents);
+            }
+            self.cache.evict_ranges(&self.run, &ranges);
+        }
+        let contents = self.read_uncached(&ranges).await?;
+        match find_mismatch(&contents) {
+            None => Ok(contents),
+            Some(index) => {
+                let offset = extents[index].offset;
+                let (object_index, within) = (self.run.layout.split_by_object(offset..offset + 1))
+                    .next()
+                    .expect("a byte must lie in an object");
+                let key = self.run.id.get_object_key(self.branch, object_index);
+                let reason = format!("wrong checksum at offset {} of {key}", within.start);
+                Err(self.report_damage(reason))
+            }
+        }
+    }
+
+    async fn read_uncached(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
+        let read_group = |group: Vec<Range<u64>>| async move {
+            let start = group[0].start;
+            let bytes = self.read_range(start..group[group.len() - 1].end).await?;
+            let slice = |range: Range<u64>| {
+                bytes.slice((range.start - start) as usize..(range.end - start) as usize)
+            };
+            Ok::<_, Error>(group.into_iter().map(slice).collect::<Vec<_>>())
+        };
+        let groups = ranges.chunk_by(|left, right| left.end == right.start);
+        let reads: Vec<_> = groups.map(<[_]>::to_vec).map(read_group).collect();
+        Ok(try_join_all(reads).await?.concat())
+    }
+
+    /// Reads a range of the run from the staged objects or from the object store.
+    pub async fn read_range(&self, range: Range<u64>) -> Result<Bytes> {
+        let read_part = |(object_index, within): (u64, Range<u64>)| async move {
+            if let Some(staged) = &self.staged {
+                return Ok(staged.read_range(object_index, within)?);
+            }
+            let key = self.run.id.get_object_key(self.branch, object_index);
+            match self.cache.objects.get_range(&key, within).await {
+                Ok(bytes) => Ok(bytes),
+                Err(
+                    error @ (object_client::Error::NotFound { .. }
+                    | object_client::Error::OutOfRange { .. }),
+                ) => Err(self.report_damage(error)),
+                Err(error) => Err(error.into()),
+            }
+        };
+        let parts = try_join_all(self.run.layout.split_by_object(range).map(read_part)).await?;
+        Ok(concatenate(parts))
+    }
+}

@@ -1,0 +1,78 @@
+//! The objects of a flushed run until they are uploaded: in memory, or in a spill file.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use bytes::Bytes;
+
+use crate::store::Reservation;
+
+#[derive(Default)]
+pub(crate) struct StagedObjects {
+    objects: Vec<(StagedObject, Reservation)>,
+    /// Unnamed, so a crash leaves nothing behind. The log still holds its contents.
+    spill_file: Option<File>,
+    spill_length: u64,
+}
+
+enum StagedObject {
+    InMemory(Bytes),
+    Spilled { range: Range<u64>, checksum: u32 },
+}
+
+impl StagedObjects {
+    pub fn push_in_memory(&mut self, bytes: Bytes, mut reservation: Reservation) {
+        reservation.resize(bytes.len() as u64);
+        (self.objects).push((StagedObject::InMemory(bytes), reservation));
+    }
+
+    pub fn push_spilled(
+        &mut self,
+        bytes: &[u8],
+        directory: &Path,
+        mut reservation: Reservation,
+    ) -> io::Result<()> {
+        let file = match &mut self.spill_file {
+            Some(file) => file,
+            empty => empty.insert(tempfile::tempfile_in(directory)?),
+        };
+        file.write_all_at(bytes, self.spill_length)?;
+        let range = self.spill_length..self.spill_length + bytes.len() as u64;
+        self.spill_length = range.end;
+        reservation.resize(bytes.len() as u64);
+        let checksum = crc32c::crc32c(bytes);
+        (self.objects).push((StagedObject::Spilled { range, checksum }, reservation));
+        Ok(())
+    }
+
+    /// The caller verifies the checksum of the extent that it reads.
+    pub fn read_range(&self, object_index: u64, within: Range<u64>) -> io::Result<Bytes> {
+        match &self.objects[object_index as usize].0 {
+            StagedObject::InMemory(bytes) => {
+                Ok(bytes.slice(within.start as usize..within.end as usize))
+            }
+            StagedObject::Spilled { range, .. } => {
+                let file = self.spill_file.as_ref().expect("a spill needs a file");
+                let mut buffer = vec![0; (within.end - within.start) as usize];
+                file.read_exact_at(&mut buffer, range.start + within.start)?;
+                Ok(buffer.into())
+            }
+        }
+    }
+
+    pub fn read_object(&self, object_index: u64) -> io::Result<Bytes> {
+        match &self.objects[object_index as usize].0 {
+            StagedObject::InMemory(bytes) => Ok(bytes.clone()),
+            StagedObject::Spilled { range, checksum } => {
+                let bytes = self.read_range(object_index, 0..range.end - range.start)?;
+                match crc32c::crc32c(&bytes) == *checksum {
+                    true => Ok(bytes),
+                    false => Err(io::Error::other("a spilled layer has a wrong checksum")),
+                }
+            }
+        }
+    }
+}

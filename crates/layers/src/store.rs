@@ -1,0 +1,151 @@
+//! The resources that all branches of a process share.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+
+use foldhash::HashMap;
+use object_client::ObjectClient;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use crate::branch::BranchCore;
+use crate::cache::Cache;
+use crate::compaction::plan::{LINEAGE_BRANCHES_MAX, SUMMARY_COUNT_MAX};
+use crate::{Branch, BranchOptions, StoreOptions};
+
+const COMPACTION_JOBS_MAX: usize = 8;
+const READAHEAD_TASKS_MAX: usize = 16;
+
+#[derive(Clone)]
+pub struct Store {
+    shared: Arc<StoreCore>,
+}
+
+pub(crate) struct StoreCore {
+    pub options: StoreOptions,
+    pub directory: PathBuf,
+    pub cache: Arc<Cache>,
+    pub memtable_usage: Usage,
+    pub staged_memory_usage: Usage,
+    pub spill_usage: Usage,
+    /// Separate limits, so that compaction neither delays flushes nor takes every core from reads.
+    pub flush_permits: Arc<Semaphore>,
+    pub compaction_permits: Arc<Semaphore>,
+    /// Bounds the memory of concurrent compaction jobs, each of which buffers several objects.
+    pub job_permits: Semaphore,
+    pub readahead_permits: Arc<Semaphore>,
+    /// The open branches, by `BranchCore::writer_id`.
+    pub branches: Mutex<HashMap<u64, Weak<BranchCore>>>,
+}
+
+impl Store {
+    /// `directory` holds the disk cache and spill files, all unnamed and none needed after a restart.
+    pub fn new(objects: ObjectClient, directory: &Path, options: StoreOptions) -> io::Result<Self> {
+        std::fs::create_dir_all(directory)?;
+        let thread_count = (std::thread::available_parallelism()?.get() / 2).max(2);
+        let geometry = options.geometry;
+        let runs_per_branch = geometry.history_runs_max + SUMMARY_COUNT_MAX + 1;
+        metrics::gauge!("bunting_page_read_layers_per_branch_bound").set(runs_per_branch as f64);
+        metrics::gauge!("bunting_page_read_branches_bound").set(LINEAGE_BRANCHES_MAX as f64);
+        metrics::gauge!("bunting_page_read_deltas_per_layer_bound")
+            .set(geometry.chain_deltas_max as f64);
+        let shared = Arc::new(StoreCore {
+            directory: directory.to_owned(),
+            cache: Arc::new(Cache::new(objects, directory, &options)?),
+            options,
+            memtable_usage: Usage::new("bunting_page_memtable_bytes"),
+            staged_memory_usage: Usage::new("bunting_page_staged_layer_bytes"),
+            spill_usage: Usage::new("bunting_page_spilled_layer_bytes"),
+            flush_permits: Arc::new(Semaphore::new(thread_count)),
+            compaction_permits: Arc::new(Semaphore::new(thread_count)),
+            job_permits: Semaphore::new(COMPACTION_JOBS_MAX),
+            readahead_permits: Arc::new(Semaphore::new(READAHEAD_TASKS_MAX)),
+            branches: Mutex::default(),
+        });
+        Ok(Self { shared })
+    }
+
+    /// Returns at once, and loads the manifest in the background.
+    ///
+    /// A higher assignment generation fences the previous owner. A shard that has no manifest
+    /// fences the shard that it was split from, if any, and continues from that shard's state.
+    pub fn open_branch(&self, options: BranchOptions) -> Branch {
+        Branch::open(self.shared.clone(), options)
+    }
+}
+
+impl StoreCore {
+    /// Memtables get three quarters of the write buffer, and staged runs the rest.
+    pub fn get_memtable_budget(&self) -> u64 {
+        self.options.write_buffer_size.as_u64() / 4 * 3
+    }
+
+    pub fn get_staged_memory_budget(&self) -> u64 {
+        self.options.write_buffer_size.as_u64() / 4
+    }
+
+    /// Freezes the largest memtables until those that still grow fill at most half the budget.
+    pub fn freeze_largest_memtables(&self) {
+        let branches: Vec<_> = (self.branches.lock().values().cloned()).collect();
+        let branches = branches.iter().filter_map(Weak::upgrade);
+        let mut sizes: Vec<_> =
+            (branches.map(|branch| (branch.get_active_bytes(), branch))).collect();
+        sizes.sort_unstable_by_key(|(byte_count, _)| *byte_count);
+        let mut total_bytes = 0;
+        for (byte_count, branch) in sizes {
+            total_bytes += byte_count;
+            if total_bytes > self.get_memtable_budget() / 2 {
+                branch.freeze_memtable();
+            }
+        }
+    }
+}
+
+/// The bytes in use for one purpose.
+#[derive(Clone)]
+pub(crate) struct Usage(Arc<(AtomicU64, metrics::Gauge)>);
+
+/// A share of a [`Usage`], which is returned on drop.
+pub(crate) struct Reservation {
+    usage: Usage,
+    byte_count: u64,
+}
+
+impl Usage {
+    fn new(metric_name: &'static str) -> Self {
+        Self(Arc::new((AtomicU64::new(0), metrics::gauge!(metric_name))))
+    }
+
+    pub fn get_byte_count(&self) -> u64 {
+        self.0.0.load(Ordering::Relaxed)
+    }
+
+    pub fn create_reservation(&self) -> Reservation {
+        Reservation {
+            usage: self.clone(),
+            byte_count: 0,
+        }
+    }
+}
+
+impl Reservation {
+    pub fn get_byte_count(&self) -> u64 {
+        self.byte_count
+    }
+
+    pub fn resize(&mut self, byte_count: u64) {
+        let difference = byte_count.wrapping_sub(self.byte_count);
+        self.byte_count = byte_count;
+        let (total, gauge) = &*self.usage.0;
+        total.fetch_add(difference, Ordering::Relaxed);
+        gauge.increment(difference as i64 as f64);
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.resize(0);
+    }
+}
