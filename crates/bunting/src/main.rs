@@ -43,6 +43,8 @@ enum Command {
     ObjectStore(ObjectStoreCommand),
     /// Run a log node, which stores and archives the log of many branches
     LogNode(log_node::Options),
+    /// Run a page node, which turns the log into layers and serves pages
+    PageNode(page_node::Options),
     /// Run a proxy, which routes PostgreSQL connections to computes
     Proxy(proxy::Options),
     /// Measure a commit load with restores during it, or another scenario, on a temporary cluster
@@ -110,6 +112,7 @@ async fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         }
         Command::ObjectStore(command) => run_object_store_command(command, output).await,
         Command::LogNode(options) => log_node::run(options).await,
+        Command::PageNode(options) => page_node::run(options).await,
         Command::Proxy(options) => proxy::run(options).await,
         Command::Bench(options) => {
             let report = bench::run(options).await?;

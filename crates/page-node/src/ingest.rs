@@ -1,0 +1,210 @@
+//! The task of an active branch: follows the log, flushes by age, and ends when the branch is idle.
+
+use crate::branch::{Branch, Demand};
+use crate::error::{convert_error, convert_log_error};
+use futures::FutureExt;
+use log_reader::{LogReader, ReaderControl};
+use pg_ingest::Ingester;
+use rpc::ErrorKind;
+use std::{future::pending, panic::AssertUnwindSafe, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep, sleep_until};
+use types::Lsn;
+
+const TRANSIENT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Damage can be repaired, by a request or by an operator, so ingest tries again after that too.
+const PERMANENT_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// For this long, a fenced branch answers `Superseded` instead of being opened again.
+const FENCED_RETENTION: Duration = Duration::from_secs(2);
+
+pub(crate) async fn run_branch(branch: Arc<Branch>) {
+    let (registry, identity) = (branch.registry.clone(), branch.identity);
+    registry.count_active_branch(1);
+    let is_fenced = tokio::select! {
+        biased;
+        () = branch.closed.cancelled() => false,
+        () = wait_until_deactivated(&branch) => false,
+        () = ingest_until_fenced(&branch) => true,
+        () = flush_until_fenced(&branch) => true,
+    };
+    if is_fenced {
+        tracing::info!(key = %identity.key, shard = %identity.shard, "the shard was taken over");
+        registry.close_fenced_shard(&identity);
+        branch.close();
+    }
+    if branch.closed.is_cancelled() {
+        branch.layers.close().await;
+        sleep(FENCED_RETENTION).await;
+    }
+    drop(branch);
+    registry.count_active_branch(-1);
+    registry.remove_dropped(identity.key.tenant);
+}
+
+/// During an object store outage the flush does not return, so the branch stays open.
+async fn wait_until_deactivated(branch: &Branch) {
+    loop {
+        sleep_until(branch.get_idle_deadline()).await;
+        let idle_time = Instant::now();
+        if branch.get_idle_deadline() > idle_time {
+            continue;
+        }
+        let flushed = async {
+            branch.layers.flush().await?;
+            branch.layers.wait_for_compaction().await
+        };
+        if let Err(error) = flushed.await {
+            tracing::warn!(key = %branch.identity.key, %error, "closing a branch without a flush");
+        }
+        if branch.try_deactivate(idle_time) {
+            return;
+        }
+    }
+}
+
+async fn flush_until_fenced(branch: &Branch) {
+    loop {
+        sleep(branch.registry.timeouts.flush_interval).await;
+        match branch.layers.flush().await.map_err(convert_error) {
+            Err(error) if error.kind == ErrorKind::Superseded => return,
+            Err(error) => tracing::warn!(key = %branch.identity.key, %error, "flush failed"),
+            Ok(()) => {}
+        }
+    }
+}
+
+async fn ingest_until_fenced(branch: &Arc<Branch>) {
+    loop {
+        let result = (AssertUnwindSafe(follow_log(branch)).catch_unwind().await)
+            .unwrap_or_else(|_| Err(ErrorKind::Internal.with_message("ingest panicked")));
+        let Err(error) = result else {
+            continue;
+        };
+        let retry_delay = match error.kind {
+            ErrorKind::Superseded => return,
+            ErrorKind::Unavailable => TRANSIENT_RETRY_DELAY,
+            _ => PERMANENT_RETRY_DELAY,
+        };
+        report_failure(branch, error);
+        sleep(retry_delay).await;
+    }
+}
+
+fn report_failure(branch: &Branch, error: rpc::Error) {
+    let (key, is_transient) = (branch.identity.key, error.kind == ErrorKind::Unavailable);
+    metrics::counter!("bunting_page_ingest_errors_total", "transient" => is_transient.to_string())
+        .increment(1);
+    if branch.failure.borrow().as_ref() != Some(&error) {
+        match is_transient {
+            true => tracing::warn!(%key, %error, "ingest is delayed"),
+            false => tracing::error!(%key, %error, "ingest has stopped"),
+        }
+        branch.failure.send_replace(Some(error));
+    }
+}
+
+fn needs_log(demand: &Demand, ingested_lsn: Lsn) -> bool {
+    demand.configuration.is_some() || demand.requested_lsn > ingested_lsn
+}
+
+/// Waits until log is needed and ingests it. Returns when it is no longer needed.
+async fn follow_log(branch: &Arc<Branch>) -> rpc::Result<()> {
+    let start_lsn = (branch
+        .reader
+        .get_ingested_point()
+        .await
+        .map_err(convert_error)?)
+    .lsn;
+    let ingest = async {
+        drop(
+            branch
+                .demand
+                .subscribe()
+                .wait_for(|demand| needs_log(demand, start_lsn))
+                .await,
+        );
+        let mut log = open_log(branch, start_lsn);
+        tokio::select! {
+            biased;
+            () = forward_demand(branch, log.get_control()) => Ok(()),
+            result = ingest_chunks(branch, &mut log) => result,
+        }
+    };
+    tokio::select! {
+        result = ingest => result,
+        // Returns only when the layers are fenced, which a silent log would not reveal.
+        result = branch.layers.wait_for_ingest(Lsn::MAX) => result.map_err(convert_error),
+    }
+}
+
+pub(crate) fn open_log(branch: &Branch, start_lsn: Lsn) -> LogReader {
+    let node = &branch.registry.node;
+    let configuration = branch.demand.borrow().configuration.clone();
+    let key = branch.identity.key;
+    LogReader::open(
+        node.client.clone(),
+        node.objects.clone(),
+        key,
+        configuration,
+        start_lsn,
+    )
+}
+
+async fn forward_demand(branch: &Branch, control: ReaderControl) {
+    let mut receiver = branch.demand.subscribe();
+    loop {
+        let demand = receiver.borrow_and_update().clone();
+        control.request_lsn(demand.requested_lsn);
+        if let Some(configuration) = demand.configuration {
+            control.set_configuration(configuration);
+        }
+        if receiver.changed().await.is_err() {
+            pending().await
+        }
+    }
+}
+
+/// The ingester is opened at the first chunk, so a branch with no new log reads no directory.
+async fn ingest_chunks(branch: &Arc<Branch>, log: &mut LogReader) -> rpc::Result<()> {
+    let ingested_bytes = metrics::counter!("bunting_page_ingested_bytes_total");
+    let mut open_ingester = None;
+    let mut horizon_time = None;
+    loop {
+        let chunk = match log.read_chunk().await {
+            Ok(chunk) => chunk,
+            Err(error) => {
+                report_failure(branch, convert_log_error(error));
+                continue;
+            }
+        };
+        let mut ingester = match open_ingester.take() {
+            Some(ingester) => ingester,
+            None => {
+                branch
+                    .wait_until_readable(branch.identity.start.lsn)
+                    .await?;
+                branch
+                    .run_with_repair(|| Ingester::open(branch.reader.clone()))
+                    .await?
+            }
+        };
+        let demanded_time = branch.demand.borrow().horizon_time;
+        if let Some(time) = demanded_time.filter(|time| Some(*time) > horizon_time) {
+            ingester.expire_times(time);
+            horizon_time = Some(time);
+        }
+        let byte_count = chunk.wal.len() as u64;
+        let ingester = match ingester.ingest_wal(chunk.wal).await {
+            Ok(ingester) => ingester,
+            Err(error) => return branch.repair_damage(error).await,
+        };
+        ingested_bytes.increment(byte_count);
+        branch.record_use();
+        branch
+            .failure
+            .send_if_modified(|failure| failure.take().is_some());
+        if !needs_log(&branch.demand.borrow(), ingester.get_lsn()) {
+            return Ok(());
+        }
+        open_ingester = Some(ingester);
+    }
+}

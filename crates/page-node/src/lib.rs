@@ -1,0 +1,56 @@
+//! The page node: ingests the committed log of open branches and serves `rpc::page`.
+//!
+//! The data directory is a cache. A branch is open from its first request until it is idle; after
+//! that it has no task and no timer, and it stays in memory only as the ancestor of an open branch.
+
+mod branch;
+mod error;
+mod ingest;
+mod registry;
+mod repair;
+mod service;
+mod templates;
+
+use anyhow::Context;
+use node::{Node, NodeOptions, Role};
+use registry::Registry;
+use std::time::Duration;
+
+/// A flush at shutdown only shortens the next start, because the archive holds the log.
+const SHUTDOWN_FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Options {
+    #[command(flatten)]
+    pub node: NodeOptions,
+    #[command(flatten)]
+    pub store: layers::StoreOptions,
+    #[command(flatten)]
+    pub branches: BranchTimeouts,
+}
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct BranchTimeouts {
+    /// Flush and close a branch after this time without a request and without new log
+    #[arg(long, env = "BUNTING_PAGE_IDLE_TIMEOUT", default_value = "60s", value_parser = humantime::parse_duration)]
+    pub idle_timeout: Duration,
+    /// Flush an open branch's buffered versions at least this often
+    #[arg(long, env = "BUNTING_PAGE_FLUSH_INTERVAL", default_value = "5m", value_parser = humantime::parse_duration)]
+    pub flush_interval: Duration,
+}
+
+pub async fn run(options: Options) -> anyhow::Result<()> {
+    let node = Node::start(Role::PageNode, options.node).await?;
+    let directory = node.data_directory.join("layers");
+    let store = layers::Store::new(node.objects.clone(), &directory, options.store)
+        .with_context(|| format!("cannot use {}", directory.display()))?;
+    let registry = Registry::new(node.clone(), store, options.branches);
+    let preloading_registry = registry.clone();
+    tokio::spawn(async move { preloading_registry.templates.preload().await });
+    node.serve(service::build_router(&registry), None).await?;
+    if (tokio::time::timeout(SHUTDOWN_FLUSH_TIMEOUT, registry.flush_all()).await).is_err() {
+        tracing::warn!("stopping with unflushed versions, which the next owner ingests again");
+    }
+    Ok(())
+}

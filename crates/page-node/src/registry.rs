@@ -1,0 +1,207 @@
+//! The branches in memory. Each (branch, shard) has at most one instance, which its children share.
+
+use crate::branch::{Branch, BranchIdentity, BranchLease};
+use crate::{BranchTimeouts, templates::Templates};
+use futures::future::join_all;
+use node::Node;
+use parking_lot::Mutex;
+use pg_ingest::TemplateState;
+use rpc::ErrorKind;
+use std::collections::{BTreeMap, HashMap};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+use types::{BranchId, BranchKey, BranchSpec, ShardId, TenantId};
+
+/// A request that is delayed past this many later deletions could recreate a manifest.
+const TOMBSTONES_MAX: usize = 100_000;
+
+pub(crate) struct Registry {
+    pub node: Node,
+    pub store: layers::Store,
+    pub timeouts: BranchTimeouts,
+    pub templates: Templates,
+    tenants: Mutex<HashMap<TenantId, BTreeMap<ShardId, TenantShard>>>,
+    /// The branches, and with `None` the tenants, whose objects are being deleted.
+    tombstones: quick_cache::sync::Cache<(TenantId, Option<BranchId>), ()>,
+    active_branch_count: AtomicU64,
+}
+
+/// A branch is owned by its task, by requests and by its children.
+#[derive(Default)]
+struct TenantShard {
+    assignment_generation: u32,
+    branches: HashMap<BranchId, Weak<Branch>>,
+}
+
+impl TenantShard {
+    fn iter_branches(&self) -> impl Iterator<Item = Arc<Branch>> {
+        self.branches.values().filter_map(Weak::upgrade)
+    }
+}
+
+impl Registry {
+    pub fn new(node: Node, store: layers::Store, timeouts: BranchTimeouts) -> Arc<Self> {
+        Arc::new(Self {
+            templates: Templates::new(node.objects.clone()),
+            node,
+            store,
+            timeouts,
+            tenants: Mutex::default(),
+            tombstones: quick_cache::sync::Cache::new(TOMBSTONES_MAX),
+            active_branch_count: AtomicU64::new(0),
+        })
+    }
+
+    /// Opens the branch and its ancestors unless they are open, and follows the branch's log.
+    /// The manifests load in the background, all at once.
+    pub async fn open_branch(
+        self: &Arc<Self>,
+        spec: &BranchSpec,
+        shard: ShardId,
+    ) -> rpc::Result<BranchLease> {
+        let generation = self.check_assignment(spec, shard)?;
+        let template = self.templates.load(spec.template).await?;
+        let lease = self
+            .open_lineage(spec, shard, generation, &template)?
+            .acquire_lease()?;
+        lease.set_configuration(&spec.log.configuration);
+        Ok(lease)
+    }
+
+    /// Fails with `NotOpen` unless the branch follows its log.
+    pub fn get_branch(&self, key: BranchKey, shard: ShardId) -> rpc::Result<BranchLease> {
+        let find = || {
+            let tenants = self.tenants.lock();
+            tenants
+                .get(&key.tenant)?
+                .get(&shard)?
+                .branches
+                .get(&key.branch)?
+                .upgrade()
+        };
+        match find() {
+            Some(branch) if branch.is_following_log() => branch.acquire_lease(),
+            _ => Err(ErrorKind::NotOpen
+                .with_message(format!("shard {shard} of branch {key} is not open"))),
+        }
+    }
+
+    /// Returns the assignment generation.
+    fn check_assignment(&self, spec: &BranchSpec, shard: ShardId) -> rpc::Result<u32> {
+        let (key, name) = (spec.log.key, &self.node.address.name);
+        let assignment = (spec.page_shards.get(usize::from(shard.index)))
+            .filter(|_| {
+                shard.count.is_power_of_two() && spec.page_shards.len() == usize::from(shard.count)
+            })
+            .filter(|assignment| assignment.node.name == *name)
+            .ok_or_else(|| {
+                let message =
+                    format!("the spec of branch {key} does not assign shard {shard} to {name}");
+                ErrorKind::InvalidRequest.with_message(message)
+            })?;
+        Ok(assignment.assignment_generation)
+    }
+
+    fn open_lineage(
+        self: &Arc<Self>,
+        spec: &BranchSpec,
+        shard: ShardId,
+        generation: u32,
+        template: &Arc<TemplateState>,
+    ) -> rpc::Result<Arc<Branch>> {
+        let BranchKey { tenant, branch } = spec.log.key;
+        let mut tenants = self.tenants.lock();
+        if [None, Some(branch)]
+            .iter()
+            .any(|branch| self.tombstones.contains_key(&(tenant, *branch)))
+        {
+            return Err(
+                ErrorKind::NotFound.with_message(format!("branch {} is deleted", spec.log.key))
+            );
+        }
+        let entry = tenants.entry(tenant).or_default().entry(shard).or_default();
+        // Another node owned the shard in between, so the manifests in memory are outdated.
+        if generation > entry.assignment_generation {
+            entry.iter_branches().for_each(|branch| branch.close());
+            entry.branches.clear();
+            entry.assignment_generation = generation;
+        }
+        let ancestors = spec
+            .ancestors
+            .iter()
+            .rev()
+            .map(|ancestor| (ancestor.branch, ancestor.start));
+        let mut parent: Option<Arc<Branch>> = None;
+        for (branch, start) in ancestors.chain([(branch, spec.log.start)]) {
+            let slot = entry.branches.entry(branch).or_default();
+            let instance = slot.upgrade().unwrap_or_else(|| {
+                let identity = BranchIdentity {
+                    key: BranchKey { tenant, branch },
+                    shard,
+                    start,
+                    assignment_generation: entry.assignment_generation,
+                };
+                Branch::open(self.clone(), identity, template.clone(), parent.take())
+            });
+            *slot = Arc::downgrade(&instance);
+            parent = Some(instance);
+        }
+        Ok(parent.expect("a lineage must end with the branch itself"))
+    }
+
+    /// Forgets the branches of `tenant` that nothing owns any more.
+    pub fn remove_dropped(&self, tenant: TenantId) {
+        let mut tenants = self.tenants.lock();
+        let Some(shards) = tenants.get_mut(&tenant) else {
+            return;
+        };
+        shards.retain(|_, shard| {
+            shard.branches.retain(|_, branch| branch.strong_count() > 0);
+            !shard.branches.is_empty()
+        });
+        if shards.is_empty() {
+            tenants.remove(&tenant);
+        }
+    }
+
+    /// Closes every branch of a shard that another node, or a split, has taken over.
+    pub fn close_fenced_shard(&self, identity: &BranchIdentity) {
+        let tenants = self.tenants.lock();
+        let shard =
+            (tenants.get(&identity.key.tenant)).and_then(|shards| shards.get(&identity.shard));
+        if let Some(shard) = shard
+            && shard.assignment_generation == identity.assignment_generation
+        {
+            shard.iter_branches().for_each(|branch| branch.close());
+        }
+    }
+
+    /// Returns once the branches write no more objects. They cannot be opened again.
+    pub async fn close_deleted(&self, tenant: TenantId, branch: Option<BranchId>) {
+        self.tombstones.insert((tenant, branch), ());
+        let instances: Vec<_> = (self.tenants.lock().get(&tenant).into_iter())
+            .flat_map(|shards| shards.values().flat_map(TenantShard::iter_branches))
+            .filter(|instance| branch.is_none_or(|branch| branch == instance.identity.key.branch))
+            .collect();
+        instances.iter().for_each(|instance| instance.close());
+        join_all(instances.iter().map(|instance| instance.layers.close())).await;
+        drop(instances);
+        self.remove_dropped(tenant);
+    }
+
+    pub async fn flush_all(&self) {
+        let branches: Vec<_> = (self.tenants.lock().values())
+            .flat_map(|shards| shards.values().flat_map(TenantShard::iter_branches))
+            .collect();
+        join_all(branches.iter().map(|branch| branch.layers.flush())).await;
+    }
+
+    /// Tracks the number of branches that have a task.
+    pub fn count_active_branch(&self, change: i64) {
+        let previous = self
+            .active_branch_count
+            .fetch_add(change as u64, Ordering::Relaxed);
+        self.node.set_load(previous.wrapping_add_signed(change));
+        metrics::gauge!("bunting_page_active_branches").increment(change as f64);
+    }
+}

@@ -1,0 +1,195 @@
+//! The handlers of `rpc::page`.
+
+use crate::branch::Branch;
+use crate::error::convert_error;
+use crate::registry::Registry;
+use bytes::Bytes;
+use rpc::page::{
+    BootState, CloseBranches, CollectGarbage, FindCut, FlushBranch, GetBootState, GetPages,
+    IngestStatus, OpenBranch, PAGES_PER_REQUEST_MAX, ResolveLsn, VerifyBranch, VerifyReport,
+    WaitForIngest,
+};
+use rpc::{ErrorKind, Result, Router};
+use std::{sync::Arc, time::Duration};
+use tokio::time::timeout;
+use types::{BranchSpec, LogPoint, Lsn, ShardId};
+
+const INGEST_POLL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A busy compute polls all the time. Hurrying ingest for each poll would shrink every batch.
+const INGEST_POLL_BATCHING_DELAY: Duration = Duration::from_millis(50);
+
+pub(crate) fn build_router(registry: &Arc<Registry>) -> Router {
+    Router::new()
+        .route(registry.clone(), open_branch)
+        .route(registry.clone(), get_boot_state)
+        .route(registry.clone(), get_pages)
+        .route(registry.clone(), wait_for_ingest)
+        .route(registry.clone(), find_cut)
+        .route(registry.clone(), resolve_lsn)
+        .route(registry.clone(), flush_branch)
+        .route(registry.clone(), collect_garbage)
+        .route(registry.clone(), verify_branch)
+        .route(registry.clone(), close_branches)
+}
+
+fn get_first_shard(spec: &BranchSpec) -> ShardId {
+    let count = spec.page_shards.len() as u8;
+    ShardId { index: 0, count }
+}
+
+fn get_ingest_status(branch: &Branch) -> IngestStatus {
+    IngestStatus {
+        ingested_lsn: branch.layers.get_ingested_lsn(),
+        durable_lsn: branch.layers.get_durable_lsn(),
+    }
+}
+
+async fn open_branch(registry: Arc<Registry>, request: OpenBranch) -> Result<()> {
+    registry
+        .open_branch(&request.spec, request.shard)
+        .await
+        .map(drop)
+}
+
+async fn get_boot_state(registry: Arc<Registry>, request: GetBootState) -> Result<BootState> {
+    let GetBootState { spec, lsn } = request;
+    let branch = registry.open_branch(&spec, get_first_shard(&spec)).await?;
+    branch.wait_until_readable(lsn).await?;
+    branch
+        .run_with_repair(|| branch.reader.read_boot_state(lsn))
+        .await
+}
+
+async fn get_pages(registry: Arc<Registry>, request: GetPages) -> Result<Bytes> {
+    let GetPages {
+        key,
+        shard,
+        lsn,
+        ranges,
+    } = request;
+    let page_count: u64 = ranges
+        .iter()
+        .map(|range| u64::from(range.block_count))
+        .sum();
+    if page_count.max(ranges.len() as u64) > PAGES_PER_REQUEST_MAX {
+        let message = format!(
+            "{page_count} pages in {} ranges exceed the limit of {PAGES_PER_REQUEST_MAX} per request",
+            ranges.len()
+        );
+        return Err(ErrorKind::LimitExceeded.with_message(message));
+    }
+    let branch = registry.get_branch(key, shard)?;
+    branch.wait_until_readable(lsn).await?;
+    metrics::counter!("bunting_page_reads_total").increment(page_count);
+    branch
+        .run_with_repair(|| branch.reader.read_pages(&ranges, lsn))
+        .await
+}
+
+async fn wait_for_ingest(registry: Arc<Registry>, request: WaitForIngest) -> Result<IngestStatus> {
+    let branch = registry.get_branch(request.key, request.shard)?;
+    let wait = async {
+        match timeout(
+            INGEST_POLL_BATCHING_DELAY,
+            branch.wait_for_ingest(request.lsn),
+        )
+        .await
+        {
+            Ok(result) => result,
+            Err(_) => branch.wait_until_readable(request.lsn).await,
+        }
+    };
+    timeout(INGEST_POLL_TIMEOUT, wait).await.unwrap_or(Ok(()))?;
+    Ok(get_ingest_status(&branch))
+}
+
+async fn find_cut(registry: Arc<Registry>, request: FindCut) -> Result<LogPoint> {
+    let FindCut {
+        spec,
+        time,
+        through_lsn,
+    } = request;
+    let branch = registry.open_branch(&spec, get_first_shard(&spec)).await?;
+    let start = branch.identity.start;
+    if through_lsn <= start.lsn || time < start.max_commit_time {
+        return Ok(start);
+    }
+    branch.request_lsn(through_lsn);
+    // The log past the first commit stamped after `time` does not affect the cut.
+    let lsn: Lsn = loop {
+        let point = branch
+            .reader
+            .get_ingested_point()
+            .await
+            .map_err(convert_error)?;
+        if point.lsn >= through_lsn || point.max_commit_time > time {
+            break point.lsn.min(through_lsn);
+        }
+        branch.wait_for_ingest(point.lsn + 1).await?;
+    };
+    branch.wait_until_readable(lsn).await?;
+    branch
+        .run_with_repair(|| branch.reader.find_cut(time, lsn))
+        .await
+}
+
+async fn resolve_lsn(registry: Arc<Registry>, request: ResolveLsn) -> Result<LogPoint> {
+    let ResolveLsn { spec, lsn } = request;
+    let (key, start_lsn) = (spec.log.key, spec.log.start.lsn);
+    if lsn < start_lsn {
+        let message = format!("{lsn} precedes {start_lsn}, where branch {key} starts");
+        return Err(ErrorKind::InvalidRequest.with_message(message));
+    }
+    let branch = registry.open_branch(&spec, get_first_shard(&spec)).await?;
+    branch.wait_until_readable(lsn).await?;
+    branch
+        .run_with_repair(|| branch.reader.find_boundary(lsn))
+        .await
+}
+
+async fn flush_branch(registry: Arc<Registry>, request: FlushBranch) -> Result<IngestStatus> {
+    let branch = registry.open_branch(&request.spec, request.shard).await?;
+    branch.wait_until_readable(request.lsn).await?;
+    if branch.layers.get_durable_lsn() < request.lsn {
+        branch.layers.flush().await.map_err(convert_error)?;
+    }
+    Ok(get_ingest_status(&branch))
+}
+
+async fn collect_garbage(registry: Arc<Registry>, request: CollectGarbage) -> Result<()> {
+    let branch = registry.open_branch(&request.spec, request.shard).await?;
+    branch.wait_until_readable(request.horizon.lsn).await?;
+    let horizon_time = Some(request.horizon_time);
+    (branch.demand)
+        .send_modify(|demand| demand.horizon_time = demand.horizon_time.max(horizon_time));
+    let collect = || async {
+        Ok(branch
+            .layers
+            .collect_garbage(request.horizon.lsn, &request.pins)
+            .await?)
+    };
+    branch.run_with_repair(collect).await
+}
+
+/// Damage that this finds is reported, and then repaired while the archive still covers it.
+async fn verify_branch(registry: Arc<Registry>, request: VerifyBranch) -> Result<VerifyReport> {
+    let branch = registry.open_branch(&request.spec, request.shard).await?;
+    let report = branch.layers.verify().await.map_err(convert_error)?;
+    tokio::spawn(async move {
+        for run in report.damaged_runs {
+            if let Err(error) = branch.repair_run(run).await {
+                tracing::error!(key = %branch.identity.key, ?run, %error, "cannot repair a run");
+            }
+        }
+    });
+    Ok(VerifyReport {
+        object_count: report.object_count,
+        byte_count: report.byte_count,
+        problems: report.problems,
+    })
+}
+
+async fn close_branches(registry: Arc<Registry>, request: CloseBranches) -> Result<()> {
+    registry.close_deleted(request.tenant, request.branch).await;
+    Ok(())
+}

@@ -1,0 +1,55 @@
+//! Loads each template once. Templates are few and immutable, so none is ever evicted.
+
+use object_client::ObjectClient;
+use parking_lot::Mutex;
+use pg_ingest::TemplateState;
+use rpc::{ErrorKind, compute::TEMPLATE_FORMAT};
+use std::{collections::HashMap, sync::Arc};
+use tokio::sync::OnceCell;
+use types::TemplateId;
+
+pub(crate) struct Templates {
+    objects: ObjectClient,
+    states: Mutex<HashMap<TemplateId, Arc<OnceCell<Arc<TemplateState>>>>>,
+}
+
+impl Templates {
+    pub fn new(objects: ObjectClient) -> Self {
+        let states = Mutex::default();
+        Self { objects, states }
+    }
+
+    /// Concurrent calls share one download. A failure is not cached.
+    pub async fn load(&self, id: TemplateId) -> rpc::Result<Arc<TemplateState>> {
+        let cell = self.states.lock().entry(id).or_default().clone();
+        cell.get_or_try_init(|| self.download(id)).await.cloned()
+    }
+
+    /// Loads the newest template, which keeps its download off the first request after a start.
+    pub async fn preload(&self) {
+        let objects = self.objects.list("templates/").await.unwrap_or_default();
+        let newest = objects.into_iter().max_by_key(|object| object.modified_at);
+        if let Some(id) = newest.and_then(|object| object.key.rsplit('/').next()?.parse().ok())
+            && let Err(error) = self.load(id).await
+        {
+            tracing::warn!(%error, "cannot preload the template");
+        }
+    }
+
+    async fn download(&self, id: TemplateId) -> rpc::Result<Arc<TemplateState>> {
+        let key = id.get_object_key();
+        let object = (self.objects.get(&key).await)
+            .map_err(|error| ErrorKind::Unavailable.with_message(error))?
+            .ok_or_else(|| ErrorKind::Corrupt.with_message(format!("object {key} is missing")))?;
+        let decode = move || {
+            let envelope = zstd::decode_all(&object.bytes[..])?;
+            TemplateState::new(TEMPLATE_FORMAT.decode(&envelope)?)
+        };
+        (tokio::task::spawn_blocking(decode).await)
+            .map_err(|error| ErrorKind::Internal.with_message(error))?
+            .map(Arc::new)
+            .map_err(|error| {
+                ErrorKind::Corrupt.with_message(error.context(format!("object {key}")))
+            })
+    }
+}

@@ -1,0 +1,55 @@
+//! The state from which a compute lays out a data directory.
+
+use crate::databases::Databases;
+use crate::{BranchReader, Error, Result, key, slru};
+use bytes::Bytes;
+use rpc::page::{BootState, DatabaseFiles, ForkSize};
+use std::collections::BTreeMap;
+use types::Lsn;
+
+impl BranchReader {
+    /// `lsn` must be a record boundary. Only shard 0 can answer. All reads are concurrent.
+    pub async fn read_boot_state(&self, lsn: Lsn) -> Result<BootState> {
+        let (cursor, databases, mut forks) = tokio::try_join!(
+            self.read_cursor(lsn),
+            self.read_databases(lsn),
+            self.read_directory(lsn)
+        )?;
+        if cursor.point.lsn != lsn {
+            let boundary = cursor.point.lsn;
+            let message = format!("{lsn} is not a record boundary; the previous one is {boundary}");
+            return Err(Error::InvalidRequest(message));
+        }
+        let mut files_by_database = BTreeMap::new();
+        for (database, map) in databases.iter_committed() {
+            let files = DatabaseFiles {
+                database,
+                relation_map: map.encode_file().into(),
+                forks: Vec::new(),
+            };
+            files_by_database.insert(database, files);
+        }
+        forks.sort_unstable();
+        for ((relation, fork), block_count) in forks {
+            if let Some(files) = files_by_database.get_mut(&relation.database) {
+                files.forks.push(ForkSize {
+                    relation,
+                    fork,
+                    block_count,
+                });
+            }
+        }
+        let checkpoint = cursor.counters.fill_checkpoint(self.template.checkpoint);
+        Ok(BootState {
+            last_record_lsn: cursor.point.last_record_lsn,
+            control_file: self.template.control_file.clone(),
+            checkpoint: Bytes::copy_from_slice(&checkpoint.encode()),
+            databases: files_by_database.into_values().collect(),
+            slru_segments: slru::list_segments(&cursor.counters),
+        })
+    }
+
+    pub(crate) async fn read_databases(&self, lsn: Lsn) -> Result<Databases> {
+        Databases::decode(&self.read_value(key::DATABASES, lsn).await?)
+    }
+}

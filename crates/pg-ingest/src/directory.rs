@@ -1,0 +1,230 @@
+//! Which relation forks exist, and their sizes.
+//!
+//! Forks are hashed into a fixed number of buckets with one key each. A bucket's image is a sorted
+//! array of entries and a delta is one entry, so a change costs 13 bytes at any directory size, and
+//! the whole directory is one parallel read.
+//!
+//! Page reads do not consult it: a range tombstone hides the blocks that a fork loses, and a block
+//! without a value is zeros.
+
+use crate::key::{self, Kind};
+use crate::{Error, Result};
+use layers::{Batch, VersionKind};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
+use types::{FileId, Fork, Key, Lsn, RelationId};
+
+pub(crate) const BUCKET_COUNT: usize = 64;
+
+/// Database (4), file number (4), fork (1) and block count (4), big-endian so that entries sort.
+const ENTRY_BYTES: usize = 13;
+const FORK_ID_BYTES: usize = 9;
+/// Set in the fork byte of a delta that removes the fork.
+const REMOVAL_FLAG: u8 = 0x80;
+
+type Entry = [u8; ENTRY_BYTES];
+
+/// Free-space maps are not stored: they are hints, and the WAL does not describe them.
+const STORED_FORKS: [Fork; 3] = [Fork::Main, Fork::VisibilityMap, Fork::Init];
+
+pub(crate) type ForkId = (RelationId, Fork);
+
+pub(crate) fn get_bucket_index(relation: RelationId) -> usize {
+    let mixed = relation.database.rotate_left(16) ^ relation.file_number;
+    (mixed.wrapping_mul(0x9e37_79b1) >> 16) as usize % BUCKET_COUNT
+}
+
+pub(crate) fn build_bucket_key(bucket_index: usize) -> Key {
+    Kind::Directory.build_key(bucket_index as u128)
+}
+
+pub(crate) fn encode_entry((relation, fork): ForkId, block_count: u32) -> Entry {
+    let mut entry = [0; ENTRY_BYTES];
+    entry[..4].copy_from_slice(&relation.database.to_be_bytes());
+    entry[4..8].copy_from_slice(&relation.file_number.to_be_bytes());
+    entry[8] = fork as u8;
+    entry[FORK_ID_BYTES..].copy_from_slice(&block_count.to_be_bytes());
+    entry
+}
+
+fn decode_entry(entry: &Entry) -> Result<(ForkId, u32)> {
+    let read_u32 = |offset: usize| u32::from_be_bytes(std::array::from_fn(|i| entry[offset + i]));
+    let relation = RelationId {
+        database: read_u32(0),
+        file_number: read_u32(4),
+    };
+    let fork = key::decode_fork(entry[8].into())
+        .ok_or_else(|| Error::for_value("directory", "unknown fork number"))?;
+    Ok(((relation, fork), read_u32(FORK_ID_BYTES)))
+}
+
+fn split_entries(value: &[u8]) -> Result<&[Entry]> {
+    match value.as_chunks() {
+        (entries, []) => Ok(entries),
+        _ => Err(Error::for_value("directory", "truncated entry")),
+    }
+}
+
+pub(crate) fn decode_bucket(bucket: &[u8]) -> Result<Vec<(ForkId, u32)>> {
+    split_entries(bucket)?.iter().map(decode_entry).collect()
+}
+
+pub(crate) fn apply_deltas<'a>(
+    bucket: &[u8],
+    deltas: impl Iterator<Item = &'a [u8]>,
+) -> Result<Vec<u8>> {
+    let mut changes = BTreeMap::new();
+    for delta in deltas {
+        for entry in split_entries(delta)? {
+            let mut fork_id: [u8; FORK_ID_BYTES] = std::array::from_fn(|index| entry[index]);
+            fork_id[8] &= !REMOVAL_FLAG;
+            changes.insert(fork_id, entry);
+        }
+    }
+    let mut remaining = split_entries(bucket)?;
+    let mut output = Vec::with_capacity(bucket.len() + changes.len() * ENTRY_BYTES);
+    for (fork_id, entry) in changes {
+        let lower_count = remaining.partition_point(|old| old[..FORK_ID_BYTES] < fork_id[..]);
+        output.extend(remaining[..lower_count].as_flattened());
+        remaining = &remaining[lower_count..];
+        if remaining
+            .first()
+            .is_some_and(|old| old.starts_with(&fork_id))
+        {
+            remaining = &remaining[1..];
+        }
+        if entry[8] & REMOVAL_FLAG == 0 {
+            output.extend(entry);
+        }
+    }
+    output.extend(remaining.as_flattened());
+    Ok(output)
+}
+
+/// The directory at the ingest position. Each change also adds its versions to a batch.
+pub(crate) struct Directory {
+    block_counts: FxHashMap<ForkId, u32>,
+}
+
+impl Directory {
+    pub fn new(forks: Vec<(ForkId, u32)>) -> Self {
+        let block_counts = forks.into_iter().collect();
+        Self { block_counts }
+    }
+
+    #[inline]
+    pub fn get_block_count(&self, fork: ForkId) -> Option<u32> {
+        self.block_counts.get(&fork).copied()
+    }
+
+    pub fn list_forks(&self, database: u32) -> Vec<(ForkId, u32)> {
+        let mut forks: Vec<_> = (self.block_counts.iter())
+            .filter(|((relation, _), _)| relation.database == database)
+            .map(|(fork, block_count)| (*fork, *block_count))
+            .collect();
+        forks.sort_unstable();
+        forks
+    }
+
+    pub fn set_block_count(&mut self, fork: ForkId, block_count: u32, lsn: Lsn, batch: &mut Batch) {
+        self.block_counts.insert(fork, block_count);
+        push_entry(fork.0, encode_entry(fork, block_count), lsn, batch);
+    }
+
+    pub fn create_fork(&mut self, fork: ForkId, lsn: Lsn, batch: &mut Batch) {
+        if STORED_FORKS.contains(&fork.1) && self.get_block_count(fork).is_none() {
+            self.set_block_count(fork, 0, lsn, batch);
+        }
+    }
+
+    /// Extends `fork` to include `block`.
+    #[inline]
+    pub fn include_block(&mut self, fork: ForkId, block: u32, lsn: Lsn, batch: &mut Batch) {
+        if block >= self.get_block_count(fork).unwrap_or(0) {
+            self.set_block_count(fork, block.saturating_add(1), lsn, batch);
+        }
+    }
+
+    /// Does nothing unless `fork` has more than `block_count` blocks.
+    pub fn truncate_fork(&mut self, fork: ForkId, block_count: u32, lsn: Lsn, batch: &mut Batch) {
+        let old_count = self.get_block_count(fork).unwrap_or(0);
+        if block_count < old_count {
+            self.set_block_count(fork, block_count, lsn, batch);
+            let file = FileId::Relation(fork.0, fork.1);
+            batch.delete_range(key::build_page_range(file, block_count..old_count), lsn);
+        }
+    }
+
+    pub fn remove_relation(&mut self, relation: RelationId, lsn: Lsn, batch: &mut Batch) {
+        let block_counts = STORED_FORKS.map(|fork| self.remove_entry((relation, fork), lsn, batch));
+        if block_counts != [0; STORED_FORKS.len()] {
+            batch.delete_range(key::build_relation_range(relation, relation), lsn);
+        }
+    }
+
+    pub fn remove_database(&mut self, database: u32, lsn: Lsn, batch: &mut Batch) {
+        let forks = self.list_forks(database);
+        if let (Some(((first, _), _)), Some(((last, _), _))) = (forks.first(), forks.last()) {
+            batch.delete_range(key::build_relation_range(*first, *last), lsn);
+        }
+        for (fork, _) in forks {
+            self.remove_entry(fork, lsn, batch);
+        }
+    }
+
+    /// Returns the size that the fork had.
+    fn remove_entry(&mut self, fork: ForkId, lsn: Lsn, batch: &mut Batch) -> u32 {
+        let Some(block_count) = self.block_counts.remove(&fork) else {
+            return 0;
+        };
+        let mut entry = encode_entry(fork, 0);
+        entry[8] |= REMOVAL_FLAG;
+        push_entry(fork.0, entry, lsn, batch);
+        block_count
+    }
+}
+
+fn push_entry(relation: RelationId, entry: Entry, lsn: Lsn, batch: &mut Batch) {
+    let key = build_bucket_key(get_bucket_index(relation));
+    batch.push(key, lsn, VersionKind::Delta, &entry);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig {
+            rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+            ..ProptestConfig::default()
+        })]
+
+        #[test]
+        fn folds_deltas_like_a_map(
+            rounds in prop::collection::vec(
+                prop::collection::vec((0..3u32, 254..258u32, 0..3usize, any::<Option<u32>>()), 0..30),
+                1..5,
+            ),
+        ) {
+            let (mut bucket, mut expected) = (Vec::new(), BTreeMap::new());
+            for changes in rounds {
+                let mut deltas = Vec::new();
+                for (database, file_number, fork_index, block_count) in changes {
+                    let fork = (RelationId { database, file_number }, STORED_FORKS[fork_index]);
+                    let mut entry = encode_entry(fork, block_count.unwrap_or(0));
+                    match block_count {
+                        Some(block_count) => expected.insert(fork, block_count),
+                        None => {
+                            entry[8] |= REMOVAL_FLAG;
+                            expected.remove(&fork)
+                        }
+                    };
+                    deltas.push(entry);
+                }
+                bucket = apply_deltas(&bucket, deltas.iter().map(|delta| &delta[..])).unwrap();
+                prop_assert_eq!(decode_bucket(&bucket).unwrap(), Vec::from_iter(expected.clone()));
+            }
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! Appends translated WAL to the layers of one shard of one branch.
+
+use crate::cursor::Cursor;
+use crate::directory::Directory;
+use crate::translator::{DatabaseCopy, Translator};
+use crate::{BranchReader, Error, Result, commit_index, key};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use layers::{Batch, VersionKind};
+use std::sync::Arc;
+use types::envelope::Format;
+use types::{FileId, Key, LogPoint, Lsn, PAGE_BYTES, RelationId, ShardId, Timestamp};
+
+/// The state stored with each append: its `LogPoint`. The version is that of the key space.
+const CHECKPOINT_FORMAT: Format = Format {
+    name: "ingest checkpoint",
+    magic: *b"BING",
+    version: 1,
+};
+
+/// The WAL of one batch, which bounds memory and the time for which a thread is occupied.
+const BATCH_WAL_BYTES: u64 = 1 << 20;
+/// Translating less than this is cheaper than a switch to a blocking thread.
+const INLINE_WAL_BYTES: usize = 32 << 10;
+const COPY_PAGES_PER_READ: usize = 512;
+const COPY_READS_IN_FLIGHT: usize = 4;
+/// A larger copy is spilled in parts of this size.
+const COPY_BATCH_BYTES: usize = 32 << 20;
+
+/// A branch has at most one. It is consumed by an error; the next one resumes at the last append.
+pub struct Ingester {
+    reader: Arc<BranchReader>,
+    translator: Box<Translator>,
+    expired_time: Option<Timestamp>,
+}
+
+/// A translated range of WAL that is not appended yet.
+struct Translation {
+    batch: Batch,
+    end: LogPoint,
+    copy: Option<DatabaseCopy>,
+}
+
+impl BranchReader {
+    /// Returns the end of the last append. Waits for the manifest.
+    pub async fn get_ingested_point(&self) -> Result<LogPoint> {
+        let checkpoint = self.layers.get_checkpoint().await?;
+        let point = match &checkpoint.state {
+            Some(state) => (CHECKPOINT_FORMAT.decode(state))
+                .map_err(|error| Error::for_value("ingest checkpoint", error))?,
+            None => self.start,
+        };
+        if point.lsn != checkpoint.lsn {
+            let reason = format!("it is at {}, expected {}", point.lsn, checkpoint.lsn);
+            return Err(Error::for_value("ingest checkpoint", reason));
+        }
+        Ok(point)
+    }
+}
+
+impl Ingester {
+    /// Resumes at the last append. The ancestors must have ingested the branch point.
+    pub async fn open(reader: Arc<BranchReader>) -> Result<Self> {
+        let point = reader.get_ingested_point().await?;
+        let read_cursor = async {
+            match reader.shard.index {
+                0 => reader.read_cursor(point.lsn).await,
+                _ => Ok(reader.template.cursor),
+            }
+        };
+        let (cursor, databases, forks) = tokio::try_join!(
+            read_cursor,
+            reader.read_databases(point.lsn),
+            reader.read_directory(point.lsn)
+        )?;
+        let directory = Directory::new(forks);
+        let cursor = Cursor { point, ..cursor };
+        Ok(Self {
+            translator: Box::new(Translator::new(reader.shard, cursor, directory, databases)),
+            reader,
+            expired_time: None,
+        })
+    }
+
+    /// Returns the position at which the next WAL must start.
+    pub fn get_lsn(&self) -> Lsn {
+        self.translator.cursor.point.lsn
+    }
+
+    /// Deletes what is indexed by a time before `time`, with the next append.
+    pub fn expire_times(&mut self, time: Timestamp) {
+        self.expired_time = Some(time);
+    }
+
+    /// Ingests `wal`, which starts at [`Self::get_lsn`] and ends on a record boundary. After
+    /// `Error::InvalidRecord`, every record before the invalid one is ingested.
+    pub async fn ingest_wal(self, wal: Bytes) -> Result<Self> {
+        let (reader, start_lsn) = (self.reader.clone(), self.get_lsn());
+        let result = self.ingest_batches(wal.clone()).await;
+        if let Err(Error::InvalidRecord { boundary, .. }) = &result {
+            let ingester = Self::open(reader).await?;
+            let get_offset = |lsn: Lsn| lsn.bytes_since(start_lsn) as usize;
+            let valid_wal = wal.slice(get_offset(ingester.get_lsn())..get_offset(*boundary));
+            ingester.ingest_batches(valid_wal).await?;
+        }
+        result
+    }
+
+    /// Translates each batch while the previous one is appended.
+    async fn ingest_batches(mut self, wal: Bytes) -> Result<Self> {
+        let (reader, start_lsn) = (self.reader.clone(), self.get_lsn());
+        let mut pending = None;
+        loop {
+            let remaining = wal.slice(self.get_lsn().bytes_since(start_lsn) as usize..);
+            let append_pending = async {
+                match pending.take() {
+                    Some(translation) => append_translation(&reader, translation).await,
+                    None => Ok(()),
+                }
+            };
+            if remaining.is_empty() {
+                return append_pending.await.map(|()| self);
+            }
+            let (translated, appended) =
+                tokio::join!(self.translate_batch(remaining), append_pending);
+            appended?;
+            let (ingester, translation) = translated?;
+            (self, pending) = (ingester, Some(translation));
+        }
+    }
+
+    async fn translate_batch(mut self, wal: Bytes) -> Result<(Self, Translation)> {
+        let is_small = wal.len() <= INLINE_WAL_BYTES;
+        let translate = move || {
+            let mut batch = Batch::default();
+            let copy = (self.translator).translate_records(&wal, BATCH_WAL_BYTES, &mut batch)?;
+            let end = self.translator.cursor.point;
+            if let Some(time) = self.expired_time.take() {
+                commit_index::expire_entries(time, end.lsn, &mut batch);
+            }
+            let translation = Translation { batch, end, copy };
+            Ok((self, translation))
+        };
+        if is_small {
+            return translate();
+        }
+        match tokio::task::spawn_blocking(translate).await {
+            Ok(result) => result,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            Err(error) => Err(layers::Error::Unavailable(error.to_string()).into()),
+        }
+    }
+}
+
+async fn append_translation(reader: &BranchReader, mut translation: Translation) -> Result<()> {
+    let end = translation.end;
+    if let Some(copy) = &translation.copy {
+        copy_pages(reader, copy, end.lsn, &mut translation.batch).await?;
+    }
+    let state = CHECKPOINT_FORMAT.encode(&end).into();
+    Ok(reader
+        .layers
+        .append(&translation.batch, end.lsn, state)
+        .await?)
+}
+
+/// A block has the same shard in both databases, so each shard copies its own blocks.
+async fn copy_pages(
+    reader: &BranchReader,
+    copy: &DatabaseCopy,
+    lsn: Lsn,
+    batch: &mut Batch,
+) -> Result<()> {
+    let (shard, database) = (reader.shard, copy.target_database);
+    let key_pairs =
+        copy.source_forks
+            .clone()
+            .into_iter()
+            .flat_map(move |((relation, fork), block_count)| {
+                let source = FileId::Relation(relation, fork);
+                let target = FileId::Relation(
+                    RelationId {
+                        database,
+                        ..relation
+                    },
+                    fork,
+                );
+                (0..block_count)
+                    .filter(move |block| ShardId::for_block(source, *block, shard.count) == shard)
+                    .map(move |block| {
+                        (
+                            key::build_page_key(source, block),
+                            key::build_page_key(target, block),
+                        )
+                    })
+            });
+    let mut reads = (stream::iter(key_pairs).chunks(COPY_PAGES_PER_READ))
+        .map(|key_pairs| async move {
+            let (sources, targets): (Vec<Key>, Vec<Key>) = key_pairs.into_iter().unzip();
+            (targets, reader.read_values(&sources, copy.source_lsn).await)
+        })
+        .buffered(COPY_READS_IN_FLIGHT)
+        .boxed();
+    let mut images = Vec::new();
+    let push_images = |images: &mut Vec<(Key, Bytes)>, batch: &mut Batch| {
+        for (key, page) in images.drain(..) {
+            batch.push(key, lsn, VersionKind::Image, &page);
+        }
+    };
+    while let Some((targets, pages)) = reads.next().await {
+        images.extend((targets.into_iter().zip(pages?)).filter(|(_, page)| !page.is_empty()));
+        if images.len() * PAGE_BYTES >= COPY_BATCH_BYTES {
+            let mut part = Batch::default();
+            push_images(&mut images, &mut part);
+            reader.layers.append_partial(&part).await?;
+        }
+    }
+    push_images(&mut images, batch);
+    Ok(())
+}

@@ -1,0 +1,28 @@
+//! PostgreSQL's data directory as versioned keys in the layers.
+//!
+//! An [`Ingester`] translates a branch's WAL into versions, including those that the WAL only
+//! implies. A [`BranchReader`] answers from them at any record boundary. [`key`] lists what is
+//! stored; a key without a version has the value that it has in the [`TemplateState`].
+
+mod boot;
+mod commit_index;
+mod cursor;
+mod databases;
+mod directory;
+mod error;
+mod heap;
+mod ingester;
+pub mod key;
+mod materializer;
+mod reader;
+mod record_index;
+mod records;
+mod slru;
+mod template;
+mod translator;
+
+pub use error::{Error, Result};
+pub use ingester::Ingester;
+pub use materializer::PostgresMaterializer;
+pub use reader::BranchReader;
+pub use template::TemplateState;

@@ -1,0 +1,69 @@
+//! Applies deltas, for reads and for compaction.
+
+use crate::key::{self, Kind};
+use crate::{TemplateState, directory, slru};
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use layers::{Delta, Materializer};
+use pg_redo::Page;
+use std::{ops::RangeInclusive, sync::Arc};
+use types::{Key, PAGE_BYTES, ShardId};
+
+pub struct PostgresMaterializer {
+    pub template: Arc<TemplateState>,
+    pub shard: ShardId,
+}
+
+impl Materializer for PostgresMaterializer {
+    fn materialize(&self, key: Key, base: Option<&[u8]>, deltas: &[Delta<'_>]) -> Result<Bytes> {
+        let base = base.unwrap_or_default();
+        let values = deltas.iter().map(|delta| delta.value);
+        let image = match Kind::from_key(key) {
+            Some(Kind::RelationPage) => fold_page(base, deltas, |page, delta| {
+                Ok(pg_redo::apply_delta(
+                    page,
+                    key.0 as u32,
+                    delta.lsn,
+                    delta.value,
+                )?)
+            })?,
+            Some(Kind::SlruPage) => fold_page(base, deltas, |page, delta| {
+                slru::apply_delta(page, delta.value)
+            })?,
+            Some(Kind::Directory) => directory::apply_deltas(base, values)?,
+            Some(Kind::CommitIndex) => Vec::from_iter([base].into_iter().chain(values)).concat(),
+            Some(Kind::Databases | Kind::RecordIndex) | None => bail!("the key has no deltas"),
+        };
+        Ok(image.into())
+    }
+
+    fn read_template(&self, key: Key) -> Option<Bytes> {
+        self.template.get_value(key).cloned()
+    }
+
+    fn overlaps_template(&self, keys: RangeInclusive<Key>) -> bool {
+        self.template.has_any_value(keys)
+    }
+
+    fn retains_key(&self, key: Key) -> bool {
+        key::is_owned(key, self.shard)
+    }
+}
+
+/// An empty `base` is a page of zeros.
+fn fold_page(
+    base: &[u8],
+    deltas: &[Delta<'_>],
+    apply_delta: impl Fn(&mut Page, &Delta<'_>) -> Result<()>,
+) -> Result<Vec<u8>> {
+    let mut image = match base.is_empty() {
+        true => vec![0; PAGE_BYTES],
+        false => base.to_vec(),
+    };
+    let page =
+        (image.as_mut_array()).with_context(|| format!("a page has {} bytes", base.len()))?;
+    for delta in deltas {
+        apply_delta(page, delta).with_context(|| format!("the delta at {}", delta.lsn))?;
+    }
+    Ok(image)
+}

@@ -1,0 +1,96 @@
+//! Reads of one shard of one branch, at ingested positions.
+
+use crate::cursor::Cursor;
+use crate::directory::{self, BUCKET_COUNT, ForkId};
+use crate::record_index::ChunkReader;
+use crate::{Error, Result, TemplateState, key};
+use bytes::Bytes;
+use layers::Branch;
+use std::sync::Arc;
+use types::{BlockRange, Key, LogPoint, Lsn, PAGE_BYTES, ShardId};
+
+/// The caller must wait until the branch and its ancestors have ingested the position of a read.
+pub struct BranchReader {
+    pub(crate) layers: Branch,
+    pub(crate) template: Arc<TemplateState>,
+    pub(crate) shard: ShardId,
+    pub(crate) start: LogPoint,
+}
+
+impl BranchReader {
+    pub fn new(
+        layers: Branch,
+        template: Arc<TemplateState>,
+        shard: ShardId,
+        start: LogPoint,
+    ) -> Self {
+        Self {
+            layers,
+            template,
+            shard,
+            start,
+        }
+    }
+
+    /// Returns the pages of `ranges`, concatenated. A block that the log never wrote is zeros.
+    pub async fn read_pages(&self, ranges: &[BlockRange], lsn: Lsn) -> Result<Bytes> {
+        let mut pages = self.read_values(&self.list_page_keys(ranges)?, lsn).await?;
+        for page in &mut pages {
+            match page.len() {
+                0 => *page = Bytes::from_static(&[0; PAGE_BYTES]),
+                PAGE_BYTES => {}
+                length => return Err(Error::for_value("page", format!("{length} bytes"))),
+            }
+        }
+        Ok(match &pages[..] {
+            [page] => page.clone(),
+            _ => pages.concat().into(),
+        })
+    }
+
+    fn list_page_keys(&self, ranges: &[BlockRange]) -> Result<Vec<Key>> {
+        let mut keys = Vec::new();
+        for range in ranges {
+            let shard = self.shard;
+            let is_owned = |block| ShardId::for_block(range.file, block, shard.count) == shard;
+            let blocks = (range.first_block.checked_add(range.block_count))
+                .map(|end| range.first_block..end)
+                .filter(|blocks| blocks.clone().all(is_owned))
+                .ok_or_else(|| {
+                    Error::InvalidRequest(format!("{range:?} is outside shard {shard}"))
+                })?;
+            keys.extend(blocks.map(|block| key::build_page_key(range.file, block)));
+        }
+        Ok(keys)
+    }
+
+    /// Returns every fork and its size, in no particular order.
+    pub(crate) async fn read_directory(&self, lsn: Lsn) -> Result<Vec<(ForkId, u32)>> {
+        let keys: Vec<Key> = (0..BUCKET_COUNT).map(directory::build_bucket_key).collect();
+        let mut forks = Vec::new();
+        for bucket in self.read_values(&keys, lsn).await? {
+            forks.extend(directory::decode_bucket(&bucket)?);
+        }
+        Ok(forks)
+    }
+
+    /// Returns the end of the last record that ends at or before `lsn`. Only shard 0 can answer.
+    pub async fn find_boundary(&self, lsn: Lsn) -> Result<LogPoint> {
+        Ok(self.read_cursor(lsn).await?.point)
+    }
+
+    pub(crate) async fn read_cursor(&self, lsn: Lsn) -> Result<Cursor> {
+        let chunk = self.read_value(key::RECORD_INDEX, lsn).await?;
+        ChunkReader::new(&chunk)?.replay_while(|point| point.lsn <= lsn)
+    }
+
+    /// A key without a value yields no bytes.
+    pub(crate) async fn read_values(&self, keys: &[Key], lsn: Lsn) -> Result<Vec<Bytes>> {
+        let values = self.layers.read(keys, lsn).await?;
+        Ok(values.into_iter().map(Option::unwrap_or_default).collect())
+    }
+
+    pub(crate) async fn read_value(&self, key: Key, lsn: Lsn) -> Result<Bytes> {
+        Ok(self.read_values(&[key], lsn).await?.swap_remove(0))
+    }
+}

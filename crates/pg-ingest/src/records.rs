@@ -1,0 +1,168 @@
+//! The main data of the WAL records that change something other than relation pages.
+
+use crate::slru::TransactionStatus;
+use anyhow::{Result, bail, ensure};
+use pg_wal::{DEFAULT_TABLESPACE, FieldReader, GLOBAL_TABLESPACE, Record};
+use std::ops::Range;
+use types::{RelationId, Timestamp};
+
+const HAS_SECTION_FLAGS: u8 = 0x80;
+const HAS_DATABASE: u32 = 1 << 0;
+const HAS_SUBTRANSACTIONS: u32 = 1 << 1;
+const HAS_DROPPED_RELATIONS: u32 = 1 << 2;
+const HAS_INVALIDATIONS: u32 = 1 << 3;
+const HAS_ORIGIN: u32 = 1 << 5;
+const HAS_DROPPED_STATISTICS: u32 = 1 << 8;
+
+/// Tenants have no tablespaces, so the database determines a relation's tablespace.
+#[inline]
+pub(crate) fn check_tablespace(tablespace: u32, database: u32) -> Result<()> {
+    let expected = match database {
+        0 => GLOBAL_TABLESPACE,
+        _ => DEFAULT_TABLESPACE,
+    };
+    ensure!(
+        tablespace == expected,
+        "database {database} uses tablespace {tablespace}, but tablespaces are not supported"
+    );
+    Ok(())
+}
+
+pub(crate) fn read_relation(fields: &mut FieldReader) -> Result<RelationId> {
+    let tablespace = fields.read_u32()?;
+    let relation = RelationId {
+        database: fields.read_u32()?,
+        file_number: fields.read_u32()?,
+    };
+    check_tablespace(tablespace, relation.database)?;
+    Ok(relation)
+}
+
+/// Reads a database OID that is followed by its tablespace.
+pub(crate) fn read_database(fields: &mut FieldReader) -> Result<u32> {
+    let database = fields.read_u32()?;
+    check_tablespace(fields.read_u32()?, database)?;
+    Ok(database)
+}
+
+/// Reads an element count and that many elements.
+fn read_array<'a, const LENGTH: usize>(fields: &mut FieldReader<'a>) -> Result<&'a [[u8; LENGTH]]> {
+    let element_count = fields.read_u32()? as usize;
+    Ok(fields.read_bytes(element_count * LENGTH)?.as_chunks().0)
+}
+
+pub(crate) fn check_consumed(fields: FieldReader) -> Result<()> {
+    let byte_count = fields.get_remaining().len();
+    ensure!(
+        byte_count == 0,
+        "the main data has {byte_count} unexpected bytes at its end"
+    );
+    Ok(())
+}
+
+/// A commit or abort record.
+pub(crate) struct TransactionEnd<'a> {
+    pub status: TransactionStatus,
+    pub time: Timestamp,
+    xid: u32,
+    subtransactions: &'a [[u8; 4]],
+    dropped_relations: &'a [[u8; 12]],
+}
+
+impl<'a> TransactionEnd<'a> {
+    /// Returns `None` for the transaction records that change no stored state.
+    #[inline]
+    pub fn parse(record: &Record<'a>) -> Result<Option<Self>> {
+        let status = match record.info & 0x70 {
+            0x00 => TransactionStatus::Committed,
+            0x20 => TransactionStatus::Aborted,
+            0x50 | 0x60 => return Ok(None),
+            0x10 | 0x30 | 0x40 => bail!("two-phase commit is not supported"),
+            _ => bail!("the record type is unknown"),
+        };
+        let fields = &mut FieldReader::new(record.main_data);
+        let mut end = Self {
+            status,
+            time: Timestamp::from_postgres(fields.read_i64()?),
+            xid: record.xid,
+            subtransactions: &[],
+            dropped_relations: &[],
+        };
+        let flags = match record.info & HAS_SECTION_FLAGS {
+            0 => 0,
+            _ => fields.read_u32()?,
+        };
+        if flags & HAS_DATABASE != 0 {
+            fields.skip_bytes(8)?;
+        }
+        if flags & HAS_SUBTRANSACTIONS != 0 {
+            end.subtransactions = read_array(fields)?;
+        }
+        if flags & HAS_DROPPED_RELATIONS != 0 {
+            end.dropped_relations = read_array(fields)?;
+        }
+        if flags & HAS_DROPPED_STATISTICS != 0 {
+            read_array::<12>(fields)?;
+        }
+        if flags & HAS_INVALIDATIONS != 0 {
+            read_array::<16>(fields)?;
+        }
+        if flags & HAS_ORIGIN != 0 {
+            fields.skip_bytes(16)?;
+        }
+        check_consumed(*fields)?;
+        Ok(Some(end))
+    }
+
+    /// Iterates over the transaction and its subtransactions.
+    pub fn iter_xids(&self) -> impl Iterator<Item = u32> + use<'a> {
+        let subtransactions = self.subtransactions.iter().copied().map(u32::from_le_bytes);
+        std::iter::once(self.xid).chain(subtransactions)
+    }
+
+    pub fn iter_dropped_relations(&self) -> impl Iterator<Item = Result<RelationId>> + use<'a> {
+        (self.dropped_relations.iter()).map(|bytes| read_relation(&mut FieldReader::new(bytes)))
+    }
+}
+
+pub(crate) struct MultixactCreation<'a> {
+    pub multixact: u32,
+    pub member_offset: u32,
+    members: &'a [[u8; 8]],
+}
+
+impl<'a> MultixactCreation<'a> {
+    pub fn parse(fields: &mut FieldReader<'a>) -> Result<Self> {
+        Ok(Self {
+            multixact: fields.read_u32()?,
+            member_offset: fields.read_u32()?,
+            members: read_array(fields)?,
+        })
+    }
+
+    pub fn get_end_offset(&self) -> u32 {
+        self.member_offset.wrapping_add(self.members.len() as u32)
+    }
+
+    /// Iterates over each member's transaction ID and lock mode.
+    pub fn iter_members(&self) -> impl Iterator<Item = (u32, u8)> + use<'a> {
+        (self.members.iter()).map(|member| (u64::from_le_bytes(*member) as u32, member[4]))
+    }
+}
+
+/// Both ranges can wrap around.
+pub(crate) struct MultixactTruncation {
+    pub oldest_database: u32,
+    pub multixacts: Range<u32>,
+    pub member_offsets: Range<u32>,
+}
+
+impl MultixactTruncation {
+    pub fn parse(fields: &mut FieldReader) -> Result<Self> {
+        Ok(Self {
+            oldest_database: fields.read_u32()?,
+            multixacts: fields.read_u32()?..fields.read_u32()?,
+            member_offsets: fields.read_u32()?..fields.read_u32()?,
+        })
+    }
+}

@@ -1,0 +1,172 @@
+//! The values that keys have before any log.
+
+use crate::cursor::{Counters, Cursor};
+use crate::databases::{Databases, GLOBAL_DATABASE, RelationMap};
+use crate::directory::{self, BUCKET_COUNT, ForkId};
+use crate::{key, record_index, slru};
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use pg_wal::{CheckPoint, FieldReader};
+use rpc::compute::Template;
+use std::{collections::BTreeMap, ops::RangeInclusive};
+use types::{FileId, Fork, Key, PAGE_BYTES, RelationId, Slru};
+
+const POSTGRES_MAJOR_VERSION: u32 = 15;
+const CONTROL_FILE_CHECKPOINT_OFFSET: usize = 40;
+const BLOCKS_PER_RELATION_SEGMENT: u32 = 131_072;
+
+/// A template, indexed by key. One instance serves all of its tenants.
+pub struct TemplateState {
+    values: BTreeMap<Key, Bytes>,
+    pub(crate) control_file: Bytes,
+    pub(crate) checkpoint: CheckPoint,
+    pub(crate) cursor: Cursor,
+}
+
+impl TemplateState {
+    pub fn new(template: Template) -> Result<Self> {
+        let version = template.info.postgres_major_version;
+        ensure!(
+            version == POSTGRES_MAJOR_VERSION,
+            "the template is of PostgreSQL {version}, expected {POSTGRES_MAJOR_VERSION}"
+        );
+        let mut contents = Contents::default();
+        for (path, file) in template.files {
+            (contents.add_file(&path, file)).with_context(|| format!("template file {path}"))?;
+        }
+        let control_file =
+            (contents.control_file.take()).context("the template has no pg_control")?;
+        let mut fields = FieldReader::new(&control_file);
+        fields.skip_bytes(CONTROL_FILE_CHECKPOINT_OFFSET)?;
+        let checkpoint = CheckPoint::decode(fields.get_remaining())?;
+        let mut counters = Counters::default();
+        counters.apply_shutdown_checkpoint(&checkpoint);
+        counters.oldest_member_offset = contents.find_oldest_member_offset(&counters)?;
+        let cursor = Cursor {
+            point: template.info.end,
+            last_commit: template.info.end,
+            counters,
+        };
+        Ok(Self {
+            values: contents.into_values(&cursor),
+            control_file,
+            checkpoint,
+            cursor,
+        })
+    }
+
+    pub(crate) fn get_value(&self, key: Key) -> Option<&Bytes> {
+        self.values.get(&key)
+    }
+
+    pub(crate) fn has_any_value(&self, keys: RangeInclusive<Key>) -> bool {
+        self.values.range(keys).next().is_some()
+    }
+}
+
+#[derive(Default)]
+struct Contents {
+    control_file: Option<Bytes>,
+    databases: Databases,
+    block_counts: BTreeMap<ForkId, u32>,
+    values: BTreeMap<Key, Bytes>,
+}
+
+impl Contents {
+    fn add_file(&mut self, path: &str, file: Bytes) -> Result<()> {
+        let (directory, name) = path.rsplit_once('/').unwrap_or(("", path));
+        let slru = match directory {
+            "pg_xact" => Slru::TransactionStatus,
+            "pg_multixact/offsets" => Slru::MultixactOffsets,
+            "pg_multixact/members" => Slru::MultixactMembers,
+            "global" => return self.add_database_file(GLOBAL_DATABASE, name, file),
+            _ => {
+                let database = directory
+                    .strip_prefix("base/")
+                    .context("unknown directory")?;
+                return self.add_database_file(database.parse()?, name, file);
+            }
+        };
+        let first_page = u32::from_str_radix(name, 16)?.checked_mul(slru::PAGES_PER_SEGMENT);
+        self.add_pages(FileId::Slru(slru), first_page, file)
+            .map(drop)
+    }
+
+    /// Skips the files that a start does not need: free-space maps, caches and `PG_VERSION`.
+    fn add_database_file(&mut self, database: u32, name: &str, file: Bytes) -> Result<()> {
+        match (name, parse_relation_file_name(name)) {
+            ("pg_control", _) => self.control_file = Some(file),
+            ("pg_filenode.map", _) => {
+                (self.databases.maps).insert(database, RelationMap::parse_file(&file)?);
+            }
+            (_, Some((file_number, fork, segment_number))) => {
+                let relation = RelationId {
+                    database,
+                    file_number,
+                };
+                let first_block = segment_number.checked_mul(BLOCKS_PER_RELATION_SEGMENT);
+                let end = self.add_pages(FileId::Relation(relation, fork), first_block, file)?;
+                let block_count = self.block_counts.entry((relation, fork)).or_default();
+                *block_count = end.max(*block_count);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Returns the block number after the last page, or zero for an empty file.
+    fn add_pages(&mut self, file_id: FileId, first_block: Option<u32>, file: Bytes) -> Result<u32> {
+        let first_block = first_block.context("the segment number is out of range")?;
+        ensure!(
+            file.len().is_multiple_of(PAGE_BYTES),
+            "the file ends inside a page"
+        );
+        let mut end = 0;
+        for (block, page) in (first_block..u32::MAX).zip(file.chunks(PAGE_BYTES)) {
+            (self.values).insert(key::build_page_key(file_id, block), file.slice_ref(page));
+            end = block + 1;
+        }
+        Ok(end)
+    }
+
+    fn find_oldest_member_offset(&self, counters: &Counters) -> Result<u32> {
+        if counters.oldest_multixact == counters.next_multixact {
+            return Ok(counters.next_member_offset);
+        }
+        let slru = Slru::MultixactOffsets;
+        let (page_number, index) = slru::locate_entry(slru, counters.oldest_multixact);
+        let page = (self.values.get(&key::build_slru_key(slru, page_number)))
+            .context("the template lacks the offset of its oldest multixact")?;
+        Ok(FieldReader::new(&page[index as usize * 4..]).read_u32()?)
+    }
+
+    fn into_values(mut self, cursor: &Cursor) -> BTreeMap<Key, Bytes> {
+        let mut buckets = vec![Vec::new(); BUCKET_COUNT];
+        for (fork, block_count) in self.block_counts {
+            let entry = directory::encode_entry(fork, block_count);
+            buckets[directory::get_bucket_index(fork.0)].extend(entry);
+        }
+        let metadata = (0..).map(directory::build_bucket_key).zip(buckets).chain([
+            (key::DATABASES, self.databases.encode()),
+            (key::RECORD_INDEX, record_index::encode_empty_chunk(cursor)),
+        ]);
+        (self.values).extend(metadata.map(|(key, value)| (key, value.into())));
+        self.values
+    }
+}
+
+/// Returns the file number, the fork and the segment number of a stored fork's file.
+fn parse_relation_file_name(name: &str) -> Option<(u32, Fork, u32)> {
+    let (stem, segment_number) = name.split_once('.').unwrap_or((name, "0"));
+    let (file_number, fork) = match stem.split_once('_') {
+        None => (stem, Fork::Main),
+        Some((file_number, "vm")) => (file_number, Fork::VisibilityMap),
+        Some((file_number, "init")) => (file_number, Fork::Init),
+        Some(_) => return None,
+    };
+    Some((
+        file_number.parse().ok()?,
+        fork,
+        segment_number.parse().ok()?,
+    ))
+}

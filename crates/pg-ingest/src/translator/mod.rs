@@ -1,0 +1,228 @@
+//! Turns WAL records into versions. No I/O.
+
+mod database_records;
+mod transaction_records;
+
+use crate::cursor::Cursor;
+use crate::databases::Databases;
+use crate::directory::{Directory, ForkId};
+use crate::record_index::ChunkWriter;
+use crate::records::{check_consumed, check_tablespace, read_relation};
+use crate::slru::SlruWriter;
+use crate::{Error, key};
+use anyhow::{Context, Result, bail};
+use layers::{Batch, VersionKind};
+use pg_redo::PageDelta;
+use pg_wal::{Decoder, FieldReader, Record, ResourceManager};
+use types::{FileId, Fork, Lsn, RelationId, ShardId};
+
+const STORAGE_CREATE: u8 = 0x10;
+const STORAGE_TRUNCATE: u8 = 0x20;
+const TRUNCATES_HEAP: u32 = 1;
+const TRUNCATES_VISIBILITY_MAP: u32 = 2;
+
+/// The pages that a `CREATE DATABASE ... STRATEGY FILE_COPY` record copies without logging them.
+pub(crate) struct DatabaseCopy {
+    /// The boundary before the record.
+    pub source_lsn: Lsn,
+    pub source_forks: Vec<(ForkId, u32)>,
+    pub target_database: u32,
+}
+
+/// The state of one shard at its ingest position. After an error it must be discarded, together
+/// with the batch.
+pub(crate) struct Translator {
+    shard: ShardId,
+    /// On other shards than shard 0, only the log position is meaningful.
+    pub cursor: Cursor,
+    directory: Directory,
+    databases: Databases,
+    /// Present on shard 0.
+    record_index: Option<ChunkWriter>,
+    buffer: Vec<u8>,
+}
+
+impl Translator {
+    pub fn new(shard: ShardId, cursor: Cursor, directory: Directory, databases: Databases) -> Self {
+        Self {
+            shard,
+            cursor,
+            directory,
+            databases,
+            record_index: (shard.index == 0).then(|| ChunkWriter::new(cursor)),
+            buffer: Vec::new(),
+        }
+    }
+
+    /// Translates the records at the front of `wal`, which starts at the cursor, until they cover
+    /// `byte_limit` bytes. A database copy reads the results of all earlier records, so it is
+    /// translated alone, and the caller adds its pages to `batch`.
+    pub fn translate_records(
+        &mut self,
+        wal: &[u8],
+        byte_limit: u64,
+        batch: &mut Batch,
+    ) -> crate::Result<Option<DatabaseCopy>> {
+        let start = self.cursor.point;
+        let mut decoder = Decoder::new(start.lsn, wal).with_previous_record(start.last_record_lsn);
+        let mut copy = None;
+        let byte_limit = byte_limit.min(wal.len() as u64);
+        while copy.is_none() && self.cursor.point.lsn.bytes_since(start.lsn) < byte_limit {
+            let boundary = self.cursor.point.lsn;
+            let reject = |reason| Error::InvalidRecord { boundary, reason };
+            let record = (decoder.decode_next())
+                .map_err(|error| reject(error.cause.to_string()))?
+                .ok_or_else(|| reject("the log ends inside the record".into()))?;
+            if database_records::is_file_copy(&record) && boundary != start.lsn {
+                break;
+            }
+            copy = self.translate_record(&record, batch).map_err(|error| {
+                let (manager, info) = (record.resource_manager, record.info);
+                reject(format!("{manager:?} record of type {info:#04x}: {error:#}"))
+            })?;
+        }
+        if let Some(record_index) = &mut self.record_index {
+            record_index.finish_chunk(batch);
+        }
+        Ok(copy)
+    }
+
+    #[inline]
+    fn translate_record(
+        &mut self,
+        record: &Record,
+        batch: &mut Batch,
+    ) -> Result<Option<DatabaseCopy>> {
+        let source_lsn = self.cursor.point.lsn;
+        self.cursor.point.lsn = record.end_lsn;
+        self.cursor.point.last_record_lsn = record.start_lsn;
+        self.cursor.counters.advance_past_xid(record.xid);
+        let mut copy = None;
+        if !self.intercept_invalid_mark(record, batch)? {
+            self.translate_pages(record, batch)?;
+        }
+        match record.resource_manager {
+            ResourceManager::Xlog => self.translate_checkpoint(record, batch)?,
+            ResourceManager::Transaction => self.translate_transaction(record, batch)?,
+            ResourceManager::Clog => self.translate_status_record(record, batch)?,
+            ResourceManager::Multixact => self.translate_multixact(record, batch)?,
+            ResourceManager::Storage => self.translate_storage(record, batch)?,
+            ResourceManager::RelationMap => self.translate_relation_map(record, batch)?,
+            ResourceManager::Database => {
+                copy = self.translate_database(record, source_lsn, batch)?
+            }
+            ResourceManager::Tablespace => bail!("tablespaces are not supported"),
+            _ => {}
+        }
+        if let Some(record_index) = &mut self.record_index {
+            record_index.add_record(&self.cursor, batch);
+        }
+        Ok(copy)
+    }
+
+    #[inline]
+    fn translate_pages(&mut self, record: &Record, batch: &mut Batch) -> Result<()> {
+        for block in &record.blocks {
+            check_tablespace(block.tablespace, block.relation.database)?;
+        }
+        Ok(pg_redo::for_each_delta(
+            record,
+            &mut self.buffer,
+            |delta| {
+                push_delta(
+                    &mut self.directory,
+                    self.shard,
+                    delta,
+                    record.end_lsn,
+                    batch,
+                );
+            },
+        )?)
+    }
+
+    fn translate_storage(&mut self, record: &Record, batch: &mut Batch) -> Result<()> {
+        let mut fields = FieldReader::new(record.main_data);
+        let lsn = record.end_lsn;
+        match record.info {
+            STORAGE_CREATE => {
+                let relation = read_relation(&mut fields)?;
+                let fork = key::decode_fork(fields.read_u32()?).context("unknown fork number")?;
+                self.directory.create_fork((relation, fork), lsn, batch);
+            }
+            STORAGE_TRUNCATE => {
+                let block_count = fields.read_u32()?;
+                let relation = read_relation(&mut fields)?;
+                let flags = fields.read_u32()?;
+                if flags & TRUNCATES_HEAP != 0 {
+                    (self.directory).truncate_fork((relation, Fork::Main), block_count, lsn, batch);
+                }
+                if flags & TRUNCATES_VISIBILITY_MAP != 0 {
+                    self.truncate_visibility_map(relation, block_count, lsn, batch);
+                }
+            }
+            _ => bail!("the record type is unknown"),
+        }
+        check_consumed(fields)
+    }
+
+    fn truncate_visibility_map(
+        &mut self,
+        relation: RelationId,
+        heap_block_count: u32,
+        lsn: Lsn,
+        batch: &mut Batch,
+    ) {
+        let fork = (relation, Fork::VisibilityMap);
+        let plan = pg_redo::plan_visibility_map_truncation(heap_block_count);
+        if self.directory.get_block_count(fork).unwrap_or(0) < plan.block_count {
+            return;
+        }
+        (self.directory).truncate_fork(fork, plan.block_count, lsn, batch);
+        let Some(bytes) = &plan.last_block_delta else {
+            return;
+        };
+        let delta = PageDelta {
+            relation,
+            fork: Fork::VisibilityMap,
+            block_number: plan.block_count - 1,
+            initializes: false,
+            bytes,
+        };
+        push_delta(&mut self.directory, self.shard, delta, lsn, batch);
+    }
+
+    /// Calls `write` on shard 0, which stores the SLRUs.
+    #[inline]
+    fn write_slru(&mut self, batch: &mut Batch, write: impl FnOnce(&mut SlruWriter)) {
+        if self.shard.index == 0 {
+            write(&mut SlruWriter {
+                lsn: self.cursor.point.lsn,
+                batch,
+                buffer: &mut self.buffer,
+            });
+        }
+    }
+}
+
+#[inline]
+fn push_delta(
+    directory: &mut Directory,
+    shard: ShardId,
+    delta: PageDelta,
+    lsn: Lsn,
+    batch: &mut Batch,
+) {
+    if delta.fork == Fork::FreeSpaceMap {
+        return;
+    }
+    let (fork, block) = ((delta.relation, delta.fork), delta.block_number);
+    directory.include_block(fork, block, lsn, batch);
+    let file = FileId::Relation(delta.relation, delta.fork);
+    if shard.count == 1 || ShardId::for_block(file, block, shard.count) == shard {
+        let kind = match delta.initializes {
+            true => VersionKind::Initializer,
+            false => VersionKind::Delta,
+        };
+        batch.push(key::build_page_key(file, block), lsn, kind, delta.bytes);
+    }
+}

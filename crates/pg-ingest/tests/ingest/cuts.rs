@@ -1,0 +1,120 @@
+//! The commit-time index and the record index, against a linear search of the log.
+
+use crate::harness::{Storage, SyntheticLog, TestBranch};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use stock_postgres::StockPostgres;
+use types::{LogPoint, Lsn, Timestamp};
+
+struct History {
+    start: LogPoint,
+    commits: Vec<(Timestamp, LogPoint)>,
+    points: Vec<LogPoint>,
+}
+
+impl History {
+    /// Commit times are out of order and repeat, and the gaps reach from a microsecond to years.
+    async fn generate(branch: &TestBranch, start: LogPoint, random: &mut StdRng) -> Self {
+        let mut log = SyntheticLog::new(start);
+        let (mut commits, mut points) = (Vec::new(), vec![start]);
+        let mut clock = start.max_commit_time.0.max(1_800_000_000_000_000);
+        for xid in 1000..6000 {
+            let gap_bits = if random.random_ratio(1, 50) {
+                random.random_range(0..47)
+            } else {
+                6
+            };
+            clock += random.random_range(0..1 << gap_bits);
+            let time = Timestamp(clock - random.random_range(0..200));
+            commits.push((time, log.append_commit(xid, time)));
+            points.push(log.point);
+            if random.random_ratio(1, 3) {
+                let length_bits = random.random_range(1..16);
+                points.push(log.append_padding(random.random_range(0..1 << length_bits)));
+            }
+            if random.random_ratio(1, 300) {
+                branch.ingest(log.take_wal()).await;
+                branch.flush().await;
+            }
+        }
+        branch.ingest(log.take_wal()).await;
+        Self {
+            start,
+            commits,
+            points,
+        }
+    }
+
+    fn find_cut(&self, time: Timestamp, through_lsn: Lsn) -> LogPoint {
+        let included = (self.commits.iter())
+            .take_while(|(commit_time, point)| *commit_time <= time && point.lsn <= through_lsn);
+        included.last().map_or(self.start, |(_, point)| *point)
+    }
+
+    async fn check_cuts(&self, branch: &TestBranch, random: &mut StdRng) {
+        let end_lsn = self.points.last().unwrap().lsn;
+        let mut times = vec![self.start.max_commit_time, Timestamp::MAX];
+        for pair in self.commits.windows(2).step_by(5) {
+            let (time, next_time) = (pair[0].0.0, pair[1].0.0);
+            times.extend([time - 1, time, time + 1, time.midpoint(next_time)].map(Timestamp));
+        }
+        for time in times
+            .into_iter()
+            .filter(|time| *time >= self.start.max_commit_time)
+        {
+            for through_lsn in [end_lsn, self.points.choose(random).unwrap().lsn] {
+                let cut = branch
+                    .get_reader()
+                    .find_cut(time, through_lsn)
+                    .await
+                    .unwrap();
+                assert_eq!(
+                    cut,
+                    self.find_cut(time, through_lsn),
+                    "{time} through {through_lsn}"
+                );
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn finds_the_cut_in_a_branch_and_in_its_child() {
+    let (template, random) = (StockPostgres::initialize(""), &mut StdRng::seed_from_u64(1));
+    let (storage, start) = (Storage::new(&template), template.read_log_end());
+    let parent = storage.open_root(start, 1);
+    let history = History::generate(&parent, start, random).await;
+    history.check_cuts(&parent, random).await;
+    let branch_point = history.points[history.points.len() / 2];
+    let child = storage.open_child(&parent, branch_point);
+    let child_history = History::generate(&child, branch_point, random).await;
+    child_history.check_cuts(&child, random).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resolves_every_position_to_the_preceding_boundary() {
+    let (template, random) = (StockPostgres::initialize(""), &mut StdRng::seed_from_u64(2));
+    let (storage, start) = (Storage::new(&template), template.read_log_end());
+    let branch = storage.open_root(start, 1);
+    let (reader, points) = (
+        branch.get_reader(),
+        History::generate(&branch, start, random).await.points,
+    );
+    assert!(
+        points.iter().any(|point| point.lsn.0 % 8192 == 0),
+        "no boundary on a page boundary"
+    );
+    for pair in points.windows(2) {
+        for lsn in [pair[0].lsn, pair[0].lsn + 1, Lsn(pair[1].lsn.0 - 1)] {
+            assert_eq!(
+                reader.find_boundary(lsn).await.unwrap(),
+                pair[0],
+                "at {lsn}"
+            );
+        }
+    }
+    let error = reader.read_boot_state(points[9].lsn + 8).await.unwrap_err();
+    assert!(
+        error.to_string().contains("not a record boundary"),
+        "{error}"
+    );
+}

@@ -1,0 +1,8 @@
+//! Ingest into real layers, checked against stock PostgreSQL and against synthetic logs.
+
+mod cuts;
+mod deferred_effects;
+mod harness;
+mod invalid_records;
+mod oracle;
+mod stock_recovery;

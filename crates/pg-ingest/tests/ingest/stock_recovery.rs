@@ -1,0 +1,179 @@
+//! At statement ends and at random record boundaries, a branch equals stock crash recovery.
+
+use crate::harness::{Recording, Storage};
+use crate::oracle::check_against_recovery;
+use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use std::fs::File;
+use stock_postgres::{StockPostgres, run_command};
+use types::{LogPoint, Lsn};
+
+/// Runs `scripts` and compares after each, and at `random_cut_count` other boundaries. Ingest
+/// restarts at random boundaries, and the comparison reads published layers through empty caches.
+async fn check_scripts(
+    template: StockPostgres,
+    scripts: &[&str],
+    random_cut_count: usize,
+    shard_count: u8,
+) {
+    let mut script_ends = Vec::new();
+    let recording = Recording::new(template, |server| {
+        for script in scripts {
+            server.run_sql(script);
+            script_ends.push(server.get_insert_boundary());
+        }
+    });
+    let (points, mut random) = (recording.list_points(), StdRng::seed_from_u64(1));
+    let storage = Storage::new(&recording.template);
+    let branch = storage.open_root(recording.start, shard_count);
+    let restarts = points.choose_multiple(&mut random, 8).chain(points.last());
+    let mut restarts: Vec<Lsn> = restarts.map(|point| point.lsn).collect();
+    restarts.sort();
+    let mut lsn = recording.start.lsn;
+    for end_lsn in restarts {
+        branch.ingest(recording.get_wal(lsn..end_lsn)).await;
+        branch.flush().await;
+        lsn = end_lsn;
+    }
+    drop(branch);
+    let storage = storage.reopen();
+    let branch = storage.open_root(recording.start, shard_count);
+    let ends = points
+        .iter()
+        .filter(|point| script_ends.contains(&point.lsn));
+    let mut cuts: Vec<LogPoint> = ends.copied().collect();
+    assert_eq!(cuts.len(), scripts.len(), "each script must write WAL");
+    cuts.extend(points.choose_multiple(&mut random, random_cut_count));
+    for cut in cuts {
+        check_against_recovery(&recording, &branch, cut).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn follows_extension_truncation_and_drops() {
+    let scripts = [
+        "CREATE TABLE t (id int PRIMARY KEY, body text);
+         INSERT INTO t SELECT i, repeat(md5(i::text), 20) FROM generate_series(1, 30000) i;
+         VACUUM t",
+        "DELETE FROM t WHERE id > 5003; VACUUM t",
+        "INSERT INTO t SELECT i, 'again' FROM generate_series(6000, 40000) i",
+        "CREATE INDEX ON t USING hash (id);
+         INSERT INTO t SELECT i, 'splits buckets' FROM generate_series(40001, 70000) i",
+        "BEGIN; CREATE TABLE aborted AS SELECT * FROM t; SAVEPOINT s; TRUNCATE t; ROLLBACK",
+        "BEGIN; CREATE TABLE emptied AS SELECT * FROM t; TRUNCATE emptied;
+         INSERT INTO emptied VALUES (1, 'only'); COMMIT",
+        "CREATE UNLOGGED TABLE u (id serial PRIMARY KEY, body text); INSERT INTO u VALUES (1, '');
+         VACUUM FULL t; DROP TABLE emptied; SELECT pg_switch_wal()",
+        "DELETE FROM t; VACUUM t; ALTER TABLE u SET LOGGED",
+    ];
+    check_scripts(StockPostgres::initialize(""), &scripts, 8, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn follows_visibility_map_changes() {
+    let scripts = [
+        "CREATE TABLE t (id int, body text) WITH (fillfactor = 80);
+         INSERT INTO t SELECT i, md5(i::text) FROM generate_series(1, 20000) i; VACUUM FREEZE t",
+        "SELECT FROM t WHERE id % 1000 = 1 FOR UPDATE",
+        "UPDATE t SET body = repeat('x', 1900) WHERE id % 1000 = 300",
+        "VACUUM FREEZE t; DELETE FROM t WHERE id % 1000 = 600; INSERT INTO t VALUES (0, '')",
+        "VACUUM FREEZE t; COPY t FROM PROGRAM 'seq -f %g,x 500' (FORMAT csv)",
+        "DELETE FROM t WHERE ctid > '(37,0)'; VACUUM FREEZE t",
+        "BEGIN; TRUNCATE t; COPY t FROM PROGRAM 'seq -f %g,x 5000' (FORMAT csv, FREEZE); COMMIT",
+    ];
+    check_scripts(StockPostgres::initialize(""), &scripts, 6, 1).await;
+}
+
+/// The second `copy` reuses the first one's OID, so old versions of its keys must stay hidden.
+#[tokio::test(flavor = "multi_thread")]
+async fn follows_database_creation_removal_and_relation_maps() {
+    let scripts = [
+        "CREATE DATABASE source STRATEGY WAL_LOG;\n\\c source
+         CREATE TABLE t AS SELECT i, repeat('x', 900) FROM generate_series(1, 20000) i;
+         CREATE INDEX ON t USING hash (i); CREATE UNLOGGED TABLE u (id int PRIMARY KEY);
+         VACUUM t; VACUUM FULL pg_class; VACUUM FULL pg_database",
+        "CREATE DATABASE copy TEMPLATE source STRATEGY FILE_COPY OID 70000",
+        "\\c copy\nUPDATE t SET i = -i WHERE i % 100 = 0; REINDEX TABLE pg_attribute;
+         \\c source\nDELETE FROM t WHERE i > 100; VACUUM t",
+        "DROP DATABASE copy",
+        "CREATE DATABASE copy TEMPLATE source STRATEGY WAL_LOG OID 70000",
+        "DROP DATABASE copy; DROP DATABASE source;
+         CREATE DATABASE copy TEMPLATE template0 STRATEGY FILE_COPY OID 70000",
+    ];
+    check_scripts(StockPostgres::initialize(""), &scripts, 0, 4).await;
+}
+
+const CREATE_MULTIXACT_PROCEDURE: &str = "
+    CREATE TABLE t AS SELECT i AS id, 0 AS value FROM generate_series(0, 9) i;
+    CREATE PROCEDURE create_multixacts(count int) LANGUAGE plpgsql AS $$ BEGIN
+        FOR i IN 1..count LOOP
+            PERFORM FROM t WHERE id = i % 10 FOR KEY SHARE;
+            BEGIN
+                PERFORM FROM t WHERE id = i % 10 FOR SHARE;
+                BEGIN
+                    UPDATE t SET value = i WHERE id = i % 10;
+                    PERFORM 1 / (i % 7);
+                EXCEPTION WHEN division_by_zero THEN END;
+            EXCEPTION WHEN division_by_zero THEN END;
+            IF i % 11 = 0 THEN ROLLBACK; ELSE COMMIT; END IF;
+        END LOOP;
+    END $$";
+
+const FREEZE_ALL_DATABASES: &str =
+    "\\c template0\nVACUUM FREEZE;\n\\c template1\nVACUUM FREEZE;\n\\c postgres\nVACUUM FREEZE;";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn follows_transaction_status_and_multixacts() {
+    let scripts = [CREATE_MULTIXACT_PROCEDURE, "CALL create_multixacts(12000)"];
+    check_scripts(StockPostgres::initialize(""), &scripts, 10, 1).await;
+}
+
+/// Transaction IDs, multixacts and member offsets all start a few thousand below 2^32.
+fn initialize_near_wraparound() -> StockPostgres {
+    let template = StockPostgres::initialize("");
+    template.start();
+    template.run_sql(&format!(
+        "ALTER DATABASE template0 ALLOW_CONNECTIONS true;\n{FREEZE_ALL_DATABASES}"
+    ));
+    template.stop();
+    let [xid, multixact, offset] = [6000, 3000, 9000].map(|distance| u32::MAX - distance);
+    run_command(template.build_command("pg_resetwal").args([
+        format!("--next-transaction-id={xid}"),
+        format!("--oldest-transaction-id={xid}"),
+        format!("--multixact-ids={multixact},{multixact}"),
+        format!("--multixact-offset={offset}"),
+        format!("--pgdata={}", template.get_data_directory().display()),
+    ]));
+    for (directory, name, page_count) in [
+        ("pg_xact", "0FFF", 32),
+        ("pg_multixact/offsets", "FFFF", 31),
+        ("pg_multixact/members", "14078", 1),
+    ] {
+        let directory = template.get_data_directory().join(directory);
+        std::fs::rename(directory.join("0000"), directory.join(name)).unwrap();
+        File::create(directory.join(name))
+            .unwrap()
+            .set_len(page_count * 8192)
+            .unwrap();
+    }
+    template.start();
+    template.run_sql(FREEZE_ALL_DATABASES);
+    template.stop();
+    template
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn follows_wraparound_and_truncation_across_it() {
+    let truncation = format!("{FREEZE_ALL_DATABASES} CHECKPOINT");
+    let scripts = [
+        CREATE_MULTIXACT_PROCEDURE,
+        "CALL create_multixacts(1400)",
+        "CALL create_multixacts(400)",
+        "CALL create_multixacts(4000)",
+        &truncation,
+        "CALL create_multixacts(100);
+         DO $$ BEGIN ASSERT ARRAY(SELECT pg_ls_dir('pg_xact')) = '{0000}';
+             ASSERT ARRAY(SELECT pg_ls_dir('pg_multixact/offsets')) = '{0000}';
+             ASSERT ARRAY(SELECT pg_ls_dir('pg_multixact/members')) = '{0000}'; END $$",
+    ];
+    check_scripts(initialize_near_wraparound(), &scripts, 0, 1).await;
+}
