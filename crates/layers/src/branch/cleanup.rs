@@ -229,8 +229,8 @@ impl BranchCore {
             .await
     }
 
-    /// Schedules the deletion of those of `candidates` that the manifest does not name. Each must be
-    /// the output of a finished job, or have been named by the current epoch or an expired one.
+    /// Schedules the deletion of those of `candidates` that the manifest does not name. Each must
+    /// have been named by the current epoch or an expired one.
     ///
     /// Epochs that share a run are consecutive, so if an epoch above the horizon names a run that
     /// an expired epoch named, the first such epoch does. A history run is shared only with expired

@@ -129,9 +129,23 @@ impl BranchCore {
         output.rebuild_checkpoint = inputs[0].rebuild_checkpoint.clone();
         let output = Arc::new(output);
         let edit = |manifest: &mut Manifest| manifest.replace_history(inputs, output.clone());
-        self.publish(edit).await?;
-        self.retire_runs(inputs.iter().cloned().chain([output]).collect())
-            .await
+        if self.publish_output(&output, edit).await? {
+            self.retire_runs(inputs.to_vec()).await?;
+        }
+        Ok(())
+    }
+
+    /// Publishes `edit`, which adds `output`, or deletes `output` if `edit` no longer applies.
+    async fn publish_output(
+        self: &Arc<Self>,
+        output: &Run,
+        edit: impl FnMut(&mut Manifest) -> bool,
+    ) -> Result<bool> {
+        let is_published = self.publish(edit).await?;
+        if !is_published {
+            self.schedule_deletion(output.list_object_keys(self.key).collect());
+        }
+        Ok(is_published)
     }
 
     async fn summarize_epoch(
@@ -150,7 +164,7 @@ impl BranchCore {
             .iter()
             .filter(|run| run.lsns.floor >= epoch_start_lsn);
         let history_bytes = sum_bytes(history);
-        self.publish(|manifest| {
+        self.publish_output(&summary, |manifest| {
             let epoch = &manifest.current;
             let spans_ceiling = |run: &&Arc<Run>| run.lsns.floor < lsns.ceiling;
             let history = epoch.history.iter().filter(spans_ceiling);
@@ -169,7 +183,7 @@ impl BranchCore {
             is_current
         })
         .await?;
-        self.retire_runs(vec![summary]).await
+        Ok(())
     }
 
     /// Starts writing the inherited summary, if the lineage needs one.
@@ -227,13 +241,13 @@ impl BranchCore {
         }
         let _permit = self.store.job_permits.acquire().await;
         let summary = Arc::new(self.write_summary(view, lsns).await?);
-        self.publish(|manifest| {
+        self.publish_output(&summary, |manifest| {
             let is_missing = manifest.inherited.is_none();
             manifest.inherited.get_or_insert_with(|| summary.clone());
             is_missing
         })
         .await?;
-        self.retire_runs(vec![summary]).await
+        Ok(())
     }
 
     /// Writes the part of `inputs`, oldest first, that lies in `lsns`.

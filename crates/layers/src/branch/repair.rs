@@ -101,9 +101,6 @@ impl Branch {
         };
         let core = &self.core;
         let checkpoint = (damaged.rebuild_checkpoint.clone())
-            .filter(|start| {
-                start.lsn == core.start_lsn || core.get_manifest().check_readable(start.lsn).is_ok()
-            })
             .filter(|start| start.lsn >= core.get_manifest().horizon || start.lsn == core.start_lsn)
             .ok_or_else(|| core.report_irreplaceable(id))?;
         let options = BranchOptions {

@@ -40,8 +40,8 @@ pub(super) struct ImagePlan<'a> {
     actions: Vec<Action>,
     /// Each key and the end of its versions.
     key_ends: Vec<(Key, usize)>,
-    /// The keys whose first image needs a value from before the batch, and their first LSNs.
-    pub missing_bases: Vec<(Key, Lsn)>,
+    /// The keys whose first image needs a value from before the run.
+    pub missing_bases: Vec<Key>,
 }
 
 /// The deltas since a key's last image.
@@ -70,10 +70,9 @@ impl ChainLength {
 }
 
 impl<'a> ImagePlan<'a> {
-    /// `chains` ascend by key and LSN. `continued_key` may have earlier versions in the same run.
+    /// `chains` ascend by key and LSN. A key that continues from the previous batch starts with a base.
     pub fn new(
         chains: &'a [Chain],
-        continued_key: Option<Key>,
         tombstones: &TombstoneSet,
         retention: &Retention,
         geometry: &Geometry,
@@ -92,7 +91,7 @@ impl<'a> ImagePlan<'a> {
             deletion_lsns.clear();
             tombstones.visit_overlapping(key.into(), |tombstone| deletion_lsns.push(tombstone.lsn));
             deletion_lsns.sort_unstable();
-            mark_initializers(&mut versions, &deletion_lsns, continued_key == Some(key));
+            mark_initializers(&mut versions, &deletion_lsns);
             match retention {
                 Retention::All => plan.add_history(&versions, geometry),
                 Retention::At(lsns) => plan.add_values(&versions, &deletion_lsns, lsns, geometry),
@@ -101,7 +100,7 @@ impl<'a> ImagePlan<'a> {
             let first_stop =
                 steps.find(|(it, action)| it.kind.is_base() || **action == Action::Replace);
             if first_stop.is_some_and(|(version, _)| !version.kind.is_base()) {
-                plan.missing_bases.push((key, plan.versions[start].lsn));
+                plan.missing_bases.push(key);
             }
             plan.key_ends.push((key, plan.versions.len()));
         }
@@ -169,7 +168,7 @@ impl<'a> ImagePlan<'a> {
         let mut bases = self.missing_bases.iter().zip(bases).peekable();
         let mut start = 0;
         for &(key, end) in &self.key_ends {
-            let base = bases.next_if(|((base_key, _), _)| *base_key == key);
+            let base = bases.next_if(|(base_key, _)| **base_key == key);
             let base = base.map_or(PreviousValue::Unknown, |(_, base)| base);
             self.encode_key(key, start..end, base, materializer, encoder);
             start = end;
@@ -227,15 +226,8 @@ impl<'a> ImagePlan<'a> {
 }
 
 /// Turns each delta that follows a deletion into an initializer.
-fn mark_initializers(versions: &mut [Version<'_>], deletion_lsns: &[Lsn], is_continued: bool) {
-    if deletion_lsns.is_empty() {
-        return;
-    }
-    // An earlier batch may hold a version between an earlier deletion and the first version here.
-    let mut previous_lsn = match is_continued {
-        true => Lsn(versions[0].lsn.0 - 1),
-        false => Lsn::ZERO,
-    };
+fn mark_initializers(versions: &mut [Version<'_>], deletion_lsns: &[Lsn]) {
+    let mut previous_lsn = Lsn::ZERO;
     for version in versions {
         if !version.kind.is_base() && is_deleted_between(deletion_lsns, previous_lsn, version.lsn) {
             version.kind = VersionKind::Initializer;

@@ -98,7 +98,8 @@ impl Input {
     }
 }
 
-/// Returns the first position of each batch.
+/// Returns the first position of each batch. A batch starts at a new key or at a base, because a
+/// read takes only one chain of a key from each run.
 async fn plan_batches(
     readers: &[RunReader],
     batch_bytes: u64,
@@ -106,8 +107,16 @@ async fn plan_batches(
 ) -> Result<Vec<Position>> {
     let mut leaves = Vec::new();
     for reader in readers {
-        let references = reader.list_leaves(access).await?;
-        leaves.extend(references.iter().map(|leaf| (leaf.first, leaf.chain_bytes)));
+        let mut previous_key = None;
+        for leaf in reader.list_leaves(access).await? {
+            let (key, lsn) = leaf.first;
+            let is_base = previous_key == Some(key) && reader.run.lsns.contains(lsn);
+            leaves.push((
+                (key, if is_base { lsn } else { Lsn::ZERO }),
+                leaf.chain_bytes,
+            ));
+            previous_key = Some(leaf.last_key);
+        }
     }
     leaves.sort();
     let (mut starts, mut byte_count) = (vec![FIRST_POSITION], 0);
@@ -307,31 +316,21 @@ impl RunOutput {
 impl RewriteJob {
     async fn encode_batch(self: Arc<Self>, index: usize) -> Result<EncodedBatch> {
         let (geometry, materializer) = (self.branch.get_geometry(), &*self.branch.materializer);
-        let (mut chains, continued_key) = self.load_batch(index).await?;
+        let mut chains = self.load_batch(index).await?;
         chains.retain(|chain| materializer.retains_key(chain.key));
-        let retention = &self.rewrite.retention;
-        let plan = ImagePlan::new(
-            &chains,
-            continued_key,
-            &self.tombstones,
-            retention,
-            geometry,
-        );
-        let bases = self
-            .resolve_bases(&plan.missing_bases, continued_key)
-            .await?;
+        let plan = ImagePlan::new(&chains, &self.tombstones, &self.rewrite.retention, geometry);
+        let bases = self.resolve_bases(&plan.missing_bases).await?;
         let mut encoder = BatchEncoder::new(*geometry);
         plan.encode(bases, materializer, &mut encoder);
         Ok(encoder.finish())
     }
 
-    /// Returns the batch's chains, and the key that may also have chains in the previous batch.
-    async fn load_batch(&self, index: usize) -> Result<(Vec<Chain>, Option<Key>)> {
+    async fn load_batch(&self, index: usize) -> Result<Vec<Chain>> {
         match &self.rewrite.input {
             Input::Memtable {
                 memtable,
                 key_groups,
-            } => Ok((memtable.read_all(&key_groups[index])?, None)),
+            } => Ok(memtable.read_all(&key_groups[index])?),
             Input::History {
                 readers,
                 batch_starts,
@@ -351,7 +350,7 @@ impl RewriteJob {
                 let mut chains: Vec<Chain> =
                     try_join_all(loads).await?.into_iter().flatten().collect();
                 chains.sort_by_key(|chain| chain.key);
-                Ok((chains, (index > 0).then_some(starts[0].0)))
+                Ok(chains)
             }
             Input::FinalState { view, batch_starts } => {
                 let last = (batch_starts.get(index + 1)).map_or(u128::MAX, |(key, _)| key.0 - 1);
@@ -359,21 +358,17 @@ impl RewriteJob {
                 let (chains, _) = view
                     .collect_chains(&keys.collect(), Access::Background)
                     .await?;
-                Ok((chains, None))
+                Ok(chains)
             }
         }
     }
 
     /// Reads the bases, or reports them as unknown if the kind of run can do without its images.
-    async fn resolve_bases(
-        &self,
-        positions: &[Position],
-        continued_key: Option<Key>,
-    ) -> Result<Vec<PreviousValue>> {
-        if positions.is_empty() {
+    async fn resolve_bases(&self, keys: &[Key]) -> Result<Vec<PreviousValue>> {
+        if keys.is_empty() {
             return Ok(Vec::new());
         }
-        let read = self.read_bases(positions, continued_key);
+        let read = self.read_bases(keys);
         let values = match self.rewrite.kind {
             RunKind::Summary | RunKind::Rewrite => Some(read.await?),
             RunKind::Merge | RunKind::Thinning => read.await.ok(),
@@ -385,36 +380,16 @@ impl RewriteJob {
         };
         Ok(values.unwrap_or_else(|| {
             self.lacks_images.store(true, Ordering::Relaxed);
-            positions.iter().map(|_| PreviousValue::Unknown).collect()
+            keys.iter().map(|_| PreviousValue::Unknown).collect()
         }))
     }
 
-    async fn read_bases(
-        &self,
-        mut positions: &[Position],
-        continued_key: Option<Key>,
-    ) -> Result<Vec<PreviousValue>> {
-        let mut values = Vec::new();
-        if let [(key, lsn), rest @ ..] = positions
-            && Some(*key) == continued_key
-        {
-            let view = self.branch.build_internal_view(Lsn(lsn.0 - 1)).await?;
-            values.extend(read_previous_values(&view, &[*key]).await?);
-            positions = rest;
-        }
-        let keys: Vec<Key> = positions.iter().map(|&(key, _)| key).collect();
+    /// A key that cannot be materialized is unknown, so that it does not stop its whole run.
+    async fn read_bases(&self, keys: &[Key]) -> Result<Vec<PreviousValue>> {
         let view = self.rewrite.base_view.as_ref().map_err(Error::clone)?;
-        // Bounds the memory of a batch whose chains are small and whose bases are large.
-        for keys in keys.chunks(1024) {
-            values.extend(read_previous_values(view, keys).await?);
-        }
-        Ok(values)
+        let to_previous =
+            |value: Result<_>| value.map_or(PreviousValue::Unknown, PreviousValue::Known);
+        let values = view.read(keys, Access::Background).await?;
+        Ok(values.into_iter().map(to_previous).collect())
     }
-}
-
-/// A key that cannot be materialized is unknown, so that it does not stop its whole run.
-async fn read_previous_values(view: &View, keys: &[Key]) -> Result<Vec<PreviousValue>> {
-    let to_previous = |value: Result<_>| value.map_or(PreviousValue::Unknown, PreviousValue::Known);
-    let values = view.read(keys, Access::Background).await?;
-    Ok(values.into_iter().map(to_previous).collect())
 }

@@ -14,6 +14,7 @@ pub(crate) struct EncodedBatch {
     pub(super) leaves: Vec<u8>,
     /// `extent` is relative to `leaves`, and `blocks_offset` to `blocks`.
     pub(super) references: Vec<NodeReference>,
+    pub(super) starts_with_delta: bool,
     pub(super) digest: u64,
     pub(super) sample: KeySample,
 }
@@ -82,6 +83,9 @@ impl BatchEncoder {
             self.finish_leaf(Some(key));
         } else if self.block.len() >= self.geometry.block_bytes {
             self.finish_block();
+        }
+        if self.chains.is_empty() && self.output.references.is_empty() {
+            self.output.starts_with_delta = !version.kind.is_base();
         }
         self.last_lsn = version.lsn;
         self.chains.push(ChainHeader {

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use types::Key;
 
 use super::{EncodedBatch, Extent, KeySample, NodeReference, RunLayout};
 use crate::Geometry;
@@ -20,6 +21,7 @@ pub(crate) struct RunWriter {
     held_references: Vec<NodeReference>,
     /// The references that have no parent yet, by their height above the leaves.
     levels: Vec<Vec<NodeReference>>,
+    last_key: Option<Key>,
     digest: u64,
     sample: KeySample,
 }
@@ -34,14 +36,21 @@ impl RunWriter {
             held_leaves: Vec::new(),
             held_references: Vec::new(),
             levels: Vec::new(),
+            last_key: None,
             digest: 0,
             sample: KeySample::default(),
         }
     }
 
     pub fn append(&mut self, batch: EncodedBatch) {
+        let first_key = batch.references.first().map(|leaf| leaf.first.0);
+        assert!(
+            !batch.starts_with_delta || first_key > self.last_key,
+            "every chain of a key but the first must start with a base"
+        );
         let blocks_offset = self.write(&batch.blocks);
         for mut reference in batch.references {
+            self.last_key = Some(reference.last_key);
             reference.blocks_offset += blocks_offset;
             reference.extent.offset += self.held_leaves.len() as u64;
             self.held_references.push(reference);

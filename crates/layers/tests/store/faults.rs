@@ -1,0 +1,319 @@
+//! Takeovers, outages and damaged objects.
+
+use std::time::Duration;
+
+use layers::{Batch, Branch, Error, VersionKind};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use types::{Key, Lsn};
+
+use crate::harness::*;
+
+const KEY_COUNT: u128 = 50;
+
+fn extend_log(log: &mut Log, record_count: usize) {
+    let mut random = StdRng::seed_from_u64(log.get_end_lsn().0);
+    for _ in 0..record_count {
+        let key = random.random_range(0..KEY_COUNT);
+        log.push_deltas(&mut random, [key]);
+    }
+}
+
+/// Returns a bucket with several epochs of one branch, and no garbage.
+async fn create_history() -> (Bucket, Log) {
+    let (bucket, mut log) = (Bucket::default(), Log::default());
+    let node = bucket.start_node(1, create_small_options());
+    let branch = node.open_root();
+    for _ in 0..20 {
+        extend_log(&mut log, 100);
+        log.ingest(&branch, 10).await.unwrap();
+        flush_and_compact(&branch).await;
+    }
+    wait_until_garbage_is_deleted(&bucket, &[&branch]).await;
+    (bucket, log)
+}
+
+async fn rebuild_damaged_runs(branch: &Branch, log: &Log) -> layers::Result<()> {
+    for run in branch.verify().await?.damaged_runs {
+        if let Some(rebuild) = branch.begin_rebuild(run).await? {
+            log.ingest(&rebuild.branch, 10).await?;
+            rebuild.finish().await?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn owner_that_resumes_a_compaction_after_a_takeover_changes_nothing() {
+    for paused_prefix in ["GET layers/", "PUT layers/", "PUT manifests/"] {
+        let (bucket, mut log) = create_history().await;
+        let old_node = bucket.start_node(1, create_small_options());
+        let old_branch = old_node.open_root();
+        old_node.connection.faults.lock().paused_prefix = Some(paused_prefix);
+        let (horizon, handle) = (log.get_end_lsn(), old_branch.clone());
+        extend_log(&mut log, 300);
+        log.ingest(&old_branch, 10).await.unwrap();
+        let cleanup = tokio::spawn(async move { handle.collect_garbage(horizon, &[]).await });
+        let is_paused = async || old_node.connection.statistics.lock().paused_request_count > 0;
+        wait_until("the old owner is paused", is_paused).await;
+
+        let new_node = bucket.start_node(2, create_small_options());
+        let new_branch = new_node.open_root();
+        extend_log(&mut log, 2000);
+        log.ingest(&new_branch, 10).await.unwrap();
+        flush_and_compact(&new_branch).await;
+        new_branch.collect_garbage(horizon, &[]).await.unwrap();
+
+        old_node.connection.faults.lock().paused_prefix = None;
+        let _ = cleanup.await.unwrap();
+        let result = log
+            .ingest(&old_branch, 10)
+            .await
+            .and(old_branch.flush().await);
+        assert!(matches!(result, Err(Error::Fenced { .. })), "{result:?}");
+        old_branch.close().await;
+        new_branch.close().await;
+
+        let node = bucket.start_node(2, create_small_options());
+        let branch = node.open_root();
+        branch.collect_garbage(horizon, &[]).await.unwrap();
+        flush_and_compact(&branch).await;
+        wait_until_garbage_is_deleted(&bucket, &[&branch]).await;
+        log.check_history(&branch, 0..KEY_COUNT, horizon, 37).await;
+    }
+}
+
+#[tokio::test]
+async fn lower_assignment_generation_never_displaces_a_higher_one() {
+    let (bucket, _) = create_history().await;
+    let node = bucket.start_node(0, create_small_options());
+    let result = node.open_root().get_checkpoint().await;
+    assert!(matches!(result, Err(Error::Fenced { .. })), "{result:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ingest_and_reads_continue_in_an_outage_and_nothing_counts_as_durable() {
+    let (bucket, mut log) = (Bucket::default(), Log::default());
+    let node = bucket.start_node(1, create_small_options());
+    let branch = node.open_root();
+    branch.get_checkpoint().await.unwrap();
+    node.connection.faults.lock().error_rate = 1.0;
+    // About three times the write buffer, so appends finish only if runs are spilled.
+    extend_log(&mut log, 20_000);
+    log.ingest(&branch, 10).await.unwrap();
+    log.check_history(&branch, 0..KEY_COUNT, START_LSN, 3001)
+        .await;
+    assert_eq!(branch.get_durable_lsn(), START_LSN);
+
+    node.connection.faults.lock().error_rate = 0.0;
+    flush_and_compact(&branch).await;
+    branch.close().await;
+    let node = bucket.start_node(1, create_small_options());
+    log.check_history(&node.open_root(), 0..KEY_COUNT, START_LSN, 301)
+        .await;
+}
+
+#[tokio::test]
+async fn read_at_the_branch_point_does_not_wait_for_the_childs_manifest() {
+    let (bucket, log) = create_history().await;
+    let node = bucket.start_node(1, create_small_options());
+    let parent = node.open_root();
+    parent.get_checkpoint().await.unwrap();
+    node.connection.faults.lock().paused_prefix = Some("GET manifests/");
+    let child = node.open_child(1, log.get_end_lsn(), &parent);
+    let read = log.check_read(&child, 0..KEY_COUNT, log.get_end_lsn());
+    tokio::time::timeout(Duration::from_secs(20), read)
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn child_of_a_parent_that_is_behind_refuses_to_read() {
+    let (bucket, mut log) = create_history().await;
+    let node = bucket.start_node(1, create_small_options());
+    extend_log(&mut log, 10);
+    let parent = node.open_root();
+    let child = node.open_child(1, log.get_end_lsn(), &parent);
+    let result = child.read(&[Key(1)], log.get_end_lsn()).await;
+    assert!(
+        matches!(result, Err(Error::NotIngested { .. })),
+        "{result:?}"
+    );
+    log.ingest(&parent, 10).await.unwrap();
+    log.check_read(&child, 0..KEY_COUNT, log.get_end_lsn())
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_damaged_or_missing_layer_is_reported_never_misread_and_rebuilt() {
+    let object_count = create_history().await.0.list_objects("layers").await.len();
+    assert!(object_count > 20, "{object_count} objects");
+    for index in 0..object_count {
+        let (bucket, log) = create_history().await;
+        let (objects, client) = (bucket.list_objects("layers").await, bucket.create_client());
+        let key = &objects[index % objects.len()].key;
+        let mut bytes = client.get(key).await.unwrap().unwrap().bytes.to_vec();
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        match index % 3 {
+            0 => client.delete(key).await.unwrap(),
+            1 => client
+                .put(key, bytes[..middle].to_vec().into())
+                .await
+                .unwrap(),
+            _ => client.put(key, bytes.into()).await.unwrap(),
+        }
+        let node = bucket.start_node(1, create_small_options());
+        let branch = node.open_root();
+        let problems = branch.verify().await.unwrap().problems;
+        assert!(
+            problems.len() == 1 && problems[0].contains(key),
+            "{key}: {problems:?}"
+        );
+        for lsn in (START_LSN.0..=log.get_end_lsn().0).step_by(800).map(Lsn) {
+            for key in (0..KEY_COUNT).map(Key) {
+                match branch.read(&[key], lsn).await {
+                    Ok(values) => assert_eq!(values[0], log.get_value(key, lsn)),
+                    Err(error) => assert!(matches!(error, Error::Damaged { .. }), "{error}"),
+                }
+            }
+        }
+        rebuild_damaged_runs(&branch, &log).await.unwrap();
+        assert_eq!(branch.verify().await.unwrap().problems, [""; 0]);
+        log.check_history(&branch, 0..KEY_COUNT, START_LSN, 41)
+            .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn all_layers_are_rebuilt_from_the_log_unless_they_predate_the_horizon() {
+    for is_expired in [false, true] {
+        let (bucket, log) = create_history().await;
+        let node = bucket.start_node(1, create_small_options());
+        let branch = node.open_root();
+        if is_expired {
+            branch
+                .collect_garbage(log.get_end_lsn(), &[])
+                .await
+                .unwrap();
+        }
+        branch.close().await;
+        bucket
+            .create_client()
+            .delete_prefix("layers")
+            .await
+            .unwrap();
+        let node = bucket.start_node(1, create_small_options());
+        let branch = node.open_root();
+        let result = rebuild_damaged_runs(&branch, &log).await;
+        if is_expired {
+            assert!(
+                result
+                    .unwrap_err()
+                    .to_string()
+                    .contains("before the retention window")
+            );
+        } else {
+            result.unwrap();
+            log.check_history(&branch, 0..KEY_COUNT, START_LSN, 41)
+                .await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn compaction_keeps_its_input_if_its_output_reads_back_wrong() {
+    let (bucket, log) = create_history().await;
+    let node = bucket.start_node(1, create_small_options());
+    node.connection.faults.lock().corrupts_layers = true;
+    let (branch, pin) = (node.open_root(), START_LSN + 800);
+    let error = branch
+        .collect_garbage(log.get_end_lsn(), &[pin])
+        .await
+        .unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .contains("cannot verify compaction output"),
+        "{error}"
+    );
+    wait_until_garbage_is_deleted(&bucket, &[&branch]).await;
+    log.check_read(&branch, 0..KEY_COUNT, pin).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn delta_that_cannot_be_applied_fails_only_its_own_key() {
+    let (bucket, mut log) = (Bucket::default(), Log::default());
+    let node = bucket.start_node(1, create_small_options());
+    let branch = node.open_root();
+    let versions = vec![(Key(0), VersionKind::Delta, INVALID_DELTA.to_vec())];
+    log.push(Record {
+        lsn: START_LSN + 8,
+        deletion: None,
+        versions,
+    });
+    extend_log(&mut log, 3000);
+    log.ingest(&branch, 10).await.unwrap();
+    flush_and_compact(&branch).await;
+    branch
+        .collect_garbage(log.get_end_lsn(), &[])
+        .await
+        .unwrap();
+    let result = branch.read(&[Key(0)], log.get_end_lsn()).await;
+    assert!(
+        matches!(result, Err(Error::Materialize { key: Key(0), .. })),
+        "{result:?}"
+    );
+    log.check_read(&branch, 1..KEY_COUNT, log.get_end_lsn())
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn partial_append_larger_than_memory_is_invisible_until_it_completes() {
+    let (bucket, log) = create_history().await;
+    let node = bucket.start_node(1, create_small_options());
+    let (branch, lsn) = (node.open_root(), log.get_end_lsn());
+    let create_value = |key: u128| vec![key as u8; 4096];
+    for key in 0..500 {
+        let mut batch = Batch::default();
+        batch.push(Key(key), lsn + 8, VersionKind::Image, &create_value(key));
+        branch.append_partial(&batch).await.unwrap();
+    }
+    branch.flush().await.unwrap();
+    assert_eq!(
+        (branch.get_ingested_lsn(), branch.get_durable_lsn()),
+        (lsn, lsn)
+    );
+    log.check_read(&branch, 0..500, lsn).await;
+
+    branch
+        .append(&Batch::default(), lsn + 8, "state".into())
+        .await
+        .unwrap();
+    let keys: Vec<Key> = (0..500).map(Key).collect();
+    let expected: Vec<_> = (0..500).map(|key| Some(create_value(key).into())).collect();
+    assert_eq!(branch.read(&keys, lsn + 8).await.unwrap(), expected);
+    flush_and_compact(&branch).await;
+    assert_eq!(branch.read(&keys, lsn + 8).await.unwrap(), expected);
+}
+
+#[tokio::test]
+async fn append_outside_the_lsn_range_is_rejected_whole() {
+    let node = Bucket::default().start_node(1, create_small_options());
+    let branch = node.open_root();
+    for invalid_lsn in [START_LSN, START_LSN + 9] {
+        let mut batch = Batch::default();
+        batch.push(Key(100), START_LSN + 1, VersionKind::Image, b"valid");
+        batch.push(Key(101), invalid_lsn, VersionKind::Image, b"invalid");
+        let result = branch.append(&batch, START_LSN + 8, "".into()).await;
+        assert!(matches!(result, Err(Error::Invalid(_))), "{result:?}");
+    }
+    branch
+        .append(&Batch::default(), START_LSN + 8, "".into())
+        .await
+        .unwrap();
+    assert_eq!(
+        branch.read(&[Key(100)], START_LSN + 8).await.unwrap(),
+        [None]
+    );
+}

@@ -1,0 +1,368 @@
+//! A value type, a log of changes that doubles as the oracle, and nodes with tiny limits.
+
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use bytesize::ByteSize;
+use layers::{
+    Batch, Branch, BranchOptions, Delta, Geometry, Materializer, Store, StoreOptions, VersionKind,
+};
+use object_client::{ObjectClient, ObjectInfo};
+use object_store::memory::InMemory;
+use rand::Rng;
+use rand::rngs::StdRng;
+use tempfile::TempDir;
+use types::{BranchId, BranchKey, Key, Lsn, ShardId, TenantId};
+
+use crate::faulty_store::FaultyStore;
+
+pub const START_LSN: Lsn = Lsn(1000);
+pub const VALUE_BYTES: usize = 64;
+const TEMPLATE_KEYS: Range<u128> = 0..8;
+/// A delta that cannot be applied.
+pub const INVALID_DELTA: &[u8] = b"invalid";
+
+/// A value is a hash of its whole history, so a lost, repeated or reordered delta changes it.
+fn apply_delta(base: Option<&[u8]>, lsn: Lsn, delta: &[u8]) -> Bytes {
+    let mut state =
+        crc32c::crc32c(&[base.unwrap_or(b"none"), &lsn.0.to_le_bytes(), delta].concat());
+    let next_word = |_| {
+        state = crc32c::crc32c_append(state, b"next");
+        state.to_le_bytes()
+    };
+    (0..VALUE_BYTES / 4).flat_map(next_word).collect()
+}
+
+fn read_template(key: Key) -> Option<Bytes> {
+    TEMPLATE_KEYS
+        .contains(&key.0)
+        .then(|| format!("template {}", key.0).into())
+}
+
+pub fn is_in_shard(key: Key, shard: ShardId) -> bool {
+    key.0 % u128::from(shard.count) == u128::from(shard.index)
+}
+
+pub struct HashMaterializer {
+    shard: ShardId,
+    /// The most deltas of any call.
+    delta_count_max: Arc<AtomicUsize>,
+}
+
+impl Materializer for HashMaterializer {
+    fn materialize(
+        &self,
+        _: Key,
+        base: Option<&[u8]>,
+        deltas: &[Delta<'_>],
+    ) -> anyhow::Result<Bytes> {
+        self.delta_count_max
+            .fetch_max(deltas.len(), Ordering::Relaxed);
+        let mut value = base.map(Bytes::copy_from_slice);
+        for delta in deltas {
+            anyhow::ensure!(delta.value != INVALID_DELTA, "invalid delta");
+            value = Some(apply_delta(value.as_deref(), delta.lsn, delta.value));
+        }
+        Ok(value.expect("deltas must not be empty"))
+    }
+
+    fn read_template(&self, key: Key) -> Option<Bytes> {
+        read_template(key)
+    }
+
+    fn overlaps_template(&self, keys: RangeInclusive<Key>) -> bool {
+        keys.start().0 < TEMPLATE_KEYS.end
+    }
+
+    fn retains_key(&self, key: Key) -> bool {
+        is_in_shard(key, self.shard)
+    }
+}
+
+/// The changes at one LSN. The deletion applies first.
+#[derive(Clone, Debug, Default)]
+pub struct Record {
+    pub lsn: Lsn,
+    pub deletion: Option<RangeInclusive<Key>>,
+    pub versions: Vec<(Key, VersionKind, Vec<u8>)>,
+}
+
+/// The records of a lineage, and every value that they produce.
+#[derive(Clone, Default)]
+pub struct Log {
+    records: Vec<Record>,
+    values: BTreeMap<Key, BTreeMap<Lsn, Option<Bytes>>>,
+}
+
+impl Log {
+    pub fn get_end_lsn(&self) -> Lsn {
+        self.records.last().map_or(START_LSN, |record| record.lsn)
+    }
+
+    /// Returns the end of the last record at or below `lsn`.
+    pub fn round_down(&self, lsn: Lsn) -> Lsn {
+        let index = self.records.partition_point(|record| record.lsn <= lsn);
+        self.records[..index]
+            .last()
+            .map_or(START_LSN, |record| record.lsn)
+    }
+
+    pub fn get_value(&self, key: Key, lsn: Lsn) -> Option<Bytes> {
+        let version = self
+            .values
+            .get(&key)
+            .and_then(|versions| versions.range(..=lsn).next_back());
+        version.map_or_else(|| read_template(key), |(_, value)| value.clone())
+    }
+
+    pub fn create_prefix(&self, lsn: Lsn) -> Self {
+        let mut prefix = Self::default();
+        let records = self.records.iter().take_while(|record| record.lsn <= lsn);
+        records.for_each(|record| prefix.push(record.clone()));
+        prefix
+    }
+
+    pub fn push(&mut self, record: Record) {
+        for key in record
+            .deletion
+            .iter()
+            .flat_map(|keys| keys.start().0..=keys.end().0)
+        {
+            self.values
+                .entry(Key(key))
+                .or_default()
+                .insert(record.lsn, None);
+        }
+        for (key, kind, value) in &record.versions {
+            let value = match kind {
+                VersionKind::Image => Bytes::copy_from_slice(value),
+                VersionKind::Initializer => apply_delta(None, record.lsn, value),
+                VersionKind::Delta => apply_delta(
+                    self.get_value(*key, record.lsn).as_deref(),
+                    record.lsn,
+                    value,
+                ),
+            };
+            self.values
+                .entry(*key)
+                .or_default()
+                .insert(record.lsn, Some(value));
+        }
+        self.records.push(record);
+    }
+
+    /// Adds one record with a delta for each of `keys`.
+    pub fn push_deltas(&mut self, random: &mut StdRng, keys: impl IntoIterator<Item = u128>) {
+        let create_delta = |key| {
+            (
+                Key(key),
+                VersionKind::Delta,
+                random.random::<[u8; 24]>().to_vec(),
+            )
+        };
+        self.push(Record {
+            lsn: self.get_end_lsn() + 8,
+            deletion: None,
+            versions: keys.into_iter().map(create_delta).collect(),
+        });
+    }
+
+    /// Appends the records from the branch's checkpoint on, `record_count` at a time.
+    pub async fn ingest(&self, branch: &Branch, record_count: usize) -> layers::Result<()> {
+        let checkpoint = branch.get_checkpoint().await?;
+        if let Some(state) = checkpoint.state {
+            assert_eq!(
+                state,
+                checkpoint.lsn.to_string(),
+                "the state must belong to its LSN"
+            );
+        }
+        let start = self
+            .records
+            .partition_point(|record| record.lsn <= checkpoint.lsn);
+        for records in self.records[start..].chunks(record_count) {
+            let mut batch = Batch::default();
+            for record in records {
+                for (key, kind, value) in &record.versions {
+                    batch.push(*key, record.lsn, *kind, value);
+                }
+                if let Some(keys) = &record.deletion {
+                    batch.delete_range(keys.clone(), record.lsn);
+                }
+            }
+            let end_lsn = records[records.len() - 1].lsn;
+            branch
+                .append(&batch, end_lsn, end_lsn.to_string().into())
+                .await?;
+        }
+        Ok(())
+    }
+
+    pub async fn check_read(
+        &self,
+        branch: &Branch,
+        keys: impl IntoIterator<Item = u128>,
+        lsn: Lsn,
+    ) {
+        let keys: Vec<Key> = keys.into_iter().map(Key).collect();
+        let values = branch.read(&keys, lsn).await.unwrap();
+        assert_eq!(values.len(), keys.len());
+        for (key, value) in keys.into_iter().zip(values) {
+            assert_eq!(value, self.get_value(key, lsn), "{key:?} at {lsn}");
+        }
+    }
+
+    /// Checks `keys` at the end of every `step`th record from `first_lsn` on, and of the last.
+    pub async fn check_history(
+        &self,
+        branch: &Branch,
+        keys: Range<u128>,
+        first_lsn: Lsn,
+        step: usize,
+    ) {
+        let lsns = self
+            .records
+            .iter()
+            .rev()
+            .map(|record| record.lsn)
+            .step_by(step);
+        for lsn in lsns.take_while(|&lsn| lsn >= first_lsn) {
+            self.check_read(branch, keys.clone(), lsn).await;
+        }
+    }
+}
+
+pub fn create_small_options() -> StoreOptions {
+    StoreOptions {
+        write_buffer_size: ByteSize::kib(256),
+        memtable_size: ByteSize::kib(16),
+        memory_cache_size: ByteSize::kib(512),
+        disk_cache_size: ByteSize::mib(16),
+        layer_spill_size: ByteSize::mib(64),
+        layer_deletion_grace: Duration::ZERO,
+        geometry: Geometry {
+            object_bytes: 4096,
+            block_bytes: 256,
+            node_entries_max: 5,
+            batch_bytes: 2048,
+            chain_deltas_max: 16,
+            chain_bytes_max: 4096,
+            merge_fanout: 3,
+            tier_bytes_min: 512,
+            history_runs_max: 12,
+            epoch_bytes_min: 4096,
+            segment_run_count: 10,
+        },
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Bucket(Arc<InMemory>);
+
+impl Bucket {
+    pub fn create_client(&self) -> ObjectClient {
+        ObjectClient::from_store(self.0.clone())
+    }
+
+    pub async fn list_objects(&self, prefix: &str) -> Vec<ObjectInfo> {
+        self.create_client().list(prefix).await.unwrap()
+    }
+
+    pub async fn sum_layer_bytes(&self) -> u64 {
+        self.list_objects("layers")
+            .await
+            .iter()
+            .map(|object| object.size)
+            .sum()
+    }
+
+    /// Starts a node with empty caches.
+    pub fn start_node(&self, assignment_generation: u32, options: StoreOptions) -> Node {
+        let connection = Arc::new(FaultyStore::new(
+            self.0.clone(),
+            assignment_generation.into(),
+        ));
+        let directory = TempDir::new().unwrap();
+        let objects = ObjectClient::from_store(connection.clone());
+        Node {
+            store: Store::new(objects, directory.path(), options).unwrap(),
+            connection,
+            assignment_generation,
+            delta_count_max: Arc::default(),
+            _directory: directory,
+        }
+    }
+}
+
+pub struct Node {
+    store: Store,
+    pub connection: Arc<FaultyStore>,
+    pub assignment_generation: u32,
+    pub delta_count_max: Arc<AtomicUsize>,
+    _directory: TempDir,
+}
+
+impl Node {
+    pub fn open_root(&self) -> Branch {
+        self.open_shard(0, ShardId::UNSHARDED, START_LSN, None)
+    }
+
+    pub fn open_child(&self, id: u64, start_lsn: Lsn, parent: &Branch) -> Branch {
+        self.open_shard(id, ShardId::UNSHARDED, start_lsn, Some(parent.clone()))
+    }
+
+    pub fn open_shard(
+        &self,
+        id: u64,
+        shard: ShardId,
+        start_lsn: Lsn,
+        parent: Option<Branch>,
+    ) -> Branch {
+        let delta_count_max = self.delta_count_max.clone();
+        self.store.open_branch(BranchOptions {
+            key: BranchKey {
+                tenant: TenantId(1),
+                branch: BranchId(id),
+            },
+            shard,
+            start_lsn,
+            parent,
+            assignment_generation: self.assignment_generation,
+            materializer: Arc::new(HashMaterializer {
+                shard,
+                delta_count_max,
+            }),
+        })
+    }
+}
+
+pub async fn flush_and_compact(branch: &Branch) {
+    branch.flush().await.unwrap();
+    branch.wait_for_compaction().await.unwrap();
+}
+
+pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {
+    let poll = async {
+        while !condition().await {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let result = tokio::time::timeout(Duration::from_secs(60), poll).await;
+    result.unwrap_or_else(|_| panic!("timed out waiting until {description}"));
+}
+
+/// Waits until the bucket holds exactly the objects that `branches` name.
+pub async fn wait_until_garbage_is_deleted(bucket: &Bucket, branches: &[&Branch]) {
+    let mut expected_bytes = 0;
+    for branch in branches {
+        let report = branch.verify().await.unwrap();
+        assert_eq!(report.problems, [""; 0]);
+        expected_bytes += report.byte_count;
+    }
+    let is_clean = async || bucket.sum_layer_bytes().await == expected_bytes;
+    wait_until("only live layers remain", is_clean).await;
+}

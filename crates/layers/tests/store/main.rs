@@ -1,0 +1,9 @@
+//! Tests of the public API on an in-memory object store with injected faults.
+
+mod depth;
+mod faults;
+mod faulty_store;
+mod fixture;
+mod harness;
+mod model;
+mod retention;

@@ -1,0 +1,323 @@
+//! Random operations on a tree of branches, compared with the oracle. The seed fixes the
+//! operations and not the thread schedule. `BUNTING_LAYERS_SEEDS=FIRST..END` selects other seeds.
+
+use std::ops::Range;
+
+use futures::{StreamExt, stream};
+use layers::{Branch, Error, VersionKind};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use types::{Key, Lsn, ShardId};
+
+use crate::faulty_store::Faults;
+use crate::harness::*;
+
+const STEP_COUNT: usize = 250;
+const BRANCH_COUNT_MAX: usize = 12;
+
+struct ModelBranch {
+    log: Log,
+    start_lsn: Lsn,
+    parent_index: Option<usize>,
+    /// The highest horizon passed to cleanup.
+    horizon: Lsn,
+    /// Retained LSNs that no child uses.
+    extra_pins: Vec<Lsn>,
+}
+
+/// A node and its handles, by branch and then shard.
+struct Owner {
+    node: Node,
+    handles: Vec<Vec<Branch>>,
+}
+
+struct Model {
+    random: StdRng,
+    bucket: Bucket,
+    key_count: u128,
+    shard_count: u8,
+    faults: Faults,
+    branches: Vec<ModelBranch>,
+    owner: Owner,
+    /// Previous owners that still run, and are sent appends and cleanups.
+    zombies: Vec<Owner>,
+}
+
+impl Model {
+    fn new(seed: u64) -> Self {
+        let (mut random, bucket) = (StdRng::seed_from_u64(seed), Bucket::default());
+        let fault_rate = [0.0, 0.002][random.random_range(0..2)];
+        let mut model = Self {
+            key_count: [6, 40, 300][random.random_range(0..3)],
+            shard_count: 1,
+            faults: Faults {
+                error_rate: fault_rate,
+                lost_response_rate: fault_rate * 5.0,
+                ..Faults::default()
+            },
+            branches: Vec::new(),
+            owner: Owner {
+                node: bucket.start_node(1, create_small_options()),
+                handles: Vec::new(),
+            },
+            zombies: Vec::new(),
+            random,
+            bucket,
+        };
+        model.add_branch(Log::default(), None);
+        model
+    }
+
+    fn add_branch(&mut self, log: Log, parent_index: Option<usize>) {
+        let (start_lsn, extra_pins) = (log.get_end_lsn(), Vec::new());
+        self.branches.push(ModelBranch {
+            log,
+            start_lsn,
+            parent_index,
+            horizon: start_lsn,
+            extra_pins,
+        });
+        self.open_branch(self.branches.len() - 1);
+    }
+
+    fn open_branch(&mut self, index: usize) {
+        let (branch, count) = (&self.branches[index], self.shard_count);
+        let open_shard = |shard_index: u8| {
+            let parent = (branch.parent_index)
+                .map(|it| self.owner.handles[it][usize::from(shard_index)].clone());
+            let shard = ShardId {
+                index: shard_index,
+                count,
+            };
+            self.owner
+                .node
+                .open_shard(index as u64, shard, branch.start_lsn, parent)
+        };
+        let handles = (0..count).map(open_shard).collect();
+        self.owner.handles.push(handles);
+    }
+
+    async fn ingest(&mut self, index: usize) {
+        let log = &self.branches[index].log;
+        for zombie in &self.zombies {
+            for handle in zombie.handles.get(index).into_iter().flatten() {
+                let result = log.ingest(handle, 7).await;
+                assert!(
+                    matches!(result, Ok(()) | Err(Error::Fenced { .. })),
+                    "{result:?}"
+                );
+            }
+        }
+        for handle in &self.owner.handles[index] {
+            log.ingest(handle, self.random.random_range(1..30))
+                .await
+                .unwrap();
+        }
+    }
+
+    fn choose_key(&mut self) -> u128 {
+        (self.random.random::<f64>().powi(3) * self.key_count as f64) as u128
+    }
+
+    fn generate_record(&mut self, previous_lsn: Lsn) -> Record {
+        let mut record = Record {
+            lsn: previous_lsn + self.random.random_range(1..4),
+            ..Record::default()
+        };
+        if self.random.random_bool(0.01) {
+            let first = self.choose_key();
+            record.deletion = Some(Key(first)..=Key(first + self.choose_key()));
+        }
+        for _ in 0..self.random.random_range(0..4) {
+            let kind = match self.random.random_range(0..60) {
+                0 => VersionKind::Image,
+                1 => VersionKind::Initializer,
+                _ => VersionKind::Delta,
+            };
+            let value = (0..self.random.random_range(0..40))
+                .map(|_| self.random.random())
+                .collect();
+            record.versions.push((Key(self.choose_key()), kind, value));
+        }
+        record
+    }
+
+    fn choose_retained_lsn(&mut self, index: usize) -> Lsn {
+        let branch = &self.branches[index];
+        let (horizon, end_lsn) = (branch.horizon, branch.log.get_end_lsn());
+        match self.random.random_range(0..5) {
+            0 => horizon,
+            1 => end_lsn,
+            _ => Lsn(self.random.random_range(horizon.0..=end_lsn.0)),
+        }
+    }
+
+    fn list_pins(&self, index: usize) -> Vec<Lsn> {
+        let children = self
+            .branches
+            .iter()
+            .filter(|it| it.parent_index == Some(index));
+        let branch_points = children.map(|child| child.start_lsn);
+        branch_points
+            .chain(self.branches[index].extra_pins.iter().copied())
+            .collect()
+    }
+
+    async fn check_read(&self, index: usize, keys: Range<u128>, lsn: Lsn) {
+        for (shard_index, handle) in (0..).zip(&self.owner.handles[index]) {
+            let shard = ShardId {
+                index: shard_index,
+                count: self.shard_count,
+            };
+            let keys = keys.clone().filter(|&key| is_in_shard(Key(key), shard));
+            self.branches[index].log.check_read(handle, keys, lsn).await;
+        }
+    }
+
+    /// Cleanup may lag, so a read below the horizon is either refused or right.
+    async fn check_expired_read(&mut self, index: usize) {
+        let branch = &self.branches[index];
+        let lsn = Lsn(self.random.random_range(START_LSN.0..=branch.horizon.0));
+        match self.owner.handles[index][0].read(&[Key(0)], lsn).await {
+            Ok(values) => assert_eq!(values[0], branch.log.get_value(Key(0), lsn), "at {lsn}"),
+            Err(error) => assert!(matches!(error, Error::BelowHorizon { .. }), "{error}"),
+        }
+    }
+
+    async fn collect_garbage(&mut self, index: usize) {
+        let old_horizon = self.branches[index].horizon;
+        let horizon = Lsn(self.choose_retained_lsn(index).0.midpoint(old_horizon.0));
+        let new_pins = [
+            self.choose_retained_lsn(index),
+            self.choose_retained_lsn(index),
+        ];
+        let branch = &mut self.branches[index];
+        branch.horizon = horizon;
+        branch.extra_pins.retain(|_| self.random.random_bool(0.7));
+        branch
+            .extra_pins
+            .extend(&new_pins[..self.random.random_range(0..3)]);
+        let zombie_handles = self
+            .zombies
+            .iter()
+            .filter_map(|zombie| zombie.handles.get(index));
+        for handle in zombie_handles.chain([&self.owner.handles[index]]).flatten() {
+            let (handle, pins) = (handle.clone(), self.list_pins(index));
+            tokio::spawn(async move { handle.collect_garbage(horizon, &pins).await });
+        }
+    }
+
+    async fn replace_owner(&mut self, is_crash: bool) {
+        if is_crash {
+            for handle in self.owner.handles.iter().flatten() {
+                handle.close().await;
+            }
+        }
+        let generation = self.owner.node.assignment_generation + u32::from(!is_crash);
+        let node = self.bucket.start_node(generation, create_small_options());
+        *node.connection.faults.lock() = self.faults.clone();
+        let previous = std::mem::replace(
+            &mut self.owner,
+            Owner {
+                node,
+                handles: Vec::new(),
+            },
+        );
+        self.zombies.extend((!is_crash).then_some(previous));
+        for index in 0..self.branches.len() {
+            self.open_branch(index);
+            self.ingest(index).await;
+            // A read may fail while a previous owner that is not fenced yet deletes layers.
+            for handle in &self.owner.handles[index] {
+                if !self.zombies.is_empty() {
+                    self.fence_previous_owners(index, handle).await;
+                }
+            }
+        }
+    }
+
+    /// Publishes something, which fences every previous owner.
+    async fn fence_previous_owners(&self, index: usize, handle: &Branch) {
+        let branch = &self.branches[index];
+        handle.flush().await.unwrap();
+        assert_eq!(handle.get_durable_lsn(), branch.log.get_end_lsn());
+    }
+
+    async fn run_step(&mut self) {
+        let newest_index = self.branches.len() - 1;
+        let index = self
+            .random
+            .random_range(0..=newest_index * 2)
+            .min(newest_index);
+        match self.random.random_range(0..100) {
+            0..40 => {
+                for _ in 0..self.random.random_range(1..120) {
+                    let record = self.generate_record(self.branches[index].log.get_end_lsn());
+                    self.branches[index].log.push(record);
+                }
+                self.ingest(index).await;
+            }
+            40..70 => {
+                let (first, lsn) = (self.choose_key(), self.choose_retained_lsn(index));
+                let keys = first..first + 1 + self.choose_key();
+                self.check_read(index, keys, lsn).await;
+            }
+            70..75 => self.check_expired_read(index).await,
+            75..82 => self.owner.handles[index][0].flush().await.unwrap(),
+            82..92 => self.collect_garbage(index).await,
+            92..96 if self.branches.len() < BRANCH_COUNT_MAX => {
+                let lsn = self.choose_retained_lsn(index);
+                let branch = &self.branches[index];
+                let lsn = branch.log.round_down(lsn);
+                if lsn >= branch.horizon {
+                    self.add_branch(branch.log.create_prefix(lsn), Some(index));
+                }
+            }
+            96 | 97 => self.replace_owner(true).await,
+            98 => self.replace_owner(false).await,
+            99 if self.shard_count < 4 && self.random.random_bool(0.3) => {
+                self.shard_count *= 2;
+                self.replace_owner(false).await;
+            }
+            _ => {}
+        }
+    }
+
+    /// Checks every pin and many retained LSNs with empty caches.
+    async fn check_final_state(&mut self) {
+        self.replace_owner(true).await;
+        for index in 0..self.branches.len() {
+            let mut lsns = self.list_pins(index);
+            lsns.extend((0..10).map(|_| self.choose_retained_lsn(index)));
+            for lsn in lsns {
+                self.check_read(index, 0..self.key_count, lsn).await;
+            }
+            for handle in &self.owner.handles[index] {
+                flush_and_compact(handle).await;
+                assert_eq!(handle.verify().await.unwrap().problems, [""; 0]);
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn reads_match_the_oracle_through_crashes_takeovers_splits_and_store_faults() {
+    let seeds = std::env::var("BUNTING_LAYERS_SEEDS").unwrap_or("0..24".into());
+    let (first, end) = seeds
+        .split_once("..")
+        .expect("BUNTING_LAYERS_SEEDS must be FIRST..END");
+    let run_seed = async |seed: u64| {
+        let run = tokio::spawn(async move {
+            let mut model = Model::new(seed);
+            for _ in 0..STEP_COUNT {
+                model.run_step().await;
+            }
+            model.check_final_state().await;
+        });
+        run.await.unwrap_or_else(|_| panic!("seed {seed} failed"));
+    };
+    let seeds = first.parse().unwrap()..end.parse().unwrap();
+    stream::iter(seeds)
+        .for_each_concurrent(12, |seed| run_seed(seed))
+        .await;
+}

@@ -1,0 +1,168 @@
+//! What cleanup keeps, and what it frees.
+
+use layers::{Branch, Error};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use types::{Key, Lsn, ShardId};
+
+use crate::harness::*;
+
+const KEY_COUNT: u128 = 200;
+
+async fn write_updates(branches: &[&Branch], log: &mut Log, record_count: usize) {
+    let mut random = StdRng::seed_from_u64(log.get_end_lsn().0);
+    for _ in 0..record_count {
+        let key = random.random_range(0..KEY_COUNT);
+        log.push_deltas(&mut random, [key]);
+    }
+    for branch in branches {
+        log.ingest(branch, 20).await.unwrap();
+        flush_and_compact(branch).await;
+    }
+}
+
+async fn assert_expired(branch: &Branch, lsn: Lsn) {
+    let result = branch.read(&[Key(0)], lsn).await;
+    assert!(
+        matches!(result, Err(Error::BelowHorizon { .. })),
+        "{result:?}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stored_bytes_level_off_after_one_window() {
+    const WINDOW_ROUNDS: usize = 10;
+    let (bucket, mut log) = (Bucket::default(), Log::default());
+    let node = bucket.start_node(1, create_small_options());
+    let branch = node.open_root();
+    let (mut lsns, mut sizes) = (Vec::new(), Vec::new());
+    for round in 0..5 * WINDOW_ROUNDS {
+        lsns.push(log.get_end_lsn());
+        write_updates(&[&branch], &mut log, 1000).await;
+        branch
+            .collect_garbage(lsns[round.saturating_sub(WINDOW_ROUNDS - 1)], &[])
+            .await
+            .unwrap();
+        branch.wait_for_compaction().await.unwrap();
+        wait_until_garbage_is_deleted(&bucket, &[&branch]).await;
+        sizes.push(bucket.sum_layer_bytes().await);
+    }
+    // The first rounds write no summary, so the rate is taken from the second half of the window.
+    let window_bytes = 2 * (sizes[WINDOW_ROUNDS - 1] - sizes[WINDOW_ROUNDS / 2 - 1]);
+    let limit = window_bytes * 13 / 10;
+    assert!(sizes.iter().all(|&size| size <= limit), "{sizes:?}");
+    log.check_history(&branch, 0..KEY_COUNT, lsns[4 * WINDOW_ROUNDS], 499)
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pin_keeps_only_its_own_versions_and_only_while_it_exists() {
+    let (bucket, mut log) = (Bucket::default(), Log::default());
+    let node = bucket.start_node(1, create_small_options());
+    let branch = node.open_root();
+    write_updates(&[&branch], &mut log, 20_000).await;
+    let (pin, horizon) = (START_LSN + 8 * 7001, log.get_end_lsn());
+    // One copy of every value, with its index entry.
+    let copy_bytes = KEY_COUNT as u64 * (VALUE_BYTES as u64 + 40);
+
+    branch.collect_garbage(horizon, &[pin]).await.unwrap();
+    wait_until_garbage_is_deleted(&bucket, &[&branch]).await;
+    assert!(bucket.sum_layer_bytes().await < 5 * copy_bytes);
+    let reader = bucket.start_node(1, create_small_options());
+    let child = reader.open_child(1, pin, &reader.open_root());
+    log.check_read(&child, 0..KEY_COUNT, pin).await;
+    for lsn in [Lsn(pin.0 - 1), pin + 1, Lsn(horizon.0 - 1)] {
+        assert_expired(&branch, lsn).await;
+    }
+
+    branch.collect_garbage(horizon, &[]).await.unwrap();
+    branch.collect_garbage(START_LSN, &[pin]).await.unwrap();
+    assert_expired(&branch, pin).await;
+    wait_until_garbage_is_deleted(&bucket, &[&branch]).await;
+    assert!(bucket.sum_layer_bytes().await < 2 * copy_bytes);
+    log.check_read(&branch, 0..KEY_COUNT, horizon).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deleted_range_is_freed_on_an_idle_branch() {
+    let (bucket, mut log) = (Bucket::default(), Log::default());
+    let node = bucket.start_node(1, create_small_options());
+    let branch = node.open_root();
+    write_updates(&[&branch], &mut log, 5000).await;
+    let (lsn, deletion) = (log.get_end_lsn() + 8, Some(Key(0)..=Key(KEY_COUNT)));
+    log.push(Record {
+        lsn,
+        deletion,
+        versions: Vec::new(),
+    });
+    write_updates(&[&branch], &mut log, 1).await;
+    branch.collect_garbage(lsn, &[]).await.unwrap();
+    branch.wait_for_compaction().await.unwrap();
+    wait_until_garbage_is_deleted(&bucket, &[&branch]).await;
+    assert!(bucket.sum_layer_bytes().await < 500);
+    log.check_history(&branch, 0..KEY_COUNT, lsn, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_in_progress_keeps_the_layers_that_cleanup_drops() {
+    let (bucket, mut log) = (Bucket::default(), Log::default());
+    let node = bucket.start_node(1, create_small_options());
+    write_updates(&[&node.open_root()], &mut log, 5000).await;
+    let node = bucket.start_node(1, create_small_options());
+    let branch = node.open_root();
+    branch.get_checkpoint().await.unwrap();
+    // The read has its view and waits for the root of an index when it is last polled.
+    let mut read = Box::pin(log.check_read(&branch, 0..100, Lsn(log.get_end_lsn().0 - 8)));
+    assert!(futures::poll!(&mut read).is_pending());
+    let mut later_log = log.clone();
+    write_updates(&[&branch], &mut later_log, 5000).await;
+    branch
+        .collect_garbage(later_log.get_end_lsn(), &[])
+        .await
+        .unwrap();
+    tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    read.await;
+    branch.wait_for_compaction().await.unwrap();
+    branch.close().await;
+    let branch = node.open_root();
+    branch
+        .collect_garbage(later_log.get_end_lsn(), &[])
+        .await
+        .unwrap();
+    branch.wait_for_compaction().await.unwrap();
+    wait_until_garbage_is_deleted(&bucket, &[&branch]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn split_shards_share_layers_until_neither_needs_them() {
+    let (bucket, mut log) = (Bucket::default(), Log::default());
+    let node = bucket.start_node(1, create_small_options());
+    let unsplit = node.open_root();
+    write_updates(&[&unsplit], &mut log, 3000).await;
+    let split_lsn = log.get_end_lsn();
+    let open_shard =
+        |node: &Node, index| node.open_shard(0, ShardId { index, count: 2 }, START_LSN, None);
+
+    let even = open_shard(&node, 0);
+    write_updates(&[&even], &mut log, 5000).await;
+    even.collect_garbage(log.get_end_lsn(), &[]).await.unwrap();
+    let result = log.ingest(&unsplit, 20).await.and(unsplit.flush().await);
+    assert!(matches!(result, Err(Error::Fenced { .. })), "{result:?}");
+
+    let other_node = bucket.start_node(1, create_small_options());
+    let odd = open_shard(&other_node, 1);
+    assert_eq!(odd.get_checkpoint().await.unwrap().lsn, split_lsn);
+    log.check_read(&odd, (1..KEY_COUNT).step_by(2), START_LSN + 800)
+        .await;
+    write_updates(&[&even, &odd], &mut log, 5000).await;
+    for (index, shard) in [&even, &odd].into_iter().enumerate() {
+        shard.collect_garbage(log.get_end_lsn(), &[]).await.unwrap();
+        log.check_read(
+            shard,
+            (index as u128..KEY_COUNT).step_by(2),
+            log.get_end_lsn(),
+        )
+        .await;
+    }
+    wait_until_garbage_is_deleted(&bucket, &[&even, &odd]).await;
+}
