@@ -31,16 +31,12 @@ pub struct Activity {
 }
 
 impl HostEnd {
-    /// Creates a channel for an instance whose log is durable up to, and continues at, `start_lsn`.
-    pub fn create(start_lsn: u64) -> io::Result<Self> {
+    pub fn create() -> io::Result<Self> {
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
         let memory = rustix::fs::memfd_create("bunting-commit", flags)?;
         rustix::fs::ftruncate(&memory, size_of::<Shared>() as u64)?;
         rustix::fs::fcntl_add_seals(&memory, SealFlags::SHRINK | SealFlags::GROW)?;
         let shared = Mapping::new(&memory)?;
-        shared.published_lsn.store(start_lsn, SeqCst);
-        shared.consumed_lsn.store(start_lsn, SeqCst);
-        shared.durable_lsn.store(start_lsn, SeqCst);
         (shared.control.last_disconnect_time).store(get_boot_time_nanoseconds(), SeqCst);
         Ok(Self {
             shared,
@@ -48,6 +44,20 @@ impl HostEnd {
             wakeup: rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
             is_lease_revoked: Mutex::new(false),
         })
+    }
+
+    /// Sets the position at which PostgreSQL continues the log. Must precede its start.
+    pub fn set_start_lsn(&self, start_lsn: u64) {
+        self.shared.published_lsn.store(start_lsn, SeqCst);
+        self.shared.consumed_lsn.store(start_lsn, SeqCst);
+    }
+
+    pub fn get_published_lsn(&self) -> u64 {
+        self.shared.published_lsn.load(SeqCst)
+    }
+
+    pub fn get_durable_lsn(&self) -> u64 {
+        self.shared.durable_lsn.load(SeqCst)
     }
 
     pub fn get_memory_descriptor(&self) -> BorrowedFd<'_> {

@@ -5,7 +5,8 @@ const PAGE_BYTES: u64 = 8192;
 const START_LSN: u64 = 100 * PAGE_BYTES + 120;
 
 fn create_channel() -> (HostEnd, PostgresEnd) {
-    let host = HostEnd::create(START_LSN).unwrap();
+    let host = HostEnd::create().unwrap();
+    host.set_start_lsn(START_LSN);
     let wakeup = host.get_wakeup_descriptor().try_clone_to_owned().unwrap();
     let postgres = PostgresEnd::open(host.get_memory_descriptor(), wakeup).unwrap();
     (host, postgres)

@@ -1,0 +1,279 @@
+//! One run of PostgreSQL on a branch, under one term, as the rest of the host sees it.
+
+use crate::postgres::{self, CLIENT_SOCKET_DIRECTORY, DataDirectory, SOCKET_FILE_NAME};
+use commit_channel::OPERATOR_SOCKET_DIRECTORY;
+use parking_lot::Mutex;
+use rpc::{
+    ErrorKind,
+    compute::{ComputeStatus, StopMode},
+};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+use types::ComputeSpec;
+
+/// Bounds the wait of a connection for a password change, which needs a log quorum.
+const VERIFIER_TIMEOUT: Duration = Duration::from_secs(15);
+
+pub struct Compute {
+    /// The spec with the highest catalog version seen.
+    spec: watch::Sender<Arc<ComputeSpec>>,
+    /// A spec with another value revokes this run.
+    writer_generation: u32,
+    phase: watch::Sender<Phase>,
+    stop_request: watch::Sender<Option<StopMode>>,
+    usage: Mutex<Usage>,
+    exited: CancellationToken,
+}
+
+#[derive(Clone)]
+enum Phase {
+    Starting,
+    Running(Arc<Endpoint>),
+    Stopping,
+    /// The server can no longer serve, and a successor may start. Holds the error of a failed start.
+    Released(rpc::Result<()>),
+}
+
+struct Usage {
+    guard_count: usize,
+    last_release_time: Instant,
+}
+
+/// How to reach a running server.
+pub struct Endpoint {
+    status: ComputeStatus,
+    directory: Arc<DataDirectory>,
+    socket_path: PathBuf,
+    /// The verifier that the server is known to have stored.
+    owner_verifier: tokio::sync::Mutex<Option<String>>,
+}
+
+impl Endpoint {
+    pub fn new(status: ComputeStatus, directory: Arc<DataDirectory>) -> Self {
+        let socket_directory = directory.get_short_path().join(CLIENT_SOCKET_DIRECTORY);
+        let socket_path = socket_directory.join(SOCKET_FILE_NAME);
+        Self {
+            status,
+            directory,
+            socket_path,
+            owner_verifier: None.into(),
+        }
+    }
+
+    /// Makes the owner's password match the compute's latest spec. `must_write` forces a commit.
+    pub async fn apply_owner_verifier(
+        &self,
+        compute: &Compute,
+        must_write: bool,
+    ) -> rpc::Result<()> {
+        let apply = async {
+            let mut stored_verifier = self.owner_verifier.lock().await;
+            let spec = compute.get_spec();
+            let verifier = &spec.owner_scram_verifier;
+            if stored_verifier.as_ref() != Some(verifier) {
+                *stored_verifier = None;
+                let socket_directory = self
+                    .directory
+                    .get_short_path()
+                    .join(OPERATOR_SOCKET_DIRECTORY);
+                postgres::set_owner_verifier(&socket_directory, verifier, must_write).await?;
+                *stored_verifier = Some(verifier.clone());
+            }
+            anyhow::Ok(())
+        };
+        let result = tokio::time::timeout(VERIFIER_TIMEOUT, apply).await;
+        let result =
+            result.unwrap_or_else(|_| anyhow::bail!("setting the owner's password timed out"));
+        result.map_err(|error| ErrorKind::Unavailable.with_message(error))
+    }
+}
+
+impl Compute {
+    pub fn new(spec: ComputeSpec) -> Self {
+        Self {
+            writer_generation: spec.writer_generation,
+            spec: watch::Sender::new(Arc::new(spec)),
+            phase: watch::Sender::new(Phase::Starting),
+            stop_request: watch::Sender::new(None),
+            usage: Mutex::new(Usage {
+                guard_count: 0,
+                last_release_time: Instant::now(),
+            }),
+            exited: CancellationToken::new(),
+        }
+    }
+
+    pub fn get_spec(&self) -> Arc<ComputeSpec> {
+        self.spec.borrow().clone()
+    }
+
+    pub fn watch_spec(&self) -> watch::Receiver<Arc<ComputeSpec>> {
+        self.spec.subscribe()
+    }
+
+    /// Adopts `spec` if it is newer. If it has a higher writer generation, kills the server instead
+    /// and returns false.
+    pub fn update_spec(&self, spec: &ComputeSpec) -> bool {
+        if spec.writer_generation > self.writer_generation {
+            self.request_stop(StopMode::Kill);
+            return false;
+        }
+        self.spec.send_if_modified(|current| {
+            let is_newer = spec.branch.catalog_version > current.branch.catalog_version;
+            if is_newer {
+                *current = Arc::new(spec.clone());
+            }
+            is_newer
+        });
+        true
+    }
+
+    /// Returns `None` unless the server runs.
+    pub fn get_status(&self) -> Option<ComputeStatus> {
+        self.get_endpoint().map(|endpoint| endpoint.status.clone())
+    }
+
+    fn get_endpoint(&self) -> Option<Arc<Endpoint>> {
+        match &*self.phase.borrow() {
+            Phase::Running(endpoint) if self.stop_request.borrow().is_none() => {
+                Some(endpoint.clone())
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns `None` unless the server runs.
+    pub fn try_acquire_guard(self: &Arc<Self>) -> Option<ComputeGuard> {
+        let mut usage = self.usage.lock();
+        let endpoint = self.get_endpoint()?;
+        usage.guard_count += 1;
+        Some(ComputeGuard {
+            compute: self.clone(),
+            endpoint,
+        })
+    }
+
+    /// Waits for the start. If the server is stopping instead, returns `None` once a successor may
+    /// start.
+    pub async fn acquire_guard(self: &Arc<Self>) -> rpc::Result<Option<ComputeGuard>> {
+        self.wait_for_phase(|phase| !matches!(phase, Phase::Starting))
+            .await;
+        let Some(guard) = self.try_acquire_guard() else {
+            return self.wait_until_released().await.map(|()| None);
+        };
+        guard.endpoint.apply_owner_verifier(self, false).await?;
+        Ok(Some(guard))
+    }
+
+    /// Returns once the server has the latest spec's password, or has stopped.
+    pub async fn apply_owner_verifier(self: &Arc<Self>) -> rpc::Result<()> {
+        self.acquire_guard().await.map(drop)
+    }
+
+    /// `Kill` overrides `Suspend`.
+    pub fn request_stop(&self, mode: StopMode) {
+        self.stop_request.send_modify(|request| {
+            if *request != Some(StopMode::Kill) {
+                *request = Some(mode);
+            }
+        });
+    }
+
+    /// Requests suspension if no guard has existed for `idle_timeout`.
+    pub fn suspend_if_unused(&self, idle_timeout: Duration) {
+        let usage = self.usage.lock();
+        if usage.guard_count == 0 && usage.last_release_time.elapsed() >= idle_timeout {
+            self.request_stop(StopMode::Suspend);
+        }
+    }
+
+    pub async fn wait_for_stop_request(&self, mode: StopMode) {
+        let mut requests = self.stop_request.subscribe();
+        // `self` holds the sender, so the channel stays open.
+        let _ = requests.wait_for(|request| *request == Some(mode)).await;
+    }
+
+    pub fn is_stop_requested(&self) -> bool {
+        self.stop_request.borrow().is_some()
+    }
+
+    pub fn mark_running(&self, endpoint: Arc<Endpoint>) {
+        self.usage.lock().last_release_time = Instant::now();
+        self.phase.send_replace(Phase::Running(endpoint));
+    }
+
+    pub fn mark_stopping(&self) {
+        self.phase.send_replace(Phase::Stopping);
+    }
+
+    pub fn mark_released(&self, start_result: rpc::Result<()>) {
+        self.phase.send_replace(Phase::Released(start_result));
+    }
+
+    pub fn mark_exited(&self) {
+        self.exited.cancel();
+    }
+
+    /// Returns once every process of the server has exited.
+    pub async fn wait_until_exited(&self) {
+        self.exited.cancelled().await;
+    }
+
+    async fn wait_until_released(&self) -> rpc::Result<()> {
+        match self
+            .wait_for_phase(|phase| matches!(phase, Phase::Released(_)))
+            .await
+        {
+            Phase::Released(start_result) => start_result,
+            _ => unreachable!("the phase must be Released"),
+        }
+    }
+
+    async fn wait_for_phase(&self, is_expected: impl FnMut(&Phase) -> bool) -> Phase {
+        let mut phases = self.phase.subscribe();
+        phases
+            .wait_for(is_expected)
+            .await
+            .expect("self must hold the sender")
+            .clone()
+    }
+}
+
+/// Keeps a compute from being suspended for idleness.
+pub struct ComputeGuard {
+    compute: Arc<Compute>,
+    endpoint: Arc<Endpoint>,
+}
+
+impl ComputeGuard {
+    pub fn get_status(&self) -> &ComputeStatus {
+        &self.endpoint.status
+    }
+
+    /// The postmaster's socket for clients, who authenticate by SCRAM and cannot be a superuser.
+    /// The path is valid on this machine, for the host's user, while the guard lives.
+    pub fn get_socket_path(&self) -> &Path {
+        &self.endpoint.socket_path
+    }
+
+    /// Releases the guard, and returns once this server has stopped and a successor may start.
+    pub async fn wait_until_stopped(self) {
+        let compute = self.compute.clone();
+        drop(self);
+        // The start succeeded, or this guard would not exist.
+        let _ = compute.wait_until_released().await;
+    }
+}
+
+impl Drop for ComputeGuard {
+    fn drop(&mut self) {
+        let mut usage = self.compute.usage.lock();
+        usage.guard_count -= 1;
+        usage.last_release_time = Instant::now();
+    }
+}

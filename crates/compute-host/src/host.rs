@@ -1,0 +1,270 @@
+//! The computes of one machine, and what they share.
+
+use crate::{
+    compute::{Compute, ComputeGuard},
+    lifecycle,
+    log::LogThreads,
+    options::ComputeOptions,
+    postgres::{Accounts, Command, DataDirectory, Installation, Launcher},
+};
+use anyhow::Context;
+use compute_storage::{StorageHost, StorageOptions};
+use node::Node;
+use parking_lot::Mutex;
+use rpc::{ErrorKind, compute::StopMode};
+use rustix::fs::{MemfdFlags, SealFlags};
+use std::{
+    collections::HashMap,
+    fs::{self, File},
+    io::{self, Write},
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+use types::{BranchKey, ComputeSpec};
+
+/// Computes that have not stopped cleanly by then are killed.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(8);
+
+pub struct Host {
+    pub node: Node,
+    pub options: ComputeOptions,
+    pub installation: Installation,
+    pub accounts: Accounts,
+    pub launcher: Launcher,
+    pub log_threads: LogThreads,
+    pub storage: StorageHost,
+    /// The preload library. It is in memory, so no directory must be readable or executable for it.
+    pub shim_file: File,
+    /// The parent of every data directory. Only the host's user can enter it.
+    pub computes_directory: PathBuf,
+    registry: Mutex<Registry>,
+}
+
+#[derive(Default)]
+struct Registry {
+    /// A compute leaves this map once it has released the log, so at most one writes per branch.
+    computes: HashMap<BranchKey, Arc<Compute>>,
+    /// The highest value seen in any spec.
+    writer_generations: HashMap<BranchKey, u32>,
+}
+
+impl Host {
+    pub fn start(
+        node: Node,
+        options: ComputeOptions,
+        storage: StorageOptions,
+    ) -> anyhow::Result<Arc<Self>> {
+        let installation = Installation::find(options.pg_config.as_deref())?;
+        let computes_directory = node.data_directory.join("computes");
+        reset_directory(&computes_directory)
+            .with_context(|| format!("cannot reset {}", computes_directory.display()))?;
+        let cache_directory = node.data_directory.join("cache");
+        Ok(Arc::new(Self {
+            installation,
+            accounts: Accounts::detect(options.first_user_id, &computes_directory)?,
+            launcher: Launcher::start()?,
+            log_threads: LogThreads::start(&node.client, options.log_threads)?,
+            storage: StorageHost::new(
+                storage,
+                node.client.clone(),
+                node.objects.clone(),
+                cache_directory,
+            )?,
+            shim_file: create_shim_file().context("cannot load the preload library")?,
+            computes_directory,
+            registry: Mutex::default(),
+            options,
+            node,
+        }))
+    }
+
+    /// Starts the branch's compute unless it runs, and waits until it accepts connections.
+    pub async fn acquire_compute(self: &Arc<Self>, spec: ComputeSpec) -> rpc::Result<ComputeGuard> {
+        loop {
+            let compute = self.get_or_start_compute(&spec, 0)?;
+            if let Some(guard) = compute.acquire_guard().await? {
+                return Ok(guard);
+            }
+        }
+    }
+
+    /// Like `acquire_compute`, but returns `None` instead of starting a compute.
+    pub async fn find_compute(&self, spec: &ComputeSpec) -> rpc::Result<Option<ComputeGuard>> {
+        let compute = self.accept_spec(&mut self.registry.lock(), spec)?;
+        match compute {
+            Some(compute) => compute.acquire_guard().await,
+            None => Ok(None),
+        }
+    }
+
+    /// Returns the running compute whose postmaster is the parent of process `backend_pid`.
+    pub fn find_by_backend(&self, backend_pid: u32) -> Option<ComputeGuard> {
+        let status = fs::read_to_string(format!("/proc/{backend_pid}/status")).ok()?;
+        let parent_pid = status.lines().find_map(|line| line.strip_prefix("PPid:"))?;
+        let parent_pid: u32 = parent_pid.trim().parse().ok()?;
+        let is_parent = |compute: &Arc<Compute>| {
+            compute
+                .get_status()
+                .is_some_and(|status| status.pid == parent_pid)
+        };
+        self.list_computes()
+            .into_iter()
+            .find(is_parent)?
+            .try_acquire_guard()
+    }
+
+    /// Returns once a running compute uses `spec`, or has exited if `spec` revokes its assignment.
+    pub async fn update_compute(&self, spec: &ComputeSpec) -> rpc::Result<()> {
+        self.registry.lock().record_writer_generation(spec);
+        let Some(compute) = self.get_compute(spec.branch.log.key) else {
+            return Ok(());
+        };
+        match compute.update_spec(spec) {
+            true => compute.apply_owner_verifier().await,
+            false => {
+                compute.wait_until_exited().await;
+                Ok(())
+            }
+        }
+    }
+
+    /// Passes `spec` to the branch's compute, which stops if `spec` revokes its assignment.
+    pub fn record_spec(&self, spec: &ComputeSpec) {
+        // A spec that names another host is no error here.
+        let _ = self.accept_spec(&mut self.registry.lock(), spec);
+    }
+
+    pub async fn stop_compute(&self, key: BranchKey, mode: StopMode) {
+        if let Some(compute) = self.get_compute(key) {
+            compute.request_stop(mode);
+            compute.wait_until_exited().await;
+        }
+    }
+
+    pub async fn suspend_all(&self) {
+        let computes = self.list_computes();
+        for mode in [StopMode::Suspend, StopMode::Kill] {
+            computes
+                .iter()
+                .for_each(|compute| compute.request_stop(mode));
+            let exits = futures::future::join_all(
+                computes.iter().map(|compute| compute.wait_until_exited()),
+            );
+            if tokio::time::timeout(SHUTDOWN_TIMEOUT, exits).await.is_ok() {
+                return;
+            }
+        }
+    }
+
+    pub fn get_compute(&self, key: BranchKey) -> Option<Arc<Compute>> {
+        self.registry.lock().computes.get(&key).cloned()
+    }
+
+    pub fn list_computes(&self) -> Vec<Arc<Compute>> {
+        self.registry.lock().computes.values().cloned().collect()
+    }
+
+    /// `crash_count` is the number of short runs that directly precede this one.
+    pub fn get_or_start_compute(
+        self: &Arc<Self>,
+        spec: &ComputeSpec,
+        crash_count: u32,
+    ) -> rpc::Result<Arc<Compute>> {
+        let mut registry = self.registry.lock();
+        if let Some(compute) = self.accept_spec(&mut registry, spec)? {
+            return Ok(compute);
+        }
+        if self.node.shutdown.is_cancelled() {
+            return Err(ErrorKind::Unavailable.with_message("the compute host is stopping"));
+        }
+        let compute = Arc::new(Compute::new(spec.clone()));
+        registry
+            .computes
+            .insert(spec.branch.log.key, compute.clone());
+        self.report_load(&registry);
+        tokio::spawn(lifecycle::run_compute(
+            self.clone(),
+            compute.clone(),
+            crash_count,
+        ));
+        Ok(compute)
+    }
+
+    pub fn remove_compute(&self, key: BranchKey) {
+        let mut registry = self.registry.lock();
+        registry.computes.remove(&key);
+        self.report_load(&registry);
+    }
+
+    /// Checks that `spec` assigns its branch to this host, and passes it to the branch's compute.
+    fn accept_spec(
+        &self,
+        registry: &mut Registry,
+        spec: &ComputeSpec,
+    ) -> rpc::Result<Option<Arc<Compute>>> {
+        let (key, generation) = (spec.branch.log.key, spec.writer_generation);
+        let highest_generation = registry.record_writer_generation(spec);
+        let compute = registry.computes.get(&key).cloned();
+        if let Some(compute) = &compute {
+            compute.update_spec(spec);
+        }
+        if generation < highest_generation || spec.host.name != self.node.address.name {
+            return Err(ErrorKind::Superseded.with_message(format!(
+                "writer generation {generation} of branch {key} is not assigned to {}, which has \
+                 seen generation {highest_generation}",
+                self.node.address.name
+            )));
+        }
+        Ok(compute)
+    }
+
+    fn report_load(&self, registry: &Registry) {
+        self.node.set_load(registry.computes.len() as u64);
+        metrics::gauge!("bunting_compute_active").set(registry.computes.len() as f64);
+    }
+
+    /// Returns a command for one of PostgreSQL's programs that works on `directory`.
+    pub fn create_command(&self, directory: &DataDirectory, program: &str) -> io::Result<Command> {
+        let mut command = directory.create_command(self.installation.get_program(program))?;
+        for name in &self.options.postgres_variables {
+            if let Some(value) = std::env::var_os(name) {
+                command.set_variable(name, value);
+            }
+        }
+        Ok(command)
+    }
+}
+
+impl Registry {
+    /// Returns the highest writer generation seen for the branch.
+    fn record_writer_generation(&mut self, spec: &ComputeSpec) -> u32 {
+        let highest = self
+            .writer_generations
+            .entry(spec.branch.log.key)
+            .or_default();
+        *highest = spec.writer_generation.max(*highest);
+        *highest
+    }
+}
+
+/// No server outlives its host, so whatever an earlier process left here is garbage.
+fn reset_directory(path: &Path) -> io::Result<()> {
+    if path.exists() {
+        fs::remove_dir_all(path)?;
+    }
+    fs::DirBuilder::new().mode(0o700).create(path)
+}
+
+/// The seals keep one compute from changing the code that the others run.
+fn create_shim_file() -> io::Result<File> {
+    let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+    let mut file = File::from(rustix::fs::memfd_create("libpg_shim.so", flags)?);
+    file.write_all(compute_storage::SHIM_LIBRARY)?;
+    rustix::fs::fcntl_add_seals(
+        &file,
+        SealFlags::WRITE | SealFlags::GROW | SealFlags::SHRINK,
+    )?;
+    Ok(file)
+}

@@ -1,0 +1,31 @@
+//! The compute host: runs one PostgreSQL server per active branch, and ships its WAL to the log.
+//!
+//! - [`host`] maps branches to computes, and [`compute`] is the state of one run.
+//! - [`lifecycle`] decides when a run ends, and [`server`] starts and stops its processes.
+//! - [`log`] is the commit path.
+
+mod compute;
+mod host;
+mod lifecycle;
+mod log;
+mod options;
+mod postgres;
+mod readiness;
+mod server;
+mod service;
+mod template;
+
+pub use options::{ComputeOptions, Options};
+
+use host::Host;
+use node::{Node, Role};
+
+/// Serves until SIGTERM or SIGINT, and then suspends every compute.
+pub async fn run(options: Options) -> anyhow::Result<()> {
+    let node = Node::start(Role::ComputeHost, options.node).await?;
+    let host = Host::start(node.clone(), options.compute, options.storage)?;
+    let router = service::create_router(&host);
+    node.serve(router, None).await?;
+    host.suspend_all().await;
+    Ok(())
+}

@@ -1,0 +1,213 @@
+//! The task that owns one compute, from its election to the exit of its last process.
+
+use crate::{compute::Compute, host::Host, log::LogSender, server::Server};
+use rpc::{
+    ErrorKind,
+    compute::StopMode,
+    controller::{BranchSelector, GetComputeSpec},
+};
+use std::{
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::time::{sleep, timeout};
+
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+const SUSPEND_TIMEOUT: Duration = Duration::from_secs(60);
+const SPEC_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
+
+/// After this many crashes in a row, each within `SHORT_RUN_DURATION` of its start, only a client
+/// starts the compute again.
+const CRASH_COUNT_MAX: u32 = 10;
+const SHORT_RUN_DURATION: Duration = Duration::from_secs(10);
+
+/// Why a run ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Outcome {
+    Suspended,
+    Killed,
+    Fenced,
+    Crashed,
+}
+
+#[tracing::instrument(name = "compute", skip_all, fields(branch = %compute.get_spec().branch.log.key))]
+pub async fn run_compute(host: Arc<Host>, compute: Arc<Compute>, crash_count: u32) {
+    let start_time = Instant::now();
+    let result = match LogSender::start(&host.log_threads, &compute.get_spec()) {
+        Ok(log) => {
+            Run {
+                host: &host,
+                compute: &compute,
+                log,
+            }
+            .run_server()
+            .await
+        }
+        Err(error) => Err(ErrorKind::Internal.with_message(error)),
+    };
+    let spec = compute.get_spec();
+    host.remove_compute(spec.branch.log.key);
+    match result {
+        Ok((server, outcome)) => {
+            compute.mark_released(Ok(()));
+            tracing::info!(?outcome, "stopped");
+            let label = format!("{outcome:?}").to_lowercase();
+            metrics::counter!("bunting_compute_stops_total", "outcome" => label).increment(1);
+            let is_short = start_time.elapsed() < SHORT_RUN_DURATION;
+            let crash_count = if is_short { crash_count + 1 } else { 0 };
+            if outcome == Outcome::Crashed
+                && crash_count < CRASH_COUNT_MAX
+                && !compute.is_stop_requested()
+                && let Err(error) = host.get_or_start_compute(&spec, crash_count)
+            {
+                tracing::info!(%error, "not restarting");
+            }
+            server.wait_until_exited().await;
+        }
+        // The clients that waited for a cancelled start begin another.
+        Err(_) if compute.is_stop_requested() => compute.mark_released(Ok(())),
+        Err(error) => {
+            tracing::warn!(%error, "start failed");
+            metrics::counter!("bunting_compute_start_failures_total").increment(1);
+            compute.mark_released(Err(error));
+        }
+    }
+    compute.mark_exited();
+}
+
+struct Run<'a> {
+    host: &'a Host,
+    compute: &'a Compute,
+    log: LogSender,
+}
+
+impl Run<'_> {
+    /// Returns once the server is killed and the log released. An error is that of the start.
+    async fn run_server(self) -> rpc::Result<(Server, Outcome)> {
+        let result = match self.start_server().await {
+            Ok(server) => {
+                self.compute.mark_running(server.endpoint.clone());
+                let outcome = self.supervise_server(&server).await;
+                self.compute.mark_stopping();
+                server.kill();
+                Ok((server, outcome))
+            }
+            Err(error) => Err(error),
+        };
+        self.log.close().await;
+        result
+    }
+
+    async fn start_server(&self) -> rpc::Result<Server> {
+        let start_time = Instant::now();
+        let fail = |message: &str| Err(ErrorKind::Unavailable.with_message(message));
+        let server = tokio::select! {
+            result = Server::start(self.host, self.compute, &self.log) => result,
+            error = self.log.wait_for_failure() => Err(error),
+            () = self.compute.wait_for_stop_request(StopMode::Kill) => fail("the start was cancelled"),
+            () = sleep(START_TIMEOUT) => fail("the start timed out"),
+            never = self.track_spec(None) => match never {},
+        }?;
+        metrics::histogram!("bunting_compute_start_duration_seconds").record(start_time.elapsed());
+        Ok(server)
+    }
+
+    async fn supervise_server(&self, server: &Server) -> Outcome {
+        tokio::select! {
+            biased;
+            () = self.compute.wait_for_stop_request(StopMode::Kill) => Outcome::Killed,
+            error = self.log.wait_for_failure() => {
+                tracing::warn!(%error, "the log writer stopped");
+                if error.kind == ErrorKind::Internal { Outcome::Crashed } else { Outcome::Fenced }
+            }
+            outcome = self.wait_for_exit_or_suspend(server) => outcome,
+            never = self.watch_idleness() => match never {},
+            never = self.track_spec(Some(server)) => match never {},
+        }
+    }
+
+    async fn wait_for_exit_or_suspend(&self, server: &Server) -> Outcome {
+        tokio::select! {
+            status = server.postmaster.wait_for_exit() => {
+                tracing::warn!(status = status.ok().map(tracing::field::display), "PostgreSQL exited");
+                return Outcome::Crashed;
+            }
+            () = self.compute.wait_for_stop_request(StopMode::Suspend) => {}
+        }
+        let result = timeout(SUSPEND_TIMEOUT, server.shut_down(&self.log)).await;
+        match result.unwrap_or_else(|error| Err(error.into())) {
+            Ok(()) => Outcome::Suspended,
+            Err(error) => {
+                tracing::warn!(error = format!("{error:#}"), "the clean shutdown failed");
+                Outcome::Killed
+            }
+        }
+    }
+
+    /// A running autovacuum worker defers suspension, or a long vacuum would never finish.
+    async fn watch_idleness(&self) -> Infallible {
+        loop {
+            let settings = &self.compute.get_spec().settings;
+            let idle_timeout = self.host.options.get_limits(settings).idle_timeout;
+            sleep((idle_timeout / 8).clamp(Duration::from_millis(50), Duration::from_secs(5)))
+                .await;
+            let activity = self.log.get_channel().get_activity();
+            let is_idle = activity.client_count == 0 && activity.autovacuum_count == 0;
+            if is_idle && activity.time_since_disconnect >= idle_timeout {
+                self.compute.suspend_if_unused(idle_timeout);
+            }
+        }
+    }
+
+    /// Applies each new spec, and asks for one while the log or a page node fails.
+    async fn track_spec(&self, server: Option<&Server>) -> Infallible {
+        let apply = async {
+            let mut specs = self.compute.watch_spec();
+            loop {
+                let spec = specs.borrow_and_update().clone();
+                let limits = self.host.options.get_limits(&spec.settings);
+                self.log.update_spec(&spec, limits.log_bytes_per_second);
+                if let Some(server) = server {
+                    server.storage.update_spec(&spec);
+                }
+                specs
+                    .changed()
+                    .await
+                    .expect("the compute must hold the sender");
+            }
+        };
+        let refresh = async {
+            loop {
+                let page_failure = server.map(|server| server.storage.wait_for_page_failure());
+                tokio::select! {
+                    Some(()) = futures::future::OptionFuture::from(page_failure) => {}
+                    () = self.log.wait_for_stall() => {}
+                }
+                self.refresh_spec().await;
+                sleep(SPEC_REFRESH_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            never = apply => never,
+            never = refresh => never,
+        }
+    }
+
+    /// The failing nodes may have been replaced, or the branch moved or deleted.
+    async fn refresh_spec(&self) {
+        let spec = self.compute.get_spec();
+        let request = GetComputeSpec {
+            tenant_name: spec.tenant_name.clone(),
+            branch: BranchSelector::Id(spec.branch.log.key.branch),
+            failed_version: Some(spec.branch.catalog_version),
+        };
+        match self.host.node.directory.call_controller(&request).await {
+            Ok(spec) => self.host.record_spec(&spec),
+            Err(error) if error.kind == ErrorKind::NotFound => {
+                self.compute.request_stop(StopMode::Kill)
+            }
+            Err(error) => tracing::debug!(%error, "cannot refresh the spec"),
+        }
+    }
+}

@@ -1,0 +1,16 @@
+//! The host's side of the commit path.
+//!
+//! A committing backend wakes a log thread through an eventfd. That thread copies the new WAL out of
+//! shared memory, writes it to the log nodes' sockets, reads their acknowledgements and wakes the
+//! backend through a futex. No other thread of the host takes part.
+
+mod clock;
+mod framing;
+mod observer;
+mod rate_limit;
+mod sender;
+mod shipping;
+mod threads;
+
+pub use sender::LogSender;
+pub use threads::LogThreads;

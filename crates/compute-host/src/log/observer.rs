@@ -1,0 +1,63 @@
+//! Passes the log writer's events to PostgreSQL and to the compute's task.
+
+use commit_channel::HostEnd;
+use log_client::{StopReason, WriterObserver};
+use rpc::ErrorKind;
+use std::time::Duration;
+use tokio::sync::{Notify, SetOnce};
+use types::Lsn;
+
+pub struct Observer {
+    pub channel: HostEnd,
+    pub committed: Notify,
+    pub stalled: Notify,
+    pub failure: SetOnce<rpc::Error>,
+}
+
+impl Observer {
+    pub fn new(channel: HostEnd) -> Self {
+        Self {
+            channel,
+            committed: Notify::new(),
+            stalled: Notify::new(),
+            failure: SetOnce::new(),
+        }
+    }
+
+    /// Stops PostgreSQL from serving, and reports the first `error`.
+    pub fn report_failure(&self, error: rpc::Error) {
+        self.channel.revoke_lease();
+        let _ = self.failure.set(error);
+    }
+}
+
+impl WriterObserver for Observer {
+    fn on_commit(&self, lsn: Lsn) {
+        self.channel.set_durable_lsn(lsn.0);
+        self.committed.notify_waiters();
+    }
+
+    fn on_lease(&self, expiry: Duration) {
+        self.channel.set_lease(expiry.as_nanos() as u64);
+    }
+
+    fn on_stop(&self, reason: StopReason) {
+        self.report_failure(convert_stop_reason(reason));
+    }
+
+    fn on_stall(&self) {
+        metrics::counter!("bunting_compute_log_stalls_total").increment(1);
+        self.stalled.notify_waiters();
+    }
+}
+
+pub fn convert_stop_reason(reason: StopReason) -> rpc::Error {
+    let kind = match reason {
+        StopReason::Fenced { .. } | StopReason::ConfigurationSuperseded { .. } => {
+            ErrorKind::Superseded
+        }
+        StopReason::Deleted => ErrorKind::NotFound,
+        StopReason::ClockSkew | StopReason::Closed => ErrorKind::Unavailable,
+    };
+    kind.with_message(reason)
+}

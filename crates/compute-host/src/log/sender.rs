@@ -1,0 +1,152 @@
+//! One compute's hold on its log, from the election to the release of the lease.
+
+use super::{
+    clock::{StepDetector, wait_for_commit_time},
+    framing::Framer,
+    observer::{Observer, convert_stop_reason},
+    shipping::{Shipper, Throttle},
+    threads::{LogThread, LogThreads},
+};
+use bytes::Bytes;
+use commit_channel::HostEnd;
+use compute_storage::ComputeStorage;
+use log_client::{LogWriter, WriterStart};
+use rpc::ErrorKind;
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+use tokio_util::sync::CancellationToken;
+use types::{ComputeSpec, Lsn};
+
+/// Dropping it has the effect of `close`, without the wait.
+pub struct LogSender {
+    thread: Arc<LogThread>,
+    writer: Arc<LogWriter>,
+    observer: Arc<Observer>,
+    step_detector: StepDetector,
+    /// `u64::MAX` if there is no limit.
+    bytes_per_second: Arc<AtomicU64>,
+    closed: CancellationToken,
+}
+
+impl LogSender {
+    /// Starts an election.
+    pub fn start(threads: &LogThreads, spec: &ComputeSpec) -> io::Result<Self> {
+        // Before the log nodes compare clocks, so that no step goes unseen by both checks.
+        let step_detector = StepDetector::new();
+        let thread = threads.choose_thread();
+        let observer = Arc::new(Observer::new(HostEnd::create()?));
+        let writer = (thread.client).start_writer(
+            spec.branch.log.clone(),
+            spec.writer_generation,
+            observer.clone(),
+        );
+        Ok(Self {
+            thread,
+            writer: Arc::new(writer),
+            observer,
+            step_detector,
+            bytes_per_second: Arc::new(u64::MAX.into()),
+            closed: CancellationToken::new(),
+        })
+    }
+
+    pub fn get_channel(&self) -> &HostEnd {
+        &self.observer.channel
+    }
+
+    /// Returns once the recovered tail is committed, no earlier writer holds a lease, and the wall
+    /// clock has passed the log's last commit time.
+    pub async fn wait_until_elected(&self) -> rpc::Result<WriterStart> {
+        let start = self
+            .writer
+            .wait_until_started()
+            .await
+            .map_err(convert_stop_reason)?;
+        let result = wait_for_commit_time(start.end.max_commit_time).await;
+        result.map_err(|error| ErrorKind::Unavailable.with_message(error))?;
+        Ok(start)
+    }
+
+    /// Appends `checkpoint_wal`, and from then on whatever PostgreSQL writes. Returns the end of
+    /// the checkpoint.
+    pub fn start_shipping(
+        &self,
+        start: &WriterStart,
+        checkpoint_wal: Bytes,
+        storage: Arc<ComputeStorage>,
+        ingest_lag_max: u64,
+    ) -> Lsn {
+        let checkpoint_end = start.end.lsn + checkpoint_wal.len() as u64;
+        self.get_channel().set_start_lsn(checkpoint_end.0);
+        self.writer
+            .append(checkpoint_wal, start.end.max_commit_time);
+        let observer = self.observer.clone();
+        storage.track_committed_lsn(Arc::new(move || Lsn(observer.channel.get_durable_lsn())));
+        let shipper = Shipper {
+            writer: self.writer.clone(),
+            observer: self.observer.clone(),
+            framer: Framer::new(checkpoint_end, start.end.max_commit_time),
+            step_detector: self.step_detector,
+            throttle: Throttle::new(self.bytes_per_second.clone(), storage, ingest_lag_max),
+        };
+        self.thread
+            .runtime
+            .spawn(self.closed.clone().run_until_cancelled_owned(shipper.run()));
+        checkpoint_end
+    }
+
+    pub fn update_spec(&self, spec: &ComputeSpec, bytes_per_second: Option<u64>) {
+        self.writer.update_spec(spec.branch.log.clone());
+        self.bytes_per_second
+            .store(bytes_per_second.unwrap_or(u64::MAX), Ordering::Relaxed);
+    }
+
+    pub async fn wait_until_durable(&self, lsn: Lsn) {
+        loop {
+            let committed = self.observer.committed.notified();
+            if self.get_channel().get_durable_lsn() >= lsn.0 {
+                return;
+            }
+            committed.await;
+        }
+    }
+
+    /// Returns when the log makes no progress for a while.
+    pub async fn wait_for_stall(&self) {
+        self.observer.stalled.notified().await;
+    }
+
+    /// Returns when the writer has stopped for good. PostgreSQL serves nothing by then.
+    pub async fn wait_for_failure(&self) -> rpc::Error {
+        self.observer.failure.wait().await.clone()
+    }
+
+    /// Stops shipping and releases the lease, so that the next writer need not wait for its expiry.
+    pub async fn close(&self) {
+        self.stop_serving();
+        self.writer.close().await;
+    }
+
+    /// Must precede the release, because backends can outlive their postmaster.
+    fn stop_serving(&self) {
+        self.get_channel().revoke_lease();
+        self.closed.cancel();
+    }
+}
+
+impl Drop for LogSender {
+    fn drop(&mut self) {
+        if !self.closed.is_cancelled() {
+            self.stop_serving();
+            let writer = self.writer.clone();
+            self.thread
+                .runtime
+                .spawn(async move { writer.close().await });
+        }
+    }
+}

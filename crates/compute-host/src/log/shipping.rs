@@ -1,0 +1,168 @@
+//! The task that moves one compute's WAL from shared memory to the log writer.
+
+use super::{clock::StepDetector, framing::Framer, observer::Observer, rate_limit::RateLimiter};
+use crate::readiness::register_descriptor;
+use compute_storage::ComputeStorage;
+use log_client::LogWriter;
+use rpc::ErrorKind;
+use std::{
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Instant,
+};
+use types::Lsn;
+
+/// Keeps one compute's bulk load from delaying the commits of the others on its thread.
+const READ_BYTES_MAX: usize = 256 << 10;
+
+/// The log rate at the lag limit, and the lowest to which lag can push it.
+const LAG_RATE_MAX: u64 = 512 << 20;
+const LAG_RATE_MIN: u64 = 1 << 20;
+
+pub struct Shipper {
+    pub writer: Arc<LogWriter>,
+    pub observer: Arc<Observer>,
+    pub framer: Framer,
+    pub step_detector: StepDetector,
+    pub throttle: Throttle,
+}
+
+/// Why no WAL was read. While it stays unread, the ring fills and PostgreSQL's writers block.
+enum Pause {
+    NoWal,
+    NoSpace,
+    ThrottledUntil(Instant),
+}
+
+impl Shipper {
+    pub async fn run(mut self) {
+        let Err(error) = self.ship_until_failure().await;
+        self.observer
+            .report_failure(ErrorKind::Internal.with_message(error));
+    }
+
+    async fn ship_until_failure(&mut self) -> anyhow::Result<Infallible> {
+        let observer = self.observer.clone();
+        let channel = &observer.channel;
+        let wakeup = register_descriptor(channel.get_wakeup_descriptor().try_clone_to_owned()?)?;
+        let byte_counter = metrics::counter!("bunting_compute_log_bytes_total");
+        let mut is_armed = false;
+        loop {
+            if channel.is_lease_requested() {
+                self.step_detector.check_clock()?;
+                self.writer.request_lease();
+            }
+            let pause = match self.get_allowance() {
+                Ok(byte_count_max) => {
+                    byte_counter.increment(self.ship_wal(byte_count_max)? as u64);
+                    // Acknowledgements come first, and commits that arrive meanwhile share a frame.
+                    tokio::task::yield_now().await;
+                    continue;
+                }
+                Err(pause) => pause,
+            };
+            if !is_armed {
+                // Look once more, for an event that came before the wake-up was armed.
+                channel.arm_wakeup();
+                is_armed = true;
+                continue;
+            }
+            tokio::select! {
+                readiness = wakeup.readable() => readiness?.clear_ready(),
+                () = self.wait_for_end_of_pause(pause) => {}
+            }
+            is_armed = false;
+        }
+    }
+
+    /// Returns how many bytes may be read now.
+    fn get_allowance(&mut self) -> Result<usize, Pause> {
+        if self.observer.channel.get_unread_byte_count() == 0 {
+            return Err(Pause::NoWal);
+        }
+        if !self.writer.has_space() {
+            return Err(Pause::NoSpace);
+        }
+        let allowance = self.throttle.get_allowance(self.framer.get_framed_lsn());
+        Ok(allowance
+            .map_err(Pause::ThrottledUntil)?
+            .min(READ_BYTES_MAX))
+    }
+
+    fn ship_wal(&mut self, byte_count_max: usize) -> anyhow::Result<usize> {
+        let byte_count_max = byte_count_max.min(self.framer.get_free_byte_count());
+        let byte_count =
+            (self.observer.channel).read_wal(byte_count_max, |bytes| self.framer.add_bytes(bytes));
+        self.throttle
+            .limiter
+            .record_bytes(byte_count, Instant::now());
+        if let Some((payload, max_commit_time)) = self.framer.take_frame()? {
+            // After the read, so that it covers every timestamp in the frame.
+            self.step_detector.check_clock()?;
+            self.writer.append(payload, max_commit_time);
+        }
+        Ok(byte_count)
+    }
+
+    async fn wait_for_end_of_pause(&self, pause: Pause) {
+        match pause {
+            Pause::NoWal => std::future::pending().await,
+            Pause::NoSpace => self.writer.wait_for_space().await,
+            Pause::ThrottledUntil(time) => tokio::time::sleep_until(time.into()).await,
+        }
+    }
+}
+
+/// Applies the lower of the tenant's rate limit and the rate that ingest lag allows.
+pub struct Throttle {
+    limiter: RateLimiter,
+    tenant_rate: Arc<AtomicU64>,
+    storage: Arc<ComputeStorage>,
+    lag_max: u64,
+}
+
+impl Throttle {
+    pub fn new(tenant_rate: Arc<AtomicU64>, storage: Arc<ComputeStorage>, lag_max: u64) -> Self {
+        Self {
+            limiter: RateLimiter::new(Instant::now()),
+            tenant_rate,
+            storage,
+            lag_max,
+        }
+    }
+
+    fn get_allowance(&mut self, framed_lsn: Lsn) -> Result<usize, Instant> {
+        // The position is unknown while a page node is down, and commits then go on.
+        let lag = self
+            .storage
+            .get_ingested_lsn()
+            .map_or(0, |lsn| framed_lsn.bytes_since(lsn));
+        let rate = get_lag_rate(lag, self.lag_max).min(self.tenant_rate.load(Ordering::Relaxed));
+        self.limiter.set_rate((rate < u64::MAX).then_some(rate));
+        self.limiter.get_allowance(Instant::now())
+    }
+}
+
+/// Past `lag_max`, each further eighth of it halves the rate. The rate thus settles at the page
+/// node's, without the stalls that a hard limit would cause.
+fn get_lag_rate(lag: u64, lag_max: u64) -> u64 {
+    let Some(excess) = lag.checked_sub(lag_max) else {
+        return u64::MAX;
+    };
+    let halving_count = excess as f64 * 8.0 / lag_max.max(1) as f64;
+    ((LAG_RATE_MAX as f64 / halving_count.exp2()) as u64).max(LAG_RATE_MIN)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lag_slows_the_log_but_never_stops_it() {
+        let rates = [799, 800, 900, 1200, u64::MAX].map(|lag| get_lag_rate(lag, 800));
+        assert_eq!(rates, [u64::MAX, 512 << 20, 256 << 20, 32 << 20, 1 << 20]);
+    }
+}

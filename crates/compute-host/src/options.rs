@@ -1,0 +1,91 @@
+//! The flags of `bunting compute-host`.
+
+use crate::postgres::Setting;
+use bytesize::ByteSize;
+use std::{path::PathBuf, time::Duration};
+use types::ComputeSettings;
+
+#[derive(Clone, Debug, clap::Args)]
+#[group(skip)]
+pub struct Options {
+    #[command(flatten)]
+    pub node: node::NodeOptions,
+    #[command(flatten)]
+    pub compute: ComputeOptions,
+    #[command(flatten)]
+    pub storage: compute_storage::StorageOptions,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ComputeOptions {
+    /// The pg_config of the PostgreSQL installation [default: the one in PATH]
+    #[arg(long, env = "BUNTING_PG_CONFIG")]
+    pub pg_config: Option<PathBuf>,
+    /// NAME=VALUE for every compute's postgresql.conf; repeat the flag or separate with ';'
+    #[arg(
+        long = "postgres-setting",
+        env = "BUNTING_POSTGRES_SETTINGS",
+        value_delimiter = ';'
+    )]
+    pub postgres_settings: Vec<Setting>,
+    /// Environment variables that PostgreSQL inherits from this process; it gets no others
+    #[arg(long, env = "BUNTING_POSTGRES_VARIABLES", value_delimiter = ',')]
+    pub postgres_variables: Vec<String>,
+    /// When running as root, each compute gets its own of the 1,048,576 user IDs from this one on
+    #[arg(long, env = "BUNTING_FIRST_USER_ID", default_value_t = 0x7000_0000, value_parser = clap::value_parser!(u32).range(1000..))]
+    pub first_user_id: u32,
+    /// The default size of a compute's shared buffers
+    #[arg(long, env = "BUNTING_SHARED_BUFFERS", default_value = "256MiB")]
+    pub shared_buffers: ByteSize,
+    /// The default limit on a compute's client connections
+    #[arg(long, env = "BUNTING_MAX_CONNECTIONS", default_value_t = 256)]
+    pub max_connections: u32,
+    /// The default time without a client after which a compute is suspended
+    #[arg(long, env = "BUNTING_IDLE_TIMEOUT", default_value = "5m", value_parser = humantime::parse_duration)]
+    pub idle_timeout: Duration,
+    /// The default limit on the log that a compute writes per second [default: none]
+    #[arg(long, env = "BUNTING_LOG_RATE_LIMIT")]
+    pub log_rate_limit: Option<ByteSize>,
+    /// The default limit on a compute's CPU time, in thousandths of a core [default: none]
+    #[arg(long, env = "BUNTING_CPU_LIMIT_MILLICORES")]
+    pub cpu_limit_millicores: Option<u32>,
+    /// The default limit on a compute's memory, shared buffers included [default: none]
+    #[arg(long, env = "BUNTING_MEMORY_LIMIT")]
+    pub memory_limit: Option<ByteSize>,
+    /// A compute's writes slow down while a healthy page node is further behind than this
+    #[arg(long, env = "BUNTING_INGEST_LAG_MAX", default_value = "256MiB")]
+    pub ingest_lag_max: ByteSize,
+    /// The threads that ship all computes' WAL [default: one per eight cores]
+    #[arg(long, env = "BUNTING_LOG_THREADS")]
+    pub log_threads: Option<std::num::NonZeroUsize>,
+}
+
+/// A tenant's settings, with the host's defaults filled in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    pub shared_buffers_bytes: u64,
+    pub max_connections: u32,
+    pub idle_timeout: Duration,
+    pub log_bytes_per_second: Option<u64>,
+    pub cpu_millicores: Option<u32>,
+    pub memory_bytes: Option<u64>,
+}
+
+impl ComputeOptions {
+    pub fn get_limits(&self, settings: &ComputeSettings) -> Limits {
+        let default_log_rate = self.log_rate_limit.map(|size| size.as_u64());
+        let memory_bytes = settings.memory_limit_bytes.or(self.memory_limit.map(|size| size.as_u64()));
+        // Shared buffers cannot be reclaimed, so the default size leaves room under a memory limit.
+        let default_buffer_bytes = self.shared_buffers.as_u64().min(memory_bytes.unwrap_or(u64::MAX) / 4);
+        Limits {
+            shared_buffers_bytes: settings
+                .shared_buffers_bytes
+                .unwrap_or(default_buffer_bytes),
+            max_connections: settings.max_connections.unwrap_or(self.max_connections),
+            idle_timeout: settings.idle_timeout.unwrap_or(self.idle_timeout),
+            log_bytes_per_second: settings.log_bytes_per_second.or(default_log_rate),
+            cpu_millicores: settings.cpu_limit_millicores.or(self.cpu_limit_millicores),
+            memory_bytes,
+        }
+    }
+}

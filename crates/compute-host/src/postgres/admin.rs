@@ -1,0 +1,61 @@
+//! What the host does as the superuser.
+
+use super::ADMIN_ROLE;
+use anyhow::Context;
+use postgres_protocol::escape::escape_literal;
+use rpc::compute::{DEFAULT_DATABASE, OWNER_ROLE};
+use std::path::Path;
+use tokio_postgres::{Config, NoTls, SimpleQueryMessage};
+
+/// Belongs to the superuser, so a tenant can neither drop nor reconfigure it.
+const FALLBACK_DATABASE: &str = "postgres";
+
+/// These take precedence over a tenant's `ALTER DATABASE ... SET`.
+const SESSION_OPTIONS: &str = "-c search_path=pg_catalog,pg_temp -c role=none \
+    -c default_transaction_read_only=off -c lock_timeout=5s";
+
+/// Stores `verifier` as the owner's password if it differs or `must_write` is set. Returns once
+/// that is durable.
+///
+/// The default database comes first because the first client then finds its catalog pages and its
+/// relation cache file in place.
+pub async fn set_owner_verifier(
+    operator_socket_directory: &Path,
+    verifier: &str,
+    must_write: bool,
+) -> anyhow::Result<()> {
+    let attempt =
+        |database| update_verifier(operator_socket_directory, database, verifier, must_write);
+    if attempt(DEFAULT_DATABASE).await.is_ok() {
+        return Ok(());
+    }
+    attempt(FALLBACK_DATABASE)
+        .await
+        .context("cannot set the owner's password")
+}
+
+async fn update_verifier(
+    socket_directory: &Path,
+    database: &str,
+    verifier: &str,
+    must_write: bool,
+) -> Result<(), tokio_postgres::Error> {
+    let mut config = Config::new();
+    config
+        .host_path(socket_directory)
+        .user(ADMIN_ROLE)
+        .dbname(database)
+        .options(SESSION_OPTIONS);
+    let (client, connection) = config.connect(NoTls).await?;
+    tokio::spawn(connection);
+    let query = format!("SELECT rolpassword FROM pg_authid WHERE rolname = '{OWNER_ROLE}'");
+    let is_stored = |message: &SimpleQueryMessage| matches!(message, SimpleQueryMessage::Row(row) if row.get(0) == Some(verifier));
+    if !must_write && client.simple_query(&query).await?.iter().any(is_stored) {
+        return Ok(());
+    }
+    let statement = format!(
+        "ALTER ROLE {OWNER_ROLE} PASSWORD {}",
+        escape_literal(verifier)
+    );
+    client.batch_execute(&statement).await
+}

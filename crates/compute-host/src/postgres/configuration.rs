@@ -1,0 +1,209 @@
+//! A compute's `postgresql.conf` and `pg_hba.conf`.
+
+use super::{ADMIN_ROLE, CLIENT_SOCKET_DIRECTORY, server_log};
+use crate::options::Limits;
+use commit_channel::{OPERATOR_SOCKET_DIRECTORY, WAITER_COUNT_MAX};
+use std::{fmt::Write, str::FromStr};
+
+/// Connections beyond the tenant's limit, for the host and the operator.
+const RESERVED_CONNECTION_COUNT: u32 = 3;
+
+/// Leaves backend IDs for autovacuum and background workers.
+const CONNECTION_COUNT_MAX: u32 = WAITER_COUNT_MAX as u32 - 1024;
+
+/// The operator can override these.
+const DEFAULT_SETTINGS: &[(&str, &str)] = &[
+    // What `initdb` writes.
+    ("datestyle", "iso, mdy"),
+    ("default_text_search_config", "pg_catalog.english"),
+    ("lc_monetary", "C"),
+    ("lc_numeric", "C"),
+    ("lc_time", "C"),
+    ("log_timezone", "UTC"),
+    ("timezone", "UTC"),
+    // No recovery ever starts from a checkpoint, so checkpoints are rare.
+    ("checkpoint_timeout", "30min"),
+    ("max_wal_size", "32GB"),
+    // Writing WAL is a copy to memory, and the server clears these buffers at every start.
+    ("wal_buffers", "2MB"),
+    // Parallel queries use this memory before they map files in the data directory.
+    ("min_dynamic_shared_memory", "128MB"),
+    ("huge_pages", "off"),
+    ("update_process_title", "off"),
+    ("log_checkpoints", "off"),
+    // Statements can hold passwords.
+    ("log_min_error_statement", "panic"),
+    ("log_error_verbosity", "terse"),
+];
+
+/// Durability and isolation depend on these.
+const FIXED_SETTINGS: &[(&str, &str)] = &[
+    // Every commit waits for a standby that cannot connect; the shim completes the wait.
+    ("synchronous_commit", "on"),
+    ("synchronous_standby_names", "bunting_log_quorum"),
+    ("max_wal_senders", "1"),
+    // The shim learns from a warning that PostgreSQL is about to abandon that wait.
+    ("log_min_messages", "warning"),
+    // Prepared transactions and logical decoding expose state before it is durable.
+    ("max_prepared_transactions", "0"),
+    ("max_replication_slots", "0"),
+    ("max_logical_replication_workers", "0"),
+    ("wal_level", "replica"),
+    ("archive_mode", "off"),
+    // Local segments stay sparse, so nothing can be recovered from them.
+    ("restart_after_crash", "off"),
+    ("wal_init_zero", "off"),
+    ("wal_recycle", "off"),
+    // A killed server must leave nothing outside its directory.
+    ("shared_memory_type", "mmap"),
+    ("dynamic_shared_memory_type", "mmap"),
+    ("listen_addresses", ""),
+    ("port", "5432"),
+    // The host reads the log.
+    ("lc_messages", "C"),
+    ("log_destination", "stderr"),
+    ("log_line_prefix", server_log::LINE_PREFIX),
+    ("logging_collector", "off"),
+];
+
+/// The host computes these for each compute.
+const COMPUTED_SETTING_NAMES: [&str; 5] = [
+    "max_connections",
+    "shared_buffers",
+    "shared_preload_libraries",
+    "superuser_reserved_connections",
+    "unix_socket_directories",
+];
+
+fn iter_fixed_settings() -> impl Iterator<Item = &'static (&'static str, &'static str)> {
+    FIXED_SETTINGS
+        .iter()
+        .chain(compute_storage::POSTGRES_SETTINGS)
+}
+
+/// One of the operator's PostgreSQL settings.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Setting {
+    name: String,
+    value: String,
+}
+
+impl FromStr for Setting {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (name, value) = text.split_once('=').ok_or("expected NAME=VALUE")?;
+        let (name, value) = (name.trim().to_ascii_lowercase(), value.trim().to_owned());
+        let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"._".contains(&byte);
+        if name.is_empty() || !name.bytes().all(is_name_byte) || name.starts_with("include") {
+            return Err(format!("{name:?} is not the name of a PostgreSQL setting"));
+        }
+        if COMPUTED_SETTING_NAMES.contains(&name.as_str())
+            || iter_fixed_settings().any(|(fixed_name, _)| *fixed_name == name)
+        {
+            return Err(format!(
+                "the compute host controls {name}; --shared-buffers and --max-connections set a \
+                 compute's size"
+            ));
+        }
+        Ok(Self { name, value })
+    }
+}
+
+pub struct Configuration<'a> {
+    pub tenant_name: &'a str,
+    pub limits: Limits,
+    pub operator_settings: &'a [Setting],
+    /// The shim's path, as it appears in `LD_PRELOAD`.
+    pub library_path: &'a str,
+}
+
+impl Configuration<'_> {
+    /// Formats `postgresql.conf`, in which the last value of a setting counts.
+    pub fn format_settings(&self) -> String {
+        let mut text = String::new();
+        let mut set = |name: &str, value: &str| {
+            let value = value
+                .replace('\\', r"\\")
+                .replace('\'', "''")
+                .replace('\n', r"\n");
+            writeln!(text, "{name} = '{value}'").expect("writing to a string must succeed");
+        };
+        set("cluster_name", self.tenant_name);
+        DEFAULT_SETTINGS
+            .iter()
+            .for_each(|(name, value)| set(name, value));
+        self.operator_settings
+            .iter()
+            .for_each(|setting| set(&setting.name, &setting.value));
+        iter_fixed_settings().for_each(|(name, value)| set(name, value));
+        let connection_count = self.limits.max_connections.clamp(1, CONNECTION_COUNT_MAX);
+        set(
+            "max_connections",
+            &(connection_count + RESERVED_CONNECTION_COUNT).to_string(),
+        );
+        set(
+            "superuser_reserved_connections",
+            &RESERVED_CONNECTION_COUNT.to_string(),
+        );
+        set(
+            "shared_buffers",
+            &format!("{}kB", self.limits.shared_buffers_bytes / 1024),
+        );
+        set("shared_preload_libraries", self.library_path);
+        // The postmaster creates its sockets after it has entered the data directory.
+        let socket_directories = [CLIENT_SOCKET_DIRECTORY, OPERATOR_SOCKET_DIRECTORY];
+        set("unix_socket_directories", &socket_directories.join(","));
+        text
+    }
+
+    /// Formats `pg_hba.conf`. The shim refuses every superuser outside the operator socket. No
+    /// line admits a replication connection.
+    pub fn format_authentication_rules() -> String {
+        format!(
+            "local all {ADMIN_ROLE} trust\n\
+             local all all scram-sha-256\n\
+             host all all all scram-sha-256\n"
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+
+    #[test]
+    fn refuses_settings_that_guarantees_depend_on() {
+        for text in [
+            "Synchronous_Commit=off",
+            "shared_buffers=1GB",
+            "a b=1",
+            "include=x",
+            "jit",
+        ] {
+            assert!(text.parse::<Setting>().is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn values_stay_text() {
+        let configuration = Configuration {
+            tenant_name: "shop",
+            limits: Limits {
+                shared_buffers_bytes: 1 << 20,
+                max_connections: 200,
+                idle_timeout: Duration::ZERO,
+                log_bytes_per_second: None, cpu_millicores: None, memory_bytes: None,
+            },
+            operator_settings: &["search_path = a'\nfsync='\\".parse().unwrap()],
+            library_path: "/shim.so",
+        };
+        let text = configuration.format_settings();
+        assert!(
+            text.contains("\nsearch_path = 'a''\\nfsync=''\\\\'\n"),
+            "{text}"
+        );
+        assert!(text.contains("\nmax_connections = '203'\n"), "{text}");
+    }
+}

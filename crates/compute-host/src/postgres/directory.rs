@@ -1,0 +1,92 @@
+//! A data directory that belongs to one run of PostgreSQL.
+
+use super::{Account, Command};
+use std::{
+    fs::{DirBuilder, File},
+    io,
+    os::{
+        fd::{AsFd, AsRawFd},
+        unix::fs::{DirBuilderExt, chown},
+    },
+    path::{Path, PathBuf},
+};
+
+/// Removed when dropped. Other processes reach it through a descriptor in `/proc`, so its parents
+/// can be private to the host, and its path can exceed the length limit of a socket address.
+pub struct DataDirectory {
+    path: PathBuf,
+    handle: File,
+    /// `None` only during `drop`.
+    account: Option<Account>,
+}
+
+impl DataDirectory {
+    /// Creates an empty directory in `parent` whose name starts with `prefix` and is never reused.
+    pub fn create(parent: &Path, prefix: &str, account: Account) -> io::Result<Self> {
+        let path = parent.join(format!("{prefix}-{:016x}", rand::random::<u64>()));
+        create_private_directory(&path, account.id)?;
+        Ok(Self {
+            handle: File::open(&path)?,
+            path,
+            account: Some(account),
+        })
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Returns a path for this process and others of its user, valid while `self` lives.
+    pub fn get_short_path(&self) -> PathBuf {
+        format!(
+            "/proc/{}/fd/{}",
+            std::process::id(),
+            self.handle.as_raw_fd()
+        )
+        .into()
+    }
+
+    pub fn get_owner_id(&self) -> Option<u32> {
+        self.account.as_ref().and_then(|account| account.id)
+    }
+
+    pub fn create_subdirectory(&self, name: &str) -> io::Result<()> {
+        create_private_directory(&self.path.join(name), self.get_owner_id())
+    }
+
+    pub fn write_file(&self, name: &str, contents: &str) -> io::Result<()> {
+        let path = self.path.join(name);
+        std::fs::write(&path, contents)?;
+        chown(path, self.get_owner_id(), self.get_owner_id())
+    }
+
+    /// Returns a command that runs as the directory's owner, with `PGDATA` naming the directory.
+    pub fn create_command(&self, program: PathBuf) -> io::Result<Command> {
+        let mut command = Command::new(program, self.get_owner_id());
+        let descriptor = command.inherit_descriptor(self.handle.as_fd())?;
+        command.set_variable("PGDATA", format!("/proc/self/fd/{descriptor}"));
+        Ok(command)
+    }
+}
+
+impl Drop for DataDirectory {
+    fn drop(&mut self) {
+        let (path, account) = (std::mem::take(&mut self.path), self.account.take());
+        let remove = move || {
+            if let Err(error) = std::fs::remove_dir_all(&path) {
+                tracing::warn!(%error, path = %path.display(), "cannot remove a data directory");
+            }
+            // The user ID is free only once it owns no files.
+            drop(account);
+        };
+        match tokio::runtime::Handle::try_current() {
+            Ok(runtime) => drop(runtime.spawn_blocking(remove)),
+            Err(_) => remove(),
+        }
+    }
+}
+
+fn create_private_directory(path: &Path, owner_id: Option<u32>) -> io::Result<()> {
+    DirBuilder::new().mode(0o700).create(path)?;
+    chown(path, owner_id, owner_id)
+}

@@ -1,0 +1,210 @@
+//! Finding a PostgreSQL installation, and checking that the preload library can control it.
+
+use anyhow::{Context, bail, ensure};
+use elf::{ElfBytes, endian::AnyEndian};
+use std::{
+    collections::HashSet,
+    fs,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    process::Command,
+    sync::atomic::{AtomicI64, Ordering},
+};
+
+pub const MAJOR_VERSION: u32 = 15;
+
+/// 15.9 stopped losing in-place catalog updates, on which the page service's redo relies.
+const MINOR_VERSION_MIN: u32 = 9;
+
+/// libc functions that the preload library must see.
+const REQUIRED_IMPORTS: [&str; 8] = [
+    "accept",
+    "epoll_wait",
+    "ftruncate",
+    "open",
+    "prctl",
+    "pread",
+    "pwrite",
+    "recv",
+];
+
+/// libc functions through which file I/O, requests or waits would bypass the preload library.
+const FORBIDDEN_IMPORTS: [&str; 22] = [
+    "__open64_2",
+    "__open_2",
+    "__pread64_chk",
+    "__pread_chk",
+    "__recv_chk",
+    "accept4",
+    "copy_file_range",
+    "epoll_pwait",
+    "epoll_pwait2",
+    "ftruncate64",
+    "io_uring_queue_init",
+    "open64",
+    "openat",
+    "openat64",
+    "pread64",
+    "preadv",
+    "preadv64",
+    "pwrite64",
+    "pwritev64",
+    "sendfile",
+    "truncate64",
+    "unlinkat",
+];
+
+pub struct Installation {
+    binary_directory: PathBuf,
+    /// The change time of the `postgres` binary that passed `check_binary`.
+    checked_change_time: AtomicI64,
+    /// The change time of the `postgres` binary that passed the test of the commit wait.
+    tested_change_time: AtomicI64,
+}
+
+/// Identifies one build of the `postgres` binary, which a package update replaces.
+#[derive(Clone, Copy, Debug)]
+pub struct Build {
+    change_time: i64,
+    pub needs_self_test: bool,
+}
+
+impl Installation {
+    /// Uses `pg_config` if given. Otherwise tries the one in `PATH`, and then the versioned
+    /// directory of Debian's packages, where several major versions can coexist.
+    pub fn find(pg_config: Option<&Path>) -> anyhow::Result<Self> {
+        if let Some(pg_config) = pg_config {
+            return Self::open(pg_config);
+        }
+        let debian_pg_config = format!("/usr/lib/postgresql/{MAJOR_VERSION}/bin/pg_config");
+        Self::open(Path::new("pg_config"))
+            .or_else(|error| Self::open(Path::new(&debian_pg_config)).map_err(|_| error))
+            .with_context(|| {
+                format!("PostgreSQL {MAJOR_VERSION} not found: install it or pass --pg-config")
+            })
+    }
+
+    fn open(pg_config: &Path) -> anyhow::Result<Self> {
+        let installation = Self {
+            binary_directory: read_output(pg_config, "--bindir")?.into(),
+            checked_change_time: AtomicI64::new(i64::MIN),
+            tested_change_time: AtomicI64::new(i64::MIN),
+        };
+        installation.check_build()?;
+        Ok(installation)
+    }
+
+    pub fn get_program(&self, name: &str) -> PathBuf {
+        self.binary_directory.join(name)
+    }
+
+    /// Checks the `postgres` binary unless it is unchanged since the last check.
+    pub fn check_build(&self) -> anyhow::Result<Build> {
+        let path = self.get_program("postgres");
+        let check = || {
+            let change_time = fs::metadata(&path)?.ctime();
+            if self.checked_change_time.load(Ordering::Relaxed) != change_time {
+                check_version(&read_output(&path, "--version")?)?;
+                check_imports(&fs::read(&path)?)?;
+                self.checked_change_time
+                    .store(change_time, Ordering::Relaxed);
+            }
+            let needs_self_test = self.tested_change_time.load(Ordering::Relaxed) != change_time;
+            anyhow::Ok(Build {
+                change_time,
+                needs_self_test,
+            })
+        };
+        check().with_context(|| format!("cannot use {}", path.display()))
+    }
+
+    pub fn record_self_test(&self, build: Build) {
+        self.tested_change_time
+            .store(build.change_time, Ordering::Relaxed);
+    }
+}
+
+fn read_output(program: &Path, argument: &str) -> anyhow::Result<String> {
+    let description = format!("{} {argument}", program.display());
+    let output = Command::new(program).arg(argument).output();
+    let output = output.with_context(|| format!("cannot run {description}"))?;
+    ensure!(
+        output.status.success(),
+        "{description} failed: {}",
+        output.status
+    );
+    Ok(String::from_utf8(output.stdout)?.trim().to_owned())
+}
+
+/// `text` reads like `postgres (PostgreSQL) 15.20 (Debian 15.20-0+deb12u1)`.
+fn check_version(text: &str) -> anyhow::Result<()> {
+    let parse = || {
+        let (major, minor) = text.split_whitespace().nth(2)?.split_once('.')?;
+        Some((major.parse::<u32>().ok()?, minor.parse::<u32>().ok()?))
+    };
+    match parse() {
+        Some((MAJOR_VERSION, MINOR_VERSION_MIN..)) => Ok(()),
+        _ => bail!(
+            "the version is {text:?}, expected {MAJOR_VERSION}.{MINOR_VERSION_MIN} or a later \
+             minor version of {MAJOR_VERSION}"
+        ),
+    }
+}
+
+fn check_imports(binary: &[u8]) -> anyhow::Result<()> {
+    let file = ElfBytes::<AnyEndian>::minimal_parse(binary)?;
+    let (symbols, names) = file
+        .dynamic_symbol_table()?
+        .context("it is statically linked")?;
+    let imports = (symbols.iter().filter(|symbol| symbol.is_undefined()))
+        .map(|symbol| names.get(symbol.st_name as usize))
+        .collect::<Result<HashSet<_>, _>>()?;
+    if let Some(name) = REQUIRED_IMPORTS
+        .iter()
+        .find(|name| !imports.contains(*name))
+    {
+        bail!("it does not import {name}, which the preload library must intercept");
+    }
+    if let Some(name) = FORBIDDEN_IMPORTS
+        .iter()
+        .find(|name| imports.contains(*name))
+    {
+        bail!("it imports {name}, which would bypass the preload library");
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accepts_only_supported_versions() {
+        for (version, is_supported) in [
+            ("15.20 (Debian 15.20-0+deb12u1)", true),
+            ("15.9", true),
+            ("15.8", false),
+            ("16.10", false),
+            ("15beta1", false),
+        ] {
+            let result = check_version(&format!("postgres (PostgreSQL) {version}"));
+            assert_eq!(result.is_ok(), is_supported, "{version}");
+        }
+    }
+
+    #[test]
+    fn accepts_the_installed_server_and_rejects_another_program() {
+        let installation = Installation::find(None).unwrap();
+        let initdb = fs::read(installation.get_program("initdb")).unwrap();
+        let message = check_imports(&initdb).unwrap_err().to_string();
+        assert!(message.contains("does not import accept"), "{message}");
+    }
+
+    #[test]
+    fn names_a_missing_pg_config() {
+        let error = Installation::find(Some(Path::new("/missing/pg_config")))
+            .err()
+            .unwrap();
+        assert!(error.to_string().contains("/missing/pg_config"), "{error}");
+    }
+}

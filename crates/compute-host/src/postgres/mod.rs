@@ -1,0 +1,26 @@
+//! Running the operator's PostgreSQL installation. Nothing here knows about branches or logs.
+
+mod account;
+mod admin;
+mod configuration;
+mod control_group;
+mod directory;
+mod installation;
+mod process;
+mod server_log;
+
+pub use account::{Account, Accounts};
+pub use admin::set_owner_verifier;
+pub use configuration::{Configuration, Setting};
+pub use control_group::ControlGroups;
+pub use directory::DataDirectory;
+pub use installation::{Installation, MAJOR_VERSION};
+pub use process::{Command, Launcher, Process};
+pub use server_log::ServerLog;
+
+/// The only superuser. It has no password, and logs in only through the operator socket.
+pub const ADMIN_ROLE: &str = "bunting_admin";
+
+/// The directory, relative to the data directory, of the socket for tenants' clients.
+pub const CLIENT_SOCKET_DIRECTORY: &str = "client";
+pub const SOCKET_FILE_NAME: &str = ".s.PGSQL.5432";

@@ -1,0 +1,118 @@
+//! Forwarding PostgreSQL's log to the host's, and learning from it when the server is ready.
+
+use futures::StreamExt;
+use tokio::{net::unix::pipe, sync::watch};
+use tokio_util::codec::{AnyDelimiterCodec, FramedRead};
+use tracing::Instrument;
+
+/// The SQLSTATE and the process ID.
+pub const LINE_PREFIX: &str = "%e [%p] ";
+
+const READY_MESSAGE: &str = "database system is ready to accept connections";
+const LINE_BYTES_MAX: usize = 16 << 10;
+
+/// The SQLSTATE classes that concern the operator: resources, system, configuration and internal
+/// errors. Other messages quote tenants' data, and appear only at the trace level.
+const OPERATOR_CLASSES: [&str; 4] = ["53", "58", "F0", "XX"];
+
+#[derive(Default)]
+struct State {
+    is_ready: bool,
+    /// The lines before the server was ready, which explain a failed start.
+    startup_lines: Vec<String>,
+}
+
+pub struct ServerLog(watch::Receiver<State>);
+
+impl ServerLog {
+    pub fn start(output: pipe::Receiver) -> Self {
+        let (sender, receiver) = watch::channel(State::default());
+        tokio::spawn(forward_lines(output, sender).in_current_span());
+        Self(receiver)
+    }
+
+    pub async fn wait_until_ready(&self) -> anyhow::Result<()> {
+        let mut receiver = self.0.clone();
+        if receiver.wait_for(|state| state.is_ready).await.is_ok() {
+            return Ok(());
+        }
+        let lines = receiver.borrow().startup_lines.join("; ");
+        anyhow::bail!("PostgreSQL exited during start-up: {lines}")
+    }
+
+    /// Returns once every process of the server has exited, as each of them holds the pipe.
+    pub async fn wait_until_closed(&self) {
+        let _ = self.0.clone().wait_for(|_| false).await;
+    }
+}
+
+async fn forward_lines(output: pipe::Receiver, state: watch::Sender<State>) {
+    let codec = AnyDelimiterCodec::new_with_max_length(b"\n".into(), Vec::new(), LINE_BYTES_MAX);
+    let mut lines = FramedRead::new(output, codec);
+    while let Some(line) = lines.next().await {
+        let Ok(line) = line else {
+            // After an overlong line, the stream yields `None` once and then resumes.
+            lines.next().await;
+            continue;
+        };
+        let line = String::from_utf8_lossy(&line);
+        if !state.borrow().is_ready {
+            tracing::debug!(%line, "postgres");
+            state.send_modify(|state| {
+                state.is_ready = line.ends_with(READY_MESSAGE);
+                state.startup_lines.push(line.into_owned());
+            });
+        } else if concerns_operator(&line) {
+            tracing::warn!(%line, "postgres");
+        } else {
+            tracing::trace!(%line, "postgres");
+        }
+    }
+}
+
+fn concerns_operator(line: &str) -> bool {
+    let message = line.split_once("] ").map_or("", |(_, message)| message);
+    let is_crash = message.starts_with("LOG:") && message.contains(" was terminated by signal ");
+    // VACUUM reports, and repairs without WAL, a visibility map that disagrees with the heap.
+    let is_repair = message.starts_with("WARNING:") && message.contains("all-visible");
+    is_crash
+        || is_repair
+        || line.starts_with("bunting")
+        || OPERATOR_CLASSES.iter().any(|class| line.starts_with(class))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::io::AsyncWriteExt;
+
+    #[tokio::test]
+    async fn skips_an_overlong_line_and_sees_the_ready_message() {
+        let (mut writer, reader) = pipe::pipe().unwrap();
+        let log = ServerLog::start(reader);
+        let text = format!(
+            "{}\n00000 [1] LOG:  {READY_MESSAGE}\n",
+            "x".repeat(3 * LINE_BYTES_MAX)
+        );
+        writer.write_all(text.as_bytes()).await.unwrap();
+        log.wait_until_ready().await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn reports_why_a_start_failed() {
+        let (mut writer, reader) = pipe::pipe().unwrap();
+        let log = ServerLog::start(reader);
+        writer
+            .write_all(b"F0000 [1] FATAL:  bad setting\n")
+            .await
+            .unwrap();
+        drop(writer);
+        assert!(
+            log.wait_until_ready()
+                .await
+                .unwrap_err()
+                .to_string()
+                .contains("bad setting")
+        );
+    }
+}

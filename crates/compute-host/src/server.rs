@@ -1,0 +1,185 @@
+//! Starting and stopping the processes of one compute.
+
+use crate::{
+    compute::{Compute, Endpoint},
+    host::Host,
+    log::LogSender,
+    postgres::{
+        CLIENT_SOCKET_DIRECTORY, Command, Configuration, ControlGroups, DataDirectory, Process, ServerLog,
+    },
+};
+use anyhow::{Context, ensure};
+use commit_channel::{HostEnd, MEMORY_VARIABLE, OPERATOR_SOCKET_DIRECTORY, WAKEUP_VARIABLE};
+use compute_storage::ComputeStorage;
+use rpc::{ErrorKind, compute::ComputeStatus};
+use rustix::process::Signal;
+use std::{
+    ffi::OsString,
+    io,
+    os::fd::{AsFd, OwnedFd},
+    sync::Arc,
+    time::Instant,
+};
+use types::{ComputeSpec, Lsn};
+
+/// Dropping it kills the processes.
+pub struct Server {
+    pub postmaster: Process,
+    pub storage: Arc<ComputeStorage>,
+    pub endpoint: Arc<Endpoint>,
+    output: ServerLog,
+    _control_groups: ControlGroups,
+}
+
+impl Server {
+    /// Lays out a directory at the end of the log once `log` is elected, and returns when clients
+    /// can log in.
+    pub async fn start(host: &Host, compute: &Compute, log: &LogSender) -> rpc::Result<Self> {
+        let internal = |error: anyhow::Error| ErrorKind::Internal.with_message(error);
+        let unavailable = |error: anyhow::Error| ErrorKind::Unavailable.with_message(error);
+        let start_time = Instant::now();
+        let build = host.installation.check_build().map_err(internal)?;
+        let directory = create_directory(host, &compute.get_spec()).map_err(internal)?;
+        let start = log.wait_until_elected().await?;
+        let election_time = start_time.elapsed();
+
+        let (spec, term) = (compute.get_spec(), start.term);
+        let owner = directory.get_owner_id().map(|id| (id, id));
+        let prepared = host
+            .storage
+            .prepare(&spec, start.end.lsn, directory.get_path(), owner);
+        let prepared = prepared.await.map_err(unavailable)?;
+        let preparation_time = start_time.elapsed();
+
+        let storage = Arc::new(prepared.storage);
+        let lag_max = host.options.ingest_lag_max.as_u64();
+        let checkpoint_end =
+            log.start_shipping(&start, prepared.checkpoint_wal, storage.clone(), lag_max);
+        let command = create_command(
+            host,
+            &spec,
+            &directory,
+            log.get_channel(),
+            &prepared.descriptors,
+        );
+        let mut command = command
+            .context("cannot configure PostgreSQL")
+            .map_err(internal)?;
+        let control_groups = limit_resources(host, &spec, &mut command);
+        let (postmaster, pipe) = host
+            .launcher
+            .launch(command)
+            .await
+            .map_err(|error| internal(error.into()))?;
+        let output = ServerLog::start(pipe);
+        output.wait_until_ready().await.map_err(unavailable)?;
+        log.wait_until_durable(checkpoint_end).await;
+        let ready_time = start_time.elapsed();
+
+        let pid = postmaster.get_id();
+        let status = ComputeStatus {
+            key: spec.branch.log.key,
+            tenant_name: spec.tenant_name.clone(),
+            pid,
+            term,
+        };
+        let endpoint = Arc::new(Endpoint::new(status, Arc::new(directory)));
+        // The self-test is a real commit. The shim aborts if one passes without the quorum.
+        endpoint
+            .apply_owner_verifier(compute, build.needs_self_test)
+            .await?;
+        host.installation.record_self_test(build);
+        let total_time = start_time.elapsed();
+        tracing::info!(pid, %term, ?election_time, ?preparation_time, ?ready_time, ?total_time, "started");
+        Ok(Self {
+            postmaster,
+            storage,
+            endpoint,
+            output,
+_control_groups: control_groups,
+        })
+    }
+
+    /// Shuts PostgreSQL down cleanly, and saves what its WAL omits.
+    pub async fn shut_down(&self, log: &LogSender) -> anyhow::Result<()> {
+        self.postmaster.send_signal(Signal::INT);
+        let status = self.postmaster.wait_for_exit().await?;
+        ensure!(status.success(), "PostgreSQL ended with {status}");
+        log.wait_until_durable(Lsn(log.get_channel().get_published_lsn()))
+            .await;
+        self.storage.save_state().await
+    }
+
+    /// The postmaster's death kills its children.
+    pub fn kill(&self) {
+        self.postmaster.send_signal(Signal::KILL);
+    }
+
+    pub async fn wait_until_exited(self) {
+        self.output.wait_until_closed().await;
+    }
+}
+
+fn create_directory(host: &Host, spec: &ComputeSpec) -> anyhow::Result<DataDirectory> {
+    let key = spec.branch.log.key;
+    let prefix = format!("{}-{}", key.tenant, key.branch);
+    let account = host.accounts.allocate_account()?;
+    DataDirectory::create(&host.computes_directory, &prefix, account)
+        .context("cannot create a data directory")
+}
+
+/// Where the host may not create control groups, the compute runs without CPU and memory limits.
+fn limit_resources(host: &Host, spec: &ComputeSpec, command: &mut Command) -> ControlGroups {
+    let limits = host.options.get_limits(&spec.settings);
+    let result = ControlGroups::create(limits.cpu_millicores, limits.memory_bytes).and_then(|groups| {
+        command.set_control_group_files(groups.open_member_files()?);
+        Ok(groups)
+    });
+    result.unwrap_or_else(|error| {
+        tracing::warn!(error = format!("{error:#}"), "CPU and memory limits are not enforced");
+        metrics::counter!("bunting_compute_unenforced_limits_total").increment(1);
+        ControlGroups::default()
+    })
+}
+
+/// Writes the configuration files, and returns the postmaster's command.
+fn create_command(
+    host: &Host,
+    spec: &ComputeSpec,
+    directory: &DataDirectory,
+    channel: &HostEnd,
+    storage_descriptors: &[(&str, OwnedFd)],
+) -> io::Result<Command> {
+    let mut command = host.create_command(directory, "postgres")?;
+    let channel_descriptors = [
+        (MEMORY_VARIABLE, channel.get_memory_descriptor()),
+        (WAKEUP_VARIABLE, channel.get_wakeup_descriptor()),
+    ];
+    let storage_descriptors = storage_descriptors
+        .iter()
+        .map(|(name, descriptor)| (*name, descriptor.as_fd()));
+    for (name, descriptor) in storage_descriptors.chain(channel_descriptors) {
+        let number = command.inherit_descriptor(descriptor)?;
+        command.set_variable(name, number.to_string());
+    }
+    let library_path = format!(
+        "/proc/self/fd/{}",
+        command.inherit_descriptor(host.shim_file.as_fd())?
+    );
+    let mut libraries = OsString::from(format!("{library_path} "));
+    libraries.push(command.get_variable("LD_PRELOAD").unwrap_or_default());
+    command.set_variable("LD_PRELOAD", libraries);
+
+    let configuration = Configuration {
+        tenant_name: &spec.tenant_name,
+        limits: host.options.get_limits(&spec.settings),
+        operator_settings: &host.options.postgres_settings,
+        library_path: &library_path,
+    };
+    directory.write_file("postgresql.conf", &configuration.format_settings())?;
+    directory.write_file("pg_hba.conf", &Configuration::format_authentication_rules())?;
+    directory.write_file("pg_ident.conf", "")?;
+    directory.create_subdirectory(CLIENT_SOCKET_DIRECTORY)?;
+    directory.create_subdirectory(OPERATOR_SOCKET_DIRECTORY)?;
+    Ok(command)
+}

@@ -1,0 +1,43 @@
+//! The handlers of `rpc::compute`.
+
+use crate::{host::Host, template::build_template};
+use rpc::{
+    ErrorKind, Router,
+    compute::{BuildTemplate, GetCompute, ListComputes, StartCompute, StopCompute, UpdateCompute},
+};
+use std::sync::Arc;
+
+pub fn create_router(host: &Arc<Host>) -> Router {
+    Router::new()
+        .route(host.clone(), |host, request: StartCompute| async move {
+            Ok(host
+                .acquire_compute(request.spec)
+                .await?
+                .get_status()
+                .clone())
+        })
+        .route(host.clone(), |host, request: UpdateCompute| async move {
+            host.update_compute(&request.spec).await
+        })
+        .route(host.clone(), |host, request: StopCompute| async move {
+            host.stop_compute(request.key, request.mode).await;
+            Ok(())
+        })
+        .route(host.clone(), |host, request: GetCompute| async move {
+            Ok(host
+                .get_compute(request.key)
+                .and_then(|compute| compute.get_status()))
+        })
+        .route(host.clone(), |host, _: ListComputes| async move {
+            Ok(host
+                .list_computes()
+                .iter()
+                .filter_map(|compute| compute.get_status())
+                .collect())
+        })
+        .route(host.clone(), |host, _: BuildTemplate| async move {
+            build_template(&host)
+                .await
+                .map_err(|error| ErrorKind::Internal.with_message(error))
+        })
+}
