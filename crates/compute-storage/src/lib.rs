@@ -1,4 +1,188 @@
-//! The compute host's side of the page path.
+//! The compute host's side of the page path: it prepares a data directory, serves the compute's
+//! block-cache misses, evicts, and carries what WAL omits across a clean stop.
+//!
+//! All work runs on a runtime of its own, so that page traffic never delays a commit.
+
+mod barrier;
+mod boot;
+mod compute;
+mod eviction;
+mod fetch;
+mod overlay;
+mod page_client;
+mod saved_state;
+mod saved_store;
+mod warmup;
+
+use bytes::Bytes;
+use bytesize::ByteSize;
+use compute::Compute;
+use object_client::ObjectClient;
+use pg_boot::Owner;
+use saved_store::SavedStore;
+use std::{
+    os::fd::OwnedFd,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+use tokio::runtime::{Handle, Runtime};
+use tokio_util::task::AbortOnDropHandle;
+use types::{ComputeSpec, Lsn};
 
 /// The preload library.
 pub const SHIM_LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libpg_shim.so"));
+
+/// Settings on which the page path depends.
+pub const POSTGRES_SETTINGS: &[(&str, &str)] = &[
+    // At `minimal`, new relations would bypass WAL.
+    ("wal_level", "replica"),
+    ("full_page_writes", "off"),
+    ("wal_init_zero", "off"),
+    ("wal_recycle", "off"),
+    ("restart_after_crash", "off"),
+    ("effective_io_concurrency", "128"),
+    ("maintenance_io_concurrency", "128"),
+    ("checkpoint_flush_after", "0"),
+    ("bgwriter_flush_after", "0"),
+];
+
+const WORKER_THREAD_COUNT_MAX: usize = 8;
+
+#[derive(Clone, Debug, clap::Args)]
+#[group(skip)]
+pub struct StorageOptions {
+    /// Disk space for one compute's cached and written pages, unless its tenant sets another
+    #[arg(long, env = "BUNTING_DISK_BUDGET", default_value = "8GiB")]
+    pub disk_budget: ByteSize,
+
+    /// Disk space for one compute's temporary files, in addition to its disk budget
+    #[arg(long, env = "BUNTING_TEMPORARY_FILE_BUDGET", default_value = "32GiB")]
+    pub temporary_file_budget: ByteSize,
+
+    /// Evict every page as soon as that is safe. This only slows a compute down: it is for tests of
+    /// the page service and of the eviction rule (journal/eviction.md)
+    #[arg(long, env = "BUNTING_CONTINUOUS_EVICTION")]
+    pub continuous_eviction: bool,
+}
+
+/// What all computes of one host share. Cheap to clone.
+#[derive(Clone)]
+pub struct StorageHost {
+    shared: Arc<HostState>,
+}
+
+struct HostState {
+    options: StorageOptions,
+    client: rpc::Client,
+    objects: ObjectClient,
+    cache_directory: PathBuf,
+    saved_store: SavedStore,
+    handle: Handle,
+    runtime: Option<Runtime>,
+}
+
+impl Drop for HostState {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+pub struct Prepared {
+    pub storage: ComputeStorage,
+    /// The payload of the term's first frame, which starts at the log's end.
+    pub checkpoint_wal: Bytes,
+    /// Descriptors for PostgreSQL to inherit, each with the variable that must hold its number.
+    pub descriptors: Vec<(&'static str, OwnedFd)>,
+}
+
+impl StorageHost {
+    /// Everything in `cache_directory` can be lost.
+    pub fn new(
+        options: StorageOptions,
+        client: rpc::Client,
+        objects: ObjectClient,
+        cache_directory: PathBuf,
+    ) -> anyhow::Result<Self> {
+        boot::check_disk_budget(options.disk_budget.as_u64())?;
+        let saved_store = SavedStore::create(cache_directory.join("saved"), objects.clone())?;
+        let core_count = std::thread::available_parallelism()?.get();
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(core_count.min(WORKER_THREAD_COUNT_MAX))
+            .thread_name("compute-storage")
+            .enable_all()
+            .build()?;
+        runtime.spawn(saved_store.clone().expire_local_copies());
+        let shared = Arc::new(HostState {
+            options,
+            client,
+            objects,
+            cache_directory,
+            saved_store,
+            handle: runtime.handle().clone(),
+            runtime: Some(runtime),
+        });
+        Ok(Self { shared })
+    }
+
+    /// Fills the empty `data_directory` for a start at `end_lsn`, the committed end of the log.
+    /// After an error, retry with a newer spec and an empty directory.
+    pub async fn prepare(
+        &self,
+        spec: &ComputeSpec,
+        end_lsn: Lsn,
+        data_directory: &Path,
+        owner: Option<Owner>,
+    ) -> anyhow::Result<Prepared> {
+        let request = boot::BootRequest {
+            host: self.shared.clone(),
+            spec: spec.clone(),
+            end_lsn,
+            data_directory: data_directory.to_owned(),
+            owner,
+        };
+        AbortOnDropHandle::new(self.shared.handle.spawn(request.prepare_compute())).await?
+    }
+}
+
+/// Serves one compute until it is dropped.
+pub struct ComputeStorage {
+    compute: Arc<Compute>,
+}
+
+impl ComputeStorage {
+    /// Ignores a spec that is older than the current one.
+    pub fn update_spec(&self, spec: &ComputeSpec) {
+        self.compute.pages.update_spec(spec);
+    }
+
+    /// Supplies the committed position of this term, for reads that fall below the horizon.
+    pub fn track_committed_lsn(&self, get_committed_lsn: Arc<dyn Fn() -> Lsn + Send + Sync>) {
+        self.compute.pages.track_committed_lsn(get_committed_lsn);
+    }
+
+    /// Returns the lowest ingested position of the shards, or `None` while one does not answer.
+    /// Each call causes a refresh within 100 ms.
+    pub fn get_ingested_lsn(&self) -> Option<Lsn> {
+        self.compute.pages.get_ingested_lsn()
+    }
+
+    /// Returns when a page node keeps failing, so that the caller asks for a newer spec.
+    pub async fn wait_for_page_failure(&self) {
+        self.compute.pages.wait_for_failure().await;
+    }
+
+    /// Saves what WAL omits. PostgreSQL must have exited, with its shutdown checkpoint committed.
+    /// With unlogged relations this waits for the object store, however long that takes.
+    pub async fn save_state(&self) -> anyhow::Result<()> {
+        let save = saved_state::save_state(self.compute.clone());
+        AbortOnDropHandle::new(self.compute.host.handle.spawn(save)).await?
+    }
+}
+
+impl Drop for ComputeStorage {
+    fn drop(&mut self) {
+        self.compute.clone().stop_and_release();
+    }
+}

@@ -1,5 +1,60 @@
 //! PostgreSQL's file I/O.
+//!
+//! Relation and SLRU segments are virtual: they exist only in the `block-cache`, so a call that is
+//! not interposed fails with `ENOENT` or `EBADF` instead of reading wrong data. WAL writes go to
+//! the commit path. Temporary files are real, with a limit on their total size. Nothing is synced,
+//! because a data directory never outlives its compute.
 
-pub fn initialize() {}
+mod barrier;
+mod descriptors;
+mod directories;
+mod io;
+mod paths;
 
-pub fn install_hooks() {}
+use crate::symbols::{set_errno, take_inherited_descriptor};
+use block_cache::{Backend, BlockCache, CACHE_FILE_VARIABLE, MEMORY_VARIABLE, SOCKET_VARIABLE};
+use rustix::io::Errno;
+use std::sync::OnceLock;
+
+/// PostgreSQL's exit status for a crash, which makes the postmaster stop every process.
+const CRASH_EXIT_STATUS: i32 = 2;
+
+static BACKEND: OnceLock<Backend> = OnceLock::new();
+
+/// Without the host's descriptors, every interposer passes its call on.
+pub fn initialize() {
+    let variables = [MEMORY_VARIABLE, CACHE_FILE_VARIABLE, SOCKET_VARIABLE];
+    if let [Some(memory), Some(cache_file), Some(socket)] = variables.map(take_inherited_descriptor)
+    {
+        BACKEND.get_or_init(|| Backend {
+            cache: BlockCache::attach(memory, cache_file.into()).expect("the cache must map"),
+            socket,
+            terminate: terminate_process,
+        });
+    }
+}
+
+pub fn install_hooks() {
+    if BACKEND.get().is_some() {
+        barrier::register_worker();
+    }
+}
+
+/// For code that runs only on virtual files, which exist only after `initialize`.
+fn get_backend() -> &'static Backend {
+    BACKEND.get().expect("the block cache must be attached")
+}
+
+fn terminate_process(reason: &str) -> ! {
+    eprintln!("bunting: {reason}");
+    // SAFETY: `_exit` has no preconditions.
+    unsafe { libc::_exit(CRASH_EXIT_STATUS) }
+}
+
+/// Converts a result to libc's convention.
+fn convert_result<T: From<i8>>(result: Result<T, Errno>) -> T {
+    result.unwrap_or_else(|error| {
+        set_errno(error.raw_os_error());
+        T::from(-1)
+    })
+}

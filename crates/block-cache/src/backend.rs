@@ -1,0 +1,279 @@
+//! The file operations of a PostgreSQL process.
+
+use crate::{
+    Barrier, BlockCache, BlockKey, FileHandle, FileName, LockTimeout, MESSAGE_BYTES_MAX, Page, Pin,
+    Priority, Readahead, ToHost, encode_message,
+    lock::wait_for_change,
+    memory::Slot,
+    page::{get_logged_version, get_lsn},
+    slots::{FAILED, HAS_WAITER, LockedBlock, REFERENCED, VALID, WRITTEN},
+};
+use rustix::{
+    event::{PollFd, PollFlags, Timespec},
+    io::{Errno, Result, retry_on_intr},
+    net::SendFlags,
+};
+use std::{
+    ops::Range,
+    os::fd::OwnedFd,
+    sync::atomic::{AtomicU32, Ordering::*},
+    time::Duration,
+};
+use types::PAGE_BYTES;
+
+/// How often a waiting process checks for cancellation and for the host's exit.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A miss on block 0 starts a scan or a descent from an index's metapage, so it fetches this many.
+const FIRST_FETCH_BLOCK_COUNT: u32 = 4;
+
+/// A method that waits fails with `ECANCELED` once its `is_cancelled` argument returns true.
+pub struct Backend {
+    pub cache: BlockCache,
+    pub socket: OwnedFd,
+    /// Ends the process when the compute cannot continue. Its successor starts from the log.
+    pub terminate: fn(reason: &str) -> !,
+}
+
+impl Backend {
+    pub fn send_message(&self, message: &ToHost) {
+        let mut buffer = [0; MESSAGE_BYTES_MAX];
+        let bytes = encode_message(message, &mut buffer);
+        if retry_on_intr(|| rustix::net::send(&self.socket, bytes, SendFlags::NOSIGNAL)).is_err() {
+            (self.terminate)("the compute host closed the page socket");
+        }
+    }
+
+    fn check_host(&self) {
+        let mut descriptors = [PollFd::new(&self.socket, PollFlags::empty())];
+        if rustix::event::poll(&mut descriptors, Some(&Timespec::default())) == Ok(1) {
+            (self.terminate)("the compute host closed the page socket");
+        }
+    }
+
+    fn retry_on_timeout<T>(&self, operation: impl Fn() -> std::result::Result<T, LockTimeout>) -> T {
+        loop {
+            match operation() {
+                Ok(value) => return value,
+                Err(LockTimeout) => self.check_host(),
+            }
+        }
+    }
+
+    fn lock_block(&self, key: BlockKey) -> LockedBlock<'_> {
+        self.retry_on_timeout(|| self.cache.lock_block(key))
+    }
+
+    fn wait_for_host(&self, word: &AtomicU32, value: u32, is_cancelled: fn() -> bool) -> Result<()> {
+        if !wait_for_change(word, value, POLL_INTERVAL) {
+            self.check_host();
+        }
+        match word.load(SeqCst) == value && is_cancelled() {
+            true => Err(Errno::CANCELED),
+            false => Ok(()),
+        }
+    }
+
+    fn request_reclaim_if_low(&self) {
+        let is_requested = &self.cache.get_header().is_reclaim_requested;
+        if self.cache.get_free_slot_count() < self.cache.get_reserve_slot_count()
+            && is_requested.swap(1, SeqCst) == 0
+        {
+            self.send_message(&ToHost::Reclaim);
+        }
+    }
+
+    /// Returns the block's slot, and whether this call allocated it.
+    fn lock_or_insert(
+        &self,
+        key: BlockKey,
+        is_cancelled: fn() -> bool,
+    ) -> Result<(LockedBlock<'_>, &Slot, bool)> {
+        let reclaim_count = &self.cache.get_header().reclaim_count;
+        loop {
+            let block = self.lock_block(key);
+            if let Some(slot) = block.get_slot() {
+                return Ok((block, slot, false));
+            }
+            let observed_count = reclaim_count.load(SeqCst);
+            if let Some(slot) = block.insert_slot(0) {
+                return Ok((block, slot, true));
+            }
+            drop(block);
+            self.request_reclaim_if_low();
+            self.wait_for_host(reclaim_count, observed_count, is_cancelled)?;
+        }
+    }
+
+    pub fn find_file(&self, name: FileName) -> Result<FileHandle> {
+        let file = self.retry_on_timeout(|| self.cache.find_file(name));
+        file.ok_or(Errno::NOENT)
+    }
+
+    pub fn create_file(&self, name: FileName) -> Result<FileHandle> {
+        let file = self.retry_on_timeout(|| self.cache.add_file(name, 0));
+        file.ok_or(Errno::NOSPC)
+    }
+
+    pub fn remove_file(&self, file: FileHandle) -> Result<()> {
+        self.truncate_file(file, 0)?;
+        self.retry_on_timeout(|| self.cache.remove_file_entry(file));
+        Ok(())
+    }
+
+    /// Shortens a file. PostgreSQL never extends one this way.
+    pub fn truncate_file(&self, file: FileHandle, block_count: u32) -> Result<()> {
+        let entry = self.cache.get_live_entry(file).ok_or(Errno::NOENT)?;
+        let _guard = self.retry_on_timeout(|| entry.size_lock.acquire());
+        let old_block_count = self.cache.get_block_count(file);
+        if block_count >= old_block_count {
+            return (block_count == old_block_count).then_some(()).ok_or(Errno::INVAL);
+        }
+        entry.block_count.store(block_count, SeqCst);
+        (block_count..old_block_count)
+            .take_while(|_| entry.slot_count.load(SeqCst) > 0)
+            .for_each(|block| self.lock_block(BlockKey::new(file, block)).remove_slot());
+        Ok(())
+    }
+
+    /// Starts fetching those of `blocks` that are absent, while slots are free. Never waits.
+    pub fn prefetch_blocks(&self, file: FileHandle, blocks: Range<u32>) {
+        let blocks = blocks.start..blocks.end.min(self.cache.get_block_count(file));
+        if self.request_absent_blocks(file, blocks.clone()) {
+            self.send_fetch(file, blocks, Priority::Prefetch);
+        }
+    }
+
+    /// Returns whether any of `blocks` got a slot, which the host must then be told to fill.
+    fn request_absent_blocks(&self, file: FileHandle, blocks: Range<u32>) -> bool {
+        let reserve = self.cache.get_reserve_slot_count() / 4;
+        let mut has_request = false;
+        for block in blocks {
+            let block = self.lock_block(BlockKey::new(file, block));
+            has_request |= block.get_slot().is_none() && block.insert_slot(reserve).is_some();
+        }
+        has_request
+    }
+
+    fn send_fetch(&self, file: FileHandle, blocks: Range<u32>, priority: Priority) {
+        self.send_message(&ToHost::Fetch {
+            file,
+            blocks,
+            priority,
+        });
+        self.request_reclaim_if_low();
+    }
+
+    /// Reads a block below the file's size.
+    pub fn read_block(
+        &self,
+        key: BlockKey,
+        page: &mut Page,
+        readahead: &mut Readahead,
+        is_cancelled: fn() -> bool,
+    ) -> Result<()> {
+        let (file, number) = (key.get_file(), key.get_block());
+        let window = readahead.record_read(number, self.cache.get_reserve_slot_count() / 2);
+        if !window.is_empty() {
+            self.prefetch_blocks(file, window);
+        }
+        let mut has_requested = false;
+        loop {
+            let (block, slot, is_new) = self.lock_or_insert(key, is_cancelled)?;
+            if slot.has_flag(VALID) {
+                slot.flags.fetch_or(REFERENCED, Relaxed);
+                if let Err(error) = block.load_page(slot, page) {
+                    (self.terminate)(&format!("cannot read the block cache: {error}"));
+                }
+                return Ok(());
+            }
+            if slot.has_flag(FAILED) {
+                block.remove_slot();
+                // The failure of an earlier prefetch is no reason to fail this read.
+                match has_requested {
+                    true => return Err(Errno::IO),
+                    false => continue,
+                }
+            }
+            slot.flags.fetch_or(HAS_WAITER, Relaxed);
+            let sequence = slot.sequence.load(SeqCst);
+            drop(block);
+            if is_new {
+                has_requested = true;
+                let end = (self.cache.get_block_count(file))
+                    .min(u32::from(number == 0) * FIRST_FETCH_BLOCK_COUNT)
+                    .max(number + 1);
+                self.request_absent_blocks(file, number + 1..end);
+                self.send_fetch(file, number..end, Priority::Demand);
+            }
+            self.wait_for_host(&slot.sequence, sequence, is_cancelled)?;
+        }
+    }
+
+    /// Writes a block, extending the file if necessary. A write to a removed file is discarded.
+    pub fn write_block(&self, key: BlockKey, page: &Page, is_cancelled: fn() -> bool) -> Result<()> {
+        let (file, number) = (key.get_file(), key.get_block());
+        let Some(name) = self.cache.get_file_name(file) else {
+            return Ok(());
+        };
+        if number < self.cache.get_block_count(file) {
+            return self.store_block(name, key, page, is_cancelled);
+        }
+        let entry = self.cache.get_file_entry(file.get_index());
+        let _guard = self.retry_on_timeout(|| entry.size_lock.acquire());
+        if self.cache.get_live_entry(file).is_none() {
+            return Ok(());
+        }
+        // A hole is written too, because the page service may hold a version from before a truncation.
+        for hole in entry.block_count.load(SeqCst)..number {
+            let hole = BlockKey::new(file, hole);
+            self.store_block(name, hole, &[0; PAGE_BYTES], is_cancelled)?;
+        }
+        self.store_block(name, key, page, is_cancelled)?;
+        entry.block_count.fetch_max(number + 1, SeqCst);
+        Ok(())
+    }
+
+    fn store_block(
+        &self,
+        name: FileName,
+        key: BlockKey,
+        page: &Page,
+        is_cancelled: fn() -> bool,
+    ) -> Result<()> {
+        let (block, slot, is_new) = self.lock_or_insert(key, is_cancelled)?;
+        let header = self.cache.get_header();
+        // The page was changed before the epoch is read, so that epoch's barrier covers the change.
+        let mut pin = Pin::for_write(name, page, header.epoch.load(SeqCst));
+        // Keeping the pin when only hints changed lets a long scan of old data evict as it goes.
+        if matches!(pin, Pin::Until { barrier, .. } if barrier == Barrier::Transactions)
+            && slot.has_flag(VALID)
+            && slot.logged_version.load(Relaxed) == get_logged_version(page)
+            && get_lsn(page) <= header.settled_lsn.load(SeqCst)
+        {
+            pin = slot.get_pin();
+        }
+        let result = block.store_page(slot, page, pin, WRITTEN);
+        match result.is_err() && is_new {
+            true => block.remove_slot(),
+            false => drop(block),
+        }
+        if is_new {
+            self.request_reclaim_if_low();
+        }
+        result.map_err(|error| Errno::from_io_error(&error).unwrap_or(Errno::IO))
+    }
+
+    /// Accounts for the growth of a temporary file. Fails if the total would exceed its limit.
+    pub fn reserve_temporary_bytes(&self, byte_count: u64) -> Result<()> {
+        let header = self.cache.get_header();
+        let limit = header.temporary_bytes_max.load(SeqCst);
+        let add = |total: u64| total.checked_add(byte_count).filter(|total| *total <= limit);
+        let result = header.temporary_bytes.fetch_update(SeqCst, SeqCst, add);
+        result.map(drop).map_err(|_| Errno::NOSPC)
+    }
+
+    pub fn release_temporary_bytes(&self, byte_count: u64) {
+        let total = &self.cache.get_header().temporary_bytes;
+        total.update(SeqCst, SeqCst, |total| total.saturating_sub(byte_count));
+    }
+}

@@ -1,0 +1,159 @@
+//! The host's operations on slots: filling and eviction.
+
+use crate::{
+    BlockCache, BlockKey, LockTimeout, Page, Pin,
+    lock::wake_waiters,
+    memory::Slot,
+    slots::{FAILED, FETCHING, LockedBlock, REFERENCED, REQUESTED, VALID, WRITTEN},
+};
+use std::{io, sync::atomic::Ordering::*};
+
+/// A slot at one moment. An operation on a snapshot does nothing if the slot has changed since,
+/// so a late response cannot replace a newer write, and an eviction cannot discard one.
+#[derive(Clone, Copy, Debug)]
+pub struct SlotSnapshot {
+    pub key: BlockKey,
+    index: u32,
+    sequence: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SlotStatus {
+    /// The host can produce the slot's content again in the same way.
+    Clean,
+    Written(Pin),
+}
+
+impl LockedBlock<'_> {
+    fn take_snapshot(&self, key: BlockKey, slot: &Slot) -> SlotSnapshot {
+        SlotSnapshot {
+            key,
+            index: self.get_index(),
+            sequence: slot.sequence.load(Relaxed),
+        }
+    }
+}
+
+impl BlockCache {
+    fn lock_unchanged(
+        &self,
+        snapshot: SlotSnapshot,
+    ) -> Result<Option<(LockedBlock<'_>, &Slot)>, LockTimeout> {
+        let block = self.lock_block(snapshot.key)?;
+        let slot = self.get_slot(snapshot.index);
+        let is_unchanged =
+            block.get_index() == snapshot.index && slot.sequence.load(Relaxed) == snapshot.sequence;
+        Ok(is_unchanged.then_some((block, slot)))
+    }
+
+    /// Takes responsibility for filling a requested block or, with `is_speculative`, an absent one.
+    /// The caller must choose the page's source afterwards.
+    pub fn claim_block(
+        &self,
+        key: BlockKey,
+        is_speculative: bool,
+    ) -> Result<Option<SlotSnapshot>, LockTimeout> {
+        let block = self.lock_block(key)?;
+        let slot = match block.get_slot() {
+            None if is_speculative => block.insert_slot(self.get_reserve_slot_count()),
+            slot => slot.filter(|slot| slot.has_flag(REQUESTED)),
+        };
+        Ok(slot.map(|slot| {
+            slot.flags.fetch_xor(REQUESTED | FETCHING, Relaxed);
+            block.take_snapshot(key, slot)
+        }))
+    }
+
+    /// Completes a claim. `pin` applies if PostgreSQL later changes only the page's hint bits.
+    pub fn fill_slot(
+        &self,
+        claim: SlotSnapshot,
+        page: &Page,
+        pin: Pin,
+    ) -> Result<io::Result<()>, LockTimeout> {
+        let locked = self.lock_unchanged(claim)?;
+        Ok(locked.map_or(Ok(()), |(block, slot)| block.store_page(slot, page, pin, 0)))
+    }
+
+    /// Adds an absent page that the host cannot produce again, as if PostgreSQL had written it.
+    pub fn insert_only_copy(&self, key: BlockKey, page: &Page) -> Result<io::Result<()>, LockTimeout> {
+        let block = self.lock_block(key)?;
+        Ok(match block.get_slot().or_else(|| block.insert_slot(0)) {
+            Some(slot) => block.store_page(slot, page, Pin::Permanent, WRITTEN),
+            None => Err(io::ErrorKind::StorageFull.into()),
+        })
+    }
+
+    /// Completes a claim, so that the process that waits for the block gets an I/O error.
+    pub fn fail_slot(&self, claim: SlotSnapshot) -> Result<(), LockTimeout> {
+        if let Some((_block, slot)) = self.lock_unchanged(claim)? {
+            slot.change_state(FAILED);
+        }
+        Ok(())
+    }
+
+    /// The highest slot index in use. Indexes start at 1.
+    pub fn get_last_slot_index(&self) -> u32 {
+        (self.get_header().last_slot_index.load(SeqCst)).min(self.get_slot_count())
+    }
+
+    /// One step of the clock algorithm: returns whether the slot was used since the last call.
+    pub fn clear_reference(&self, index: u32) -> bool {
+        self.get_slot(index).flags.fetch_and(!REFERENCED, Relaxed) & REFERENCED != 0
+    }
+
+    /// Returns `None` for a slot that is free or waits for its page.
+    pub fn inspect_slot(
+        &self,
+        index: u32,
+    ) -> Result<Option<(SlotSnapshot, SlotStatus)>, LockTimeout> {
+        let slot = self.get_slot(index);
+        let key = BlockKey(slot.key.load(Relaxed));
+        let block = self.lock_block(key)?;
+        if block.get_index() != index || !slot.has_flag(VALID | FAILED) {
+            return Ok(None);
+        }
+        let status = match slot.has_flag(WRITTEN) {
+            true => SlotStatus::Written(slot.get_pin()),
+            false => SlotStatus::Clean,
+        };
+        Ok(Some((block.take_snapshot(key, slot), status)))
+    }
+
+    /// Copies a written slot's page. Returns `None` if the slot has changed.
+    pub fn copy_slot(
+        &self,
+        snapshot: SlotSnapshot,
+        page: &mut Page,
+    ) -> Result<Option<io::Result<()>>, LockTimeout> {
+        let locked = self.lock_unchanged(snapshot)?;
+        Ok(locked.map(|(block, slot)| block.load_page(slot, page)))
+    }
+
+    /// Frees the slot unless it has changed. `on_eviction` runs before any process can miss.
+    pub fn evict_slot(
+        &self,
+        snapshot: SlotSnapshot,
+        on_eviction: impl FnOnce(),
+    ) -> Result<bool, LockTimeout> {
+        let Some((block, _)) = self.lock_unchanged(snapshot)? else {
+            return Ok(false);
+        };
+        on_eviction();
+        block.remove_slot();
+        Ok(true)
+    }
+
+    /// Wakes the processes that wait for a free slot, and allows the next `Reclaim` message.
+    pub fn announce_free_slots(&self) {
+        let header = self.get_header();
+        header.is_reclaim_requested.store(0, SeqCst);
+        header.reclaim_count.fetch_add(1, SeqCst);
+        wake_waiters(&header.reclaim_count);
+    }
+
+    /// Starts a new epoch, and returns the one that ended.
+    pub fn advance_epoch(&self) -> u32 {
+        self.get_header().epoch.fetch_add(1, SeqCst)
+    }
+}

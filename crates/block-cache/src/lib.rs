@@ -1,0 +1,39 @@
+//! One compute's relation and SLRU files, shared between PostgreSQL's processes and the host.
+//!
+//! The files exist only in a table in shared memory. Their blocks live in the fixed-size slots of
+//! one cache file, found through a hash table in the same memory. PostgreSQL's processes use
+//! [`Backend`]; the host fills and evicts slots through the methods of [`BlockCache`].
+//!
+//! **Invariant:** a block below its file's size is in a slot, or the host can produce its last
+//! written version, apart from hint bits. Every block that comes into existence is a write.
+//!
+//! The host does not trust the shared memory: it checks every index, bounds every list traversal
+//! and never waits for a lock without a timeout.
+
+mod backend;
+mod files;
+mod host;
+mod lock;
+mod memory;
+mod message;
+mod name;
+mod page;
+mod readahead;
+mod slots;
+
+pub use backend::Backend;
+pub use files::FileHandle;
+pub use host::{SlotSnapshot, SlotStatus};
+pub use lock::LockTimeout;
+pub use memory::{BlockCache, Geometry};
+pub use message::{
+    CACHE_FILE_VARIABLE, MEMORY_VARIABLE, MESSAGE_BYTES_MAX, Priority, SOCKET_VARIABLE, ToHost,
+    ToWorker, create_socket_pair, encode_message,
+};
+pub use name::{Directory, FileName};
+pub use page::{Barrier, Page, Pin};
+pub use readahead::Readahead;
+pub use slots::BlockKey;
+
+#[cfg(test)]
+mod tests;

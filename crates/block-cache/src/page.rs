@@ -1,0 +1,77 @@
+//! What a written page holds that WAL does not, and so how long the compute must keep it.
+
+use crate::FileName;
+use serde::{Deserialize, Serialize};
+use types::{FileId, Fork, PAGE_BYTES};
+
+pub type Page = [u8; PAGE_BYTES];
+
+/// Index builds give their pages an LSN below this value until they log them, at the end.
+const FIRST_LOGGED_LSN: u64 = 1000;
+const FLAGS_OFFSET: usize = 10;
+const SPECIAL_OFFSET: usize = 16;
+const FLAG_ALL_VISIBLE: u16 = 4;
+const SEQUENCE_MAGIC: u16 = 0x1717;
+/// Hash and GiST pages have a larger constant where a B-tree page has its vacuum cycle ID.
+const BTREE_CYCLE_ID_MAX: u16 = 0xFF7F;
+
+/// The transactions that must end before the page service can replace a written page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Barrier {
+    /// Those with a transaction ID. WAL omits their command IDs and speculative tokens.
+    Transactions = 0,
+    /// All of them. Concurrent index builds and VACUUM have no transaction ID.
+    VirtualTransactions = 1,
+}
+
+impl Barrier {
+    pub const ALL: [Self; 2] = [Self::Transactions, Self::VirtualTransactions];
+}
+
+/// How long a written page stays pinned, unless its relation turns out to be unlogged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pin {
+    /// Until the barrier has passed for `epoch`, and the page service has ingested the log.
+    Until { barrier: Barrier, epoch: u32 },
+    /// The page service never has this version.
+    Permanent,
+}
+
+impl Pin {
+    /// The pin of a page that the page service can replace at once.
+    pub const NONE: Self = Self::Until {
+        barrier: Barrier::Transactions,
+        epoch: 0,
+    };
+
+    pub(crate) fn for_write(name: FileName, page: &Page, epoch: u32) -> Self {
+        let is_logged_fork = matches!(name.file, FileId::Relation(_, Fork::Main));
+        let special_bytes = PAGE_BYTES.saturating_sub(read_u16(page, SPECIAL_OFFSET).into());
+        let is_sequence = special_bytes == 8 && read_u16(page, PAGE_BYTES - 8) == SEQUENCE_MAGIC;
+        if !is_logged_fork || name.backend.is_some() || is_sequence {
+            return Self::Permanent;
+        }
+        let has_cycle_id = special_bytes == 16
+            && (1..=BTREE_CYCLE_ID_MAX).contains(&read_u16(page, PAGE_BYTES - 2));
+        let barrier = match has_cycle_id || get_lsn(page) < FIRST_LOGGED_LSN {
+            true => Barrier::VirtualTransactions,
+            false => Barrier::Transactions,
+        };
+        Self::Until { barrier, epoch }
+    }
+}
+
+fn read_u16(page: &Page, offset: usize) -> u16 {
+    u16::from_le_bytes([page[offset], page[offset + 1]])
+}
+
+pub(crate) fn get_lsn(page: &Page) -> u64 {
+    let (halves, _) = page.as_chunks();
+    u64::from(u32::from_le_bytes(halves[0])) << 32 | u64::from(u32::from_le_bytes(halves[1]))
+}
+
+/// Returns a value that changes with every logged change: the page's LSN, and the all-visible
+/// flag, which PostgreSQL sets without advancing the LSN.
+pub(crate) fn get_logged_version(page: &Page) -> u64 {
+    get_lsn(page) << 1 | u64::from(read_u16(page, FLAGS_OFFSET) & FLAG_ALL_VISIBLE != 0)
+}

@@ -1,0 +1,224 @@
+//! The hash table from block to slot, slot allocation, and the slots' contents.
+
+use crate::{
+    Barrier, BlockCache, FileHandle, LockTimeout, Page, Pin,
+    lock::{LockGuard, wake_waiters},
+    memory::{Bucket, NO_INDEX, Slot, hash_to_index},
+    name::BLOCK_BITS,
+    page::get_logged_version,
+};
+use std::{io, os::unix::fs::FileExt, sync::atomic::AtomicU32, sync::atomic::Ordering::*};
+use types::PAGE_BYTES;
+
+/// A slot's state. A free slot has no flag, and any other has exactly one of these four.
+pub(crate) const REQUESTED: u32 = 1 << 0;
+pub(crate) const FETCHING: u32 = 1 << 1;
+pub(crate) const FAILED: u32 = 1 << 2;
+pub(crate) const VALID: u32 = 1 << 3;
+/// PostgreSQL wrote the page since the host supplied it.
+pub(crate) const WRITTEN: u32 = 1 << 4;
+pub(crate) const REFERENCED: u32 = 1 << 5;
+pub(crate) const HAS_WAITER: u32 = 1 << 6;
+/// The page is all zeros, and is not stored. Extending a relation therefore costs no I/O.
+const ZEROS: u32 = 1 << 7;
+const PIN_VIRTUAL: u32 = 1 << 8;
+const PIN_PERMANENT: u32 = 1 << 9;
+
+/// This many consecutive blocks get adjacent buckets, so that a scan touches little memory.
+const CLUSTER_BLOCK_COUNT: u64 = 64;
+const RESERVE_SLOTS_MAX: u32 = 16_384;
+
+/// A block of a segment file. Keys order by file, then block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct BlockKey(pub(crate) u64);
+
+impl BlockKey {
+    pub const BLOCK_COUNT_MAX: u32 = 1 << BLOCK_BITS;
+
+    pub fn new(file: FileHandle, block: u32) -> Self {
+        assert!(block >> BLOCK_BITS == 0, "block {block} exceeds a segment");
+        Self(file.0 << BLOCK_BITS | u64::from(block))
+    }
+
+    pub fn get_file(self) -> FileHandle {
+        FileHandle(self.0 >> BLOCK_BITS)
+    }
+
+    pub fn get_block(self) -> u32 {
+        self.0 as u32 % Self::BLOCK_COUNT_MAX
+    }
+}
+
+impl Slot {
+    pub fn has_flag(&self, flags: u32) -> bool {
+        self.flags.load(Relaxed) & flags != 0
+    }
+
+    pub fn get_pin(&self) -> Pin {
+        let barrier = match self.has_flag(PIN_VIRTUAL) {
+            true => Barrier::VirtualTransactions,
+            false => Barrier::Transactions,
+        };
+        let epoch = self.epoch.load(Relaxed);
+        match self.has_flag(PIN_PERMANENT) {
+            true => Pin::Permanent,
+            false => Pin::Until { barrier, epoch },
+        }
+    }
+
+    /// Replaces the flags, which invalidates snapshots of the slot, and wakes its waiters.
+    pub fn change_state(&self, flags: u32) {
+        self.sequence.fetch_add(1, SeqCst);
+        if self.flags.swap(flags, Relaxed) & HAS_WAITER != 0 {
+            wake_waiters(&self.sequence);
+        }
+    }
+}
+
+/// Exclusive access to one block: to its slot if it has one, else to its absence.
+pub(crate) struct LockedBlock<'a> {
+    cache: &'a BlockCache,
+    key: BlockKey,
+    /// Points to the block's slot, or ends the chain.
+    link: &'a AtomicU32,
+    _guard: LockGuard<'a>,
+}
+
+impl<'a> LockedBlock<'a> {
+    pub fn get_index(&self) -> u32 {
+        self.link.load(Relaxed)
+    }
+
+    pub fn get_slot(&self) -> Option<&'a Slot> {
+        (self.get_index() != NO_INDEX).then(|| self.cache.get_slot(self.get_index()))
+    }
+
+    fn get_file_slot_count(&self) -> &AtomicU32 {
+        let file_index = self.key.get_file().get_index();
+        &self.cache.get_file_entry(file_index).slot_count
+    }
+
+    /// Gives an absent block a slot in state `REQUESTED`, if more than `reserve` slots are free.
+    pub fn insert_slot(&self, reserve: u32) -> Option<&'a Slot> {
+        let index = self.cache.allocate_slot(reserve)?;
+        let slot = self.cache.get_slot(index);
+        slot.key.store(self.key.0, Relaxed);
+        slot.next.store(NO_INDEX, Relaxed);
+        slot.change_state(REQUESTED);
+        self.link.store(index, Relaxed);
+        self.get_file_slot_count().fetch_add(1, SeqCst);
+        Some(slot)
+    }
+
+    pub fn remove_slot(self) {
+        if let Some(slot) = self.get_slot() {
+            let index = self.link.swap(slot.next.load(Relaxed), Relaxed);
+            slot.change_state(0);
+            self.get_file_slot_count().fetch_sub(1, SeqCst);
+            self.cache.free_slot(index);
+        }
+    }
+
+    fn get_offset(&self) -> u64 {
+        u64::from(self.get_index() - 1) * PAGE_BYTES as u64
+    }
+
+    /// Reads a `VALID` slot. The cache file is never synced, so the kernel may lose a write
+    /// without reporting it; the checksum turns that into an error.
+    pub fn load_page(&self, slot: &Slot, page: &mut Page) -> io::Result<()> {
+        if slot.has_flag(ZEROS) {
+            page.fill(0);
+            return Ok(());
+        }
+        (self.cache.cache_file).read_exact_at(page, self.get_offset())?;
+        match crc32c::crc32c(page) == slot.checksum.load(Relaxed) {
+            true => Ok(()),
+            false => Err(io::Error::other("checksum mismatch in the cache file")),
+        }
+    }
+
+    /// Makes the slot `VALID`, with `flags` added. On error the slot's state is unchanged.
+    pub fn store_page(&self, slot: &Slot, page: &Page, pin: Pin, flags: u32) -> io::Result<()> {
+        let is_zeros = *page == [0; PAGE_BYTES];
+        if !is_zeros {
+            (self.cache.cache_file).write_all_at(page, self.get_offset())?;
+            slot.checksum.store(crc32c::crc32c(page), Relaxed);
+        }
+        let (pin_flag, epoch) = match pin {
+            Pin::Permanent => (PIN_PERMANENT, 0),
+            Pin::Until { barrier, epoch } => (barrier as u32 * PIN_VIRTUAL, epoch),
+        };
+        slot.epoch.store(epoch, Relaxed);
+        slot.logged_version.store(get_logged_version(page), Relaxed);
+        slot.change_state(VALID | REFERENCED | (u32::from(is_zeros) * ZEROS) | pin_flag | flags);
+        Ok(())
+    }
+}
+
+impl BlockCache {
+    fn get_bucket(&self, key: BlockKey) -> &Bucket {
+        let buckets = self.get_buckets();
+        let first_index = hash_to_index(key.0 / CLUSTER_BLOCK_COUNT, buckets.len());
+        &buckets[(first_index + (key.0 % CLUSTER_BLOCK_COUNT) as usize) % buckets.len()]
+    }
+
+    pub(crate) fn lock_block(&self, key: BlockKey) -> Result<LockedBlock<'_>, LockTimeout> {
+        let bucket = self.get_bucket(key);
+        let guard = bucket.lock.acquire()?;
+        let mut link = &bucket.head;
+        for _ in 0..=self.get_slot_count() {
+            let index = link.load(Relaxed);
+            if index == NO_INDEX || self.get_slot(index).key.load(Relaxed) == key.0 {
+                return Ok(LockedBlock {
+                    cache: self,
+                    key,
+                    link,
+                    _guard: guard,
+                });
+            }
+            link = &self.get_slot(index).next;
+        }
+        panic!("the slot table has a cycle");
+    }
+
+    pub fn get_free_slot_count(&self) -> u32 {
+        let used_slot_count = self.get_header().used_slot_count.load(SeqCst);
+        self.get_slot_count().saturating_sub(used_slot_count)
+    }
+
+    /// The host starts to evict when fewer slots than this are free.
+    pub fn get_reserve_slot_count(&self) -> u32 {
+        (self.get_slot_count() / 8).min(RESERVE_SLOTS_MAX)
+    }
+
+    fn allocate_slot(&self, reserve: u32) -> Option<u32> {
+        let header = self.get_header();
+        let has_room = |used: u32| (used + reserve < self.get_slot_count()).then_some(used + 1);
+        (header.used_slot_count.fetch_update(SeqCst, SeqCst, has_room)).ok()?;
+        // A slot is freed before `used_slot_count` falls, so one of the two sources has a slot.
+        let pop = |head: u64| {
+            let next = self.get_slot(head as u32).next.load(SeqCst);
+            (head as u32 != NO_INDEX).then(|| replace_head(head, next))
+        };
+        let grow = |last: u32| (last < self.get_slot_count()).then_some(last + 1);
+        let index = (0..RESERVE_SLOTS_MAX).find_map(|_| {
+            let popped = header.free_slot_head.fetch_update(SeqCst, SeqCst, pop);
+            let grown = || header.last_slot_index.fetch_update(SeqCst, SeqCst, grow);
+            (popped.ok().map(|head| head as u32)).or_else(|| grown().ok().map(|last| last + 1))
+        });
+        Some(index.expect("used_slot_count must match the free list"))
+    }
+
+    fn free_slot(&self, index: u32) {
+        let header = self.get_header();
+        header.free_slot_head.update(SeqCst, SeqCst, |head| {
+            self.get_slot(index).next.store(head as u32, SeqCst);
+            replace_head(head, index)
+        });
+        header.used_slot_count.fetch_sub(1, SeqCst);
+    }
+}
+
+fn replace_head(head: u64, index: u32) -> u64 {
+    (head >> 32).wrapping_add(1) << 32 | u64::from(index)
+}

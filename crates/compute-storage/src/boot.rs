@@ -1,0 +1,151 @@
+//! Prepares a compute's data directory and block cache.
+
+use crate::{
+    ComputeStorage, HostState, Prepared,
+    compute::Compute,
+    fetch::create_fetch_permits,
+    overlay::Overlay,
+    page_client::PageClient,
+    saved_state::SavedState,
+    warmup,
+};
+use anyhow::{Context, ensure};
+use block_cache::{
+    BlockCache, CACHE_FILE_VARIABLE, FileName, Geometry, MEMORY_VARIABLE, SOCKET_VARIABLE,
+};
+use pg_boot::{BootCheckpoint, DataDirectory, Owner};
+use rpc::page::BootState;
+use std::{collections::HashMap, os::fd::OwnedFd, path::PathBuf, sync::Arc};
+use tokio::io::unix::AsyncFd;
+use types::{BlockRange, ComputeSpec, Fork, Lsn, PAGE_BYTES, Timestamp};
+
+/// Twice the saved state that is loaded at start.
+const DISK_BUDGET_BYTES_MIN: u64 = 8 << 20;
+
+pub fn check_disk_budget(byte_count: u64) -> anyhow::Result<()> {
+    ensure!(
+        byte_count >= DISK_BUDGET_BYTES_MIN,
+        "the disk budget of {byte_count} bytes is below the minimum of {DISK_BUDGET_BYTES_MIN}"
+    );
+    Ok(())
+}
+
+pub struct BootRequest {
+    pub host: Arc<HostState>,
+    pub spec: ComputeSpec,
+    pub end_lsn: Lsn,
+    pub data_directory: PathBuf,
+    pub owner: Option<Owner>,
+}
+
+type Descriptors = Vec<(&'static str, OwnedFd)>;
+
+impl BootRequest {
+    pub async fn prepare_compute(self) -> anyhow::Result<Prepared> {
+        let directory = DataDirectory {
+            path: &self.data_directory,
+            owner: self.owner,
+        };
+        let pages = PageClient::new(self.host.client.clone(), self.spec.clone(), self.end_lsn);
+        let create_skeleton = async { tokio::task::block_in_place(|| directory.create_skeleton()) };
+        let (state, created) = tokio::join!(biased; pages.get_boot_state(), create_skeleton);
+        created?;
+        let state = state.context("cannot get the boot state")?;
+        let mut checkpoint = BootCheckpoint::build(&state, self.end_lsn, Timestamp::now())?;
+        let saved = self.load_saved_state(&state, &checkpoint).await?;
+
+        let counters = checkpoint.control_file.get_checkpoint();
+        let mut files = split_into_segments(pg_boot::list_file_extents(&state, &counters));
+        files.extend(saved.iter().flat_map(SavedState::iter_file_sizes));
+        let (compute, descriptors) = self.create_compute(pages, &files)?;
+        let storage = ComputeStorage { compute };
+        if let Some(saved) = saved {
+            (checkpoint.control_file).set_unlogged_lsn(saved.unlogged_lsn);
+            saved.restore(&storage.compute, &directory).await?;
+        }
+        storage.compute.start_tasks();
+        warmup::prefetch_startup_blocks(&storage.compute, &state, &counters).await;
+        tokio::task::block_in_place(|| {
+            directory.write_databases(&state.databases)?;
+            directory.write_checkpoint(&checkpoint)
+        })?;
+        Ok(Prepared {
+            storage,
+            checkpoint_wal: checkpoint.wal,
+            descriptors,
+        })
+    }
+
+    /// State exists only where this branch's own log ends with the checkpoint of a clean stop.
+    async fn load_saved_state(
+        &self,
+        state: &BootState,
+        checkpoint: &BootCheckpoint,
+    ) -> anyhow::Result<Option<SavedState>> {
+        let log = &self.spec.branch.log;
+        if self.end_lsn == log.start.lsn || !checkpoint.follows_checkpoint {
+            return Ok(None);
+        }
+        let mut forks = state.databases.iter().flat_map(|files| &files.forks);
+        let is_irreplaceable = forks.any(|size| size.fork == Fork::Init);
+        (self.host.saved_store)
+            .load_state(log.key, state.last_record_lsn, is_irreplaceable)
+            .await
+    }
+
+    fn create_compute(
+        &self,
+        pages: PageClient,
+        files: &HashMap<FileName, u32>,
+    ) -> anyhow::Result<(Arc<Compute>, Descriptors)> {
+        let options = &self.host.options;
+        let budget = (self.spec.settings.disk_budget_bytes).unwrap_or(options.disk_budget.as_u64());
+        let slot_count = budget.max(DISK_BUDGET_BYTES_MIN) / PAGE_BYTES as u64;
+        // The file has no name, so the kernel frees it even if this process is killed.
+        let cache_file = tempfile::tempfile_in(&self.host.cache_directory)
+            .context("cannot create the cache file")?;
+        let geometry = Geometry::new(slot_count, files.len());
+        let (cache, memory) = BlockCache::create(geometry, cache_file.try_clone()?)?;
+        cache.set_settled_lsn(self.end_lsn);
+        cache.set_temporary_bytes_max(options.temporary_file_budget.as_u64());
+        for (name, block_count) in files {
+            let file = cache.add_file(*name, *block_count).ok().flatten();
+            file.with_context(|| format!("{} files exceed the file table", files.len()))?;
+        }
+        let (host_socket, postgres_socket) = block_cache::create_socket_pair()?;
+        let compute = Compute {
+            host: self.host.clone(),
+            data_directory: self.data_directory.clone(),
+            cache,
+            socket: AsyncFd::new(host_socket)?,
+            overlay: Overlay::new(pages.key, self.end_lsn, self.host.objects.clone()),
+            pages,
+            barriers: Default::default(),
+            reclaim_request: Default::default(),
+            spill_notice: Default::default(),
+            fetch_permits: create_fetch_permits(),
+            cancellation: Default::default(),
+            tasks: Default::default(),
+        };
+        let descriptors = vec![
+            (MEMORY_VARIABLE, memory),
+            (CACHE_FILE_VARIABLE, cache_file.into()),
+            (SOCKET_VARIABLE, postgres_socket),
+        ];
+        Ok((Arc::new(compute), descriptors))
+    }
+}
+
+/// Returns each segment's block count. An empty fork has one empty segment.
+fn split_into_segments(extents: Vec<BlockRange>) -> HashMap<FileName, u32> {
+    let mut files = HashMap::with_capacity(extents.len());
+    for extent in extents {
+        let segment_block_count = FileName::get_segment_block_count(extent.file);
+        for offset in (0..extent.block_count.max(1)).step_by(segment_block_count as usize) {
+            let (name, _) = FileName::locate_block(extent.file, extent.first_block + offset);
+            let block_count = files.entry(name).or_default();
+            *block_count = (extent.block_count - offset).clamp(*block_count, segment_block_count);
+        }
+    }
+    files
+}

@@ -1,0 +1,139 @@
+//! The state and the tasks that serve one compute.
+
+use crate::{
+    HostState, barrier::Barriers, eviction, fetch::FetchQueue, overlay::Overlay,
+    page_client::PageClient,
+};
+use block_cache::{
+    BlockCache, FileName, LockTimeout, MESSAGE_BYTES_MAX, ToHost, ToWorker, encode_message,
+};
+use rustix::net::{RecvFlags, SendFlags};
+use std::{io, os::fd::OwnedFd, path::PathBuf, sync::Arc, time::Duration};
+use tokio::{
+    io::{Interest, unix::AsyncFd},
+    sync::{Notify, Semaphore},
+};
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+use types::{FileId, Fork};
+
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(5);
+
+pub struct Compute {
+    pub host: Arc<HostState>,
+    pub data_directory: PathBuf,
+    pub cache: BlockCache,
+    pub socket: AsyncFd<OwnedFd>,
+    pub pages: PageClient,
+    pub overlay: Overlay,
+    pub barriers: Barriers,
+    pub reclaim_request: Notify,
+    pub spill_notice: Notify,
+    /// Indexed by `Priority`, so that a waiting process never queues behind readahead.
+    pub fetch_permits: [Semaphore; 2],
+    pub cancellation: CancellationToken,
+    pub tasks: TaskTracker,
+}
+
+/// Repeats a cache operation until it gets its locks. A paused compute blocks no thread for long.
+pub async fn retry_on_timeout<T>(mut operation: impl FnMut() -> Result<T, LockTimeout>) -> T {
+    loop {
+        match operation() {
+            Ok(value) => return value,
+            Err(LockTimeout) => tokio::time::sleep(LOCK_RETRY_DELAY).await,
+        }
+    }
+}
+
+impl Compute {
+    /// Runs `task` until it ends or the compute stops.
+    pub fn spawn_task<F>(self: &Arc<Self>, task: impl FnOnce(Arc<Self>) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let cancellation = self.cancellation.clone();
+        let task = cancellation.run_until_cancelled_owned(task(self.clone()));
+        self.tasks.spawn_on(task, &self.host.handle);
+    }
+
+    pub fn start_tasks(self: &Arc<Self>) {
+        self.spawn_task(|compute| async move {
+            if let Err(error) = compute.dispatch_messages().await {
+                tracing::debug!(branch = %compute.pages.key, %error, "the page socket closed");
+            }
+            compute.close_socket();
+        });
+        self.spawn_task(|compute| async move { compute.pages.monitor_ingest().await });
+        self.spawn_task(eviction::run_eviction);
+        self.spawn_task(eviction::run_spill_expiry);
+        for barrier in block_cache::Barrier::ALL {
+            self.spawn_task(|compute| crate::barrier::run_barrier(compute, barrier));
+        }
+    }
+
+    /// Makes the barrier worker and every process that waits for the host exit, as in a crash.
+    pub fn close_socket(&self) {
+        let _ = rustix::net::shutdown(&self.socket, rustix::net::Shutdown::Both);
+    }
+
+    pub async fn stop_tasks(&self) {
+        self.cancellation.cancel();
+        self.tasks.close();
+        self.tasks.wait().await;
+    }
+
+    pub fn stop_and_release(self: Arc<Self>) {
+        self.host.handle.clone().spawn(async move {
+            self.stop_tasks().await;
+            // Closing a large cache file takes long.
+            tokio::task::spawn_blocking(move || drop(self));
+        });
+    }
+
+    async fn dispatch_messages(self: &Arc<Self>) -> io::Result<()> {
+        let mut queue = FetchQueue::new(self);
+        loop {
+            let mut readiness = self.socket.readable().await?;
+            while let Ok(message) = readiness.try_io(|socket| receive_message(socket.get_ref())) {
+                match message? {
+                    ToHost::Fetch {
+                        file,
+                        blocks,
+                        priority,
+                    } => queue.add_request(file, blocks, priority).await,
+                    ToHost::Reclaim => self.reclaim_request.notify_one(),
+                    ToHost::BarrierPassed {
+                        barrier,
+                        start_lsn,
+                        end_lsn,
+                    } => self.barriers.record_reply(barrier, start_lsn, end_lsn),
+                }
+                tokio::task::coop::consume_budget().await;
+            }
+            queue.flush_prefetches();
+        }
+    }
+
+    pub async fn send_to_worker(&self, message: ToWorker) -> io::Result<()> {
+        let mut buffer = [0; MESSAGE_BYTES_MAX];
+        let bytes = encode_message(&message, &mut buffer);
+        let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
+        let send = |socket: &OwnedFd| Ok(rustix::net::send(socket, bytes, flags)?);
+        self.socket.async_io(Interest::WRITABLE, send).await.map(drop)
+    }
+
+    /// Whether the file belongs to a relation with an init fork. PostgreSQL creates that fork last,
+    /// so the answer for a new relation is reliable only once a barrier has passed.
+    pub fn is_unlogged(&self, name: FileName) -> Result<bool, LockTimeout> {
+        let (FileId::Relation(relation, _), None) = (name.file, name.backend) else {
+            return Ok(false);
+        };
+        let (init_fork, _) = FileName::locate_block(FileId::Relation(relation, Fork::Init), 0);
+        Ok(self.cache.find_file(init_fork)?.is_some())
+    }
+}
+
+fn receive_message(socket: &OwnedFd) -> io::Result<ToHost> {
+    let mut buffer = [0; MESSAGE_BYTES_MAX];
+    let (length, _) = rustix::net::recv(socket, &mut buffer, RecvFlags::DONTWAIT)?;
+    postcard::from_bytes(&buffer[..length]).map_err(io::Error::other)
+}

@@ -1,0 +1,206 @@
+//! Fills the slots that PostgreSQL has requested.
+
+use crate::{
+    compute::{Compute, retry_on_timeout},
+    overlay::OverlayBlock,
+};
+use block_cache::{BlockKey, FileHandle, FileName, Pin, Priority, SlotSnapshot};
+use bytes::Bytes;
+use futures::future::{join, join_all};
+use std::{ops::Range, sync::Arc, time::Instant};
+use tokio::sync::Semaphore;
+use types::{FileId, Fork, PAGE_BYTES};
+
+const BATCH_BLOCK_COUNT_MAX: usize = 128;
+/// Scattered blocks take longer than adjacent ones, and the first is needed soon.
+const BATCH_REQUEST_COUNT_MAX: usize = 16;
+const CONCURRENT_DEMAND_BATCHES_MAX: usize = 512;
+const CONCURRENT_PREFETCH_BATCHES_MAX: usize = 64;
+
+static ZERO_PAGE: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
+
+pub fn create_fetch_permits() -> [Semaphore; 2] {
+    [CONCURRENT_DEMAND_BATCHES_MAX, CONCURRENT_PREFETCH_BATCHES_MAX].map(Semaphore::new)
+}
+
+/// Groups the prefetches that arrive together into batches.
+pub struct FetchQueue<'a> {
+    compute: &'a Arc<Compute>,
+    prefetches: Vec<Claim>,
+    request_count: usize,
+}
+
+impl<'a> FetchQueue<'a> {
+    pub fn new(compute: &'a Arc<Compute>) -> Self {
+        Self {
+            compute,
+            prefetches: Vec::new(),
+            request_count: 0,
+        }
+    }
+
+    pub async fn add_request(&mut self, file: FileHandle, blocks: Range<u32>, priority: Priority) {
+        if priority == Priority::Demand {
+            let claims = self.compute.claim_blocks(file, blocks, false).await;
+            return self.compute.start_fetch(claims, priority);
+        }
+        for claim in self.compute.claim_blocks(file, blocks, false).await {
+            self.prefetches.push(claim);
+            if self.prefetches.len() == BATCH_BLOCK_COUNT_MAX {
+                self.flush_prefetches();
+            }
+        }
+        self.request_count += 1;
+        if self.request_count == BATCH_REQUEST_COUNT_MAX {
+            self.flush_prefetches();
+        }
+    }
+
+    pub fn flush_prefetches(&mut self) {
+        self.request_count = 0;
+        let claims = std::mem::take(&mut self.prefetches);
+        self.compute.start_fetch(claims, Priority::Prefetch);
+    }
+}
+
+/// A slot that this host must fill or fail.
+pub struct Claim {
+    pub slot: SlotSnapshot,
+    source: Source,
+}
+
+#[derive(Clone)]
+enum Source {
+    PageService(FileId, u32),
+    Overlay(OverlayBlock),
+    Zeros,
+    /// The file was removed, or is a temporary relation without this block.
+    Missing,
+}
+
+/// Returns where a file's blocks come from when the overlay does not have them.
+fn choose_source(name: FileName, is_unlogged: bool, block: u32) -> Source {
+    let block = name.get_first_block().wrapping_add(block);
+    match name.file {
+        _ if name.backend.is_some() => Source::Missing,
+        FileId::Relation(_, Fork::FreeSpaceMap) => Source::Zeros,
+        FileId::Relation(_, Fork::VisibilityMap) if is_unlogged => Source::Zeros,
+        FileId::Relation(relation, Fork::Main) if is_unlogged => {
+            Source::PageService(FileId::Relation(relation, Fork::Init), block)
+        }
+        file => Source::PageService(file, block),
+    }
+}
+
+impl Compute {
+    /// Claims those of `blocks` that are requested and, with `is_speculative`, those that are absent.
+    pub async fn claim_blocks(
+        &self,
+        file: FileHandle,
+        blocks: Range<u32>,
+        is_speculative: bool,
+    ) -> Vec<Claim> {
+        let mut described_file = None;
+        if let Some(name) = self.cache.get_file_name(file) {
+            described_file = Some((name, retry_on_timeout(|| self.is_unlogged(name)).await));
+        }
+        let mut claims = Vec::new();
+        for block in blocks.start..blocks.end.min(BlockKey::BLOCK_COUNT_MAX) {
+            let key = BlockKey::new(file, block);
+            let claim = retry_on_timeout(|| self.cache.claim_block(key, is_speculative));
+            let Some(slot) = claim.await else { continue };
+            // The order is claim, overlay, read LSN: eviction changes them in the opposite order.
+            let source = match (self.overlay.find_block(key), described_file) {
+                (Some(stored), _) => Source::Overlay(stored),
+                (None, Some((name, is_unlogged))) => choose_source(name, is_unlogged, block),
+                (None, None) => Source::Missing,
+            };
+            claims.push(Claim { slot, source });
+        }
+        if !claims.is_empty() {
+            tracing::trace!(file = ?described_file, ?blocks, is_speculative, "fetching blocks");
+        }
+        claims
+    }
+
+    pub fn start_fetch(self: &Arc<Self>, claims: Vec<Claim>, priority: Priority) {
+        if claims.is_empty() {
+            return;
+        }
+        self.spawn_task(|compute| async move {
+            let _permit = compute.fetch_permits[priority as usize].acquire().await;
+            let start = Instant::now();
+            compute.fetch_batch(claims).await;
+            if priority == Priority::Demand {
+                metrics::histogram!("bunting_compute_page_miss_seconds").record(start.elapsed());
+            }
+        });
+    }
+
+    async fn fetch_batch(&self, claims: Vec<Claim>) {
+        let (mut remote_slots, mut remote_blocks, mut stored) = (vec![], vec![], vec![]);
+        for Claim { slot, source } in claims {
+            match source {
+                Source::PageService(file, block) => {
+                    remote_slots.push(slot);
+                    remote_blocks.push((file, block));
+                }
+                Source::Overlay(block) => stored.push((slot, block)),
+                Source::Zeros => self.fill_slot(slot, &ZERO_PAGE, Pin::NONE).await,
+                Source::Missing => retry_on_timeout(|| self.cache.fail_slot(slot)).await,
+            }
+        }
+        let runs = stored.chunk_by(|(_, first), (_, second)| first.precedes(second));
+        let overlay_fetches = join_all(runs.map(|run| self.fetch_from_overlay(run)));
+        let remote_fetch = self.fetch_from_page_service(&remote_slots, &remote_blocks);
+        join(overlay_fetches, remote_fetch).await;
+    }
+
+    async fn fetch_from_page_service(&self, slots: &[SlotSnapshot], blocks: &[(FileId, u32)]) {
+        if blocks.is_empty() {
+            return;
+        }
+        metrics::counter!("bunting_compute_pages_fetched_total").increment(blocks.len() as u64);
+        match self.pages.read_pages(blocks).await {
+            Ok(pages) => {
+                for (slot, page) in slots.iter().zip(pages) {
+                    self.fill_slot(*slot, &page, Pin::NONE).await;
+                }
+            }
+            Err(error) => self.fail_slots(slots.iter().copied(), error.into()).await,
+        }
+    }
+
+    async fn fetch_from_overlay(&self, run: &[(SlotSnapshot, OverlayBlock)]) {
+        let slots = run.iter().map(|(slot, _)| *slot);
+        let blocks: Vec<_> = run.iter().map(|(_, block)| block).collect();
+        let is_recomputable = slots.clone().all(|slot| {
+            let file = self.cache.get_file_name(slot.key.get_file()).map(|name| name.file);
+            matches!(file, Some(FileId::Relation(_, Fork::FreeSpaceMap)))
+        });
+        let bytes = match self.overlay.read_blocks(&blocks, is_recomputable).await {
+            Ok(bytes) => bytes,
+            Err(_) if is_recomputable => Bytes::from(ZERO_PAGE.repeat(run.len())),
+            Err(error) => return self.fail_slots(slots, error).await,
+        };
+        for ((slot, block), page) in run.iter().zip(bytes.chunks(PAGE_BYTES)) {
+            self.fill_slot(*slot, page, block.pin).await;
+        }
+    }
+
+    async fn fill_slot(&self, slot: SlotSnapshot, page: &[u8], pin: Pin) {
+        let page = page.try_into().expect("sources return whole pages");
+        if let Err(error) = retry_on_timeout(|| self.cache.fill_slot(slot, page, pin)).await {
+            let error = anyhow::Error::new(error).context("cannot write the cache file");
+            self.fail_slots([slot].into_iter(), error).await;
+        }
+    }
+
+    async fn fail_slots(&self, slots: impl Iterator<Item = SlotSnapshot>, error: anyhow::Error) {
+        metrics::counter!("bunting_compute_page_fetch_failures_total").increment(1);
+        tracing::error!(branch = %self.pages.key, "cannot fetch blocks: {error:#}");
+        for slot in slots {
+            retry_on_timeout(|| self.cache.fail_slot(slot)).await;
+        }
+    }
+}

@@ -1,0 +1,314 @@
+//! Calls to a branch's page nodes, repeated through restarts, takeovers and shard splits.
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use rpc::{
+    ErrorKind,
+    page::{BootState, GetBootState, GetPages, OpenBranch, WaitForIngest},
+};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, sleep, timeout},
+};
+use types::{BlockRange, BranchKey, ComputeSpec, FileId, Lsn, PAGE_BYTES, ShardId};
+
+/// A cold read may wait for a slow object store. A new shard assignment ends a call sooner.
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+const FAILURE_REPORT_INTERVAL: Duration = Duration::from_millis(500);
+const RETRY_DELAY_MIN: Duration = Duration::from_millis(5);
+const RETRY_DELAY_MAX: Duration = Duration::from_millis(200);
+/// For errors that a retry is unlikely to cure.
+const ATTEMPT_COUNT_MAX: u32 = 3;
+const BOOT_RETRY_TIMEOUT: Duration = Duration::from_secs(1);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const STATUS_INTERVAL_MIN: Duration = Duration::from_millis(100);
+/// Keeps the branch open on its page nodes.
+const STATUS_INTERVAL_MAX: Duration = Duration::from_secs(10);
+/// A rate-limited compute may read this far ahead of its rate.
+const READ_BURST: Duration = Duration::from_secs(1);
+
+pub struct PageClient {
+    pub key: BranchKey,
+    client: rpc::Client,
+    spec: watch::Sender<Arc<ComputeSpec>>,
+    /// Every block that is in neither the cache nor the overlay is unchanged since this position,
+    /// and stays so at any later one. It never decreases.
+    read_lsn: AtomicU64,
+    get_committed_lsn: OnceLock<Arc<dyn Fn() -> Lsn + Send + Sync>>,
+    ingested_lsn: Mutex<Option<Lsn>>,
+    status_request: Notify,
+    failure: Notify,
+    /// When the reads so far are paid for, at the tenant's rate limit.
+    reads_paid_at: Mutex<Instant>,
+}
+
+fn list_shards(spec: &ComputeSpec) -> impl Iterator<Item = ShardId> {
+    let count = spec.branch.page_shards.len() as u8;
+    (0..count).map(move |index| ShardId { index, count })
+}
+
+fn get_address(spec: &ComputeSpec, shard: ShardId) -> &str {
+    &spec.branch.page_shards[usize::from(shard.index)].node.address
+}
+
+fn is_transient(kind: ErrorKind) -> bool {
+    use ErrorKind::*;
+    matches!(kind, Unavailable | NotOpen | Superseded | BelowHorizon | LimitExceeded)
+}
+
+impl PageClient {
+    pub fn new(client: rpc::Client, spec: ComputeSpec, boot_lsn: Lsn) -> Self {
+        Self {
+            key: spec.branch.log.key,
+            client,
+            spec: watch::Sender::new(Arc::new(spec)),
+            read_lsn: AtomicU64::new(boot_lsn.0),
+            get_committed_lsn: OnceLock::new(),
+            ingested_lsn: Mutex::new(None),
+            status_request: Notify::new(),
+            failure: Notify::new(),
+            reads_paid_at: Mutex::new(Instant::now()),
+        }
+    }
+
+    pub fn update_spec(&self, spec: &ComputeSpec) {
+        self.spec.send_if_modified(|current| {
+            let has_moved = spec.branch.page_shards != current.branch.page_shards;
+            let is_current = spec.branch.catalog_version >= current.branch.catalog_version;
+            if is_current {
+                *current = Arc::new(spec.clone());
+            }
+            is_current && has_moved
+        });
+    }
+
+    pub fn track_committed_lsn(&self, get_committed_lsn: Arc<dyn Fn() -> Lsn + Send + Sync>) {
+        self.get_committed_lsn.get_or_init(|| get_committed_lsn);
+    }
+
+    pub fn advance_read_lsn(&self, lsn: Lsn) {
+        self.read_lsn.fetch_max(lsn.0, SeqCst);
+    }
+
+    pub async fn wait_for_failure(&self) {
+        self.failure.notified().await;
+    }
+
+    /// Sends `request` once, or twice if the page node must open the branch first.
+    async fn call_shard<R: rpc::Request>(
+        &self,
+        spec: &ComputeSpec,
+        shard: ShardId,
+        request: &R,
+    ) -> rpc::Result<R::Response> {
+        let (client, address) = (&self.client, get_address(spec, shard));
+        match client.call_with_timeout(address, request, CALL_TIMEOUT).await {
+            Err(error) if error.kind == ErrorKind::NotOpen => {
+                let spec = spec.branch.clone();
+                client.call(address, &OpenBranch { spec, shard }).await?;
+                client.call_with_timeout(address, request, CALL_TIMEOUT).await
+            }
+            result => result,
+        }
+    }
+
+    /// Repeats `attempt` until it succeeds or fails for good, and reports a failure while it waits.
+    async fn retry_call<T, F>(&self, attempt: impl Fn(Arc<ComputeSpec>) -> F) -> rpc::Result<T>
+    where
+        F: Future<Output = rpc::Result<T>>,
+    {
+        let attempts = async {
+            let mut assignment = self.spec.subscribe();
+            let (mut delay, mut failure_count) = (RETRY_DELAY_MIN, 0);
+            loop {
+                let spec = assignment.borrow_and_update().clone();
+                let error = tokio::select! {
+                    biased;
+                    result = attempt(spec) => match result {
+                        Ok(value) => return Ok(value),
+                        Err(error) => error,
+                    },
+                    _ = assignment.changed() => continue,
+                };
+                failure_count += u32::from(!is_transient(error.kind));
+                if failure_count == ATTEMPT_COUNT_MAX {
+                    return Err(error);
+                }
+                self.handle_error(&error);
+                let _ = timeout(delay, assignment.changed()).await;
+                delay = (delay * 2).min(RETRY_DELAY_MAX);
+            }
+        };
+        let mut attempts = std::pin::pin!(attempts);
+        loop {
+            match timeout(FAILURE_REPORT_INTERVAL, &mut attempts).await {
+                Ok(result) => return result,
+                Err(_) => self.failure.notify_one(),
+            }
+        }
+    }
+
+    fn handle_error(&self, error: &rpc::Error) {
+        metrics::counter!("bunting_compute_page_request_retries_total").increment(1);
+        tracing::debug!(branch = %self.key, %error, "retrying a page node request");
+        match (error.kind, self.get_committed_lsn.get()) {
+            (ErrorKind::Superseded, _) => self.failure.notify_one(),
+            (ErrorKind::BelowHorizon, Some(get_lsn)) => self.advance_read_lsn(get_lsn()),
+            _ => {}
+        }
+    }
+
+    /// Gives up soon, because the caller can get a newer spec.
+    pub async fn get_boot_state(&self) -> rpc::Result<BootState> {
+        let spec = self.spec.borrow().clone();
+        let shard = (list_shards(&spec).next())
+            .ok_or_else(|| ErrorKind::InvalidRequest.with_message("the spec has no page shard"))?;
+        let request = GetBootState {
+            spec: spec.branch.clone(),
+            lsn: Lsn(self.read_lsn.load(SeqCst)),
+        };
+        let deadline = Instant::now() + BOOT_RETRY_TIMEOUT;
+        loop {
+            match self.call_shard(&spec, shard, &request).await {
+                Err(error) if error.kind == ErrorKind::Unavailable && Instant::now() < deadline => {
+                    sleep(RETRY_DELAY_MAX / 4).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Returns one page for each of `blocks`, in the same order.
+    pub async fn read_pages(&self, blocks: &[(FileId, u32)]) -> rpc::Result<Vec<Bytes>> {
+        self.wait_for_rate_limit(blocks.len()).await;
+        self.retry_call(|spec| async move {
+            let shard_count = spec.branch.page_shards.len() as u8;
+            let mut indexes_by_shard = BTreeMap::<_, Vec<_>>::new();
+            for (index, (file, block)) in blocks.iter().enumerate() {
+                let shard = ShardId::for_block(*file, *block, shard_count);
+                indexes_by_shard.entry(shard).or_default().push(index);
+            }
+            let reads = indexes_by_shard.iter().map(|(shard, indexes)| {
+                let ranges = merge_into_ranges(indexes.iter().map(|index| blocks[*index]));
+                self.read_from_shard(&spec, *shard, ranges)
+            });
+            let mut pages = vec![Bytes::new(); blocks.len()];
+            let responses = try_join_all(reads).await?;
+            for (indexes, mut response) in indexes_by_shard.values().zip(responses) {
+                for index in indexes {
+                    pages[*index] = response.split_to(PAGE_BYTES);
+                }
+            }
+            Ok(pages)
+        })
+        .await
+    }
+
+    async fn read_from_shard(
+        &self,
+        spec: &ComputeSpec,
+        shard: ShardId,
+        ranges: Vec<BlockRange>,
+    ) -> rpc::Result<Bytes> {
+        let block_count: u32 = ranges.iter().map(|range| range.block_count).sum();
+        let request = GetPages {
+            key: self.key,
+            shard,
+            lsn: Lsn(self.read_lsn.load(SeqCst)),
+            ranges,
+        };
+        let response = self.call_shard(spec, shard, &request).await?;
+        if response.len() != block_count as usize * PAGE_BYTES {
+            let message = format!("got {} bytes for {block_count} blocks", response.len());
+            return Err(ErrorKind::Corrupt.with_message(message));
+        }
+        Ok(response)
+    }
+
+    async fn wait_for_rate_limit(&self, block_count: usize) {
+        let Some(rate) = self.spec.borrow().settings.page_reads_per_second else {
+            return;
+        };
+        let cost = Duration::from_secs_f64(block_count as f64 / rate.max(1) as f64);
+        let delay = {
+            let (mut paid_at, now) = (self.reads_paid_at.lock(), Instant::now());
+            *paid_at = now.max(*paid_at) + cost;
+            (*paid_at - now).saturating_sub(READ_BURST)
+        };
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
+    }
+
+    /// Returns the lowest ingested position, once it reaches `lsn` or the page nodes stop waiting.
+    async fn query_ingest(&self, spec: &ComputeSpec, lsn: Lsn) -> rpc::Result<Lsn> {
+        let key = self.key;
+        let queries = list_shards(spec).map(|shard| async move {
+            let request = WaitForIngest { key, shard, lsn };
+            self.call_shard(spec, shard, &request).await
+        });
+        let statuses = try_join_all(queries).await?;
+        let positions = statuses.iter().map(|status| status.ingested_lsn);
+        Ok(positions.min().unwrap_or_default())
+    }
+
+    pub async fn wait_for_ingest(&self, lsn: Lsn) {
+        let query = |spec: Arc<_>| async move { self.query_ingest(&spec, lsn).await };
+        loop {
+            match self.retry_call(query).await {
+                Ok(ingested_lsn) if ingested_lsn >= lsn => return,
+                Ok(_) => sleep(RETRY_DELAY_MIN).await,
+                Err(error) => {
+                    tracing::warn!(branch = %self.key, %error, "cannot wait for ingest of {lsn}");
+                    sleep(STATUS_TIMEOUT).await;
+                }
+            }
+        }
+    }
+
+    pub fn get_ingested_lsn(&self) -> Option<Lsn> {
+        self.status_request.notify_one();
+        *self.ingested_lsn.lock()
+    }
+
+    pub async fn monitor_ingest(&self) {
+        loop {
+            let _ = timeout(STATUS_INTERVAL_MAX, self.status_request.notified()).await;
+            let spec = self.spec.borrow().clone();
+            let result = timeout(STATUS_TIMEOUT, self.query_ingest(&spec, Lsn::ZERO)).await;
+            let ingested_lsn = result.ok().and_then(Result::ok);
+            *self.ingested_lsn.lock() = ingested_lsn;
+            if ingested_lsn.is_none() {
+                self.failure.notify_one();
+                sleep(FAILURE_REPORT_INTERVAL).await;
+            }
+            sleep(STATUS_INTERVAL_MIN).await;
+        }
+    }
+}
+
+fn merge_into_ranges(blocks: impl Iterator<Item = (FileId, u32)>) -> Vec<BlockRange> {
+    let mut ranges = Vec::<BlockRange>::new();
+    for (file, block) in blocks {
+        match ranges.last_mut() {
+            Some(last) if last.file == file && last.first_block + last.block_count == block => {
+                last.block_count += 1;
+            }
+            _ => ranges.push(BlockRange {
+                file,
+                first_block: block,
+                block_count: 1,
+            }),
+        }
+    }
+    ranges
+}

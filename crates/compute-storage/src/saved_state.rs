@@ -1,0 +1,271 @@
+//! What WAL omits and a clean stop keeps: unlogged relations, exact sequence values, free-space
+//! maps and cumulative statistics.
+
+use crate::{
+    compute::{Compute, retry_on_timeout},
+    overlay::OverlayBlock,
+};
+use anyhow::{Context, ensure};
+use block_cache::{BlockKey, FileHandle, FileName, Pin, SlotSnapshot, SlotStatus};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use pg_boot::{ControlFile, DataDirectory};
+use rustix::fs::{Mode, OFlags, ResolveFlags};
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, HashMap},
+    fs::File,
+    io::Read,
+    path::Path,
+    sync::Arc,
+};
+use types::{FileId, Fork, Lsn, PAGE_BYTES};
+
+const STATISTICS_PATH: &str = "pg_stat/pgstat.stat";
+const DATA_FILE_BYTES_MAX: u64 = 256 << 20;
+/// Up to 4 MiB of pages are part of the state itself. Others are read from objects on demand.
+const INLINE_PAGE_COUNT_MAX: usize = 512;
+const OBJECT_PAGE_COUNT: usize = 1024;
+const CONCURRENT_UPLOADS_MAX: usize = 8;
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedState {
+    /// The start of the shutdown checkpoint record.
+    pub stop_lsn: Lsn,
+    pub unlogged_lsn: Lsn,
+    /// Ordinary files, by their path in the data directory.
+    pub data_files: Vec<(String, Bytes)>,
+    pub object_keys: Vec<String>,
+    pub segments: Vec<SavedSegment>,
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedSegment {
+    pub name: FileName,
+    pub block_count: u32,
+    pub pages: BTreeMap<u32, SavedPage>,
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SavedPage {
+    Inline(Bytes),
+    Stored {
+        object_index: u32,
+        page_index: u32,
+        checksum: u32,
+    },
+}
+
+impl SavedState {
+    pub fn iter_file_sizes(&self) -> impl Iterator<Item = (FileName, u32)> {
+        (self.segments.iter()).map(|segment| (segment.name, segment.block_count))
+    }
+
+    /// The cache must have the files of `iter_file_sizes`, and no block yet.
+    pub async fn restore(self, compute: &Compute, directory: &DataDirectory<'_>) -> anyhow::Result<()> {
+        for (path, bytes) in &self.data_files {
+            directory.write_file(path, bytes)?;
+        }
+        let objects: Vec<_> = (self.object_keys.into_iter())
+            .map(|key| compute.overlay.refer_to_object(key, false))
+            .collect();
+        for SavedSegment { name, pages, .. } in self.segments {
+            let file = retry_on_timeout(|| compute.cache.find_file(name)).await;
+            let file = file.context("a saved segment is not in the file table")?;
+            for (block, page) in pages {
+                let key = BlockKey::new(file, block);
+                match page {
+                    SavedPage::Inline(page) => {
+                        let page = page[..].try_into()?;
+                        retry_on_timeout(|| compute.cache.insert_only_copy(key, page)).await?;
+                    }
+                    SavedPage::Stored {
+                        object_index,
+                        page_index,
+                        checksum,
+                    } => {
+                        let block = OverlayBlock {
+                            object: objects[object_index as usize].clone(),
+                            page_index,
+                            checksum,
+                            pin: Pin::Permanent,
+                        };
+                        compute.overlay.insert_block(key, block);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Why a file's pages are saved, in the order of preference for being inline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Content {
+    /// Any logged main fork, of which only sequence pages have a permanent pin.
+    Sequence,
+    Unlogged,
+    FreeSpaceMap,
+}
+
+struct StateBuilder<'a> {
+    compute: &'a Compute,
+    files: HashMap<FileHandle, (FileName, Content)>,
+    pages: BTreeMap<BlockKey, SavedPage>,
+    object_indexes: HashMap<String, u32>,
+}
+
+impl<'a> StateBuilder<'a> {
+    async fn new(compute: &'a Compute) -> Self {
+        let mut files = HashMap::new();
+        for (file, name) in compute.cache.iter_files() {
+            let (FileId::Relation(_, fork), None) = (name.file, name.backend) else {
+                continue;
+            };
+            let content = match (fork, retry_on_timeout(|| compute.is_unlogged(name)).await) {
+                (Fork::Init, _) | (Fork::VisibilityMap, false) => continue,
+                (Fork::FreeSpaceMap, _) => Content::FreeSpaceMap,
+                (Fork::Main | Fork::VisibilityMap, true) => Content::Unlogged,
+                (Fork::Main, false) => Content::Sequence,
+            };
+            files.insert(file, (name, content));
+        }
+        Self {
+            compute,
+            files,
+            pages: BTreeMap::new(),
+            object_indexes: HashMap::new(),
+        }
+    }
+
+    /// Returns `None` for a page that is not saved.
+    fn classify_page(&self, key: BlockKey, pin: Pin) -> Option<Content> {
+        let (_, content) = self.files.get(&key.get_file())?;
+        let exists = key.get_block() < self.compute.cache.get_block_count(key.get_file());
+        (exists && (*content != Content::Sequence || pin == Pin::Permanent)).then_some(*content)
+    }
+
+    async fn collect_pages(&mut self) -> anyhow::Result<()> {
+        let compute = self.compute;
+        let mut stored = compute.overlay.take_blocks();
+        let mut slots = Vec::new();
+        for index in 1..=compute.cache.get_last_slot_index() {
+            let inspected = retry_on_timeout(|| compute.cache.inspect_slot(index)).await;
+            if let Some((slot, SlotStatus::Written(pin))) = inspected {
+                stored.remove(&slot.key);
+                slots.extend(self.classify_page(slot.key, pin).map(|content| (slot, content)));
+            }
+        }
+        slots.sort_unstable_by_key(|(slot, content)| (*content, slot.key));
+        let (inline, others) = slots.split_at(slots.len().min(INLINE_PAGE_COUNT_MAX));
+        let (pages, _) = compute.copy_slots(inline.iter().copied()).await?;
+        for ((slot, _), page) in inline.iter().zip(pages.chunks(PAGE_BYTES)) {
+            let page = SavedPage::Inline(Bytes::copy_from_slice(page));
+            self.pages.insert(slot.key, page);
+        }
+        let uploads: Vec<_> = (others.chunks(OBJECT_PAGE_COUNT))
+            .map(|batch| upload_slots(compute, batch))
+            .collect();
+        let uploads = futures::stream::iter(uploads).buffer_unordered(CONCURRENT_UPLOADS_MAX);
+        let uploaded: Vec<_> = uploads.try_concat().await?;
+        for (key, block) in stored.into_iter().chain(uploaded) {
+            if self.classify_page(key, block.pin).is_some() {
+                self.add_stored_page(key, &block);
+            }
+        }
+        Ok(())
+    }
+
+    fn add_stored_page(&mut self, key: BlockKey, block: &OverlayBlock) {
+        block.object.retain();
+        let next_index = self.object_indexes.len() as u32;
+        let entry = self.object_indexes.entry(block.object.key.clone());
+        let page = SavedPage::Stored {
+            object_index: *entry.or_insert(next_index),
+            page_index: block.page_index,
+            checksum: block.checksum,
+        };
+        self.pages.insert(key, page);
+    }
+
+    /// Returns the object keys and the segments.
+    fn finish(self) -> (Vec<String>, Vec<SavedSegment>) {
+        let mut pages_by_file = HashMap::<_, BTreeMap<_, _>>::new();
+        for (key, page) in self.pages {
+            let pages = pages_by_file.entry(key.get_file()).or_default();
+            pages.insert(key.get_block(), page);
+        }
+        let segments = self.files.into_iter().filter_map(|(file, (name, content))| {
+            let pages = pages_by_file.remove(&file).unwrap_or_default();
+            let block_count = self.compute.cache.get_block_count(file);
+            (content != Content::Sequence || !pages.is_empty()).then_some(SavedSegment {
+                name,
+                block_count,
+                pages,
+            })
+        });
+        let mut object_keys: Vec<_> = self.object_indexes.into_iter().collect();
+        object_keys.sort_unstable_by_key(|(_, index)| *index);
+        let object_keys = object_keys.into_iter().map(|(key, _)| key);
+        (object_keys.collect(), segments.collect())
+    }
+}
+
+/// Retries until it succeeds if the batch has unlogged pages, and otherwise returns none on failure.
+async fn upload_slots(
+    compute: &Compute,
+    slots: &[(SlotSnapshot, Content)],
+) -> anyhow::Result<Vec<(BlockKey, OverlayBlock)>> {
+    let pages = Bytes::from(compute.copy_slots(slots.iter().copied()).await?.0);
+    let is_irreplaceable = slots.iter().any(|(_, content)| *content == Content::Unlogged);
+    loop {
+        match compute.overlay.upload_pages(pages.clone()).await {
+            Ok(blocks) => return Ok(slots.iter().map(|(slot, _)| slot.key).zip(blocks).collect()),
+            Err(_) if !is_irreplaceable => return Ok(Vec::new()),
+            Err(object_client::Error::Unavailable { .. }) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+}
+
+/// Reads a file that PostgreSQL's user controls, without following a symbolic link.
+fn read_data_file(data_directory: &Path, relative_path: &str) -> anyhow::Result<Bytes> {
+    let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK;
+    let resolution = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
+    let directory = File::open(data_directory)?;
+    let file = rustix::fs::openat2(directory, relative_path, flags, Mode::empty(), resolution)?;
+    let mut bytes = Vec::new();
+    let length = (File::from(file).take(DATA_FILE_BYTES_MAX)).read_to_end(&mut bytes)?;
+    ensure!(
+        (length as u64) < DATA_FILE_BYTES_MAX,
+        "{relative_path} exceeds {DATA_FILE_BYTES_MAX} bytes"
+    );
+    Ok(bytes.into())
+}
+
+pub async fn save_state(compute: Arc<Compute>) -> anyhow::Result<()> {
+    // With no process and no task left, every slot snapshot stays valid.
+    compute.stop_tasks().await;
+    let directory = &compute.data_directory;
+    let control_file = read_data_file(directory, ControlFile::PATH).context(ControlFile::PATH)?;
+    let control_file = ControlFile::decode(&control_file)?;
+    let stop_lsn = (control_file.get_shutdown_lsn()).context("PostgreSQL did not stop cleanly")?;
+    let data_files = [STATISTICS_PATH.to_owned()].into_iter().filter_map(|path| {
+        let bytes = read_data_file(directory, &path).ok()?;
+        Some((path, bytes))
+    });
+    let mut builder = StateBuilder::new(&compute).await;
+    builder.collect_pages().await?;
+    let is_irreplaceable = (builder.files.values()).any(|(_, content)| *content == Content::Unlogged);
+    let (object_keys, segments) = builder.finish();
+    let state = SavedState {
+        stop_lsn,
+        unlogged_lsn: control_file.get_unlogged_lsn(),
+        data_files: data_files.collect(),
+        object_keys,
+        segments,
+    };
+    (compute.host.saved_store)
+        .store_state(compute.pages.key, state, is_irreplaceable)
+        .await
+}

@@ -1,0 +1,162 @@
+//! Keeps saved state in the object store, with a copy on the host's disk for a warm start.
+
+use crate::{
+    overlay::{format_key, format_prefix},
+    saved_state::SavedState,
+};
+use anyhow::Context;
+use bytes::Bytes;
+use object_client::ObjectClient;
+use std::{
+    collections::HashSet,
+    fs::{self, DirBuilder},
+    io,
+    os::unix::fs::DirBuilderExt,
+    path::PathBuf,
+    time::Duration,
+};
+use tokio::task::block_in_place;
+use types::{BranchKey, Lsn, envelope::Format};
+
+/// The stored bytes are this envelope, compressed with zstd.
+const FORMAT: Format = Format {
+    name: "saved compute state",
+    magic: *b"BSAV",
+    version: 1,
+};
+const COMPRESSION_LEVEL: i32 = 1;
+const RECOMPUTABLE_LOAD_TIMEOUT: Duration = Duration::from_millis(300);
+const IRREPLACEABLE_LOAD_TIMEOUT: Duration = Duration::from_secs(5);
+/// Bounds how long a deleted branch leaves data on the host.
+const LOCAL_COPY_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(3600);
+
+fn encode_state(state: &SavedState) -> io::Result<Bytes> {
+    Ok(zstd::bulk::compress(&FORMAT.encode(state), COMPRESSION_LEVEL)?.into())
+}
+
+fn decode_state(bytes: &[u8]) -> anyhow::Result<SavedState> {
+    Ok(FORMAT.decode(&zstd::decode_all(bytes)?)?)
+}
+
+fn format_state_key(branch: BranchKey, stop_lsn: Lsn) -> String {
+    format_key(branch, stop_lsn, "state")
+}
+
+#[derive(Clone)]
+pub struct SavedStore {
+    directory: PathBuf,
+    objects: ObjectClient,
+}
+
+impl SavedStore {
+    pub fn create(directory: PathBuf, objects: ObjectClient) -> anyhow::Result<Self> {
+        (DirBuilder::new().recursive(true).mode(0o700).create(&directory))
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+        Ok(Self { directory, objects })
+    }
+
+    fn get_local_path(&self, branch: BranchKey) -> PathBuf {
+        (self.directory).join(format!("{}-{}", branch.tenant, branch.branch))
+    }
+
+    /// Returns `None` if the stop at `stop_lsn` saved nothing, as when its host crashed first. If
+    /// the object store is unavailable, fails for irreplaceable state and returns `None` for other.
+    pub async fn load_state(
+        &self,
+        branch: BranchKey,
+        stop_lsn: Lsn,
+        is_irreplaceable: bool,
+    ) -> anyhow::Result<Option<SavedState>> {
+        let local_copy = fs::read(self.get_local_path(branch)).ok();
+        let local_state = local_copy.and_then(|bytes| decode_state(&bytes).ok());
+        if let Some(state) = local_state.filter(|state| state.stop_lsn == stop_lsn) {
+            return Ok(Some(state));
+        }
+        let objects = self.objects.with_timeout(match is_irreplaceable {
+            true => IRREPLACEABLE_LOAD_TIMEOUT,
+            false => RECOMPUTABLE_LOAD_TIMEOUT,
+        });
+        let key = format_state_key(branch, stop_lsn);
+        let state = match objects.get(&key).await {
+            Ok(None) => return Ok(None),
+            Ok(Some(object)) => decode_state(&object.bytes),
+            Err(error) if is_irreplaceable => {
+                return Err(error).context("cannot load the unlogged relations");
+            }
+            Err(error) => Err(error.into()),
+        };
+        // Waiting does not repair a damaged object, and the logged data must stay available.
+        let report = |error: &anyhow::Error| {
+            metrics::counter!("bunting_compute_saved_state_losses_total").increment(1);
+            tracing::error!(%branch, is_irreplaceable, "starting without {key}: {error:#}");
+        };
+        Ok(state.inspect_err(report).ok())
+    }
+
+    /// Waits for the object store only if the state is irreplaceable.
+    pub async fn store_state(
+        &self,
+        branch: BranchKey,
+        state: SavedState,
+        is_irreplaceable: bool,
+    ) -> anyhow::Result<()> {
+        let bytes = block_in_place(|| encode_state(&state))?;
+        // A torn or missing local copy only costs a read from the object store.
+        if let Err(error) = block_in_place(|| fs::write(self.get_local_path(branch), &bytes)) {
+            tracing::warn!(%branch, %error, "cannot write the local copy of the saved state");
+        }
+        let SavedState {
+            stop_lsn,
+            object_keys,
+            ..
+        } = state;
+        let (objects, key) = (self.objects.clone(), format_state_key(branch, stop_lsn));
+        let upload = tokio::spawn(async move {
+            loop {
+                match objects.put_immutable(&key, bytes.clone()).await {
+                    Err(object_client::Error::Unavailable { .. }) if is_irreplaceable => {}
+                    result => break result?,
+                }
+            }
+            tokio::spawn(delete_obsolete_objects(objects, branch, stop_lsn, object_keys));
+            anyhow::Ok(())
+        });
+        match is_irreplaceable {
+            true => upload.await?,
+            false => Ok(()),
+        }
+    }
+
+    pub async fn expire_local_copies(self) {
+        loop {
+            tokio::time::sleep(EXPIRY_INTERVAL).await;
+            block_in_place(|| {
+                for entry in fs::read_dir(&self.directory).into_iter().flatten().flatten() {
+                    let modified_at = entry.metadata().and_then(|metadata| metadata.modified());
+                    let age = modified_at.ok().and_then(|time| time.elapsed().ok());
+                    if age.is_some_and(|age| age > LOCAL_COPY_LIFETIME) {
+                        let _ = fs::remove_file(entry.path());
+                    }
+                }
+            });
+        }
+    }
+}
+
+/// Later terms use only `retained_keys` and keys with a higher LSN, so this is safe at any delay.
+/// After a failure, the next clean stop deletes the objects.
+async fn delete_obsolete_objects(
+    objects: ObjectClient,
+    branch: BranchKey,
+    stop_lsn: Lsn,
+    retained_keys: Vec<String>,
+) -> object_client::Result<()> {
+    let retained_keys: HashSet<_> = retained_keys.into_iter().collect();
+    let first_current_key = format_key(branch, stop_lsn, "");
+    let listing = objects.list(&format_prefix(branch)).await?;
+    let obsolete_keys: Vec<_> = (listing.into_iter().map(|object| object.key))
+        .filter(|key| *key < first_current_key && !retained_keys.contains(key))
+        .collect();
+    objects.delete_batch(&obsolete_keys).await
+}

@@ -1,0 +1,77 @@
+//! The shutdown checkpoint that is appended to the log before each start.
+
+use crate::ControlFile;
+use bytes::Bytes;
+use pg_wal::{CheckPoint, Encoder, NewRecord, layout, xlog_info};
+use rpc::page::BootState;
+use types::{Lsn, Timestamp};
+
+pub struct BootCheckpoint {
+    /// The end of the log before the checkpoint.
+    pub start_lsn: Lsn,
+    /// The log from `start_lsn` to the checkpoint's end, page headers included.
+    pub wal: Bytes,
+    pub control_file: ControlFile,
+    /// Whether the log's previous record could be the checkpoint of a clean stop.
+    pub follows_checkpoint: bool,
+}
+
+impl BootCheckpoint {
+    /// `state` must be the boot state at `end_lsn`.
+    pub fn build(state: &BootState, end_lsn: Lsn, now: Timestamp) -> anyhow::Result<Self> {
+        let mut control_file = ControlFile::decode(&state.control_file)?;
+        let previous = CheckPoint::decode(&state.checkpoint)?;
+        let checkpoint = CheckPoint {
+            redo_lsn: layout::get_record_start(end_lsn),
+            timeline: layout::TIMELINE,
+            previous_timeline: layout::TIMELINE,
+            full_page_writes: false,
+            time_seconds: now.0 / 1_000_000,
+            oldest_active_xid: 0,
+            ..previous
+        };
+        control_file.set_shutdown_checkpoint(&checkpoint);
+        let mut encoder = Encoder {
+            system_identifier: control_file.get_system_identifier(),
+            boundary: end_lsn,
+            last_record_lsn: state.last_record_lsn,
+        };
+        let record = NewRecord {
+            resource_manager: pg_wal::ResourceManager::Xlog,
+            info: xlog_info::CHECKPOINT_SHUTDOWN,
+            main_data: &checkpoint.encode(),
+            ..NewRecord::default()
+        };
+        let mut wal = Vec::new();
+        encoder.append_record(&record, &mut wal);
+        Ok(Self {
+            start_lsn: end_lsn,
+            wal: wal.into(),
+            control_file,
+            follows_checkpoint: previous.redo_lsn == state.last_record_lsn,
+        })
+    }
+
+    /// Returns the only parts of the WAL segments that PostgreSQL reads at start, by position: the
+    /// checkpoint, and the headers of its page and its segment. No part crosses a segment boundary.
+    pub fn list_wal_parts(&self) -> Vec<(Lsn, Bytes)> {
+        let header_positions = [
+            layout::get_segment_start(self.start_lsn),
+            layout::get_page_start(self.start_lsn),
+        ];
+        let mut parts = Vec::new();
+        for position in header_positions {
+            let mut header = Vec::new();
+            let system_identifier = self.control_file.get_system_identifier();
+            layout::encode_page_header(position, 0, system_identifier, &mut header);
+            parts.push((position, header.into()));
+        }
+        let first_length = layout::get_page_remainder(self.start_lsn).min(self.wal.len());
+        parts.push((self.start_lsn, self.wal.slice(..first_length)));
+        if first_length < self.wal.len() {
+            let position = self.start_lsn + first_length as u64;
+            parts.push((position, self.wal.slice(first_length..)));
+        }
+        parts
+    }
+}

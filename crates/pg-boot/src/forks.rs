@@ -1,0 +1,56 @@
+//! The relation forks and SLRU segments that a starting server must find.
+
+use pg_wal::CheckPoint;
+use rpc::page::BootState;
+use std::collections::HashSet;
+use types::{BlockRange, FileId, Fork, Slru};
+
+const SLRU_SEGMENT_BLOCK_COUNT: u32 = 32;
+const TRANSACTIONS_PER_BLOCK: u32 = 32_768;
+const MULTIXACTS_PER_BLOCK: u32 = 2048;
+const MEMBERS_PER_BLOCK: u32 = 1636;
+
+/// Lists the files as crash recovery would leave them, but without free-space maps, which WAL does
+/// not maintain. The main fork of an unlogged relation has the size of its init fork.
+/// Each range begins at the start of a segment, and the ranges of one file may overlap.
+pub fn list_file_extents(state: &BootState, checkpoint: &CheckPoint) -> Vec<BlockRange> {
+    let forks = || state.databases.iter().flat_map(|files| &files.forks);
+    let init_forks = forks().filter(|size| size.fork == Fork::Init);
+    let unlogged_relations: HashSet<_> = init_forks.map(|size| size.relation).collect();
+    let mut extents = Vec::new();
+    for size in forks() {
+        let kept_forks: &[Fork] = match size.fork {
+            Fork::Init => &[Fork::Init, Fork::Main],
+            Fork::FreeSpaceMap => &[],
+            _ if unlogged_relations.contains(&size.relation) => &[],
+            fork => &[fork],
+        };
+        extents.extend(kept_forks.iter().map(|fork| BlockRange {
+            file: FileId::Relation(size.relation, *fork),
+            first_block: 0,
+            block_count: size.block_count,
+        }));
+    }
+    extents.extend(state.slru_segments.iter().map(|segment| BlockRange {
+        file: FileId::Slru(segment.slru),
+        first_block: segment.segment_number * SLRU_SEGMENT_BLOCK_COUNT,
+        block_count: segment.block_count,
+    }));
+    extents.extend(list_current_slru_blocks(checkpoint).map(|(file, block)| BlockRange {
+        file,
+        first_block: block - block % SLRU_SEGMENT_BLOCK_COUNT,
+        block_count: block % SLRU_SEGMENT_BLOCK_COUNT + 1,
+    }));
+    extents
+}
+
+/// Returns the block of each SLRU that holds its next entry, which PostgreSQL reads at start.
+pub fn list_current_slru_blocks(checkpoint: &CheckPoint) -> [(FileId, u32); 3] {
+    let next_xid = checkpoint.next_full_xid as u32;
+    [
+        (Slru::TransactionStatus, next_xid / TRANSACTIONS_PER_BLOCK),
+        (Slru::MultixactOffsets, checkpoint.next_multixact / MULTIXACTS_PER_BLOCK),
+        (Slru::MultixactMembers, checkpoint.next_multixact_offset / MEMBERS_PER_BLOCK),
+    ]
+    .map(|(slru, block)| (FileId::Slru(slru), block))
+}

@@ -1,0 +1,12 @@
+//! Builds the data directory of a PostgreSQL 15 server that was shut down cleanly at a given LSN,
+//! so that it starts without recovery. Relation and SLRU segments are listed, not written.
+
+mod checkpoint;
+mod control;
+mod directory;
+mod forks;
+
+pub use checkpoint::BootCheckpoint;
+pub use control::ControlFile;
+pub use directory::{DataDirectory, Owner};
+pub use forks::{list_current_slru_blocks, list_file_extents};

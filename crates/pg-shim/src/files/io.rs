@@ -1,0 +1,248 @@
+//! Interposers of the calls that take a descriptor. Each has the safety contract of the libc
+//! function of the same name.
+
+use super::{
+    BACKEND, convert_result,
+    descriptors::{Descriptor, Segment, get_descriptor, get_segment, set_descriptor},
+    get_backend,
+};
+use crate::commit::wal;
+use block_cache::{BlockKey, FileName, Page};
+use libc::{off_t, size_t, ssize_t};
+use rustix::io::Errno;
+use std::{
+    ffi::{c_int, c_uint, c_void},
+    os::fd::BorrowedFd,
+    slice,
+};
+use types::{FileId, PAGE_BYTES};
+
+postgres_variables! {
+    static QueryCancelPending: c_int;
+    static ProcDiePending: c_int;
+    static InterruptHoldoffCount: u32;
+    static QueryCancelHoldoffCount: u32;
+    static CritSectionCount: u32;
+}
+
+postgres_functions! {
+    fn ProcessInterrupts();
+}
+
+/// Returns true if `ProcessInterrupts` would raise an error now.
+fn is_statement_cancelled() -> bool {
+    // SAFETY: the variables are PostgreSQL's, and its signal handlers write the first two.
+    unsafe {
+        let is_cancel_pending =
+            QueryCancelPending().read_volatile() != 0 && *QueryCancelHoldoffCount() == 0;
+        (is_cancel_pending || ProcDiePending().read_volatile() != 0)
+            && *InterruptHoldoffCount() == 0
+            && *CritSectionCount() == 0
+    }
+}
+
+/// PostgreSQL recovers from an error raised inside relation I/O, but not inside SLRU I/O.
+fn get_cancellation_check(segment: &Segment) -> fn() -> bool {
+    match segment.name.file {
+        FileId::Relation(..) => is_statement_cancelled,
+        FileId::Slru(_) => || false,
+    }
+}
+
+/// Reports a cancelled wait as PostgreSQL's own cancellation error, by `longjmp`. The frames up
+/// to the interposer must hold nothing that has a destructor.
+fn finish_transfer(result: Result<usize, Errno>) -> ssize_t {
+    if result == Err(Errno::CANCELED) {
+        // SAFETY: the caller raises an error at the same point when its I/O fails.
+        unsafe { ProcessInterrupts() };
+    }
+    convert_result(result.map(|byte_count| byte_count as ssize_t))
+}
+
+/// PostgreSQL reads, writes and truncates segments in whole blocks.
+pub(super) fn convert_to_block_count(byte_count: off_t) -> Result<u32, Errno> {
+    match byte_count % PAGE_BYTES as off_t {
+        0 => u32::try_from(byte_count / PAGE_BYTES as off_t).map_err(|_| Errno::INVAL),
+        _ => Err(Errno::INVAL),
+    }
+}
+
+fn read_segment(number: c_int, buffer: &mut [u8], offset: off_t) -> Result<usize, Errno> {
+    let mut segment = get_segment(number).ok_or(Errno::BADF)?;
+    convert_to_block_count(buffer.len() as off_t)?;
+    let backend = get_backend();
+    let blocks = convert_to_block_count(offset)?..backend.cache.get_block_count(segment.file);
+    let is_cancelled = get_cancellation_check(&segment);
+    let mut byte_count = 0;
+    for (block, page) in blocks.zip(buffer.as_chunks_mut().0) {
+        let key = BlockKey::new(segment.file, block);
+        backend.read_block(key, page, &mut segment.readahead, is_cancelled)?;
+        byte_count += PAGE_BYTES;
+    }
+    set_descriptor(number, Descriptor::Segment(segment))?;
+    Ok(byte_count)
+}
+
+unsafe fn write_segment(
+    segment: &Segment,
+    buffer: *const c_void,
+    length: size_t,
+    offset: off_t,
+) -> Result<usize, Errno> {
+    let first_block = convert_to_block_count(offset)?;
+    let end_block = convert_to_block_count(offset + length as off_t)?;
+    if end_block > FileName::get_segment_block_count(segment.name.file) {
+        return Err(Errno::FBIG);
+    }
+    for (index, block) in (first_block..end_block).enumerate() {
+        // Other processes may set hint bits meanwhile, so the checksum needs a private copy.
+        // SAFETY: `buffer` holds `length` bytes.
+        let page = unsafe { buffer.cast::<Page>().add(index).read() };
+        let page = std::hint::black_box(&page);
+        let key = BlockKey::new(segment.file, block);
+        get_backend().write_block(key, page, get_cancellation_check(segment))?;
+    }
+    Ok(length)
+}
+
+/// Accounts for a temporary file whose size is about to become `get_new_size(size)`.
+fn resize_temporary_file(number: c_int, get_new_size: impl Fn(u64) -> u64) -> Result<(), Errno> {
+    // SAFETY: a tracked descriptor is open.
+    let size = rustix::fs::fstat(unsafe { BorrowedFd::borrow_raw(number) })?.st_size as u64;
+    let new_size = get_new_size(size);
+    get_backend().release_temporary_bytes(size.saturating_sub(new_size));
+    get_backend().reserve_temporary_bytes(new_size.saturating_sub(size))
+}
+
+/// Moves the position of a segment's descriptor past a successful transfer.
+fn advance_position(number: c_int, byte_count: ssize_t) -> ssize_t {
+    if let Some(mut segment) = get_segment(number) {
+        segment.position += byte_count.max(0) as off_t;
+        set_descriptor(number, Descriptor::Segment(segment)).expect("the descriptor is tracked");
+    }
+    byte_count
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pread(number: c_int, buffer: *mut c_void, length: size_t, offset: off_t) -> ssize_t {
+    unsafe {
+        if get_segment(number).is_some() {
+            let buffer = slice::from_raw_parts_mut(buffer.cast(), length);
+            return finish_transfer(read_segment(number, buffer, offset));
+        }
+        call_next!(pread(number: c_int, buffer: *mut c_void, length: size_t, offset: off_t) -> ssize_t)
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn read(number: c_int, buffer: *mut c_void, length: size_t) -> ssize_t {
+    unsafe {
+        match get_segment(number) {
+            Some(segment) => advance_position(number, pread(number, buffer, length, segment.position)),
+            None => call_next!(read(number: c_int, buffer: *mut c_void, length: size_t) -> ssize_t),
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pwrite(number: c_int, buffer: *const c_void, length: size_t, offset: off_t) -> ssize_t {
+    unsafe {
+        match get_descriptor(number) {
+            Some(Descriptor::Segment(segment)) => {
+                return finish_transfer(write_segment(&segment, buffer, length, offset));
+            }
+            Some(Descriptor::Wal { start_lsn }) => {
+                let bytes = slice::from_raw_parts(buffer.cast(), length);
+                wal::write(start_lsn + offset as u64, bytes);
+                return length as ssize_t;
+            }
+            Some(Descriptor::Temporary) => {
+                let end = offset as u64 + length as u64;
+                if let Err(error) = resize_temporary_file(number, |size| size.max(end)) {
+                    return convert_result(Err(error));
+                }
+            }
+            None => {}
+        }
+        call_next!(pwrite(number: c_int, buffer: *const c_void, length: size_t, offset: off_t) -> ssize_t)
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn write(number: c_int, buffer: *const c_void, length: size_t) -> ssize_t {
+    unsafe {
+        match get_segment(number) {
+            Some(segment) => advance_position(number, pwrite(number, buffer, length, segment.position)),
+            None => call_next!(write(number: c_int, buffer: *const c_void, length: size_t) -> ssize_t),
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn lseek(number: c_int, offset: off_t, origin: c_int) -> off_t {
+    let Some(mut segment) = get_segment(number) else {
+        return unsafe { call_next!(lseek(number: c_int, offset: off_t, origin: c_int) -> off_t) };
+    };
+    let block_count = get_backend().cache.get_block_count(segment.file);
+    segment.position = match origin {
+        libc::SEEK_SET => offset,
+        libc::SEEK_CUR => offset + segment.position,
+        libc::SEEK_END => offset + off_t::from(block_count) * PAGE_BYTES as off_t,
+        _ => return convert_result(Err(Errno::INVAL)),
+    };
+    convert_result(set_descriptor(number, Descriptor::Segment(segment)).map(|()| segment.position))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn ftruncate(number: c_int, length: off_t) -> c_int {
+    let truncate_real = || unsafe { call_next!(ftruncate(number: c_int, length: off_t) -> c_int) };
+    convert_result(match get_descriptor(number) {
+        Some(Descriptor::Segment(segment)) => convert_to_block_count(length)
+            .and_then(|block_count| get_backend().truncate_file(segment.file, block_count))
+            .map(|()| 0),
+        Some(Descriptor::Temporary) => {
+            resize_temporary_file(number, |_| length as u64).map(|()| truncate_real())
+        }
+        Some(Descriptor::Wal { .. }) | None => Ok(truncate_real()),
+    })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn posix_fadvise(number: c_int, offset: off_t, length: off_t, advice: c_int) -> c_int {
+    let Some(segment) = get_segment(number) else {
+        return unsafe {
+            call_next!(posix_fadvise(number: c_int, offset: off_t, length: off_t, advice: c_int) -> c_int)
+        };
+    };
+    if advice == libc::POSIX_FADV_WILLNEED
+        && let [Ok(start), Ok(end)] = [offset, offset + length].map(convert_to_block_count)
+    {
+        get_backend().prefetch_blocks(segment.file, start..end);
+    }
+    0
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn fsync(number: c_int) -> c_int {
+    match get_descriptor(number) {
+        Some(Descriptor::Wal { .. }) => wal::sync(),
+        _ if BACKEND.get().is_some() => {}
+        _ => return unsafe { call_next!(fsync(number: c_int) -> c_int) },
+    }
+    0
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn fdatasync(number: c_int) -> c_int {
+    unsafe { fsync(number) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sync_file_range(number: c_int, offset: off_t, length: off_t, flags: c_uint) -> c_int {
+    match BACKEND.get() {
+        Some(_) => 0,
+        None => unsafe {
+            call_next!(sync_file_range(number: c_int, offset: off_t, length: off_t, flags: c_uint) -> c_int)
+        },
+    }
+}

@@ -1,0 +1,189 @@
+//! Interposers of the calls that take a path. PostgreSQL names its files relative to the data
+//! directory. Each interposer has the safety contract of the libc function of the same name.
+
+use super::{
+    BACKEND, convert_result,
+    descriptors::{self, Descriptor, Segment, get_segment},
+    get_backend,
+    io::convert_to_block_count,
+};
+use block_cache::{FileHandle, FileName, Readahead};
+use libc::{mode_t, off_t};
+use rustix::{
+    fs::{Mode, OFlags},
+    io::Errno,
+};
+use std::{
+    ffi::{CStr, c_char, c_int},
+    os::fd::IntoRawFd,
+};
+use types::PAGE_BYTES;
+
+const TEMPORARY_DIRECTORY: &str = "base/pgsql_tmp/";
+
+enum PathKind {
+    Segment(FileName),
+    Wal { start_lsn: u64 },
+    Temporary,
+    Other,
+}
+
+/// Returns `None` in a process that is not a compute.
+pub(super) unsafe fn borrow_path<'a>(path: *const c_char) -> Option<&'a str> {
+    BACKEND.get()?;
+    // SAFETY: libc's callers pass a NUL-terminated string.
+    unsafe { CStr::from_ptr(path) }.to_str().ok()
+}
+
+unsafe fn classify_path(path: *const c_char) -> PathKind {
+    // SAFETY: the caller's contract is the same.
+    let path = unsafe { borrow_path(path) }.unwrap_or_default();
+    let wal_name = path.strip_prefix("pg_wal/");
+    if let Some(name) = FileName::parse(path) {
+        PathKind::Segment(name)
+    } else if let Some(lsn) = wal_name.and_then(pg_wal::layout::parse_segment_name) {
+        PathKind::Wal { start_lsn: lsn.0 }
+    } else if path.starts_with(TEMPORARY_DIRECTORY) {
+        PathKind::Temporary
+    } else {
+        PathKind::Other
+    }
+}
+
+/// Runs `operation` if `path` names a segment, which must then exist.
+unsafe fn apply_to_segment(
+    path: *const c_char,
+    operation: impl FnOnce(FileHandle) -> Result<(), Errno>,
+) -> Option<c_int> {
+    // SAFETY: the caller's contract is the same.
+    let PathKind::Segment(name) = (unsafe { classify_path(path) }) else {
+        return None;
+    };
+    let result = get_backend().find_file(name).and_then(operation);
+    Some(convert_result(result.map(|()| 0)))
+}
+
+fn open_segment(name: FileName, flags: c_int) -> Result<(c_int, Descriptor), Errno> {
+    let backend = get_backend();
+    let file = match backend.find_file(name) {
+        Ok(_) if flags & libc::O_EXCL != 0 => Err(Errno::EXIST),
+        result if flags & libc::O_CREAT == 0 => result.map(Some),
+        result => Ok(result.ok()),
+    }?;
+    // The descriptor only reserves a number. It comes first, because PostgreSQL retries on EMFILE.
+    let placeholder = rustix::fs::open(c"/", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    let file = file.map_or_else(|| backend.create_file(name), Ok)?;
+    if flags & libc::O_TRUNC != 0 {
+        backend.truncate_file(file, 0)?;
+    }
+    let segment = Segment {
+        file,
+        name,
+        position: 0,
+        readahead: Readahead::new(name.segment_number),
+    };
+    Ok((placeholder.into_raw_fd(), Descriptor::Segment(segment)))
+}
+
+/// Variadic in C. Linux's 64-bit ABIs pass `mode` as they pass a fixed argument.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: mode_t) -> c_int {
+    unsafe {
+        let open_real =
+            || call_next!(open(path: *const c_char, flags: c_int, mode: mode_t) -> c_int);
+        let opened = match classify_path(path) {
+            PathKind::Other => return open_real(),
+            PathKind::Segment(name) => open_segment(name, flags),
+            PathKind::Wal { start_lsn } => Ok((open_real(), Descriptor::Wal { start_lsn })),
+            PathKind::Temporary => {
+                if flags & libc::O_TRUNC != 0 {
+                    release_temporary_file(path);
+                }
+                Ok((open_real(), Descriptor::Temporary))
+            }
+        };
+        convert_result(opened.and_then(|(number, descriptor)| {
+            if number >= 0 {
+                descriptors::set_descriptor(number, descriptor).inspect_err(|_| {
+                    descriptors::close(number);
+                })?;
+            }
+            Ok(number)
+        }))
+    }
+}
+
+unsafe fn release_temporary_file(path: *const c_char) {
+    // SAFETY: libc's callers pass a NUL-terminated string.
+    if let Ok(status) = rustix::fs::stat(unsafe { CStr::from_ptr(path) }) {
+        get_backend().release_temporary_bytes(status.st_size as u64);
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn unlink(path: *const c_char) -> c_int {
+    unsafe {
+        if let PathKind::Temporary = classify_path(path) {
+            release_temporary_file(path);
+        }
+        apply_to_segment(path, |file| get_backend().remove_file(file))
+            .unwrap_or_else(|| call_next!(unlink(path: *const c_char) -> c_int))
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn truncate(path: *const c_char, length: off_t) -> c_int {
+    let truncate_file = |file| get_backend().truncate_file(file, convert_to_block_count(length)?);
+    unsafe {
+        apply_to_segment(path, truncate_file)
+            .unwrap_or_else(|| call_next!(truncate(path: *const c_char, length: off_t) -> c_int))
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn access(path: *const c_char, mode: c_int) -> c_int {
+    unsafe {
+        apply_to_segment(path, |_| Ok(()))
+            .unwrap_or_else(|| call_next!(access(path: *const c_char, mode: c_int) -> c_int))
+    }
+}
+
+unsafe fn describe_segment(file: FileHandle, status: *mut libc::stat) -> Result<(), Errno> {
+    // SAFETY: libc's callers pass a writable `status`, and zeros are valid in every field.
+    let status = unsafe {
+        status.write_bytes(0, 1);
+        &mut *status
+    };
+    status.st_mode = libc::S_IFREG | 0o600;
+    status.st_nlink = 1;
+    status.st_size = off_t::from(get_backend().cache.get_block_count(file)) * PAGE_BYTES as off_t;
+    Ok(())
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn stat(path: *const c_char, status: *mut libc::stat) -> c_int {
+    unsafe {
+        apply_to_segment(path, |file| describe_segment(file, status)).unwrap_or_else(
+            || call_next!(stat(path: *const c_char, status: *mut libc::stat) -> c_int),
+        )
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn lstat(path: *const c_char, status: *mut libc::stat) -> c_int {
+    unsafe {
+        apply_to_segment(path, |file| describe_segment(file, status)).unwrap_or_else(
+            || call_next!(lstat(path: *const c_char, status: *mut libc::stat) -> c_int),
+        )
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn fstat(number: c_int, status: *mut libc::stat) -> c_int {
+    unsafe {
+        match get_segment(number) {
+            Some(segment) => convert_result(describe_segment(segment.file, status).map(|()| 0)),
+            None => call_next!(fstat(number: c_int, status: *mut libc::stat) -> c_int),
+        }
+    }
+}
