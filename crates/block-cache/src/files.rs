@@ -1,7 +1,7 @@
 //! The table of segment files: a chained hash table from name to entry.
 
 use crate::{
-    BlockCache, FileName, LockTimeout,
+    BlockCache, BlockKey, FileName, LockTimeout,
     memory::{FILE_COUNT_MAX, FILE_INDEX_BITS, FileEntry, NO_INDEX, hash_to_index},
     name::BLOCK_BITS,
 };
@@ -52,6 +52,14 @@ impl BlockCache {
     /// Returns zero once the file is removed.
     pub fn get_block_count(&self, file: FileHandle) -> u32 {
         (self.get_live_entry(file)).map_or(0, |entry| entry.block_count.load(SeqCst))
+    }
+
+    /// Whether a block that was written earlier has since been truncated or removed.
+    pub fn is_block_removed(&self, key: BlockKey) -> bool {
+        // An extension writes its blocks before it raises the size.
+        self.get_live_entry(key.get_file()).is_none_or(|entry| {
+            !entry.size_lock.is_held() && key.get_block() >= entry.block_count.load(SeqCst)
+        })
     }
 
     /// Iterates over every file that exists throughout the iteration, and possibly others.

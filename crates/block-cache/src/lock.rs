@@ -27,6 +27,10 @@ pub(crate) struct Lock(AtomicU32);
 pub(crate) struct LockGuard<'a>(&'a Lock);
 
 impl Lock {
+    pub fn is_held(&self) -> bool {
+        self.0.load(Acquire) != UNLOCKED
+    }
+
     pub fn acquire(&self) -> Result<LockGuard<'_>, LockTimeout> {
         for _ in 0..SPIN_COUNT {
             if self.0.load(Relaxed) == UNLOCKED

@@ -215,7 +215,7 @@ pub async fn run_spill_expiry(compute: Arc<Compute>) {
             sleep(interval).await;
             let (start, mut checker) = (Instant::now(), PinChecker::new(&compute));
             has_spilled_blocks = compute.overlay.remove_blocks(|key, pin| {
-                key.get_block() >= compute.cache.get_block_count(key.get_file())
+                compute.cache.is_block_removed(key)
                     || checker.get_status(key, pin) == Ok(PinStatus::Released)
             });
             interval = (start.elapsed() * EXPIRY_TIME_DIVISOR).max(EXPIRY_INTERVAL_MIN);

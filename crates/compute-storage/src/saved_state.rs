@@ -141,7 +141,7 @@ impl<'a> StateBuilder<'a> {
     /// Returns `None` for a page that is not saved.
     fn classify_page(&self, key: BlockKey, pin: Pin) -> Option<Content> {
         let (_, content) = self.files.get(&key.get_file())?;
-        let exists = key.get_block() < self.compute.cache.get_block_count(key.get_file());
+        let exists = !self.compute.cache.is_block_removed(key);
         (exists && (*content != Content::Sequence || pin == Pin::Permanent)).then_some(*content)
     }
 
