@@ -1,19 +1,38 @@
 //! Redo of relation pages for PostgreSQL 15, one page at a time. No I/O.
 //!
-//! At ingest, [`for_each_delta`] compiles a record into one *delta* per changed page. At read time,
-//! [`apply_delta`] replays a page's deltas in LSN order, starting from an initializing delta, a
-//! stored page, or zeros if the page has no earlier version.
+//! At ingest, [`for_each_delta`] compiles a record into one *delta* per changed page: a short
+//! program of page operations that needs nothing else from the record. At read time,
+//! [`apply_delta`] runs a page's deltas in LSN order, starting from an initializing delta, a stored
+//! page, or zeros if the page has no earlier version.
+//!
+//! Pages carry no checksum and hint bits are not logged: `data_checksums` and `wal_log_hints` must
+//! be off. No input causes a panic, or an allocation beyond a small multiple of its own size.
 
-use pg_wal::Record;
+mod brin;
+mod btree;
+mod error;
+mod gin;
+mod gist;
+mod hash;
+mod heap;
+mod operation;
+mod page;
+mod record_type;
+mod spgist;
+mod tuple;
+mod visibility_map;
+mod whole_page;
+
+pub use error::RedoError;
+pub use record_type::{RecordType, get_record_types};
+pub use visibility_map::{VisibilityMapTruncation, plan_visibility_map_truncation};
+
+use error::{Problem, ensure};
+use operation::{DeltaWriter, Operation};
+use pg_wal::{BlockReference, Record, ResourceManager};
 use types::{Fork, Lsn, PAGE_BYTES, RelationId};
 
 pub type Page = [u8; PAGE_BYTES];
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum RedoError {
-    #[error("the record type is unknown")]
-    UnknownRecordType,
-}
 
 /// The change that one record makes to one page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,36 +51,73 @@ pub struct PageDelta<'a> {
 /// Accepts records of every resource manager, and emits nothing for those that change no relation
 /// page. Fails for an unknown or malformed record, possibly after some calls of `emit`.
 pub fn for_each_delta(
-    _record: &Record,
-    _buffer: &mut Vec<u8>,
-    _emit: impl FnMut(PageDelta),
+    record: &Record,
+    buffer: &mut Vec<u8>,
+    mut emit: impl FnMut(PageDelta),
 ) -> Result<(), RedoError> {
-    Err(RedoError::UnknownRecordType)
+    let Some(record_type) = record_type::find_record_type(record)? else {
+        return Ok(());
+    };
+    compile_record(record, record_type, buffer, &mut emit).map_err(|Problem(problem)| {
+        RedoError::MalformedRecord {
+            lsn: record.start_lsn,
+            resource_manager: record.resource_manager,
+            record_type: record_type.name,
+            problem,
+        }
+    })
 }
 
 /// Applies `delta`, from the record that ends at `end_lsn`, to the page at `block_number`.
 /// After an error the contents of `page` are unspecified.
 pub fn apply_delta(
-    _page: &mut Page,
-    _block_number: u32,
-    _end_lsn: Lsn,
-    _delta: &[u8],
+    page: &mut Page,
+    block_number: u32,
+    end_lsn: Lsn,
+    delta: &[u8],
 ) -> Result<(), RedoError> {
-    Err(RedoError::UnknownRecordType)
+    operation::apply_operations(page, block_number, end_lsn, delta).map_err(|Problem(problem)| {
+        RedoError::InapplicableDelta {
+            block_number,
+            end_lsn,
+            problem,
+        }
+    })
 }
 
-/// The effect on a visibility map of truncating its heap.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct VisibilityMapTruncation {
-    /// The map shrinks to this size. A map that is already smaller does not change at all.
-    pub block_count: u32,
-    /// A non-initializing delta for block `block_count - 1`, which clears the removed blocks' bits.
-    pub last_block_delta: Option<Vec<u8>>,
-}
-
-pub fn plan_visibility_map_truncation(_heap_block_count: u32) -> VisibilityMapTruncation {
-    VisibilityMapTruncation {
-        block_count: 0,
-        last_block_delta: None,
+fn compile_record(
+    record: &Record,
+    record_type: &RecordType,
+    buffer: &mut Vec<u8>,
+    emit: &mut dyn FnMut(PageDelta),
+) -> Result<(), Problem> {
+    record_type.check_blocks(record)?;
+    for block in &record.blocks {
+        let mut delta = DeltaWriter::new(buffer);
+        compile_block(record, record_type, block, &mut delta)?;
+        delta.emit(block.relation, block.fork, block.block_number, emit);
     }
+    heap::compile_visibility_map_changes(record, buffer, emit)
+}
+
+fn compile_block(
+    record: &Record,
+    record_type: &RecordType,
+    block: &BlockReference,
+    delta: &mut DeltaWriter,
+) -> Result<(), Problem> {
+    match block.image.filter(|image| image.replaces_redo) {
+        Some(image) => delta.push(Operation::RestoreImage {
+            before_hole: image.before_hole,
+            after_hole: image.after_hole,
+        }),
+        None => (record_type.compile)(record, block, delta)?,
+    }
+    if record.resource_manager == ResourceManager::Gist {
+        gist::compile_change_after_image(record, block, delta);
+    }
+    ensure(
+        delta.initializes() || !block.will_initialize,
+        "a block is flagged for initialization, but the record type modifies it",
+    )
 }

@@ -1,0 +1,18 @@
+//! B-tree pages.
+
+mod apply;
+mod compile;
+
+pub(crate) use apply::Operation;
+pub(crate) use compile::RECORD_TYPES;
+
+// Positions of the special space's fields. The level lies between the siblings and the flags.
+const LEFT_SIBLING: u16 = 8176;
+const RIGHT_SIBLING: u16 = 8180;
+const FLAGS: u16 = 8188;
+
+/// Block 0 is the metapage, so 0 also means that there is no sibling.
+const NO_SIBLING: u32 = 0;
+
+/// In an index tuple's info field: the TID holds other data, as in pivot and posting tuples.
+const TID_IS_REPURPOSED: u16 = 0x2000;

@@ -1,0 +1,402 @@
+//! Operations on table pages.
+//!
+//! WAL omits command IDs and speculative tokens. They matter only to a running transaction, whose
+//! pages the compute does not evict, so tuples get command ID 0.
+
+use crate::error::{Problem, Result, ensure};
+use crate::page::{self, LinePointer, SlottedPage};
+use crate::tuple::{INVALID_BLOCK, OffsetList, Tid, encode_tid};
+use serde::{Deserialize, Serialize};
+
+// Bits of `pd_flags`.
+const HAS_UNUSED_POINTERS: u8 = 0x01;
+pub const ALL_VISIBLE: u8 = 0x04;
+
+// Positions in the tuple header.
+const XMIN: u16 = 0;
+const XMAX: u16 = 4;
+const COMMAND_ID: u16 = 8;
+pub const SUCCESSOR_TID: u16 = 12;
+const INFOMASK2: u16 = 18;
+const INFOMASK: u16 = 20;
+const DATA_POSITION: u16 = 22;
+const FIXED_HEADER_BYTES: usize = 23;
+
+/// WAL holds a new tuple from `INFOMASK2` on. This much of that *body* is fixed header.
+pub const BODY_HEADER_BYTES: usize = FIXED_HEADER_BYTES - INFOMASK2 as usize;
+
+// Bits of `t_infomask`.
+const XMAX_KEY_SHARE_LOCK: u16 = 0x0010;
+const COMBO_COMMAND_ID: u16 = 0x0020;
+const XMAX_EXCLUSIVE_LOCK: u16 = 0x0040;
+const XMAX_LOCK_ONLY: u16 = 0x0080;
+const XMAX_HINTS: u16 = 0x0C00;
+const XMAX_IS_MULTIXACT: u16 = 0x1000;
+const MOVED: u16 = 0xC000;
+
+// Bits of `t_infomask2`.
+const KEYS_UPDATED: u16 = 0x2000;
+const HOT_UPDATED: u16 = 0x4000;
+
+/// The meaning of the low four bits of `xmax_bits`.
+const XMAX_BIT_MEANINGS: [u16; 4] = [
+    XMAX_IS_MULTIXACT,
+    XMAX_LOCK_ONLY,
+    XMAX_EXCLUSIVE_LOCK,
+    XMAX_KEY_SHARE_LOCK,
+];
+const XMAX_BIT_KEYS_UPDATED: u8 = 0x10;
+
+const OTHER_PARTITION_OFFSET: u16 = 0xFFFD;
+const FROZEN_XID: u32 = 2;
+const FIRST_NORMAL_XID: u32 = 3;
+
+/// `xmax` (4), offset (2), `t_infomask2` (2), `t_infomask` (2), flags (1), padding (1).
+pub const FREEZE_PLAN_BYTES: usize = 12;
+const FREEZE_XVAC: u8 = 0x02;
+const INVALIDATE_XVAC: u8 = 0x04;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Operation<'a> {
+    Insert {
+        xmin: u32,
+        #[serde(borrow)]
+        tuple: NewTuple<'a>,
+    },
+    Delete {
+        old: OldTuple,
+        successor: Successor,
+    },
+    /// An update within one page. The new tuple's data starts with `prefix_length` and ends with
+    /// `suffix_length` bytes of the old tuple's data, which its body omits.
+    Update {
+        old: OldTuple,
+        is_hot: bool,
+        prefix_length: u16,
+        suffix_length: u16,
+        #[serde(borrow)]
+        new: NewTuple<'a>,
+    },
+    Lock {
+        offset: u16,
+        xmax: u32,
+        xmax_bits: u8,
+    },
+    /// Locks a later version in the update chain of a locked tuple.
+    LockSuccessor {
+        offset: u16,
+        xmax: u32,
+        xmax_bits: u8,
+    },
+    OverwriteData {
+        offset: u16,
+        #[serde(with = "serde_bytes")]
+        data: &'a [u8],
+    },
+    Freeze(#[serde(with = "serde_bytes")] &'a [u8]),
+    Prune {
+        /// Pairs of source and target.
+        #[serde(borrow)]
+        redirected: OffsetList<'a>,
+        #[serde(borrow)]
+        dead: OffsetList<'a>,
+        #[serde(borrow)]
+        unused: OffsetList<'a>,
+    },
+    /// Frees dead line pointers.
+    Vacuum(#[serde(borrow)] OffsetList<'a>),
+    MarkAllVisible,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NewTuple<'a> {
+    pub offset: u16,
+    pub xmax: u32,
+    #[serde(with = "serde_bytes")]
+    pub body: &'a [u8],
+}
+
+/// A version that the transaction `xid` deletes or updates.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OldTuple {
+    pub offset: u16,
+    pub xid: u32,
+    /// Zero, and so one byte long, unless `xmax` is a multixact.
+    pub xmax_xor_xid: u32,
+    pub xmax_bits: u8,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Successor {
+    None,
+    OtherPage {
+        block_number: u32,
+        offset: u16,
+    },
+    OtherPartition,
+    /// The tuple is a speculative insertion that lost a conflict, and was never visible.
+    AbortedSpeculation,
+}
+
+impl Operation<'_> {
+    #[inline]
+    pub fn apply(self, page: &mut SlottedPage, block_number: u32) -> Result {
+        match self {
+            Self::Insert { xmin, tuple } => {
+                let storage =
+                    page.allocate_item(tuple.offset, usize::from(INFOMASK2) + tuple.body.len())?;
+                page::write_bytes(storage, INFOMASK2, tuple.body)?;
+                write_new_header(storage, xmin, &tuple, block_number)
+            }
+            Self::Delete { old, successor } => delete_tuple(page, block_number, old, successor),
+            Self::Update {
+                old,
+                is_hot,
+                prefix_length,
+                suffix_length,
+                new,
+            } => {
+                end_version(
+                    page,
+                    old,
+                    old.get_xmax(),
+                    encode_tid(block_number, new.offset),
+                    is_hot,
+                )?;
+                let tuple = derive_tuple(
+                    page,
+                    old.offset,
+                    &new,
+                    prefix_length.into(),
+                    suffix_length.into(),
+                )?;
+                write_new_header(tuple, old.xid, &new, block_number)
+            }
+            Self::Lock {
+                offset,
+                xmax,
+                xmax_bits,
+            } => lock_tuple(
+                get_tuple(page, offset)?,
+                encode_tid(block_number, offset),
+                xmax,
+                xmax_bits,
+            ),
+            Self::LockSuccessor {
+                offset,
+                xmax,
+                xmax_bits,
+            } => set_xmax(get_tuple(page, offset)?, xmax, xmax_bits),
+            Self::OverwriteData { offset, data } => {
+                let tuple = get_tuple(page, offset)?;
+                let position = page::read_u8(tuple, DATA_POSITION)?;
+                let has_same_length = usize::from(position) + data.len() == tuple.len();
+                ensure(has_same_length, "an in-place update changes the length")?;
+                page::write_bytes(tuple, position.into(), data)
+            }
+            Self::Freeze(plans) => plans
+                .as_chunks()
+                .0
+                .iter()
+                .try_for_each(|plan| freeze_tuple(page, plan)),
+            Self::Prune {
+                redirected,
+                dead,
+                unused,
+            } => {
+                for (source, target) in redirected.iter_pairs() {
+                    page.set_pointer(source, LinePointer::redirect_to(target))?;
+                }
+                set_pointers(page, dead, LinePointer::DEAD)?;
+                set_pointers(page, unused, LinePointer::UNUSED)?;
+                trim_pointers(page, 0)?;
+                page.compact_items()
+            }
+            Self::Vacuum(offsets) => {
+                set_pointers(page, offsets, LinePointer::UNUSED)?;
+                trim_pointers(page, 1)
+            }
+            Self::MarkAllVisible => {
+                page.bytes[usize::from(page::FLAGS)] |= ALL_VISIBLE;
+                Ok(())
+            }
+        }
+    }
+}
+
+impl OldTuple {
+    fn get_xmax(self) -> u32 {
+        self.xid ^ self.xmax_xor_xid
+    }
+}
+
+#[inline]
+fn get_tuple<'a>(page: &'a mut SlottedPage, offset: u16) -> Result<&'a mut [u8]> {
+    ensure(
+        page.get_pointer(offset)?.is_normal(),
+        "an offset names no tuple",
+    )?;
+    let tuple = page.get_item_mut(offset)?;
+    ensure(tuple.len() >= FIXED_HEADER_BYTES, "a tuple is truncated")?;
+    Ok(tuple)
+}
+
+#[inline]
+fn update_mask(tuple: &mut [u8], position: u16, clear: u16, set: u16) -> Result {
+    let mask = page::read_u16(tuple, position)?;
+    page::write_u16(tuple, position, mask & !clear | set)
+}
+
+#[inline]
+fn reset_command_id(tuple: &mut [u8]) -> Result {
+    page::write_u32(tuple, COMMAND_ID, 0)?;
+    update_mask(tuple, INFOMASK, COMBO_COMMAND_ID, 0)
+}
+
+#[inline]
+fn write_new_header(tuple: &mut [u8], xmin: u32, new: &NewTuple, block_number: u32) -> Result {
+    page::write_u32(tuple, XMIN, xmin)?;
+    page::write_u32(tuple, XMAX, new.xmax)?;
+    page::write_bytes(tuple, SUCCESSOR_TID, &encode_tid(block_number, new.offset))?;
+    reset_command_id(tuple)
+}
+
+#[inline]
+fn set_xmax(tuple: &mut [u8], xmax: u32, xmax_bits: u8) -> Result {
+    let (mut clear, mut set) = (XMAX_HINTS | MOVED, 0);
+    for (index, meaning) in XMAX_BIT_MEANINGS.into_iter().enumerate() {
+        clear |= meaning;
+        set |= u16::from(xmax_bits >> index & 1) * meaning;
+    }
+    let keys_updated = u16::from(xmax_bits & XMAX_BIT_KEYS_UPDATED != 0) * KEYS_UPDATED;
+    update_mask(tuple, INFOMASK, clear, set)?;
+    update_mask(tuple, INFOMASK2, KEYS_UPDATED, keys_updated)?;
+    page::write_u32(tuple, XMAX, xmax)
+}
+
+#[inline]
+fn set_successor(tuple: &mut [u8], successor: Tid, is_hot: bool) -> Result {
+    update_mask(
+        tuple,
+        INFOMASK2,
+        HOT_UPDATED,
+        u16::from(is_hot) * HOT_UPDATED,
+    )?;
+    page::write_bytes(tuple, SUCCESSOR_TID, &successor)
+}
+
+/// Marks a version as deleted or updated, and lowers the page's pruning hint to its transaction.
+#[inline]
+fn end_version(
+    page: &mut SlottedPage,
+    old: OldTuple,
+    xmax: u32,
+    successor: Tid,
+    is_hot: bool,
+) -> Result {
+    let tuple = get_tuple(page, old.offset)?;
+    set_xmax(tuple, xmax, old.xmax_bits)?;
+    set_successor(tuple, successor, is_hot)?;
+    reset_command_id(tuple)?;
+    let prune_xid = page::read_u32(page.bytes, page::PRUNE_XID)?;
+    if prune_xid < FIRST_NORMAL_XID || old.xid.wrapping_sub(prune_xid).cast_signed() < 0 {
+        page::write_u32(page.bytes, page::PRUNE_XID, old.xid)?;
+    }
+    Ok(())
+}
+
+fn delete_tuple(
+    page: &mut SlottedPage,
+    block_number: u32,
+    old: OldTuple,
+    successor: Successor,
+) -> Result {
+    let mut xmax = old.get_xmax();
+    let tid = match successor {
+        Successor::None => encode_tid(block_number, old.offset),
+        Successor::OtherPage {
+            block_number,
+            offset,
+        } => encode_tid(block_number, offset),
+        Successor::OtherPartition => encode_tid(INVALID_BLOCK, OTHER_PARTITION_OFFSET),
+        Successor::AbortedSpeculation => {
+            let tuple = get_tuple(page, old.offset)?;
+            page::write_u32(tuple, XMIN, 0)?;
+            xmax = page::read_u32(tuple, XMAX)?;
+            encode_tid(block_number, old.offset)
+        }
+    };
+    end_version(page, old, xmax, tid, false)
+}
+
+/// A lock on a tuple that no transaction has updated also ends any stale update chain.
+fn lock_tuple(tuple: &mut [u8], own_tid: Tid, xmax: u32, xmax_bits: u8) -> Result {
+    set_xmax(tuple, xmax, xmax_bits)?;
+    let infomask = page::read_u16(tuple, INFOMASK)?;
+    let lock_mode = infomask & (XMAX_IS_MULTIXACT | XMAX_EXCLUSIVE_LOCK | XMAX_KEY_SHARE_LOCK);
+    if infomask & XMAX_LOCK_ONLY != 0 || lock_mode == XMAX_EXCLUSIVE_LOCK {
+        set_successor(tuple, own_tid, false)?;
+    }
+    reset_command_id(tuple)
+}
+
+/// Stores `new` with the bytes that it shares with the tuple at `old_offset`, and returns it.
+#[inline]
+fn derive_tuple<'a>(
+    page: &'a mut SlottedPage,
+    old_offset: u16,
+    new: &NewTuple,
+    prefix_length: usize,
+    suffix_length: usize,
+) -> Result<&'a mut [u8]> {
+    let old = page.get_item_range(old_offset)?;
+    let old_data = old.start + usize::from(page::read_u8(&page.bytes[old.clone()], DATA_POSITION)?);
+    let is_shared = old_data + prefix_length.max(suffix_length) <= old.end;
+    ensure(
+        is_shared,
+        "an update shares more bytes than the old tuple has",
+    )?;
+    let data_position = page::read_u8(new.body, DATA_POSITION - INFOMASK2)?;
+    let (header, middle) = usize::from(data_position)
+        .checked_sub(INFOMASK2.into())
+        .and_then(|header_length| new.body.split_at_checked(header_length))
+        .ok_or(Problem("a tuple's header length is invalid"))?;
+    let length = usize::from(data_position) + prefix_length + middle.len() + suffix_length;
+    page::write_bytes(page.allocate_item(new.offset, length)?, INFOMASK2, header)?;
+    let tuple = page.get_item_range(new.offset)?;
+    let data = tuple.start + usize::from(data_position);
+    page.bytes
+        .copy_within(old_data..old_data + prefix_length, data);
+    page.bytes[data + prefix_length..tuple.end - suffix_length].copy_from_slice(middle);
+    page.bytes
+        .copy_within(old.end - suffix_length..old.end, tuple.end - suffix_length);
+    Ok(&mut page.bytes[tuple])
+}
+
+fn freeze_tuple(page: &mut SlottedPage, plan: &[u8; FREEZE_PLAN_BYTES]) -> Result {
+    let tuple = get_tuple(page, page::read_u16(plan, 4)?)?;
+    page::write_bytes(tuple, XMAX, &plan[..4])?;
+    page::write_bytes(tuple, INFOMASK2, &plan[6..10])?;
+    match plan[10] {
+        flags if flags & INVALIDATE_XVAC != 0 => page::write_u32(tuple, COMMAND_ID, 0),
+        flags if flags & FREEZE_XVAC != 0 => page::write_u32(tuple, COMMAND_ID, FROZEN_XID),
+        _ => Ok(()),
+    }
+}
+
+fn set_pointers(page: &mut SlottedPage, offsets: OffsetList, pointer: LinePointer) -> Result {
+    offsets
+        .iter()
+        .try_for_each(|offset| page.set_pointer(offset, pointer))
+}
+
+/// Drops trailing unused line pointers down to `minimum_count`, and flags any that remain.
+fn trim_pointers(page: &mut SlottedPage, minimum_count: u16) -> Result {
+    let last_used = page.iter_pointers().rposition(LinePointer::is_used);
+    let count = last_used.map_or(minimum_count, |index| index as u16 + 1);
+    page.truncate_pointers(count.min(page.get_item_count()))?;
+    let has_unused = !page.iter_pointers().all(LinePointer::is_used);
+    let flags = &mut page.bytes[usize::from(page::FLAGS)];
+    *flags = *flags & !HAS_UNUSED_POINTERS | (u8::from(has_unused) * HAS_UNUSED_POINTERS);
+    Ok(())
+}
