@@ -86,12 +86,27 @@ impl StoreCore {
         self.options.write_buffer_size.as_u64() / 4
     }
 
-    /// Freezes the largest memtables until those that still grow fill at most half the budget.
-    pub fn freeze_largest_memtables(&self) {
+    /// Returns false if memtables fit their budget. Otherwise freezes the largest, until those that
+    /// still grow fill at most half of it. Closed branches do not count: no flush can free their
+    /// memtables, so an append that waited for them would wait until their handles are dropped.
+    pub fn relieve_memory_pressure(&self) -> bool {
+        if self.memtable_usage.get_byte_count() <= self.get_memtable_budget() {
+            return false;
+        }
         let branches: Vec<_> = (self.branches.lock().values().cloned()).collect();
-        let branches = branches.iter().filter_map(Weak::upgrade);
-        let mut sizes: Vec<_> =
-            (branches.map(|branch| (branch.get_active_bytes(), branch))).collect();
+        let (closed, open): (Vec<_>, Vec<_>) =
+            (branches.iter().filter_map(Weak::upgrade)).partition(|branch| branch.is_closed());
+        let closed_bytes: u64 = closed
+            .iter()
+            .map(|branch| branch.get_memtable_bytes())
+            .sum();
+        if self.memtable_usage.get_byte_count() <= self.get_memtable_budget() + closed_bytes {
+            return false;
+        }
+        let mut sizes: Vec<_> = open
+            .iter()
+            .map(|branch| (branch.get_active_bytes(), branch))
+            .collect();
         sizes.sort_unstable_by_key(|(byte_count, _)| *byte_count);
         let mut total_bytes = 0;
         for (byte_count, branch) in sizes {
@@ -100,6 +115,7 @@ impl StoreCore {
                 branch.freeze_memtable();
             }
         }
+        true
     }
 }
 

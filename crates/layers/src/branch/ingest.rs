@@ -86,6 +86,13 @@ impl BranchCore {
         active.map_or(0, |memtable| memtable.get_byte_count())
     }
 
+    /// Returns the size of the active and the frozen memtables.
+    pub fn get_memtable_bytes(&self) -> u64 {
+        let frozen = self.state.lock().frozen.clone();
+        let memtables = frozen.iter().filter_map(|frozen| frozen.memtable.as_ref());
+        self.get_active_bytes() + memtables.map(|it| it.get_byte_count()).sum::<u64>()
+    }
+
     /// Starts a flush of everything up to the ingested LSN.
     pub fn freeze_memtable(self: &Arc<Self>) {
         let _append_guard = self.append_lock.lock();
@@ -145,11 +152,9 @@ impl BranchCore {
         self.wait_until(|state| state.frozen.len() < FROZEN_MEMTABLES_MAX)
             .await?;
         // A partial append cannot be flushed, so it must be allowed to finish.
-        while self.store.memtable_usage.get_byte_count() > self.store.get_memtable_budget()
-            && !self.state.lock().has_partial_append
-        {
+        let has_partial_append = self.state.lock().has_partial_append;
+        while !has_partial_append && self.store.relieve_memory_pressure() {
             self.check_open()?;
-            self.store.freeze_largest_memtables();
             metrics::counter!("bunting_page_memtable_stalls_total").increment(1);
             tokio::time::sleep(MEMORY_POLL_INTERVAL).await;
         }

@@ -282,8 +282,12 @@ impl BranchCore {
         }
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.cancellation.is_cancelled()
+    }
+
     fn check_open(&self) -> Result<()> {
-        match self.cancellation.is_cancelled() {
+        match self.is_closed() {
             true => Err(self.get_close_reason()),
             false => Ok(()),
         }

@@ -7,6 +7,8 @@ mod index;
 mod reader;
 mod sample;
 mod staged;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 use std::fmt;

@@ -50,6 +50,11 @@ impl KeySample {
         });
     }
 
+    #[cfg(test)]
+    pub fn set_total_bytes(&mut self, total_bytes: u64) {
+        self.total_bytes = total_bytes;
+    }
+
     /// Adds the sample of the next batch of the same run.
     pub fn extend(&mut self, other: Self) {
         self.total_bytes += other.total_bytes;

@@ -317,3 +317,19 @@ async fn append_outside_the_lsn_range_is_rejected_whole() {
         [None]
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn memtables_of_closed_branches_do_not_block_other_appends() {
+    let node = Bucket::default().start_node(1, create_small_options());
+    let (root, mut log, mut closed) = (node.open_root(), Log::default(), Vec::new());
+    extend_log(&mut log, 50);
+    for id in 1..100 {
+        let branch = node.open_child(id, START_LSN, &root);
+        let ingest = tokio::time::timeout(Duration::from_secs(60), log.ingest(&branch, 50));
+        ingest.await.unwrap().unwrap();
+        branch.close().await;
+        closed.push(branch);
+    }
+    log.check_history(&closed[98], 0..KEY_COUNT, START_LSN, 7)
+        .await;
+}

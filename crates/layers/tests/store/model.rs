@@ -2,6 +2,7 @@
 //! operations and not the thread schedule. `BUNTING_LAYERS_SEEDS=FIRST..END` selects other seeds.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use layers::{Branch, Error, VersionKind};
@@ -12,6 +13,7 @@ use types::{Key, Lsn, ShardId};
 use crate::faulty_store::Faults;
 use crate::harness::*;
 
+const STEP_TIMEOUT: Duration = Duration::from_secs(60);
 const STEP_COUNT: usize = 250;
 const BRANCH_COUNT_MAX: usize = 12;
 
@@ -309,8 +311,9 @@ async fn reads_match_the_oracle_through_crashes_takeovers_splits_and_store_fault
     let run_seed = async |seed: u64| {
         let run = tokio::spawn(async move {
             let mut model = Model::new(seed);
-            for _ in 0..STEP_COUNT {
-                model.run_step().await;
+            for step in 0..STEP_COUNT {
+                let result = tokio::time::timeout(STEP_TIMEOUT, model.run_step()).await;
+                result.unwrap_or_else(|_| panic!("step {step} timed out"));
             }
             model.check_final_state().await;
         });

@@ -1,0 +1,172 @@
+//! Properties of the parsers and searches. `PROPTEST_CASES` turns them into a fuzz run.
+
+use proptest::prelude::*;
+use proptest::sample::Index;
+use types::{Key, Lsn};
+
+use super::{BatchEncoder, Extent, Node, NodeReference, Selection};
+use crate::chain::{Chain, LsnRange, Version};
+use crate::key_ranges::{KeyRange, KeySet};
+use crate::manifest::Manifest;
+use crate::tombstones::{Tombstone, TombstoneSet};
+use crate::{Checkpoint, Geometry, VersionKind};
+
+fn generate_range() -> impl Strategy<Value = KeyRange> {
+    (0..40u128, 0..6u128).prop_map(|(first, width)| (Key(first), Key(first + width)).into())
+}
+
+/// Returns the reference and the uncompressed bytes of a leaf with an image at each position.
+fn encode_leaf(positions: impl IntoIterator<Item = (u128, u64)>) -> (NodeReference, Vec<u8>) {
+    let mut encoder = BatchEncoder::new(Geometry {
+        block_bytes: 20,
+        ..Geometry::default()
+    });
+    for (key, lsn) in positions {
+        encoder.push(
+            Key(key),
+            Version {
+                lsn: Lsn(lsn),
+                kind: VersionKind::Image,
+                value: b"value",
+            },
+        );
+    }
+    let batch = encoder.finish();
+    let reference = batch.references[0];
+    (
+        reference,
+        reference.extent.decompress(&batch.leaves).unwrap(),
+    )
+}
+
+/// Decodes `content` as if its checksum were right.
+fn decode_node(reference: NodeReference, is_leaf: bool, content: &[u8]) -> Option<Node> {
+    let mut stored = Vec::new();
+    let extent = Extent::compress(content, &mut stored);
+    Node::decode(
+        &NodeReference {
+            extent,
+            ..reference
+        },
+        is_leaf,
+        &stored,
+    )
+    .ok()
+}
+
+fn mutate_bytes(bytes: &mut [u8], mutations: Vec<(Index, u8)>) {
+    for (index, value) in mutations {
+        bytes[index.index(bytes.len())] = value;
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+        ..ProptestConfig::default()
+    })]
+
+    #[test]
+    fn leaf_finds_the_last_chain_of_each_key(
+        positions in prop::collection::btree_set((0..40u128, 1..9u64), 1..80),
+        ranges in prop::collection::vec(generate_range(), 0..5),
+        lsn in 0..10u64,
+    ) {
+        let (reference, content) = encode_leaf(positions.iter().copied());
+        let Some(Node::Leaf(leaf)) = decode_node(reference, true, &content) else { panic!("invalid leaf") };
+        let (keys, mut locations) = (ranges.into_iter().collect::<KeySet>(), Vec::new());
+        leaf.locate(&Selection::Latest(&keys, Lsn(lsn)), &mut locations);
+        let find_last = |key: Key| positions.range((key.0, 0)..=(key.0, lsn)).next_back().copied();
+        let expected: Vec<_> = keys.iter_keys().filter_map(find_last).collect();
+        let actual: Vec<_> = locations.iter().map(|it| (it.key.0, it.first_lsn.0)).collect();
+        prop_assert_eq!(actual, expected);
+    }
+
+    #[test]
+    fn mutated_leaf_is_rejected_or_points_within_its_blocks(
+        positions in prop::collection::btree_set((0..40u128, 1..9u64), 1..20),
+        mutations in prop::collection::vec(any::<(Index, u8)>(), 1..4),
+    ) {
+        let (reference, mut content) = encode_leaf(positions);
+        mutate_bytes(&mut content, mutations);
+        if let Some(Node::Leaf(leaf)) = decode_node(reference, true, &content) {
+            let mut locations = Vec::new();
+            leaf.locate(&Selection::Between((Key(0), Lsn::ZERO), None), &mut locations);
+            prop_assert!(locations.is_sorted_by_key(|it| (it.key, it.first_lsn)));
+            for location in locations {
+                prop_assert!(location.range.start < location.range.end);
+                prop_assert!(location.range.end <= location.block.uncompressed_length);
+            }
+        }
+    }
+
+    #[test]
+    fn mutated_inner_node_is_rejected_or_searchable(
+        mutations in prop::collection::vec(any::<(Index, u8)>(), 1..4),
+        range in generate_range(),
+    ) {
+        let children: Vec<_> = (0..5).map(|index| encode_leaf([(index * 9, 3)]).0).collect();
+        let mut content = postcard::to_stdvec(&children).unwrap();
+        mutate_bytes(&mut content, mutations);
+        if let Some(Node::Inner(children)) = decode_node(children[0], false, &content) {
+            let (keys, mut indexes) = (std::iter::once(range).collect(), Vec::new());
+            Selection::Latest(&keys, Lsn(5)).visit(&children, |index| indexes.push(index));
+            prop_assert!(indexes.is_sorted_by(|left, right| left < right));
+        }
+    }
+
+    #[test]
+    fn arbitrary_chain_is_rejected_or_clipped_to_its_range(
+        bytes in prop::collection::vec(prop_oneof![0..4u8, any::<u8>()], 0..24),
+        first_lsn in prop_oneof![0..9u64, Just(u64::MAX)],
+        floor in 0..9u64,
+        ceiling in prop_oneof![0..20u64, Just(u64::MAX)],
+    ) {
+        let chain = Chain { key: Key(0), first_lsn: Lsn(first_lsn), kind: VersionKind::Image, bytes: bytes.into() };
+        let lsns = LsnRange::new(Lsn(floor), Lsn(ceiling));
+        if let Ok(Some(chain)) = chain.clip(lsns) {
+            prop_assert!(chain.iter_versions().all(|version| lsns.contains(version.lsn)));
+            prop_assert_eq!(chain.kind.is_base(), first_lsn > floor);
+        }
+    }
+
+    #[test]
+    fn key_set_subtraction_matches_enumeration(
+        left in prop::collection::vec(generate_range(), 0..8),
+        right in prop::collection::vec(generate_range(), 0..8),
+    ) {
+        let contains = |ranges: &[KeyRange], key: Key| ranges.iter().any(|range| range.overlaps(key.into()));
+        let expected: KeySet = (0..50).map(Key).filter(|&key| contains(&left, key) && !contains(&right, key)).collect();
+        prop_assert_eq!(left.into_iter().collect::<KeySet>().subtract(&right.into_iter().collect()), expected);
+    }
+
+    #[test]
+    fn interval_tree_matches_a_linear_search(
+        ranges in prop::collection::vec(generate_range(), 0..60),
+        split: Index,
+        query in generate_range(),
+    ) {
+        let tombstones: Vec<_> = (0..).zip(ranges).map(|(lsn, keys)| Tombstone { keys, lsn: Lsn(lsn) }).collect();
+        let (indexed, unindexed) = tombstones.split_at(split.index(tombstones.len() + 1));
+        let (mut set, mut actual) = (TombstoneSet::new(indexed.to_vec()), Vec::new());
+        set.extend(unindexed);
+        set.visit_overlapping(query, |&tombstone| actual.push(tombstone));
+        actual.sort_by_key(|tombstone| tombstone.lsn);
+        let expected: Vec<_> = tombstones.into_iter().filter(|it| it.keys.overlaps(query)).collect();
+        prop_assert_eq!(actual, expected);
+    }
+
+    #[test]
+    fn cleanups_in_any_order_keep_exactly_what_all_of_them_keep(
+        calls in prop::collection::vec((0..20u64, prop::collection::btree_set(0..20u64, 0..12)), 0..5),
+    ) {
+        let mut manifest = Manifest::new(Checkpoint { lsn: Lsn(20), state: None });
+        for (horizon, pins) in &calls {
+            manifest.restrict_reads(Lsn(*horizon), &pins.iter().copied().map(Lsn).collect::<Vec<_>>());
+        }
+        for lsn in 0..=20 {
+            let is_kept = calls.iter().all(|(horizon, pins)| lsn >= *horizon || pins.contains(&lsn));
+            prop_assert_eq!(manifest.check_readable(Lsn(lsn)).is_ok(), is_kept);
+        }
+    }
+}
