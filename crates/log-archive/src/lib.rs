@@ -14,7 +14,7 @@ pub use listing::ArchivedObject;
 pub use verify::VerifyReport;
 
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{TryStreamExt, future::select_ok};
 use object_client::ObjectClient;
 use types::{BranchKey, FRAME_PAYLOAD_BYTES_MAX, Frame, Lsn};
 
@@ -82,6 +82,21 @@ impl Archive {
         Ok(object)
     }
 
+    /// Like [`Archive::upload`], but sends `request_count` identical requests and returns when the
+    /// first succeeds, which cuts the tail of the store's latency. Panics if `request_count` is 0.
+    pub async fn upload_redundantly(&self, frames: Vec<Frame>, request_count: usize) -> Result<ArchivedObject> {
+        let (object, encoded) = format::encode_object(self.key, frames).await;
+        // Every version of a key holds the same WAL, so these writes need no precondition. The
+        // slower ones run to completion, which keeps their connections usable.
+        let requests = (0..request_count).map(|_| {
+            let (objects, key, encoded) = (self.objects.clone(), object.get_key(self.key), encoded.clone());
+            let request = tokio::spawn(async move { objects.put(&key, encoded).await });
+            Box::pin(join_task(request))
+        });
+        select_ok(requests).await?;
+        Ok(object)
+    }
+
     /// Deletes the objects that end below `horizon`, and returns their number.
     pub async fn delete_below(&self, horizon: Lsn) -> Result<usize> {
         let mut pages = std::pin::pin!(self.list_pages(Lsn::ZERO));
@@ -101,7 +116,11 @@ impl Archive {
 
 /// Runs CPU-bound work outside the async worker threads.
 async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
+    join_task(tokio::task::spawn_blocking(work)).await
+}
+
+async fn join_task<T>(task: tokio::task::JoinHandle<T>) -> T {
+    match task.await {
         Ok(value) => value,
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         // The runtime is shutting down and drops this task too.

@@ -94,7 +94,10 @@ impl Upload {
             anyhow::bail!("this node no longer has all frames from {start_lsn} to {end_lsn}");
         };
         let archive = Archive::new(self.shared.objects.with_timeout(ATTEMPT_TIMEOUT), key);
-        let object = archive.upload(frames).await?;
+        let object = match self.priority {
+            Priority::Background => archive.upload(frames).await?,
+            Priority::Requested => archive.upload_redundantly(frames, std::env::var("COPIES").unwrap().parse().unwrap()).await?,
+        };
         metrics::counter!("bunting_log_node_uploaded_bytes_total")
             .increment(object.get_wal_length());
         Ok(Some(Uploaded {
