@@ -1,9 +1,12 @@
 //! Small identifiers and configurations.
 
+use catalog::{NewBranch, OperationId, OwnerCredentials, TenantRecord};
 use types::{
     BranchId, BranchKey, DiskId, LogConfiguration, LogMember, LogPoint, LogSpec, Lsn, NodeAddress,
-    TenantId, Timestamp,
+    PageShard, TemplateId, TenantId, Timestamp,
 };
+
+pub const TENANT_NAME: &str = "tenant";
 
 pub const LOG_START: LogPoint = LogPoint {
     lsn: Lsn(16),
@@ -50,4 +53,53 @@ pub fn build_log_spec(configuration: LogConfiguration) -> LogSpec {
         start: LOG_START,
         configuration,
     }
+}
+
+pub fn build_new_branch(
+    id: BranchId,
+    parent: Option<BranchId>,
+    start: LogPoint,
+    log_configuration: LogConfiguration,
+) -> NewBranch {
+    NewBranch {
+        id,
+        operation: OperationId(id.0),
+        name: id.to_string(),
+        created_at: Timestamp::ZERO,
+        expires_at: None,
+        source: parent,
+        parent,
+        start,
+        log_configuration,
+        compute_host: build_address(),
+    }
+}
+
+/// Returns a tenant with the one branch of [`LOG_KEY`], whose log is on disks 0 to 2.
+pub fn build_tenant() -> TenantRecord {
+    let mut record = TenantRecord {
+        id: LOG_KEY.tenant,
+        name: TENANT_NAME.into(),
+        version: 0,
+        created_at: Timestamp::ZERO,
+        is_deleted: false,
+        template: TemplateId(1),
+        postgres_major_version: 15,
+        owner: OwnerCredentials {
+            password: String::new(),
+            scram_verifier: String::new(),
+        },
+        token_hashes: Vec::new(),
+        settings: Default::default(),
+        page_shards: vec![PageShard {
+            node: build_address(),
+            assignment_generation: 0,
+        }],
+        horizon_time: Timestamp::ZERO,
+        branches: Default::default(),
+    };
+    let configuration = build_configuration(1, &[0, 1, 2], None);
+    let main = build_new_branch(LOG_KEY.branch, None, LOG_START, configuration);
+    record.add_branch(main).expect("the tenant is empty");
+    record
 }

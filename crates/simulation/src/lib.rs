@@ -4,6 +4,7 @@ pub mod fixture;
 pub mod model;
 pub mod oracle;
 pub mod replica;
+pub mod seeded;
 
 /// A broken invariant.
 pub type Violation = String;

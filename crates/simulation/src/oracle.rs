@@ -2,8 +2,8 @@
 //! term history, so it shares no logic with the protocol.
 
 use crate::{Violation, replica::Replica, require};
-use log_protocol::{LogPosition, WriterStart};
-use std::{collections::BTreeMap, time::Duration};
+use log_protocol::{LogPosition, Proposer, WriterStart};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 use types::{DiskId, Frame, LogConfiguration, LogMember, LogPoint, Lsn, Term};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -49,6 +49,19 @@ impl LogOracle {
             .map(|(frame, _)| frame)
     }
 
+    /// Returns the committed bytes in `lsns`, which are fewer if it ends above the commit position.
+    pub fn read_committed(&self, lsns: Range<Lsn>) -> Vec<u8> {
+        let frames: Vec<_> = self.iter_frames(self.committed).collect();
+        let bytes = frames
+            .iter()
+            .rev()
+            .flat_map(|frame| frame.payload.iter().copied());
+        let bytes = bytes.skip(lsns.start.bytes_since(self.start.lsn) as usize);
+        bytes
+            .take(lsns.end.bytes_since(lsns.start) as usize)
+            .collect()
+    }
+
     fn is_prefix(&self, prefix: LogPosition, end: LogPosition) -> bool {
         let ends = self.iter_frames(end).map(LogPosition::from_frame_end);
         let mut ends = ends.chain([self.start]);
@@ -85,13 +98,15 @@ impl LogOracle {
     }
 
     /// A writer with a valid lease must have no successor, and must know every acknowledged commit.
-    pub fn check_lease(
-        &self,
-        term: Term,
-        commit_lsn: Lsn,
-        expiry: Duration,
-        now: Duration,
-    ) -> Result<(), Violation> {
+    pub fn check_lease(&self, writer: &Proposer, now: Duration) -> Result<(), Violation> {
+        let (Some(start), Some(commit), Some(expiry)) = (
+            writer.get_writer_start(),
+            writer.get_commit(),
+            writer.get_lease_expiry(),
+        ) else {
+            return Ok(());
+        };
+        let (term, commit_lsn) = (start.term, commit.lsn);
         let (lowest_term, acknowledged_lsn) = (self.lowest_readable_term, self.acknowledged_lsn);
         require!(
             expiry <= now || (term >= lowest_term && commit_lsn >= acknowledged_lsn),

@@ -54,7 +54,7 @@ fn run_model(model: LogModel) {
 
 #[test]
 fn elects_one_writer_per_term() {
-    let actors = [build_writer(1, 1), build_writer(2, 1)];
+    let actors = [build_writer(1, 1), build_writer(1, 1)];
     let events = [
         Event::Success { actor: 0 },
         Event::Success { actor: 1 },

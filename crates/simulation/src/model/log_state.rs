@@ -16,6 +16,9 @@ use log_protocol::{
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 use types::{DiskId, Frame, LogConfiguration, Lsn, Term, Timestamp};
 
+/// Two candidates of one generation can outbid each other for ever, so later votes are dropped.
+const ELECTION_COUNT_MAX: u32 = 2;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {
     /// A node discards frames of a superseded term.
@@ -421,9 +424,12 @@ impl LogState {
             match output {
                 Output::Send(request) => {
                     let node = request.disk.0 as usize;
-                    let is_lease = matches!(request.command, Command::RenewLease { .. });
-                    if (model.has_leases || !is_lease) && !model.partitions.contains(&(actor, node))
-                    {
+                    let is_explored = match request.command {
+                        Command::RenewLease { .. } => model.has_leases,
+                        Command::Vote { term } => term.0 as u32 <= ELECTION_COUNT_MAX,
+                        _ => true,
+                    };
+                    if is_explored && !model.partitions.contains(&(actor, node)) {
                         let connection = &mut process.connections[node];
                         Arc::make_mut(connection).requests.push_back(request);
                     }
@@ -454,15 +460,7 @@ impl LogState {
 
     fn check_invariants(&self, model: &LogModel) -> Result<(), Violation> {
         for process in self.processes.iter().flatten() {
-            let proposer = &process.proposer;
-            if let (Some(start), Some(commit), Some(expiry)) = (
-                proposer.get_writer_start(),
-                proposer.get_commit(),
-                proposer.get_lease_expiry(),
-            ) {
-                self.oracle
-                    .check_lease(start.term, commit.lsn, expiry, self.time)?;
-            }
+            self.oracle.check_lease(&process.proposer, self.time)?;
         }
         self.oracle
             .check_durability(self.get_configuration(model), |disk| {

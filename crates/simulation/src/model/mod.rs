@@ -2,6 +2,7 @@
 
 pub mod log;
 mod log_state;
+pub mod retention;
 
 use stateright::{Checker, Model};
 use std::{fmt::Debug, hash::Hash};

@@ -1,0 +1,95 @@
+//! The computes of one branch: a series of writers that close, crash, or outlive their successors.
+
+use super::{
+    control::Controller,
+    scheduler::Task,
+    session::Session,
+    world::{HOST_COUNT, LOG_NODE_COUNT, World},
+};
+use bytes::Bytes;
+use log_protocol::{Goal, LEASE_DURATION, LogPosition};
+use std::{rc::Rc, time::Duration};
+use types::{BranchId, Frame};
+
+/// The length of one simulated WAL record. A frame holds one or more.
+pub const RECORD_BYTES: usize = 8;
+
+pub async fn run_computes(world: Rc<World>, branch: BranchId) {
+    let controller = Controller::new(&world);
+    let mut host = world.draw_index(LOG_NODE_COUNT..HOST_COUNT);
+    let mut abandoned_writers: Vec<Task> = Vec::new();
+    loop {
+        let (spec, writer_generation) = controller.get_writer_spec(branch).await;
+        let session = Session::start(&world, host, spec, Goal::Write { writer_generation });
+        let writer = world
+            .scheduler
+            .spawn_task(run_writer(world.clone(), session.clone()));
+        let lifetime = world.draw_duration(0..world.profile.writer_lifetime_milliseconds * 2);
+        let end = world.get_time() + lifetime;
+        while (world.get_time() < end || !world.is_fault_phase())
+            && session.proposer.borrow().get_stop_reason().is_none()
+        {
+            world.sleep_on_host(host, 0..300).await;
+            if session.proposer.borrow().is_waiting() && world.draw_number(0..4) == 0 {
+                let (spec, _) = controller.get_writer_spec(branch).await;
+                session.update_proposer(|writer| writer.update_configuration(spec.configuration));
+            }
+        }
+        match world.draw_number(0..4) {
+            0 => world.record_event("writer crash", branch),
+            1 if world.is_fault_phase() => {
+                world.record_event("failover", branch);
+                abandoned_writers.push(writer);
+                controller.move_compute(branch).await;
+                host = world.draw_index(LOG_NODE_COUNT..HOST_COUNT);
+            }
+            _ => {
+                drop(writer);
+                session.update_proposer(|writer| writer.close());
+                session.wait_until_finished(LEASE_DURATION).await;
+            }
+        }
+    }
+}
+
+async fn run_writer(world: Rc<World>, session: Rc<Session>) {
+    let mut end = None;
+    let interval = world.draw_choice(&[20, 100, 100, 1000]);
+    while session.proposer.borrow().get_stop_reason().is_none() {
+        world.sleep_on_host(session.host, 0..interval).await;
+        let now = world.read_clocks(session.host);
+        let proposer = session.proposer.borrow();
+        end = end.or(proposer.get_writer_start().map(|start| start.end));
+        let renewal_time = now.monotonic + Duration::from_millis(500);
+        let needs_lease = proposer
+            .get_lease_expiry()
+            .is_some_and(|expiry| expiry < renewal_time);
+        drop(proposer);
+        if needs_lease {
+            session.update_proposer(|writer| writer.request_lease(now));
+        }
+        end = end.map(|previous| append_frame(&world, &session, previous));
+    }
+}
+
+fn append_frame(world: &World, session: &Rc<Session>, previous: LogPosition) -> LogPosition {
+    let records = (0..world.draw_number(1..4)).map(|_| world.draw_number(0..u64::MAX));
+    let payload: Bytes = records.flat_map(u64::to_le_bytes).collect();
+    let time = world.read_clocks(session.host).wall;
+    session.update_proposer(|writer| {
+        let Some(end) = writer.append_frame(payload.clone(), time) else {
+            return previous;
+        };
+        let frame = Frame {
+            term: end.term,
+            start_lsn: previous.lsn,
+            max_commit_time: time.max(previous.max_commit_time),
+            payload,
+        };
+        world.record_event("append", (writer.get_spec().key.branch, end));
+        world.update_oracle(writer.get_spec(), |oracle| {
+            oracle.log.record_frame(previous, frame)
+        });
+        end
+    })
+}

@@ -1,0 +1,296 @@
+//! A log node: the production acceptors, on a simulated journal with group commit.
+
+use super::{
+    scheduler::Task,
+    store::StoreClient,
+    world::{LOG_NODE_COUNT, World},
+};
+use crate::{Violation, fixture::LOG_KEY, replica::Replica, require};
+use log_archive::Archive;
+use log_protocol::{Acceptor, Context, LogPosition, Record, Reply, Request};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    rc::Rc,
+};
+use types::{BranchId, BranchKey, DiskId, Frame, Lsn};
+
+pub type ReplyHandler = Box<dyn FnOnce(&Rc<World>, Reply)>;
+
+/// A log in memory, which is ahead of the disk.
+struct OpenLog {
+    acceptor: Acceptor,
+    replica: Replica,
+}
+
+/// What a crash destroys.
+#[derive(Default)]
+struct Memory {
+    logs: BTreeMap<BranchId, OpenLog>,
+    unsynced_records: Vec<(BranchId, Record)>,
+    held_replies: Vec<(ReplyHandler, Reply)>,
+    is_syncing: bool,
+    _archiver: Option<Task>,
+}
+
+pub struct LogNode {
+    pub disk: DiskId,
+    pub is_disk_full: bool,
+    pub durable: BTreeMap<BranchId, Replica>,
+    /// Incremented by a crash, which also closes the node's connections.
+    pub incarnation: u64,
+    memory: Option<Memory>,
+}
+
+impl LogNode {
+    pub fn new(host: usize) -> Self {
+        Self {
+            disk: DiskId(host as u64),
+            is_disk_full: false,
+            durable: BTreeMap::new(),
+            incarnation: 0,
+            memory: None,
+        }
+    }
+
+    pub fn get_host(disk: DiskId) -> usize {
+        disk.0 as usize % LOG_NODE_COUNT
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.memory.is_some()
+    }
+
+    pub fn replace_disk(&mut self) {
+        assert!(!self.is_running(), "the node must be down");
+        self.disk.0 += LOG_NODE_COUNT as u64;
+        self.durable.clear();
+    }
+
+    pub fn get_replica(&self, branch: BranchId) -> Option<&Replica> {
+        Some(&self.memory.as_ref()?.logs.get(&branch)?.replica)
+    }
+
+    /// Returns the committed frames from `start_lsn`, which readers and the archive may use.
+    pub fn read_committed(&self, branch: BranchId, start_lsn: Lsn) -> Vec<Frame> {
+        let replica = self.get_replica(branch);
+        let Some((replica, state)) = replica.and_then(|it| Some((it, it.state.as_ref()?))) else {
+            return Vec::new();
+        };
+        let mut frames = replica.read_frames(start_lsn, usize::MAX);
+        frames.retain(|frame| frame.start_lsn < state.commit.lsn);
+        frames
+    }
+
+    pub fn get_archived(&self, branch: BranchId) -> Option<LogPosition> {
+        Some(self.get_replica(branch)?.state.as_ref()?.get_archived())
+    }
+}
+
+pub fn start_node(world: &Rc<World>, host: usize) {
+    let mut node = world.log_nodes[host].borrow_mut();
+    if node.is_running() {
+        return;
+    }
+    let started_at = world.read_clocks(host).monotonic;
+    let logs = node.durable.iter().filter_map(|(branch, replica)| {
+        let acceptor = Acceptor::recover(replica.state.clone()?, started_at);
+        let replica = replica.clone();
+        Some((*branch, OpenLog { acceptor, replica }))
+    });
+    node.memory = Some(Memory {
+        logs: logs.collect(),
+        _archiver: Some(
+            world
+                .scheduler
+                .spawn_task(run_archiver(world.clone(), host)),
+        ),
+        ..Memory::default()
+    });
+}
+
+/// The write in progress is torn: any prefix of the unsynced records survives.
+pub fn crash_node(world: &World, host: usize) {
+    let Some(mut memory) = world.log_nodes[host].borrow_mut().memory.take() else {
+        return;
+    };
+    world.log_nodes[host].borrow_mut().incarnation += 1;
+    let surviving_count = world.draw_index(0..memory.unsynced_records.len() + 1);
+    if surviving_count < memory.unsynced_records.len() {
+        world.record_event("torn write", host);
+    }
+    memory.unsynced_records.truncate(surviving_count);
+    persist_records(world, host, memory.unsynced_records);
+}
+
+pub fn handle_request(world: &Rc<World>, host: usize, request: Request, handler: ReplyHandler) {
+    let mut node = world.log_nodes[host].borrow_mut();
+    let context = Context {
+        disk: node.disk,
+        now: world.read_clocks(host),
+        has_space: !node.is_disk_full,
+    };
+    let Some(memory) = &mut node.memory else {
+        return;
+    };
+    let branch = request.key.branch;
+    let log = match memory.logs.entry(branch) {
+        Entry::Occupied(log) => Ok(log.into_mut()),
+        Entry::Vacant(vacant) => Acceptor::create(&request, context.disk).map(|acceptor| {
+            let replica = Replica::default();
+            vacant.insert(OpenLog { acceptor, replica })
+        }),
+    };
+    let (records, reply) = match log {
+        Ok(log) => {
+            let previous_end = log.acceptor.get_state().end;
+            let outcome = log.acceptor.handle_request(request, &context);
+            if log.acceptor.get_state().end.lsn < previous_end.lsn {
+                world.record_event("truncation", (host, branch));
+            }
+            if outcome.is_disk_rolled_back {
+                world.check_result(Err(format!(
+                    "node {host} reports a rollback of an intact disk"
+                )));
+            }
+            (outcome.records, outcome.reply)
+        }
+        Err(reply) => (Vec::new(), reply),
+    };
+    memory.held_replies.push((handler, reply));
+    drop(node);
+    append_records(world, host, branch, records);
+}
+
+/// Tells a node the archived position, as its own upload or a peer does.
+pub fn advance_archived(world: &Rc<World>, host: usize, branch: BranchId, archived: LogPosition) {
+    let mut node = world.log_nodes[host].borrow_mut();
+    let log = node
+        .memory
+        .as_mut()
+        .and_then(|memory| memory.logs.get_mut(&branch));
+    let record = log.and_then(|log| log.acceptor.advance_archived(archived));
+    drop(node);
+    if let Some(record) = record {
+        append_records(world, host, branch, vec![record]);
+    }
+}
+
+fn append_records(world: &Rc<World>, host: usize, branch: BranchId, records: Vec<Record>) {
+    let mut node = world.log_nodes[host].borrow_mut();
+    let incarnation = node.incarnation;
+    let memory = node.memory.as_mut().expect("the node is running");
+    for record in records {
+        let log = memory
+            .logs
+            .get_mut(&branch)
+            .expect("the log produced the record");
+        log.replica.apply_record(&record);
+        // Readers and the archive use the commit position at once.
+        if let Some(oracle) = world.oracles.borrow_mut().get_mut(&branch) {
+            world.check_result(oracle.log.record_commit(log.acceptor.get_state().commit));
+        }
+        // The journal may drop a commit hint.
+        if !matches!(record, Record::Commit(_)) || world.draw_number(0..2) == 0 {
+            memory.unsynced_records.push((branch, record));
+        }
+    }
+    if !std::mem::replace(&mut memory.is_syncing, true) {
+        let time = world.get_time() + world.draw_latency(3);
+        world.schedule_on_host(host, time, move |world| {
+            sync_journal(world, host, incarnation)
+        });
+    }
+}
+
+fn sync_journal(world: &Rc<World>, host: usize, incarnation: u64) {
+    let mut node = world.log_nodes[host].borrow_mut();
+    if node.incarnation != incarnation {
+        return;
+    }
+    let memory = node.memory.as_mut().expect("the node is running");
+    memory.is_syncing = false;
+    let records = std::mem::take(&mut memory.unsynced_records);
+    let replies = std::mem::take(&mut memory.held_replies);
+    drop(node);
+    persist_records(world, host, records);
+    for (handler, reply) in replies {
+        handler(world, reply);
+    }
+}
+
+fn persist_records(world: &World, host: usize, records: Vec<(BranchId, Record)>) {
+    for (branch, record) in records {
+        let mut node = world.log_nodes[host].borrow_mut();
+        node.durable
+            .entry(branch)
+            .or_default()
+            .apply_record(&record);
+        drop(node);
+        if let Record::State(_) = record {
+            world.check_result(check_disks(world, host, branch));
+        }
+    }
+}
+
+fn check_disks(world: &World, host: usize, branch: BranchId) -> Result<(), Violation> {
+    let nodes: Vec<_> = world.log_nodes.iter().map(|node| node.borrow()).collect();
+    let mut oracles = world.oracles.borrow_mut();
+    let oracle = oracles
+        .get_mut(&branch)
+        .expect("a session registered the branch");
+    oracle.log.check_replica(&nodes[host].durable[&branch])?;
+    let empty = Replica::default();
+    oracle.log.check_durability(&oracle.configuration, |disk| {
+        let node = &nodes[LogNode::get_host(disk)];
+        (node.disk == disk).then(|| node.durable.get(&branch).unwrap_or(&empty))
+    })
+}
+
+async fn run_archiver(world: Rc<World>, host: usize) {
+    let store = StoreClient::new(&world);
+    loop {
+        world
+            .sleep_on_host(host, 0..world.profile.upload_interval_milliseconds * 2)
+            .await;
+        let branches: Vec<_> = world.log_nodes[host]
+            .borrow()
+            .durable
+            .keys()
+            .copied()
+            .collect();
+        for branch in branches {
+            world.check_result(upload_committed(&world, &store, host, branch).await);
+        }
+    }
+}
+
+/// Uploads what `host` knows to be committed, and tells some of the other nodes.
+pub async fn upload_committed(
+    world: &Rc<World>,
+    store: &StoreClient,
+    host: usize,
+    branch: BranchId,
+) -> Result<(), Violation> {
+    let frames = {
+        let node = world.log_nodes[host].borrow();
+        let archived = node.get_archived(branch);
+        archived.map_or(Vec::new(), |archived| {
+            node.read_committed(branch, archived.lsn)
+        })
+    };
+    let Some(end) = frames.last().map(LogPosition::from_frame_end) else {
+        return Ok(());
+    };
+    let archive = Archive::new(store.objects.clone(), BranchKey { branch, ..LOG_KEY });
+    let result = store.run(archive.upload(frames)).await;
+    require!(result.is_ok(), "the upload was not retried: {result:?}");
+    world.record_event("upload", (host, branch, end));
+    advance_archived(world, host, branch, end);
+    for peer in (0..LOG_NODE_COUNT).filter(|_| !world.draw_fault(0.5)) {
+        let time = world.get_time() + world.draw_latency(20);
+        world.schedule_on_host(peer, time, move |world| {
+            advance_archived(world, peer, branch, end)
+        });
+    }
+    Ok(())
+}

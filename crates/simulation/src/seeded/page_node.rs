@@ -1,0 +1,328 @@
+//! Page nodes on the production layer store: ingest, flush, compaction, cleanup and takeover.
+//!
+//! Each WAL record is a delta of one key, and a key's value is a hash of all its deltas, so a
+//! missing, repeated or reordered record changes every later value.
+
+use super::{
+    compute::RECORD_BYTES,
+    control::Controller,
+    world::{LOG_NODE_COUNT, World},
+};
+use crate::{Violation, require};
+use bytes::Bytes;
+use bytesize::ByteSize;
+use catalog::{BranchRecord, Horizon, TenantRecord};
+use futures::TryStreamExt;
+use layers::{
+    Batch, Branch, BranchOptions, Delta, Geometry, Materializer, Store, StoreOptions, VersionKind,
+};
+use log_archive::Archive;
+use std::{
+    collections::BTreeMap,
+    ops::RangeInclusive,
+    rc::Rc,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+use types::{BranchId, Key, LogPoint, Lsn, ShardId};
+
+const KEYS: [Key; 4] = [Key(0), Key(1), Key(2), Key(3)];
+
+/// Small enough that a few hundred records reach merges, sealed epochs and segments.
+static STORE_OPTIONS: LazyLock<StoreOptions> = LazyLock::new(|| StoreOptions {
+    memory_cache_size: ByteSize::mib(1),
+    disk_cache_size: ByteSize::b(0),
+    layer_deletion_grace: Duration::from_millis(10),
+    geometry: Geometry {
+        block_bytes: 256,
+        chain_deltas_max: 8,
+        merge_fanout: 2,
+        tier_bytes_min: 256,
+        epoch_bytes_min: 1024,
+        segment_run_count: 4,
+        ..Geometry::default()
+    },
+    ..StoreOptions::default()
+});
+
+fn fold_record(value: Option<&[u8]>, record: &[u8]) -> Bytes {
+    let parse = |bytes: &[u8]| u64::from_le_bytes(bytes.try_into().expect("8 bytes"));
+    let hash = value.map_or(0, parse).wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ parse(record);
+    Bytes::copy_from_slice(&hash.to_le_bytes())
+}
+
+fn get_key_index(record: &[u8]) -> usize {
+    usize::from(record[0]) % KEYS.len()
+}
+
+struct HashMaterializer;
+
+impl Materializer for HashMaterializer {
+    fn materialize(
+        &self,
+        _: Key,
+        base: Option<&[u8]>,
+        deltas: &[Delta<'_>],
+    ) -> anyhow::Result<Bytes> {
+        let first = fold_record(base, deltas[0].value);
+        Ok(deltas[1..]
+            .iter()
+            .fold(first, |value, delta| fold_record(Some(&value), delta.value)))
+    }
+
+    fn read_template(&self, _: Key) -> Option<Bytes> {
+        None
+    }
+
+    fn overlaps_template(&self, _: RangeInclusive<Key>) -> bool {
+        false
+    }
+}
+
+/// Replaces the page node again and again until the faults end. The old one either crashes, at any
+/// point of an operation, or keeps working beside its successor.
+pub async fn run_page_nodes(world: &Rc<World>) {
+    let mut nodes = Vec::new();
+    while world.is_fault_phase() {
+        let node = PageNode::start(world).await;
+        nodes.push(world.scheduler.spawn_task(node.run()));
+        world.scheduler.sleep(world.draw_duration(0..5000)).await;
+        nodes.retain(|_| world.draw_fault(0.5));
+    }
+}
+
+pub struct PageNode {
+    world: Rc<World>,
+    branches: BTreeMap<BranchId, Branch>,
+    store: Store,
+    generation: u32,
+    controller: Controller,
+}
+
+impl PageNode {
+    /// Takes the shard over.
+    pub async fn start(world: &Rc<World>) -> Self {
+        let controller = Controller::new(world);
+        let record = controller.get_record().await;
+        let generation = record.page_shards[0].assignment_generation + 1;
+        let change = move |record: &mut TenantRecord| {
+            record.page_shards[0].assignment_generation = generation;
+            Ok(())
+        };
+        controller
+            .update_record(&record, change)
+            .await
+            .expect("the change is never refused");
+        world.record_event("page node start", generation);
+        let store = controller.store.enter_runtime(|| {
+            Store::new(
+                controller.store.objects.clone(),
+                &std::env::temp_dir(),
+                STORE_OPTIONS.clone(),
+            )
+        });
+        Self {
+            world: world.clone(),
+            branches: BTreeMap::new(),
+            store: store.expect("the temporary directory must be writable"),
+            generation,
+            controller,
+        }
+    }
+
+    async fn run(mut self) {
+        let world = self.world.clone();
+        loop {
+            world.scheduler.sleep(world.draw_duration(0..200)).await;
+            let record = self.controller.get_record().await;
+            let branch = world.draw_choice(&record.iter_branches().collect::<Vec<_>>());
+            world.check_result(self.run_step(&record, branch).await);
+        }
+    }
+
+    /// An error is allowed here, because a successor may have fenced this node; a wrong value is not.
+    async fn run_step(
+        &mut self,
+        record: &TenantRecord,
+        branch: &BranchRecord,
+    ) -> Result<(), Violation> {
+        let world = self.world.clone();
+        let Ok(layers) = self.ingest_lineage(record, branch).await else {
+            return Ok(());
+        };
+        let ingested_lsn = layers.get_ingested_lsn();
+        let distance = world.draw_choice(&[0, 1, 4, 16, 64]) * RECORD_BYTES as u64;
+        let lsn = Lsn(ingested_lsn.0.saturating_sub(distance)).max(branch.start.lsn);
+        if let Ok(values) = self.controller.store.run(layers.read(&KEYS, lsn)).await {
+            self.check_values(record, branch, lsn, &values)?;
+        }
+        let flush = async { layers.flush().await.and(layers.wait_for_compaction().await) };
+        if self.controller.store.run(flush).await.is_ok() && world.draw_number(0..3) == 0 {
+            self.advance_horizon(record, branch, &layers, lsn).await;
+        }
+        Ok(())
+    }
+
+    async fn advance_horizon(
+        &self,
+        record: &TenantRecord,
+        branch: &BranchRecord,
+        layers: &Branch,
+        lsn: Lsn,
+    ) -> Option<()> {
+        let id = branch.id;
+        let cut = self
+            .world
+            .update_oracle(&record.build_log_spec(branch), |oracle| {
+                let mut frames = oracle.log.iter_frames(oracle.log.get_committed());
+                let frame = frames.find(|frame| frame.get_end_lsn() <= lsn)?;
+                Some(LogPoint {
+                    lsn: frame.get_end_lsn(),
+                    last_record_lsn: frame.start_lsn,
+                    max_commit_time: frame.max_commit_time,
+                })
+            })?;
+        let horizon = Horizon {
+            time: cut.max_commit_time,
+            cut,
+        };
+        let change = move |record: &mut TenantRecord| record.advance_horizon(id, horizon);
+        let record = self.controller.update_record(record, change).await?;
+        let (horizon_lsn, pins) = (record.branches[&id].horizon.cut.lsn, record.get_pins(id));
+        let store = &self.controller.store;
+        store
+            .run(layers.collect_garbage(horizon_lsn, &pins))
+            .await
+            .ok()?;
+        let archive = Archive::new(store.objects.clone(), record.get_key(branch));
+        store.run(archive.delete_below(horizon_lsn)).await.ok()?;
+        self.world.record_event("cleanup", (id, horizon_lsn));
+        Some(())
+    }
+
+    /// Opens `branch` and its ancestors, and ingests what is committed in each.
+    async fn ingest_lineage(
+        &mut self,
+        record: &TenantRecord,
+        branch: &BranchRecord,
+    ) -> anyhow::Result<Branch> {
+        let mut parent: Option<Branch> = None;
+        for branch in record
+            .iter_lineage(branch)
+            .collect::<Vec<_>>()
+            .into_iter()
+            .rev()
+        {
+            let layers = self.branches.entry(branch.id).or_insert_with(|| {
+                let options = BranchOptions {
+                    key: record.get_key(branch),
+                    shard: ShardId::UNSHARDED,
+                    start_lsn: branch.start.lsn,
+                    parent,
+                    assignment_generation: self.generation,
+                    materializer: Arc::new(HashMaterializer),
+                };
+                self.controller
+                    .store
+                    .enter_runtime(|| self.store.open_branch(options))
+            });
+            let layers = layers.clone();
+            self.controller
+                .store
+                .run(self.ingest_branch(record, branch, &layers))
+                .await?;
+            parent = Some(layers);
+        }
+        Ok(parent.expect("a lineage is never empty"))
+    }
+
+    /// Reads the archive, and then a log node.
+    async fn ingest_branch(
+        &self,
+        record: &TenantRecord,
+        branch: &BranchRecord,
+        layers: &Branch,
+    ) -> anyhow::Result<()> {
+        layers.get_checkpoint().await?;
+        let mut lsn = layers.get_ingested_lsn();
+        let archive = Archive::new(
+            self.controller.store.objects.clone(),
+            record.get_key(branch),
+        );
+        let chunks: Vec<_> = archive.read_from(lsn).try_collect().await?;
+        let archived_lsn = chunks.last().map_or(lsn, |chunk| chunk.get_end_lsn());
+        let node = &self.world.log_nodes[self.world.draw_index(0..LOG_NODE_COUNT)];
+        let frames = node.borrow().read_committed(branch.id, archived_lsn);
+        let payloads = chunks
+            .iter()
+            .map(|chunk| &chunk.wal)
+            .chain(frames.iter().map(|frame| &frame.payload));
+        let mut batch = Batch::default();
+        for wal_record in payloads.flat_map(|payload| payload.chunks(RECORD_BYTES)) {
+            lsn = lsn + RECORD_BYTES as u64;
+            batch.push(
+                KEYS[get_key_index(wal_record)],
+                lsn,
+                VersionKind::Delta,
+                wal_record,
+            );
+        }
+        if !batch.is_empty() {
+            layers.append(&batch, lsn, Bytes::new()).await?;
+        }
+        Ok(())
+    }
+
+    fn check_values(
+        &self,
+        record: &TenantRecord,
+        branch: &BranchRecord,
+        lsn: Lsn,
+        values: &[Option<Bytes>],
+    ) -> Result<(), Violation> {
+        let (mut wal, mut end_lsn) = (Vec::new(), lsn);
+        for ancestor in record.iter_lineage(branch) {
+            let lsns = ancestor.start.lsn..std::mem::replace(&mut end_lsn, ancestor.start.lsn);
+            let spec = record.build_log_spec(ancestor);
+            wal.splice(
+                ..0,
+                self.world
+                    .update_oracle(&spec, |oracle| oracle.log.read_committed(lsns)),
+            );
+        }
+        let mut expected = vec![None::<Bytes>; KEYS.len()];
+        for wal_record in wal.chunks(RECORD_BYTES) {
+            let value = &mut expected[get_key_index(wal_record)];
+            *value = Some(fold_record(value.as_deref(), wal_record));
+        }
+        self.world.record_event("page read", (branch.id, lsn));
+        require!(
+            values == expected,
+            "branch {} has wrong values at {lsn}",
+            branch.id
+        );
+        Ok(())
+    }
+
+    /// Reads each branch at its start, which its parent must have kept, its horizon and its end.
+    pub async fn check_all_branches(mut self) -> Result<(), Violation> {
+        let record = self.controller.get_record().await;
+        for branch in record.iter_branches() {
+            let layers = self
+                .ingest_lineage(&record, branch)
+                .await
+                .map_err(|error| error.to_string())?;
+            for lsn in [
+                branch.start.lsn,
+                branch.horizon.cut.lsn,
+                layers.get_ingested_lsn(),
+            ] {
+                let values = self.controller.store.run(layers.read(&KEYS, lsn)).await;
+                let values =
+                    values.map_err(|error| format!("branch {} at {lsn}: {error}", branch.id))?;
+                self.check_values(&record, branch, lsn, &values)?;
+            }
+        }
+        Ok(())
+    }
+}

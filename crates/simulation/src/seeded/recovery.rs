@@ -1,0 +1,76 @@
+//! What must hold once the faults have ended.
+
+use super::{control::Controller, page_node::PageNode, world::World};
+use crate::{Violation, require};
+use catalog::{BranchRecord, TenantRecord};
+use futures::TryStreamExt;
+use log_archive::Archive;
+use std::{rc::Rc, time::Duration};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Every log gets three intact members, commits again, and has an exact archive. A page node with
+/// an empty cache then reads every retained position exactly.
+pub async fn check_recovery(world: &Rc<World>, controller: &Controller) -> Result<(), Violation> {
+    let record = repair_logs(world, controller).await;
+    for branch in record.iter_branches() {
+        let spec = record.build_log_spec(branch);
+        let get_acknowledged = || world.update_oracle(&spec, |oracle| oracle.log.acknowledged_lsn);
+        let acknowledged_lsn = get_acknowledged();
+        while get_acknowledged() == acknowledged_lsn {
+            world.scheduler.sleep(POLL_INTERVAL).await;
+        }
+        check_archive(world, controller, &record, branch).await?;
+    }
+    PageNode::start(world).await.check_all_branches().await
+}
+
+async fn repair_logs(world: &World, controller: &Controller) -> std::sync::Arc<TenantRecord> {
+    loop {
+        let record = controller.get_record().await;
+        let damaged = record.iter_branches().find(|branch| {
+            let configuration = &branch.log_configuration;
+            configuration.next_members.is_some()
+                || configuration
+                    .iter_members()
+                    .any(|member| world.is_disk_lost(member.disk))
+        });
+        match damaged {
+            Some(branch) => drop(controller.change_members(&record, branch).await),
+            None => return record,
+        }
+    }
+}
+
+async fn check_archive(
+    world: &World,
+    controller: &Controller,
+    record: &TenantRecord,
+    branch: &BranchRecord,
+) -> Result<(), Violation> {
+    let spec = record.build_log_spec(branch);
+    let head = loop {
+        if let Some(head) = controller.archive_head(&spec).await? {
+            break head;
+        }
+    };
+    let start_lsn = branch.horizon.cut.lsn;
+    let archive = Archive::new(controller.store.objects.clone(), spec.key);
+    let read = async { archive.read_from(start_lsn).try_collect::<Vec<_>>().await };
+    let chunks = controller
+        .store
+        .run(read)
+        .await
+        .map_err(|error| error.to_string())?;
+    let archived: Vec<u8> = chunks.iter().flat_map(|chunk| chunk.wal.to_vec()).collect();
+    let expected = world.update_oracle(&spec, |oracle| {
+        oracle.log.read_committed(start_lsn..head.lsn)
+    });
+    require!(
+        archived.starts_with(&expected),
+        "the archive of branch {} differs from its log in {start_lsn}..{}",
+        branch.id,
+        head.lsn
+    );
+    Ok(())
+}

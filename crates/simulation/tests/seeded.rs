@@ -1,0 +1,46 @@
+//! A fixed set of simulation seeds. `make simulate` runs many more.
+
+use simulation::seeded::run_seed;
+use std::{collections::BTreeSet, ops::Range};
+
+/// Each range of seeds must reach all of these, or the simulation has stopped testing them.
+const EXPECTED_EVENTS: [&str; 10] = [
+    "branch",
+    "catch-up read",
+    "cleanup",
+    "disk loss",
+    "failover",
+    "membership change",
+    "power loss",
+    "refused branch",
+    "torn write",
+    "truncation",
+];
+
+fn check_seeds(seeds: Range<u64>) {
+    let mut events = BTreeSet::new();
+    for seed in seeds {
+        let report = run_seed(seed, false).unwrap_or_else(|violation| panic!("{violation}"));
+        events.extend(report.counters.into_keys());
+    }
+    for event in EXPECTED_EVENTS {
+        assert!(events.contains(event), "no seed reached {event:?}");
+    }
+}
+
+#[test]
+fn passes_seeds_0_to_249() {
+    check_seeds(0..250);
+}
+
+#[test]
+fn passes_seeds_250_to_499() {
+    check_seeds(250..500);
+}
+
+#[test]
+fn replays_a_seed_identically() {
+    for seed in 0..100 {
+        assert_eq!(run_seed(seed, false), run_seed(seed, false), "seed {seed}");
+    }
+}
