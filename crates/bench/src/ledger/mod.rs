@@ -22,7 +22,7 @@ use tokio_postgres::types::Type;
 pub use check::Depth;
 pub use load::{Load, LoadOptions};
 
-const PAYLOAD_BYTES: usize = 2336;
+const PAYLOAD_BYTES: usize = 2208;
 /// The writer of an account's first version, whose sequence is the account's ID.
 const INITIAL_WRITER: i32 = -1;
 const LOADER_COUNT: usize = 4;

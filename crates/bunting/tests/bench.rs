@@ -1,0 +1,93 @@
+//! Each scenario of `bunting bench` runs at a small size, and so does the demonstration.
+
+use serde_json::Value;
+use test_cluster::{TestCluster, get_binary_path};
+
+const SMALL_LEDGER: &str = "--accounts=2000 --clients=8 --rate=500 --duration=2s";
+
+async fn run_bench(arguments: &str) -> Value {
+    let cluster = TestCluster::builder().prepare();
+    let directory = cluster.get_scratch_directory();
+    let directory_option = format!("--directory={}", directory.display());
+    let arguments = ["bench"].into_iter().chain(arguments.split(' '));
+    let report = cluster
+        .run(&arguments.chain([&*directory_option]).collect::<Vec<_>>())
+        .await;
+    assert_eq!(
+        directory.read_dir().unwrap().count(),
+        0,
+        "the benchmark left files"
+    );
+    report
+}
+
+fn assert_positive(figures: &Value, names: &[&str]) {
+    for name in names {
+        assert!(
+            figures[name].as_f64().is_some_and(|value| value > 0.0),
+            "{name} in {figures}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn main_job_reports_bunting_and_the_peer() {
+    let report = run_bench(&format!("{SMALL_LEDGER} --restores=2 --burst=2 --peer")).await;
+    let names = [
+        "tps",
+        "commit_p50_ms",
+        "commit_p99_ms",
+        "restore_p50_ms",
+        "restore_p99_ms",
+    ];
+    assert_positive(&report["bunting"], &names);
+    assert_positive(&report["standbys"], &names);
+    assert_eq!(report["bunting"]["restore_count"], 4.0);
+}
+
+#[tokio::test]
+async fn cold_scenario_reports_restores_and_reads() {
+    let report = run_bench(&format!("cold {SMALL_LEDGER} --restores=2")).await;
+    let names = [
+        "cold_restore_p99_ms",
+        "cold_scan_mb_per_s",
+        "point_read_p50_ms",
+    ];
+    assert_positive(&report["bunting"], &names);
+}
+
+#[tokio::test]
+async fn wake_scenario_reports_wakes() {
+    let report = run_bench(&format!("wake {SMALL_LEDGER} --wakes=3")).await;
+    assert_positive(&report["bunting"], &["wake_p50_ms"]);
+}
+
+#[tokio::test]
+async fn pgbench_scenario_reports_each_script() {
+    let options = "--scale=1 --duration=1s --clients=1 --tenants=2 --maintenance --peer=stock";
+    let report = run_bench(&format!("pgbench --script=tpcb-like,zipf-update {options}")).await;
+    let names = [
+        "initialize_s",
+        "tpcb-like.c1.tps",
+        "zipf-update.c1.latency_p99_ms",
+        "pg_restore_s",
+    ];
+    assert_positive(&report["bunting"], &names);
+    assert_positive(&report["stock"], &names);
+}
+
+#[test]
+fn demo_recovers_the_deleted_rows() {
+    let ports = local_cluster::PortBlock::reserve().unwrap();
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/demo");
+    let mut command = std::process::Command::new(script);
+    let output = command
+        .arg(get_binary_path())
+        .arg(ports.base_port.to_string())
+        .output()
+        .unwrap();
+    let [stdout, stderr] =
+        [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+    assert!(output.status.success(), "{stdout}{stderr}");
+    assert!(stdout.contains("All 100000 orders are back"), "{stdout}");
+}
