@@ -1,0 +1,160 @@
+//! Describing, deleting, recovering and promoting branches.
+
+use crate::{
+    Controller,
+    computes::describe_compute,
+    error::{Error, Result},
+    fork::format_compact_time,
+    placement::compute_hash,
+};
+use catalog::{BranchRecord, BranchState, OperationId, Refusal, TenantRecord};
+use rpc::compute::{DEFAULT_DATABASE, OWNER_ROLE, ROUTE_PARAMETER, StopMode};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+use types::{BranchId, Timestamp};
+
+/// Leaves room in a name for the suffix that a promotion adds.
+const REPLACED_NAME_PREFIX_BYTES_MAX: usize = 32;
+
+impl Controller {
+    pub fn describe_branch(&self, tenant: &TenantRecord, branch: &BranchRecord) -> api::Branch {
+        let source = branch.source.and_then(|id| tenant.get_branch(id).ok());
+        let last_commit = Some(branch.start.max_commit_time).filter(|time| *time >= tenant.created_at);
+        api::Branch {
+            tenant: tenant.name.clone(),
+            branch: branch.name.clone(),
+            parent: source.map(|source| source.name.clone()),
+            lsn: branch.start.lsn.to_string(),
+            url: self.build_url(tenant, branch),
+            last_inherited_commit: last_commit.map(|time| time.to_string()),
+            created_at: branch.created_at.to_string(),
+            expires_at: branch.expires_at.map(|time| time.to_string()),
+            deleted_at: match branch.state {
+                BranchState::Deleted { at } => Some(at.to_string()),
+                _ => None,
+            },
+        }
+    }
+
+    /// The route travels in `options`, so the user and the database stay free to change.
+    fn build_url(&self, tenant: &TenantRecord, branch: &BranchRecord) -> String {
+        let addresses = self.options.proxy_addresses.iter();
+        let address = addresses.min_by_key(|address| compute_hash(tenant.id.0, address));
+        let address = address.expect("--proxy-address is required");
+        let is_loopback = address.starts_with("localhost:")
+            || address.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback());
+        format!(
+            "postgresql://{OWNER_ROLE}:{}@{address}/{DEFAULT_DATABASE}?options=-c{ROUTE_PARAMETER}%3D{}.{}{}",
+            tenant.owner.password,
+            tenant.name,
+            branch.name,
+            if is_loopback { "" } else { "&sslmode=require" },
+        )
+    }
+
+    pub async fn show_branch(&self, name: &str, branch_name: &str) -> Result<api::BranchDetails> {
+        let now = Timestamp::now();
+        let tenant = self.get_available_tenant(name, Duration::ZERO).await?;
+        let branch = tenant.find_live_branch(branch_name)?;
+        let find_latest = async {
+            let head = self.reach_head(&tenant, branch).await?;
+            self.archive_through(&tenant, branch, head).await
+        };
+        let (archived, compute) = tokio::join!(find_latest, self.get_compute(&tenant, branch));
+        let latest = match archived {
+            Ok(()) => now,
+            Err(_) => self.get_archived_reach(&tenant, branch).await.1,
+        };
+        let members = branch.log_configuration.iter_members();
+        Ok(api::BranchDetails {
+            branch: self.describe_branch(&tenant, branch),
+            earliest_restorable: self.options.retention.get_suggested_start(&tenant, now).to_string(),
+            latest_restorable: latest.to_string(),
+            log_nodes: members.map(|member| member.node.name.clone()).collect(),
+            page_nodes: get_page_node_names(&tenant),
+            compute: compute.map(|status| describe_compute(branch, &status)),
+            tenant_id: tenant.id.to_string(),
+            branch_id: branch.id.to_string(),
+        })
+    }
+
+    pub async fn delete_branch(&self, tenant: &TenantRecord, id: BranchId) -> Result<Arc<TenantRecord>> {
+        let now = Timestamp::now();
+        self.schedule_visit_after(&tenant.name, self.options.retention.get_cleanup_age()).await?;
+        let update = self.catalog.update_tenant(tenant, move |record| record.delete_branch(id, now));
+        let tenant = update.await?;
+        if let Err(error) = self.revoke_writer(&tenant, id).await {
+            tracing::warn!(branch = %id, %error, "cannot fence a deleted branch");
+        }
+        Ok(tenant)
+    }
+
+    pub async fn undelete_branch(&self, name: &str, branch_name: &str, new_name: String) -> Result<api::Branch> {
+        let tenant = self.get_current_tenant(name).await?;
+        let id = tenant.find_deleted_branch(branch_name)?.id;
+        let update = self.catalog.update_tenant(&tenant, move |record| record.undelete_branch(id, &new_name));
+        let tenant = update.await?;
+        Ok(self.describe_branch(&tenant, tenant.get_branch(id)?))
+    }
+
+    pub async fn set_expiry(&self, name: &str, branch_name: &str, time: Option<Timestamp>) -> Result<api::Branch> {
+        let tenant = self.get_current_tenant(name).await?;
+        let id = tenant.find_live_branch(branch_name)?.id;
+        if let Some(time) = time {
+            self.schedule_visit(name, time).await?;
+        }
+        let tenant = self.catalog.update_tenant(&tenant, move |record| record.set_expiry(id, time)).await?;
+        Ok(self.describe_branch(&tenant, tenant.get_branch(id)?))
+    }
+
+    /// Returns once the URL of `replaced_name` reaches only the promoted branch.
+    pub async fn promote_branch(
+        &self,
+        name: &str,
+        promoted_name: String,
+        replaced_name: String,
+        operation: OperationId,
+    ) -> Result<api::Promotion> {
+        if promoted_name == replaced_name {
+            return Err(Error::invalid(format!("branch {promoted_name:?} cannot replace itself")));
+        }
+        let tenant = self.get_current_tenant(name).await?;
+        let prefix = &replaced_name[..replaced_name.len().min(REPLACED_NAME_PREFIX_BYTES_MAX)];
+        let base = format!("{prefix}-before-{}", format_compact_time(Timestamp::now()));
+        let update = self.catalog.update_tenant(&tenant, move |record| {
+            if record.find_promotion(operation).is_some() {
+                return Ok(());
+            }
+            let promoted = record.find_live_branch(&promoted_name)?.id;
+            let replaced = record.find_live_branch(&replaced_name)?.id;
+            record.promote_branch(operation, promoted, replaced, &record.choose_free_name(&base))
+        });
+        let tenant = update.await?;
+        let (promoted, replaced) = tenant.find_promotion(operation).ok_or(Refusal::Outdated)?;
+        let fences = tokio::try_join!(self.revoke_writer(&tenant, replaced), self.revoke_writer(&tenant, promoted));
+        let previous = self.describe_branch(&tenant, tenant.get_branch(replaced)?);
+        fences.map_err(|error| {
+            Error::unavailable(format!(
+                "the branch is promoted, but connections to {:?} may still be open: {error}",
+                previous.branch
+            ))
+        })?;
+        Ok(api::Promotion {
+            branch: self.describe_branch(&tenant, tenant.get_branch(promoted)?),
+            previous,
+        })
+    }
+
+    /// Returns once no compute of an earlier writer generation can commit or answer a read.
+    pub async fn revoke_writer(&self, tenant: &TenantRecord, id: BranchId) -> Result<()> {
+        let branch = tenant.get_branch(id)?;
+        // A clean stop keeps unlogged tables and releases the lease. The fence does not need it.
+        if let Err(error) = self.stop_compute(tenant, branch, StopMode::Suspend).await {
+            tracing::info!(branch = %id, %error, "fencing a compute that did not stop");
+        }
+        self.fence_log(tenant, branch).await
+    }
+}
+
+pub fn get_page_node_names(tenant: &TenantRecord) -> Vec<String> {
+    tenant.page_shards.iter().map(|shard| shard.node.name.clone()).collect()
+}

@@ -1,0 +1,67 @@
+//! Starts a restored branch's compute while its log is archived and its record is written.
+//!
+//! No client can reach that compute before the branch is published, because routes come from the
+//! catalog. If the branch is never published, its compute and its log are removed.
+
+use crate::{Controller, error::Result};
+use catalog::{NewBranch, TenantRecord};
+use std::{sync::Arc, time::Duration};
+use tokio::task::JoinHandle;
+use types::BranchId;
+
+const SETTLE_RETRY_DELAY: Duration = Duration::from_secs(5);
+const SETTLE_ATTEMPTS_MAX: u32 = 720;
+
+pub struct EarlyStart {
+    /// The record as it would be with the branch published.
+    draft: TenantRecord,
+    branch: BranchId,
+    start: JoinHandle<()>,
+}
+
+impl Controller {
+    pub fn start_early(&self, tenant: &TenantRecord, new: &NewBranch) -> Result<EarlyStart> {
+        let mut draft = tenant.clone();
+        let name = draft.choose_free_name(&new.name);
+        draft.add_branch(NewBranch { name, ..new.clone() })?;
+        let start = self.start_in_background(draft.build_compute_spec(draft.get_branch(new.id)?));
+        Ok(EarlyStart {
+            draft,
+            branch: new.id,
+            start,
+        })
+    }
+
+    /// Runs after the attempt to publish, whatever its outcome.
+    pub async fn settle_early_start(self: Arc<Self>, early_start: EarlyStart) {
+        let EarlyStart { draft, branch, start } = early_start;
+        let cached = self.catalog.get_cached_tenant(&draft.name, Duration::MAX);
+        if cached.is_some_and(|tenant| tenant.branches.contains_key(&branch)) {
+            return;
+        }
+        // A failed start leaves nothing more to remove than a finished one.
+        let _ = start.await;
+        for _ in 0..SETTLE_ATTEMPTS_MAX {
+            match self.remove_if_unpublished(&draft, branch).await {
+                Ok(()) => return,
+                Err(error) => tracing::debug!(%branch, %error, "cannot settle an early start yet"),
+            }
+            tokio::time::sleep(SETTLE_RETRY_DELAY).await;
+        }
+    }
+
+    async fn remove_if_unpublished(&self, draft: &TenantRecord, id: BranchId) -> Result<()> {
+        // A write whose outcome was unknown could still arrive. Any later write makes it fail.
+        let update = self.catalog.update_tenant(draft, |record| {
+            record.version += 1;
+            Ok(())
+        });
+        match update.await {
+            Ok(tenant) if tenant.branches.contains_key(&id) => Ok(()),
+            Ok(_) | Err(catalog::Error::Refused(_)) => {
+                self.purge_branch(draft, draft.get_branch(id)?).await.map(drop)
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+}

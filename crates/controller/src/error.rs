@@ -1,0 +1,100 @@
+//! The controller's failures, and their forms in the REST API and in RPC.
+
+use api::{ApiError, ErrorCode};
+use catalog::Refusal;
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Clone, Debug)]
+pub struct Error(pub ApiError);
+
+impl Error {
+    pub fn new(code: ErrorCode, message: impl std::fmt::Display) -> Self {
+        Self(code.with_message(message))
+    }
+
+    pub fn invalid(message: impl std::fmt::Display) -> Self {
+        Self::new(ErrorCode::InvalidValue, message)
+    }
+
+    pub fn unavailable(message: impl std::fmt::Display) -> Self {
+        Self::new(ErrorCode::Unavailable, message)
+    }
+}
+
+impl std::fmt::Display for Error {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl From<ApiError> for Error {
+    fn from(error: ApiError) -> Self {
+        Self(error)
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        let code = match refusal {
+            Refusal::UnknownTenant { .. }
+            | Refusal::UnknownBranch { .. }
+            | Refusal::UnknownDeletedBranch { .. } => ErrorCode::NotFound,
+            Refusal::DuplicateTenant { .. } | Refusal::DuplicateBranch { .. } => {
+                ErrorCode::AlreadyExists
+            }
+            Refusal::TooManyBranches { .. } => ErrorCode::LimitExceeded,
+            Refusal::BelowHorizon => ErrorCode::TimeOutOfRange,
+            Refusal::Outdated => ErrorCode::Unavailable,
+        };
+        Self::new(code, refusal)
+    }
+}
+
+impl From<catalog::Error> for Error {
+    fn from(error: catalog::Error) -> Self {
+        match error {
+            catalog::Error::Refused(refusal) => refusal.into(),
+            catalog::Error::Unavailable(_) => Self::unavailable(error),
+            catalog::Error::Corrupt { .. } => Self::new(ErrorCode::Internal, error),
+        }
+    }
+}
+
+impl From<object_client::Error> for Error {
+    fn from(error: object_client::Error) -> Self {
+        Self::unavailable(error)
+    }
+}
+
+impl From<log_archive::Error> for Error {
+    fn from(error: log_archive::Error) -> Self {
+        Self::unavailable(error)
+    }
+}
+
+impl From<rpc::Error> for Error {
+    fn from(error: rpc::Error) -> Self {
+        use rpc::ErrorKind as Kind;
+        let code = match error.kind {
+            Kind::Unavailable | Kind::NotOpen | Kind::Superseded => ErrorCode::Unavailable,
+            Kind::BelowHorizon => ErrorCode::TimeOutOfRange,
+            Kind::NotFound => ErrorCode::NotFound,
+            Kind::LimitExceeded => ErrorCode::LimitExceeded,
+            Kind::InvalidRequest => ErrorCode::InvalidValue,
+            Kind::Corrupt | Kind::Internal => ErrorCode::Internal,
+        };
+        Self::new(code, error)
+    }
+}
+
+impl From<Error> for rpc::Error {
+    fn from(error: Error) -> Self {
+        let kind = match error.0.code {
+            ErrorCode::NotFound => rpc::ErrorKind::NotFound,
+            ErrorCode::Unavailable => rpc::ErrorKind::Unavailable,
+            _ => rpc::ErrorKind::Internal,
+        };
+        kind.with_message(error)
+    }
+}

@@ -1,0 +1,339 @@
+//! Creating a branch: at its source's head, or at a past instant.
+//!
+//! The steps are: reach the position, find the cut, archive through it, and publish. They use the
+//! cached record; the compare-and-swap that publishes checks what they assumed about it.
+
+use crate::{
+    Controller,
+    error::{Error, Result},
+    tenants::RECORD_AGE_MAX,
+    window::refuse_time,
+};
+use api::ErrorCode;
+use catalog::{BranchRecord, NewBranch, OperationId, Refusal, TenantRecord};
+use rpc::page::{FindCut, ResolveLsn};
+use std::{sync::Arc, time::Duration};
+use tokio::time::Instant;
+use types::{BranchId, LogPoint, Lsn, Timestamp};
+
+const FORK_TIMEOUT: Duration = Duration::from_secs(55);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug)]
+pub enum Target {
+    Head,
+    Time(Timestamp),
+    Lsn(Lsn),
+}
+
+#[derive(Clone, Debug)]
+pub struct ForkRequest {
+    pub operation: OperationId,
+    pub source: String,
+    /// `None` derives a free name from the target time.
+    pub name: Option<String>,
+    pub target: Target,
+    pub expires_at: Option<Timestamp>,
+    pub received_at: Timestamp,
+}
+
+/// Why one attempt failed.
+enum Failure {
+    /// A page node or the catalog did not serve, or the record changed. Another attempt may work.
+    Transient(Error),
+    /// Final, unless the attempt used an outdated record.
+    Refused(Error),
+}
+
+impl<E: Into<Error>> From<E> for Failure {
+    fn from(error: E) -> Self {
+        Self::Refused(error.into())
+    }
+}
+
+/// The branch whose own log holds the cut, and how far to search it.
+pub struct Reach<'a> {
+    pub branch: &'a BranchRecord,
+    pub through_lsn: Lsn,
+    is_archived: bool,
+}
+
+impl Controller {
+    /// Returns a published record that holds the branch created by `request.operation`.
+    pub async fn fork(self: &Arc<Self>, name: &str, request: &ForkRequest) -> Result<Arc<TenantRecord>> {
+        let deadline = Instant::now() + FORK_TIMEOUT;
+        let mut tenant = self.catalog.get_tenant(name, Duration::MAX).await?;
+        // Rereading meanwhile spares the compare-and-swap a conflict after another controller's write.
+        let (catalog, tenant_name) = (self.catalog.clone(), name.to_owned());
+        tokio::spawn(async move { catalog.get_tenant(&tenant_name, RECORD_AGE_MAX).await });
+        if let Some(expires_at) = request.expires_at {
+            self.schedule_visit(name, expires_at).await?;
+        }
+        loop {
+            let failure = match self.try_fork(&tenant, request, deadline).await {
+                Ok(tenant) => return Ok(tenant),
+                Err(failure) => failure,
+            };
+            let current = self.get_available_tenant(name, Duration::ZERO).await?;
+            if current.find_created_branch(request.operation).is_some() {
+                return Ok(current);
+            }
+            let has_time = Instant::now() + RETRY_DELAY < deadline;
+            match failure {
+                Failure::Transient(_) if has_time => tokio::time::sleep(RETRY_DELAY).await,
+                Failure::Refused(_) if has_time && differs_for(request, &tenant, &current) => {}
+                Failure::Transient(error) | Failure::Refused(error) => {
+                    return Err(self.explain_failure(&current, request, error));
+                }
+            }
+            tenant = current;
+        }
+    }
+
+    /// Adds the nearest reachable instant to a refusal that cleanup caused.
+    fn explain_failure(&self, tenant: &TenantRecord, request: &ForkRequest, error: Error) -> Error {
+        let is_bare = error.0.code == ErrorCode::TimeOutOfRange && error.0.nearest_reachable.is_none();
+        match request.target {
+            Target::Time(time) if is_bare => {
+                self.options.retention.refuse_early_time(tenant, time, Timestamp::now())
+            }
+            _ => error,
+        }
+    }
+
+    async fn try_fork(
+        self: &Arc<Self>,
+        tenant: &Arc<TenantRecord>,
+        request: &ForkRequest,
+        deadline: Instant,
+    ) -> std::result::Result<Arc<TenantRecord>, Failure> {
+        if tenant.find_created_branch(request.operation).is_some() {
+            return Ok(tenant.clone());
+        }
+        let tenant = self.fail_over(tenant.clone(), None).await?;
+        let source = tenant.find_live_branch(&request.source)?;
+        if let Some(name) = &request.name {
+            tenant.check_name_is_free(name)?;
+        }
+        let reach = self.reach_target(&tenant, source, request).await?;
+        let archive = async {
+            if reach.is_archived {
+                return Ok(());
+            }
+            match self.archive_through(&tenant, source, reach.through_lsn).await {
+                Ok(()) => Ok(()),
+                Err(error) => Err(self.refuse_unarchived(&tenant, source, request, error).await.into()),
+            }
+        };
+        let mut early_start = None;
+        let prepare = async {
+            let cut = self.find_start(&tenant, &reach, request.target, deadline).await;
+            let cut = cut.map_err(|error| match error.0.code {
+                ErrorCode::Unavailable => Failure::Transient(error),
+                _ => Failure::Refused(error),
+            })?;
+            let new = self.plan_branch(request, source.id, reach.branch.id, cut)?;
+            if let Target::Time(_) = request.target {
+                early_start = Some(self.start_early(&tenant, &new)?);
+            }
+            Ok::<_, Failure>(new)
+        };
+        let outcome = match tokio::try_join!(prepare, archive) {
+            Ok((new, ())) => self.publish(&tenant, source, request, new).await,
+            Err(failure) => Err(failure),
+        };
+        if let Some(early_start) = early_start {
+            tokio::spawn(self.clone().settle_early_start(early_start));
+        }
+        outcome
+    }
+
+    async fn reach_target<'a>(
+        &self,
+        tenant: &'a TenantRecord,
+        source: &'a BranchRecord,
+        request: &ForkRequest,
+    ) -> Result<Reach<'a>> {
+        let reach_head = async || match self.reach_head(tenant, source).await {
+            Ok(through_lsn) => Ok(Reach {
+                branch: source,
+                through_lsn,
+                is_archived: false,
+            }),
+            Err(error) => Err(self.refuse_unarchived(tenant, source, request, error).await),
+        };
+        let Target::Time(time) = request.target else {
+            return reach_head().await;
+        };
+        let retention = self.options.retention;
+        if time < retention.get_start(tenant, request.received_at) {
+            return Err(retention.refuse_early_time(tenant, time, Timestamp::now()));
+        }
+        if time > request.received_at {
+            let head = reach_head().await?.through_lsn;
+            return Err(match self.archive_through(tenant, source, head).await {
+                Ok(()) => refuse_time(time, "is in the future", request.received_at),
+                Err(error) => self.refuse_unarchived(tenant, source, request, error).await,
+            });
+        }
+        let segment = tenant.find_segment(source, time);
+        let through_lsn = match segment.end {
+            Some(end) => end,
+            None => match self.get_archived_reach(tenant, source).await {
+                (archived_lsn, latest) if time <= latest => archived_lsn,
+                _ => return reach_head().await,
+            },
+        };
+        Ok(Reach {
+            branch: segment.branch,
+            through_lsn,
+            is_archived: true,
+        })
+    }
+
+    async fn refuse_unarchived(
+        &self,
+        tenant: &TenantRecord,
+        source: &BranchRecord,
+        request: &ForkRequest,
+        cause: Error,
+    ) -> Error {
+        let (_, latest) = self.get_archived_reach(tenant, source).await;
+        let earliest = self.options.retention.get_suggested_start(tenant, Timestamp::now());
+        match request.target {
+            Target::Time(time) if earliest <= latest => {
+                let reason = format!("is past the last archived point of {:?} ({cause})", source.name);
+                refuse_time(time, &reason, latest.min(time))
+            }
+            _ => Error::unavailable(format!("cannot archive the head of {:?}: {cause}", source.name)),
+        }
+    }
+
+    async fn find_start(
+        &self,
+        tenant: &TenantRecord,
+        reach: &Reach<'_>,
+        target: Target,
+        deadline: Instant,
+    ) -> Result<LogPoint> {
+        let (branch, through_lsn) = (reach.branch, reach.through_lsn);
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        match target {
+            Target::Head => self.find_cut(tenant, branch, Timestamp::MAX, through_lsn, timeout).await,
+            Target::Time(time) => self.find_cut(tenant, branch, time, through_lsn, timeout).await,
+            Target::Lsn(lsn) if (branch.start.lsn..=through_lsn).contains(&lsn) => {
+                let request = ResolveLsn {
+                    spec: tenant.build_branch_spec(branch),
+                    lsn,
+                };
+                Ok(self.call_while_up(&tenant.page_shards[0].node, &request, timeout).await?)
+            }
+            Target::Lsn(lsn) => Err(Error::invalid(format!(
+                "LSN {lsn} is outside the branch's own log, {} to {through_lsn}",
+                branch.start.lsn
+            ))),
+        }
+    }
+
+    /// Returns the cut for `time` in `branch`'s own log up to the committed `through_lsn`.
+    pub async fn find_cut(
+        &self,
+        tenant: &TenantRecord,
+        branch: &BranchRecord,
+        time: Timestamp,
+        through_lsn: Lsn,
+        timeout: Duration,
+    ) -> Result<LogPoint> {
+        if through_lsn == branch.start.lsn {
+            return Ok(branch.start);
+        }
+        let request = FindCut {
+            spec: tenant.build_branch_spec(branch),
+            time,
+            through_lsn,
+        };
+        Ok(self.call_while_up(&tenant.page_shards[0].node, &request, timeout).await?)
+    }
+
+    /// Each attempt takes a new ID, because an earlier one may have used its ID with another start.
+    fn plan_branch(
+        &self,
+        request: &ForkRequest,
+        source: BranchId,
+        parent: BranchId,
+        start: LogPoint,
+    ) -> Result<NewBranch> {
+        let (topology, id) = (self.get_topology(), BranchId::generate());
+        let default_name = || {
+            let time = match request.target {
+                Target::Time(time) => time,
+                _ => request.received_at,
+            };
+            format!("restore-{}", format_compact_time(time))
+        };
+        Ok(NewBranch {
+            id,
+            operation: request.operation,
+            name: request.name.clone().unwrap_or_else(default_name),
+            created_at: Timestamp::now(),
+            expires_at: request.expires_at,
+            source: Some(source),
+            parent: Some(parent),
+            start,
+            log_configuration: topology.choose_log_configuration(id)?,
+            compute_host: topology.choose_compute_host(id)?.record.node.clone(),
+        })
+    }
+
+    async fn publish(
+        &self,
+        tenant: &TenantRecord,
+        source: &BranchRecord,
+        request: &ForkRequest,
+        new: NewBranch,
+    ) -> std::result::Result<Arc<TenantRecord>, Failure> {
+        let (source, has_default_name) = (source.clone(), request.name.is_none());
+        let update = self.catalog.update_tenant(tenant, move |record| {
+            if record.find_created_branch(new.operation).is_some() {
+                return Ok(());
+            }
+            // The head was read from this configuration, so it must have been current throughout.
+            if !is_same_source(record.find_live_branch(&source.name)?, &source) {
+                return Err(Refusal::Outdated);
+            }
+            let mut new = new.clone();
+            if has_default_name {
+                new.name = record.choose_free_name(&new.name);
+            }
+            record.add_branch(new)
+        });
+        update.await.map_err(|error| match error {
+            catalog::Error::Refused(Refusal::Outdated) => Failure::Transient(error.into()),
+            error => Failure::Refused(error.into()),
+        })
+    }
+}
+
+fn is_same_source(left: &BranchRecord, right: &BranchRecord) -> bool {
+    left.id == right.id && left.log_configuration == right.log_configuration
+}
+
+/// Returns whether `current` differs from `used` in anything that can change the outcome.
+fn differs_for(request: &ForkRequest, used: &TenantRecord, current: &TenantRecord) -> bool {
+    let is_name_free = |tenant: &TenantRecord| {
+        request.name.as_ref().is_none_or(|name| tenant.check_name_is_free(name).is_ok())
+    };
+    let sources = (used.find_live_branch(&request.source), current.find_live_branch(&request.source));
+    let has_same_source = match sources {
+        (Ok(left), Ok(right)) => is_same_source(left, right),
+        (left, right) => left.is_ok() == right.is_ok(),
+    };
+    !has_same_source || is_name_free(used) != is_name_free(current)
+}
+
+/// Formats `time` for a branch name: `20270106T130509Z`.
+pub fn format_compact_time(time: Timestamp) -> String {
+    let text = time.to_string();
+    let seconds = text.split('.').next().unwrap_or_default();
+    format!("{}Z", seconds.replace(['-', ':', ' '], ""))
+}

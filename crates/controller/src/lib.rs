@@ -1,0 +1,115 @@
+//! The control plane: the REST API, placement, failover, repair and retention.
+//!
+//! A controller keeps no state of its own. Every decision is a compare-and-swap in the catalog, so
+//! any controller serves any request, and background work is safe when two of them run it.
+
+mod branches;
+mod computes;
+mod early_start;
+mod error;
+mod fork;
+mod health;
+mod http;
+mod logs;
+mod maintenance;
+mod placement;
+mod purge;
+mod repair;
+mod retention;
+mod tenants;
+mod verify;
+mod window;
+
+use catalog::{Catalog, ClusterRecord};
+use health::Health;
+use node::{Node, NodeOptions, Role, Secret, TlsOptions};
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+use types::Timestamp;
+use window::Retention;
+
+const API_TOKEN_BYTES_MIN: usize = 16;
+const SCHEDULED_TENANTS_CACHED_MAX: usize = 100_000;
+
+#[derive(Clone, Debug, clap::Args)]
+#[group(skip)]
+pub struct Options {
+    #[command(flatten)]
+    pub node: NodeOptions,
+    /// The IP:PORT of the REST API
+    #[arg(long, env = "BUNTING_API_LISTEN")]
+    pub api_listen: SocketAddr,
+    /// The operator's API token, at least 16 bytes, which reaches every tenant
+    #[arg(long, env = "BUNTING_API_TOKEN", hide_env_values = true)]
+    pub api_token: Secret,
+    #[command(flatten)]
+    pub tls: TlsOptions,
+    /// How far back a restore reaches
+    #[arg(long, env = "BUNTING_RETENTION", default_value = "7d", value_parser = window::parse_retention)]
+    pub retention: Retention,
+    /// The HOST:PORT of a proxy, for branch URLs; each tenant's URLs name one of them
+    #[arg(long = "proxy-address", env = "BUNTING_PROXY_ADDRESS", required = true, value_delimiter = ',')]
+    pub proxy_addresses: Vec<String>,
+    /// How long a log node may be down before its logs are copied to another
+    #[arg(long, env = "BUNTING_LOG_REPAIR_DELAY", default_value = "30s", value_parser = humantime::parse_duration)]
+    pub log_repair_delay: Duration,
+    /// How many tenants are repaired or moved at once
+    #[arg(long, env = "BUNTING_REPAIR_CONCURRENCY", default_value = "32")]
+    pub repair_concurrency: std::num::NonZeroUsize,
+}
+
+struct Controller {
+    options: Options,
+    node: Node,
+    catalog: Arc<Catalog>,
+    health: Health,
+    /// The last cluster record that was read.
+    cluster: Mutex<ClusterRecord>,
+    /// By tenant name, the due time of a maintenance visit that is known to be scheduled.
+    scheduled_visits: Cache<String, Timestamp>,
+}
+
+pub async fn run(options: Options) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        options.api_token.expose().len() >= API_TOKEN_BYTES_MIN,
+        "--api-token needs at least {API_TOKEN_BYTES_MIN} bytes"
+    );
+    let node = Node::start(Role::Controller, options.node.clone()).await?;
+    let tls = options.tls.load_server_config(options.api_listen)?;
+    let listener = node::bind_listener(options.api_listen)?;
+    let controller = Arc::new(Controller {
+        options,
+        catalog: Catalog::new(&node.objects),
+        health: Health::default(),
+        cluster: Mutex::default(),
+        scheduled_visits: Cache::new(SCHEDULED_TENANTS_CACHED_MAX),
+        node: node.clone(),
+    });
+    let router = rpc::Router::new().route(controller.clone(), computes::get_compute_spec);
+    let background = async {
+        check_object_store(&node).await?;
+        tokio::spawn(health::watch_nodes(controller.clone()));
+        tokio::spawn(tenants::ensure_template(controller.clone()));
+        tokio::spawn(repair::watch_topology(controller.clone()));
+        tokio::spawn(maintenance::run(controller.clone()));
+        node.serve(router, None).await
+    };
+    tokio::try_join!(background, http::serve(controller.clone(), listener, tls))?;
+    Ok(())
+}
+
+/// Waits through an outage, and refuses a store whose conditional writes do not work.
+async fn check_object_store(node: &Node) -> anyhow::Result<()> {
+    let check = async {
+        loop {
+            match node.objects.check_conditional_writes().await {
+                Err(error @ object_client::Error::Unavailable { .. }) => {
+                    tracing::warn!(%error, "waiting for the object store");
+                }
+                result => return result,
+            }
+        }
+    };
+    Ok(node.shutdown.run_until_cancelled(check).await.unwrap_or(Ok(()))?)
+}

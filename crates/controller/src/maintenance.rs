@@ -1,0 +1,127 @@
+//! Runs each tenant's background work when the catalog's schedule says that it is due.
+
+use crate::{Controller, error::Result, placement::compute_hash};
+use api::ErrorCode;
+use catalog::Visit;
+use futures::StreamExt;
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+use types::Timestamp;
+
+const POLL_INTERVAL_MAX: Duration = Duration::from_secs(2);
+const ACTIVITY_POLL_INTERVAL_MAX: Duration = Duration::from_secs(30);
+const CONCURRENT_VISITS_MAX: usize = 32;
+const RETRY_DELAY_MAX: Duration = Duration::from_secs(60);
+
+pub async fn run(controller: Arc<Controller>) {
+    tokio::spawn(schedule_active_tenants(controller.clone()));
+    tokio::spawn(crate::purge::purge_deleted_tenants(controller.clone()));
+    let interval = controller.options.retention.get_cleanup_interval().min(POLL_INTERVAL_MAX);
+    let visited_tenants = Arc::new(Mutex::new(BTreeSet::new()));
+    loop {
+        tokio::time::sleep(interval).await;
+        for (name, visits) in controller.find_due_visits().await {
+            let mut running = visited_tenants.lock();
+            if running.len() < CONCURRENT_VISITS_MAX && running.insert(name.clone()) {
+                let (controller, visited_tenants) = (controller.clone(), visited_tenants.clone());
+                tokio::spawn(async move {
+                    if let Err(error) = controller.complete_visits(&name, &visits).await {
+                        tracing::warn!(tenant = name, %error, "cannot reschedule maintenance");
+                    }
+                    visited_tenants.lock().remove(&name);
+                });
+            }
+        }
+    }
+}
+
+/// A running compute can write at any time, so its tenant always has a visit scheduled.
+async fn schedule_active_tenants(controller: Arc<Controller>) {
+    let interval = controller.options.retention.get_cleanup_interval();
+    loop {
+        tokio::time::sleep(interval.min(ACTIVITY_POLL_INTERVAL_MAX)).await;
+        let topology = controller.get_topology();
+        let computes = controller.list_running_computes().await;
+        let names: BTreeSet<String> = (computes.into_iter())
+            .map(|compute| compute.tenant_name)
+            .filter(|name| topology.is_responsible(&controller.node.address.name, compute_hash(0, name)))
+            .collect();
+        let schedule = async |name: String| controller.schedule_cleanup(&name).await;
+        futures::stream::iter(names).for_each_concurrent(CONCURRENT_VISITS_MAX, schedule).await;
+    }
+}
+
+impl Controller {
+    /// Makes sure that a visit follows once what the tenant writes now has left the window.
+    pub async fn schedule_cleanup(&self, name: &str) {
+        if self.scheduled_visits.get(name).is_some_and(|due_at| due_at > Timestamp::now()) {
+            return;
+        }
+        let delay = self.options.retention.get_cleanup_age();
+        if let Err(error) = self.schedule_visit_after(name, delay).await {
+            tracing::debug!(tenant = name, %error, "cannot schedule cleanup yet");
+        }
+    }
+
+    /// Rounds up to a grid that depends on the tenant, so that visits for several reasons merge.
+    pub async fn schedule_visit_after(&self, name: &str, delay: Duration) -> Result<()> {
+        let step = self.options.retention.get_cleanup_interval().min(delay).as_micros().max(1) as i64;
+        let phase = (compute_hash(0, name) % step as u64) as i64;
+        let earliest = (Timestamp::now() + delay).0;
+        self.schedule_visit(name, Timestamp(earliest + (phase - earliest).rem_euclid(step))).await
+    }
+
+    pub async fn schedule_visit(&self, name: &str, due_at: Timestamp) -> Result<()> {
+        if self.scheduled_visits.get(name) != Some(due_at) {
+            let tenant_name = name.to_owned();
+            self.catalog.schedule_visit(&Visit { due_at, tenant_name }).await?;
+            self.scheduled_visits.insert(name.to_owned(), due_at);
+        }
+        Ok(())
+    }
+
+    async fn find_due_visits(&self) -> BTreeMap<String, Vec<Visit>> {
+        let mut by_tenant = BTreeMap::<String, Vec<Visit>>::new();
+        let Some(now) = self.health.get_trusted_time() else {
+            return by_tenant;
+        };
+        let visits = self.catalog.list_due_visits(now).await.unwrap_or_else(|error| {
+            tracing::debug!(%error, "cannot list due maintenance");
+            Vec::new()
+        });
+        let topology = self.get_topology();
+        for visit in visits {
+            if topology.is_responsible(&self.node.address.name, compute_hash(0, &visit.tenant_name)) {
+                by_tenant.entry(visit.tenant_name.clone()).or_default().push(visit);
+            }
+        }
+        by_tenant
+    }
+
+    /// The next visit is stored before the due ones are removed, so a crash loses none.
+    async fn complete_visits(&self, name: &str, visits: &[Visit]) -> Result<()> {
+        let retry_delay = self.options.retention.get_cleanup_interval().min(RETRY_DELAY_MAX);
+        let next_delay = match self.get_current_tenant(name).await {
+            Err(error) if error.0.code == ErrorCode::NotFound => {
+                self.catalog.finish_deletion(name).await?;
+                None
+            }
+            tenant => self.apply_retention(tenant?).await.unwrap_or_else(|error| {
+                metrics::counter!("bunting_controller_maintenance_failures_total").increment(1);
+                tracing::warn!(tenant = name, %error, "maintenance failed and will be retried");
+                Some(retry_delay)
+            }),
+        };
+        if let Some(delay) = next_delay {
+            self.schedule_visit_after(name, delay).await?;
+        }
+        for visit in visits {
+            self.catalog.remove_visit(visit).await?;
+        }
+        Ok(())
+    }
+}

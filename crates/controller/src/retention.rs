@@ -1,0 +1,180 @@
+//! Expires branches, advances horizons and removes the history below them.
+//!
+//! The order is fixed: make the layers durable through the cut, publish the horizon, and only then
+//! delete. Cleanup always acts on a published record, never on the one that was proposed.
+
+use crate::{
+    Controller,
+    error::{Error, Result},
+};
+use catalog::{BranchRecord, BranchState, Horizon, Refusal, TenantRecord};
+use futures::{StreamExt, future::try_join_all};
+use log_archive::Archive;
+use rpc::page::{CollectGarbage, FlushBranch};
+use std::{sync::Arc, time::Duration};
+use types::{BranchId, ShardId, Timestamp};
+
+const CONCURRENT_BRANCHES_MAX: usize = 16;
+const PAGE_NODE_TIMEOUT: Duration = Duration::from_secs(600);
+/// A tenant with less unexpired log than this is visited only a few times per window.
+const BUSY_LOG_BYTES_MIN: u64 = 64 << 20;
+
+/// What one visit found out about a branch.
+struct Progress {
+    branch: BranchId,
+    horizon: Option<Horizon>,
+    /// The size and the last commit time of the committed log above the horizon, if it has commits.
+    unexpired: Option<(u64, Timestamp)>,
+}
+
+pub fn iter_shards(tenant: &TenantRecord) -> impl Iterator<Item = (ShardId, &types::NodeAddress)> {
+    let count = tenant.page_shards.len() as u8;
+    (0..count).zip(&tenant.page_shards).map(move |(index, shard)| (ShardId { index, count }, &shard.node))
+}
+
+/// Runs `work` for each branch, a few at once, and returns every result.
+pub async fn map_branches<'a, T, F: Future<Output = Result<T>>>(
+    branches: impl Iterator<Item = &'a BranchRecord>,
+    work: impl Fn(&'a BranchRecord) -> F,
+) -> Vec<Result<T>> {
+    let futures: Vec<F> = branches.map(work).collect();
+    futures::stream::iter(futures).buffer_unordered(CONCURRENT_BRANCHES_MAX).collect().await
+}
+
+impl Controller {
+    /// Returns the delay until the next visit, if one is needed.
+    pub async fn apply_retention(&self, tenant: Arc<TenantRecord>) -> Result<Option<Duration>> {
+        let now = self.health.get_trusted_time();
+        let now = now.ok_or_else(|| Error::unavailable("no log node confirms the time"))?;
+        let horizon_time = now - self.options.retention.get_cleanup_age();
+        let mut tenant = self.fail_over(tenant, None).await?;
+        for branch in tenant.clone().iter_branches() {
+            if branch.state == BranchState::Live && branch.expires_at.is_some_and(|time| time <= now) {
+                tenant = self.expire_branch(&tenant, branch, now).await?;
+            }
+        }
+        let kept = tenant.iter_branches().filter(|branch| !is_purging(branch));
+        let results = map_branches(kept, |branch| self.find_horizon(&tenant, branch, horizon_time)).await;
+        // One failing branch must not stop the cleanup of the others.
+        let mut failure = results.iter().find_map(|result| result.as_ref().err().cloned());
+        let progress: Vec<Progress> = results.into_iter().flatten().collect();
+        let tenant = self.publish_horizons(&tenant, &progress, horizon_time, now).await?;
+        let tenant = self.purge_branches(tenant, now).await?;
+        let cleaned = tenant.iter_branches().filter(|branch| {
+            !is_purging(branch) && branch.horizon.cut.lsn > branch.start.lsn
+        });
+        let results = map_branches(cleaned, |branch| self.collect_garbage(&tenant, branch)).await;
+        failure = failure.or(results.into_iter().find_map(Result::err));
+        failure.map_or_else(|| Ok(self.choose_next_delay(&tenant, &progress, now)), Err)
+    }
+
+    async fn expire_branch(&self, tenant: &TenantRecord, branch: &BranchRecord, now: Timestamp) -> Result<Arc<TenantRecord>> {
+        let id = branch.id;
+        let update = self.catalog.update_tenant(tenant, move |record| {
+            // The user may have moved the expiry since the record was read.
+            match record.get_branch(id)?.expires_at {
+                Some(time) if time <= now => record.delete_branch(id, Timestamp::now()),
+                _ => Ok(()),
+            }
+        });
+        let tenant = update.await?;
+        if tenant.get_live_branch(id).is_err() {
+            self.revoke_writer(&tenant, id).await?;
+        }
+        Ok(tenant)
+    }
+
+    async fn find_horizon(&self, tenant: &TenantRecord, branch: &BranchRecord, time: Timestamp) -> Result<Progress> {
+        let archived = self.get_archived_position(tenant, branch).await?;
+        let (mut cut, mut horizon) = (branch.horizon.cut, None);
+        let has_newer_commits = |cut: types::LogPoint| archived.max_commit_time > cut.max_commit_time;
+        if has_newer_commits(cut) && time > branch.created_at.max(branch.horizon.time) {
+            cut = self.find_cut(tenant, branch, time, archived.lsn, PAGE_NODE_TIMEOUT).await?;
+        }
+        if cut.lsn > branch.horizon.cut.lsn {
+            let spec = tenant.build_branch_spec(branch);
+            let flushes = iter_shards(tenant).map(|(shard, node)| {
+                let request = FlushBranch {
+                    spec: spec.clone(),
+                    shard,
+                    lsn: cut.lsn,
+                };
+                async move { self.call_while_up(node, &request, PAGE_NODE_TIMEOUT).await }
+            });
+            try_join_all(flushes).await?;
+            horizon = Some(Horizon { time, cut });
+        }
+        Ok(Progress {
+            branch: branch.id,
+            horizon,
+            unexpired: has_newer_commits(cut)
+                .then_some((archived.lsn.bytes_since(cut.lsn), archived.max_commit_time)),
+        })
+    }
+
+    async fn publish_horizons(
+        &self,
+        tenant: &TenantRecord,
+        progress: &[Progress],
+        horizon_time: Timestamp,
+        now: Timestamp,
+    ) -> Result<Arc<TenantRecord>> {
+        let horizons: Vec<_> = progress.iter().filter_map(|each| Some((each.branch, each.horizon?))).collect();
+        let shard_count = tenant.page_shards.len();
+        let update = self.catalog.update_tenant(tenant, move |record| {
+            // Shards that a split has added since were not flushed.
+            if record.page_shards.len() != shard_count {
+                return Err(Refusal::Outdated);
+            }
+            for (id, horizon) in &horizons {
+                // A branch that another controller has purged needs no horizon.
+                let _ = record.advance_horizon(*id, *horizon);
+            }
+            record.start_purges(horizon_time, now);
+            Ok(())
+        });
+        Ok(update.await?)
+    }
+
+    async fn collect_garbage(&self, tenant: &TenantRecord, branch: &BranchRecord) -> Result<()> {
+        let (spec, pins) = (tenant.build_branch_spec(branch), tenant.get_pins(branch.id));
+        let collections = iter_shards(tenant).map(|(shard, node)| {
+            let request = CollectGarbage {
+                spec: spec.clone(),
+                shard,
+                horizon: branch.horizon.cut,
+                horizon_time: branch.horizon.time,
+                pins: pins.clone(),
+            };
+            async move { self.call_while_up(node, &request, PAGE_NODE_TIMEOUT).await }
+        });
+        let archive = Archive::new(self.node.objects.clone(), tenant.get_key(branch));
+        let (collected, deleted) = tokio::join!(try_join_all(collections), archive.delete_below(branch.horizon.cut.lsn));
+        collected?;
+        deleted?;
+        Ok(())
+    }
+
+    fn choose_next_delay(&self, tenant: &TenantRecord, progress: &[Progress], now: Timestamp) -> Option<Duration> {
+        let retention = self.options.retention;
+        let (interval, age) = (retention.get_cleanup_interval(), retention.get_cleanup_age());
+        let for_history = progress.iter().filter_map(|each| match (each.unexpired, each.horizon) {
+            (Some((byte_count, _)), _) if byte_count >= BUSY_LOG_BYTES_MIN => Some(interval),
+            (Some((_, last_commit)), _) => Some((last_commit + age).duration_since(now).min(age / 4)),
+            // Page nodes delete replaced layers after a grace period, on a later call.
+            (None, Some(_)) => Some(interval),
+            (None, None) => None,
+        });
+        let parents: std::collections::BTreeSet<_> = tenant.iter_branches().filter_map(|branch| branch.parent).collect();
+        let for_deletions = tenant.iter_branches().filter_map(|branch| match branch.state {
+            BranchState::Deleted { at } if !parents.contains(&branch.id) => Some((at + age).duration_since(now)),
+            BranchState::Purging { .. } => Some(Duration::ZERO),
+            _ => None,
+        });
+        for_history.chain(for_deletions).min().map(|delay| delay.max(interval))
+    }
+}
+
+pub fn is_purging(branch: &BranchRecord) -> bool {
+    matches!(branch.state, BranchState::Purging { .. })
+}

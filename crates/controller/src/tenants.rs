@@ -1,0 +1,290 @@
+//! Creating, configuring and deleting tenants.
+
+use crate::{
+    Controller,
+    error::{Error, Result},
+};
+use catalog::{NewBranch, OperationId, OwnerCredentials, Refusal, TemplateRecord, TenantRecord};
+use node::Role;
+use rand::distr::{Alphanumeric, SampleString};
+use rpc::compute::BuildTemplate;
+use std::{sync::Arc, time::Duration};
+use types::{BranchId, ComputeSettings, PageShard, TenantId, Timestamp};
+
+/// How outdated a record may be where a compare-and-swap or a fence catches the consequences.
+pub const RECORD_AGE_MAX: Duration = Duration::from_secs(1);
+const SECRET_CHARACTER_COUNT: usize = 28;
+const TOKENS_PER_TENANT_MAX: usize = 100;
+const SHARD_COUNT_MAX: u8 = 64;
+const TEMPLATE_BUILD_TIMEOUT: Duration = Duration::from_secs(120);
+const TEMPLATE_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// Makes sure that the cluster record names a template.
+pub async fn ensure_template(controller: Arc<Controller>) {
+    while controller.cluster.lock().template.is_none() {
+        if let Err(error) = controller.build_template().await {
+            tracing::warn!(%error, "cannot build the template yet");
+        }
+        tokio::time::sleep(TEMPLATE_RETRY_DELAY).await;
+    }
+}
+
+pub fn hash_token(token: &str) -> blake3::Hash {
+    blake3::hash(token.as_bytes())
+}
+
+fn generate_secret() -> String {
+    Alphanumeric.sample_string(&mut rand::rng(), SECRET_CHARACTER_COUNT)
+}
+
+async fn generate_owner_credentials() -> OwnerCredentials {
+    let generate = || {
+        let password = generate_secret();
+        OwnerCredentials {
+            scram_verifier: postgres_protocol::password::scram_sha_256(password.as_bytes()),
+            password,
+        }
+    };
+    tokio::task::spawn_blocking(generate).await.expect("key derivation cannot panic")
+}
+
+impl Controller {
+    pub async fn get_current_tenant(&self, name: &str) -> Result<Arc<TenantRecord>> {
+        Ok(self.catalog.get_tenant(name, Duration::ZERO).await?)
+    }
+
+    /// Returns a record at most `age_max` old or, while the catalog is unavailable, the cached one.
+    pub async fn get_available_tenant(&self, name: &str, age_max: Duration) -> Result<Arc<TenantRecord>> {
+        const READ_TIMEOUT: Duration = Duration::from_secs(1);
+        let read = self.catalog.get_tenant(name, age_max);
+        let Some(cached) = self.catalog.get_cached_tenant(name, Duration::MAX) else {
+            return Ok(read.await?);
+        };
+        match tokio::time::timeout(READ_TIMEOUT, read).await {
+            Err(_) | Ok(Err(catalog::Error::Unavailable(_))) => Ok(cached),
+            Ok(result) => Ok(result?),
+        }
+    }
+
+    /// Fails with the reason why no tenant can be created yet.
+    pub fn check_readiness(&self) -> Result<TemplateRecord> {
+        let topology = self.get_topology();
+        for (role, minimum) in [(Role::LogNode, 2), (Role::PageNode, 1), (Role::ComputeHost, 1)] {
+            let count = topology.iter_role(role).filter(|node| node.is_answering).count();
+            if count < minimum {
+                let role = role.get_name();
+                let message = format!("{count} nodes of role {role} answer; {minimum} needed");
+                return Err(Error::unavailable(message));
+            }
+        }
+        topology.choose_log_configuration(BranchId(0))?;
+        self.get_template()
+    }
+
+    pub async fn create_tenant(&self, name: &str, operation: OperationId) -> Result<Arc<TenantRecord>> {
+        let template = self.get_template()?;
+        let topology = self.get_topology();
+        let (id, branch_id) = (TenantId::generate(), BranchId::generate());
+        let mut record = TenantRecord {
+            id,
+            name: name.to_owned(),
+            version: 0,
+            created_at: Timestamp::now(),
+            is_deleted: false,
+            template: template.id,
+            postgres_major_version: template.postgres_major_version,
+            owner: generate_owner_credentials().await,
+            token_hashes: Vec::new(),
+            settings: ComputeSettings::default(),
+            page_shards: vec![PageShard {
+                node: topology.choose_page_node(id, &[])?.record.node.clone(),
+                assignment_generation: 1,
+            }],
+            horizon_time: Timestamp::ZERO,
+            branches: Default::default(),
+        };
+        record.add_branch(NewBranch {
+            id: branch_id,
+            operation,
+            name: api::DEFAULT_BRANCH.to_owned(),
+            created_at: record.created_at,
+            expires_at: None,
+            source: None,
+            parent: None,
+            start: template.end,
+            log_configuration: topology.choose_log_configuration(branch_id)?,
+            compute_host: topology.choose_compute_host(branch_id)?.record.node.clone(),
+        })?;
+        Ok(self.catalog.create_tenant(record).await?)
+    }
+
+    /// Returns once the tenant is unreachable. Its objects are removed in the background.
+    pub async fn delete_tenant(self: &Arc<Self>, name: &str) -> Result<()> {
+        let tenant = self.get_current_tenant(name).await?;
+        // The visit finishes the deletion if this controller stops after the next step.
+        self.schedule_visit(name, Timestamp::now() + Duration::from_secs(30)).await?;
+        let update = self.catalog.update_tenant(&tenant, |record| {
+            record.is_deleted = true;
+            Ok(())
+        });
+        let tenant = match update.await {
+            Err(catalog::Error::Refused(Refusal::UnknownTenant { .. })) => tenant,
+            result => result?,
+        };
+        self.catalog.finish_deletion(name).await?;
+        if let Err(error) = self.stop_tenant(&tenant).await {
+            tracing::warn!(tenant = name, %error, "a deleted tenant will be stopped later");
+        }
+        Ok(())
+    }
+
+    pub async fn update_settings(&self, name: &str, new: api::TenantSettings) -> Result<Arc<TenantRecord>> {
+        fn assign<T: Default + PartialEq>(setting: &mut Option<T>, value: Option<T>) {
+            if let Some(value) = value {
+                *setting = (value != T::default()).then_some(value);
+            }
+        }
+        check_settings(&new)?;
+        let tenant = self.get_current_tenant(name).await?;
+        let update = self.catalog.update_tenant(&tenant, move |record| {
+            let settings = &mut record.settings;
+            assign(&mut settings.shared_buffers_bytes, new.shared_buffers_bytes);
+            assign(&mut settings.disk_budget_bytes, new.disk_budget_bytes);
+            assign(&mut settings.memory_limit_bytes, new.memory_limit_bytes);
+            assign(&mut settings.cpu_limit_millicores, new.cpu_limit_millicores);
+            assign(&mut settings.max_connections, new.max_connections);
+            assign(&mut settings.log_bytes_per_second, new.log_bytes_per_second);
+            assign(&mut settings.page_reads_per_second, new.page_reads_per_second);
+            assign(&mut settings.idle_timeout, new.idle_timeout_seconds.map(Duration::from_secs));
+            settings.early_lock_release = new.early_lock_release.or(settings.early_lock_release);
+            Ok(())
+        });
+        let tenant = update.await?;
+        self.update_running_computes(&tenant).await?;
+        Ok(tenant)
+    }
+
+    /// Returns once no new connection to any branch succeeds with the previous password.
+    pub async fn rotate_password(&self, name: &str) -> Result<Arc<TenantRecord>> {
+        let tenant = self.get_current_tenant(name).await?;
+        let owner = generate_owner_credentials().await;
+        let update = self.catalog.update_tenant(&tenant, move |record| {
+            record.owner = owner.clone();
+            Ok(())
+        });
+        let tenant = update.await?;
+        // Until then, another controller may start a compute from its cached record.
+        tokio::time::sleep(RECORD_AGE_MAX * 2).await;
+        self.update_running_computes(&tenant).await?;
+        Ok(tenant)
+    }
+
+    pub async fn create_token(&self, name: &str) -> Result<String> {
+        let tenant = self.get_current_tenant(name).await?;
+        if tenant.token_hashes.len() >= TOKENS_PER_TENANT_MAX {
+            let message = format!("tenant {name:?} already has {TOKENS_PER_TENANT_MAX} tokens");
+            return Err(Error::new(api::ErrorCode::LimitExceeded, message));
+        }
+        let token = format!("{name}.{}", generate_secret());
+        let hash = *hash_token(&token).as_bytes();
+        let update = self.catalog.update_tenant(&tenant, move |record| {
+            if !record.token_hashes.contains(&hash) {
+                record.token_hashes.push(hash);
+            }
+            Ok(())
+        });
+        update.await?;
+        Ok(token)
+    }
+
+    /// Returns once no controller accepts any of the tenant's tokens.
+    pub async fn revoke_tokens(&self, name: &str) -> Result<()> {
+        let tenant = self.get_current_tenant(name).await?;
+        let update = self.catalog.update_tenant(&tenant, |record| {
+            record.token_hashes.clear();
+            Ok(())
+        });
+        update.await?;
+        tokio::time::sleep(RECORD_AGE_MAX).await;
+        Ok(())
+    }
+
+    fn get_template(&self) -> Result<TemplateRecord> {
+        let template = self.cluster.lock().template;
+        template.ok_or_else(|| Error::unavailable("the database template is not built yet"))
+    }
+
+    async fn build_template(&self) -> Result<()> {
+        let mut cluster = self.catalog.get_cluster().await?;
+        let topology = self.get_topology();
+        let host = topology.iter_role(Role::ComputeHost).find(|host| host.is_answering);
+        if let (None, Some(host)) = (cluster.template, host)
+            && topology.is_responsible(&self.node.address.name, 0)
+        {
+            let address = &host.record.node.address;
+            let client = &self.node.client;
+            let built = client.call_with_timeout(address, &BuildTemplate, TEMPLATE_BUILD_TIMEOUT).await?;
+            let update = self.catalog.update_cluster(|cluster| {
+                cluster.template.get_or_insert(TemplateRecord {
+                    id: built.id,
+                    postgres_major_version: built.postgres_major_version,
+                    end: built.end,
+                });
+            });
+            cluster = update.await?;
+        }
+        self.remember_cluster(cluster);
+        Ok(())
+    }
+
+    /// Doubles the shard count until it reaches `shard_count`, while the tenant keeps running.
+    pub async fn split_shards(&self, name: &str, shard_count: u8) -> Result<Arc<TenantRecord>> {
+        let mut tenant = self.get_current_tenant(name).await?;
+        let current_count = tenant.page_shards.len();
+        if !shard_count.is_power_of_two()
+            || !(current_count..=SHARD_COUNT_MAX.into()).contains(&shard_count.into())
+        {
+            return Err(Error::invalid(format!(
+                "shard count {shard_count} is not a power of two from {current_count} to {SHARD_COUNT_MAX}"
+            )));
+        }
+        while tenant.page_shards.len() < shard_count.into() {
+            let (topology, previous) = (self.get_topology(), tenant.page_shards.clone());
+            let mut shards = previous.clone();
+            for parent in &previous {
+                let node = topology.choose_page_node(tenant.id, &shards)?.record.node.clone();
+                shards.push(PageShard { node, ..*parent });
+            }
+            shards.iter_mut().for_each(|shard| shard.assignment_generation += 1);
+            let update = self.catalog.update_tenant(&tenant, move |record| {
+                if record.page_shards == previous {
+                    record.page_shards = shards.clone();
+                }
+                Ok(())
+            });
+            tenant = update.await?;
+        }
+        self.update_running_computes(&tenant).await?;
+        Ok(tenant)
+    }
+}
+
+/// Refuses values with which no compute would start.
+fn check_settings(settings: &api::TenantSettings) -> Result<()> {
+    const MIB: u64 = 1 << 20;
+    for (name, value, range) in [
+        ("shared_buffers_bytes", settings.shared_buffers_bytes, MIB..=MIB << 20),
+        ("disk_budget_bytes", settings.disk_budget_bytes, 16 * MIB..=u64::MAX),
+        ("memory_limit_bytes", settings.memory_limit_bytes, 64 * MIB..=u64::MAX),
+        ("cpu_limit_millicores", settings.cpu_limit_millicores.map(u64::from), 10..=1_000_000),
+        ("max_connections", settings.max_connections.map(u64::from), 5..=5000),
+        ("idle_timeout_seconds", settings.idle_timeout_seconds, 1..=u32::MAX.into()),
+    ] {
+        if let Some(value) = value.filter(|value| *value != 0 && !range.contains(value)) {
+            let (minimum, maximum) = range.into_inner();
+            let message = format!("{name} is {value}; expected {minimum} to {maximum}, or 0 for the default");
+            return Err(Error::invalid(message));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,84 @@
+//! Checks that the archive has no gap and that every needed object is intact.
+
+use crate::{
+    Controller,
+    error::Result,
+    retention::{is_purging, iter_shards, map_branches},
+};
+use catalog::{BranchRecord, TenantRecord};
+use log_archive::Archive;
+use rpc::page::{VerifyBranch, VerifyReport};
+use std::time::Duration;
+
+const VERIFY_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+
+impl Controller {
+    pub async fn verify(&self, name: &str, branch_name: Option<&str>) -> Result<api::Verification> {
+        let tenant = self.fail_over(self.get_current_tenant(name).await?, None).await?;
+        let branches: Vec<&BranchRecord> = match branch_name {
+            Some(name) => tenant.iter_lineage(tenant.find_live_branch(name)?).collect(),
+            None => tenant.iter_branches().filter(|branch| !is_purging(branch)).collect(),
+        };
+        let mut verification = api::Verification::default();
+        let template_key = tenant.template.get_object_key();
+        if self.node.objects.head(&template_key).await?.is_none() {
+            verification.problems.push(format!("object {template_key} is missing"));
+        }
+        let results = map_branches(branches.into_iter(), async |branch| {
+            Ok((branch, self.verify_branch(&tenant, branch).await?))
+        });
+        for result in results.await {
+            let (branch, report) = result?;
+            verification.branch_count += 1;
+            verification.object_count += report.object_count;
+            verification.byte_count += report.byte_count;
+            let problems = report.problems.iter();
+            verification.problems.extend(problems.map(|problem| format!("branch {}: {problem}", branch.name)));
+        }
+        metrics::counter!("bunting_controller_verification_problems_total")
+            .increment(verification.problems.len() as u64);
+        Ok(verification)
+    }
+
+    async fn verify_branch(&self, tenant: &TenantRecord, branch: &BranchRecord) -> Result<VerifyReport> {
+        let mut report = self.verify_archive(tenant, branch).await?;
+        let spec = tenant.build_branch_spec(branch);
+        for (shard, node) in iter_shards(tenant) {
+            let request = VerifyBranch {
+                spec: spec.clone(),
+                shard,
+            };
+            let layers = self.call_while_up(node, &request, VERIFY_TIMEOUT).await?;
+            report.object_count += layers.object_count;
+            report.byte_count += layers.byte_count;
+            report.problems.extend(layers.problems);
+        }
+        Ok(report)
+    }
+
+    /// Cleanup may delete objects during the check, so a problem counts only if the horizon stood still.
+    async fn verify_archive(&self, tenant: &TenantRecord, branch: &BranchRecord) -> Result<VerifyReport> {
+        let archive = Archive::new(self.node.objects.clone(), tenant.get_key(branch));
+        let end = self.get_archived_position(tenant, branch).await?.lsn;
+        let mut start = branch.horizon.cut.lsn;
+        loop {
+            let report = archive.verify(start..end.max(start)).await?;
+            if !report.problems.is_empty() {
+                let current = self.get_current_tenant(&tenant.name).await?;
+                match current.get_branch(branch.id) {
+                    Ok(branch) if !is_purging(branch) && branch.horizon.cut.lsn == start => {}
+                    Ok(branch) if !is_purging(branch) => {
+                        start = branch.horizon.cut.lsn;
+                        continue;
+                    }
+                    _ => return Ok(VerifyReport::default()),
+                }
+            }
+            return Ok(VerifyReport {
+                object_count: report.object_count,
+                byte_count: report.byte_count,
+                problems: report.problems,
+            });
+        }
+    }
+}
