@@ -113,7 +113,7 @@ impl Prefetcher {
     async fn start_fetches(&mut self) -> Result<()> {
         let objects_max = PREFETCH_OBJECTS_MAX.min(PREFETCH_OBJECTS_INITIAL * self.window_factor);
         let wal_bytes_max =
-            (std::env::var("WINDOW").map_or(96, |v| v.parse::<u64>().unwrap()) << 20).min(PREFETCH_WAL_BYTES_INITIAL * self.window_factor as u64);
+            PREFETCH_WAL_BYTES_MAX.min(PREFETCH_WAL_BYTES_INITIAL * self.window_factor as u64);
         while self.fetches.len() < objects_max && self.fetching_wal_bytes < wal_bytes_max {
             let Some(object) = self.listing.try_next().await? else {
                 break;

@@ -157,7 +157,7 @@ impl LogArchiver {
         {
             return;
         }
-        let object_length = length.div_ceil(length.div_ceil(std::env::var("PIECE").unwrap().parse::<u64>().unwrap() << 20).max(1));
+        let object_length = length.div_ceil(length.div_ceil(REQUESTED_OBJECT_WAL_BYTES).max(1));
         while let Some(end_lsn) = self.start_upload(
             self.expedited_lsn,
             object_length,

@@ -18,6 +18,8 @@ const MEMORY_WAL_BYTES_MIN: u64 = 1 << 20;
 /// Covers the object client's retries. Memory then goes to the next upload in the queue.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// A restore waits for the first of this many identical requests.
+const REQUESTED_COPY_COUNT: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
@@ -96,7 +98,11 @@ impl Upload {
         let archive = Archive::new(self.shared.objects.with_timeout(ATTEMPT_TIMEOUT), key);
         let object = match self.priority {
             Priority::Background => archive.upload(frames).await?,
-            Priority::Requested => archive.upload_redundantly(frames, std::env::var("COPIES").unwrap().parse().unwrap()).await?,
+            Priority::Requested => {
+                archive
+                    .upload_redundantly(frames, REQUESTED_COPY_COUNT)
+                    .await?
+            }
         };
         metrics::counter!("bunting_log_node_uploaded_bytes_total")
             .increment(object.get_wal_length());
