@@ -45,6 +45,8 @@ enum Command {
     LogNode(log_node::Options),
     /// Run a page node, which turns the log into layers and serves pages
     PageNode(page_node::Options),
+    /// Run a compute host, which runs PostgreSQL for the active branches
+    ComputeHost(compute_host::Options),
     /// Run a proxy, which routes PostgreSQL connections to computes
     Proxy(proxy::Options),
     /// Measure a commit load with restores during it, or another scenario, on a temporary cluster
@@ -113,6 +115,7 @@ async fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         Command::ObjectStore(command) => run_object_store_command(command, output).await,
         Command::LogNode(options) => log_node::run(options).await,
         Command::PageNode(options) => page_node::run(options).await,
+        Command::ComputeHost(options) => compute_host::run(options).await,
         Command::Proxy(options) => proxy::run(options).await,
         Command::Bench(options) => {
             let report = bench::run(options).await?;

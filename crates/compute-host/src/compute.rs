@@ -260,14 +260,6 @@ impl ComputeGuard {
     pub fn get_socket_path(&self) -> &Path {
         &self.endpoint.socket_path
     }
-
-    /// Releases the guard, and returns once this server has stopped and a successor may start.
-    pub async fn wait_until_stopped(self) {
-        let compute = self.compute.clone();
-        drop(self);
-        // The start succeeded, or this guard would not exist.
-        let _ = compute.wait_until_released().await;
-    }
 }
 
 impl Drop for ComputeGuard {

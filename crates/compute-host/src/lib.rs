@@ -6,6 +6,7 @@
 
 mod compute;
 mod host;
+mod ingress;
 mod lifecycle;
 mod log;
 mod options;

@@ -1,14 +1,22 @@
 //! The handlers of `rpc::compute`.
 
-use crate::{host::Host, template::build_template};
+use crate::{host::Host, ingress, template::build_template};
 use rpc::{
     ErrorKind, Router,
     compute::{BuildTemplate, GetCompute, ListComputes, StartCompute, StopCompute, UpdateCompute},
+    ingress::CancelQuery,
 };
 use std::sync::Arc;
 
 pub fn create_router(host: &Arc<Host>) -> Router {
+    let stream_host = host.clone();
     Router::new()
+        .route_streams(move |incoming| {
+            tokio::spawn(ingress::serve_stream(stream_host.clone(), incoming));
+        })
+        .route(host.clone(), |host, request: CancelQuery| async move {
+            ingress::cancel_query(&host, request).await
+        })
         .route(host.clone(), |host, request: StartCompute| async move {
             Ok(host
                 .acquire_compute(request.spec)

@@ -14,6 +14,7 @@
 #[macro_use]
 mod symbols;
 
+mod client;
 mod commit;
 mod files;
 mod privileges;

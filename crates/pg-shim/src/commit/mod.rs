@@ -10,6 +10,7 @@ use commit_channel::{MEMORY_VARIABLE, PostgresEnd, WAKEUP_VARIABLE};
 use std::sync::OnceLock;
 
 pub use activity::register_client;
+pub use lease::wait_for_lease;
 
 static CHANNEL: OnceLock<PostgresEnd> = OnceLock::new();
 

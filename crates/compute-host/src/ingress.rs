@@ -1,0 +1,71 @@
+//! The host's side of `rpc::ingress`: admits a proxy's client to a compute.
+
+use crate::{compute::ComputeGuard, host::Host};
+use rpc::{
+    ErrorKind, IncomingStream, Stream,
+    ingress::{self, Admission, CancelQuery, ConnectClient, RELAY_MARKER},
+};
+use std::{io, sync::Arc};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::UnixStream,
+};
+use tokio_util::either::Either;
+
+const RELAY_BUFFER_BYTES: usize = 32 << 10;
+
+pub async fn serve_stream(host: Arc<Host>, incoming: IncomingStream) {
+    if let Err(error) = admit_client(&host, incoming).await {
+        tracing::debug!(error = format!("{error:#}"), "a client stream ended");
+    }
+}
+
+async fn admit_client(host: &Arc<Host>, incoming: IncomingStream) -> anyhow::Result<()> {
+    let mut stream = incoming.authenticate().await?;
+    let request = ingress::read_value(&mut stream).await?;
+    let guard = acquire_guard(host, request).await;
+    let is_local = is_peer_local(&stream)?;
+    let admission = guard.as_ref().map(|guard| Admission {
+        socket_path: is_local.then(|| guard.get_socket_path().to_owned()),
+    });
+    ingress::write_value(&mut stream, &admission).await?;
+    let Ok(guard) = guard else { return Ok(()) };
+    // A proxy that connects to the postmaster itself closes the stream instead.
+    if stream.read_u8().await.ok() == Some(RELAY_MARKER) {
+        let mut server = UnixStream::connect(guard.get_socket_path()).await?;
+        let size = RELAY_BUFFER_BYTES;
+        tokio::io::copy_bidirectional_with_sizes(&mut stream, &mut server, size, size).await?;
+    }
+    Ok(())
+}
+
+async fn acquire_guard(host: &Arc<Host>, request: ConnectClient) -> rpc::Result<ComputeGuard> {
+    if request.may_start {
+        return host.acquire_compute(request.spec).await;
+    }
+    let guard = host.find_compute(&request.spec).await?;
+    guard.ok_or_else(|| ErrorKind::NotOpen.with_message("the compute does not run"))
+}
+
+fn is_peer_local(stream: &Stream) -> io::Result<bool> {
+    let socket = match stream {
+        Either::Left(socket) => socket,
+        Either::Right(tls) => tls.get_ref().0,
+    };
+    let peer_address = socket.peer_addr()?.ip().to_canonical();
+    Ok(peer_address.is_loopback() || peer_address == socket.local_addr()?.ip().to_canonical())
+}
+
+/// Returns once the postmaster has handled the packet, as libpq expects.
+pub async fn cancel_query(host: &Host, request: CancelQuery) -> rpc::Result<()> {
+    let guard = host.find_by_backend(request.backend_pid).ok_or_else(|| {
+        ErrorKind::NotFound.with_message(format!("no backend has ID {}", request.backend_pid))
+    })?;
+    let forward = async {
+        let mut postmaster = UnixStream::connect(guard.get_socket_path()).await?;
+        postmaster.write_all(&request.packet).await?;
+        postmaster.read(&mut [0]).await.map(drop)
+    };
+    let result = forward.await;
+    result.map_err(|error| ErrorKind::Unavailable.with_message(error))
+}
