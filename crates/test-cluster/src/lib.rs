@@ -18,6 +18,7 @@
 
 mod commands;
 mod nodes;
+mod operator;
 mod sql;
 
 use std::collections::BTreeMap;
