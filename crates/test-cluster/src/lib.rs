@@ -16,6 +16,7 @@
 //! each node's log is printed; with `BUNTING_TEST_KEEP=1` the directory is kept too. The processes
 //! are stopped even if the test is killed.
 
+mod clock;
 mod commands;
 mod nodes;
 mod operator;
@@ -28,6 +29,7 @@ use std::time::{Duration, Instant};
 use local_cluster::{LocalCluster, PortBlock, TemporaryDirectory};
 use object_client::ObjectClient;
 
+pub use clock::TestClock;
 pub use commands::{Branch, CommandFailure};
 pub use local_cluster::{NodeState, NodeStatus, ProcessId, Signal};
 pub use local_s3::{FaultRule, Method, Statistics};

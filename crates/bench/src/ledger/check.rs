@@ -93,8 +93,9 @@ impl Ledger {
         for (commits, length) in self.commits.iter().zip(prefixes) {
             let mut commits = commits.lock();
             commits.truncate(length);
-            if let Some(last) = commits.last_mut() {
-                last.acknowledged_at = last.acknowledged_at.min(Timestamp::now().as_microsecond());
+            let now = Timestamp::now().as_microsecond();
+            for commit in commits.iter_mut() {
+                commit.acknowledged_at = commit.acknowledged_at.min(now);
             }
         }
         Ok(())

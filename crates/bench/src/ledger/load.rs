@@ -43,6 +43,17 @@ impl Ledger {
     /// Returns once every writer is connected. The writers have their own threads, so that other
     /// work in this process does not show as commit latency.
     pub async fn start_load(&self, url: &str, options: LoadOptions) -> anyhow::Result<Load> {
+        self.start_batched_load(url, options, 1).await
+    }
+
+    /// Like [`Self::start_load`], but `batch_size` of the ledger's transactions share one COMMIT,
+    /// so a high log rate needs few writers. `options.rate` counts the ledger's transactions.
+    pub async fn start_batched_load(
+        &self,
+        url: &str,
+        options: LoadOptions,
+        batch_size: usize,
+    ) -> anyhow::Result<Load> {
         let mut load = Load {
             is_stopping: Arc::default(),
             results: Vec::new(),
@@ -60,7 +71,7 @@ impl Ledger {
                 let _ = connected_sender.send(());
                 let tasks = writers
                     .into_iter()
-                    .map(|writer| tokio::spawn(writer.run(is_stopping.clone())));
+                    .map(|writer| tokio::spawn(writer.run(batch_size, is_stopping.clone())));
                 join_all(tasks)
                     .await
                     .into_iter()
@@ -126,14 +137,14 @@ impl Writer {
         })
     }
 
-    async fn run(self, is_stopping: Arc<AtomicBool>) -> anyhow::Result<()> {
+    async fn run(self, batch_size: usize, is_stopping: Arc<AtomicBool>) -> anyhow::Result<()> {
         let account_count = self.ledger.account_count;
         let ranks = Zipf::new(f64::from(account_count), self.options.zipf_exponent)?;
         let writer_count = self.ledger.commits.len() as f64;
         let interval = self
             .options
             .rate
-            .map(|rate| Duration::from_secs_f64(writer_count / rate));
+            .map(|rate| Duration::from_secs_f64(writer_count * batch_size as f64 / rate));
         let mut due_at = Instant::now() + interval.unwrap_or_default().mul_f64(rand::random());
         while !is_stopping.load(Ordering::Relaxed) {
             // A transaction that is late because of the previous one counts its wait as latency.
@@ -145,40 +156,60 @@ impl Writer {
                 }
                 due_at += interval;
             }
-            let rank = ranks.sample(&mut rand::rng()) as u64;
-            let account = (rank * RANK_MULTIPLIER % account_count as u64) as i32;
-            let result = self.commit_transaction(account, delay).await;
+            let choose_account = |_| {
+                let rank = ranks.sample(&mut rand::rng()) as u64;
+                (rank * RANK_MULTIPLIER % account_count as u64) as i32
+            };
+            let mut accounts: Vec<i32> = (0..batch_size).map(choose_account).collect();
+            // Writers lock accounts in the same order, so they never deadlock.
+            accounts.sort_unstable();
+            let result = self.commit_transactions(&accounts, delay).await;
             result.with_context(|| format!("writer {} cannot commit", self.id))?;
         }
         Ok(())
     }
 
-    async fn commit_transaction(&self, account: i32, delay: Duration) -> anyhow::Result<()> {
+    async fn commit_transactions(&self, accounts: &[i32], delay: Duration) -> anyhow::Result<()> {
         let commits = &self.ledger.commits[self.id as usize];
-        let index = commits.lock().len();
-        let sequence = index as i64;
+        let first_index = commits.lock().len();
+        let record_commits = || {
+            let sent_at = Timestamp::now().as_microsecond();
+            commits
+                .lock()
+                .extend(accounts.iter().map(|&account| Commit {
+                    account,
+                    delay_microseconds: delay.as_micros().try_into().unwrap_or(u32::MAX),
+                    sent_at,
+                    acknowledged_at: i64::MAX,
+                }))
+        };
+        let changes = (first_index as i64..).zip(accounts);
+        let changes = changes.map(|(sequence, &account)| self.change_account(sequence, account));
+        if self.options.is_interactive || accounts.len() > 1 {
+            self.client.batch_execute("BEGIN").await?;
+            // The statements are pipelined, in order.
+            try_join_all(changes).await?;
+            record_commits();
+            self.client.batch_execute("COMMIT").await?;
+        } else {
+            record_commits();
+            try_join_all(changes).await?;
+        }
+        let acknowledged_at = Timestamp::now().as_microsecond();
+        for commit in &mut commits.lock()[first_index..] {
+            commit.acknowledged_at = acknowledged_at;
+        }
+        Ok(())
+    }
+
+    async fn change_account(&self, sequence: i64, account: i32) -> anyhow::Result<()> {
         let amount = self.ledger.generate_amount(self.id, sequence);
         let payload = self.ledger.generate_payload(self.id, sequence);
         let values: [&(dyn ToSql + Sync); 5] = [&self.id, &sequence, &account, &amount, &payload];
-        let record_commit = || {
-            commits.lock().push(Commit {
-                account,
-                delay_microseconds: delay.as_micros().try_into().unwrap_or(u32::MAX),
-                sent_at: Timestamp::now().as_microsecond(),
-                acknowledged_at: i64::MAX,
-            })
-        };
-        if let [update, insert] = &self.statements[..] {
-            self.client.batch_execute("BEGIN").await?;
-            self.client.execute(update, &values).await?;
-            self.client.execute(insert, &values[..4]).await?;
-            record_commit();
-            self.client.batch_execute("COMMIT").await?;
-        } else {
-            record_commit();
-            self.client.execute(&self.statements[0], &values).await?;
+        for statement in &self.statements {
+            let values = &values[..statement.params().len()];
+            self.client.execute(statement, values).await?;
         }
-        commits.lock()[index].acknowledged_at = Timestamp::now().as_microsecond();
         Ok(())
     }
 }

@@ -320,7 +320,5 @@ async fn reads_match_the_oracle_through_crashes_takeovers_splits_and_store_fault
         run.await.unwrap_or_else(|_| panic!("seed {seed} failed"));
     };
     let seeds = first.parse().unwrap()..end.parse().unwrap();
-    stream::iter(seeds)
-        .for_each_concurrent(12, |seed| run_seed(seed))
-        .await;
+    stream::iter(seeds).for_each_concurrent(12, run_seed).await;
 }
