@@ -30,6 +30,7 @@ mod run;
 mod store;
 mod tombstones;
 mod view;
+mod workers;
 
 pub use batch::Batch;
 pub use branch::{Branch, BranchOptions, BranchStatistics, Rebuild, VerifyReport};

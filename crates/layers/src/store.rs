@@ -13,9 +13,13 @@ use tokio::sync::Semaphore;
 use crate::branch::BranchCore;
 use crate::cache::Cache;
 use crate::compaction::plan::{LINEAGE_BRANCHES_MAX, SUMMARY_COUNT_MAX};
+use crate::workers::Workers;
 use crate::{Branch, BranchOptions, StoreOptions};
 
 const COMPACTION_JOBS_MAX: usize = 8;
+/// The kernel gives these threads a third and a ninth of the weight of a thread that serves reads.
+const FLUSH_NICE_INCREMENT: i32 = 5;
+const COMPACTION_NICE_INCREMENT: i32 = 10;
 const READAHEAD_TASKS_MAX: usize = 16;
 
 #[derive(Clone)]
@@ -31,8 +35,8 @@ pub(crate) struct StoreCore {
     pub staged_memory_usage: Usage,
     pub spill_usage: Usage,
     /// Separate limits, so that compaction neither delays flushes nor takes every core from reads.
-    pub flush_permits: Arc<Semaphore>,
-    pub compaction_permits: Arc<Semaphore>,
+    pub flush_workers: Workers,
+    pub compaction_workers: Workers,
     /// Bounds the memory of concurrent compaction jobs, each of which buffers several objects.
     pub job_permits: Semaphore,
     pub readahead_permits: Arc<Semaphore>,
@@ -58,8 +62,8 @@ impl Store {
             memtable_usage: Usage::new("bunting_page_memtable_bytes"),
             staged_memory_usage: Usage::new("bunting_page_staged_layer_bytes"),
             spill_usage: Usage::new("bunting_page_spilled_layer_bytes"),
-            flush_permits: Arc::new(Semaphore::new(thread_count)),
-            compaction_permits: Arc::new(Semaphore::new(thread_count)),
+            flush_workers: Workers::new("flush", thread_count, FLUSH_NICE_INCREMENT),
+            compaction_workers: Workers::new("compaction", thread_count, COMPACTION_NICE_INCREMENT),
             job_permits: Semaphore::new(COMPACTION_JOBS_MAX),
             readahead_permits: Arc::new(Semaphore::new(READAHEAD_TASKS_MAX)),
             branches: Mutex::default(),

@@ -233,10 +233,9 @@ impl View {
     }
 
     /// Brings the blocks that hold `keys` into the disk cache. Errors are left to later reads.
-    pub async fn prefetch(mut self, keys: KeyRange) {
+    pub async fn prefetch(mut self, keys: KeySet) {
         self.sources.retain(|source| source.get_reader().is_some());
-        let keys = std::iter::once(keys).collect();
-        if let Ok((lookups, _)) = self.look_up(&keys, Access::Background).await {
+        if let Ok((lookups, _)) = self.look_up(&keys, Access::Foreground).await {
             let mut downloads = Vec::new();
             for (reader, lookup) in self.iter_readers().zip(&lookups) {
                 downloads.push(reader.prefetch(&lookup.locations));

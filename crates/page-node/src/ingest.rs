@@ -2,6 +2,7 @@
 
 use crate::branch::{Branch, Demand};
 use crate::error::{convert_error, convert_log_error};
+use crate::registry::FENCED_RETENTION;
 use futures::FutureExt;
 use log_reader::{LogReader, ReaderControl};
 use pg_ingest::Ingester;
@@ -13,8 +14,6 @@ use types::Lsn;
 const TRANSIENT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Damage can be repaired, by a request or by an operator, so ingest tries again after that too.
 const PERMANENT_RETRY_DELAY: Duration = Duration::from_secs(5);
-/// For this long, a fenced branch answers `Superseded` instead of being opened again.
-const FENCED_RETENTION: Duration = Duration::from_secs(2);
 
 pub(crate) async fn run_branch(branch: Arc<Branch>) {
     let (registry, identity) = (branch.registry.clone(), branch.identity);
@@ -26,7 +25,8 @@ pub(crate) async fn run_branch(branch: Arc<Branch>) {
         () = ingest_until_fenced(&branch) => true,
         () = flush_until_fenced(&branch) => true,
     };
-    if is_fenced {
+    // Deleting a branch closes its layers too, which must not close the tenant's other branches.
+    if is_fenced && !branch.closed.is_cancelled() {
         tracing::info!(key = %identity.key, shard = %identity.shard, "the shard was taken over");
         registry.close_fenced_shard(&identity);
         branch.close();

@@ -3,9 +3,11 @@
 //! The data directory is a cache. A branch is open from its first request until it is idle; after
 //! that it has no task and no timer, and it stays in memory only as the ancestor of an open branch.
 
+mod admission;
 mod branch;
 mod error;
 mod ingest;
+mod prefetch;
 mod registry;
 mod repair;
 mod service;

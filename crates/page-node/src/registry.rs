@@ -1,5 +1,6 @@
 //! The branches in memory. Each (branch, shard) has at most one instance, which its children share.
 
+use crate::admission::Admission;
 use crate::branch::{Branch, BranchIdentity, BranchLease};
 use crate::{BranchTimeouts, templates::Templates};
 use futures::future::join_all;
@@ -10,16 +11,20 @@ use rpc::ErrorKind;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 use types::{BranchId, BranchKey, BranchSpec, ShardId, TenantId};
 
 /// A request that is delayed past this many later deletions could recreate a manifest.
 const TOMBSTONES_MAX: usize = 100_000;
+/// For this long, a fenced shard is not opened again under the same assignment.
+pub(crate) const FENCED_RETENTION: Duration = Duration::from_secs(2);
 
 pub(crate) struct Registry {
     pub node: Node,
     pub store: layers::Store,
     pub timeouts: BranchTimeouts,
     pub templates: Templates,
+    pub admission: Admission,
     tenants: Mutex<HashMap<TenantId, BTreeMap<ShardId, TenantShard>>>,
     /// The branches, and with `None` the tenants, whose objects are being deleted.
     tombstones: quick_cache::sync::Cache<(TenantId, Option<BranchId>), ()>,
@@ -30,6 +35,8 @@ pub(crate) struct Registry {
 #[derive(Default)]
 struct TenantShard {
     assignment_generation: u32,
+    /// Until then the shard answers `Superseded`, so that its callers ask for a newer spec.
+    fenced_until: Option<Instant>,
     branches: HashMap<BranchId, Weak<Branch>>,
 }
 
@@ -37,12 +44,23 @@ impl TenantShard {
     fn iter_branches(&self) -> impl Iterator<Item = Arc<Branch>> {
         self.branches.values().filter_map(Weak::upgrade)
     }
+
+    /// No later branch may get one of the closed instances as its parent.
+    fn close_branches(&mut self) {
+        self.iter_branches().for_each(|branch| branch.close());
+        self.branches.clear();
+    }
+
+    fn is_fenced(&self) -> bool {
+        self.fenced_until.is_some_and(|time| Instant::now() < time)
+    }
 }
 
 impl Registry {
     pub fn new(node: Node, store: layers::Store, timeouts: BranchTimeouts) -> Arc<Self> {
         Arc::new(Self {
             templates: Templates::new(node.objects.clone()),
+            admission: Admission::default(),
             node,
             store,
             timeouts,
@@ -122,9 +140,12 @@ impl Registry {
         let entry = tenants.entry(tenant).or_default().entry(shard).or_default();
         // Another node owned the shard in between, so the manifests in memory are outdated.
         if generation > entry.assignment_generation {
-            entry.iter_branches().for_each(|branch| branch.close());
-            entry.branches.clear();
-            entry.assignment_generation = generation;
+            entry.close_branches();
+            (entry.assignment_generation, entry.fenced_until) = (generation, None);
+        }
+        if entry.is_fenced() {
+            let message = format!("shard {shard} of tenant {tenant} was reassigned or split");
+            return Err(ErrorKind::Superseded.with_message(message));
         }
         let ancestors = spec
             .ancestors
@@ -157,7 +178,7 @@ impl Registry {
         };
         shards.retain(|_, shard| {
             shard.branches.retain(|_, branch| branch.strong_count() > 0);
-            !shard.branches.is_empty()
+            !shard.branches.is_empty() || shard.is_fenced()
         });
         if shards.is_empty() {
             tenants.remove(&tenant);
@@ -166,13 +187,14 @@ impl Registry {
 
     /// Closes every branch of a shard that another node, or a split, has taken over.
     pub fn close_fenced_shard(&self, identity: &BranchIdentity) {
-        let tenants = self.tenants.lock();
-        let shard =
-            (tenants.get(&identity.key.tenant)).and_then(|shards| shards.get(&identity.shard));
+        let mut tenants = self.tenants.lock();
+        let shards = tenants.get_mut(&identity.key.tenant);
+        let shard = shards.and_then(|shards| shards.get_mut(&identity.shard));
         if let Some(shard) = shard
             && shard.assignment_generation == identity.assignment_generation
         {
-            shard.iter_branches().for_each(|branch| branch.close());
+            shard.close_branches();
+            shard.fenced_until = Some(Instant::now() + FENCED_RETENTION);
         }
     }
 

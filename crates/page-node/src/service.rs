@@ -55,6 +55,7 @@ async fn get_boot_state(registry: Arc<Registry>, request: GetBootState) -> Resul
     let GetBootState { spec, lsn } = request;
     let branch = registry.open_branch(&spec, get_first_shard(&spec)).await?;
     branch.wait_until_readable(lsn).await?;
+    branch.start_boot_prefetch(lsn);
     branch
         .run_with_repair(|| branch.reader.read_boot_state(lsn))
         .await
@@ -80,7 +81,9 @@ async fn get_pages(registry: Arc<Registry>, request: GetPages) -> Result<Bytes> 
     }
     let branch = registry.get_branch(key, shard)?;
     branch.wait_until_readable(lsn).await?;
+    let _permit = registry.admission.admit_read(key.tenant, page_count).await;
     metrics::counter!("bunting_page_reads_total").increment(page_count);
+    branch.start_slru_prefetch(&ranges, lsn);
     branch
         .run_with_repair(|| branch.reader.read_pages(&ranges, lsn))
         .await
@@ -128,9 +131,10 @@ async fn find_cut(registry: Arc<Registry>, request: FindCut) -> Result<LogPoint>
         branch.wait_for_ingest(point.lsn + 1).await?;
     };
     branch.wait_until_readable(lsn).await?;
-    branch
-        .run_with_repair(|| branch.reader.find_cut(time, lsn))
-        .await
+    let estimate = (branch.run_with_repair(|| branch.reader.estimate_cut(time, lsn))).await?;
+    // A boot at the cut usually follows, and reads almost the same blocks as one at the estimate.
+    branch.start_boot_prefetch(estimate);
+    (branch.run_with_repair(|| branch.reader.refine_cut(time, estimate))).await
 }
 
 async fn resolve_lsn(registry: Arc<Registry>, request: ResolveLsn) -> Result<LogPoint> {

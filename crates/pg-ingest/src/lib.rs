@@ -14,6 +14,7 @@ mod heap;
 mod ingester;
 pub mod key;
 mod materializer;
+mod prefetch;
 mod reader;
 mod record_index;
 mod records;

@@ -1,5 +1,6 @@
 //! Builds the view of a lineage at one LSN, and reads through it.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -52,6 +53,15 @@ impl Branch {
             .buffered(TASKS_PER_READ_MAX);
         let values: Vec<_> = results.map(|result| result?).boxed().try_concat().await?;
         values.into_iter().collect()
+    }
+
+    /// Downloads what a read of `ranges` at `lsn` needs. Errors are left to that read.
+    pub async fn prefetch(&self, ranges: &[RangeInclusive<Key>], lsn: Lsn) {
+        let mut view = self.core.create_view();
+        if self.core.extend_view(&mut view, lsn, true).await.is_ok() {
+            let keys = ranges.iter().map(|range| (*range.start(), *range.end()));
+            view.prefetch(keys.collect()).await;
+        }
     }
 }
 
@@ -220,7 +230,7 @@ impl BranchCore {
             {
                 let view = view.clone();
                 tokio::spawn(async move {
-                    view.prefetch(ahead).await;
+                    view.prefetch(KeySet::from_iter([ahead])).await;
                     drop(permit);
                 });
             }

@@ -17,10 +17,10 @@ use futures::future::Shared;
 use object_client::ObjectClient;
 use parking_lot::Mutex;
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter, sync::DefaultLifecycle};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::manifest::Segment;
-use crate::run::{Node, Run, RunReader, split_range};
+use crate::run::{Access, Node, Run, RunReader, split_range};
 use crate::tombstones::TombstoneSet;
 use crate::{Error, Result, StoreOptions};
 use disk::DiskCache;
@@ -28,6 +28,9 @@ use disk::DiskCache;
 const CHUNK_BYTES_MAX: u64 = 256 << 10;
 /// Adjacent chunks share a request up to this count.
 const REQUEST_CHUNKS_MAX: usize = 4;
+/// Compaction reads that may wait for downloads at once. Each makes a few requests, so most of the
+/// object client's concurrency stays free for foreground reads.
+const BACKGROUND_READS_MAX: usize = 64;
 /// Few, because an item must fit in one shard.
 const MEMORY_SHARD_COUNT: usize = 16;
 const ITEM_OVERHEAD_BYTES: usize = 128;
@@ -43,6 +46,7 @@ pub(crate) struct Cache {
     disk: DiskCache,
     /// A chunk stays here until the disk cache has it.
     downloads: Mutex<HashMap<ChunkId, Download>>,
+    background_permits: Semaphore,
 }
 
 #[derive(Clone)]
@@ -128,6 +132,7 @@ impl Cache {
             ),
             disk: DiskCache::new(directory, options.disk_cache_size.as_u64())?,
             downloads: Mutex::default(),
+            background_permits: Semaphore::new(BACKGROUND_READS_MAX),
         })
     }
 
@@ -144,6 +149,7 @@ impl Cache {
         self: &Arc<Self>,
         reader: &RunReader,
         ranges: &[Range<u64>],
+        access: Access,
     ) -> Result<Vec<Bytes>> {
         let (nonce, chunk_bytes) = (reader.run.id.nonce, get_chunk_bytes(&reader.run));
         let split = |range: &Range<u64>| split_range(range.clone(), chunk_bytes);
@@ -158,6 +164,10 @@ impl Cache {
             .flat_map(split)
             .map(&mut read_cached)
             .collect();
+        let _permit = match access != Access::Foreground && !missing_indexes.is_empty() {
+            true => self.background_permits.acquire().await.ok(),
+            false => None,
+        };
         let downloads = self.start_downloads(reader, missing_indexes);
         let mut cached = cached.into_iter();
         let mut contents = Vec::with_capacity(ranges.len());

@@ -8,8 +8,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 use types::{Key, Lsn};
 
@@ -21,6 +19,7 @@ use crate::memtable::Memtable;
 use crate::run::{Access, BatchEncoder, EncodedBatch, Run, RunId, RunReader, RunWriter, Selection};
 use crate::tombstones::{Tombstone, TombstoneSet};
 use crate::view::View;
+use crate::workers::Workers;
 use crate::{Error, Result};
 
 const PARALLEL_BATCHES_MAX: usize = 8;
@@ -163,20 +162,11 @@ fn check_digest(reader: &RunReader, digest: &AtomicU64) -> Result<()> {
 /// Runs `process(index)` for each batch on a thread of its own, off the threads that serve reads.
 fn map_batches<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
     batch_count: usize,
-    permits: Arc<Semaphore>,
+    workers: Workers,
     process: impl Fn(usize) -> F,
 ) -> impl Stream<Item = Result<T>> {
-    let spawn_batch = move |index| {
-        let (future, permits) = (process(index), permits.clone());
-        AbortOnDropHandle::new(tokio::spawn(async move {
-            let permit = permits.acquire_owned().await;
-            let run_batch = move || {
-                let _permit = permit;
-                Handle::current().block_on(future)
-            };
-            tokio::task::spawn_blocking(run_batch).await?
-        }))
-    };
+    let spawn_batch =
+        move |index| AbortOnDropHandle::new(tokio::spawn(workers.clone().run_task(process(index))));
     let results = stream::iter(0..batch_count)
         .map(spawn_batch)
         .buffered(PARALLEL_BATCHES_MAX);
@@ -203,8 +193,8 @@ pub(crate) async fn verify_run(
             Ok(())
         }
     };
-    let permits = branch.store.compaction_permits.clone();
-    let results = map_batches(batch_count, permits, verify_batch).boxed();
+    let workers = branch.store.compaction_workers.clone();
+    let results = map_batches(batch_count, workers, verify_batch).boxed();
     results.try_collect::<()>().await?;
     check_digest(&shared.0, &shared.2)
 }
@@ -246,9 +236,9 @@ impl Rewrite {
             Input::History { readers, .. } => (self.tombstones.clone(), readers.len()),
             Input::FinalState { .. } => (Vec::new(), 0),
         };
-        let permits = match self.kind {
-            RunKind::Flush => branch.store.flush_permits.clone(),
-            _ => branch.store.compaction_permits.clone(),
+        let workers = match self.kind {
+            RunKind::Flush => branch.store.flush_workers.clone(),
+            _ => branch.store.compaction_workers.clone(),
         };
         let batch_count = self.input.get_batch_count();
         let job = Arc::new(RewriteJob {
@@ -262,7 +252,7 @@ impl Rewrite {
         let encode_batch = move |index| batch_job.clone().encode_batch(index);
         RunOutput {
             job,
-            batches: map_batches(batch_count, permits, encode_batch).boxed(),
+            batches: map_batches(batch_count, workers, encode_batch).boxed(),
             writer: RunWriter::new(*branch.get_geometry()),
             run: None,
             id,

@@ -223,7 +223,7 @@ impl RunReader {
             pairs.position(|(extent, stored)| !extent.matches_checksum(stored))
         };
         if self.staged.is_none() && access != Access::Uncached {
-            let contents = self.cache.read_ranges(self, &ranges).await?;
+            let contents = self.cache.read_ranges(self, &ranges, access).await?;
             if find_mismatch(&contents).is_none() {
                 return Ok(contents);
             }

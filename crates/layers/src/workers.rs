@@ -1,0 +1,46 @@
+//! Threads for flush and compaction, which the kernel schedules behind those that serve reads.
+
+use std::sync::Arc;
+
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, oneshot};
+
+use crate::{Error, Result};
+
+#[derive(Clone)]
+pub(crate) struct Workers {
+    thread_name: &'static str,
+    permits: Arc<Semaphore>,
+    nice_increment: i32,
+}
+
+impl Workers {
+    pub fn new(thread_name: &'static str, thread_count: usize, nice_increment: i32) -> Self {
+        Self {
+            thread_name,
+            permits: Arc::new(Semaphore::new(thread_count)),
+            nice_increment,
+        }
+    }
+
+    /// Runs `task` to its end on a new thread. Tokio's blocking pool cannot be used, because an
+    /// unprivileged thread cannot lower its nice value again. Tasks that `task` spawns, such as
+    /// downloads that readers share, run on the caller's runtime at its priority.
+    pub async fn run_task<T: Send + 'static>(
+        self,
+        task: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let permit = self.permits.acquire_owned().await;
+        let (runtime, (sender, receiver)) = (Handle::current(), oneshot::channel());
+        let run_thread = move || {
+            // On Linux the nice value belongs to the thread. A failure costs only the priority.
+            let _ = rustix::process::nice(self.nice_increment);
+            let _ = sender.send(runtime.block_on(task));
+            drop(permit);
+        };
+        let builder = std::thread::Builder::new().name(self.thread_name.into());
+        builder.spawn(run_thread)?;
+        let reason = || format!("a {} thread panicked", self.thread_name);
+        receiver.await.map_err(|_| Error::Unavailable(reason()))?
+    }
+}

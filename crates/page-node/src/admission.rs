@@ -1,0 +1,117 @@
+//! Fair shares of page reads between tenants.
+//!
+//! The runtime and the object client serve work in arrival order, so a tenant's share of both is
+//! its share of the pages in flight. Each of `n` reading tenants may have `1/n` of a fixed number
+//! in flight, and always one request, so a tenant never waits for another's slow reads. Small reads
+//! are counted apart from bulk reads, and never queue behind a scan.
+
+use parking_lot::Mutex;
+use std::{collections::HashMap, sync::Arc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use types::TenantId;
+
+/// 128 MiB, which sustains more than 1 GB/s at an object-store latency of 100 ms.
+const PAGES_IN_FLIGHT_MAX: u32 = 16_384;
+const SMALL_READ_PAGES_MAX: u64 = 16;
+
+#[derive(Default)]
+pub(crate) struct Admission {
+    small_reads: Queues,
+    bulk_reads: Queues,
+}
+
+/// Holds a tenant only while one of its reads runs or waits.
+#[derive(Default)]
+struct Queues(Mutex<HashMap<TenantId, Queue>>);
+
+struct Queue {
+    permits: Arc<Semaphore>,
+    read_count: usize,
+}
+
+pub(crate) struct ReadPermit<'a> {
+    queues: &'a Queues,
+    tenant: TenantId,
+    _permit: Option<OwnedSemaphorePermit>,
+}
+
+impl Admission {
+    /// Waits until `tenant` may start a read of `page_count` pages. Cancel-safe.
+    pub async fn admit_read(&self, tenant: TenantId, page_count: u64) -> ReadPermit<'_> {
+        let queues = match page_count <= SMALL_READ_PAGES_MAX {
+            true => &self.small_reads,
+            false => &self.bulk_reads,
+        };
+        let (permits, tenant_count) = {
+            let mut tenants = queues.0.lock();
+            let queue = tenants.entry(tenant).or_insert_with(|| Queue {
+                permits: Arc::new(Semaphore::new(PAGES_IN_FLIGHT_MAX as usize)),
+                read_count: 0,
+            });
+            queue.read_count += 1;
+            (queue.permits.clone(), tenants.len() as u64)
+        };
+        let mut read = ReadPermit {
+            queues,
+            tenant,
+            _permit: None,
+        };
+        let cost = (page_count * tenant_count).min(PAGES_IN_FLIGHT_MAX.into());
+        read._permit = permits.acquire_many_owned(cost as u32).await.ok();
+        read
+    }
+}
+
+impl Drop for ReadPermit<'_> {
+    fn drop(&mut self) {
+        let mut tenants = self.queues.0.lock();
+        if let Some(queue) = tenants.get_mut(&self.tenant) {
+            queue.read_count -= 1;
+            if queue.read_count == 0 {
+                tenants.remove(&self.tenant);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::FutureExt;
+
+    const BULK_PAGE_COUNT: u64 = 1024;
+
+    /// Starts bulk reads until one would wait.
+    fn fill_share(admission: &Admission, tenant: TenantId) -> Vec<ReadPermit<'_>> {
+        std::iter::from_fn(|| admission.admit_read(tenant, BULK_PAGE_COUNT).now_or_never())
+            .collect()
+    }
+
+    #[test]
+    fn divides_the_pages_in_flight_between_the_reading_tenants() {
+        let admission = Admission::default();
+        let first = fill_share(&admission, TenantId(1));
+        assert_eq!(first.len(), 16);
+        let second = fill_share(&admission, TenantId(2));
+        assert_eq!(second.len(), 8);
+        drop(first);
+        assert_eq!(fill_share(&admission, TenantId(1)).len(), 8);
+        drop(second);
+        assert_eq!(fill_share(&admission, TenantId(1)).len(), 16);
+        assert!(admission.bulk_reads.0.lock().is_empty());
+    }
+
+    #[test]
+    fn admits_one_read_of_each_tenant_and_small_reads_during_a_scan() {
+        let admission = Admission::default();
+        let shares = (0..100).map(|id| fill_share(&admission, TenantId(id)));
+        let shares: Vec<_> = shares.collect();
+        assert!(shares.iter().all(|share| !share.is_empty()));
+        assert!(
+            admission
+                .admit_read(TenantId(0), 1)
+                .now_or_never()
+                .is_some()
+        );
+    }
+}
