@@ -318,6 +318,13 @@ mod tests {
     }
 
     #[test]
+    fn decodes_a_stored_stamp_of_version_1() {
+        let stored = b"BSTM\x01\x00\x02\x07\x50\x00\xc7\x79\xee";
+        let start = Start { number: 2, id: 7 };
+        assert_eq!(FORMAT.decode(stored), Ok(Stamp { start, sector: 80 }));
+    }
+
+    #[test]
     fn stamp_older_than_the_history_is_accepted() {
         let first = restart(&StartHistory::default(), 0);
         let latest = (0..2 * STARTS_MAX).fold(first.clone(), |history, _| restart(&history, 80));

@@ -1,10 +1,12 @@
 //! One sequence of batches for all logs, stored in recycled segment files.
 //!
 //! A batch is one group commit. At most one batch is being written at any time, so a crash can
-//! tear only the last one. `docs/formats/log-journal.md` describes the encoding.
+//! tear only the last one. `docs/formats/journal.md` describes the encoding.
 
 mod control;
 mod entry;
+#[cfg(test)]
+mod fixture;
 mod scan;
 mod sector;
 mod segments;
