@@ -1,6 +1,10 @@
 //! A stock PostgreSQL server as the oracle of tests. It listens only on a socket in its own
 //! temporary directory. Every function panics on failure.
 
+mod suites;
+
+pub use suites::{InstalledSuite, Suite};
+
 use pg_wal::{CheckPoint, layout};
 use std::fs;
 use std::io::Write;
@@ -32,10 +36,12 @@ wal_keep_size = 100GB
 wal_init_zero = off
 ";
 
-static PROGRAM_DIRECTORY: LazyLock<PathBuf> = LazyLock::new(|| {
+static PROGRAM_DIRECTORY: LazyLock<PathBuf> = LazyLock::new(|| query_pg_config("--bindir"));
+
+fn query_pg_config(option: &str) -> PathBuf {
     let pg_config = std::env::var_os("BUNTING_PG_CONFIG").unwrap_or("pg_config".into());
-    run_command(Command::new(pg_config).arg("--bindir")).into()
-});
+    run_command(Command::new(pg_config).arg(option)).into()
+}
 
 /// Returns the trimmed standard output of a command that must succeed.
 pub fn run_command(command: &mut Command) -> String {
@@ -143,6 +149,13 @@ impl StockPostgres {
         run_command(self.build_command("psql").args(arguments).stdin(file))
     }
 
+    /// Runs `suite` without `excluded_tests`. Every other test must pass.
+    pub fn run_suite(&self, suite: Suite, excluded_tests: &[&str]) {
+        let suite = suite.install(self.directory.path(), excluded_tests);
+        let result = suite.run(&mut self.build_command(suite.get_program()));
+        result.unwrap_or_else(|report| panic!("{report}"));
+    }
+
     /// Returns the record boundary at which the next record will be inserted.
     pub fn get_insert_boundary(&self) -> Lsn {
         let position = self.run_sql("SELECT pg_current_wal_insert_lsn() - '0/0'");
@@ -168,7 +181,8 @@ impl StockPostgres {
         }
     }
 
-    fn get_segment_path(&self, lsn: Lsn) -> PathBuf {
+    /// Returns the file in `pg_wal` that contains the byte at `lsn`.
+    pub fn get_segment_path(&self, lsn: Lsn) -> PathBuf {
         (self.get_data_directory().join("pg_wal")).join(layout::format_segment_name(lsn))
     }
 

@@ -100,23 +100,27 @@ fn mask_page(size: &ForkSize, page: &[u8]) -> Vec<u8> {
     let read_offset =
         |index: usize| usize::from(u16::from_le_bytes([page[index], page[index + 1]]));
     let free_space = read_offset(12)..read_offset(14);
+    let is_heap_page = read_offset(16) == PAGE_BYTES;
     match size.fork {
         // Stock recovery gives a header to the empty pages by which it extends a map.
         Fork::VisibilityMap => page[..24].fill(0),
         _ => {
-            mask_item_padding(&mut page, free_space.start);
+            if is_heap_page {
+                mask_tuple_padding(&mut page, free_space.start);
+            }
             page[free_space].fill(0);
         }
     }
     // The LSN of a deferred invalid mark is that of its commit.
-    if size.relation.database == 0 {
+    if size.relation.database == 0 && is_heap_page {
         page[..8].fill(0);
     }
     page
 }
 
-/// Stock recovery leaves old bytes in the alignment padding after an item.
-fn mask_item_padding(page: &mut [u8], line_pointers_end: usize) {
+/// Stock recovery leaves old bytes in the alignment padding after a heap tuple, so PostgreSQL's own
+/// consistency check masks it too.
+fn mask_tuple_padding(page: &mut [u8], line_pointers_end: usize) {
     let line_pointers = page[24..line_pointers_end.max(24)].as_chunks().0.to_vec();
     for line_pointer in line_pointers.into_iter().map(u32::from_le_bytes) {
         let item_end = ((line_pointer & 0x7fff) + (line_pointer >> 17)) as usize;

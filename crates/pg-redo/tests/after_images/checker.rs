@@ -1,0 +1,166 @@
+//! Replays a running server's WAL, and compares each page with the after-image in its record.
+
+use crate::mask::mask_page;
+use pg_redo::Page;
+use pg_wal::{BlockReference, Decoder, Record, ResourceManager, layout};
+use std::collections::{BTreeMap, HashMap};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::{fs, time::Duration};
+use stock_postgres::StockPostgres;
+use types::{Fork, Lsn, PAGE_BYTES, RelationId};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const REPORTED_DIFFERENCES_MAX: usize = 20;
+
+#[derive(Clone, Copy, Default)]
+pub struct Counts {
+    pub record_count: u64,
+    pub compared_page_count: u64,
+}
+
+/// By resource manager and record type.
+pub type Coverage = BTreeMap<(ResourceManager, u8), Counts>;
+
+/// A page is never corrected from an after-image, so an error would persist and accumulate.
+#[derive(Default)]
+pub struct Checker {
+    pages: HashMap<(RelationId, Fork, u32), Box<Page>>,
+    buffer: Vec<u8>,
+    boundary: Lsn,
+    partial_record: Vec<u8>,
+    pub coverage: Coverage,
+    pub differences: Vec<String>,
+    pub wal_byte_count: u64,
+}
+
+impl Checker {
+    /// Starts from the relation files of a stopped server.
+    pub fn new(server: &StockPostgres) -> Self {
+        let mut checker = Self {
+            boundary: server.read_log_end().lsn,
+            ..Self::default()
+        };
+        let root = server.get_data_directory();
+        for (database, directory) in [(0, "global"), (1, "base/1"), (4, "base/4"), (5, "base/5")] {
+            for entry in fs::read_dir(root.join(directory)).unwrap() {
+                let path = entry.unwrap().path();
+                let Ok(file_number) = path.file_name().unwrap().to_str().unwrap().parse() else {
+                    continue;
+                };
+                let relation = RelationId {
+                    database,
+                    file_number,
+                };
+                for (block_number, page) in (0..).zip(fs::read(path).unwrap().as_chunks().0) {
+                    (checker.pages).insert((relation, Fork::Main, block_number), Box::new(*page));
+                }
+            }
+        }
+        checker
+    }
+
+    /// Checks each completed segment and deletes it, until `is_finished` is set.
+    pub fn follow_wal(&mut self, server: &StockPostgres, is_finished: &AtomicBool) {
+        loop {
+            let read_lsn = self.get_read_lsn();
+            let (path, name) = (
+                server.get_segment_path(read_lsn),
+                layout::format_segment_name(read_lsn),
+            );
+            if (path.with_file_name(format!("archive_status/{name}.ready"))).exists() {
+                let segment = fs::read(&path).unwrap();
+                fs::remove_file(path).unwrap();
+                self.check_wal(&segment[(read_lsn.0 % layout::SEGMENT_BYTES) as usize..]);
+            } else if is_finished.load(Ordering::Acquire) {
+                return;
+            } else {
+                std::thread::sleep(POLL_INTERVAL);
+            }
+        }
+    }
+
+    /// Returns the position of the first byte that [`Self::check_wal`] has not received.
+    pub fn get_read_lsn(&self) -> Lsn {
+        self.boundary + self.partial_record.len() as u64
+    }
+
+    pub fn check_wal(&mut self, bytes: &[u8]) {
+        let mut wal = std::mem::take(&mut self.partial_record);
+        wal.extend_from_slice(bytes);
+        let mut decoder = Decoder::new(self.boundary, &wal);
+        while let Some(record) = decoder.decode_next().unwrap() {
+            self.check_record(&record);
+        }
+        let byte_count = decoder.get_boundary().bytes_since(self.boundary);
+        wal.drain(..byte_count as usize);
+        (self.boundary, self.partial_record) = (self.boundary + byte_count, wal);
+        self.wal_byte_count += byte_count;
+    }
+
+    fn check_record(&mut self, record: &Record) {
+        let result = pg_redo::for_each_delta(record, &mut self.buffer, |delta| {
+            let address = (delta.relation, delta.fork, delta.block_number);
+            let page = (self.pages.entry(address)).or_insert_with(|| Box::new([0; PAGE_BYTES]));
+            if delta.initializes {
+                page.fill(0xA5);
+            }
+            pg_redo::apply_delta(page, delta.block_number, record.end_lsn, delta.bytes)
+                .unwrap_or_else(|error| panic!("{}: {error}", describe_record(record)));
+        });
+        result.unwrap();
+        let mut compared_page_count = 0;
+        for block in &record.blocks {
+            compared_page_count += u64::from(self.compare_block(record, block));
+        }
+        let counts = (self.coverage.entry((record.resource_manager, record.info))).or_default();
+        counts.record_count += 1;
+        counts.compared_page_count += compared_page_count;
+    }
+
+    /// Returns false for a block that redo restores from its image, which leaves nothing to compare.
+    fn compare_block(&mut self, record: &Record, block: &BlockReference) -> bool {
+        let image = match block.image {
+            Some(image) if !image.replaces_redo => image,
+            Some(_) => return false,
+            None => panic!("{} has no after-image", describe_record(record)),
+        };
+        let mut actual = *self.pages[&(block.relation, block.fork, block.block_number)];
+        let mut expected = [0; PAGE_BYTES];
+        image.copy_to_page(&mut expected);
+        for page in [&mut actual, &mut expected] {
+            match block.fork {
+                Fork::VisibilityMap => mask_other_map_entries(page, record.blocks[1].block_number),
+                _ => mask_page(page, record.resource_manager, block.block_number),
+            }
+        }
+        if actual != expected && self.differences.len() < REPORTED_DIFFERENCES_MAX {
+            let positions = (0..PAGE_BYTES).filter(|&index| actual[index] != expected[index]);
+            let bytes = positions.map(|index| (index, actual[index], expected[index]));
+            self.differences.push(format!(
+                "{}, block ID {} ({:?} {}): (position, actual, expected) = {:?}",
+                describe_record(record),
+                block.id,
+                block.relation,
+                block.block_number,
+                Vec::from_iter(bytes.take(8))
+            ));
+        }
+        true
+    }
+}
+
+/// The primary clears other entries before it logs that, so only the record's own entry is exact.
+fn mask_other_map_entries(page: &mut Page, heap_block: u32) {
+    let entry = heap_block as usize % ((PAGE_BYTES - 24) * 4);
+    let bits = page[24 + entry / 4] & 3 << (entry % 4 * 2);
+    page.fill(0);
+    page[24 + entry / 4] = bits;
+}
+
+fn describe_record(record: &Record) -> String {
+    let (manager, info) = (record.resource_manager, record.info);
+    format!(
+        "{manager:?} record of type {info:#04x} at {}",
+        record.start_lsn
+    )
+}

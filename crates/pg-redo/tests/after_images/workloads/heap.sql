@@ -1,0 +1,24 @@
+CREATE TABLE rows (id serial PRIMARY KEY, value int, body text);
+COPY rows (value) FROM PROGRAM 'seq 1000';
+INSERT INTO rows (id) VALUES (1), (5000) ON CONFLICT (id) DO UPDATE SET body = 'upserted';
+UPDATE rows SET body = repeat('x', 1000) WHERE id % 10 = 0;
+VACUUM FREEZE rows;
+SELECT FROM rows WHERE id % 100 = 0 FOR SHARE;
+
+-- A key-share lock follows the update chain of an open transaction.
+BEGIN;
+UPDATE rows SET value = 0 WHERE id = 2;
+PREPARE TRANSACTION 'update';
+SELECT FROM rows WHERE id = 2 FOR KEY SHARE;
+COMMIT PREPARED 'update';
+
+BEGIN;
+TRUNCATE rows;
+COPY rows (value) FROM PROGRAM 'seq 1000' (FREEZE);
+COMMIT;
+
+CREATE TABLE partitioned (id int) PARTITION BY LIST (id);
+CREATE TABLE partition_1 PARTITION OF partitioned FOR VALUES IN (1);
+CREATE TABLE partition_2 PARTITION OF partitioned DEFAULT;
+INSERT INTO partitioned VALUES (1);
+UPDATE partitioned SET id = 2;
