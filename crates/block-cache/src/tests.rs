@@ -1,1 +1,203 @@
+//! Backends and a minimal host on one cache, each with a mapping of its own.
 
+use crate::*;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rustix::{io::Errno, net::RecvFlags};
+use std::{
+    collections::HashMap,
+    fs::File,
+    os::{fd::OwnedFd, unix::fs::FileExt},
+};
+use types::PAGE_BYTES;
+
+struct Fixture {
+    host: BlockCache,
+    host_socket: OwnedFd,
+    backend: Backend,
+    cache_file: File,
+}
+
+fn create_fixture(slot_count: u64) -> Fixture {
+    let cache_file = tempfile::tempfile().unwrap();
+    let geometry = Geometry::new(slot_count, 0);
+    let (host, memory) = BlockCache::create(geometry, cache_file.try_clone().unwrap()).unwrap();
+    let (host_socket, socket) = create_socket_pair().unwrap();
+    let backend = Backend {
+        cache: BlockCache::attach(memory, cache_file.try_clone().unwrap()).unwrap(),
+        socket,
+        terminate: |reason| panic!("{reason}"),
+    };
+    Fixture {
+        host,
+        host_socket,
+        backend,
+        cache_file,
+    }
+}
+
+fn retry_until_locked<T>(mut operation: impl FnMut() -> Result<T, LockTimeout>) -> T {
+    std::iter::repeat_with(&mut operation)
+        .flatten()
+        .next()
+        .unwrap()
+}
+
+/// Returns a heap page with the given LSN, filled with `value`.
+fn build_page(lsn: u32, value: u8) -> Page {
+    let mut page = [value; PAGE_BYTES];
+    page[..24].fill(0);
+    page[4..8].copy_from_slice(&lsn.to_le_bytes());
+    page[16..18].copy_from_slice(&(PAGE_BYTES as u16).to_le_bytes());
+    page
+}
+
+fn create_file(backend: &Backend, file_number: u32) -> FileHandle {
+    let name = FileName::parse(&format!("base/1/{file_number}")).unwrap();
+    backend.create_file(name).unwrap()
+}
+
+fn write_page(backend: &Backend, key: BlockKey, page: &Page) {
+    backend.write_block(key, page, || false).unwrap();
+}
+
+fn read_page(backend: &Backend, key: BlockKey, readahead: &mut Readahead) -> Page {
+    let mut page = [1; PAGE_BYTES];
+    backend
+        .read_block(key, &mut page, readahead, || false)
+        .unwrap();
+    page
+}
+
+/// Fills requests from a map, and evicts every slot to that map after each message.
+fn serve_requests(host: &BlockCache, socket: &OwnedFd) {
+    let (mut evicted, mut buffer) = (HashMap::new(), [0; MESSAGE_BYTES_MAX]);
+    while let Ok((1.., _)) = rustix::net::recv(socket, &mut buffer, RecvFlags::empty()) {
+        if let ToHost::Fetch { file, blocks, .. } = postcard::from_bytes(&buffer).unwrap() {
+            for key in blocks.map(|block| BlockKey::new(file, block)) {
+                if let Some(claim) = retry_until_locked(|| host.claim_block(key, false)) {
+                    let page = evicted.get(&key).unwrap_or(&[0xff; PAGE_BYTES]);
+                    retry_until_locked(|| host.fill_slot(claim, page, Pin::NONE)).unwrap();
+                }
+            }
+            continue;
+        }
+        while host.get_free_slot_count() < host.get_reserve_slot_count() {
+            for index in 1..=host.get_last_slot_index() {
+                let mut page = [0; PAGE_BYTES];
+                if let Ok(Some((slot, _))) = host.inspect_slot(index)
+                    && let Ok(Some(Ok(()))) = host.copy_slot(slot, &mut page)
+                {
+                    let _ = host.evict_slot(slot, || _ = evicted.insert(slot.key, page));
+                }
+            }
+        }
+        host.announce_free_slots();
+    }
+}
+
+/// Applies random operations to one file, and compares every read with a vector of pages.
+fn check_random_operations(backend: &Backend, seed: u32) {
+    let mut random = SmallRng::seed_from_u64(seed.into());
+    let (mut file, mut expected) = (create_file(backend, seed), Vec::<Page>::new());
+    let mut readahead = Readahead::new(0);
+    for lsn in 1000..6000 {
+        let block = random.random_range(0..expected.len() + 3);
+        match random.random_range(0..200) {
+            0 => {
+                backend.remove_file(file).unwrap();
+                (file, expected) = (create_file(backend, seed), Vec::new());
+            }
+            1 if block < expected.len() => {
+                backend.truncate_file(file, block as u32).unwrap();
+                expected.truncate(block);
+            }
+            2..140 => {
+                expected.resize(expected.len().max(block + 1), [0; PAGE_BYTES]);
+                expected[block] = build_page(lsn, random.random());
+                write_page(backend, BlockKey::new(file, block as u32), &expected[block]);
+            }
+            _ => {
+                for (block, page) in (0..).zip(&expected).skip(block).take(6) {
+                    let actual = read_page(backend, BlockKey::new(file, block), &mut readahead);
+                    assert!(actual == *page, "seed {seed}, block {block}");
+                }
+            }
+        }
+        assert_eq!(backend.cache.get_block_count(file), expected.len() as u32);
+    }
+}
+
+#[test]
+fn concurrent_operations_match_a_model_under_eviction() {
+    let fixture = create_fixture(64);
+    std::thread::scope(|scope| {
+        scope.spawn(|| serve_requests(&fixture.host, &fixture.host_socket));
+        let backend = &fixture.backend;
+        let threads =
+            [1, 2, 3, 4].map(|seed| scope.spawn(move || check_random_operations(backend, seed)));
+        let results = threads.map(|thread| thread.join().is_ok());
+        rustix::net::shutdown(&backend.socket, rustix::net::Shutdown::Both).unwrap();
+        assert_eq!(results, [true; 4]);
+    });
+    assert!(fixture.cache_file.metadata().unwrap().len() <= 64 * PAGE_BYTES as u64);
+}
+
+#[test]
+fn a_write_outlasts_a_late_fill_and_a_late_eviction() {
+    let Fixture { host, backend, .. } = &create_fixture(64);
+    let file = host.add_file(FileName::parse("base/1/1").unwrap(), 1);
+    let key = BlockKey::new(file.unwrap().unwrap(), 0);
+    let claim = host.claim_block(key, true).unwrap().unwrap();
+    write_page(backend, key, &build_page(2000, 2));
+    let stale_page = build_page(1000, 1);
+    host.fill_slot(claim, &stale_page, Pin::NONE)
+        .unwrap()
+        .unwrap();
+    assert!(read_page(backend, key, &mut Readahead::new(0)) == build_page(2000, 2));
+    let (snapshot, _) = host.inspect_slot(1).unwrap().unwrap();
+    write_page(backend, key, &build_page(3000, 3));
+    assert_eq!(host.evict_slot(snapshot, || {}), Ok(false));
+}
+
+#[test]
+fn only_a_logged_change_renews_the_pin_of_a_settled_page() {
+    let Fixture { host, backend, .. } = &create_fixture(64);
+    let key = BlockKey::new(create_file(backend, 1), 0);
+    let write_in_new_epoch = |page: Page| {
+        host.advance_epoch();
+        write_page(backend, key, &page);
+        match host.inspect_slot(1).unwrap().unwrap().1 {
+            SlotStatus::Written(Pin::Until { epoch, .. }) => epoch,
+            status => panic!("{status:?}"),
+        }
+    };
+    assert_eq!(write_in_new_epoch(build_page(2000, 1)), 2);
+    assert_eq!(write_in_new_epoch(build_page(2000, 2)), 3);
+    host.set_settled_lsn(types::Lsn(2000));
+    assert_eq!(write_in_new_epoch(build_page(2000, 3)), 3);
+    assert_eq!(write_in_new_epoch(build_page(3000, 3)), 5);
+}
+
+#[test]
+fn a_wait_for_a_block_or_a_slot_can_be_cancelled() {
+    let Fixture { host, backend, .. } = &create_fixture(1);
+    let file = host.add_file(FileName::parse("base/1/1").unwrap(), 9);
+    let [first, second] = [7, 8].map(|block| BlockKey::new(file.unwrap().unwrap(), block));
+    let mut page = build_page(2000, 1);
+    let result = backend.read_block(first, &mut page, &mut Readahead::new(0), || true);
+    assert_eq!(result, Err(Errno::CANCELED));
+    assert_eq!(
+        backend.write_block(second, &page, || true),
+        Err(Errno::CANCELED)
+    );
+}
+
+#[test]
+#[should_panic(expected = "checksum mismatch in the cache file")]
+fn a_damaged_page_ends_the_process() {
+    let fixture = create_fixture(64);
+    let key = BlockKey::new(create_file(&fixture.backend, 1), 0);
+    write_page(&fixture.backend, key, &build_page(2000, 1));
+    fixture.cache_file.write_all_at(&[2], 100).unwrap();
+    read_page(&fixture.backend, key, &mut Readahead::new(0));
+}

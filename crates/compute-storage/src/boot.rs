@@ -1,13 +1,8 @@
 //! Prepares a compute's data directory and block cache.
 
 use crate::{
-    ComputeStorage, HostState, Prepared,
-    compute::Compute,
-    fetch::create_fetch_permits,
-    overlay::Overlay,
-    page_client::PageClient,
-    saved_state::SavedState,
-    warmup,
+    ComputeStorage, HostState, Prepared, compute::Compute, fetch::create_fetch_permits,
+    overlay::Overlay, page_client::PageClient, saved_state::SavedState, warmup,
 };
 use anyhow::{Context, ensure};
 use block_cache::{
@@ -16,7 +11,7 @@ use block_cache::{
 use pg_boot::{BootCheckpoint, DataDirectory, Owner};
 use rpc::page::BootState;
 use std::{collections::HashMap, os::fd::OwnedFd, path::PathBuf, sync::Arc};
-use tokio::io::unix::AsyncFd;
+use tokio::net::UnixDatagram;
 use types::{BlockRange, ComputeSpec, Fork, Lsn, PAGE_BYTES, Timestamp};
 
 /// Twice the saved state that is loaded at start.
@@ -113,11 +108,12 @@ impl BootRequest {
             file.with_context(|| format!("{} files exceed the file table", files.len()))?;
         }
         let (host_socket, postgres_socket) = block_cache::create_socket_pair()?;
+        rustix::io::ioctl_fionbio(&host_socket, true)?;
         let compute = Compute {
             host: self.host.clone(),
             data_directory: self.data_directory.clone(),
             cache,
-            socket: AsyncFd::new(host_socket)?,
+            socket: UnixDatagram::from_std(host_socket.into())?,
             overlay: Overlay::new(pages.key, self.end_lsn, self.host.objects.clone()),
             pages,
             barriers: Default::default(),

@@ -7,10 +7,9 @@ use crate::{
 use block_cache::{
     BlockCache, FileName, LockTimeout, MESSAGE_BYTES_MAX, ToHost, ToWorker, encode_message,
 };
-use rustix::net::{RecvFlags, SendFlags};
-use std::{io, os::fd::OwnedFd, path::PathBuf, sync::Arc, time::Duration};
+use std::{io, path::PathBuf, sync::Arc, time::Duration};
 use tokio::{
-    io::{Interest, unix::AsyncFd},
+    net::UnixDatagram,
     sync::{Notify, Semaphore},
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -22,7 +21,7 @@ pub struct Compute {
     pub host: Arc<HostState>,
     pub data_directory: PathBuf,
     pub cache: BlockCache,
-    pub socket: AsyncFd<OwnedFd>,
+    pub socket: UnixDatagram,
     pub pages: PageClient,
     pub overlay: Overlay,
     pub barriers: Barriers,
@@ -72,7 +71,7 @@ impl Compute {
 
     /// Makes the barrier worker and every process that waits for the host exit, as in a crash.
     pub fn close_socket(&self) {
-        let _ = rustix::net::shutdown(&self.socket, rustix::net::Shutdown::Both);
+        let _ = self.socket.shutdown(std::net::Shutdown::Both);
     }
 
     pub async fn stop_tasks(&self) {
@@ -92,9 +91,9 @@ impl Compute {
     async fn dispatch_messages(self: &Arc<Self>) -> io::Result<()> {
         let mut queue = FetchQueue::new(self);
         loop {
-            let mut readiness = self.socket.readable().await?;
-            while let Ok(message) = readiness.try_io(|socket| receive_message(socket.get_ref())) {
-                match message? {
+            self.socket.readable().await?;
+            while let Some(message) = self.try_receive_message()? {
+                match message {
                     ToHost::Fetch {
                         file,
                         blocks,
@@ -116,9 +115,17 @@ impl Compute {
     pub async fn send_to_worker(&self, message: ToWorker) -> io::Result<()> {
         let mut buffer = [0; MESSAGE_BYTES_MAX];
         let bytes = encode_message(&message, &mut buffer);
-        let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
-        let send = |socket: &OwnedFd| Ok(rustix::net::send(socket, bytes, flags)?);
-        self.socket.async_io(Interest::WRITABLE, send).await.map(drop)
+        self.socket.send(bytes).await.map(drop)
+    }
+
+    fn try_receive_message(&self) -> io::Result<Option<ToHost>> {
+        let mut buffer = [0; MESSAGE_BYTES_MAX];
+        match self.socket.try_recv(&mut buffer) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(None),
+            length => postcard::from_bytes(&buffer[..length?])
+                .map(Some)
+                .map_err(io::Error::other),
+        }
     }
 
     /// Whether the file belongs to a relation with an init fork. PostgreSQL creates that fork last,
@@ -130,10 +137,4 @@ impl Compute {
         let (init_fork, _) = FileName::locate_block(FileId::Relation(relation, Fork::Init), 0);
         Ok(self.cache.find_file(init_fork)?.is_some())
     }
-}
-
-fn receive_message(socket: &OwnedFd) -> io::Result<ToHost> {
-    let mut buffer = [0; MESSAGE_BYTES_MAX];
-    let (length, _) = rustix::net::recv(socket, &mut buffer, RecvFlags::DONTWAIT)?;
-    postcard::from_bytes(&buffer[..length]).map_err(io::Error::other)
 }

@@ -51,8 +51,11 @@ pub struct SavedStore {
 
 impl SavedStore {
     pub fn create(directory: PathBuf, objects: ObjectClient) -> anyhow::Result<Self> {
-        (DirBuilder::new().recursive(true).mode(0o700).create(&directory))
-            .with_context(|| format!("cannot create {}", directory.display()))?;
+        (DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(&directory))
+        .with_context(|| format!("cannot create {}", directory.display()))?;
         Ok(Self { directory, objects })
     }
 
@@ -119,7 +122,12 @@ impl SavedStore {
                     result => break result?,
                 }
             }
-            tokio::spawn(delete_obsolete_objects(objects, branch, stop_lsn, object_keys));
+            tokio::spawn(delete_obsolete_objects(
+                objects,
+                branch,
+                stop_lsn,
+                object_keys,
+            ));
             anyhow::Ok(())
         });
         match is_irreplaceable {
@@ -132,7 +140,11 @@ impl SavedStore {
         loop {
             tokio::time::sleep(EXPIRY_INTERVAL).await;
             block_in_place(|| {
-                for entry in fs::read_dir(&self.directory).into_iter().flatten().flatten() {
+                for entry in fs::read_dir(&self.directory)
+                    .into_iter()
+                    .flatten()
+                    .flatten()
+                {
                     let modified_at = entry.metadata().and_then(|metadata| metadata.modified());
                     let age = modified_at.ok().and_then(|time| time.elapsed().ok());
                     if age.is_some_and(|age| age > LOCAL_COPY_LIFETIME) {
@@ -159,4 +171,58 @@ async fn delete_obsolete_objects(
         .filter(|key| *key < first_current_key && !retained_keys.contains(key))
         .collect();
     objects.delete_batch(&obsolete_keys).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::saved_state::{SavedPage, SavedSegment};
+    use block_cache::FileName;
+
+    const FIXTURE: &[u8] = include_bytes!("../tests/fixtures/saved-state-v1");
+
+    fn build_fixture_state() -> SavedState {
+        let stored = SavedPage::Stored {
+            object_index: 0,
+            page_index: 3,
+            checksum: 0x1234_5678,
+        };
+        let inline = SavedPage::Inline(Bytes::from(vec![7; types::PAGE_BYTES]));
+        SavedState {
+            stop_lsn: Lsn(0x0200_0028),
+            unlogged_lsn: Lsn(1000),
+            data_files: vec![("pg_stat/pgstat.stat".to_owned(), "statistics".into())],
+            object_keys: vec!["compute/tenant/branch/object.pages".to_owned()],
+            segments: vec![SavedSegment {
+                name: FileName::parse("base/16384/16400_fsm").unwrap(),
+                block_count: 3,
+                pages: [(0, inline), (2, stored)].into(),
+            }],
+        }
+    }
+
+    #[test]
+    fn reads_the_stored_fixture() {
+        let expected = build_fixture_state();
+        assert_eq!(decode_state(FIXTURE).unwrap(), expected);
+        assert_eq!(
+            decode_state(&encode_state(&expected).unwrap()).unwrap(),
+            expected
+        );
+    }
+
+    #[test]
+    fn damage_never_yields_another_state() {
+        let expected = build_fixture_state();
+        for bit_index in 0..FIXTURE.len() * 8 {
+            let mut damaged = FIXTURE.to_vec();
+            damaged[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert!(
+                decode_state(&damaged)
+                    .ok()
+                    .is_none_or(|state| state == expected)
+            );
+            assert!(decode_state(&FIXTURE[..bit_index / 8]).is_err());
+        }
+    }
 }

@@ -11,6 +11,9 @@ const RESERVED_CONNECTION_COUNT: u32 = 3;
 /// Leaves backend IDs for autovacuum and background workers.
 const CONNECTION_COUNT_MAX: u32 = WAITER_COUNT_MAX as u32 - 1024;
 
+/// PostgreSQL's default interval between autovacuum visits to one database.
+const NAPTIME_SECONDS_MAX: u64 = 60;
+
 /// The operator can override these.
 const DEFAULT_SETTINGS: &[(&str, &str)] = &[
     // What `initdb` writes.
@@ -130,6 +133,10 @@ impl Configuration<'_> {
             writeln!(text, "{name} = '{value}'").expect("writing to a string must succeed");
         };
         set("cluster_name", self.tenant_name);
+        // Autovacuum must visit every database between the last client's exit and suspension.
+        let naptime_seconds =
+            (self.limits.idle_timeout.as_secs() / 2).clamp(1, NAPTIME_SECONDS_MAX);
+        set("autovacuum_naptime", &naptime_seconds.to_string());
         DEFAULT_SETTINGS
             .iter()
             .for_each(|(name, value)| set(name, value));
@@ -194,7 +201,9 @@ mod tests {
                 shared_buffers_bytes: 1 << 20,
                 max_connections: 200,
                 idle_timeout: Duration::ZERO,
-                log_bytes_per_second: None, cpu_millicores: None, memory_bytes: None,
+                log_bytes_per_second: None,
+                cpu_millicores: None,
+                memory_bytes: None,
             },
             operator_settings: &["search_path = a'\nfsync='\\".parse().unwrap()],
             library_path: "/shim.so",

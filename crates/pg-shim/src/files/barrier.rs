@@ -61,7 +61,10 @@ postgres_functions! {
 
 fn pad_name(name: &[u8]) -> [u8; 96] {
     let mut padded = [0; 96];
-    assert!(name.len() < padded.len(), "a worker's library path or name exceeds 95 bytes");
+    assert!(
+        name.len() < padded.len(),
+        "a worker's library path or name exceeds 95 bytes"
+    );
     padded[..name.len()].copy_from_slice(name);
     padded
 }
@@ -95,7 +98,9 @@ fn get_library_path() -> &'static CStr {
 
 enum Running {
     /// Transactions whose ID precedes this one.
-    Transactions { next_xid: u32 },
+    Transactions {
+        next_xid: u32,
+    },
     VirtualTransactions(Vec<VirtualTransactionId>),
 }
 
@@ -129,7 +134,9 @@ impl PendingBarrier {
                 // SAFETY: the worker is attached to shared memory.
                 next_xid: unsafe { ReadNextFullTransactionId() } as u32,
             },
-            Barrier::VirtualTransactions => Running::VirtualTransactions(list_virtual_transactions()),
+            Barrier::VirtualTransactions => {
+                Running::VirtualTransactions(list_virtual_transactions())
+            }
         };
         Self { start_lsn, running }
     }
@@ -176,7 +183,8 @@ unsafe extern "C" fn run_barrier_worker(_argument: usize) {
                 pending[barrier as usize] = Some(PendingBarrier::start(barrier));
             }
             for barrier in Barrier::ALL {
-                if let Some(passed) = pending[barrier as usize].take_if(PendingBarrier::has_passed) {
+                if let Some(passed) = pending[barrier as usize].take_if(PendingBarrier::has_passed)
+                {
                     let end_lsn = get_insert_boundary();
                     XLogFlush(end_lsn.0);
                     backend.send_message(&ToHost::BarrierPassed {
@@ -187,7 +195,7 @@ unsafe extern "C" fn run_barrier_worker(_argument: usize) {
                 }
             }
             let events = WAKE_LATCH_SET | WAKE_SOCKET_READABLE | EXIT_ON_POSTMASTER_DEATH;
-            let events = events | c_int::from(pending.iter().any(Option::is_some)) * WAKE_TIMEOUT;
+            let events = events | (c_int::from(pending.iter().any(Option::is_some)) * WAKE_TIMEOUT);
             let (socket, timeout) = (backend.socket.as_raw_fd(), POLL_INTERVAL_MILLISECONDS);
             WaitLatchOrSocket(*MyLatch(), events, socket, timeout, WAIT_CLASS_EXTENSION);
             ResetLatch(*MyLatch());
