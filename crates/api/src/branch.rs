@@ -1,7 +1,7 @@
 //! Branches, restores and computes. Times in responses are RFC 3339 in UTC with microseconds.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Branch {
@@ -44,6 +44,15 @@ pub struct Compute {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct BranchList {
     pub branches: Vec<Branch>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ListBranches {
+    /// List the deleted branches that can still be recovered, instead of the live ones.
+    #[serde(default)]
+    pub deleted: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]

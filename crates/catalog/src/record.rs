@@ -30,6 +30,8 @@ pub struct TenantRecord {
     pub owner: OwnerCredentials,
     /// Hashes of the API tokens that reach only this tenant.
     pub token_hashes: Vec<[u8; 32]>,
+    /// Incremented by a revocation, so that no request derives a revoked token again.
+    pub token_generation: u32,
     pub settings: ComputeSettings,
     pub page_shards: Vec<PageShard>,
     /// The latest horizon time of any branch. No earlier instant is restorable.

@@ -35,6 +35,19 @@ impl Controller {
         }
     }
 
+    /// Lists the live branches, or with `lists_deleted` the recoverable ones, oldest first.
+    pub fn describe_branches(&self, tenant: &TenantRecord, lists_deleted: bool) -> api::BranchList {
+        let is_listed = |branch: &&BranchRecord| match branch.state {
+            BranchState::Live => !lists_deleted,
+            BranchState::Deleted { .. } => lists_deleted,
+            BranchState::Purging { .. } => false,
+        };
+        let mut branches: Vec<_> = tenant.iter_branches().filter(is_listed).collect();
+        branches.sort_by_key(|branch| branch.created_at);
+        let branches = branches.into_iter().map(|branch| self.describe_branch(tenant, branch));
+        api::BranchList { branches: branches.collect() }
+    }
+
     /// The route travels in `options`, so the user and the database stay free to change.
     fn build_url(&self, tenant: &TenantRecord, branch: &BranchRecord) -> String {
         let addresses = self.options.proxy_addresses.iter();
@@ -57,7 +70,7 @@ impl Controller {
         let branch = tenant.find_live_branch(branch_name)?;
         let find_latest = async {
             let head = self.reach_head(&tenant, branch).await?;
-            self.archive_through(&tenant, branch, head).await
+            self.archive_head(&head).await
         };
         let (archived, compute) = tokio::join!(find_latest, self.get_compute(&tenant, branch));
         let latest = match archived {

@@ -11,6 +11,7 @@ use crate::{
 };
 use api::ErrorCode;
 use catalog::{BranchRecord, NewBranch, OperationId, Refusal, TenantRecord};
+use log_client::Head;
 use rpc::page::{FindCut, ResolveLsn};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
@@ -55,7 +56,8 @@ impl<E: Into<Error>> From<E> for Failure {
 pub struct Reach<'a> {
     pub branch: &'a BranchRecord,
     pub through_lsn: Lsn,
-    is_archived: bool,
+    /// Present if `through_lsn` may not be archived yet.
+    head: Option<Head>,
 }
 
 impl Controller {
@@ -117,10 +119,10 @@ impl Controller {
         }
         let reach = self.reach_target(&tenant, source, request).await?;
         let archive = async {
-            if reach.is_archived {
+            let Some(head) = &reach.head else {
                 return Ok(());
-            }
-            match self.archive_through(&tenant, source, reach.through_lsn).await {
+            };
+            match self.archive_head(head).await {
                 Ok(()) => Ok(()),
                 Err(error) => Err(self.refuse_unarchived(&tenant, source, request, error).await.into()),
             }
@@ -155,10 +157,10 @@ impl Controller {
         request: &ForkRequest,
     ) -> Result<Reach<'a>> {
         let reach_head = async || match self.reach_head(tenant, source).await {
-            Ok(through_lsn) => Ok(Reach {
+            Ok(head) => Ok(Reach {
                 branch: source,
-                through_lsn,
-                is_archived: false,
+                through_lsn: head.position.lsn,
+                head: Some(head),
             }),
             Err(error) => Err(self.refuse_unarchived(tenant, source, request, error).await),
         };
@@ -170,8 +172,8 @@ impl Controller {
             return Err(retention.refuse_early_time(tenant, time, Timestamp::now()));
         }
         if time > request.received_at {
-            let head = reach_head().await?.through_lsn;
-            return Err(match self.archive_through(tenant, source, head).await {
+            let archive = async { self.archive_head(&self.reach_head(tenant, source).await?).await };
+            return Err(match archive.await {
                 Ok(()) => refuse_time(time, "is in the future", request.received_at),
                 Err(error) => self.refuse_unarchived(tenant, source, request, error).await,
             });
@@ -187,7 +189,7 @@ impl Controller {
         Ok(Reach {
             branch: segment.branch,
             through_lsn,
-            is_archived: true,
+            head: None,
         })
     }
 

@@ -12,6 +12,7 @@ mod health;
 mod http;
 mod logs;
 mod maintenance;
+mod nodes;
 mod placement;
 mod purge;
 mod repair;
@@ -63,7 +64,9 @@ struct Controller {
     options: Options,
     node: Node,
     catalog: Arc<Catalog>,
+    logs: log_client::LogClient,
     health: Health,
+    rate_limits: http::RateLimits,
     /// The last cluster record that was read.
     cluster: Mutex<ClusterRecord>,
     /// By tenant name, the due time of a maintenance visit that is known to be scheduled.
@@ -81,7 +84,9 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let controller = Arc::new(Controller {
         options,
         catalog: Catalog::new(&node.objects),
+        logs: log_client::LogClient::new(node.client.clone()),
         health: Health::default(),
+        rate_limits: http::RateLimits::default(),
         cluster: Mutex::default(),
         scheduled_visits: Cache::new(SCHEDULED_TENANTS_CACHED_MAX),
         node: node.clone(),

@@ -226,7 +226,8 @@ impl Controller {
         };
         let tenant = self.publish_configuration(&tenant, id, last).await?;
         metrics::counter!("bunting_controller_membership_changes_total").increment(1);
-        self.announce_configuration(&tenant, tenant.get_branch(id)?, &joint).await
+        self.announce_configuration(&tenant, tenant.get_branch(id)?, &joint).await;
+        Ok(())
     }
 
     async fn publish_configuration(&self, tenant: &TenantRecord, id: BranchId, configuration: LogConfiguration) -> Result<Arc<TenantRecord>> {

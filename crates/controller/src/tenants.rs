@@ -14,6 +14,7 @@ use types::{BranchId, ComputeSettings, PageShard, TenantId, Timestamp};
 /// How outdated a record may be where a compare-and-swap or a fence catches the consequences.
 pub const RECORD_AGE_MAX: Duration = Duration::from_secs(1);
 const SECRET_CHARACTER_COUNT: usize = 28;
+const TOKEN_SECRET_BYTES: usize = 20;
 const TOKENS_PER_TENANT_MAX: usize = 100;
 const SHARD_COUNT_MAX: u8 = 64;
 const TEMPLATE_BUILD_TIMEOUT: Duration = Duration::from_secs(120);
@@ -95,6 +96,7 @@ impl Controller {
             postgres_major_version: template.postgres_major_version,
             owner: generate_owner_credentials().await,
             token_hashes: Vec::new(),
+            token_generation: 0,
             settings: ComputeSettings::default(),
             page_shards: vec![PageShard {
                 node: topology.choose_page_node(id, &[])?.record.node.clone(),
@@ -179,13 +181,18 @@ impl Controller {
         Ok(tenant)
     }
 
-    pub async fn create_token(&self, name: &str) -> Result<String> {
+    /// The secret is derived from `operation`, so a repeated request returns the same token.
+    pub async fn create_token(&self, name: &str, operation: OperationId) -> Result<String> {
         let tenant = self.get_current_tenant(name).await?;
         if tenant.token_hashes.len() >= TOKENS_PER_TENANT_MAX {
             let message = format!("tenant {name:?} already has {TOKENS_PER_TENANT_MAX} tokens");
             return Err(Error::new(api::ErrorCode::LimitExceeded, message));
         }
-        let token = format!("{name}.{}", generate_secret());
+        let token = {
+            let key = blake3::derive_key("bunting tenant token", self.options.node.cluster_secret.expose().as_bytes());
+            let input = format!("{:?}", (tenant.id, tenant.token_generation, operation));
+            format!("{name}.{}", &blake3::keyed_hash(&key, input.as_bytes()).to_hex()[..2 * TOKEN_SECRET_BYTES])
+        };
         let hash = *hash_token(&token).as_bytes();
         let update = self.catalog.update_tenant(&tenant, move |record| {
             if !record.token_hashes.contains(&hash) {
@@ -201,6 +208,7 @@ impl Controller {
     pub async fn revoke_tokens(&self, name: &str) -> Result<()> {
         let tenant = self.get_current_tenant(name).await?;
         let update = self.catalog.update_tenant(&tenant, |record| {
+            record.token_generation += u32::from(!record.token_hashes.is_empty());
             record.token_hashes.clear();
             Ok(())
         });

@@ -32,6 +32,17 @@ impl fmt::Display for Lsn {
     }
 }
 
+impl std::str::FromStr for Lsn {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parse = |half| u32::from_str_radix(half, 16).ok().map(u64::from);
+        let halves = text.trim().split_once('/');
+        let lsn = halves.and_then(|(upper, lower)| Some(Self(parse(upper)? << 32 | parse(lower)?)));
+        lsn.ok_or_else(|| format!("invalid LSN {text:?}: expected a value such as 0/16B3748"))
+    }
+}
+
 impl fmt::Debug for Lsn {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(self, formatter)

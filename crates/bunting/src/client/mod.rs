@@ -1,17 +1,64 @@
-//! Commands that call the REST API.
+//! Commands that call the REST API. Each makes one call and prints its result.
+
+mod branches;
+mod connection;
+mod nodes;
+mod psql;
+mod tenants;
+
+pub use connection::{Service, ServiceOptions};
+pub use nodes::{NodeCommand, run_node_command};
 
 use crate::output::Output;
 
-#[derive(clap::Subcommand)]
-pub enum Command {}
-
-#[derive(clap::Subcommand)]
-pub enum NodeCommand {}
-
-pub async fn run_command(command: Command, _output: Output) -> anyhow::Result<()> {
-    match command {}
+/// A command's arguments, and the options that find the service.
+#[derive(clap::Args)]
+pub struct Call<T: clap::Args> {
+    #[command(flatten)]
+    arguments: T,
+    #[command(flatten)]
+    service: ServiceOptions,
 }
 
-pub async fn run_node_command(command: NodeCommand, _output: Output) -> anyhow::Result<()> {
-    match command {}
+#[derive(clap::Args)]
+pub struct Group<T: clap::Subcommand> {
+    #[command(subcommand)]
+    command: T,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Create, list, configure and delete tenants
+    Tenant(Call<Group<tenants::TenantCommand>>),
+    /// Create, list, promote and delete branches
+    Branch(Call<Group<branches::BranchCommand>>),
+    /// Open a past instant as a new branch
+    Restore(Call<branches::RestoreOptions>),
+    /// Restart or suspend a branch's PostgreSQL
+    Compute(Call<Group<branches::ComputeCommand>>),
+    /// Open psql on a branch
+    Psql(Call<psql::PsqlOptions>),
+    /// Check that a tenant's archive has no gap and that its objects are intact
+    Verify(Call<tenants::VerifyOptions>),
+}
+
+impl<T: clap::Args> Call<T> {
+    async fn run(
+        self,
+        output: Output,
+        run: impl AsyncFnOnce(&Service, T, Output) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        run(&self.service.connect()?, self.arguments, output).await
+    }
+}
+
+pub async fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
+    match command {
+        Command::Tenant(call) => call.run(output, tenants::run_tenant_command).await,
+        Command::Branch(call) => call.run(output, branches::run_branch_command).await,
+        Command::Restore(call) => call.run(output, branches::restore_branch).await,
+        Command::Compute(call) => call.run(output, branches::run_compute_command).await,
+        Command::Psql(call) => call.run(output, psql::open_psql).await,
+        Command::Verify(call) => call.run(output, tenants::verify_tenant).await,
+    }
 }

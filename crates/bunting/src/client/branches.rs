@@ -1,0 +1,216 @@
+//! `bunting branch`, `bunting restore` and `bunting compute`.
+
+use reqwest::Method;
+
+use super::{Group, Service};
+use crate::output::{Output, format_fields, format_table};
+
+#[derive(clap::Args)]
+pub struct BranchName {
+    tenant: String,
+    branch: String,
+}
+
+impl BranchName {
+    fn build_path<'a>(&'a self, suffix: &[&'a str]) -> Vec<&'a str> {
+        [&["tenants", &self.tenant, "branches", &self.branch], suffix].concat()
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Origin {
+    /// The source branch
+    #[arg(long, value_name = "BRANCH", default_value = api::DEFAULT_BRANCH)]
+    from: String,
+    /// Delete the new branch at this time, or after a duration such as "2 hours"
+    #[arg(long, value_name = "TIME")]
+    expires_at: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreOptions {
+    tenant: String,
+    /// RFC 3339, a timestamp with an offset as psql prints it, or a time such as "10 minutes ago"
+    #[arg(long, value_name = "TIME")]
+    at: String,
+    /// The new branch's name [default: restore-TIME]
+    #[arg(long)]
+    name: Option<String>,
+    #[command(flatten)]
+    origin: Origin,
+}
+
+#[derive(clap::Subcommand)]
+pub enum BranchCommand {
+    /// Create a branch that holds every commit acknowledged on its source
+    Create {
+        tenant: String,
+        name: String,
+        #[command(flatten)]
+        origin: Origin,
+        /// For operators: start at this position of the source's own log
+        #[arg(long)]
+        lsn: Option<String>,
+    },
+    /// Show a branch, its restorable instants and its nodes
+    Show(BranchName),
+    /// List a tenant's branches
+    List {
+        tenant: String,
+        /// List the deleted branches that can still be recovered
+        #[arg(long)]
+        deleted: bool,
+    },
+    /// Delete a branch. Its children stay, and it is recoverable for the retention window
+    Delete(BranchName),
+    /// Recover a deleted branch
+    Undelete {
+        #[command(flatten)]
+        branch: BranchName,
+        /// A new name, for when a live branch has taken the old one
+        #[arg(long)]
+        name: Option<String>,
+    },
+    /// Give a branch the name and URL of another, which stays under a new name
+    Promote {
+        #[command(flatten)]
+        branch: BranchName,
+        /// The branch whose name and URL it takes
+        #[arg(long, value_name = "BRANCH", default_value = api::DEFAULT_BRANCH)]
+        replace: String,
+    },
+    /// Set or remove the time at which a branch is deleted
+    Expire {
+        #[command(flatten)]
+        branch: BranchName,
+        /// A time, or a duration such as "2 hours"
+        #[arg(long, value_name = "TIME", required_unless_present = "never")]
+        at: Option<String>,
+        /// Keep the branch until it is deleted
+        #[arg(long, conflicts_with = "at")]
+        never: bool,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum ComputeCommand {
+    /// Stop a branch's PostgreSQL and start it again
+    Restart {
+        #[command(flatten)]
+        branch: BranchName,
+        /// Kill it instead of shutting it down cleanly
+        #[arg(long)]
+        kill: bool,
+    },
+    /// Stop a branch's PostgreSQL until the next connection
+    Suspend(BranchName),
+}
+
+pub async fn restore_branch(service: &Service, options: RestoreOptions, output: Output) -> anyhow::Result<()> {
+    let body = api::Restore {
+        at: options.at,
+        from: Some(options.origin.from),
+        name: options.name,
+        expires_at: options.origin.expires_at,
+    };
+    let path = ["tenants", &options.tenant, "restores"];
+    print_branch(&service.call(Method::POST, &path, &body).await?, output)
+}
+
+pub async fn run_branch_command(service: &Service, group: Group<BranchCommand>, output: Output) -> anyhow::Result<()> {
+    match group.command {
+        BranchCommand::Create { tenant, name, origin, lsn } => {
+            let body = api::CreateBranch { name, from: Some(origin.from), expires_at: origin.expires_at, lsn };
+            print_branch(&service.call(Method::POST, &["tenants", &tenant, "branches"], &body).await?, output)
+        }
+        BranchCommand::Show(branch) => print_details(&service.get(&branch.build_path(&[])).await?, output),
+        BranchCommand::List { tenant, deleted } => {
+            let list = service.query(&["tenants", &tenant, "branches"], &api::ListBranches { deleted }).await?;
+            print_branches(&list, output)
+        }
+        BranchCommand::Delete(name) => {
+            let branch: api::Branch = service.call_without_body(Method::DELETE, &name.build_path(&[])).await?;
+            let BranchName { tenant, branch: name } = name;
+            output.print(&branch, || format!("Deleted {name}. To recover it: bunting branch undelete {tenant} {name}"))
+        }
+        BranchCommand::Undelete { branch, name } => {
+            let path = branch.build_path(&["undelete"]);
+            print_branch(&service.call(Method::POST, &path, &api::Undelete { name }).await?, output)
+        }
+        BranchCommand::Promote { branch, replace } => {
+            let body = api::Promote { replace: Some(replace) };
+            let promotion: api::Promotion = service.call(Method::POST, &branch.build_path(&["promote"]), &body).await?;
+            output.print(&promotion, || {
+                let (name, previous) = (&promotion.branch.branch, &promotion.previous.branch);
+                format!("{} is now {name}, at the same URL. The previous {name} is kept as {previous}.", branch.branch)
+            })
+        }
+        BranchCommand::Expire { branch, at, .. } => {
+            let body = api::SetExpiry { expires_at: at };
+            print_branch(&service.call(Method::PUT, &branch.build_path(&["expiry"]), &body).await?, output)
+        }
+    }
+}
+
+pub async fn run_compute_command(service: &Service, group: Group<ComputeCommand>, output: Output) -> anyhow::Result<()> {
+    let state: api::ComputeState = match group.command {
+        ComputeCommand::Restart { branch, kill } => {
+            let path = branch.build_path(&["compute", "restart"]);
+            service.call(Method::POST, &path, &api::RestartCompute { kill }).await?
+        }
+        ComputeCommand::Suspend(branch) => {
+            service.call_without_body(Method::POST, &branch.build_path(&["compute", "suspend"])).await?
+        }
+    };
+    output.print(&state, || format!("{} is {}", state.branch, format_compute(state.compute.as_ref())))
+}
+
+fn format_compute(compute: Option<&api::Compute>) -> String {
+    match compute {
+        Some(compute) => format!("running on {} with pid {}", compute.host, compute.pid),
+        None => "suspended".to_owned(),
+    }
+}
+
+fn list_fields(branch: &api::Branch) -> Vec<(&'static str, Option<String>)> {
+    vec![
+        ("Tenant", Some(branch.tenant.clone())),
+        ("Branch", Some(branch.branch.clone())),
+        ("Parent", branch.parent.clone()),
+        ("LSN", Some(branch.lsn.clone())),
+        ("Last inherited commit", branch.last_inherited_commit.clone()),
+        ("Expires", branch.expires_at.clone()),
+        ("URL", Some(branch.url.clone())),
+    ]
+}
+
+pub fn print_branch(branch: &api::Branch, output: Output) -> anyhow::Result<()> {
+    output.print(branch, || format_fields(list_fields(branch)))
+}
+
+fn print_details(details: &api::BranchDetails, output: Output) -> anyhow::Result<()> {
+    let mut fields = list_fields(&details.branch);
+    fields.extend([
+        ("Earliest restorable", Some(details.earliest_restorable.clone())),
+        ("Latest restorable", Some(details.latest_restorable.clone())),
+        ("Log nodes", Some(details.log_nodes.join(", "))),
+        ("Page nodes", Some(details.page_nodes.join(", "))),
+        ("Compute", Some(format_compute(details.compute.as_ref()))),
+    ]);
+    output.print(details, || format_fields(fields))
+}
+
+fn print_branches(list: &api::BranchList, output: Output) -> anyhow::Result<()> {
+    let format_optional = |value: &Option<String>| value.clone().unwrap_or_else(|| "-".to_owned());
+    let rows = list.branches.iter().map(|branch| {
+        [
+            branch.branch.clone(),
+            format_optional(&branch.parent),
+            branch.lsn.clone(),
+            branch.created_at.clone(),
+            format_optional(&branch.expires_at),
+            format_optional(&branch.deleted_at),
+        ]
+    });
+    output.print(list, || format_table(["BRANCH", "PARENT", "LSN", "CREATED", "EXPIRES", "DELETED"], rows))
+}

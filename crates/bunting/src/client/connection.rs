@@ -1,0 +1,170 @@
+//! Finding the service, and calling it with retries.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, anyhow};
+use api::{ErrorBody, ErrorCode};
+use local_cluster::LocalCluster;
+use reqwest::{Certificate, Method, Url};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::launcher::DataDirectory;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A controller that does not answer a health request in this time is passed over.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a request is repeated after responses were lost.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// Where the REST API is.
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct ServiceOptions {
+    /// The URLs of the controllers, separated by commas; the token is read from BUNTING_API_TOKEN
+    /// [default: the local cluster]
+    #[arg(long, global = true, env = "BUNTING_API_URL", value_name = "URL", value_delimiter = ',')]
+    api_url: Vec<String>,
+    /// A PEM file of the certificate authorities to trust, instead of the system's
+    #[arg(long, global = true, env = "BUNTING_API_CA", value_name = "FILE")]
+    api_ca: Option<PathBuf>,
+    #[command(flatten)]
+    directory: DataDirectory,
+}
+
+pub struct Service {
+    http: reqwest::Client,
+    urls: Vec<Url>,
+    token: String,
+}
+
+impl ServiceOptions {
+    pub fn connect(&self) -> anyhow::Result<Service> {
+        let token = std::env::var("BUNTING_API_TOKEN").ok().filter(|token| !token.trim().is_empty());
+        let mut urls: Vec<_> = self.api_url.iter().filter(|url| !url.trim().is_empty()).cloned().collect();
+        let token = match token {
+            token if urls.is_empty() => {
+                let cluster = LocalCluster::open(&self.directory.data_directory)?;
+                urls = cluster.get_api_urls();
+                token.unwrap_or_else(|| cluster.get_api_token().to_owned())
+            }
+            Some(token) => token,
+            None => return Err(refuse_value("BUNTING_API_URL is set, but BUNTING_API_TOKEN is not")),
+        };
+        let urls: Vec<Url> = urls.iter().map(|url| parse_url(url)).collect::<anyhow::Result<_>>()?;
+        let mut http = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT);
+        if let Some(path) = &self.api_ca {
+            let pem = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+            http = http.tls_certs_only(Certificate::from_pem_bundle(&pem)?);
+        } else if urls.iter().all(|url| url.scheme() == "http") {
+            // Loading the system's certificates takes longer than most requests.
+            http = http.tls_certs_only([]).no_proxy();
+        }
+        Ok(Service { http: http.build()?, urls, token: token.trim().to_owned() })
+    }
+}
+
+fn refuse_value(message: impl std::fmt::Display) -> anyhow::Error {
+    ErrorCode::InvalidValue.with_message(message).into()
+}
+
+fn parse_url(text: &str) -> anyhow::Result<Url> {
+    let url = Url::parse(text.trim()).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+    url.ok_or_else(|| refuse_value(format!("invalid API URL {text:?}: expected https://HOST:PORT")))
+}
+
+impl Service {
+    pub async fn get<T: DeserializeOwned>(&self, path: &[&str]) -> anyhow::Result<T> {
+        self.query(path, &[] as &[(); 0]).await
+    }
+
+    /// Sends GET with `parameters` as the query string.
+    pub async fn query<T: DeserializeOwned>(&self, path: &[&str], parameters: &impl Serialize) -> anyhow::Result<T> {
+        self.send(Method::GET, path, |request| request.query(parameters)).await
+    }
+
+    pub async fn call<T: DeserializeOwned>(&self, method: Method, path: &[&str], body: &impl Serialize) -> anyhow::Result<T> {
+        self.send(method, path, |request| request.json(body)).await
+    }
+
+    pub async fn call_without_body<T: DeserializeOwned>(&self, method: Method, path: &[&str]) -> anyhow::Result<T> {
+        self.send(method, path, |request| request).await
+    }
+
+    /// `path` holds the segments after `/v1`. Every attempt carries the same idempotency key.
+    async fn send<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &[&str],
+        complete: impl Fn(reqwest::RequestBuilder) -> reqwest::RequestBuilder,
+    ) -> anyhow::Result<T> {
+        // An empty or dotted segment would change which operation the URL names.
+        for segment in path {
+            node::parse_name(segment).map_err(refuse_value)?;
+        }
+        let key = format!("{:032x}", rand::random::<u128>());
+        let mut first_failure_at = None;
+        loop {
+            let base = self.choose_controller().await;
+            let request = self.http.request(method.clone(), build_url(base, path));
+            let request = request.bearer_auth(&self.token).header(api::IDEMPOTENCY_KEY_HEADER, &key);
+            let exchange = async {
+                let response = complete(request).send().await?;
+                reqwest::Result::Ok((response.status(), response.bytes().await?))
+            };
+            let result = tokio::select! {
+                result = exchange => result.map_err(|error| anyhow!(error.without_url())),
+                () = self.wait_until_unresponsive(base) => Err(anyhow!("it has stopped answering")),
+            };
+            match result {
+                Ok((status, body)) if status.is_success() => {
+                    return serde_json::from_slice(&body).with_context(|| format!("{base} is not a Bunting API"));
+                }
+                Ok((status, body)) => {
+                    return Err(match serde_json::from_slice::<ErrorBody>(&body) {
+                        Ok(body) => body.error.into(),
+                        Err(_) => anyhow!("{base} answered {status}"),
+                    });
+                }
+                Err(_) if first_failure_at.get_or_insert_with(Instant::now).elapsed() < RETRY_TIMEOUT => {
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+                Err(error) => {
+                    let message = format!("cannot reach the controller at {base}: {error:#}");
+                    return Err(ErrorCode::Unavailable.with_message(message).into());
+                }
+            }
+        }
+    }
+
+    /// Returns the controller that answers first.
+    async fn choose_controller(&self) -> &Url {
+        if self.urls.len() == 1 {
+            return &self.urls[0];
+        }
+        let probes = self.urls.iter().map(|url| Box::pin(async move { self.probe(url).await.map(|()| url) }));
+        futures::future::select_ok(probes).await.map_or(&self.urls[0], |(url, _)| url)
+    }
+
+    /// Requests such as a verification have no time limit, so a paused controller is found by probes.
+    async fn wait_until_unresponsive(&self, base: &Url) {
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            if self.probe(base).await.is_err_and(|error| error.is_timeout()) {
+                return;
+            }
+        }
+    }
+
+    async fn probe(&self, base: &Url) -> reqwest::Result<()> {
+        self.http.get(build_url(base, &["health"])).timeout(PROBE_TIMEOUT).send().await.map(drop)
+    }
+}
+
+fn build_url(base: &Url, path: &[&str]) -> Url {
+    let mut url = base.clone();
+    let prefix = base.path().trim_end_matches('/').trim_end_matches("/v1");
+    url.set_path(&format!("{prefix}/v1/{}", path.join("/")));
+    url
+}

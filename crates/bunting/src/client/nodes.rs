@@ -1,0 +1,83 @@
+//! The subcommands of `bunting node` that call the REST API.
+
+use std::time::Duration;
+
+use api::NodeState;
+use reqwest::Method;
+
+use super::{Call, Service, ServiceOptions};
+use crate::output::{Output, format_table};
+
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(clap::Subcommand)]
+pub enum NodeCommand {
+    /// List the nodes and their states, as a controller sees them
+    List(ServiceOptions),
+    /// Move all work off a node, so that it can be stopped
+    Drain(Call<DrainOptions>),
+    /// Let a drained node take work again
+    Undrain(Call<NodeName>),
+    /// Forget a node that is stopped for good
+    Remove(Call<NodeName>),
+    /// Spread logs, page shards and suspended computes evenly, such as after adding nodes
+    Rebalance(ServiceOptions),
+}
+
+#[derive(clap::Args)]
+pub struct NodeName {
+    name: String,
+}
+
+#[derive(clap::Args)]
+pub struct DrainOptions {
+    name: String,
+    /// Return only once the node holds no work
+    #[arg(long)]
+    wait: bool,
+}
+
+pub async fn run_node_command(command: NodeCommand, output: Output) -> anyhow::Result<()> {
+    let delete = async |call: Call<NodeName>, suffix: &[&str]| {
+        let path = [&["nodes", &call.arguments.name], suffix].concat();
+        print_node(call.service.connect()?.call_without_body(Method::DELETE, &path).await?, output)
+    };
+    match command {
+        NodeCommand::List(service) => {
+            let list: api::NodeList = service.connect()?.get(&["nodes"]).await?;
+            output.print(&list, || format_nodes(&list.nodes))
+        }
+        NodeCommand::Drain(call) => call.run(output, drain_node).await,
+        NodeCommand::Undrain(call) => delete(call, &["drain"]).await,
+        NodeCommand::Remove(call) => delete(call, &[]).await,
+        NodeCommand::Rebalance(service) => {
+            let result: api::Rebalancing = service.connect()?.call_without_body(Method::POST, &["rebalance"]).await?;
+            let api::Rebalancing { tenant_count, changed_tenant_count, failed_tenant_count } = result;
+            let summary = format!("moved work of {changed_tenant_count} of {tenant_count} tenants");
+            anyhow::ensure!(failed_tenant_count == 0, "{summary}; {failed_tenant_count} failed, so run it again");
+            output.print(&result, || format!("Rebalancing {summary}"))
+        }
+    }
+}
+
+async fn drain_node(service: &Service, options: DrainOptions, output: Output) -> anyhow::Result<()> {
+    loop {
+        let node: api::Node = service.call_without_body(Method::PUT, &["nodes", &options.name, "drain"]).await?;
+        if !options.wait || node.state != NodeState::Draining {
+            return print_node(node, output);
+        }
+        tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+    }
+}
+
+fn print_node(node: api::Node, output: Output) -> anyhow::Result<()> {
+    output.print(&node, || format_nodes(std::slice::from_ref(&node)))
+}
+
+fn format_nodes(nodes: &[api::Node]) -> String {
+    let rows = nodes.iter().map(|node| {
+        let state = format!("{:?}", node.state).to_lowercase();
+        [&node.name, &node.role, &node.zone, &state, &node.load.to_string(), &node.address].map(String::clone)
+    });
+    format_table(["NAME", "ROLE", "ZONE", "STATE", "ACTIVE", "ADDRESS"], rows)
+}

@@ -1,0 +1,169 @@
+//! `bunting tenant` and `bunting verify`.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use reqwest::Method;
+
+use super::{Group, Service, branches::print_branch};
+use crate::output::{Output, format_fields, format_table};
+
+#[derive(clap::Subcommand)]
+pub enum TenantCommand {
+    /// Create a tenant with the branch main
+    Create { name: String },
+    /// List the tenants
+    List,
+    /// Show a tenant and its settings
+    Show { name: String },
+    /// Delete a tenant with all its branches and history, for good
+    Delete { name: String },
+    /// Change a tenant's compute size and limits. 0 restores a default
+    Set {
+        name: String,
+        #[command(flatten)]
+        settings: SettingOptions,
+    },
+    /// Split a tenant's pages over more page nodes, while it runs
+    Split {
+        name: String,
+        /// A power of two, up to 64
+        #[arg(long, value_name = "N")]
+        shards: u8,
+    },
+    /// Create an API token that reaches only this tenant
+    CreateToken { name: String },
+    /// Revoke all of a tenant's API tokens
+    RevokeTokens { name: String },
+    /// Replace the owner's password on every branch, past and future
+    RotatePassword { name: String },
+}
+
+#[derive(clap::Args)]
+#[group(required = true)]
+pub struct SettingOptions {
+    /// PostgreSQL's buffer pool, such as 1GiB
+    #[arg(long, value_name = "SIZE")]
+    shared_buffers: Option<ByteSize>,
+    /// Local disk for cached pages
+    #[arg(long, value_name = "SIZE")]
+    disk_budget: Option<ByteSize>,
+    /// Memory of all of a compute's processes
+    #[arg(long, value_name = "SIZE")]
+    memory_limit: Option<ByteSize>,
+    /// CPU, in thousandths of a core
+    #[arg(long, value_name = "N")]
+    cpu_millicores: Option<u32>,
+    /// Connections to one branch
+    #[arg(long, value_name = "N")]
+    max_connections: Option<u32>,
+    /// Log written per second by one branch
+    #[arg(long, value_name = "SIZE")]
+    log_rate: Option<ByteSize>,
+    /// Pages read per second from the page service
+    #[arg(long, value_name = "N")]
+    page_read_rate: Option<u64>,
+    /// How long an idle compute runs before it is suspended, such as 5m
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    idle_timeout: Option<Duration>,
+    /// Release row locks before a commit is durable
+    #[arg(long, value_name = "BOOL", value_parser = clap::builder::BoolishValueParser::new())]
+    early_lock_release: Option<bool>,
+}
+
+impl From<SettingOptions> for api::TenantSettings {
+    fn from(options: SettingOptions) -> Self {
+        let get_bytes = |size: Option<ByteSize>| size.map(|size| size.0);
+        Self {
+            shared_buffers_bytes: get_bytes(options.shared_buffers),
+            disk_budget_bytes: get_bytes(options.disk_budget),
+            memory_limit_bytes: get_bytes(options.memory_limit),
+            cpu_limit_millicores: options.cpu_millicores,
+            max_connections: options.max_connections,
+            log_bytes_per_second: get_bytes(options.log_rate),
+            page_reads_per_second: options.page_read_rate,
+            idle_timeout_seconds: options.idle_timeout.map(|timeout| timeout.as_secs_f64().ceil() as u64),
+            early_lock_release: options.early_lock_release,
+        }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct VerifyOptions {
+    tenant: String,
+    /// Check this branch and its ancestors [default: every branch]
+    branch: Option<String>,
+}
+
+pub async fn run_tenant_command(service: &Service, group: Group<TenantCommand>, output: Output) -> anyhow::Result<()> {
+    match group.command {
+        TenantCommand::Create { name } => {
+            print_branch(&service.call(Method::POST, &["tenants"], &api::CreateTenant { name }).await?, output)
+        }
+        TenantCommand::List => {
+            let list: api::TenantList = service.get(&["tenants"]).await?;
+            let rows = list.tenants.iter().map(|tenant| [tenant.tenant.clone()]);
+            output.print(&list, || format_table(["TENANT"], rows))
+        }
+        TenantCommand::Show { name } => print_tenant(&service.get(&["tenants", &name]).await?, output),
+        TenantCommand::Delete { name } => {
+            let tenant: api::TenantName = service.call_without_body(Method::DELETE, &["tenants", &name]).await?;
+            output.print(&tenant, || format!("Deleted tenant {name}"))
+        }
+        TenantCommand::Set { name, settings } => {
+            let body = api::TenantSettings::from(settings);
+            print_tenant(&service.call(Method::PATCH, &["tenants", &name, "settings"], &body).await?, output)
+        }
+        TenantCommand::Split { name, shards } => {
+            let body = api::SplitShards { shard_count: shards };
+            print_tenant(&service.call(Method::PUT, &["tenants", &name, "shards"], &body).await?, output)
+        }
+        TenantCommand::CreateToken { name } => {
+            let path = ["tenants", &name, "tokens"];
+            let token: api::TenantToken = service.call_without_body(Method::POST, &path).await?;
+            output.print(&token, || token.token.clone())
+        }
+        TenantCommand::RevokeTokens { name } => {
+            let path = ["tenants", &name, "tokens"];
+            let tenant: api::TenantName = service.call_without_body(Method::DELETE, &path).await?;
+            output.print(&tenant, || format!("Revoked the API tokens of {name}"))
+        }
+        TenantCommand::RotatePassword { name } => {
+            let path = ["tenants", &name, "rotate-password"];
+            let list: api::BranchList = service.call_without_body(Method::POST, &path).await?;
+            let rows = list.branches.iter().map(|branch| [branch.branch.clone(), branch.url.clone()]);
+            output.print(&list, || format_table(["BRANCH", "URL"], rows))
+        }
+    }
+}
+
+pub async fn verify_tenant(service: &Service, options: VerifyOptions, output: Output) -> anyhow::Result<()> {
+    let (path, body) = (["tenants", &options.tenant, "verify"], api::Verify { branch: options.branch });
+    let verification: api::Verification = service.call(Method::POST, &path, &body).await?;
+    output.print(&verification, || {
+        let (objects, branches) = (verification.object_count, verification.branch_count);
+        format!("No problems in {objects} objects ({}) of {branches} branches", ByteSize(verification.byte_count))
+    })
+}
+
+fn print_tenant(tenant: &api::Tenant, output: Output) -> anyhow::Result<()> {
+    let settings = &tenant.settings;
+    let format_size = |size: Option<u64>| size.map(|size| ByteSize(size).to_string());
+    let fields = [
+        ("Tenant", Some(tenant.tenant.clone())),
+        ("Created", Some(tenant.created_at.clone())),
+        ("PostgreSQL", Some(tenant.postgres_major_version.to_string())),
+        ("Branches", Some(tenant.branch_count.to_string())),
+        ("Page nodes", Some(tenant.page_nodes.join(", "))),
+        ("Shared buffers", format_size(settings.shared_buffers_bytes)),
+        ("Disk budget", format_size(settings.disk_budget_bytes)),
+        ("Memory limit", format_size(settings.memory_limit_bytes)),
+        ("CPU millicores", settings.cpu_limit_millicores.map(|value| value.to_string())),
+        ("Max connections", settings.max_connections.map(|value| value.to_string())),
+        ("Log rate", format_size(settings.log_bytes_per_second)),
+        ("Page read rate", settings.page_reads_per_second.map(|value| value.to_string())),
+        ("Idle timeout", settings.idle_timeout_seconds.map(|seconds| format!("{seconds}s"))),
+        ("Early lock release", settings.early_lock_release.map(|value| value.to_string())),
+    ];
+    output.print(tenant, || format_fields(fields))
+}

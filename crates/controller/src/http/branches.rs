@@ -1,0 +1,176 @@
+//! A tenant's branches, restores and computes.
+
+use super::{
+    Routes, State,
+    access::Caller,
+    extract::{Body, BranchPath, Idempotency, Parameters, TenantPath, check_branch_name, check_name, require_operator},
+};
+use crate::{
+    error::{Error, Result},
+    fork::{ForkRequest, Target},
+};
+use api::time::{parse_expiry, parse_time};
+use axum::{Extension, Json};
+use catalog::Refusal;
+use rpc::compute::StopMode;
+use std::time::Duration;
+use types::Timestamp;
+use utoipa_axum::routes;
+
+pub fn build_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(create_branch, list_branches))
+        .routes(routes!(restore_branch))
+        .routes(routes!(show_branch, delete_branch))
+        .routes(routes!(get_url))
+        .routes(routes!(undelete_branch))
+        .routes(routes!(promote_branch))
+        .routes(routes!(set_expiry))
+        .routes(routes!(restart_compute))
+        .routes(routes!(suspend_compute))
+}
+
+fn parse_optional_expiry(text: Option<&str>, now: Timestamp) -> Result<Option<Timestamp>> {
+    Ok(text.map(|text| parse_expiry(text, now)).transpose()?)
+}
+
+async fn run_fork(controller: State, path: TenantPath, request: ForkRequest) -> Result<Json<api::Branch>> {
+    let tenant = controller.fork(&path.tenant, &request).await?;
+    let branch = tenant.find_created_branch(request.operation).ok_or(Refusal::Outdated)?;
+    Ok(Json(controller.describe_branch(&tenant, branch)))
+}
+
+/// Create a branch that holds every commit acknowledged on its parent
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches", params(TenantPath, Idempotency),
+    request_body = api::CreateBranch, responses((status = OK, body = api::Branch)))]
+async fn create_branch(
+    controller: State,
+    path: TenantPath,
+    Extension(caller): Extension<Caller>,
+    idempotency: Idempotency,
+    Body(body): Body<api::CreateBranch>,
+) -> Result<Json<api::Branch>> {
+    let received_at = Timestamp::now();
+    let target = match &body.lsn {
+        Some(lsn) => require_operator(&caller).and(lsn.parse().map(Target::Lsn).map_err(Error::invalid))?,
+        None => Target::Head,
+    };
+    let request = ForkRequest {
+        operation: idempotency.derive_operation(&body),
+        source: check_branch_name(body.from.as_deref())?,
+        name: Some(check_name(&body.name)?),
+        target,
+        expires_at: parse_optional_expiry(body.expires_at.as_deref(), received_at)?,
+        received_at,
+    };
+    run_fork(controller, path, request).await
+}
+
+/// Create a branch that holds exactly what was committed by a past instant
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/restores", params(TenantPath, Idempotency),
+    request_body = api::Restore, responses((status = OK, body = api::Branch)))]
+async fn restore_branch(
+    controller: State,
+    path: TenantPath,
+    idempotency: Idempotency,
+    Body(body): Body<api::Restore>,
+) -> Result<Json<api::Branch>> {
+    let received_at = Timestamp::now();
+    let request = ForkRequest {
+        operation: idempotency.derive_operation(&body),
+        source: check_branch_name(body.from.as_deref())?,
+        name: body.name.as_deref().map(check_name).transpose()?,
+        target: Target::Time(parse_time(&body.at, received_at)?),
+        expires_at: parse_optional_expiry(body.expires_at.as_deref(), received_at)?,
+        received_at,
+    };
+    run_fork(controller, path, request).await
+}
+
+/// List a tenant's branches, oldest first
+#[utoipa::path(get, path = "/v1/tenants/{tenant}/branches", params(TenantPath, api::ListBranches),
+    responses((status = OK, body = api::BranchList)))]
+async fn list_branches(
+    controller: State,
+    path: TenantPath,
+    Parameters(parameters): Parameters<api::ListBranches>,
+) -> Result<Json<api::BranchList>> {
+    let tenant = controller.get_available_tenant(&path.tenant, Duration::ZERO).await?;
+    Ok(Json(controller.describe_branches(&tenant, parameters.deleted)))
+}
+
+/// Show a branch, its restorable instants and its nodes
+#[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}", params(BranchPath),
+    responses((status = OK, body = api::BranchDetails)))]
+async fn show_branch(controller: State, path: BranchPath) -> Result<Json<api::BranchDetails>> {
+    controller.show_branch(&path.tenant, &path.branch).await.map(Json)
+}
+
+/// Get a branch and its URL from the catalog alone
+#[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}/url", params(BranchPath),
+    responses((status = OK, body = api::Branch)))]
+async fn get_url(controller: State, path: BranchPath) -> Result<Json<api::Branch>> {
+    let tenant = controller.get_available_tenant(&path.tenant, Duration::ZERO).await?;
+    Ok(Json(controller.describe_branch(&tenant, tenant.find_live_branch(&path.branch)?)))
+}
+
+/// Delete a branch; it stays recoverable for the retention window
+#[utoipa::path(delete, path = "/v1/tenants/{tenant}/branches/{branch}", params(BranchPath),
+    responses((status = OK, body = api::Branch)))]
+async fn delete_branch(controller: State, path: BranchPath) -> Result<Json<api::Branch>> {
+    let tenant = controller.get_current_tenant(&path.tenant).await?;
+    let id = tenant.find_live_branch(&path.branch)?.id;
+    let tenant = controller.delete_branch(&tenant, id).await?;
+    Ok(Json(controller.describe_branch(&tenant, tenant.get_branch(id)?)))
+}
+
+/// Recover the most recently deleted branch of this name
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/undelete", params(BranchPath),
+    request_body = api::Undelete, responses((status = OK, body = api::Branch)))]
+async fn undelete_branch(controller: State, path: BranchPath, Body(body): Body<api::Undelete>) -> Result<Json<api::Branch>> {
+    let name = check_name(body.name.as_ref().unwrap_or(&path.branch))?;
+    controller.undelete_branch(&path.tenant, &path.branch, name).await.map(Json)
+}
+
+/// Give this branch the name and URL of another, which stays under a new name
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/promote", params(BranchPath, Idempotency),
+    request_body = api::Promote, responses((status = OK, body = api::Promotion)))]
+async fn promote_branch(
+    controller: State,
+    path: BranchPath,
+    idempotency: Idempotency,
+    Body(body): Body<api::Promote>,
+) -> Result<Json<api::Promotion>> {
+    let (replaced, operation) = (check_branch_name(body.replace.as_deref())?, idempotency.derive_operation(&body));
+    controller.promote_branch(&path.tenant, path.branch, replaced, operation).await.map(Json)
+}
+
+/// Set or remove the time at which a branch is deleted
+#[utoipa::path(put, path = "/v1/tenants/{tenant}/branches/{branch}/expiry", params(BranchPath),
+    request_body = api::SetExpiry, responses((status = OK, body = api::Branch)))]
+async fn set_expiry(controller: State, path: BranchPath, Body(body): Body<api::SetExpiry>) -> Result<Json<api::Branch>> {
+    let time = parse_optional_expiry(body.expires_at.as_deref(), Timestamp::now())?;
+    controller.set_expiry(&path.tenant, &path.branch, time).await.map(Json)
+}
+
+/// Stop a branch's compute and start it again
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/compute/restart", params(BranchPath),
+    request_body = api::RestartCompute, responses((status = OK, body = api::ComputeState)))]
+async fn restart_compute(
+    controller: State,
+    BranchPath { tenant, branch }: BranchPath,
+    Body(body): Body<api::RestartCompute>,
+) -> Result<Json<api::ComputeState>> {
+    let mode = if body.kill { StopMode::Kill } else { StopMode::Suspend };
+    let compute = Some(controller.restart_compute(&tenant, &branch, mode).await?);
+    Ok(Json(api::ComputeState { tenant, branch, compute }))
+}
+
+/// Stop a branch's compute until the next connection
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/compute/suspend", params(BranchPath),
+    responses((status = OK, body = api::ComputeState)))]
+async fn suspend_compute(controller: State, BranchPath { tenant, branch }: BranchPath) -> Result<Json<api::ComputeState>> {
+    let record = controller.get_available_tenant(&tenant, Duration::ZERO).await?;
+    controller.stop_compute(&record, record.find_live_branch(&branch)?, StopMode::Suspend).await?;
+    Ok(Json(api::ComputeState { tenant, branch, compute: None }))
+}

@@ -1,0 +1,174 @@
+//! Checked parts of a request. A handler gets a tenant's name only if the caller may reach it.
+
+use super::access::Caller;
+use crate::{
+    error::{Error, Result},
+    placement::compute_hash,
+};
+use api::ErrorCode;
+use axum::{
+    body::Bytes,
+    extract::{FromRequest, FromRequestParts, Path, Query, Request},
+    http::request::Parts,
+};
+use catalog::OperationId;
+use serde::{Deserialize, de::DeserializeOwned};
+use std::time::Duration;
+use utoipa::IntoParams;
+
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub fn check_name(name: &str) -> Result<String> {
+    node::parse_name(name).map_err(Error::invalid)
+}
+
+pub fn check_branch_name(name: Option<&str>) -> Result<String> {
+    check_name(name.unwrap_or(api::DEFAULT_BRANCH))
+}
+
+pub fn require_operator(caller: &Caller) -> Result<()> {
+    match caller {
+        Caller::Operator => Ok(()),
+        Caller::Tenant(_) => Err(Error::new(ErrorCode::Forbidden, "this needs the operator's API token")),
+    }
+}
+
+fn get_caller(parts: &Parts) -> &Caller {
+    parts.extensions.get().expect("the route is authenticated")
+}
+
+async fn parse_path<T: DeserializeOwned + Send>(parts: &mut Parts) -> Result<T> {
+    let path = Path::<T>::from_request_parts(parts, &()).await;
+    path.map(|path| path.0).map_err(|rejection| Error::invalid(rejection.body_text()))
+}
+
+/// Proof that the caller is the operator.
+pub struct Operator;
+
+impl<S: Sync> FromRequestParts<S> for Operator {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        require_operator(get_caller(parts)).map(|()| Self)
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct TenantPath {
+    pub tenant: String,
+}
+
+impl<S: Sync> FromRequestParts<S> for TenantPath {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        let path: Self = parse_path(parts).await?;
+        check_name(&path.tenant)?;
+        match get_caller(parts) {
+            Caller::Tenant(name) if *name != path.tenant => {
+                let message = format!("this API token reaches only tenant {name:?}");
+                Err(Error::new(ErrorCode::Forbidden, message))
+            }
+            _ => Ok(path),
+        }
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct BranchPath {
+    pub tenant: String,
+    pub branch: String,
+}
+
+impl<S: Sync> FromRequestParts<S> for BranchPath {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self> {
+        TenantPath::from_request_parts(parts, state).await?;
+        let path: Self = parse_path(parts).await?;
+        check_name(&path.branch).map(|_| path)
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct NodePath {
+    pub node: String,
+}
+
+impl<S: Sync> FromRequestParts<S> for NodePath {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        require_operator(get_caller(parts))?;
+        parse_path(parts).await
+    }
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header, rename_all = "kebab-case")]
+pub struct Idempotency {
+    /// A request that repeats an earlier one's key, path and body returns that request's result.
+    idempotency_key: Option<String>,
+    #[param(ignore)]
+    path: String,
+}
+
+impl Idempotency {
+    /// The ID covers the whole request, so a key that is reused for another one cannot hide it.
+    pub fn derive_operation(&self, body: &impl std::fmt::Debug) -> OperationId {
+        OperationId(match &self.idempotency_key {
+            Some(key) => compute_hash(0, &format!("{:?}", (key, &self.path, body))),
+            None => rand::random(),
+        })
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for Idempotency {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        let key = parts.headers.get(api::IDEMPOTENCY_KEY_HEADER);
+        Ok(Self {
+            idempotency_key: key.map(|key| key.as_bytes().escape_ascii().to_string()),
+            path: parts.uri.path().to_owned(),
+        })
+    }
+}
+
+/// A query string.
+pub struct Parameters<T>(pub T);
+
+impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Parameters<T> {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        let query = Query::try_from_uri(&parts.uri);
+        query.map(|query| Self(query.0)).map_err(|rejection| Error::invalid(rejection.body_text()))
+    }
+}
+
+/// A JSON body, whatever the content type says. An empty body is an empty object.
+pub struct Body<T>(pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
+    type Rejection = Error;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self> {
+        let read = tokio::time::timeout(BODY_TIMEOUT, Bytes::from_request(request, state)).await;
+        let bytes = read
+            .map_err(|_| Error::invalid(format!("the request body took longer than {BODY_TIMEOUT:?}")))?
+            .map_err(|rejection| {
+                let limit = super::BODY_BYTES_MAX;
+                Error::invalid(format!("{}; a body has at most {limit} bytes", rejection.body_text()))
+            })?;
+        let json = match bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).trim_ascii() {
+            [] => b"{}",
+            json => json,
+        };
+        let body = serde_json::from_slice(json);
+        body.map(Self).map_err(|error| Error::invalid(format!("invalid request body: {error}")))
+    }
+}

@@ -1,0 +1,146 @@
+//! The REST API under `/v1`. Handlers check their input, call one operation and describe its result.
+
+mod access;
+mod branches;
+mod extract;
+mod nodes;
+mod tenants;
+
+use crate::{
+    Controller,
+    error::{Error, Result},
+};
+use api::{ErrorBody, ErrorCode};
+use axum::{
+    Json,
+    extract::{DefaultBodyLimit, MatchedPath, Request},
+    http::{Method, StatusCode, Uri},
+    middleware::{self, Next},
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+use tokio::{net::TcpListener, time::Instant};
+use utoipa::{
+    OpenApi,
+    openapi::{
+        Content, Ref, ResponseBuilder,
+        security::{Http, HttpAuthScheme, SecurityScheme},
+    },
+};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+pub use access::RateLimits;
+
+const BODY_BYTES_MAX: usize = 64 << 10;
+const HEADER_BYTES_MAX: usize = 32 << 10;
+const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
+
+type State = axum::extract::State<Arc<Controller>>;
+type Routes = OpenApiRouter<Arc<Controller>>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Bunting", description = "PostgreSQL with branches and restores to any second."),
+    security(("token" = [])),
+    components(schemas(ErrorBody))
+)]
+struct Document;
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.0.code.get_http_status()).expect("a valid status");
+        (status, Json(ErrorBody { error: self.0 })).into_response()
+    }
+}
+
+pub async fn serve(
+    controller: Arc<Controller>,
+    listener: TcpListener,
+    tls: Option<Arc<rustls::ServerConfig>>,
+) -> anyhow::Result<()> {
+    let handle = axum_server::Handle::new();
+    let (shutdown, shutdown_handle) = (controller.node.shutdown.clone(), handle.clone());
+    tokio::spawn(async move {
+        shutdown.cancelled().await;
+        shutdown_handle.graceful_shutdown(Some(SHUTDOWN_TIMEOUT));
+    });
+    let service = build_router(controller).into_make_service_with_connect_info::<SocketAddr>();
+    let mut server = axum_server::from_tcp(listener.into_std()?)?.handle(handle).http1_only();
+    (server.http_builder().http1())
+        .timer(hyper_util::rt::TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(HEADER_BYTES_MAX);
+    let acceptor = axum_server::accept::NoDelayAcceptor::new();
+    match tls {
+        Some(tls) => {
+            let acceptor = RustlsAcceptor::new(RustlsConfig::from_config(tls)).acceptor(acceptor);
+            server.acceptor(acceptor).serve(service).await?;
+        }
+        None => server.acceptor(acceptor).serve(service).await?,
+    }
+    Ok(())
+}
+
+fn build_router(controller: Arc<Controller>) -> axum::Router {
+    let (router, document) = Routes::with_openapi(Document::openapi())
+        .merge(tenants::build_routes())
+        .merge(branches::build_routes())
+        .merge(nodes::build_routes())
+        .route_layer(middleware::from_fn_with_state(controller.clone(), access::authenticate))
+        .routes(routes!(get_health))
+        .split_for_parts();
+    let document = Arc::new(complete_document(document));
+    router
+        .route("/v1/openapi.json", get(async move || Json(document.clone())))
+        .fallback(refuse_unknown_route)
+        .method_not_allowed_fallback(refuse_unknown_route)
+        .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
+        .layer(middleware::from_fn(run_to_completion))
+        .with_state(controller)
+}
+
+/// Adds what all operations share: the token and the error body.
+fn complete_document(mut document: utoipa::openapi::OpenApi) -> utoipa::openapi::OpenApi {
+    document.info.license = None;
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", scheme);
+    let body = Content::new(Some(Ref::from_schema_name("ErrorBody")));
+    let failure = ResponseBuilder::new().description("A failure").content("application/json", body).build();
+    for path in document.paths.paths.values_mut() {
+        let operations = [&mut path.get, &mut path.put, &mut path.post, &mut path.patch, &mut path.delete];
+        for operation in operations.into_iter().flatten() {
+            operation.responses.responses.insert("default".to_owned(), failure.clone().into());
+        }
+    }
+    document
+}
+
+/// Runs the handler in its own task, so that a client that disconnects cannot stop an operation
+/// between its catalog write and its fence.
+async fn run_to_completion(request: Request, next: Next) -> Response {
+    let path = request.extensions().get::<MatchedPath>().map_or("unknown", MatchedPath::as_str).to_owned();
+    let (method, started_at) = (request.method().clone(), Instant::now());
+    let response = tokio::spawn(next.run(request)).await;
+    let response = response.unwrap_or_else(|error| Error::new(ErrorCode::Internal, error).into_response());
+    let status = response.status();
+    if status != StatusCode::NOT_FOUND {
+        let route = format!("{method} {path}");
+        metrics::histogram!("bunting_controller_request_seconds", "route" => route).record(started_at.elapsed());
+    }
+    metrics::counter!("bunting_controller_responses_total", "status" => status.as_str().to_owned()).increment(1);
+    response
+}
+
+async fn refuse_unknown_route(method: Method, uri: Uri) -> Error {
+    let message = format!("{method} {} is not an operation; see /v1/openapi.json", uri.path());
+    Error::new(ErrorCode::NotFound, message)
+}
+
+/// Check that tenants can be created
+#[utoipa::path(get, path = "/v1/health", security(()), responses((status = OK)))]
+async fn get_health(axum::extract::State(controller): State) -> Result<&'static str> {
+    controller.check_readiness().map(|_| "serving\n")
+}

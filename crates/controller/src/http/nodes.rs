@@ -1,0 +1,47 @@
+//! `/v1/nodes`, for the operator.
+
+use super::{
+    Routes, State,
+    extract::{NodePath, Operator},
+};
+use crate::error::Result;
+use axum::Json;
+use utoipa_axum::routes;
+
+pub fn build_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(list_nodes))
+        .routes(routes!(remove_node))
+        .routes(routes!(drain_node, undrain_node))
+        .routes(routes!(rebalance_nodes))
+}
+
+/// List the nodes and their states
+#[utoipa::path(get, path = "/v1/nodes", responses((status = OK, body = api::NodeList)))]
+async fn list_nodes(controller: State, _: Operator) -> Json<api::NodeList> {
+    Json(api::NodeList { nodes: controller.list_nodes() })
+}
+
+/// Start moving all work off a node
+#[utoipa::path(put, path = "/v1/nodes/{node}/drain", params(NodePath), responses((status = OK, body = api::Node)))]
+async fn drain_node(controller: State, path: NodePath) -> Result<Json<api::Node>> {
+    controller.set_draining(&path.node, true).await.map(Json)
+}
+
+/// Let a drained node take work again
+#[utoipa::path(delete, path = "/v1/nodes/{node}/drain", params(NodePath), responses((status = OK, body = api::Node)))]
+async fn undrain_node(controller: State, path: NodePath) -> Result<Json<api::Node>> {
+    controller.set_draining(&path.node, false).await.map(Json)
+}
+
+/// Forget a stopped node
+#[utoipa::path(delete, path = "/v1/nodes/{node}", params(NodePath), responses((status = OK, body = api::Node)))]
+async fn remove_node(controller: State, path: NodePath) -> Result<Json<api::Node>> {
+    controller.remove_node(&path.node).await.map(Json)
+}
+
+/// Spread logs, page shards and suspended computes evenly over the nodes
+#[utoipa::path(post, path = "/v1/rebalance", responses((status = OK, body = api::Rebalancing)))]
+async fn rebalance_nodes(controller: State, _: Operator) -> Result<Json<api::Rebalancing>> {
+    controller.repair_tenants(true).await.map(Json)
+}

@@ -1,0 +1,153 @@
+//! `/v1/tenants`.
+
+use super::{
+    Routes, State,
+    access::Caller,
+    extract::{Body, Idempotency, Operator, TenantPath, check_name},
+};
+use crate::{
+    branches::get_page_node_names,
+    error::{Error, Result},
+};
+use api::ErrorCode;
+use axum::{Extension, Json};
+use catalog::{BranchState, Refusal, TenantRecord};
+use utoipa_axum::routes;
+
+const REPORTED_PROBLEMS_MAX: usize = 100;
+
+pub fn build_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(create_tenant, list_tenants))
+        .routes(routes!(show_tenant, delete_tenant))
+        .routes(routes!(update_settings))
+        .routes(routes!(split_shards))
+        .routes(routes!(create_token, revoke_tokens))
+        .routes(routes!(rotate_password))
+        .routes(routes!(verify_tenant))
+}
+
+fn describe_tenant(tenant: &TenantRecord) -> Json<api::Tenant> {
+    let settings = &tenant.settings;
+    Json(api::Tenant {
+        tenant: tenant.name.clone(),
+        tenant_id: tenant.id.to_string(),
+        created_at: tenant.created_at.to_string(),
+        postgres_major_version: tenant.postgres_major_version,
+        branch_count: tenant.iter_branches().filter(|branch| branch.state == BranchState::Live).count(),
+        page_nodes: get_page_node_names(tenant),
+        settings: api::TenantSettings {
+            shared_buffers_bytes: settings.shared_buffers_bytes,
+            disk_budget_bytes: settings.disk_budget_bytes,
+            memory_limit_bytes: settings.memory_limit_bytes,
+            cpu_limit_millicores: settings.cpu_limit_millicores,
+            max_connections: settings.max_connections,
+            log_bytes_per_second: settings.log_bytes_per_second,
+            page_reads_per_second: settings.page_reads_per_second,
+            idle_timeout_seconds: settings.idle_timeout.map(|timeout| timeout.as_secs()),
+            early_lock_release: settings.early_lock_release,
+        },
+    })
+}
+
+/// Create a tenant with the branch `main`
+#[utoipa::path(post, path = "/v1/tenants", params(Idempotency), request_body = api::CreateTenant,
+    responses((status = OK, body = api::Branch)))]
+async fn create_tenant(
+    controller: State,
+    _: Operator,
+    idempotency: Idempotency,
+    Body(body): Body<api::CreateTenant>,
+) -> Result<Json<api::Branch>> {
+    let operation = idempotency.derive_operation(&body);
+    let tenant = controller.create_tenant(&check_name(&body.name)?, operation).await?;
+    let branch = tenant.find_created_branch(operation).ok_or(Refusal::Outdated)?;
+    Ok(Json(controller.describe_branch(&tenant, branch)))
+}
+
+/// List the tenants that the token reaches
+#[utoipa::path(get, path = "/v1/tenants", responses((status = OK, body = api::TenantList)))]
+async fn list_tenants(controller: State, Extension(caller): Extension<Caller>) -> Result<Json<api::TenantList>> {
+    let names = match caller {
+        Caller::Operator => controller.catalog.list_tenants().await?,
+        Caller::Tenant(name) => vec![name],
+    };
+    let tenants = names.into_iter().map(|tenant| api::TenantName { tenant }).collect();
+    Ok(Json(api::TenantList { tenants }))
+}
+
+/// Show a tenant and its settings
+#[utoipa::path(get, path = "/v1/tenants/{tenant}", params(TenantPath), responses((status = OK, body = api::Tenant)))]
+async fn show_tenant(controller: State, path: TenantPath) -> Result<Json<api::Tenant>> {
+    Ok(describe_tenant(&*controller.get_current_tenant(&path.tenant).await?))
+}
+
+/// Delete a tenant with all its branches and history
+#[utoipa::path(delete, path = "/v1/tenants/{tenant}", params(TenantPath),
+    responses((status = OK, body = api::TenantName)))]
+async fn delete_tenant(controller: State, _: Operator, path: TenantPath) -> Result<Json<api::TenantName>> {
+    controller.delete_tenant(&path.tenant).await?;
+    Ok(Json(api::TenantName { tenant: path.tenant }))
+}
+
+/// Change a tenant's compute size and limits
+#[utoipa::path(patch, path = "/v1/tenants/{tenant}/settings", params(TenantPath),
+    request_body = api::TenantSettings, responses((status = OK, body = api::Tenant)))]
+async fn update_settings(
+    controller: State,
+    _: Operator,
+    path: TenantPath,
+    Body(body): Body<api::TenantSettings>,
+) -> Result<Json<api::Tenant>> {
+    Ok(describe_tenant(&*controller.update_settings(&path.tenant, body).await?))
+}
+
+/// Split a tenant's pages over more page nodes
+#[utoipa::path(put, path = "/v1/tenants/{tenant}/shards", params(TenantPath),
+    request_body = api::SplitShards, responses((status = OK, body = api::Tenant)))]
+async fn split_shards(
+    controller: State,
+    _: Operator,
+    path: TenantPath,
+    Body(body): Body<api::SplitShards>,
+) -> Result<Json<api::Tenant>> {
+    Ok(describe_tenant(&*controller.split_shards(&path.tenant, body.shard_count).await?))
+}
+
+/// Create an API token that reaches only this tenant
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/tokens", params(TenantPath, Idempotency),
+    responses((status = OK, body = api::TenantToken)))]
+async fn create_token(controller: State, path: TenantPath, idempotency: Idempotency) -> Result<Json<api::TenantToken>> {
+    let token = controller.create_token(&path.tenant, idempotency.derive_operation(&())).await?;
+    Ok(Json(api::TenantToken { tenant: path.tenant, token }))
+}
+
+/// Revoke all of a tenant's API tokens
+#[utoipa::path(delete, path = "/v1/tenants/{tenant}/tokens", params(TenantPath),
+    responses((status = OK, body = api::TenantName)))]
+async fn revoke_tokens(controller: State, path: TenantPath) -> Result<Json<api::TenantName>> {
+    controller.revoke_tokens(&path.tenant).await?;
+    Ok(Json(api::TenantName { tenant: path.tenant }))
+}
+
+/// Replace the owner's password on every branch, and return the new URLs
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/rotate-password", params(TenantPath),
+    responses((status = OK, body = api::BranchList)))]
+async fn rotate_password(controller: State, path: TenantPath) -> Result<Json<api::BranchList>> {
+    let tenant = controller.rotate_password(&path.tenant).await?;
+    Ok(Json(controller.describe_branches(&tenant, false)))
+}
+
+/// Check that the archive has no gap, and that every needed object is intact
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/verify", params(TenantPath),
+    request_body = api::Verify, responses((status = OK, body = api::Verification)))]
+async fn verify_tenant(controller: State, path: TenantPath, Body(body): Body<api::Verify>) -> Result<Json<api::Verification>> {
+    let verification = controller.verify(&path.tenant, body.branch.as_deref()).await?;
+    let problem_count = verification.problems.len();
+    if problem_count == 0 {
+        return Ok(Json(verification));
+    }
+    let problems = verification.problems[..problem_count.min(REPORTED_PROBLEMS_MAX)].join("\n");
+    let message = format!("verification found {problem_count} problems:\n{problems}");
+    Err(Error::new(ErrorCode::VerificationFailed, message))
+}

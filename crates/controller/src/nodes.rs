@@ -1,0 +1,88 @@
+//! Listing, draining and removing nodes.
+
+use crate::{
+    Controller,
+    error::{Error, Result},
+    placement::{LOG_MEMBER_COUNT, NodeView, Topology},
+};
+use api::{ErrorCode, NodeState};
+use node::Role;
+
+fn find_node<'a>(topology: &'a Topology, name: &str) -> Result<&'a NodeView> {
+    let node = topology.find_node(name);
+    node.ok_or_else(|| Error::new(ErrorCode::NotFound, format!("node {name:?} does not exist")))
+}
+
+/// Refuses to take away a node whose work would have nowhere to go.
+fn check_remaining_nodes(topology: &Topology, node: &NodeView) -> Result<()> {
+    let (role, name) = (node.record.role, &node.record.node.name);
+    let minimum = if role == Role::LogNode { LOG_MEMBER_COUNT } else { 1 };
+    let others = topology.iter_role(role).filter(|other| other.record.node.name != *name);
+    match others.filter(|other| other.accepts_work()).count() {
+        count if count >= minimum => Ok(()),
+        count => Err(Error::invalid(format!(
+            "without {name}, {count} nodes of role {} accept work, and {minimum} are needed; add one first",
+            role.get_name()
+        ))),
+    }
+}
+
+impl Controller {
+    pub fn list_nodes(&self) -> Vec<api::Node> {
+        let topology = self.get_topology();
+        topology.nodes.iter().map(|node| self.describe_node(&topology, node)).collect()
+    }
+
+    fn describe_node(&self, topology: &Topology, node: &NodeView) -> api::Node {
+        let is_repaired = || self.cluster.lock().repaired_topology == topology.compute_repair_hash();
+        api::Node {
+            name: node.record.node.name.clone(),
+            role: node.record.role.get_name().to_owned(),
+            zone: node.record.zone.clone(),
+            address: node.record.node.address.clone(),
+            state: match node {
+                _ if node.is_down => NodeState::Down,
+                _ if node.is_draining && is_repaired() => NodeState::Drained,
+                _ if node.is_draining => NodeState::Draining,
+                _ => NodeState::Up,
+            },
+            load: node.load,
+        }
+    }
+
+    /// Returns at once. The repair pass that follows moves the node's work.
+    pub async fn set_draining(&self, name: &str, is_draining: bool) -> Result<api::Node> {
+        let topology = self.get_topology();
+        let node = find_node(&topology, name)?;
+        if is_draining {
+            check_remaining_nodes(&topology, node)?;
+        }
+        self.store_draining(name, is_draining).await?;
+        let topology = self.get_topology();
+        Ok(self.describe_node(&topology, find_node(&topology, name)?))
+    }
+
+    /// Forgets a stopped node. Whatever it still held is repaired from the other nodes.
+    pub async fn remove_node(&self, name: &str) -> Result<api::Node> {
+        let topology = self.get_topology();
+        let node = find_node(&topology, name)?;
+        if !node.is_down {
+            return Err(Error::invalid(format!("node {name} is running; drain and stop it first")));
+        }
+        check_remaining_nodes(&topology, node)?;
+        self.node.directory.remove(name).await?;
+        self.store_draining(name, false).await?;
+        Ok(self.describe_node(&topology, node))
+    }
+
+    async fn store_draining(&self, name: &str, is_draining: bool) -> Result<()> {
+        let update = self.catalog.update_cluster(|cluster| {
+            match is_draining {
+                true => cluster.draining_nodes.insert(name.to_owned()),
+                false => cluster.draining_nodes.remove(name),
+            };
+        });
+        self.remember_cluster(update.await?);
+        Ok(())
+    }
+}
