@@ -17,6 +17,7 @@ pub struct DataDirectory {
     /// The local cluster's directory
     #[arg(
         long = "data-dir",
+        global = true,
         env = "BUNTING_DATA_DIR",
         value_name = "DIR",
         default_value = ".bunting"

@@ -47,6 +47,8 @@ enum Command {
     PageNode(page_node::Options),
     /// Run a compute host, which runs PostgreSQL for the active branches
     ComputeHost(compute_host::Options),
+    /// Run a controller, which serves the REST API and keeps the cluster repaired
+    Controller(controller::Options),
     /// Run a proxy, which routes PostgreSQL connections to computes
     Proxy(proxy::Options),
     /// Measure a commit load with restores during it, or another scenario, on a temporary cluster
@@ -116,6 +118,7 @@ async fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         Command::LogNode(options) => log_node::run(options).await,
         Command::PageNode(options) => page_node::run(options).await,
         Command::ComputeHost(options) => compute_host::run(options).await,
+        Command::Controller(options) => controller::run(options).await,
         Command::Proxy(options) => proxy::run(options).await,
         Command::Bench(options) => {
             let report = bench::run(options).await?;

@@ -103,7 +103,9 @@ pub fn format_table<const N: usize>(
 
 /// Formats the fields that have a value, one on each line, with the values aligned.
 pub fn format_fields(fields: impl IntoIterator<Item = (&'static str, Option<String>)>) -> String {
-    let mut rows = fields.into_iter().filter_map(|(name, value)| Some([format!("{name}:"), value?]));
+    let mut rows = fields
+        .into_iter()
+        .filter_map(|(name, value)| Some([format!("{name}:"), value?]));
     let first = rows.next().unwrap_or_default();
     format_table([&first[0], &first[1]], rows)
 }

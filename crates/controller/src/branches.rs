@@ -18,7 +18,8 @@ const REPLACED_NAME_PREFIX_BYTES_MAX: usize = 32;
 impl Controller {
     pub fn describe_branch(&self, tenant: &TenantRecord, branch: &BranchRecord) -> api::Branch {
         let source = branch.source.and_then(|id| tenant.get_branch(id).ok());
-        let last_commit = Some(branch.start.max_commit_time).filter(|time| *time >= tenant.created_at);
+        let last_commit =
+            Some(branch.start.max_commit_time).filter(|time| *time >= tenant.created_at);
         api::Branch {
             tenant: tenant.name.clone(),
             branch: branch.name.clone(),
@@ -44,8 +45,12 @@ impl Controller {
         };
         let mut branches: Vec<_> = tenant.iter_branches().filter(is_listed).collect();
         branches.sort_by_key(|branch| branch.created_at);
-        let branches = branches.into_iter().map(|branch| self.describe_branch(tenant, branch));
-        api::BranchList { branches: branches.collect() }
+        let branches = branches
+            .into_iter()
+            .map(|branch| self.describe_branch(tenant, branch));
+        api::BranchList {
+            branches: branches.collect(),
+        }
     }
 
     /// The route travels in `options`, so the user and the database stay free to change.
@@ -54,7 +59,9 @@ impl Controller {
         let address = addresses.min_by_key(|address| compute_hash(tenant.id.0, address));
         let address = address.expect("--proxy-address is required");
         let is_loopback = address.starts_with("localhost:")
-            || address.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback());
+            || address
+                .parse()
+                .is_ok_and(|address: SocketAddr| address.ip().is_loopback());
         format!(
             "postgresql://{OWNER_ROLE}:{}@{address}/{DEFAULT_DATABASE}?options=-c{ROUTE_PARAMETER}%3D{}.{}{}",
             tenant.owner.password,
@@ -80,7 +87,11 @@ impl Controller {
         let members = branch.log_configuration.iter_members();
         Ok(api::BranchDetails {
             branch: self.describe_branch(&tenant, branch),
-            earliest_restorable: self.options.retention.get_suggested_start(&tenant, now).to_string(),
+            earliest_restorable: self
+                .options
+                .retention
+                .get_suggested_start(&tenant, now)
+                .to_string(),
             latest_restorable: latest.to_string(),
             log_nodes: members.map(|member| member.node.name.clone()).collect(),
             page_nodes: get_page_node_names(&tenant),
@@ -90,10 +101,17 @@ impl Controller {
         })
     }
 
-    pub async fn delete_branch(&self, tenant: &TenantRecord, id: BranchId) -> Result<Arc<TenantRecord>> {
+    pub async fn delete_branch(
+        &self,
+        tenant: &TenantRecord,
+        id: BranchId,
+    ) -> Result<Arc<TenantRecord>> {
         let now = Timestamp::now();
-        self.schedule_visit_after(&tenant.name, self.options.retention.get_cleanup_age()).await?;
-        let update = self.catalog.update_tenant(tenant, move |record| record.delete_branch(id, now));
+        self.schedule_visit_after(&tenant.name, self.options.retention.get_cleanup_age())
+            .await?;
+        let update = self
+            .catalog
+            .update_tenant(tenant, move |record| record.delete_branch(id, now));
         let tenant = update.await?;
         if let Err(error) = self.revoke_writer(&tenant, id).await {
             tracing::warn!(branch = %id, %error, "cannot fence a deleted branch");
@@ -101,21 +119,36 @@ impl Controller {
         Ok(tenant)
     }
 
-    pub async fn undelete_branch(&self, name: &str, branch_name: &str, new_name: String) -> Result<api::Branch> {
+    pub async fn undelete_branch(
+        &self,
+        name: &str,
+        branch_name: &str,
+        new_name: String,
+    ) -> Result<api::Branch> {
         let tenant = self.get_current_tenant(name).await?;
         let id = tenant.find_deleted_branch(branch_name)?.id;
-        let update = self.catalog.update_tenant(&tenant, move |record| record.undelete_branch(id, &new_name));
+        let update = self
+            .catalog
+            .update_tenant(&tenant, move |record| record.undelete_branch(id, &new_name));
         let tenant = update.await?;
         Ok(self.describe_branch(&tenant, tenant.get_branch(id)?))
     }
 
-    pub async fn set_expiry(&self, name: &str, branch_name: &str, time: Option<Timestamp>) -> Result<api::Branch> {
+    pub async fn set_expiry(
+        &self,
+        name: &str,
+        branch_name: &str,
+        time: Option<Timestamp>,
+    ) -> Result<api::Branch> {
         let tenant = self.get_current_tenant(name).await?;
         let id = tenant.find_live_branch(branch_name)?.id;
         if let Some(time) = time {
             self.schedule_visit(name, time).await?;
         }
-        let tenant = self.catalog.update_tenant(&tenant, move |record| record.set_expiry(id, time)).await?;
+        let tenant = self
+            .catalog
+            .update_tenant(&tenant, move |record| record.set_expiry(id, time))
+            .await?;
         Ok(self.describe_branch(&tenant, tenant.get_branch(id)?))
     }
 
@@ -128,7 +161,9 @@ impl Controller {
         operation: OperationId,
     ) -> Result<api::Promotion> {
         if promoted_name == replaced_name {
-            return Err(Error::invalid(format!("branch {promoted_name:?} cannot replace itself")));
+            return Err(Error::invalid(format!(
+                "branch {promoted_name:?} cannot replace itself"
+            )));
         }
         let tenant = self.get_current_tenant(name).await?;
         let prefix = &replaced_name[..replaced_name.len().min(REPLACED_NAME_PREFIX_BYTES_MAX)];
@@ -139,11 +174,19 @@ impl Controller {
             }
             let promoted = record.find_live_branch(&promoted_name)?.id;
             let replaced = record.find_live_branch(&replaced_name)?.id;
-            record.promote_branch(operation, promoted, replaced, &record.choose_free_name(&base))
+            record.promote_branch(
+                operation,
+                promoted,
+                replaced,
+                &record.choose_free_name(&base),
+            )
         });
         let tenant = update.await?;
         let (promoted, replaced) = tenant.find_promotion(operation).ok_or(Refusal::Outdated)?;
-        let fences = tokio::try_join!(self.revoke_writer(&tenant, replaced), self.revoke_writer(&tenant, promoted));
+        let fences = tokio::try_join!(
+            self.revoke_writer(&tenant, replaced),
+            self.revoke_writer(&tenant, promoted)
+        );
         let previous = self.describe_branch(&tenant, tenant.get_branch(replaced)?);
         fences.map_err(|error| {
             Error::unavailable(format!(
@@ -169,5 +212,9 @@ impl Controller {
 }
 
 pub fn get_page_node_names(tenant: &TenantRecord) -> Vec<String> {
-    tenant.page_shards.iter().map(|shard| shard.node.name.clone()).collect()
+    tenant
+        .page_shards
+        .iter()
+        .map(|shard| shard.node.name.clone())
+        .collect()
 }

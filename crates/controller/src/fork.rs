@@ -62,7 +62,11 @@ pub struct Reach<'a> {
 
 impl Controller {
     /// Returns a published record that holds the branch created by `request.operation`.
-    pub async fn fork(self: &Arc<Self>, name: &str, request: &ForkRequest) -> Result<Arc<TenantRecord>> {
+    pub async fn fork(
+        self: &Arc<Self>,
+        name: &str,
+        request: &ForkRequest,
+    ) -> Result<Arc<TenantRecord>> {
         let deadline = Instant::now() + FORK_TIMEOUT;
         let mut tenant = self.catalog.get_tenant(name, Duration::MAX).await?;
         // Rereading meanwhile spares the compare-and-swap a conflict after another controller's write.
@@ -94,10 +98,13 @@ impl Controller {
 
     /// Adds the nearest reachable instant to a refusal that cleanup caused.
     fn explain_failure(&self, tenant: &TenantRecord, request: &ForkRequest, error: Error) -> Error {
-        let is_bare = error.0.code == ErrorCode::TimeOutOfRange && error.0.nearest_reachable.is_none();
+        let is_bare =
+            error.0.code == ErrorCode::TimeOutOfRange && error.0.nearest_reachable.is_none();
         match request.target {
             Target::Time(time) if is_bare => {
-                self.options.retention.refuse_early_time(tenant, time, Timestamp::now())
+                self.options
+                    .retention
+                    .refuse_early_time(tenant, time, Timestamp::now())
             }
             _ => error,
         }
@@ -124,12 +131,17 @@ impl Controller {
             };
             match self.archive_head(head).await {
                 Ok(()) => Ok(()),
-                Err(error) => Err(self.refuse_unarchived(&tenant, source, request, error).await.into()),
+                Err(error) => Err(self
+                    .refuse_unarchived(&tenant, source, request, error)
+                    .await
+                    .into()),
             }
         };
         let mut early_start = None;
         let prepare = async {
-            let cut = self.find_start(&tenant, &reach, request.target, deadline).await;
+            let cut = self
+                .find_start(&tenant, &reach, request.target, deadline)
+                .await;
             let cut = cut.map_err(|error| match error.0.code {
                 ErrorCode::Unavailable => Failure::Transient(error),
                 _ => Failure::Refused(error),
@@ -172,7 +184,10 @@ impl Controller {
             return Err(retention.refuse_early_time(tenant, time, Timestamp::now()));
         }
         if time > request.received_at {
-            let archive = async { self.archive_head(&self.reach_head(tenant, source).await?).await };
+            let archive = async {
+                self.archive_head(&self.reach_head(tenant, source).await?)
+                    .await
+            };
             return Err(match archive.await {
                 Ok(()) => refuse_time(time, "is in the future", request.received_at),
                 Err(error) => self.refuse_unarchived(tenant, source, request, error).await,
@@ -201,13 +216,22 @@ impl Controller {
         cause: Error,
     ) -> Error {
         let (_, latest) = self.get_archived_reach(tenant, source).await;
-        let earliest = self.options.retention.get_suggested_start(tenant, Timestamp::now());
+        let earliest = self
+            .options
+            .retention
+            .get_suggested_start(tenant, Timestamp::now());
         match request.target {
             Target::Time(time) if earliest <= latest => {
-                let reason = format!("is past the last archived point of {:?} ({cause})", source.name);
+                let reason = format!(
+                    "is past the last archived point of {:?} ({cause})",
+                    source.name
+                );
                 refuse_time(time, &reason, latest.min(time))
             }
-            _ => Error::unavailable(format!("cannot archive the head of {:?}: {cause}", source.name)),
+            _ => Error::unavailable(format!(
+                "cannot archive the head of {:?}: {cause}",
+                source.name
+            )),
         }
     }
 
@@ -221,14 +245,22 @@ impl Controller {
         let (branch, through_lsn) = (reach.branch, reach.through_lsn);
         let timeout = deadline.saturating_duration_since(Instant::now());
         match target {
-            Target::Head => self.find_cut(tenant, branch, Timestamp::MAX, through_lsn, timeout).await,
-            Target::Time(time) => self.find_cut(tenant, branch, time, through_lsn, timeout).await,
+            Target::Head => {
+                self.find_cut(tenant, branch, Timestamp::MAX, through_lsn, timeout)
+                    .await
+            }
+            Target::Time(time) => {
+                self.find_cut(tenant, branch, time, through_lsn, timeout)
+                    .await
+            }
             Target::Lsn(lsn) if (branch.start.lsn..=through_lsn).contains(&lsn) => {
                 let request = ResolveLsn {
                     spec: tenant.build_branch_spec(branch),
                     lsn,
                 };
-                Ok(self.call_while_up(&tenant.page_shards[0].node, &request, timeout).await?)
+                Ok(self
+                    .call_while_up(&tenant.page_shards[0].node, &request, timeout)
+                    .await?)
             }
             Target::Lsn(lsn) => Err(Error::invalid(format!(
                 "LSN {lsn} is outside the branch's own log, {} to {through_lsn}",
@@ -254,7 +286,9 @@ impl Controller {
             time,
             through_lsn,
         };
-        Ok(self.call_while_up(&tenant.page_shards[0].node, &request, timeout).await?)
+        Ok(self
+            .call_while_up(&tenant.page_shards[0].node, &request, timeout)
+            .await?)
     }
 
     /// Each attempt takes a new ID, because an earlier one may have used its ID with another start.
@@ -323,9 +357,15 @@ fn is_same_source(left: &BranchRecord, right: &BranchRecord) -> bool {
 /// Returns whether `current` differs from `used` in anything that can change the outcome.
 fn differs_for(request: &ForkRequest, used: &TenantRecord, current: &TenantRecord) -> bool {
     let is_name_free = |tenant: &TenantRecord| {
-        request.name.as_ref().is_none_or(|name| tenant.check_name_is_free(name).is_ok())
+        request
+            .name
+            .as_ref()
+            .is_none_or(|name| tenant.check_name_is_free(name).is_ok())
     };
-    let sources = (used.find_live_branch(&request.source), current.find_live_branch(&request.source));
+    let sources = (
+        used.find_live_branch(&request.source),
+        current.find_live_branch(&request.source),
+    );
     let has_same_source = match sources {
         (Ok(left), Ok(right)) => is_same_source(left, right),
         (left, right) => left.is_ok() == right.is_ok(),

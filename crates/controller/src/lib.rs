@@ -50,7 +50,12 @@ pub struct Options {
     #[arg(long, env = "BUNTING_RETENTION", default_value = "7d", value_parser = window::parse_retention)]
     pub retention: Retention,
     /// The HOST:PORT of a proxy, for branch URLs; each tenant's URLs name one of them
-    #[arg(long = "proxy-address", env = "BUNTING_PROXY_ADDRESS", required = true, value_delimiter = ',')]
+    #[arg(
+        long = "proxy-address",
+        env = "BUNTING_PROXY_ADDRESS",
+        required = true,
+        value_delimiter = ','
+    )]
     pub proxy_addresses: Vec<String>,
     /// How long a log node may be down before its logs are copied to another
     #[arg(long, env = "BUNTING_LOG_REPAIR_DELAY", default_value = "30s", value_parser = humantime::parse_duration)]
@@ -116,5 +121,9 @@ async fn check_object_store(node: &Node) -> anyhow::Result<()> {
             }
         }
     };
-    Ok(node.shutdown.run_until_cancelled(check).await.unwrap_or(Ok(()))?)
+    Ok(node
+        .shutdown
+        .run_until_cancelled(check)
+        .await
+        .unwrap_or(Ok(()))?)
 }

@@ -37,21 +37,38 @@ impl Controller {
 
     pub async fn archive_head(&self, head: &Head) -> Result<()> {
         let failure = "the object store confirmed no upload";
-        run_with_timeout(ARCHIVE_TIMEOUT, failure, self.logs.archive_head(head)).await.map(drop)
+        run_with_timeout(ARCHIVE_TIMEOUT, failure, self.logs.archive_head(head))
+            .await
+            .map(drop)
     }
 
-    pub async fn get_archived_position(&self, tenant: &TenantRecord, branch: &BranchRecord) -> Result<LogPosition> {
+    pub async fn get_archived_position(
+        &self,
+        tenant: &TenantRecord,
+        branch: &BranchRecord,
+    ) -> Result<LogPosition> {
         let spec = tenant.build_log_spec(branch);
-        run_with_timeout(ARCHIVED_POSITION_TIMEOUT, NO_QUORUM, self.logs.get_archived(&spec)).await
+        run_with_timeout(
+            ARCHIVED_POSITION_TIMEOUT,
+            NO_QUORUM,
+            self.logs.get_archived(&spec),
+        )
+        .await
     }
 
     /// Returns an archived LSN, and the latest instant whose cut is certain to lie at or below it.
     /// Without a log quorum, the archive itself answers.
-    pub async fn get_archived_reach(&self, tenant: &TenantRecord, branch: &BranchRecord) -> (Lsn, Timestamp) {
+    pub async fn get_archived_reach(
+        &self,
+        tenant: &TenantRecord,
+        branch: &BranchRecord,
+    ) -> (Lsn, Timestamp) {
         let read_archive = async {
             let archive = Archive::new(self.node.objects.clone(), tenant.get_key(branch));
             let end = archive.find_contiguous_end(branch.horizon.cut.lsn).await?;
-            let last_commit = self.find_cut(tenant, branch, Timestamp::MAX, end, ARCHIVE_TIMEOUT).await?;
+            let last_commit = self
+                .find_cut(tenant, branch, Timestamp::MAX, end, ARCHIVE_TIMEOUT)
+                .await?;
             Ok::<_, Error>((end, last_commit.max_commit_time))
         };
         let (lsn, max_commit_time) = match self.get_archived_position(tenant, branch).await {
@@ -62,7 +79,10 @@ impl Controller {
             },
         };
         // A commit that is not archived yet can carry the same timestamp as the last one that is.
-        (lsn, (max_commit_time - Duration::from_micros(1)).max(branch.created_at))
+        (
+            lsn,
+            (max_commit_time - Duration::from_micros(1)).max(branch.created_at),
+        )
     }
 
     /// Returns once no writer of an earlier generation than the record's can commit or serve a read.
@@ -79,20 +99,36 @@ impl Controller {
         spec.configuration.members = spec.configuration.iter_members().cloned().collect();
         spec.configuration.next_members = None;
         (spec.configuration.members).retain(|member| {
-            topology.find_node(&member.node.name).is_some_and(|node| !node.is_lost)
+            topology
+                .find_node(&member.node.name)
+                .is_some_and(|node| !node.is_lost)
         });
         Ok(self.logs.delete_log(&spec).await?)
     }
 
     /// After it succeeds, the catalog may replace the joint configuration by its next members.
-    pub async fn complete_joint_phase(&self, tenant: &TenantRecord, branch: &BranchRecord) -> Result<()> {
+    pub async fn complete_joint_phase(
+        &self,
+        tenant: &TenantRecord,
+        branch: &BranchRecord,
+    ) -> Result<()> {
         let spec = tenant.build_log_spec(branch);
         let failure = "the new members did not catch up";
-        run_with_timeout(SYNCHRONIZATION_TIMEOUT, failure, self.logs.synchronize_members(&spec)).await
+        run_with_timeout(
+            SYNCHRONIZATION_TIMEOUT,
+            failure,
+            self.logs.synchronize_members(&spec),
+        )
+        .await
     }
 
     /// Lets the members that `joint` removes discard their copies. Safety does not depend on it.
-    pub async fn announce_configuration(&self, tenant: &TenantRecord, branch: &BranchRecord, joint: &LogConfiguration) {
+    pub async fn announce_configuration(
+        &self,
+        tenant: &TenantRecord,
+        branch: &BranchRecord,
+        joint: &LogConfiguration,
+    ) {
         let spec = tenant.build_log_spec(branch);
         let mut removed = joint.members.clone();
         removed.retain(|member| !spec.configuration.members.contains(member));

@@ -16,8 +16,14 @@ fn find_node<'a>(topology: &'a Topology, name: &str) -> Result<&'a NodeView> {
 /// Refuses to take away a node whose work would have nowhere to go.
 fn check_remaining_nodes(topology: &Topology, node: &NodeView) -> Result<()> {
     let (role, name) = (node.record.role, &node.record.node.name);
-    let minimum = if role == Role::LogNode { LOG_MEMBER_COUNT } else { 1 };
-    let others = topology.iter_role(role).filter(|other| other.record.node.name != *name);
+    let minimum = if role == Role::LogNode {
+        LOG_MEMBER_COUNT
+    } else {
+        1
+    };
+    let others = topology
+        .iter_role(role)
+        .filter(|other| other.record.node.name != *name);
     match others.filter(|other| other.accepts_work()).count() {
         count if count >= minimum => Ok(()),
         count => Err(Error::invalid(format!(
@@ -30,11 +36,16 @@ fn check_remaining_nodes(topology: &Topology, node: &NodeView) -> Result<()> {
 impl Controller {
     pub fn list_nodes(&self) -> Vec<api::Node> {
         let topology = self.get_topology();
-        topology.nodes.iter().map(|node| self.describe_node(&topology, node)).collect()
+        topology
+            .nodes
+            .iter()
+            .map(|node| self.describe_node(&topology, node))
+            .collect()
     }
 
     fn describe_node(&self, topology: &Topology, node: &NodeView) -> api::Node {
-        let is_repaired = || self.cluster.lock().repaired_topology == topology.compute_repair_hash();
+        let is_repaired =
+            || self.cluster.lock().repaired_topology == topology.compute_repair_hash();
         api::Node {
             name: node.record.node.name.clone(),
             role: node.record.role.get_name().to_owned(),
@@ -67,7 +78,9 @@ impl Controller {
         let topology = self.get_topology();
         let node = find_node(&topology, name)?;
         if !node.is_down {
-            return Err(Error::invalid(format!("node {name} is running; drain and stop it first")));
+            return Err(Error::invalid(format!(
+                "node {name} is running; drain and stop it first"
+            )));
         }
         check_remaining_nodes(&topology, node)?;
         self.node.directory.remove(name).await?;

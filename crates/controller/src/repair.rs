@@ -26,7 +26,12 @@ pub struct Reassignment {
 }
 
 impl Reassignment {
-    pub fn plan_shards(&mut self, topology: &Topology, tenant: &TenantRecord, should_leave: impl Fn(&NodeAddress) -> bool) {
+    pub fn plan_shards(
+        &mut self,
+        topology: &Topology,
+        tenant: &TenantRecord,
+        should_leave: impl Fn(&NodeAddress) -> bool,
+    ) {
         let mut placed: Vec<PageShard> = tenant.page_shards.clone();
         placed.retain(|shard| !should_leave(&shard.node));
         for (index, shard) in tenant.page_shards.iter().enumerate() {
@@ -36,20 +41,30 @@ impl Reassignment {
             {
                 let node = target.record.node.clone();
                 if node != shard.node {
-                    self.shards.push((index, shard.assignment_generation, node.clone()));
+                    self.shards
+                        .push((index, shard.assignment_generation, node.clone()));
                 }
                 placed.push(PageShard { node, ..*shard });
             }
         }
     }
 
-    pub fn plan_compute(&mut self, topology: &Topology, branch: &BranchRecord, should_leave: impl Fn(&NodeAddress) -> bool) {
+    pub fn plan_compute(
+        &mut self,
+        topology: &Topology,
+        branch: &BranchRecord,
+        should_leave: impl Fn(&NodeAddress) -> bool,
+    ) {
         if should_leave(&branch.compute_host)
             && let Ok(target) = topology.choose_compute_host(branch.id)
             && target.accepts_work()
             && target.record.node != branch.compute_host
         {
-            self.computes.push((branch.id, branch.writer_generation, target.record.node.clone()));
+            self.computes.push((
+                branch.id,
+                branch.writer_generation,
+                target.record.node.clone(),
+            ));
         }
     }
 }
@@ -94,7 +109,11 @@ impl Controller {
         known.clone()
     }
 
-    pub async fn reassign(&self, tenant: Arc<TenantRecord>, plan: Reassignment) -> Result<Arc<TenantRecord>> {
+    pub async fn reassign(
+        &self,
+        tenant: Arc<TenantRecord>,
+        plan: Reassignment,
+    ) -> Result<Arc<TenantRecord>> {
         if plan.shards.is_empty() && plan.computes.is_empty() {
             return Ok(tenant);
         }
@@ -114,17 +133,27 @@ impl Controller {
             Ok(())
         });
         let tenant = update.await?;
-        tracing::info!(tenant = tenant.name, shard_count, compute_count, "reassigned");
+        tracing::info!(
+            tenant = tenant.name,
+            shard_count,
+            compute_count,
+            "reassigned"
+        );
         Ok(tenant)
     }
 
     async fn repair_cluster(&self, hash: u64) -> Result<()> {
         let summary = self.repair_tenants(false).await?;
         if summary.failed_tenant_count > 0 {
-            return Err(Error::unavailable(format!("{} tenants remain", summary.failed_tenant_count)));
+            return Err(Error::unavailable(format!(
+                "{} tenants remain",
+                summary.failed_tenant_count
+            )));
         }
         if self.get_topology().compute_repair_hash() == hash {
-            let update = self.catalog.update_cluster(|cluster| cluster.repaired_topology = hash);
+            let update = self
+                .catalog
+                .update_cluster(|cluster| cluster.repaired_topology = hash);
             self.remember_cluster(update.await?);
         }
         Ok(())
@@ -133,11 +162,18 @@ impl Controller {
     /// Visits every tenant, those with a running compute first.
     pub async fn repair_tenants(&self, rebalances: bool) -> Result<api::Rebalancing> {
         let running = self.list_running_computes().await;
-        let active: BTreeSet<&str> = running.iter().map(|compute| &*compute.tenant_name).collect();
+        let active: BTreeSet<&str> = running
+            .iter()
+            .map(|compute| &*compute.tenant_name)
+            .collect();
         let mut names = self.catalog.list_tenants().await?;
         names.sort_by_key(|name| !active.contains(&**name));
-        let repairs: Vec<_> = names.iter().map(|name| self.repair_tenant(name, rebalances)).collect();
-        let mut results = futures::stream::iter(repairs).buffer_unordered(self.options.repair_concurrency.get());
+        let repairs: Vec<_> = names
+            .iter()
+            .map(|name| self.repair_tenant(name, rebalances))
+            .collect();
+        let mut results =
+            futures::stream::iter(repairs).buffer_unordered(self.options.repair_concurrency.get());
         let mut summary = api::Rebalancing::default();
         while let Some(result) = results.next().await {
             summary.tenant_count += 1;
@@ -156,27 +192,38 @@ impl Controller {
     /// Returns whether anything moved.
     async fn repair_tenant(&self, name: &str, rebalances: bool) -> Result<bool> {
         let original = self.get_current_tenant(name).await?;
-        let tenant = self.move_shards_and_computes(original.clone(), rebalances).await?;
+        let tenant = self
+            .move_shards_and_computes(original.clone(), rebalances)
+            .await?;
         let topology = self.get_topology();
         let branches = tenant.iter_branches().filter(|branch| !is_purging(branch));
         let results = map_branches(branches, async |branch| {
             let configuration = &branch.log_configuration;
-            let members = topology.choose_next_members(branch.id, &configuration.members, rebalances);
+            let members =
+                topology.choose_next_members(branch.id, &configuration.members, rebalances);
             if members.is_none() && configuration.next_members.is_none() {
                 return Ok(false);
             }
-            self.change_members(&tenant, branch, members).await.map(|()| true)
+            self.change_members(&tenant, branch, members)
+                .await
+                .map(|()| true)
         });
         let changes = results.await.into_iter().collect::<Result<Vec<bool>>>()?;
         Ok(changes.contains(&true) || tenant.version != original.version)
     }
 
-    async fn move_shards_and_computes(&self, tenant: Arc<TenantRecord>, rebalances: bool) -> Result<Arc<TenantRecord>> {
+    async fn move_shards_and_computes(
+        &self,
+        tenant: Arc<TenantRecord>,
+        rebalances: bool,
+    ) -> Result<Arc<TenantRecord>> {
         let topology = self.get_topology();
         let should_leave = |node: &NodeAddress| rebalances || topology.is_draining(node);
         let mut plan = Reassignment::default();
         plan.plan_shards(&topology, &tenant, should_leave);
-        tenant.iter_branches().for_each(|branch| plan.plan_compute(&topology, branch, should_leave));
+        tenant
+            .iter_branches()
+            .for_each(|branch| plan.plan_compute(&topology, branch, should_leave));
         let mut computes = Vec::new();
         for planned in std::mem::take(&mut plan.computes) {
             let branch = tenant.get_branch(planned.0)?;
@@ -191,12 +238,18 @@ impl Controller {
         let moves_shards = !plan.shards.is_empty();
         // The computes stop just before the move, so that the next host finds their saved state.
         let branches = || moved.iter().filter_map(|id| tenant.get_branch(*id).ok());
-        map_branches(branches(), |branch| self.stop_compute(&tenant, branch, StopMode::Suspend)).await;
-        let updated = self.reassign(tenant.clone(), Reassignment { computes, ..plan }).await?;
+        map_branches(branches(), |branch| {
+            self.stop_compute(&tenant, branch, StopMode::Suspend)
+        })
+        .await;
+        let updated = self
+            .reassign(tenant.clone(), Reassignment { computes, ..plan })
+            .await?;
         let stopped = map_branches(branches(), async |branch| {
             // A client may have woken it on the old host in between.
             let _ = self.stop_compute(&tenant, branch, StopMode::Suspend).await;
-            self.fence_log(&updated, updated.get_branch(branch.id)?).await
+            self.fence_log(&updated, updated.get_branch(branch.id)?)
+                .await
         });
         stopped.await.into_iter().collect::<Result<()>>()?;
         if moves_shards {
@@ -206,7 +259,12 @@ impl Controller {
     }
 
     /// Joint consensus. Finishes a change in progress, or else changes the members to `members`.
-    async fn change_members(&self, tenant: &TenantRecord, branch: &BranchRecord, members: Option<Vec<LogMember>>) -> Result<()> {
+    async fn change_members(
+        &self,
+        tenant: &TenantRecord,
+        branch: &BranchRecord,
+        members: Option<Vec<LogMember>>,
+    ) -> Result<()> {
         let (id, current) = (branch.id, &branch.log_configuration);
         let mut joint = current.clone();
         // A target that has become faulty itself is replaced, so a change cannot get stuck.
@@ -217,8 +275,11 @@ impl Controller {
             joint.generation += 1;
             joint.next_members = target;
         }
-        let tenant = self.publish_configuration(tenant, id, joint.clone()).await?;
-        self.complete_joint_phase(&tenant, tenant.get_branch(id)?).await?;
+        let tenant = self
+            .publish_configuration(tenant, id, joint.clone())
+            .await?;
+        self.complete_joint_phase(&tenant, tenant.get_branch(id)?)
+            .await?;
         let last = LogConfiguration {
             generation: joint.generation + 1,
             members: joint.next_members.clone().unwrap_or_default(),
@@ -226,12 +287,20 @@ impl Controller {
         };
         let tenant = self.publish_configuration(&tenant, id, last).await?;
         metrics::counter!("bunting_controller_membership_changes_total").increment(1);
-        self.announce_configuration(&tenant, tenant.get_branch(id)?, &joint).await;
+        self.announce_configuration(&tenant, tenant.get_branch(id)?, &joint)
+            .await;
         Ok(())
     }
 
-    async fn publish_configuration(&self, tenant: &TenantRecord, id: BranchId, configuration: LogConfiguration) -> Result<Arc<TenantRecord>> {
-        let update = self.catalog.update_tenant(tenant, move |record| record.set_log_configuration(id, &configuration));
+    async fn publish_configuration(
+        &self,
+        tenant: &TenantRecord,
+        id: BranchId,
+        configuration: LogConfiguration,
+    ) -> Result<Arc<TenantRecord>> {
+        let update = self.catalog.update_tenant(tenant, move |record| {
+            record.set_log_configuration(id, &configuration)
+        });
         let tenant = update.await?;
         if let Ok(branch) = tenant.get_live_branch(id) {
             // A running compute also learns the configuration from the log nodes.

@@ -46,7 +46,9 @@ async fn generate_owner_credentials() -> OwnerCredentials {
             password,
         }
     };
-    tokio::task::spawn_blocking(generate).await.expect("key derivation cannot panic")
+    tokio::task::spawn_blocking(generate)
+        .await
+        .expect("key derivation cannot panic")
 }
 
 impl Controller {
@@ -55,7 +57,11 @@ impl Controller {
     }
 
     /// Returns a record at most `age_max` old or, while the catalog is unavailable, the cached one.
-    pub async fn get_available_tenant(&self, name: &str, age_max: Duration) -> Result<Arc<TenantRecord>> {
+    pub async fn get_available_tenant(
+        &self,
+        name: &str,
+        age_max: Duration,
+    ) -> Result<Arc<TenantRecord>> {
         const READ_TIMEOUT: Duration = Duration::from_secs(1);
         let read = self.catalog.get_tenant(name, age_max);
         let Some(cached) = self.catalog.get_cached_tenant(name, Duration::MAX) else {
@@ -70,8 +76,15 @@ impl Controller {
     /// Fails with the reason why no tenant can be created yet.
     pub fn check_readiness(&self) -> Result<TemplateRecord> {
         let topology = self.get_topology();
-        for (role, minimum) in [(Role::LogNode, 2), (Role::PageNode, 1), (Role::ComputeHost, 1)] {
-            let count = topology.iter_role(role).filter(|node| node.is_answering).count();
+        for (role, minimum) in [
+            (Role::LogNode, 2),
+            (Role::PageNode, 1),
+            (Role::ComputeHost, 1),
+        ] {
+            let count = topology
+                .iter_role(role)
+                .filter(|node| node.is_answering)
+                .count();
             if count < minimum {
                 let role = role.get_name();
                 let message = format!("{count} nodes of role {role} answer; {minimum} needed");
@@ -82,7 +95,11 @@ impl Controller {
         self.get_template()
     }
 
-    pub async fn create_tenant(&self, name: &str, operation: OperationId) -> Result<Arc<TenantRecord>> {
+    pub async fn create_tenant(
+        &self,
+        name: &str,
+        operation: OperationId,
+    ) -> Result<Arc<TenantRecord>> {
         let template = self.get_template()?;
         let topology = self.get_topology();
         let (id, branch_id) = (TenantId::generate(), BranchId::generate());
@@ -124,7 +141,8 @@ impl Controller {
     pub async fn delete_tenant(self: &Arc<Self>, name: &str) -> Result<()> {
         let tenant = self.get_current_tenant(name).await?;
         // The visit finishes the deletion if this controller stops after the next step.
-        self.schedule_visit(name, Timestamp::now() + Duration::from_secs(30)).await?;
+        self.schedule_visit(name, Timestamp::now() + Duration::from_secs(30))
+            .await?;
         let update = self.catalog.update_tenant(&tenant, |record| {
             record.is_deleted = true;
             Ok(())
@@ -140,7 +158,11 @@ impl Controller {
         Ok(())
     }
 
-    pub async fn update_settings(&self, name: &str, new: api::TenantSettings) -> Result<Arc<TenantRecord>> {
+    pub async fn update_settings(
+        &self,
+        name: &str,
+        new: api::TenantSettings,
+    ) -> Result<Arc<TenantRecord>> {
         fn assign<T: Default + PartialEq>(setting: &mut Option<T>, value: Option<T>) {
             if let Some(value) = value {
                 *setting = (value != T::default()).then_some(value);
@@ -156,8 +178,14 @@ impl Controller {
             assign(&mut settings.cpu_limit_millicores, new.cpu_limit_millicores);
             assign(&mut settings.max_connections, new.max_connections);
             assign(&mut settings.log_bytes_per_second, new.log_bytes_per_second);
-            assign(&mut settings.page_reads_per_second, new.page_reads_per_second);
-            assign(&mut settings.idle_timeout, new.idle_timeout_seconds.map(Duration::from_secs));
+            assign(
+                &mut settings.page_reads_per_second,
+                new.page_reads_per_second,
+            );
+            assign(
+                &mut settings.idle_timeout,
+                new.idle_timeout_seconds.map(Duration::from_secs),
+            );
             settings.early_lock_release = new.early_lock_release.or(settings.early_lock_release);
             Ok(())
         });
@@ -189,9 +217,15 @@ impl Controller {
             return Err(Error::new(api::ErrorCode::LimitExceeded, message));
         }
         let token = {
-            let key = blake3::derive_key("bunting tenant token", self.options.node.cluster_secret.expose().as_bytes());
+            let key = blake3::derive_key(
+                "bunting tenant token",
+                self.options.node.cluster_secret.expose().as_bytes(),
+            );
             let input = format!("{:?}", (tenant.id, tenant.token_generation, operation));
-            format!("{name}.{}", &blake3::keyed_hash(&key, input.as_bytes()).to_hex()[..2 * TOKEN_SECRET_BYTES])
+            format!(
+                "{name}.{}",
+                &blake3::keyed_hash(&key, input.as_bytes()).to_hex()[..2 * TOKEN_SECRET_BYTES]
+            )
         };
         let hash = *hash_token(&token).as_bytes();
         let update = self.catalog.update_tenant(&tenant, move |record| {
@@ -225,13 +259,17 @@ impl Controller {
     async fn build_template(&self) -> Result<()> {
         let mut cluster = self.catalog.get_cluster().await?;
         let topology = self.get_topology();
-        let host = topology.iter_role(Role::ComputeHost).find(|host| host.is_answering);
+        let host = topology
+            .iter_role(Role::ComputeHost)
+            .find(|host| host.is_answering);
         if let (None, Some(host)) = (cluster.template, host)
             && topology.is_responsible(&self.node.address.name, 0)
         {
             let address = &host.record.node.address;
             let client = &self.node.client;
-            let built = client.call_with_timeout(address, &BuildTemplate, TEMPLATE_BUILD_TIMEOUT).await?;
+            let built = client
+                .call_with_timeout(address, &BuildTemplate, TEMPLATE_BUILD_TIMEOUT)
+                .await?;
             let update = self.catalog.update_cluster(|cluster| {
                 cluster.template.get_or_insert(TemplateRecord {
                     id: built.id,
@@ -260,10 +298,16 @@ impl Controller {
             let (topology, previous) = (self.get_topology(), tenant.page_shards.clone());
             let mut shards = previous.clone();
             for parent in &previous {
-                let node = topology.choose_page_node(tenant.id, &shards)?.record.node.clone();
+                let node = topology
+                    .choose_page_node(tenant.id, &shards)?
+                    .record
+                    .node
+                    .clone();
                 shards.push(PageShard { node, ..*parent });
             }
-            shards.iter_mut().for_each(|shard| shard.assignment_generation += 1);
+            shards
+                .iter_mut()
+                .for_each(|shard| shard.assignment_generation += 1);
             let update = self.catalog.update_tenant(&tenant, move |record| {
                 if record.page_shards == previous {
                     record.page_shards = shards.clone();
@@ -281,16 +325,41 @@ impl Controller {
 fn check_settings(settings: &api::TenantSettings) -> Result<()> {
     const MIB: u64 = 1 << 20;
     for (name, value, range) in [
-        ("shared_buffers_bytes", settings.shared_buffers_bytes, MIB..=MIB << 20),
-        ("disk_budget_bytes", settings.disk_budget_bytes, 16 * MIB..=u64::MAX),
-        ("memory_limit_bytes", settings.memory_limit_bytes, 64 * MIB..=u64::MAX),
-        ("cpu_limit_millicores", settings.cpu_limit_millicores.map(u64::from), 10..=1_000_000),
-        ("max_connections", settings.max_connections.map(u64::from), 5..=5000),
-        ("idle_timeout_seconds", settings.idle_timeout_seconds, 1..=u32::MAX.into()),
+        (
+            "shared_buffers_bytes",
+            settings.shared_buffers_bytes,
+            MIB..=MIB << 20,
+        ),
+        (
+            "disk_budget_bytes",
+            settings.disk_budget_bytes,
+            16 * MIB..=u64::MAX,
+        ),
+        (
+            "memory_limit_bytes",
+            settings.memory_limit_bytes,
+            64 * MIB..=u64::MAX,
+        ),
+        (
+            "cpu_limit_millicores",
+            settings.cpu_limit_millicores.map(u64::from),
+            10..=1_000_000,
+        ),
+        (
+            "max_connections",
+            settings.max_connections.map(u64::from),
+            5..=5000,
+        ),
+        (
+            "idle_timeout_seconds",
+            settings.idle_timeout_seconds,
+            1..=u32::MAX.into(),
+        ),
     ] {
         if let Some(value) = value.filter(|value| *value != 0 && !range.contains(value)) {
             let (minimum, maximum) = range.into_inner();
-            let message = format!("{name} is {value}; expected {minimum} to {maximum}, or 0 for the default");
+            let message =
+                format!("{name} is {value}; expected {minimum} to {maximum}, or 0 for the default");
             return Err(Error::invalid(message));
         }
     }

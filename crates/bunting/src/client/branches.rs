@@ -106,7 +106,11 @@ pub enum ComputeCommand {
     Suspend(BranchName),
 }
 
-pub async fn restore_branch(service: &Service, options: RestoreOptions, output: Output) -> anyhow::Result<()> {
+pub async fn restore_branch(
+    service: &Service,
+    options: RestoreOptions,
+    output: Output,
+) -> anyhow::Result<()> {
     let body = api::Restore {
         at: options.at,
         from: Some(options.origin.from),
@@ -117,52 +121,116 @@ pub async fn restore_branch(service: &Service, options: RestoreOptions, output: 
     print_branch(&service.call(Method::POST, &path, &body).await?, output)
 }
 
-pub async fn run_branch_command(service: &Service, group: Group<BranchCommand>, output: Output) -> anyhow::Result<()> {
+pub async fn run_branch_command(
+    service: &Service,
+    group: Group<BranchCommand>,
+    output: Output,
+) -> anyhow::Result<()> {
     match group.command {
-        BranchCommand::Create { tenant, name, origin, lsn } => {
-            let body = api::CreateBranch { name, from: Some(origin.from), expires_at: origin.expires_at, lsn };
-            print_branch(&service.call(Method::POST, &["tenants", &tenant, "branches"], &body).await?, output)
+        BranchCommand::Create {
+            tenant,
+            name,
+            origin,
+            lsn,
+        } => {
+            let body = api::CreateBranch {
+                name,
+                from: Some(origin.from),
+                expires_at: origin.expires_at,
+                lsn,
+            };
+            print_branch(
+                &service
+                    .call(Method::POST, &["tenants", &tenant, "branches"], &body)
+                    .await?,
+                output,
+            )
         }
-        BranchCommand::Show(branch) => print_details(&service.get(&branch.build_path(&[])).await?, output),
+        BranchCommand::Show(branch) => {
+            print_details(&service.get(&branch.build_path(&[])).await?, output)
+        }
         BranchCommand::List { tenant, deleted } => {
-            let list = service.query(&["tenants", &tenant, "branches"], &api::ListBranches { deleted }).await?;
+            let list = service
+                .query(
+                    &["tenants", &tenant, "branches"],
+                    &api::ListBranches { deleted },
+                )
+                .await?;
             print_branches(&list, output)
         }
         BranchCommand::Delete(name) => {
-            let branch: api::Branch = service.call_without_body(Method::DELETE, &name.build_path(&[])).await?;
-            let BranchName { tenant, branch: name } = name;
-            output.print(&branch, || format!("Deleted {name}. To recover it: bunting branch undelete {tenant} {name}"))
+            let branch: api::Branch = service
+                .call_without_body(Method::DELETE, &name.build_path(&[]))
+                .await?;
+            let BranchName {
+                tenant,
+                branch: name,
+            } = name;
+            output.print(&branch, || {
+                format!("Deleted {name}. To recover it: bunting branch undelete {tenant} {name}")
+            })
         }
         BranchCommand::Undelete { branch, name } => {
             let path = branch.build_path(&["undelete"]);
-            print_branch(&service.call(Method::POST, &path, &api::Undelete { name }).await?, output)
+            print_branch(
+                &service
+                    .call(Method::POST, &path, &api::Undelete { name })
+                    .await?,
+                output,
+            )
         }
         BranchCommand::Promote { branch, replace } => {
-            let body = api::Promote { replace: Some(replace) };
-            let promotion: api::Promotion = service.call(Method::POST, &branch.build_path(&["promote"]), &body).await?;
+            let body = api::Promote {
+                replace: Some(replace),
+            };
+            let promotion: api::Promotion = service
+                .call(Method::POST, &branch.build_path(&["promote"]), &body)
+                .await?;
             output.print(&promotion, || {
                 let (name, previous) = (&promotion.branch.branch, &promotion.previous.branch);
-                format!("{} is now {name}, at the same URL. The previous {name} is kept as {previous}.", branch.branch)
+                format!(
+                    "{} is now {name}, at the same URL. The previous {name} is kept as {previous}.",
+                    branch.branch
+                )
             })
         }
         BranchCommand::Expire { branch, at, .. } => {
             let body = api::SetExpiry { expires_at: at };
-            print_branch(&service.call(Method::PUT, &branch.build_path(&["expiry"]), &body).await?, output)
+            print_branch(
+                &service
+                    .call(Method::PUT, &branch.build_path(&["expiry"]), &body)
+                    .await?,
+                output,
+            )
         }
     }
 }
 
-pub async fn run_compute_command(service: &Service, group: Group<ComputeCommand>, output: Output) -> anyhow::Result<()> {
+pub async fn run_compute_command(
+    service: &Service,
+    group: Group<ComputeCommand>,
+    output: Output,
+) -> anyhow::Result<()> {
     let state: api::ComputeState = match group.command {
         ComputeCommand::Restart { branch, kill } => {
             let path = branch.build_path(&["compute", "restart"]);
-            service.call(Method::POST, &path, &api::RestartCompute { kill }).await?
+            service
+                .call(Method::POST, &path, &api::RestartCompute { kill })
+                .await?
         }
         ComputeCommand::Suspend(branch) => {
-            service.call_without_body(Method::POST, &branch.build_path(&["compute", "suspend"])).await?
+            service
+                .call_without_body(Method::POST, &branch.build_path(&["compute", "suspend"]))
+                .await?
         }
     };
-    output.print(&state, || format!("{} is {}", state.branch, format_compute(state.compute.as_ref())))
+    output.print(&state, || {
+        format!(
+            "{} is {}",
+            state.branch,
+            format_compute(state.compute.as_ref())
+        )
+    })
 }
 
 fn format_compute(compute: Option<&api::Compute>) -> String {
@@ -178,7 +246,10 @@ fn list_fields(branch: &api::Branch) -> Vec<(&'static str, Option<String>)> {
         ("Branch", Some(branch.branch.clone())),
         ("Parent", branch.parent.clone()),
         ("LSN", Some(branch.lsn.clone())),
-        ("Last inherited commit", branch.last_inherited_commit.clone()),
+        (
+            "Last inherited commit",
+            branch.last_inherited_commit.clone(),
+        ),
         ("Expires", branch.expires_at.clone()),
         ("URL", Some(branch.url.clone())),
     ]
@@ -191,7 +262,10 @@ pub fn print_branch(branch: &api::Branch, output: Output) -> anyhow::Result<()> 
 fn print_details(details: &api::BranchDetails, output: Output) -> anyhow::Result<()> {
     let mut fields = list_fields(&details.branch);
     fields.extend([
-        ("Earliest restorable", Some(details.earliest_restorable.clone())),
+        (
+            "Earliest restorable",
+            Some(details.earliest_restorable.clone()),
+        ),
         ("Latest restorable", Some(details.latest_restorable.clone())),
         ("Log nodes", Some(details.log_nodes.join(", "))),
         ("Page nodes", Some(details.page_nodes.join(", "))),
@@ -212,5 +286,10 @@ fn print_branches(list: &api::BranchList, output: Output) -> anyhow::Result<()> 
             format_optional(&branch.deleted_at),
         ]
     });
-    output.print(list, || format_table(["BRANCH", "PARENT", "LSN", "CREATED", "EXPIRES", "DELETED"], rows))
+    output.print(list, || {
+        format_table(
+            ["BRANCH", "PARENT", "LSN", "CREATED", "EXPIRES", "DELETED"],
+            rows,
+        )
+    })
 }

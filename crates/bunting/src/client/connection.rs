@@ -24,7 +24,13 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 pub struct ServiceOptions {
     /// The URLs of the controllers, separated by commas; the token is read from BUNTING_API_TOKEN
     /// [default: the local cluster]
-    #[arg(long, global = true, env = "BUNTING_API_URL", value_name = "URL", value_delimiter = ',')]
+    #[arg(
+        long,
+        global = true,
+        env = "BUNTING_API_URL",
+        value_name = "URL",
+        value_delimiter = ','
+    )]
     api_url: Vec<String>,
     /// A PEM file of the certificate authorities to trust, instead of the system's
     #[arg(long, global = true, env = "BUNTING_API_CA", value_name = "FILE")]
@@ -41,8 +47,15 @@ pub struct Service {
 
 impl ServiceOptions {
     pub fn connect(&self) -> anyhow::Result<Service> {
-        let token = std::env::var("BUNTING_API_TOKEN").ok().filter(|token| !token.trim().is_empty());
-        let mut urls: Vec<_> = self.api_url.iter().filter(|url| !url.trim().is_empty()).cloned().collect();
+        let token = std::env::var("BUNTING_API_TOKEN")
+            .ok()
+            .filter(|token| !token.trim().is_empty());
+        let mut urls: Vec<_> = self
+            .api_url
+            .iter()
+            .filter(|url| !url.trim().is_empty())
+            .cloned()
+            .collect();
         let token = match token {
             token if urls.is_empty() => {
                 let cluster = LocalCluster::open(&self.directory.data_directory)?;
@@ -50,18 +63,30 @@ impl ServiceOptions {
                 token.unwrap_or_else(|| cluster.get_api_token().to_owned())
             }
             Some(token) => token,
-            None => return Err(refuse_value("BUNTING_API_URL is set, but BUNTING_API_TOKEN is not")),
+            None => {
+                return Err(refuse_value(
+                    "BUNTING_API_URL is set, but BUNTING_API_TOKEN is not",
+                ));
+            }
         };
-        let urls: Vec<Url> = urls.iter().map(|url| parse_url(url)).collect::<anyhow::Result<_>>()?;
+        let urls: Vec<Url> = urls
+            .iter()
+            .map(|url| parse_url(url))
+            .collect::<anyhow::Result<_>>()?;
         let mut http = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT);
         if let Some(path) = &self.api_ca {
-            let pem = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+            let pem =
+                std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
             http = http.tls_certs_only(Certificate::from_pem_bundle(&pem)?);
         } else if urls.iter().all(|url| url.scheme() == "http") {
             // Loading the system's certificates takes longer than most requests.
             http = http.tls_certs_only([]).no_proxy();
         }
-        Ok(Service { http: http.build()?, urls, token: token.trim().to_owned() })
+        Ok(Service {
+            http: http.build()?,
+            urls,
+            token: token.trim().to_owned(),
+        })
     }
 }
 
@@ -70,8 +95,14 @@ fn refuse_value(message: impl std::fmt::Display) -> anyhow::Error {
 }
 
 fn parse_url(text: &str) -> anyhow::Result<Url> {
-    let url = Url::parse(text.trim()).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
-    url.ok_or_else(|| refuse_value(format!("invalid API URL {text:?}: expected https://HOST:PORT")))
+    let url = Url::parse(text.trim())
+        .ok()
+        .filter(|url| matches!(url.scheme(), "http" | "https"));
+    url.ok_or_else(|| {
+        refuse_value(format!(
+            "invalid API URL {text:?}: expected https://HOST:PORT"
+        ))
+    })
 }
 
 impl Service {
@@ -80,15 +111,29 @@ impl Service {
     }
 
     /// Sends GET with `parameters` as the query string.
-    pub async fn query<T: DeserializeOwned>(&self, path: &[&str], parameters: &impl Serialize) -> anyhow::Result<T> {
-        self.send(Method::GET, path, |request| request.query(parameters)).await
+    pub async fn query<T: DeserializeOwned>(
+        &self,
+        path: &[&str],
+        parameters: &impl Serialize,
+    ) -> anyhow::Result<T> {
+        self.send(Method::GET, path, |request| request.query(parameters))
+            .await
     }
 
-    pub async fn call<T: DeserializeOwned>(&self, method: Method, path: &[&str], body: &impl Serialize) -> anyhow::Result<T> {
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &[&str],
+        body: &impl Serialize,
+    ) -> anyhow::Result<T> {
         self.send(method, path, |request| request.json(body)).await
     }
 
-    pub async fn call_without_body<T: DeserializeOwned>(&self, method: Method, path: &[&str]) -> anyhow::Result<T> {
+    pub async fn call_without_body<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &[&str],
+    ) -> anyhow::Result<T> {
         self.send(method, path, |request| request).await
     }
 
@@ -108,7 +153,9 @@ impl Service {
         loop {
             let base = self.choose_controller().await;
             let request = self.http.request(method.clone(), build_url(base, path));
-            let request = request.bearer_auth(&self.token).header(api::IDEMPOTENCY_KEY_HEADER, &key);
+            let request = request
+                .bearer_auth(&self.token)
+                .header(api::IDEMPOTENCY_KEY_HEADER, &key);
             let exchange = async {
                 let response = complete(request).send().await?;
                 reqwest::Result::Ok((response.status(), response.bytes().await?))
@@ -119,7 +166,8 @@ impl Service {
             };
             match result {
                 Ok((status, body)) if status.is_success() => {
-                    return serde_json::from_slice(&body).with_context(|| format!("{base} is not a Bunting API"));
+                    return serde_json::from_slice(&body)
+                        .with_context(|| format!("{base} is not a Bunting API"));
                 }
                 Ok((status, body)) => {
                     return Err(match serde_json::from_slice::<ErrorBody>(&body) {
@@ -127,7 +175,10 @@ impl Service {
                         Err(_) => anyhow!("{base} answered {status}"),
                     });
                 }
-                Err(_) if first_failure_at.get_or_insert_with(Instant::now).elapsed() < RETRY_TIMEOUT => {
+                Err(_)
+                    if first_failure_at.get_or_insert_with(Instant::now).elapsed()
+                        < RETRY_TIMEOUT =>
+                {
                     tokio::time::sleep(RETRY_DELAY).await;
                 }
                 Err(error) => {
@@ -143,22 +194,36 @@ impl Service {
         if self.urls.len() == 1 {
             return &self.urls[0];
         }
-        let probes = self.urls.iter().map(|url| Box::pin(async move { self.probe(url).await.map(|()| url) }));
-        futures::future::select_ok(probes).await.map_or(&self.urls[0], |(url, _)| url)
+        let probes = self
+            .urls
+            .iter()
+            .map(|url| Box::pin(async move { self.probe(url).await.map(|()| url) }));
+        futures::future::select_ok(probes)
+            .await
+            .map_or(&self.urls[0], |(url, _)| url)
     }
 
     /// Requests such as a verification have no time limit, so a paused controller is found by probes.
     async fn wait_until_unresponsive(&self, base: &Url) {
         loop {
             tokio::time::sleep(Duration::from_secs(1)).await;
-            if self.probe(base).await.is_err_and(|error| error.is_timeout()) {
+            if self
+                .probe(base)
+                .await
+                .is_err_and(|error| error.is_timeout())
+            {
                 return;
             }
         }
     }
 
     async fn probe(&self, base: &Url) -> reqwest::Result<()> {
-        self.http.get(build_url(base, &["health"])).timeout(PROBE_TIMEOUT).send().await.map(drop)
+        self.http
+            .get(build_url(base, &["health"]))
+            .timeout(PROBE_TIMEOUT)
+            .send()
+            .await
+            .map(drop)
     }
 }
 

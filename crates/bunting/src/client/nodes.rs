@@ -40,7 +40,13 @@ pub struct DrainOptions {
 pub async fn run_node_command(command: NodeCommand, output: Output) -> anyhow::Result<()> {
     let delete = async |call: Call<NodeName>, suffix: &[&str]| {
         let path = [&["nodes", &call.arguments.name], suffix].concat();
-        print_node(call.service.connect()?.call_without_body(Method::DELETE, &path).await?, output)
+        print_node(
+            call.service
+                .connect()?
+                .call_without_body(Method::DELETE, &path)
+                .await?,
+            output,
+        )
     };
     match command {
         NodeCommand::List(service) => {
@@ -51,18 +57,34 @@ pub async fn run_node_command(command: NodeCommand, output: Output) -> anyhow::R
         NodeCommand::Undrain(call) => delete(call, &["drain"]).await,
         NodeCommand::Remove(call) => delete(call, &[]).await,
         NodeCommand::Rebalance(service) => {
-            let result: api::Rebalancing = service.connect()?.call_without_body(Method::POST, &["rebalance"]).await?;
-            let api::Rebalancing { tenant_count, changed_tenant_count, failed_tenant_count } = result;
+            let result: api::Rebalancing = service
+                .connect()?
+                .call_without_body(Method::POST, &["rebalance"])
+                .await?;
+            let api::Rebalancing {
+                tenant_count,
+                changed_tenant_count,
+                failed_tenant_count,
+            } = result;
             let summary = format!("moved work of {changed_tenant_count} of {tenant_count} tenants");
-            anyhow::ensure!(failed_tenant_count == 0, "{summary}; {failed_tenant_count} failed, so run it again");
+            anyhow::ensure!(
+                failed_tenant_count == 0,
+                "{summary}; {failed_tenant_count} failed, so run it again"
+            );
             output.print(&result, || format!("Rebalancing {summary}"))
         }
     }
 }
 
-async fn drain_node(service: &Service, options: DrainOptions, output: Output) -> anyhow::Result<()> {
+async fn drain_node(
+    service: &Service,
+    options: DrainOptions,
+    output: Output,
+) -> anyhow::Result<()> {
     loop {
-        let node: api::Node = service.call_without_body(Method::PUT, &["nodes", &options.name, "drain"]).await?;
+        let node: api::Node = service
+            .call_without_body(Method::PUT, &["nodes", &options.name, "drain"])
+            .await?;
         if !options.wait || node.state != NodeState::Draining {
             return print_node(node, output);
         }
@@ -77,7 +99,15 @@ fn print_node(node: api::Node, output: Output) -> anyhow::Result<()> {
 fn format_nodes(nodes: &[api::Node]) -> String {
     let rows = nodes.iter().map(|node| {
         let state = format!("{:?}", node.state).to_lowercase();
-        [&node.name, &node.role, &node.zone, &state, &node.load.to_string(), &node.address].map(String::clone)
+        [
+            &node.name,
+            &node.role,
+            &node.zone,
+            &state,
+            &node.load.to_string(),
+            &node.address,
+        ]
+        .map(String::clone)
     });
     format_table(["NAME", "ROLE", "ZONE", "STATE", "ACTIVE", "ADDRESS"], rows)
 }

@@ -82,7 +82,9 @@ impl From<SettingOptions> for api::TenantSettings {
             max_connections: options.max_connections,
             log_bytes_per_second: get_bytes(options.log_rate),
             page_reads_per_second: options.page_read_rate,
-            idle_timeout_seconds: options.idle_timeout.map(|timeout| timeout.as_secs_f64().ceil() as u64),
+            idle_timeout_seconds: options
+                .idle_timeout
+                .map(|timeout| timeout.as_secs_f64().ceil() as u64),
             early_lock_release: options.early_lock_release,
         }
     }
@@ -95,28 +97,51 @@ pub struct VerifyOptions {
     branch: Option<String>,
 }
 
-pub async fn run_tenant_command(service: &Service, group: Group<TenantCommand>, output: Output) -> anyhow::Result<()> {
+pub async fn run_tenant_command(
+    service: &Service,
+    group: Group<TenantCommand>,
+    output: Output,
+) -> anyhow::Result<()> {
     match group.command {
-        TenantCommand::Create { name } => {
-            print_branch(&service.call(Method::POST, &["tenants"], &api::CreateTenant { name }).await?, output)
-        }
+        TenantCommand::Create { name } => print_branch(
+            &service
+                .call(Method::POST, &["tenants"], &api::CreateTenant { name })
+                .await?,
+            output,
+        ),
         TenantCommand::List => {
             let list: api::TenantList = service.get(&["tenants"]).await?;
             let rows = list.tenants.iter().map(|tenant| [tenant.tenant.clone()]);
             output.print(&list, || format_table(["TENANT"], rows))
         }
-        TenantCommand::Show { name } => print_tenant(&service.get(&["tenants", &name]).await?, output),
+        TenantCommand::Show { name } => {
+            print_tenant(&service.get(&["tenants", &name]).await?, output)
+        }
         TenantCommand::Delete { name } => {
-            let tenant: api::TenantName = service.call_without_body(Method::DELETE, &["tenants", &name]).await?;
+            let tenant: api::TenantName = service
+                .call_without_body(Method::DELETE, &["tenants", &name])
+                .await?;
             output.print(&tenant, || format!("Deleted tenant {name}"))
         }
         TenantCommand::Set { name, settings } => {
             let body = api::TenantSettings::from(settings);
-            print_tenant(&service.call(Method::PATCH, &["tenants", &name, "settings"], &body).await?, output)
+            print_tenant(
+                &service
+                    .call(Method::PATCH, &["tenants", &name, "settings"], &body)
+                    .await?,
+                output,
+            )
         }
         TenantCommand::Split { name, shards } => {
-            let body = api::SplitShards { shard_count: shards };
-            print_tenant(&service.call(Method::PUT, &["tenants", &name, "shards"], &body).await?, output)
+            let body = api::SplitShards {
+                shard_count: shards,
+            };
+            print_tenant(
+                &service
+                    .call(Method::PUT, &["tenants", &name, "shards"], &body)
+                    .await?,
+                output,
+            )
         }
         TenantCommand::CreateToken { name } => {
             let path = ["tenants", &name, "tokens"];
@@ -131,18 +156,33 @@ pub async fn run_tenant_command(service: &Service, group: Group<TenantCommand>, 
         TenantCommand::RotatePassword { name } => {
             let path = ["tenants", &name, "rotate-password"];
             let list: api::BranchList = service.call_without_body(Method::POST, &path).await?;
-            let rows = list.branches.iter().map(|branch| [branch.branch.clone(), branch.url.clone()]);
+            let rows = list
+                .branches
+                .iter()
+                .map(|branch| [branch.branch.clone(), branch.url.clone()]);
             output.print(&list, || format_table(["BRANCH", "URL"], rows))
         }
     }
 }
 
-pub async fn verify_tenant(service: &Service, options: VerifyOptions, output: Output) -> anyhow::Result<()> {
-    let (path, body) = (["tenants", &options.tenant, "verify"], api::Verify { branch: options.branch });
+pub async fn verify_tenant(
+    service: &Service,
+    options: VerifyOptions,
+    output: Output,
+) -> anyhow::Result<()> {
+    let (path, body) = (
+        ["tenants", &options.tenant, "verify"],
+        api::Verify {
+            branch: options.branch,
+        },
+    );
     let verification: api::Verification = service.call(Method::POST, &path, &body).await?;
     output.print(&verification, || {
         let (objects, branches) = (verification.object_count, verification.branch_count);
-        format!("No problems in {objects} objects ({}) of {branches} branches", ByteSize(verification.byte_count))
+        format!(
+            "No problems in {objects} objects ({}) of {branches} branches",
+            ByteSize(verification.byte_count)
+        )
     })
 }
 
@@ -152,18 +192,40 @@ fn print_tenant(tenant: &api::Tenant, output: Output) -> anyhow::Result<()> {
     let fields = [
         ("Tenant", Some(tenant.tenant.clone())),
         ("Created", Some(tenant.created_at.clone())),
-        ("PostgreSQL", Some(tenant.postgres_major_version.to_string())),
+        (
+            "PostgreSQL",
+            Some(tenant.postgres_major_version.to_string()),
+        ),
         ("Branches", Some(tenant.branch_count.to_string())),
         ("Page nodes", Some(tenant.page_nodes.join(", "))),
         ("Shared buffers", format_size(settings.shared_buffers_bytes)),
         ("Disk budget", format_size(settings.disk_budget_bytes)),
         ("Memory limit", format_size(settings.memory_limit_bytes)),
-        ("CPU millicores", settings.cpu_limit_millicores.map(|value| value.to_string())),
-        ("Max connections", settings.max_connections.map(|value| value.to_string())),
+        (
+            "CPU millicores",
+            settings.cpu_limit_millicores.map(|value| value.to_string()),
+        ),
+        (
+            "Max connections",
+            settings.max_connections.map(|value| value.to_string()),
+        ),
         ("Log rate", format_size(settings.log_bytes_per_second)),
-        ("Page read rate", settings.page_reads_per_second.map(|value| value.to_string())),
-        ("Idle timeout", settings.idle_timeout_seconds.map(|seconds| format!("{seconds}s"))),
-        ("Early lock release", settings.early_lock_release.map(|value| value.to_string())),
+        (
+            "Page read rate",
+            settings
+                .page_reads_per_second
+                .map(|value| value.to_string()),
+        ),
+        (
+            "Idle timeout",
+            settings
+                .idle_timeout_seconds
+                .map(|seconds| format!("{seconds}s")),
+        ),
+        (
+            "Early lock release",
+            settings.early_lock_release.map(|value| value.to_string()),
+        ),
     ];
     output.print(tenant, || format_fields(fields))
 }

@@ -53,7 +53,8 @@ impl RateLimits {
         let create = || Ok::<_, Infallible>(Arc::new(RateLimiter::direct(quota)));
         let Ok(limiter) = self.0.get_or_insert_with(&key, create);
         limiter.check().map_err(|_| {
-            let message = format!("more than {REQUESTS_PER_SECOND} requests a second; retry shortly");
+            let message =
+                format!("more than {REQUESTS_PER_SECOND} requests a second; retry shortly");
             Error::new(ErrorCode::LimitExceeded, message)
         })
     }
@@ -66,7 +67,10 @@ pub async fn authenticate(
     mut request: Request,
     next: Next,
 ) -> Result<Response> {
-    let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let header = request
+        .headers()
+        .get(AUTHORIZATION)
+        .and_then(|value| value.to_str().ok());
     let token = match header.and_then(|value| value.split_once(' ')) {
         Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => token.trim().to_owned(),
         _ => {
@@ -86,10 +90,14 @@ async fn identify_caller(controller: &Controller, token: &str, address: IpAddr) 
         return Ok(Caller::Operator);
     }
     let refusal = || Error::new(ErrorCode::Unauthorized, "the API token is not valid");
-    let name = token.split_once('.').and_then(|(name, _)| node::parse_name(name).ok());
+    let name = token
+        .split_once('.')
+        .and_then(|(name, _)| node::parse_name(name).ok());
     let name = name.ok_or_else(refusal)?;
     let accepts = |tenant: &catalog::TenantRecord| tenant.token_hashes.contains(hash.as_bytes());
-    let cached = controller.catalog.get_cached_tenant(&name, std::time::Duration::MAX);
+    let cached = controller
+        .catalog
+        .get_cached_tenant(&name, std::time::Duration::MAX);
     let (key, age_max) = match cached.is_some_and(|tenant| accepts(&tenant)) {
         true => (RateKey::Tenant(name.clone()), RECORD_AGE_MAX),
         false => (RateKey::Address(address), std::time::Duration::ZERO),

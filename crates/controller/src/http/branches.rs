@@ -3,7 +3,10 @@
 use super::{
     Routes, State,
     access::Caller,
-    extract::{Body, BranchPath, Idempotency, Parameters, TenantPath, check_branch_name, check_name, require_operator},
+    extract::{
+        Body, BranchPath, Idempotency, Parameters, TenantPath, check_branch_name, check_name,
+        require_operator,
+    },
 };
 use crate::{
     error::{Error, Result},
@@ -34,9 +37,15 @@ fn parse_optional_expiry(text: Option<&str>, now: Timestamp) -> Result<Option<Ti
     Ok(text.map(|text| parse_expiry(text, now)).transpose()?)
 }
 
-async fn run_fork(controller: State, path: TenantPath, request: ForkRequest) -> Result<Json<api::Branch>> {
+async fn run_fork(
+    controller: State,
+    path: TenantPath,
+    request: ForkRequest,
+) -> Result<Json<api::Branch>> {
     let tenant = controller.fork(&path.tenant, &request).await?;
-    let branch = tenant.find_created_branch(request.operation).ok_or(Refusal::Outdated)?;
+    let branch = tenant
+        .find_created_branch(request.operation)
+        .ok_or(Refusal::Outdated)?;
     Ok(Json(controller.describe_branch(&tenant, branch)))
 }
 
@@ -52,7 +61,9 @@ async fn create_branch(
 ) -> Result<Json<api::Branch>> {
     let received_at = Timestamp::now();
     let target = match &body.lsn {
-        Some(lsn) => require_operator(&caller).and(lsn.parse().map(Target::Lsn).map_err(Error::invalid))?,
+        Some(lsn) => {
+            require_operator(&caller).and(lsn.parse().map(Target::Lsn).map_err(Error::invalid))?
+        }
         None => Target::Head,
     };
     let request = ForkRequest {
@@ -95,23 +106,35 @@ async fn list_branches(
     path: TenantPath,
     Parameters(parameters): Parameters<api::ListBranches>,
 ) -> Result<Json<api::BranchList>> {
-    let tenant = controller.get_available_tenant(&path.tenant, Duration::ZERO).await?;
-    Ok(Json(controller.describe_branches(&tenant, parameters.deleted)))
+    let tenant = controller
+        .get_available_tenant(&path.tenant, Duration::ZERO)
+        .await?;
+    Ok(Json(
+        controller.describe_branches(&tenant, parameters.deleted),
+    ))
 }
 
 /// Show a branch, its restorable instants and its nodes
 #[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}", params(BranchPath),
     responses((status = OK, body = api::BranchDetails)))]
 async fn show_branch(controller: State, path: BranchPath) -> Result<Json<api::BranchDetails>> {
-    controller.show_branch(&path.tenant, &path.branch).await.map(Json)
+    controller
+        .show_branch(&path.tenant, &path.branch)
+        .await
+        .map(Json)
 }
 
 /// Get a branch and its URL from the catalog alone
 #[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}/url", params(BranchPath),
     responses((status = OK, body = api::Branch)))]
 async fn get_url(controller: State, path: BranchPath) -> Result<Json<api::Branch>> {
-    let tenant = controller.get_available_tenant(&path.tenant, Duration::ZERO).await?;
-    Ok(Json(controller.describe_branch(&tenant, tenant.find_live_branch(&path.branch)?)))
+    let tenant = controller
+        .get_available_tenant(&path.tenant, Duration::ZERO)
+        .await?;
+    Ok(Json(controller.describe_branch(
+        &tenant,
+        tenant.find_live_branch(&path.branch)?,
+    )))
 }
 
 /// Delete a branch; it stays recoverable for the retention window
@@ -121,15 +144,24 @@ async fn delete_branch(controller: State, path: BranchPath) -> Result<Json<api::
     let tenant = controller.get_current_tenant(&path.tenant).await?;
     let id = tenant.find_live_branch(&path.branch)?.id;
     let tenant = controller.delete_branch(&tenant, id).await?;
-    Ok(Json(controller.describe_branch(&tenant, tenant.get_branch(id)?)))
+    Ok(Json(
+        controller.describe_branch(&tenant, tenant.get_branch(id)?),
+    ))
 }
 
 /// Recover the most recently deleted branch of this name
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/undelete", params(BranchPath),
     request_body = api::Undelete, responses((status = OK, body = api::Branch)))]
-async fn undelete_branch(controller: State, path: BranchPath, Body(body): Body<api::Undelete>) -> Result<Json<api::Branch>> {
+async fn undelete_branch(
+    controller: State,
+    path: BranchPath,
+    Body(body): Body<api::Undelete>,
+) -> Result<Json<api::Branch>> {
     let name = check_name(body.name.as_ref().unwrap_or(&path.branch))?;
-    controller.undelete_branch(&path.tenant, &path.branch, name).await.map(Json)
+    controller
+        .undelete_branch(&path.tenant, &path.branch, name)
+        .await
+        .map(Json)
 }
 
 /// Give this branch the name and URL of another, which stays under a new name
@@ -141,16 +173,29 @@ async fn promote_branch(
     idempotency: Idempotency,
     Body(body): Body<api::Promote>,
 ) -> Result<Json<api::Promotion>> {
-    let (replaced, operation) = (check_branch_name(body.replace.as_deref())?, idempotency.derive_operation(&body));
-    controller.promote_branch(&path.tenant, path.branch, replaced, operation).await.map(Json)
+    let (replaced, operation) = (
+        check_branch_name(body.replace.as_deref())?,
+        idempotency.derive_operation(&body),
+    );
+    controller
+        .promote_branch(&path.tenant, path.branch, replaced, operation)
+        .await
+        .map(Json)
 }
 
 /// Set or remove the time at which a branch is deleted
 #[utoipa::path(put, path = "/v1/tenants/{tenant}/branches/{branch}/expiry", params(BranchPath),
     request_body = api::SetExpiry, responses((status = OK, body = api::Branch)))]
-async fn set_expiry(controller: State, path: BranchPath, Body(body): Body<api::SetExpiry>) -> Result<Json<api::Branch>> {
+async fn set_expiry(
+    controller: State,
+    path: BranchPath,
+    Body(body): Body<api::SetExpiry>,
+) -> Result<Json<api::Branch>> {
     let time = parse_optional_expiry(body.expires_at.as_deref(), Timestamp::now())?;
-    controller.set_expiry(&path.tenant, &path.branch, time).await.map(Json)
+    controller
+        .set_expiry(&path.tenant, &path.branch, time)
+        .await
+        .map(Json)
 }
 
 /// Stop a branch's compute and start it again
@@ -161,16 +206,39 @@ async fn restart_compute(
     BranchPath { tenant, branch }: BranchPath,
     Body(body): Body<api::RestartCompute>,
 ) -> Result<Json<api::ComputeState>> {
-    let mode = if body.kill { StopMode::Kill } else { StopMode::Suspend };
+    let mode = if body.kill {
+        StopMode::Kill
+    } else {
+        StopMode::Suspend
+    };
     let compute = Some(controller.restart_compute(&tenant, &branch, mode).await?);
-    Ok(Json(api::ComputeState { tenant, branch, compute }))
+    Ok(Json(api::ComputeState {
+        tenant,
+        branch,
+        compute,
+    }))
 }
 
 /// Stop a branch's compute until the next connection
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/compute/suspend", params(BranchPath),
     responses((status = OK, body = api::ComputeState)))]
-async fn suspend_compute(controller: State, BranchPath { tenant, branch }: BranchPath) -> Result<Json<api::ComputeState>> {
-    let record = controller.get_available_tenant(&tenant, Duration::ZERO).await?;
-    controller.stop_compute(&record, record.find_live_branch(&branch)?, StopMode::Suspend).await?;
-    Ok(Json(api::ComputeState { tenant, branch, compute: None }))
+async fn suspend_compute(
+    controller: State,
+    BranchPath { tenant, branch }: BranchPath,
+) -> Result<Json<api::ComputeState>> {
+    let record = controller
+        .get_available_tenant(&tenant, Duration::ZERO)
+        .await?;
+    controller
+        .stop_compute(
+            &record,
+            record.find_live_branch(&branch)?,
+            StopMode::Suspend,
+        )
+        .await?;
+    Ok(Json(api::ComputeState {
+        tenant,
+        branch,
+        compute: None,
+    }))
 }

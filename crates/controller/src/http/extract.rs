@@ -29,7 +29,10 @@ pub fn check_branch_name(name: Option<&str>) -> Result<String> {
 pub fn require_operator(caller: &Caller) -> Result<()> {
     match caller {
         Caller::Operator => Ok(()),
-        Caller::Tenant(_) => Err(Error::new(ErrorCode::Forbidden, "this needs the operator's API token")),
+        Caller::Tenant(_) => Err(Error::new(
+            ErrorCode::Forbidden,
+            "this needs the operator's API token",
+        )),
     }
 }
 
@@ -39,7 +42,8 @@ fn get_caller(parts: &Parts) -> &Caller {
 
 async fn parse_path<T: DeserializeOwned + Send>(parts: &mut Parts) -> Result<T> {
     let path = Path::<T>::from_request_parts(parts, &()).await;
-    path.map(|path| path.0).map_err(|rejection| Error::invalid(rejection.body_text()))
+    path.map(|path| path.0)
+        .map_err(|rejection| Error::invalid(rejection.body_text()))
 }
 
 /// Proof that the caller is the operator.
@@ -146,7 +150,9 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Parameters<T> {
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
         let query = Query::try_from_uri(&parts.uri);
-        query.map(|query| Self(query.0)).map_err(|rejection| Error::invalid(rejection.body_text()))
+        query
+            .map(|query| Self(query.0))
+            .map_err(|rejection| Error::invalid(rejection.body_text()))
     }
 }
 
@@ -159,16 +165,28 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
     async fn from_request(request: Request, state: &S) -> Result<Self> {
         let read = tokio::time::timeout(BODY_TIMEOUT, Bytes::from_request(request, state)).await;
         let bytes = read
-            .map_err(|_| Error::invalid(format!("the request body took longer than {BODY_TIMEOUT:?}")))?
+            .map_err(|_| {
+                Error::invalid(format!(
+                    "the request body took longer than {BODY_TIMEOUT:?}"
+                ))
+            })?
             .map_err(|rejection| {
                 let limit = super::BODY_BYTES_MAX;
-                Error::invalid(format!("{}; a body has at most {limit} bytes", rejection.body_text()))
+                Error::invalid(format!(
+                    "{}; a body has at most {limit} bytes",
+                    rejection.body_text()
+                ))
             })?;
-        let json = match bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).trim_ascii() {
+        let json = match bytes
+            .strip_prefix("\u{feff}".as_bytes())
+            .unwrap_or(&bytes)
+            .trim_ascii()
+        {
             [] => b"{}",
             json => json,
         };
         let body = serde_json::from_slice(json);
-        body.map(Self).map_err(|error| Error::invalid(format!("invalid request body: {error}")))
+        body.map(Self)
+            .map_err(|error| Error::invalid(format!("invalid request body: {error}")))
     }
 }

@@ -68,7 +68,9 @@ pub async fn serve(
         shutdown_handle.graceful_shutdown(Some(SHUTDOWN_TIMEOUT));
     });
     let service = build_router(controller).into_make_service_with_connect_info::<SocketAddr>();
-    let mut server = axum_server::from_tcp(listener.into_std()?)?.handle(handle).http1_only();
+    let mut server = axum_server::from_tcp(listener.into_std()?)?
+        .handle(handle)
+        .http1_only();
     (server.http_builder().http1())
         .timer(hyper_util::rt::TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
@@ -89,12 +91,18 @@ fn build_router(controller: Arc<Controller>) -> axum::Router {
         .merge(tenants::build_routes())
         .merge(branches::build_routes())
         .merge(nodes::build_routes())
-        .route_layer(middleware::from_fn_with_state(controller.clone(), access::authenticate))
+        .route_layer(middleware::from_fn_with_state(
+            controller.clone(),
+            access::authenticate,
+        ))
         .routes(routes!(get_health))
         .split_for_parts();
     let document = Arc::new(complete_document(document));
     router
-        .route("/v1/openapi.json", get(async move || Json(document.clone())))
+        .route(
+            "/v1/openapi.json",
+            get(async move || Json(document.clone())),
+        )
         .fallback(refuse_unknown_route)
         .method_not_allowed_fallback(refuse_unknown_route)
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
@@ -106,13 +114,28 @@ fn build_router(controller: Arc<Controller>) -> axum::Router {
 fn complete_document(mut document: utoipa::openapi::OpenApi) -> utoipa::openapi::OpenApi {
     document.info.license = None;
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    document.components.get_or_insert_default().add_security_scheme("token", scheme);
+    document
+        .components
+        .get_or_insert_default()
+        .add_security_scheme("token", scheme);
     let body = Content::new(Some(Ref::from_schema_name("ErrorBody")));
-    let failure = ResponseBuilder::new().description("A failure").content("application/json", body).build();
+    let failure = ResponseBuilder::new()
+        .description("A failure")
+        .content("application/json", body)
+        .build();
     for path in document.paths.paths.values_mut() {
-        let operations = [&mut path.get, &mut path.put, &mut path.post, &mut path.patch, &mut path.delete];
+        let operations = [
+            &mut path.get,
+            &mut path.put,
+            &mut path.post,
+            &mut path.patch,
+            &mut path.delete,
+        ];
         for operation in operations.into_iter().flatten() {
-            operation.responses.responses.insert("default".to_owned(), failure.clone().into());
+            operation
+                .responses
+                .responses
+                .insert("default".to_owned(), failure.clone().into());
         }
     }
     document
@@ -121,21 +144,31 @@ fn complete_document(mut document: utoipa::openapi::OpenApi) -> utoipa::openapi:
 /// Runs the handler in its own task, so that a client that disconnects cannot stop an operation
 /// between its catalog write and its fence.
 async fn run_to_completion(request: Request, next: Next) -> Response {
-    let path = request.extensions().get::<MatchedPath>().map_or("unknown", MatchedPath::as_str).to_owned();
+    let path = request
+        .extensions()
+        .get::<MatchedPath>()
+        .map_or("unknown", MatchedPath::as_str)
+        .to_owned();
     let (method, started_at) = (request.method().clone(), Instant::now());
     let response = tokio::spawn(next.run(request)).await;
-    let response = response.unwrap_or_else(|error| Error::new(ErrorCode::Internal, error).into_response());
+    let response =
+        response.unwrap_or_else(|error| Error::new(ErrorCode::Internal, error).into_response());
     let status = response.status();
     if status != StatusCode::NOT_FOUND {
         let route = format!("{method} {path}");
-        metrics::histogram!("bunting_controller_request_seconds", "route" => route).record(started_at.elapsed());
+        metrics::histogram!("bunting_controller_request_seconds", "route" => route)
+            .record(started_at.elapsed());
     }
-    metrics::counter!("bunting_controller_responses_total", "status" => status.as_str().to_owned()).increment(1);
+    metrics::counter!("bunting_controller_responses_total", "status" => status.as_str().to_owned())
+        .increment(1);
     response
 }
 
 async fn refuse_unknown_route(method: Method, uri: Uri) -> Error {
-    let message = format!("{method} {} is not an operation; see /v1/openapi.json", uri.path());
+    let message = format!(
+        "{method} {} is not an operation; see /v1/openapi.json",
+        uri.path()
+    );
     Error::new(ErrorCode::NotFound, message)
 }
 

@@ -19,7 +19,9 @@ pub fn build_routes() -> Routes {
 /// List the nodes and their states
 #[utoipa::path(get, path = "/v1/nodes", responses((status = OK, body = api::NodeList)))]
 async fn list_nodes(controller: State, _: Operator) -> Json<api::NodeList> {
-    Json(api::NodeList { nodes: controller.list_nodes() })
+    Json(api::NodeList {
+        nodes: controller.list_nodes(),
+    })
 }
 
 /// Start moving all work off a node

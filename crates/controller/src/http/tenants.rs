@@ -34,7 +34,10 @@ fn describe_tenant(tenant: &TenantRecord) -> Json<api::Tenant> {
         tenant_id: tenant.id.to_string(),
         created_at: tenant.created_at.to_string(),
         postgres_major_version: tenant.postgres_major_version,
-        branch_count: tenant.iter_branches().filter(|branch| branch.state == BranchState::Live).count(),
+        branch_count: tenant
+            .iter_branches()
+            .filter(|branch| branch.state == BranchState::Live)
+            .count(),
         page_nodes: get_page_node_names(tenant),
         settings: api::TenantSettings {
             shared_buffers_bytes: settings.shared_buffers_bytes,
@@ -60,34 +63,52 @@ async fn create_tenant(
     Body(body): Body<api::CreateTenant>,
 ) -> Result<Json<api::Branch>> {
     let operation = idempotency.derive_operation(&body);
-    let tenant = controller.create_tenant(&check_name(&body.name)?, operation).await?;
-    let branch = tenant.find_created_branch(operation).ok_or(Refusal::Outdated)?;
+    let tenant = controller
+        .create_tenant(&check_name(&body.name)?, operation)
+        .await?;
+    let branch = tenant
+        .find_created_branch(operation)
+        .ok_or(Refusal::Outdated)?;
     Ok(Json(controller.describe_branch(&tenant, branch)))
 }
 
 /// List the tenants that the token reaches
 #[utoipa::path(get, path = "/v1/tenants", responses((status = OK, body = api::TenantList)))]
-async fn list_tenants(controller: State, Extension(caller): Extension<Caller>) -> Result<Json<api::TenantList>> {
+async fn list_tenants(
+    controller: State,
+    Extension(caller): Extension<Caller>,
+) -> Result<Json<api::TenantList>> {
     let names = match caller {
         Caller::Operator => controller.catalog.list_tenants().await?,
         Caller::Tenant(name) => vec![name],
     };
-    let tenants = names.into_iter().map(|tenant| api::TenantName { tenant }).collect();
+    let tenants = names
+        .into_iter()
+        .map(|tenant| api::TenantName { tenant })
+        .collect();
     Ok(Json(api::TenantList { tenants }))
 }
 
 /// Show a tenant and its settings
 #[utoipa::path(get, path = "/v1/tenants/{tenant}", params(TenantPath), responses((status = OK, body = api::Tenant)))]
 async fn show_tenant(controller: State, path: TenantPath) -> Result<Json<api::Tenant>> {
-    Ok(describe_tenant(&*controller.get_current_tenant(&path.tenant).await?))
+    Ok(describe_tenant(
+        &*controller.get_current_tenant(&path.tenant).await?,
+    ))
 }
 
 /// Delete a tenant with all its branches and history
 #[utoipa::path(delete, path = "/v1/tenants/{tenant}", params(TenantPath),
     responses((status = OK, body = api::TenantName)))]
-async fn delete_tenant(controller: State, _: Operator, path: TenantPath) -> Result<Json<api::TenantName>> {
+async fn delete_tenant(
+    controller: State,
+    _: Operator,
+    path: TenantPath,
+) -> Result<Json<api::TenantName>> {
     controller.delete_tenant(&path.tenant).await?;
-    Ok(Json(api::TenantName { tenant: path.tenant }))
+    Ok(Json(api::TenantName {
+        tenant: path.tenant,
+    }))
 }
 
 /// Change a tenant's compute size and limits
@@ -99,7 +120,9 @@ async fn update_settings(
     path: TenantPath,
     Body(body): Body<api::TenantSettings>,
 ) -> Result<Json<api::Tenant>> {
-    Ok(describe_tenant(&*controller.update_settings(&path.tenant, body).await?))
+    Ok(describe_tenant(
+        &*controller.update_settings(&path.tenant, body).await?,
+    ))
 }
 
 /// Split a tenant's pages over more page nodes
@@ -111,15 +134,28 @@ async fn split_shards(
     path: TenantPath,
     Body(body): Body<api::SplitShards>,
 ) -> Result<Json<api::Tenant>> {
-    Ok(describe_tenant(&*controller.split_shards(&path.tenant, body.shard_count).await?))
+    Ok(describe_tenant(
+        &*controller
+            .split_shards(&path.tenant, body.shard_count)
+            .await?,
+    ))
 }
 
 /// Create an API token that reaches only this tenant
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/tokens", params(TenantPath, Idempotency),
     responses((status = OK, body = api::TenantToken)))]
-async fn create_token(controller: State, path: TenantPath, idempotency: Idempotency) -> Result<Json<api::TenantToken>> {
-    let token = controller.create_token(&path.tenant, idempotency.derive_operation(&())).await?;
-    Ok(Json(api::TenantToken { tenant: path.tenant, token }))
+async fn create_token(
+    controller: State,
+    path: TenantPath,
+    idempotency: Idempotency,
+) -> Result<Json<api::TenantToken>> {
+    let token = controller
+        .create_token(&path.tenant, idempotency.derive_operation(&()))
+        .await?;
+    Ok(Json(api::TenantToken {
+        tenant: path.tenant,
+        token,
+    }))
 }
 
 /// Revoke all of a tenant's API tokens
@@ -127,7 +163,9 @@ async fn create_token(controller: State, path: TenantPath, idempotency: Idempote
     responses((status = OK, body = api::TenantName)))]
 async fn revoke_tokens(controller: State, path: TenantPath) -> Result<Json<api::TenantName>> {
     controller.revoke_tokens(&path.tenant).await?;
-    Ok(Json(api::TenantName { tenant: path.tenant }))
+    Ok(Json(api::TenantName {
+        tenant: path.tenant,
+    }))
 }
 
 /// Replace the owner's password on every branch, and return the new URLs
@@ -141,8 +179,14 @@ async fn rotate_password(controller: State, path: TenantPath) -> Result<Json<api
 /// Check that the archive has no gap, and that every needed object is intact
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/verify", params(TenantPath),
     request_body = api::Verify, responses((status = OK, body = api::Verification)))]
-async fn verify_tenant(controller: State, path: TenantPath, Body(body): Body<api::Verify>) -> Result<Json<api::Verification>> {
-    let verification = controller.verify(&path.tenant, body.branch.as_deref()).await?;
+async fn verify_tenant(
+    controller: State,
+    path: TenantPath,
+    Body(body): Body<api::Verify>,
+) -> Result<Json<api::Verification>> {
+    let verification = controller
+        .verify(&path.tenant, body.branch.as_deref())
+        .await?;
     let problem_count = verification.problems.len();
     if problem_count == 0 {
         return Ok(Json(verification));
