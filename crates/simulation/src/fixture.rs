@@ -90,6 +90,7 @@ pub fn build_tenant() -> TenantRecord {
             scram_verifier: String::new(),
         },
         token_hashes: Vec::new(),
+        token_generation: 0,
         settings: Default::default(),
         page_shards: vec![PageShard {
             node: build_address(),
