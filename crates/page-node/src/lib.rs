@@ -6,6 +6,7 @@
 mod admission;
 mod branch;
 mod error;
+mod history;
 mod ingest;
 mod prefetch;
 mod registry;

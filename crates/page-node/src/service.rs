@@ -30,6 +30,8 @@ pub(crate) fn build_router(registry: &Arc<Registry>) -> Router {
         .route(registry.clone(), collect_garbage)
         .route(registry.clone(), verify_branch)
         .route(registry.clone(), close_branches)
+        .route(registry.clone(), crate::history::list_events)
+        .route(registry.clone(), crate::history::get_activity)
 }
 
 fn get_first_shard(spec: &BranchSpec) -> ShardId {

@@ -2,6 +2,7 @@
 
 use crate::cursor::Cursor;
 use crate::directory::Directory;
+use crate::history::{self, OpenTransactions, Recorder};
 use crate::translator::{DatabaseCopy, Translator};
 use crate::{BranchReader, Error, Result, commit_index, key};
 use bytes::Bytes;
@@ -11,7 +12,8 @@ use std::sync::Arc;
 use types::envelope::Format;
 use types::{FileId, Key, LogPoint, Lsn, PAGE_BYTES, RelationId, ShardId, Timestamp};
 
-/// The state stored with each append: its `LogPoint`. The version is that of the key space.
+/// The state stored with each append: its `LogPoint` and the open transactions. The version is
+/// that of the key space.
 const CHECKPOINT_FORMAT: Format = Format {
     name: "ingest checkpoint",
     magic: *b"BING",
@@ -38,30 +40,35 @@ pub struct Ingester {
 struct Translation {
     batch: Batch,
     end: LogPoint,
+    state: Bytes,
     copy: Option<DatabaseCopy>,
 }
 
 impl BranchReader {
     /// Returns the end of the last append. Waits for the manifest.
     pub async fn get_ingested_point(&self) -> Result<LogPoint> {
+        Ok(self.read_checkpoint().await?.0)
+    }
+
+    async fn read_checkpoint(&self) -> Result<(LogPoint, OpenTransactions)> {
         let checkpoint = self.layers.get_checkpoint().await?;
-        let point = match &checkpoint.state {
+        let (point, open): (LogPoint, _) = match &checkpoint.state {
             Some(state) => (CHECKPOINT_FORMAT.decode(state))
                 .map_err(|error| Error::for_value("ingest checkpoint", error))?,
-            None => self.start,
+            None => (self.start, OpenTransactions::default()),
         };
         if point.lsn != checkpoint.lsn {
             let reason = format!("it is at {}, expected {}", point.lsn, checkpoint.lsn);
             return Err(Error::for_value("ingest checkpoint", reason));
         }
-        Ok(point)
+        Ok((point, open))
     }
 }
 
 impl Ingester {
     /// Resumes at the last append. The ancestors must have ingested the branch point.
     pub async fn open(reader: Arc<BranchReader>) -> Result<Self> {
-        let point = reader.get_ingested_point().await?;
+        let (point, open) = reader.read_checkpoint().await?;
         let read_cursor = async {
             match reader.shard.index {
                 0 => reader.read_cursor(point.lsn).await,
@@ -76,7 +83,13 @@ impl Ingester {
         let directory = Directory::new(forks);
         let cursor = Cursor { point, ..cursor };
         Ok(Self {
-            translator: Box::new(Translator::new(reader.shard, cursor, directory, databases)),
+            translator: Box::new(Translator::new(
+                reader.shard,
+                cursor,
+                directory,
+                databases,
+                open,
+            )),
             reader,
             expired_time: None,
         })
@@ -137,8 +150,18 @@ impl Ingester {
             let end = self.translator.cursor.point;
             if let Some(time) = self.expired_time.take() {
                 commit_index::expire_entries(time, end.lsn, &mut batch);
+                history::expire_history(time, end.lsn, &mut batch);
             }
-            let translation = Translation { batch, end, copy };
+            let open = (self.translator.history.as_ref()).map(Recorder::get_open_transactions);
+            let state = CHECKPOINT_FORMAT
+                .encode(&(end, open.unwrap_or(&OpenTransactions::default())))
+                .into();
+            let translation = Translation {
+                batch,
+                end,
+                state,
+                copy,
+            };
             Ok((self, translation))
         };
         if is_small {
@@ -157,10 +180,9 @@ async fn append_translation(reader: &BranchReader, mut translation: Translation)
     if let Some(copy) = &translation.copy {
         copy_pages(reader, copy, end.lsn, &mut translation.batch).await?;
     }
-    let state = CHECKPOINT_FORMAT.encode(&end).into();
     Ok(reader
         .layers
-        .append(&translation.batch, end.lsn, state)
+        .append(&translation.batch, end.lsn, translation.state)
         .await?)
 }
 

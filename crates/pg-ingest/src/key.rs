@@ -20,16 +20,20 @@ pub enum Kind {
     CommitIndex,
     SlruPage,
     RelationPage,
+    History,
+    Activity,
 }
 
 impl Kind {
-    const ALL: [Self; 6] = [
+    const ALL: [Self; 8] = [
         Self::Databases,
         Self::Directory,
         Self::RecordIndex,
         Self::CommitIndex,
         Self::SlruPage,
         Self::RelationPage,
+        Self::History,
+        Self::Activity,
     ];
 
     pub fn from_key(key: Key) -> Option<Self> {

@@ -11,6 +11,7 @@ mod databases;
 mod directory;
 mod error;
 mod heap;
+mod history;
 mod ingester;
 pub mod key;
 mod materializer;
@@ -23,6 +24,7 @@ mod template;
 mod translator;
 
 pub use error::{Error, Result};
+pub use history::PageSource;
 pub use ingester::Ingester;
 pub use materializer::PostgresMaterializer;
 pub use reader::BranchReader;

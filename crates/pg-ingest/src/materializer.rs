@@ -1,7 +1,7 @@
 //! Applies deltas, for reads and for compaction.
 
 use crate::key::{self, Kind};
-use crate::{TemplateState, directory, slru};
+use crate::{TemplateState, directory, history, slru};
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use layers::{Delta, Materializer};
@@ -31,7 +31,10 @@ impl Materializer for PostgresMaterializer {
                 slru::apply_delta(page, delta.value)
             })?,
             Some(Kind::Directory) => directory::apply_deltas(base, values)?,
-            Some(Kind::CommitIndex) => Vec::from_iter([base].into_iter().chain(values)).concat(),
+            Some(Kind::Activity) => history::merge_activity([base].into_iter().chain(values))?,
+            Some(Kind::CommitIndex | Kind::History) => {
+                Vec::from_iter([base].into_iter().chain(values)).concat()
+            }
             Some(Kind::Databases | Kind::RecordIndex) | None => bail!("the key has no deltas"),
         };
         Ok(image.into())

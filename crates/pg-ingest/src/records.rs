@@ -64,6 +64,9 @@ pub(crate) fn check_consumed(fields: FieldReader) -> Result<()> {
 pub(crate) struct TransactionEnd<'a> {
     pub status: TransactionStatus,
     pub time: Timestamp,
+    /// Present only with `invalidations`.
+    pub database: u32,
+    pub invalidations: &'a [[u8; 16]],
     xid: u32,
     subtransactions: &'a [[u8; 4]],
     dropped_relations: &'a [[u8; 12]],
@@ -84,6 +87,8 @@ impl<'a> TransactionEnd<'a> {
         let mut end = Self {
             status,
             time: Timestamp::from_postgres(fields.read_i64()?),
+            database: 0,
+            invalidations: &[],
             xid: record.xid,
             subtransactions: &[],
             dropped_relations: &[],
@@ -93,7 +98,8 @@ impl<'a> TransactionEnd<'a> {
             _ => fields.read_u32()?,
         };
         if flags & HAS_DATABASE != 0 {
-            fields.skip_bytes(8)?;
+            end.database = fields.read_u32()?;
+            fields.skip_bytes(4)?;
         }
         if flags & HAS_SUBTRANSACTIONS != 0 {
             end.subtransactions = read_array(fields)?;
@@ -105,7 +111,7 @@ impl<'a> TransactionEnd<'a> {
             read_array::<12>(fields)?;
         }
         if flags & HAS_INVALIDATIONS != 0 {
-            read_array::<16>(fields)?;
+            end.invalidations = read_array(fields)?;
         }
         if flags & HAS_ORIGIN != 0 {
             fields.skip_bytes(16)?;

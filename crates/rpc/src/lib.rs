@@ -9,6 +9,7 @@ pub mod controller;
 mod credentials;
 mod error;
 mod handshake;
+pub mod history;
 pub mod ingress;
 pub mod log;
 pub mod page;

@@ -203,7 +203,10 @@ impl Translator {
         self.translate_pages(&record, batch)
     }
 
-    fn store_databases(&self, batch: &mut Batch) {
+    fn store_databases(&mut self, batch: &mut Batch) {
+        if let Some(history) = &mut self.history {
+            history.update_catalog_files(&self.databases);
+        }
         let (lsn, value) = (self.cursor.point.lsn, self.databases.encode());
         batch.push(key::DATABASES, lsn, VersionKind::Image, &value);
     }

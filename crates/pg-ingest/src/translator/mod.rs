@@ -6,6 +6,7 @@ mod transaction_records;
 use crate::cursor::Cursor;
 use crate::databases::Databases;
 use crate::directory::{Directory, ForkId};
+use crate::history::{OpenTransactions, Recorder};
 use crate::record_index::ChunkWriter;
 use crate::records::{check_consumed, check_tablespace, read_relation};
 use crate::slru::SlruWriter;
@@ -39,12 +40,21 @@ pub(crate) struct Translator {
     databases: Databases,
     /// Present on shard 0.
     record_index: Option<ChunkWriter>,
+    /// Present on shard 0.
+    pub history: Option<Recorder>,
     buffer: Vec<u8>,
 }
 
 impl Translator {
-    pub fn new(shard: ShardId, cursor: Cursor, directory: Directory, databases: Databases) -> Self {
+    pub fn new(
+        shard: ShardId,
+        cursor: Cursor,
+        directory: Directory,
+        databases: Databases,
+        open: OpenTransactions,
+    ) -> Self {
         Self {
+            history: (shard.index == 0).then(|| Recorder::new(open, &databases)),
             shard,
             cursor,
             directory,
@@ -84,6 +94,9 @@ impl Translator {
         if let Some(record_index) = &mut self.record_index {
             record_index.finish_chunk(batch);
         }
+        if let Some(history) = &mut self.history {
+            history.finish_batch(batch);
+        }
         Ok(copy)
     }
 
@@ -102,6 +115,11 @@ impl Translator {
             self.translate_pages(record, batch)?;
         }
         match record.resource_manager {
+            ResourceManager::Heap | ResourceManager::Heap2 => {
+                if let Some(history) = &mut self.history {
+                    history.add_heap_record(record);
+                }
+            }
             ResourceManager::Xlog => self.translate_checkpoint(record, batch)?,
             ResourceManager::Transaction => self.translate_transaction(record, batch)?,
             ResourceManager::Clog => self.translate_status_record(record, batch)?,

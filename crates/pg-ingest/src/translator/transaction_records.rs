@@ -32,6 +32,9 @@ impl Translator {
             xlog_info::CHECKPOINT_SHUTDOWN => {
                 counters.apply_shutdown_checkpoint(&CheckPoint::decode(record.main_data)?);
                 self.discard_effects(batch);
+                if let Some(history) = &mut self.history {
+                    history.discard_open_transactions();
+                }
             }
             _ => {}
         }
@@ -45,6 +48,9 @@ impl Translator {
         batch: &mut Batch,
     ) -> Result<()> {
         let Some(end) = TransactionEnd::parse(record)? else {
+            if let Some(history) = &mut self.history {
+                history.add_assignment_record(record);
+            }
             return Ok(());
         };
         for xid in end.iter_xids() {
@@ -53,6 +59,9 @@ impl Translator {
         self.write_slru(batch, |writer| {
             writer.set_status(end.iter_xids(), end.status)
         });
+        if let Some(history) = &mut self.history {
+            history.end_transaction(&end, self.cursor.point, &self.directory, batch);
+        }
         for relation in end.iter_dropped_relations() {
             (self.directory).remove_relation(relation?, record.end_lsn, batch);
         }

@@ -3,6 +3,7 @@
 mod cuts;
 mod deferred_effects;
 mod harness;
+mod history;
 mod invalid_records;
 mod oracle;
 mod stock_recovery;

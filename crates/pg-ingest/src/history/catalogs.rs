@@ -1,0 +1,328 @@
+//! Looks up rows of the system catalogs at past positions, directly in their pages.
+
+use super::catalog_rows::{Catalog, CatalogRow};
+use super::summary::RowPosition;
+use crate::databases::{Databases, GLOBAL_DATABASE};
+use crate::slru::{self, TransactionStatus};
+use crate::{BranchReader, Result, directory, heap};
+use bytes::Bytes;
+use futures::future::{BoxFuture, FutureExt, try_join_all};
+use rustc_hash::FxHashMap;
+use std::hash::Hash;
+use std::sync::{Arc, Mutex};
+use tokio::sync::OnceCell;
+use types::{FileId, Fork, Lsn, PAGE_BYTES, RelationId, Slru};
+
+const XMAX_LOCK_ONLY: u16 = 0x0080;
+const XMIN_FROZEN: u16 = 0x0300;
+const XMAX_INVALID: u16 = 0x0800;
+const XMAX_IS_MULTIXACT: u16 = 0x1000;
+const FIRST_NORMAL_XID: u32 = 3;
+
+const PAGES_PER_READ: u32 = 1024;
+
+/// Reads pages from any shard of the branch.
+pub trait PageSource: Sync {
+    /// Returns one page for each of `blocks`.
+    fn read_blocks<'a>(
+        &'a self,
+        file: FileId,
+        blocks: &'a [u32],
+        lsn: Lsn,
+    ) -> BoxFuture<'a, Result<Vec<Bytes>>>;
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum RowKey {
+    Oid(u32),
+    /// Only in `pg_class`.
+    FileNumber(u32),
+}
+
+/// A catalog of one database.
+type CatalogId = (u32, Catalog);
+
+/// The visible rows of some blocks, each with its block number.
+type Rows = FxHashMap<RowKey, (u32, Arc<CatalogRow>)>;
+
+/// Computes each value once, however many lookups wait for it.
+struct Memo<K, V>(Mutex<FxHashMap<K, Arc<OnceCell<Arc<V>>>>>);
+
+impl<K: Hash + Eq, V> Memo<K, V> {
+    fn new() -> Self {
+        Self(Mutex::default())
+    }
+
+    async fn get_or_load(&self, key: K, load: impl Future<Output = Result<V>>) -> Result<Arc<V>> {
+        let cell = self
+            .0
+            .lock()
+            .expect("no holder panics")
+            .entry(key)
+            .or_default()
+            .clone();
+        cell.get_or_try_init(|| async { load.await.map(Arc::new) })
+            .await
+            .cloned()
+    }
+}
+
+/// The catalogs at the head of a branch, which one query shares among all of its commits.
+pub(super) struct HeadCatalogs<'a> {
+    reader: &'a BranchReader,
+    pages: &'a dyn PageSource,
+    snapshot: Snapshot,
+    /// The block in which a row was last seen. Rows rarely move, so this spares most scans.
+    block_hints: Mutex<FxHashMap<(CatalogId, RowKey), u32>>,
+}
+
+/// What has been read at one position.
+pub(super) struct Snapshot {
+    lsn: Lsn,
+    databases: Memo<(), Databases>,
+    scans: Memo<CatalogId, Rows>,
+    blocks: Memo<(CatalogId, u32), Rows>,
+    status_pages: Memo<u32, Bytes>,
+}
+
+impl Snapshot {
+    pub fn new(lsn: Lsn) -> Self {
+        Self {
+            lsn,
+            databases: Memo::new(),
+            scans: Memo::new(),
+            blocks: Memo::new(),
+            status_pages: Memo::new(),
+        }
+    }
+}
+
+impl<'a> HeadCatalogs<'a> {
+    pub fn new(reader: &'a BranchReader, pages: &'a dyn PageSource, lsn: Lsn) -> Self {
+        Self {
+            reader,
+            pages,
+            snapshot: Snapshot::new(lsn),
+            block_hints: Mutex::default(),
+        }
+    }
+
+    /// Returns the current row if the object still exists, and otherwise its row in `snapshot`.
+    pub async fn find_latest_row(
+        &self,
+        snapshot: &Snapshot,
+        id: CatalogId,
+        oid: u32,
+    ) -> Result<Option<Arc<CatalogRow>>> {
+        match self
+            .scan_catalog(&self.snapshot, id)
+            .await?
+            .get(&RowKey::Oid(oid))
+        {
+            Some((_, row)) => Ok(Some(row.clone())),
+            None => self.find_row(snapshot, id, RowKey::Oid(oid)).await,
+        }
+    }
+
+    /// Returns the row that is committed in `snapshot`.
+    pub async fn find_row(
+        &self,
+        snapshot: &Snapshot,
+        id: CatalogId,
+        key: RowKey,
+    ) -> Result<Option<Arc<CatalogRow>>> {
+        let (file, _) = tokio::try_join!(
+            self.find_file(snapshot, id),
+            self.scan_catalog(&self.snapshot, id)
+        )?;
+        let Some(file) = file else {
+            return Ok(None);
+        };
+        let hint = self
+            .block_hints
+            .lock()
+            .expect("no holder panics")
+            .get(&(id, key))
+            .copied();
+        if let Some(block) = hint {
+            let load = async { self.read_visible_rows(snapshot, id, file, &[block]).await };
+            if let Some((_, row)) = snapshot
+                .blocks
+                .get_or_load((id, block), load)
+                .await?
+                .get(&key)
+            {
+                return Ok(Some(row.clone()));
+            }
+        }
+        Ok(self
+            .scan_catalog(snapshot, id)
+            .await?
+            .get(&key)
+            .map(|(_, row)| row.clone()))
+    }
+
+    /// Returns the row version at each of `positions`, committed or not.
+    pub async fn read_versions(
+        &self,
+        positions: &[RowPosition],
+        lsn: Lsn,
+    ) -> Result<Vec<Option<CatalogRow>>> {
+        let reads = positions
+            .chunk_by(|left, right| left.relation == right.relation)
+            .map(async |positions| {
+                let mut blocks: Vec<u32> = positions
+                    .iter()
+                    .map(|position| position.block_number)
+                    .collect();
+                blocks.sort_unstable();
+                blocks.dedup();
+                let file = FileId::Relation(positions[0].relation, Fork::Main);
+                let pages = self.pages.read_blocks(file, &blocks, lsn).await?;
+                let read_version = |position: &RowPosition| {
+                    let page = &pages[blocks.binary_search(&position.block_number).ok()?];
+                    let data = heap::get_tuple_data(heap::find_tuple(page, position.item_number)?)?;
+                    Some(CatalogRow(data.to_vec()))
+                };
+                Result::Ok(positions.iter().map(read_version).collect::<Vec<_>>())
+            });
+        Ok(try_join_all(reads.collect::<Vec<_>>()).await?.concat())
+    }
+
+    /// Returns `None` if the database does not exist in `snapshot`.
+    fn find_file<'b>(
+        &'b self,
+        snapshot: &'b Snapshot,
+        (database, catalog): CatalogId,
+    ) -> BoxFuture<'b, Result<Option<RelationId>>> {
+        let find = async move {
+            let file_number = if Catalog::TRACKED.contains(&catalog) {
+                let databases = snapshot
+                    .databases
+                    .get_or_load((), self.reader.read_databases(snapshot.lsn))
+                    .await?;
+                databases
+                    .maps
+                    .get(&database)
+                    .and_then(|map| map.find_file_number(catalog.get_oid()))
+            } else {
+                let row = self
+                    .find_row(
+                        snapshot,
+                        (database, Catalog::Class),
+                        RowKey::Oid(catalog.get_oid()),
+                    )
+                    .await?;
+                row.map(|row| row.get_file_number())
+            };
+            Ok(file_number.map(|file_number| RelationId {
+                database,
+                file_number,
+            }))
+        };
+        find.boxed()
+    }
+
+    async fn scan_catalog(&self, snapshot: &Snapshot, id: CatalogId) -> Result<Arc<Rows>> {
+        debug_assert_eq!(id.0 == GLOBAL_DATABASE, id.1 == Catalog::Database);
+        let scan = async {
+            let mut rows = Rows::default();
+            let Some(file) = self.find_file(snapshot, id).await? else {
+                return Ok(rows);
+            };
+            let bucket_key = directory::build_bucket_key(directory::get_bucket_index(file));
+            let forks =
+                directory::decode_bucket(&self.reader.read_value(bucket_key, snapshot.lsn).await?)?;
+            let size = forks
+                .into_iter()
+                .find(|(fork, _)| *fork == (file, Fork::Main));
+            let block_count = size.map_or(0, |(_, block_count)| block_count);
+            for first in (0..block_count).step_by(PAGES_PER_READ as usize) {
+                let blocks: Vec<u32> = (first..block_count.min(first + PAGES_PER_READ)).collect();
+                rows.extend(self.read_visible_rows(snapshot, id, file, &blocks).await?);
+            }
+            let hints = rows.iter().map(|(key, (block, _))| ((id, *key), *block));
+            self.block_hints
+                .lock()
+                .expect("no holder panics")
+                .extend(hints);
+            Ok(rows)
+        };
+        snapshot.scans.get_or_load(id, scan).await
+    }
+
+    async fn read_visible_rows(
+        &self,
+        snapshot: &Snapshot,
+        (_, catalog): CatalogId,
+        file: RelationId,
+        blocks: &[u32],
+    ) -> Result<Rows> {
+        let pages = self
+            .pages
+            .read_blocks(FileId::Relation(file, Fork::Main), blocks, snapshot.lsn)
+            .await?;
+        let mut rows = Rows::default();
+        for (block, page) in blocks.iter().zip(&pages) {
+            for item_number in 1..=count_items(page) {
+                let Some(tuple) = heap::find_tuple(page, item_number) else {
+                    continue;
+                };
+                if let Some(data) = heap::get_tuple_data(tuple)
+                    && self.is_visible(snapshot, tuple).await?
+                {
+                    let row = Arc::new(CatalogRow(data.to_vec()));
+                    if catalog == Catalog::Class {
+                        rows.insert(
+                            RowKey::FileNumber(row.get_file_number()),
+                            (*block, row.clone()),
+                        );
+                    }
+                    rows.insert(RowKey::Oid(row.get_oid()), (*block, row));
+                }
+            }
+        }
+        Ok(rows)
+    }
+
+    /// `tuple` has a complete header. The log sets no hint bits, so the status pages decide.
+    async fn is_visible(&self, snapshot: &Snapshot, tuple: &[u8]) -> Result<bool> {
+        let read_xid =
+            |offset: usize| u32::from_le_bytes(std::array::from_fn(|index| tuple[offset + index]));
+        let (xmin, xmax, flags) = (
+            read_xid(0),
+            read_xid(4),
+            u16::from_le_bytes([tuple[20], tuple[21]]),
+        );
+        if flags & XMIN_FROZEN != XMIN_FROZEN && !self.is_committed(snapshot, xmin).await? {
+            return Ok(false);
+        }
+        // A multixact's updater is not looked up. The newer version then overrides this one.
+        let is_kept = xmax == 0 || flags & (XMAX_INVALID | XMAX_LOCK_ONLY | XMAX_IS_MULTIXACT) != 0;
+        Ok(is_kept || !self.is_committed(snapshot, xmax).await?)
+    }
+
+    async fn is_committed(&self, snapshot: &Snapshot, xid: u32) -> Result<bool> {
+        if xid < FIRST_NORMAL_XID {
+            return Ok(xid != 0);
+        }
+        let slru = Slru::TransactionStatus;
+        let (page_number, index) = slru::locate_entry(slru, xid);
+        let read = self
+            .reader
+            .read_value(crate::key::build_slru_key(slru, page_number), snapshot.lsn);
+        let page = snapshot.status_pages.get_or_load(page_number, read).await?;
+        let status = page
+            .get(index as usize / 4)
+            .map_or(0, |byte| byte >> (index % 4 * 2) & 3);
+        Ok(status == TransactionStatus::Committed as u8)
+    }
+}
+
+/// Returns the number of line pointers, which end at `pd_lower`.
+fn count_items(page: &[u8]) -> u16 {
+    let lower = page
+        .get(12..14)
+        .map_or(0, |bytes| u16::from_le_bytes([bytes[0], bytes[1]]));
+    lower.min(PAGE_BYTES as u16).saturating_sub(24) / 4
+}

@@ -1,0 +1,398 @@
+//! Turns the summary of a commit into events with names.
+
+use super::catalog_rows::{Catalog, CatalogRow, FIRST_USER_OID};
+use super::catalogs::{HeadCatalogs, RowKey, Snapshot};
+use super::summary::{CommitSummary, RowOperation};
+use crate::Result;
+use crate::databases::GLOBAL_DATABASE;
+use rpc::history::Event;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// An event, and the tables whose `--table` selects it: schema and name, without quoting.
+pub(super) struct DescribedEvent {
+    pub event: Event,
+    pub tables: Vec<(String, String)>,
+}
+
+/// The versions of one catalog row before and after the transaction.
+#[derive(Default)]
+struct RowChange {
+    old: Option<Arc<CatalogRow>>,
+    new: Option<Arc<CatalogRow>>,
+}
+
+struct Describer<'a> {
+    catalogs: &'a HeadCatalogs<'a>,
+    summary: &'a CommitSummary,
+    before: Snapshot,
+    after: Snapshot,
+    /// By catalog, OID and column number.
+    changes: BTreeMap<(Catalog, u32, i16), RowChange>,
+    creates_or_drops_table: bool,
+}
+
+/// An event whose table is not named yet.
+struct Finding {
+    kind: String,
+    relation: Option<Arc<CatalogRow>>,
+    detail: Option<String>,
+    row_count: Option<u64>,
+}
+
+impl Finding {
+    fn new(
+        kind: impl Into<String>,
+        relation: Option<Arc<CatalogRow>>,
+        detail: Option<String>,
+    ) -> Self {
+        Self {
+            kind: kind.into(),
+            relation,
+            detail,
+            row_count: None,
+        }
+    }
+}
+
+pub(super) async fn describe_commit(
+    catalogs: &HeadCatalogs<'_>,
+    summary: &CommitSummary,
+) -> Result<Vec<DescribedEvent>> {
+    let mut describer = Describer {
+        catalogs,
+        summary,
+        before: Snapshot::new(summary.start_lsn),
+        after: Snapshot::new(summary.end_lsn),
+        changes: BTreeMap::new(),
+        creates_or_drops_table: false,
+    };
+    let positions: Vec<_> = summary
+        .catalog_rows
+        .iter()
+        .map(|row| row.position)
+        .collect();
+    let (versions, database) = tokio::try_join!(
+        catalogs.read_versions(&positions, summary.start_lsn),
+        catalogs.find_latest_row(
+            &describer.before,
+            (GLOBAL_DATABASE, Catalog::Database),
+            summary.database
+        ),
+    )?;
+    for (stored, version) in summary.catalog_rows.iter().zip(versions) {
+        let Some(version) = version.filter(|version| version.get_oid() >= FIRST_USER_OID) else {
+            continue;
+        };
+        let column_number = match stored.catalog {
+            Catalog::Attribute => version.get_column_number(),
+            _ => 0,
+        };
+        let change = describer
+            .changes
+            .entry((stored.catalog, version.get_oid(), column_number))
+            .or_default();
+        *(if stored.is_added {
+            &mut change.new
+        } else {
+            &mut change.old
+        }) = Some(Arc::new(version));
+    }
+    describer.creates_or_drops_table = describer.changes.iter().any(|((catalog, ..), change)| {
+        let sole_version = change.old.as_ref().xor(change.new.as_ref());
+        *catalog == Catalog::Class
+            && sole_version.is_some_and(|row| row.get_relation_type() == Some("table"))
+    });
+    let database = database.map(|row| row.get_name()).unwrap_or_default();
+    let mut events = Vec::new();
+    for finding in describer.list_findings().await? {
+        events.push(describer.build_event(finding, &database).await?);
+    }
+    Ok(events)
+}
+
+impl Describer<'_> {
+    async fn list_findings(&self) -> Result<Vec<Finding>> {
+        let mut findings = Vec::new();
+        for (&(catalog, oid, column_number), change) in &self.changes {
+            findings.extend(match catalog {
+                Catalog::Class => self.describe_relation(oid, change).await?,
+                Catalog::Attribute if column_number > 0 => {
+                    self.describe_column(oid, change).await?
+                }
+                Catalog::Procedure => describe_object("function", change),
+                Catalog::Database => describe_object("database", change),
+                _ => None,
+            });
+        }
+        let described: BTreeSet<u32> = findings
+            .iter()
+            .filter_map(|finding| Some(finding.relation.as_ref()?.get_oid()))
+            .collect();
+        // Dropping or creating a table also invalidates the tables that its foreign keys refer to.
+        for &oid in &self.summary.altered_relations {
+            if !self.creates_or_drops_table
+                && !described.contains(&oid)
+                && let Some(relation) = self.find_relation(oid).await?
+                && let Some(object_type @ ("table" | "view")) = relation.get_relation_type()
+            {
+                findings.push(Finding::new(
+                    format!("alter_{object_type}"),
+                    Some(relation),
+                    None,
+                ));
+            }
+        }
+        if self.summary.has_other_changes {
+            findings.push(Finding::new("alter_schema", None, None));
+        }
+        for change in &self.summary.large_changes {
+            let kind = match change.operation {
+                RowOperation::Delete => "delete",
+                RowOperation::Update => "update",
+            };
+            if let Some(relation) = self
+                .find_relation_by_file(change.relation.file_number)
+                .await?
+                && relation.get_oid() >= FIRST_USER_OID
+                && relation.get_relation_type().is_some()
+            {
+                findings.push(Finding {
+                    row_count: Some(change.row_count),
+                    ..Finding::new(kind, Some(relation), None)
+                });
+            }
+        }
+        Ok(findings)
+    }
+
+    fn is_created_or_dropped(&self, oid: u32) -> bool {
+        let change = self.changes.get(&(Catalog::Class, oid, 0));
+        change.is_some_and(|change| change.old.is_none() || change.new.is_none())
+    }
+
+    /// Returns `None` for a temporary relation, and for the transient copy of a rewrite.
+    async fn find_relation(&self, oid: u32) -> Result<Option<Arc<CatalogRow>>> {
+        let row = match self.changes.get(&(Catalog::Class, oid, 0)) {
+            Some(change) => change.new.clone().or_else(|| change.old.clone()),
+            None => {
+                self.catalogs
+                    .find_row(
+                        &self.before,
+                        (self.summary.database, Catalog::Class),
+                        RowKey::Oid(oid),
+                    )
+                    .await?
+            }
+        };
+        Ok(row.filter(|row| !row.is_temporary() && row.get_rewritten_relation().is_none()))
+    }
+
+    /// Returns `None` for a file that the transaction itself created.
+    async fn find_relation_by_file(&self, file_number: u32) -> Result<Option<Arc<CatalogRow>>> {
+        let id = (self.summary.database, Catalog::Class);
+        self.catalogs
+            .find_row(&self.before, id, RowKey::FileNumber(file_number))
+            .await
+    }
+
+    async fn describe_relation(&self, oid: u32, change: &RowChange) -> Result<Option<Finding>> {
+        let Some(relation) = self.find_relation(oid).await? else {
+            return Ok(None);
+        };
+        let Some(object_type) = relation.get_relation_type() else {
+            return Ok(None);
+        };
+        let has_rows = object_type == "table";
+        let (kind, detail) = match (&change.old, &change.new) {
+            (None, _) => (format!("create_{object_type}"), None),
+            (_, None) => (format!("drop_{object_type}"), None),
+            (Some(old), Some(new))
+                if (old.get_name(), old.get_namespace())
+                    != (new.get_name(), new.get_namespace()) =>
+            {
+                let (schema, name) = self.get_qualified_name(old).await?;
+                (
+                    format!("rename_{object_type}"),
+                    Some(format!("from {}", quote_name(&schema, &name))),
+                )
+            }
+            (Some(old), Some(new))
+                if has_rows && old.get_file_number() != new.get_file_number() =>
+            {
+                match self.summary.rewritten_relations.contains(&oid) {
+                    true => ("rewrite_table".into(), None),
+                    false => ("truncate".into(), None),
+                }
+            }
+            _ => return Ok(None),
+        };
+        if object_type == "index" {
+            return self
+                .describe_index(kind, &relation, change.old.is_some())
+                .await;
+        }
+        // A serial column brings its sequence with it.
+        if object_type == "sequence" && self.creates_or_drops_table {
+            return Ok(None);
+        }
+        let row_count = (change.old.as_ref())
+            .filter(|_| has_rows)
+            .and_then(|old| old.get_estimated_row_count());
+        Ok(Some(Finding {
+            kind,
+            relation: Some(relation),
+            detail,
+            row_count,
+        }))
+    }
+
+    /// Omits an index that comes or goes with its table, and one of a TOAST table.
+    async fn describe_index(
+        &self,
+        kind: String,
+        index: &CatalogRow,
+        existed_before: bool,
+    ) -> Result<Option<Finding>> {
+        let snapshot = if existed_before {
+            &self.before
+        } else {
+            &self.after
+        };
+        let id = (self.summary.database, Catalog::Index);
+        let definition = self
+            .catalogs
+            .find_latest_row(snapshot, id, index.get_oid())
+            .await?;
+        let Some(table_oid) = definition.map(|row| row.get_indexed_table()) else {
+            return Ok(None);
+        };
+        if self.is_created_or_dropped(table_oid)
+            || self.summary.rewritten_relations.contains(&table_oid)
+        {
+            return Ok(None);
+        }
+        let table = self
+            .find_relation(table_oid)
+            .await?
+            .filter(|table| table.get_relation_type().is_some());
+        Ok(table.map(|table| {
+            Finding::new(kind, Some(table), Some(quote_identifier(&index.get_name())))
+        }))
+    }
+
+    async fn describe_column(&self, oid: u32, change: &RowChange) -> Result<Option<Finding>> {
+        let get_name = |row: &CatalogRow| quote_identifier(&row.get_name());
+        let (kind, detail) = match (&change.old, &change.new) {
+            _ if self.is_created_or_dropped(oid) => return Ok(None),
+            (None, Some(new)) if !new.is_dropped_column() => ("add_column", get_name(new)),
+            (Some(old), Some(new)) if !old.is_dropped_column() => match new.is_dropped_column() {
+                true => ("drop_column", get_name(old)),
+                false if old.get_name() != new.get_name() => (
+                    "rename_column",
+                    format!("{} to {}", get_name(old), get_name(new)),
+                ),
+                false if old.get_column_definition() != new.get_column_definition() => {
+                    ("alter_column", get_name(new))
+                }
+                false => return Ok(None),
+            },
+            _ => return Ok(None),
+        };
+        let relation = self.find_relation(oid).await?;
+        let table =
+            relation.filter(|row| matches!(row.get_relation_type(), Some("table" | "view")));
+        Ok(table.map(|table| Finding::new(kind, Some(table), Some(detail))))
+    }
+
+    async fn get_qualified_name(&self, row: &CatalogRow) -> Result<(String, String)> {
+        let id = (self.summary.database, Catalog::Namespace);
+        let schema = match self
+            .catalogs
+            .find_latest_row(&self.before, id, row.get_namespace())
+            .await?
+        {
+            None => {
+                self.catalogs
+                    .find_row(&self.after, id, RowKey::Oid(row.get_namespace()))
+                    .await?
+            }
+            schema => schema,
+        };
+        Ok((
+            schema.map(|schema| schema.get_name()).unwrap_or_default(),
+            row.get_name(),
+        ))
+    }
+
+    async fn build_event(&self, finding: Finding, database: &str) -> Result<DescribedEvent> {
+        let mut tables = Vec::new();
+        if let Some(relation) = &finding.relation {
+            tables.push(self.get_qualified_name(relation).await?);
+            if let Some(RowChange { old: Some(old), .. }) =
+                self.changes.get(&(Catalog::Class, relation.get_oid(), 0))
+            {
+                tables.push(self.get_qualified_name(old).await?);
+            }
+        }
+        let event = Event {
+            commit_time: self.summary.time,
+            lsn: self.summary.end_lsn,
+            database: database.to_owned(),
+            kind: finding.kind,
+            table: tables
+                .first()
+                .map(|(schema, name)| quote_name(schema, name)),
+            detail: finding.detail,
+            row_count: finding.row_count,
+        };
+        Ok(DescribedEvent { event, tables })
+    }
+}
+
+fn describe_object(object_type: &str, change: &RowChange) -> Option<Finding> {
+    let (action, row) = match (&change.old, &change.new) {
+        (None, new) => ("create", new.as_ref()?),
+        (Some(old), None) => ("drop", old),
+        (Some(_), Some(new)) => ("alter", new),
+    };
+    Some(Finding::new(
+        format!("{action}_{object_type}"),
+        None,
+        Some(quote_identifier(&row.get_name())),
+    ))
+}
+
+fn quote_identifier(name: &str) -> String {
+    let is_plain = !name.starts_with(|character: char| character.is_ascii_digit())
+        && name
+            .bytes()
+            .all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'));
+    match is_plain {
+        true => name.to_owned(),
+        false => format!("\"{}\"", name.replace('"', "\"\"")),
+    }
+}
+
+fn quote_name(schema: &str, name: &str) -> String {
+    format!("{}.{}", quote_identifier(schema), quote_identifier(name))
+}
+
+impl DescribedEvent {
+    /// Accepts a name with or without its schema, quoted or not, in any letter case.
+    pub fn concerns_table(&self, table: &str) -> bool {
+        let table = table.trim();
+        self.tables.iter().any(|(schema, name)| {
+            let spellings = [
+                name.clone(),
+                quote_identifier(name),
+                format!("{schema}.{name}"),
+                quote_name(schema, name),
+            ];
+            let unquoted = table.replace('"', "");
+            spellings.iter().any(|spelling| {
+                spelling.eq_ignore_ascii_case(table) || spelling.eq_ignore_ascii_case(&unquoted)
+            })
+        })
+    }
+}

@@ -1,0 +1,102 @@
+//! What happened in a branch: schema changes, large deletes and updates, and write activity.
+//!
+//! Ingest does no I/O for this. It counts rows per transaction, and stores a summary for
+//! each notable commit, with file numbers and the positions of changed catalog rows. A query turns
+//! those into names by reading the catalog pages as they were at that commit.
+//! `docs/internals/history.md` has the design.
+
+mod activity;
+mod catalog_rows;
+mod catalogs;
+mod describe;
+mod list;
+mod recorder;
+mod summary;
+mod transaction;
+
+pub(crate) use activity::merge_activity;
+pub use catalogs::PageSource;
+pub(crate) use recorder::Recorder;
+pub(crate) use transaction::OpenTransactions;
+
+use crate::key::Kind;
+use crate::{Error, Result};
+use layers::Batch;
+use serde::{Serialize, de::DeserializeOwned};
+use types::{Key, Lsn, Timestamp};
+
+/// A sequence of keys, each of which covers a fixed span of commit times.
+#[derive(Clone, Copy)]
+struct Series {
+    kind: Kind,
+    id: u8,
+    seconds_per_key: u64,
+}
+
+impl Series {
+    const fn new(kind: Kind, id: u8, seconds_per_key: u64) -> Self {
+        Self {
+            kind,
+            id,
+            seconds_per_key,
+        }
+    }
+
+    fn build_key(self, second: u64) -> Key {
+        (self.kind).build_key(u128::from(self.id) << 64 | u128::from(second / self.seconds_per_key))
+    }
+
+    /// Returns the keys that cover the seconds from `first` through `last`.
+    fn list_keys(self, first: u64, last: u64) -> Vec<Key> {
+        (self.build_key(first).0..=self.build_key(last).0)
+            .map(Key)
+            .collect()
+    }
+}
+
+/// The seconds in which [`SUMMARIES`] has a value.
+const SUMMARY_INDEX: Series = Series::new(Kind::History, 0, 4 * 3600);
+const SUMMARIES: Series = Series::new(Kind::History, 1, 1);
+const ACTIVITY_BY_SECOND: Series = Series::new(Kind::Activity, 0, 300);
+const ACTIVITY_BY_MINUTE: Series = Series::new(Kind::Activity, 1, 4 * 3600);
+
+const MICROSECONDS_PER_SECOND: i64 = 1_000_000;
+
+fn get_second(time: Timestamp) -> u64 {
+    (time.0.max(0) / MICROSECONDS_PER_SECOND) as u64
+}
+
+fn get_second_start(second: u64) -> Timestamp {
+    Timestamp(second as i64 * MICROSECONDS_PER_SECOND)
+}
+
+/// Deletes the keys whose span ends before `time`.
+pub(crate) fn expire_history(time: Timestamp, lsn: Lsn, batch: &mut Batch) {
+    for series in [
+        SUMMARY_INDEX,
+        SUMMARIES,
+        ACTIVITY_BY_SECOND,
+        ACTIVITY_BY_MINUTE,
+    ] {
+        let (first_key, retained_key) = (series.build_key(0), series.build_key(get_second(time)));
+        if first_key < retained_key {
+            batch.delete_range(first_key..=Key(retained_key.0 - 1), lsn);
+        }
+    }
+}
+
+fn encode_entry(entry: &impl Serialize, output: &mut Vec<u8>) {
+    postcard::to_io(entry, output).expect("writing to a Vec must succeed");
+}
+
+/// Every value of the history is a concatenation of entries.
+fn decode_entries<T: DeserializeOwned>(mut value: &[u8]) -> Result<Vec<T>> {
+    let mut entries = Vec::new();
+    while !value.is_empty() {
+        let (entry, remaining) =
+            postcard::take_from_bytes(value).map_err(|error| Error::for_value("history", error))?;
+        entries.push(entry);
+        value = remaining;
+    }
+    Ok(entries)
+}

@@ -1,0 +1,340 @@
+//! Watches the records that shard 0 ingests, and stores activity and notable commits. No I/O.
+
+use super::activity::push_activity;
+use super::catalog_rows::{Catalog, FIRST_USER_OID};
+use super::summary::{CatalogRowChange, CommitSummary, LargeChange, RowOperation, RowPosition};
+use super::transaction::{
+    CatalogChanges, HeapOperation, OpenTransactions, TransactionChanges, read_inserted_row,
+};
+use super::{SUMMARIES, SUMMARY_INDEX, encode_entry, get_second};
+use crate::databases::Databases;
+use crate::directory::Directory;
+use crate::records::TransactionEnd;
+use crate::slru::TransactionStatus;
+use layers::{Batch, VersionKind};
+use pg_wal::{Record, layout};
+use rpc::history::WriteCounts;
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::ops::RangeInclusive;
+use types::{Fork, LogPoint, Lsn, RelationId};
+
+/// A change is large at one row per block of the table, which is about 1%, within these bounds.
+const LARGE_ROW_COUNTS: RangeInclusive<u64> = 10..=1000;
+
+/// After this many large changes of one table in one period, such changes are routine there: only
+/// one that is twice as large as all of them is recorded.
+const ROUTINE_CHANGE_COUNT: u32 = 10;
+const ROUTINE_PERIOD_SECONDS: u64 = 3600;
+
+const SUBTRANSACTION_ASSIGNMENT: u8 = 0x50;
+const TEMPORARY_ROW_COUNT_MAX: usize = 1 << 20;
+
+/// The first byte of an invalidation message: a relation, or the ID of a catalog cache.
+const INVALIDATES_RELATION: u8 = -2i8 as u8;
+const ENUM_CACHE: u8 = 23;
+const NAMESPACE_CACHE: u8 = 36;
+const STATISTICS_CACHE: u8 = 63;
+const TYPE_CACHE: u8 = 80;
+
+/// Only `open` must survive a restart. Without the other fields, more summaries are stored.
+#[derive(Default)]
+pub(crate) struct Recorder {
+    open: OpenTransactions,
+    /// The tracked catalogs' files, according to the relation maps.
+    catalog_files: FxHashMap<RelationId, Catalog>,
+    /// The rows of `pg_class` that describe temporary relations, with their OIDs.
+    temporary_rows: FxHashMap<RowPosition, u32>,
+    temporary_relations: FxHashSet<u32>,
+    period: u64,
+    /// The number of recorded changes in `period`, and the largest row count among them.
+    period_changes: FxHashMap<(RelationId, RowOperation), (u32, u64)>,
+    /// The activity that is not in a batch yet, all in `second`. It ends at `commit_lsn`.
+    counts: WriteCounts,
+    second: u64,
+    commit_lsn: Lsn,
+    indexed_second: u64,
+}
+
+impl Recorder {
+    pub fn new(open: OpenTransactions, databases: &Databases) -> Self {
+        let mut recorder = Self {
+            open,
+            ..Self::default()
+        };
+        recorder.update_catalog_files(databases);
+        recorder
+    }
+
+    pub fn get_open_transactions(&self) -> &OpenTransactions {
+        &self.open
+    }
+
+    /// Must be called after each change of a relation map.
+    pub fn update_catalog_files(&mut self, databases: &Databases) {
+        self.catalog_files.clear();
+        for (&database, map) in &databases.maps {
+            for catalog in Catalog::TRACKED {
+                if let Some(file_number) = map.find_file_number(catalog.get_oid()) {
+                    self.catalog_files.insert(
+                        RelationId {
+                            database,
+                            file_number,
+                        },
+                        catalog,
+                    );
+                }
+            }
+        }
+    }
+
+    #[inline]
+    pub fn add_heap_record(&mut self, record: &Record) {
+        let (Some(operation), Some(block)) =
+            (HeapOperation::from_record(record), record.blocks.first())
+        else {
+            return;
+        };
+        if let Some(&catalog) = self.catalog_files.get(&block.relation) {
+            return self.add_catalog_record(record, operation, catalog);
+        }
+        let changes = self.open.0.entry(record.xid).or_default();
+        if block.relation.file_number >= FIRST_USER_OID
+            && let Some(counts) = changes.get_counts(block.relation)
+        {
+            operation.count_rows(record, counts);
+        }
+    }
+
+    #[cold]
+    fn add_catalog_record(&mut self, record: &Record, operation: HeapOperation, catalog: Catalog) {
+        let changes = self
+            .open
+            .0
+            .entry(record.xid)
+            .or_default()
+            .catalogs
+            .get_or_insert_default();
+        let (removed, added) = operation.locate_rows(record);
+        changes.has_column_updates |=
+            (catalog, operation) == (Catalog::Attribute, HeapOperation::Update);
+        if catalog == Catalog::Class {
+            let inserted = (operation == HeapOperation::Insert)
+                .then(|| read_inserted_row(record))
+                .flatten();
+            let temporary_oid = match &inserted {
+                Some(row) => row.is_temporary().then(|| row.get_oid()),
+                None => removed.and_then(|position| self.temporary_rows.remove(&position)),
+            };
+            if let Some(oid) = temporary_oid {
+                changes.temporary_relations.push(oid);
+                self.temporary_relations.remove(&oid);
+                if let Some(&position) = added.first()
+                    && self.temporary_rows.len() < TEMPORARY_ROW_COUNT_MAX
+                {
+                    self.temporary_rows.insert(position, oid);
+                    self.temporary_relations.insert(oid);
+                }
+                return;
+            }
+            // An aborted transaction leaves entries for positions that are later reused.
+            for oid in added
+                .iter()
+                .filter_map(|position| self.temporary_rows.remove(position))
+            {
+                self.temporary_relations.remove(&oid);
+            }
+            changes
+                .rewritten_relations
+                .extend(inserted.and_then(|row| row.get_rewritten_relation()));
+        }
+        let removed = removed.map(|position| (position, false));
+        let rows = removed
+            .into_iter()
+            .chain(added.into_iter().map(|position| (position, true)));
+        changes.add_rows(
+            rows.map(|(position, is_added)| CatalogRowChange {
+                catalog,
+                position,
+                is_added,
+            })
+            .collect(),
+        );
+    }
+
+    /// `record` is a transaction record that is neither a commit nor an abort.
+    pub fn add_assignment_record(&mut self, record: &Record) {
+        if record.info == SUBTRANSACTION_ASSIGNMENT {
+            self.open.merge_assigned_subtransactions(record);
+        }
+    }
+
+    /// No transaction or temporary relation survives a shutdown checkpoint.
+    pub fn discard_open_transactions(&mut self) {
+        self.open.0.clear();
+        self.temporary_rows.clear();
+        self.temporary_relations.clear();
+    }
+
+    /// `point` is the end of the record, and `directory` the state before it.
+    #[inline]
+    pub fn end_transaction(
+        &mut self,
+        end: &TransactionEnd,
+        point: LogPoint,
+        directory: &Directory,
+        batch: &mut Batch,
+    ) {
+        let parts = end.iter_xids().filter_map(|xid| self.open.0.remove(&xid));
+        let changes = parts.reduce(|mut changes, part| {
+            changes.add_subtransaction(part);
+            changes
+        });
+        if end.status != TransactionStatus::Committed {
+            return;
+        }
+        // Keys follow the running maximum of the commit times, which is in log order.
+        let second = get_second(point.max_commit_time.max(end.time));
+        if second != self.second {
+            self.finish_batch(batch);
+            self.second = second;
+        }
+        self.commit_lsn = point.lsn;
+        self.counts.commit_count += 1;
+        let Some(changes) = changes else {
+            return;
+        };
+        let mut is_notable = !end.invalidations.is_empty();
+        for (_, counts) in &changes.relations {
+            self.counts += *counts;
+            is_notable |=
+                counts.updated_row_count.max(counts.deleted_row_count) >= *LARGE_ROW_COUNTS.start();
+        }
+        if is_notable {
+            self.store_summary(changes, end, point, directory, batch);
+        }
+    }
+
+    /// Adds the pending activity to `batch`.
+    pub fn finish_batch(&mut self, batch: &mut Batch) {
+        if self.counts.commit_count > 0 {
+            push_activity(
+                self.second,
+                std::mem::take(&mut self.counts),
+                self.commit_lsn,
+                batch,
+            );
+        }
+    }
+
+    fn store_summary(
+        &mut self,
+        changes: TransactionChanges,
+        end: &TransactionEnd,
+        point: LogPoint,
+        directory: &Directory,
+        batch: &mut Batch,
+    ) {
+        let mut summary = CommitSummary {
+            time: end.time,
+            start_lsn: layout::get_boundary_before(point.last_record_lsn),
+            end_lsn: point.lsn,
+            database: end.database,
+            ..CommitSummary::default()
+        };
+        for (relation, counts) in changes.relations {
+            let block_count = directory
+                .get_block_count((relation, Fork::Main))
+                .unwrap_or(0);
+            let threshold =
+                u64::from(block_count).clamp(*LARGE_ROW_COUNTS.start(), *LARGE_ROW_COUNTS.end());
+            for (operation, row_count) in [
+                (RowOperation::Delete, counts.deleted_row_count),
+                (RowOperation::Update, counts.updated_row_count),
+            ] {
+                let change = LargeChange {
+                    relation,
+                    operation,
+                    row_count,
+                };
+                if row_count >= threshold && self.admit_change(change) {
+                    summary.database = relation.database;
+                    summary.large_changes.push(change);
+                }
+            }
+        }
+        self.add_schema_changes(&mut summary, *changes.catalogs.unwrap_or_default(), end);
+        if summary.large_changes.is_empty()
+            && summary.catalog_rows.is_empty()
+            && summary.altered_relations.is_empty()
+            && !summary.has_other_changes
+        {
+            return;
+        }
+        let (second, kind) = (self.second, VersionKind::Delta);
+        batch.push_with(SUMMARIES.build_key(second), point.lsn, kind, |output| {
+            encode_entry(&summary, output)
+        });
+        if std::mem::replace(&mut self.indexed_second, second) != second {
+            batch.push_with(SUMMARY_INDEX.build_key(second), point.lsn, kind, |output| {
+                encode_entry(&second, output)
+            });
+        }
+    }
+
+    /// Returns false for a change that is routine in its table.
+    fn admit_change(&mut self, change: LargeChange) -> bool {
+        let period = self.second / ROUTINE_PERIOD_SECONDS;
+        if std::mem::replace(&mut self.period, period) != period {
+            self.period_changes.clear();
+        }
+        let (change_count, row_count_max) = self
+            .period_changes
+            .entry((change.relation, change.operation))
+            .or_default();
+        let is_unusual =
+            *change_count < ROUTINE_CHANGE_COUNT || change.row_count >= 2 * *row_count_max;
+        if is_unusual {
+            *change_count += 1;
+            *row_count_max = change.row_count.max(*row_count_max);
+        }
+        is_unusual
+    }
+
+    /// The commit record lists the relations and catalog caches that other sessions must reload.
+    fn add_schema_changes(
+        &self,
+        summary: &mut CommitSummary,
+        mut changes: CatalogChanges,
+        end: &TransactionEnd,
+    ) {
+        let invalidates_cache = |cache| end.invalidations.iter().any(|message| message[0] == cache);
+        let is_only_temporary = !changes.temporary_relations.is_empty()
+            && !changes.has_column_updates
+            && changes
+                .rows
+                .iter()
+                .all(|row| row.catalog == Catalog::Attribute);
+        // ANALYZE invalidates a table without changing its definition.
+        let is_analysis = invalidates_cache(STATISTICS_CACHE) && changes.rows.is_empty();
+        if is_only_temporary || is_analysis {
+            return;
+        }
+        changes.temporary_relations.sort_unstable();
+        summary.altered_relations = (end.invalidations.iter())
+            .filter(|message| message[0] == INVALIDATES_RELATION)
+            .map(|message| u32::from_le_bytes([message[8], message[9], message[10], message[11]]))
+            .filter(|oid| *oid >= FIRST_USER_OID && !self.temporary_relations.contains(oid))
+            .filter(|oid| changes.temporary_relations.binary_search(oid).is_err())
+            .collect();
+        summary.altered_relations.sort_unstable();
+        summary.altered_relations.dedup();
+        changes.remove_transient_rows();
+        let changes_types = [ENUM_CACHE, NAMESPACE_CACHE, TYPE_CACHE]
+            .into_iter()
+            .any(invalidates_cache);
+        summary.has_other_changes =
+            changes.is_incomplete || (changes_types && changes.rows.is_empty());
+        summary.catalog_rows = changes.rows;
+        summary.rewritten_relations = changes.rewritten_relations;
+    }
+}
