@@ -6,6 +6,7 @@
 pub mod ledger;
 mod report;
 mod scenarios;
+mod shape;
 mod systems;
 mod usage;
 

@@ -5,79 +5,109 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use jiff::Timestamp;
-use tokio_postgres::Client;
+use local_cluster::{Role, Signal};
+use tokio_postgres::{Client, Row};
 
-use super::{LedgerOptions, OpenCopy, add_restore_figures};
-use crate::ledger::{Depth, choose_instant};
+use super::{LedgerOptions, OpenCopy, add_restore_figures, choose_early_instant};
+use crate::ledger::Depth;
 use crate::report::Figures;
+use crate::shape::Shape;
 use crate::systems::System;
 
-const POINT_READ_COUNT: usize = 2000;
-const PAGE_BYTES: i64 = 8192;
+const CACHING_ROLES: [Role; 2] = [Role::ComputeHost, Role::PageNode];
+const POINT_READ_COUNT: i64 = 2000;
 
 #[derive(clap::Args)]
 #[group(skip)]
 pub(crate) struct Options {
     #[command(flatten)]
     ledger: LedgerOptions,
-    /// Restores, each after emptying the caches
+    #[command(flatten)]
+    shape: Shape,
+    /// Pad the layer map to this many runs. Seven days at 40 MB/s leave about 100,000
+    #[arg(long = "layer-map-runs", value_name = "N")]
+    layer_map_run_count: Option<usize>,
+    /// Restores with warm caches, and as many that each follow the emptying of the caches
     #[arg(long = "restores", value_name = "N", default_value_t = 10)]
     restore_count: u32,
-    /// Choose instants from this first part of the history, in percent
+    /// Choose instants from this first part of the restorable history, in percent
     #[arg(long, value_name = "P", default_value_t = 100, value_parser = clap::value_parser!(u8).range(0..=100))]
     oldest_percent: u8,
     /// Time between the end of the load and the first restore, for compaction
     #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
     idle_time: Duration,
+    /// Skip the scans and the point reads
+    #[arg(long)]
+    only_restores: bool,
 }
 
 pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Figures> {
     let bunting = system.get_bunting()?;
     let (source, ledger) = options.ledger.create_ledger(system).await?;
+    options.shape.apply(bunting, &source).await?;
     eprintln!("committing for {:?}", options.ledger.duration);
-    let start = Timestamp::now();
     let load = ledger
         .start_load(&source.url, options.ledger.get_load_options())
         .await?;
+    let start = Timestamp::now();
     tokio::time::sleep(options.ledger.duration).await;
     load.stop().await?;
-    let end = start + Timestamp::now().duration_since(start) * options.oldest_percent.into() / 100;
+    let end = Timestamp::now();
     tokio::time::sleep(options.idle_time).await;
+    let key = bunting.get_spec(&source).await?.branch.log.key;
     bunting.suspend_compute(&source).await?;
-    system.finish_loading(std::slice::from_ref(&source)).await?;
-    let choose_time = || choose_instant(system.get_oldest_instant(start).min(end), end);
-
-    let (mut restores, mut request_count) = (Vec::new(), 0);
-    for index in 0..options.restore_count {
-        bunting.empty_caches().await?;
-        let earlier_request_count = bunting.count_object_requests().await?;
-        let copy = OpenCopy::restore(system, &source, &ledger, choose_time()).await?;
-        request_count += bunting.count_object_requests().await? - earlier_request_count;
-        eprintln!("restore {index}: {:?}", copy.phase_ends);
-        restores.push(
-            copy.check_and_delete(system, &ledger, Depth::Sample)
-                .await?,
-        );
-    }
     let mut figures = Figures::default();
-    add_restore_figures(&mut figures, "cold_restore", &restores);
-    figures.add(
-        "object_requests_per_restore",
-        request_count as f64 / restores.len() as f64,
-    );
+    let empty_caches = || bunting.empty_caches(&CACHING_ROLES, Signal::TERM);
+    if let Some(run_count) = options.layer_map_run_count {
+        bunting.wipe_nodes(&CACHING_ROLES, Signal::TERM).await?;
+        let objects = bunting.connect_object_store()?;
+        let root_bytes = layers::pad_layer_map(&objects, key, run_count).await?;
+        figures.add("manifest_root_kb", root_bytes as f64 / 1e3);
+        bunting.start_nodes(&CACHING_ROLES).await?;
+    }
+    system.finish_loading(std::slice::from_ref(&source)).await?;
+    let choose_time = || {
+        choose_early_instant(
+            system.get_oldest_instant(start)..end,
+            options.oldest_percent,
+        )
+    };
 
-    bunting.empty_caches().await?;
+    for (name, is_cold) in [("warm_restore", false), ("cold_restore", true)] {
+        let (mut restores, mut request_count) = (Vec::new(), 0);
+        for index in 0..options.restore_count {
+            if is_cold {
+                empty_caches().await?;
+            }
+            let earlier_request_count = bunting.count_object_requests().await?;
+            let copy = OpenCopy::restore(system, &source, &ledger, choose_time()).await?;
+            request_count += bunting.count_object_requests().await? - earlier_request_count;
+            eprintln!("{name} {index}: {:.0?}", copy.phase_ends);
+            options.shape.check_copy(&copy.client).await?;
+            restores.push(
+                copy.check_and_delete(system, &ledger, Depth::Sample)
+                    .await?,
+            );
+        }
+        add_restore_figures(&mut figures, name, &restores);
+        let requests_per_restore = request_count as f64 / restores.len() as f64;
+        figures.add(format!("{name}_object_requests"), requests_per_restore);
+    }
+    if options.only_restores {
+        return Ok(figures);
+    }
+
+    empty_caches().await?;
     let copy = OpenCopy::restore(system, &source, &ledger, choose_time()).await?;
     let table_bytes = measure_scan(&copy.client, options, "cold_scan", &mut figures).await?;
     figures.add("table_mb", table_bytes as f64 / 1e6);
     // New copies of the same instant have empty computes, and a page node that has read the layers.
-    let time = copy.time;
+    let (time, accounts) = (copy.time, sample_accounts(&copy.client).await?);
     copy.check_and_delete(system, &ledger, Depth::Full).await?;
     let copy = OpenCopy::restore(system, &source, &ledger, time).await?;
-    figures.add_latencies(
-        "point_read",
-        measure_point_reads(&copy.client, table_bytes).await?,
-    );
+    for name in ["point_read", "cached_point_read"] {
+        figures.add_latencies(name, measure_point_reads(&copy.client, &accounts).await?);
+    }
     let copy = OpenCopy::restore(system, &source, &ledger, time).await?;
     measure_scan(&copy.client, options, "warm_scan", &mut figures).await?;
     Ok(figures)
@@ -107,22 +137,36 @@ async fn measure_scan(
     Ok(table_bytes)
 }
 
+/// An account's `ctid`, ID and balance.
+type AccountAddress = (String, i32, i64);
+
+/// Returns one account from each of some random pages, in random order.
+async fn sample_accounts(client: &Client) -> anyhow::Result<Vec<AccountAddress>> {
+    let sql = "SELECT * FROM (
+                   SELECT DISTINCT ON ((ctid::text::point)[0]) ctid::text, id, balance FROM accounts
+               ) pages ORDER BY random() LIMIT $1";
+    let rows = client.query(sql, &[&POINT_READ_COUNT]).await?;
+    let to_address = |row: &Row| (row.get(0), row.get(1), row.get(2));
+    Ok(rows.iter().map(to_address).collect())
+}
+
 /// Times queries that each read one page, which the compute has not read before.
-async fn measure_point_reads(client: &Client, table_bytes: i64) -> anyhow::Result<Vec<Duration>> {
-    let statement = client
-        .prepare("SELECT id FROM accounts WHERE ctid = $1::text::tid")
-        .await?;
-    let page_count = (table_bytes / PAGE_BYTES) as usize;
-    let pages = rand::seq::index::sample(
-        &mut rand::rng(),
-        page_count,
-        POINT_READ_COUNT.min(page_count),
-    );
+async fn measure_point_reads(
+    client: &Client,
+    accounts: &[AccountAddress],
+) -> anyhow::Result<Vec<Duration>> {
+    let sql = "SELECT id, balance FROM accounts WHERE ctid = $1::text::tid";
+    let statement = client.prepare(sql).await?;
     let mut latencies = Vec::new();
-    for page in pages {
+    for (ctid, id, balance) in accounts {
         let started_at = Instant::now();
-        client.query(&statement, &[&format!("({page},1)")]).await?;
+        let row = client.query_one(&statement, &[ctid]).await?;
         latencies.push(started_at.elapsed());
+        let found: (i32, i64) = (row.get(0), row.get(1));
+        ensure!(
+            found == (*id, *balance),
+            "row {ctid} is {found:?}, expected ({id}, {balance})"
+        );
     }
     Ok(latencies)
 }

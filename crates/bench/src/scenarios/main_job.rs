@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use jiff::Timestamp;
+use local_cluster::{Role, Signal};
 use tokio::time::sleep;
 
-use super::{LedgerOptions, OpenCopy, add_restore_figures};
-use crate::ledger::{Commit, Depth, choose_instant};
+use super::{LedgerOptions, OpenCopy, add_restore_figures, choose_early_instant};
+use crate::ledger::{Commit, Depth};
 use crate::report::Figures;
 use crate::systems::System;
 use crate::usage::{Usage, add_peak_memory};
@@ -28,6 +29,12 @@ pub(crate) struct Options {
     /// Start this many restores at once each time, on Bunting
     #[arg(long = "burst", value_name = "N", default_value_t = 1)]
     burst_size: u32,
+    /// Before each restore, kill every page node and start it on an empty disk
+    #[arg(long = "cold")]
+    is_cold: bool,
+    /// Choose instants from this first part of the restorable history, in percent
+    #[arg(long, value_name = "P", default_value_t = 100, value_parser = clap::value_parser!(u8).range(0..=100))]
+    oldest_percent: u8,
 }
 
 pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Figures> {
@@ -60,11 +67,21 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
         anyhow::Ok((start, end, before, after))
     };
     let (source, ledger) = (&source, &ledger);
+    let cold_lock = &tokio::sync::Mutex::new(());
     let run_burst = |index| async move {
         sleep(duration * (2 * index + 1) / (2 * restore_count)).await;
+        let mut _cold_guard = None;
+        if options.is_cold && !system.is_peer() {
+            _cold_guard = Some(cold_lock.lock().await);
+            let bunting = system.get_bunting()?;
+            bunting
+                .empty_caches(&[Role::PageNode], Signal::KILL)
+                .await?;
+        }
         let start = Timestamp::now();
+        let history = system.get_oldest_instant(history_start)..start;
         let copies = try_join_all((0..burst_size).map(|_| {
-            let time = choose_instant(system.get_oldest_instant(history_start), start);
+            let time = choose_early_instant(history.clone(), options.oldest_percent);
             OpenCopy::restore(system, source, ledger, time)
         }));
         let (copies, end) = (copies.await?, Timestamp::now());

@@ -5,13 +5,14 @@ pub(crate) mod main_job;
 pub(crate) mod pgbench;
 pub(crate) mod wake;
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use clap::value_parser;
 use jiff::Timestamp;
 use tokio_postgres::Client;
 
-use crate::ledger::{Depth, Ledger, LoadOptions};
+use crate::ledger::{Depth, Ledger, LoadOptions, choose_instant};
 use crate::systems::{Database, System};
 
 /// The size and the load of the ledger workload.
@@ -50,6 +51,15 @@ impl LedgerOptions {
         let ledger = ledger.await?;
         Ok((database, ledger))
     }
+}
+
+/// Returns a random instant in the first `percent` of `history`.
+fn choose_early_instant(history: Range<Timestamp>, percent: u8) -> Timestamp {
+    let start = history.start.min(history.end);
+    choose_instant(
+        start,
+        start + history.end.duration_since(start) * percent.into() / 100,
+    )
 }
 
 /// A copy whose first query has been answered and checked.

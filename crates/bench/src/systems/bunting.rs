@@ -6,11 +6,15 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use jiff::Timestamp;
 use local_cluster::{
-    ClusterOptions, Launcher, LocalCluster, PortBlock, ProcessId, Role, Signal, kill_processes,
+    ClusterOptions, Launcher, LocalCluster, NodeConfiguration, PortBlock, ProcessId, Role, Signal,
+    kill_processes,
 };
 use local_s3::FaultRule;
+use object_client::ObjectClient;
+use rpc::controller::{BranchSelector, GetComputeSpec};
 use serde_json::Value;
 use tokio::process::Command;
+use types::ComputeSpec;
 
 use super::Database;
 use crate::Setup;
@@ -118,33 +122,66 @@ impl Bunting {
         Ok(())
     }
 
-    /// Restarts every compute host and page node on an empty disk.
-    pub async fn empty_caches(&self) -> anyhow::Result<()> {
+    fn list_nodes(&self, roles: &[Role]) -> Vec<&NodeConfiguration> {
         let find_nodes = |role| {
             self.cluster
                 .get_nodes()
                 .iter()
                 .filter(move |node| node.role == role)
         };
-        let nodes: Vec<_> = find_nodes(Role::ComputeHost)
-            .chain(find_nodes(Role::PageNode))
-            .collect();
-        for node in &nodes {
+        roles.iter().copied().flat_map(find_nodes).collect()
+    }
+
+    /// Ends every node of `roles` with `signal`, in that order, and deletes its disk.
+    pub async fn wipe_nodes(&self, roles: &[Role], signal: Signal) -> anyhow::Result<()> {
+        for node in self.list_nodes(roles) {
             if let Some(process) = self.cluster.find_process(&node.name) {
-                process.send_signal(Signal::TERM)?;
-                let has_exited = process.wait_for_exit(Instant::now() + STOP_TIMEOUT);
-                anyhow::ensure!(
-                    has_exited,
-                    "{} did not stop within {STOP_TIMEOUT:?}",
-                    node.name
-                );
+                process.send_signal(signal)?;
+                let wait = move || process.wait_for_exit(Instant::now() + STOP_TIMEOUT);
+                let has_exited = tokio::task::spawn_blocking(wait).await?;
+                let name = &node.name;
+                anyhow::ensure!(has_exited, "{name} did not stop within {STOP_TIMEOUT:?}");
             }
-            std::fs::remove_dir_all(self.cluster.get_node_status(node).data_dir)?;
+            tokio::fs::remove_dir_all(self.cluster.get_node_status(node).data_dir).await?;
         }
-        for node in nodes.iter().rev() {
+        Ok(())
+    }
+
+    /// Restarts every node of `roles` on an empty disk.
+    pub async fn empty_caches(&self, roles: &[Role], signal: Signal) -> anyhow::Result<()> {
+        self.wipe_nodes(roles, signal).await?;
+        self.start_nodes(roles).await
+    }
+
+    /// Starts the nodes of `roles`, in reverse order.
+    pub async fn start_nodes(&self, roles: &[Role]) -> anyhow::Result<()> {
+        for node in self.list_nodes(roles).iter().rev() {
             self.launcher.start_node(&self.cluster, &node.name).await?;
         }
         Ok(())
+    }
+
+    pub fn connect_nodes(&self) -> anyhow::Result<rpc::Client> {
+        let credentials = rpc::Credentials::from_secret(self.cluster.get_cluster_secret())?;
+        Ok(rpc::Client::new(credentials))
+    }
+
+    pub fn connect_object_store(&self) -> anyhow::Result<ObjectClient> {
+        Ok(ObjectClient::new(&self.cluster.get_object_store_options())?)
+    }
+
+    /// Wakes the branch, as a connection would.
+    pub async fn get_spec(&self, database: &Database) -> anyhow::Result<ComputeSpec> {
+        let request = GetComputeSpec {
+            tenant_name: database.source.clone(),
+            branch: BranchSelector::Name(database.name.clone()),
+            failed_version: None,
+        };
+        let address = self.list_nodes(&[Role::Controller])[0].get_internal_address();
+        let client = self.connect_nodes()?;
+        let spec = client.call(&address.to_string(), &request).await?;
+        crate::connect(&database.url).await?;
+        Ok(spec)
     }
 
     /// Returns the number of requests that the local object store has received.
