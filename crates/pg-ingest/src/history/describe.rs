@@ -370,8 +370,12 @@ fn quote_identifier(name: &str) -> String {
             .all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'));
     match is_plain {
         true => name.to_owned(),
-        false => format!("\"{}\"", name.replace('"', "\"\"")),
+        false => add_quotes(name),
     }
+}
+
+fn add_quotes(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
 }
 
 fn quote_name(schema: &str, name: &str) -> String {
@@ -381,17 +385,13 @@ fn quote_name(schema: &str, name: &str) -> String {
 impl DescribedEvent {
     /// Accepts a name with or without its schema, quoted or not, in any letter case.
     pub fn concerns_table(&self, table: &str) -> bool {
-        let table = table.trim();
+        let list_spellings = |name: &str| [name.to_owned(), add_quotes(name)];
         self.tables.iter().any(|(schema, name)| {
-            let spellings = [
-                name.clone(),
-                quote_identifier(name),
-                format!("{schema}.{name}"),
-                quote_name(schema, name),
-            ];
-            let unquoted = table.replace('"', "");
-            spellings.iter().any(|spelling| {
-                spelling.eq_ignore_ascii_case(table) || spelling.eq_ignore_ascii_case(&unquoted)
+            let prefixes = list_spellings(schema).map(|schema| schema + ".");
+            prefixes.into_iter().chain([String::new()]).any(|prefix| {
+                list_spellings(name)
+                    .iter()
+                    .any(|name| format!("{prefix}{name}").eq_ignore_ascii_case(table.trim()))
             })
         })
     }
