@@ -42,4 +42,6 @@ pub use materializer::{Delta, Materializer};
 pub use options::{Geometry, StoreOptions};
 pub use padding::pad_layer_map;
 pub use run::RunId;
+#[cfg(feature = "fuzzing")]
+pub use run::fuzzing;
 pub use store::Store;

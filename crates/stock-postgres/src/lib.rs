@@ -2,6 +2,7 @@
 //! temporary directory. Every function panics on failure.
 
 mod suites;
+pub mod workloads;
 
 pub use suites::{InstalledSuite, Suite};
 

@@ -3,6 +3,8 @@
 //! reference carries the checksum of its target. See `docs/formats/layer.md`.
 
 mod encoder;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod index;
 mod reader;
 mod sample;

@@ -7,7 +7,7 @@ mod mask;
 use checker::{Checker, Counts, Coverage};
 use pg_wal::ResourceManager;
 use std::sync::atomic::{AtomicBool, Ordering};
-use stock_postgres::{StockPostgres, Suite, run_command};
+use stock_postgres::{StockPostgres, Suite, run_command, workloads::ACCESS_METHODS};
 
 /// With an empty `archive_command`, the server marks each completed segment and keeps it.
 const SETTINGS: &str = "
@@ -98,19 +98,17 @@ fn reproduces_the_after_images_of_the_isolation_suite() {
 fn reproduces_the_after_images_of_every_record_type() {
     let logical = "wal_level = logical\nwal_log_hints = on\nfull_page_writes = on";
     let minimal = "wal_level = minimal\nmax_wal_senders = 0\narchive_mode = off";
-    let coverages = [
-        ("", include_str!("workloads/heap.sql")),
-        ("", include_str!("workloads/btree.sql")),
-        ("", include_str!("workloads/hash.sql")),
-        ("", include_str!("workloads/gin.sql")),
-        ("", include_str!("workloads/gist.sql")),
-        ("", include_str!("workloads/spgist.sql")),
-        ("", include_str!("workloads/brin.sql")),
-        ("", include_str!("workloads/generic.sql")),
-        (logical, include_str!("workloads/logical.sql")),
-        (minimal, include_str!("workloads/minimal.sql")),
-    ]
-    .map(|(settings, script)| check_workload(settings, |server| drop(server.run_sql(script))));
+    let scripts = ACCESS_METHODS
+        .map(|script| ("", script))
+        .into_iter()
+        .chain([
+            (logical, include_str!("workloads/logical.sql")),
+            (minimal, include_str!("workloads/minimal.sql")),
+        ]);
+    let coverages =
+        Vec::from_iter(scripts.map(|(settings, script)| {
+            check_workload(settings, |server| drop(server.run_sql(script)))
+        }));
     let mut uncovered = report_coverage(&coverages);
     uncovered.retain(
         |(name, counts)| match TYPES_WITHOUT_COMPARISON.contains(&&**name) {

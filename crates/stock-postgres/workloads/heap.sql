@@ -5,12 +5,12 @@ UPDATE rows SET body = repeat('x', 1000) WHERE id % 10 = 0;
 VACUUM FREEZE rows;
 SELECT FROM rows WHERE id % 100 = 0 FOR SHARE;
 
--- A key-share lock follows the update chain of an open transaction.
+-- A second session's key-share lock follows the update chain of an open transaction.
 BEGIN;
 UPDATE rows SET value = 0 WHERE id = 2;
-PREPARE TRANSACTION 'update';
-SELECT FROM rows WHERE id = 2 FOR KEY SHARE;
-COMMIT PREPARED 'update';
+\setenv PGDATABASE :DBNAME
+\! psql -Xqc 'SELECT FROM rows WHERE id = 2 FOR KEY SHARE'
+COMMIT;
 
 BEGIN;
 TRUNCATE rows;
