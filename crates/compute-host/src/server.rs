@@ -5,7 +5,8 @@ use crate::{
     host::Host,
     log::LogSender,
     postgres::{
-        CLIENT_SOCKET_DIRECTORY, Command, Configuration, ControlGroups, DataDirectory, Process, ServerLog,
+        CLIENT_SOCKET_DIRECTORY, Command, Configuration, ControlGroups, DataDirectory, Process,
+        ServerLog,
     },
 };
 use anyhow::{Context, ensure};
@@ -96,7 +97,7 @@ impl Server {
             storage,
             endpoint,
             output,
-_control_groups: control_groups,
+            _control_groups: control_groups,
         })
     }
 
@@ -131,12 +132,16 @@ fn create_directory(host: &Host, spec: &ComputeSpec) -> anyhow::Result<DataDirec
 /// Where the host may not create control groups, the compute runs without CPU and memory limits.
 fn limit_resources(host: &Host, spec: &ComputeSpec, command: &mut Command) -> ControlGroups {
     let limits = host.options.get_limits(&spec.settings);
-    let result = ControlGroups::create(limits.cpu_millicores, limits.memory_bytes).and_then(|groups| {
-        command.set_control_group_files(groups.open_member_files()?);
-        Ok(groups)
-    });
+    let result =
+        ControlGroups::create(limits.cpu_millicores, limits.memory_bytes).and_then(|groups| {
+            command.set_control_group_files(groups.open_member_files()?);
+            Ok(groups)
+        });
     result.unwrap_or_else(|error| {
-        tracing::warn!(error = format!("{error:#}"), "CPU and memory limits are not enforced");
+        tracing::warn!(
+            error = format!("{error:#}"),
+            "CPU and memory limits are not enforced"
+        );
         metrics::counter!("bunting_compute_unenforced_limits_total").increment(1);
         ControlGroups::default()
     })
@@ -169,6 +174,8 @@ fn create_command(
     let mut libraries = OsString::from(format!("{library_path} "));
     libraries.push(command.get_variable("LD_PRELOAD").unwrap_or_default());
     command.set_variable("LD_PRELOAD", libraries);
+    // Without it, libpq inside the server looks up a user ID that has no name.
+    command.set_variable("PGUSER", rpc::compute::OWNER_ROLE);
 
     let configuration = Configuration {
         tenant_name: &spec.tenant_name,

@@ -4,7 +4,7 @@
 mod suites;
 pub mod workloads;
 
-pub use suites::{InstalledSuite, Suite};
+pub use suites::{InstalledSuite, Suite, prepare_test_sources};
 
 use pg_wal::{CheckPoint, layout};
 use std::fs;

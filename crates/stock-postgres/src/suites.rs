@@ -11,6 +11,11 @@ const FETCH_SCRIPT: &str = concat!(
     "/../../scripts/fetch-postgresql-tests"
 );
 
+/// Returns the directory of the suites and the server's headers. Downloads them on first use.
+pub fn prepare_test_sources() -> PathBuf {
+    run_command(&mut Command::new(FETCH_SCRIPT)).into()
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Suite {
     Regression,
@@ -30,7 +35,7 @@ impl Suite {
     /// and removes `excluded_tests` from its schedule. Downloads the suites on first use.
     pub fn install(self, parent_directory: &Path, excluded_tests: &[&str]) -> InstalledSuite {
         let [name, _, schedule_name] = self.get_file_names();
-        let source = PathBuf::from(run_command(&mut Command::new(FETCH_SCRIPT))).join(name);
+        let source = prepare_test_sources().join(name);
         let directory = parent_directory.join(name);
         run_command(Command::new("cp").arg("-r").args([&source, &directory]));
         fs::create_dir_all(directory.join("results")).unwrap();

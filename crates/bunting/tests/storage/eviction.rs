@@ -1,0 +1,215 @@
+//! Data far larger than the disk budget stays within it, and every answer is right.
+
+use std::os::unix::fs::MetadataExt;
+
+use bench::ledger::{Ledger, LoadOptions};
+use test_cluster::{Branch, TestCluster, query_i64, query_rows, query_text, wait_until};
+
+use crate::*;
+
+/// The real files of a data directory: settings, relation caches, and sparse WAL segments.
+const DIRECTORY_BYTES_MAX: u64 = 4 << 20;
+
+fn get_tenfold_row_count() -> u64 {
+    10 * get_budget_mebibytes() * PAYLOAD_ROWS_PER_MEBIBYTE
+}
+
+/// The cache file never shrinks, so its size now is its largest so far.
+async fn check_disk_use(cluster: &TestCluster, branch: &Branch) {
+    let pid = cluster.get_postmaster_pid(branch).await;
+    let cache_file = std::fs::metadata(find_cache_file(pid)).unwrap();
+    assert!(cache_file.len() <= get_budget_mebibytes() << 20);
+    let directory = walkdir::WalkDir::new(format!("/proc/{pid}/cwd/"));
+    let files = directory.into_iter().flatten();
+    let byte_counts = files.filter_map(|file| Some(file.metadata().ok()?.blocks() * 512));
+    let byte_count: u64 = byte_counts.sum();
+    assert!(byte_count <= DIRECTORY_BYTES_MAX, "{byte_count} bytes");
+}
+
+async fn count_spill_objects(cluster: &TestCluster) -> usize {
+    let objects = cluster.connect_object_store().list("compute/").await;
+    objects.unwrap().len()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn zipfian_load_on_ten_times_the_budget_is_exact() {
+    let cluster = configure_small_computes().start().await;
+    let main = cluster.create_tenant("ledger").await;
+    let account_count = (10 * get_budget_mebibytes() * 256) as i32;
+    let ledger = Ledger::create(&main.url, account_count, 16).await.unwrap();
+    let options = LoadOptions {
+        zipf_exponent: 0.8,
+        rate: None,
+        is_interactive: false,
+    };
+    let load = ledger.start_load(&main.url, options).await.unwrap();
+    wait_until("the load has run", async || {
+        ledger.count_acknowledged() >= account_count as usize / 2
+    })
+    .await;
+    load.stop().await.unwrap();
+    let client = main.connect().await;
+    let size = query_i64(&client, "SELECT pg_total_relation_size('accounts')").await;
+    assert!(size as u64 >= (10 * get_budget_mebibytes()) << 20);
+    ledger.check_and_reconcile(&client).await.unwrap();
+    check_disk_use(&cluster, &main).await;
+    let client = crash_compute(&cluster, &main).await;
+    ledger.check_and_reconcile(&client).await.unwrap();
+}
+
+/// WAL omits command IDs, so a page refetched from a page node would show the cursor all rows.
+#[tokio::test]
+async fn one_transaction_loads_ten_times_the_budget() {
+    let cluster = configure_small_computes().start().await;
+    let (main, client) = create_tenant(&cluster).await;
+    let row_count = get_tenfold_row_count();
+    let sql = format!(
+        "BEGIN;
+         CREATE TABLE items (id bigint PRIMARY KEY, payload text NOT NULL);
+         INSERT INTO items VALUES (1, make_payload(1));
+         DECLARE earlier CURSOR FOR SELECT count(*) FROM items;
+         INSERT INTO items SELECT id, make_payload(id) FROM generate_series(2, {row_count}) id"
+    );
+    execute_sql(&client, &sql).await;
+    assert_eq!(query_i64(&client, "FETCH earlier").await, 1);
+    check_table(&client, "items", row_count).await;
+    assert!(count_spill_objects(&cluster).await > 0);
+    execute_sql(&client, "COMMIT").await;
+    check_table(&client, "items", row_count).await;
+    check_disk_use(&cluster, &main).await;
+    check_table(&crash_compute(&cluster, &main).await, "items", row_count).await;
+}
+
+#[tokio::test]
+async fn idle_transaction_keeps_its_view_while_others_write() {
+    let cluster = configure_small_computes().start().await;
+    let (main, client) = create_tenant(&cluster).await;
+    let idle = main.connect().await;
+    // Updating its own rows gives them combo command IDs, which exist only in this backend.
+    let sql = "CREATE TABLE own (id integer, version integer);
+        COMMIT; BEGIN;
+        INSERT INTO own SELECT id, 1 FROM generate_series(1, 1000) id;
+        DECLARE first CURSOR FOR SELECT sum(version) FROM own;
+        SAVEPOINT inner_transaction;
+        UPDATE own SET version = 2;
+        DECLARE second CURSOR FOR SELECT sum(version) FROM own;
+        UPDATE own SET version = 3";
+    execute_sql(&idle, sql).await;
+    let row_count = get_tenfold_row_count();
+    load_table(&client, "", "items", row_count).await;
+    check_table(&client, "items", row_count).await;
+    check_disk_use(&cluster, &main).await;
+    let sql = "FETCH first; FETCH second; SELECT sum(version) FROM own; COMMIT";
+    let sums = query_rows(&idle, sql).await.concat();
+    assert_eq!(sums, ["1000", "2000", "3000"]);
+    check_table(&client, "items", row_count).await;
+}
+
+#[tokio::test]
+async fn temporary_and_unlogged_tables_exceed_the_budget() {
+    let cluster = configure_small_computes().start().await;
+    let (main, client) = create_tenant(&cluster).await;
+    let row_count = get_tenfold_row_count() / 3;
+    for kind in ["TEMPORARY", "UNLOGGED"] {
+        load_table(&client, kind, "items", row_count).await;
+        check_table(&client, "items", row_count).await;
+        execute_sql(&client, "DROP TABLE items").await;
+    }
+    check_disk_use(&cluster, &main).await;
+    let object_count = count_spill_objects(&cluster).await;
+    assert!(read_compute_metric(&cluster, "pages_spilled_total").await > 0.0);
+    // The last objects may also hold free-space and visibility maps of the catalogs.
+    wait_until(&format!("{object_count} objects expire"), async || {
+        count_spill_objects(&cluster).await <= 4
+    })
+    .await;
+}
+
+/// GIN, GiST and SP-GiST builds log their pages last, and concurrent builds have no transaction ID.
+#[tokio::test]
+async fn index_builds_survive_continuous_eviction() {
+    let cluster = configure_small_computes()
+        .with_environment("BUNTING_SHARED_BUFFERS", "1MiB")
+        .with_environment("BUNTING_CONTINUOUS_EVICTION", "true")
+        .start()
+        .await;
+    let (_, client) = create_tenant(&cluster).await;
+    let sql = "CREATE TABLE items AS
+        SELECT id, md5(id::text) AS name, ARRAY[id, id % 97, -id] AS tags,
+               point(id % 1000, id / 1000) AS location, int4range(id, id + 10) AS span
+        FROM generate_series(1, 40000) id;
+        SET maintenance_work_mem = '1MB'";
+    execute_sql(&client, sql).await;
+    for (definition, condition) in [
+        ("btree (name)", "name < '8'"),
+        (
+            "hash (id)",
+            "id = ANY (ARRAY(SELECT generate_series(1, 40000, 97)))",
+        ),
+        ("gin (tags)", "tags && ARRAY[3, 50, 39000, -20000]"),
+        ("gist (location)", "location <@ box '(100, 5), (900, 35)'"),
+        ("gist (span)", "span && int4range(1000, 39000)"),
+        ("spgist (name)", "name < '8'"),
+        ("brin (id)", "id BETWEEN 1000 AND 30000"),
+    ] {
+        let query = format!("SELECT sum(id) FROM items WHERE {condition}");
+        let expected = query_text(&client, &query).await;
+        for mode in ["", "CONCURRENTLY"] {
+            let sql = format!("CREATE INDEX {mode} probe ON items USING {definition}");
+            execute_sql(&client, &sql).await;
+            execute_sql(&client, "SET enable_seqscan = off").await;
+            let plan = query_rows(&client, &format!("EXPLAIN {query}")).await;
+            assert!(plan.concat().concat().contains("probe"), "{plan:?}");
+            assert_eq!(query_text(&client, &query).await, expected, "{sql}");
+            execute_sql(&client, "DROP INDEX probe; RESET enable_seqscan").await;
+        }
+    }
+}
+
+/// WAL omits the cycle ID by which VACUUM notices a B-tree split behind its scan, and the token of
+/// a speculative insertion.
+#[tokio::test(flavor = "multi_thread")]
+async fn upserts_and_vacuum_race_under_continuous_eviction() {
+    let cluster = configure_small_computes()
+        .with_environment("BUNTING_SHARED_BUFFERS", "1MiB")
+        .with_environment("BUNTING_CONTINUOUS_EVICTION", "true")
+        .start()
+        .await;
+    let (main, client) = create_tenant(&cluster).await;
+    let sql = "CREATE TABLE counters (name text PRIMARY KEY, count integer NOT NULL);
+        CREATE INDEX ON counters (count, name)";
+    execute_sql(&client, sql).await;
+    let (writer_count, round_count, batch_size) = (4, 30, 500);
+    let writers = (0..writer_count).map(async |_| {
+        let writer = main.connect().await;
+        for round in 0..round_count {
+            let sql = format!(
+                "INSERT INTO counters
+                 SELECT md5(({round} / 2 * {batch_size} + id)::text), 1
+                 FROM generate_series(1, {batch_size}) id
+                 ON CONFLICT (name) DO UPDATE SET count = counters.count + 1"
+            );
+            execute_sql(&writer, &sql).await;
+        }
+    });
+    let vacuum = async {
+        execute_sql(&client, "SET vacuum_cost_delay = 1").await;
+        loop {
+            execute_sql(&client, "VACUUM (INDEX_CLEANUP on) counters").await;
+        }
+    };
+    tokio::select! {
+        _ = futures::future::join_all(writers) => {}
+        _ = vacuum => {}
+    }
+    let operator = cluster.connect_as_operator(&main).await;
+    let sql = "CREATE EXTENSION amcheck; CREATE EXTENSION pg_visibility;
+        SELECT bt_index_parent_check(indexrelid, true, true) FROM pg_index
+        WHERE indrelid = 'counters'::regclass";
+    execute_sql(&operator, sql).await;
+    let sql = "SELECT count(*) FROM pg_check_visible('counters')";
+    assert_eq!(query_i64(&operator, sql).await, 0);
+    let sql = "SET enable_seqscan = off; SELECT count, count(*) FROM counters GROUP BY 1";
+    let expected = [2 * writer_count, round_count / 2 * batch_size].map(|value| value.to_string());
+    assert_eq!(query_rows(&client, sql).await, [expected]);
+}

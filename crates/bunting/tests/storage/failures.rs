@@ -1,0 +1,87 @@
+//! A failing cache file, page node or disk costs an error or time, never a right answer.
+
+use std::os::unix::fs::FileExt;
+
+use test_cluster::query_i64;
+use tokio_postgres::error::SqlState;
+
+use crate::*;
+
+const ROW_COUNT: u64 = 6000;
+const SCAN: &str = "SELECT count(*) FROM items WHERE payload = make_payload(id)";
+
+#[tokio::test]
+async fn damaged_cache_file_restarts_the_compute() {
+    let builder = TestCluster::builder().with_environment("BUNTING_SHARED_BUFFERS", "1MiB");
+    let cluster = builder.start().await;
+    let (main, client) = create_tenant(&cluster).await;
+    load_table(&client, "", "items", ROW_COUNT).await;
+    let pid = cluster.get_postmaster_pid(&main).await;
+    let file = std::fs::File::options()
+        .write(true)
+        .open(find_cache_file(pid))
+        .unwrap();
+    for offset in (5000..file.metadata().unwrap().len()).step_by(8192) {
+        file.write_all_at(b"damage", offset).unwrap();
+    }
+    assert!(client.simple_query(SCAN).await.unwrap_err().is_closed());
+    check_table(&main.wait_for_connection().await, "items", ROW_COUNT).await;
+    assert_ne!(cluster.get_postmaster_pid(&main).await, pid);
+}
+
+#[tokio::test]
+async fn wait_for_a_page_node_can_be_cancelled() {
+    let cluster = configure_small_computes().start().await;
+    let (_, client) = create_tenant(&cluster).await;
+    let row_count = 3 * get_budget_mebibytes() * PAYLOAD_ROWS_PER_MEBIBYTE;
+    load_table(&client, "", "items", row_count).await;
+    assert_eq!(query_i64(&client, SCAN).await, row_count as i64);
+    execute_sql(&client, "BEGIN; SET LOCAL statement_timeout = '1s'").await;
+    cluster.pause_node("page-1");
+    let sql = "SELECT count(*) FROM items, generate_series(1, 1000)";
+    let error = client.simple_query(sql).await.unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::QUERY_CANCELED), "{error:?}");
+    cluster.resume_node("page-1");
+    execute_sql(&client, "ROLLBACK").await;
+    check_table(&client, "items", row_count).await;
+}
+
+#[tokio::test]
+async fn load_waits_through_an_outage_of_the_spill_objects() {
+    let cluster = configure_small_computes().start().await;
+    let (_, client) = create_tenant(&cluster).await;
+    let row_count = 3 * get_budget_mebibytes() * PAYLOAD_ROWS_PER_MEBIBYTE;
+    let outage = ["--outage", "--prefix=compute/"];
+    cluster.inject_faults(&outage).await;
+    let end_outage = async {
+        test_cluster::wait_until("a spill has failed", async || {
+            cluster.read_log("compute-1").contains("cannot spill")
+        })
+        .await;
+        cluster.clear_faults().await;
+    };
+    tokio::join!(
+        load_table(&client, "UNLOGGED", "items", row_count),
+        end_outage
+    );
+    check_table(&client, "items", row_count).await;
+}
+
+#[tokio::test]
+async fn temporary_files_are_limited_and_released() {
+    let builder = TestCluster::builder().with_environment("BUNTING_TEMPORARY_FILE_BUDGET", "8MiB");
+    let cluster = builder.start().await;
+    let (_, client) = create_tenant(&cluster).await;
+    execute_sql(&client, "SET work_mem = '64kB'").await;
+    let format_sort = |row_count: i64| {
+        format!(
+            "SELECT count(*) FROM
+             (SELECT md5(id::text) FROM generate_series(1, {row_count}) id ORDER BY 1) sorted"
+        )
+    };
+    for _ in 0..3 {
+        let error = client.simple_query(&format_sort(500_000)).await;
+        assert_eq!(error.unwrap_err().code(), Some(&SqlState::DISK_FULL));
+        assert_eq!(query_i64(&client, &format_sort(50_000)).await, 50_000);
+    }
+}

@@ -1,0 +1,120 @@
+//! What WAL omits survives a clean stop, and is reset by a crash and in a copy, as in PostgreSQL.
+
+use std::time::Duration;
+
+use test_cluster::{query_i64, query_rows, wait_until};
+
+use crate::*;
+
+/// Stops the compute cleanly, and starts the next one on a host with an empty disk.
+async fn move_to_empty_host(cluster: &TestCluster, branch: &Branch) -> Client {
+    cluster.suspend_compute(branch).await;
+    cluster.stop_node("compute-1").await;
+    cluster.wipe_node("compute-1");
+    cluster.start_node("compute-1").await;
+    branch.wait_for_connection().await
+}
+
+async fn count_shapes(client: &Client) -> i64 {
+    let sql = "SET enable_seqscan = off;
+        SELECT count(*) FROM shapes WHERE location <@ box '(0, 0), (1e6, 1e6)';
+        RESET enable_seqscan";
+    query_i64(client, sql).await
+}
+
+/// The searches of an unlogged GiST index depend on a counter in the control file.
+async fn add_shapes(client: &Client) {
+    let sql = "INSERT INTO shapes (location)
+        SELECT point(random() * 1000, random() * 1000) FROM generate_series(1, 3000)";
+    execute_sql(client, sql).await;
+}
+
+#[tokio::test]
+async fn unlogged_tables_survive_clean_stops_only() {
+    let cluster = configure_small_computes().start().await;
+    let (main, client) = create_tenant(&cluster).await;
+    let row_count = 2 * get_budget_mebibytes() * PAYLOAD_ROWS_PER_MEBIBYTE;
+    load_table(&client, "UNLOGGED", "items", row_count).await;
+    let sql = "CREATE UNLOGGED TABLE shapes (id serial PRIMARY KEY, location point);
+        CREATE INDEX ON shapes USING gist (location)";
+    execute_sql(&client, sql).await;
+    add_shapes(&client).await;
+
+    cluster.suspend_compute(&main).await;
+    let client = main.connect().await;
+    add_shapes(&client).await;
+    cluster.run(&["compute", "restart", "shop", "main"]).await;
+    let client = main.connect().await;
+    add_shapes(&client).await;
+    let client = move_to_empty_host(&cluster, &main).await;
+    check_table(&client, "items", row_count).await;
+    assert_eq!(count_shapes(&client).await, 9000);
+    assert_eq!(query_i64(&client, "SELECT max(id) FROM shapes").await, 9000);
+
+    cluster.suspend_compute(&main).await;
+    let copy = cluster.create_branch(&main, "copy").await.connect().await;
+    assert_eq!(count_shapes(&main.connect().await).await, 9000);
+    for client in [copy, crash_compute(&cluster, &main).await] {
+        check_table(&client, "items", 0).await;
+        assert_eq!(count_shapes(&client).await, 0);
+        add_shapes(&client).await;
+        assert_eq!(count_shapes(&client).await, 3000);
+    }
+    // The state of the earlier clean stops must not come back.
+    cluster.suspend_compute(&main).await;
+    let client = main.connect().await;
+    check_table(&client, "items", 0).await;
+    assert_eq!(count_shapes(&client).await, 3000);
+}
+
+#[tokio::test]
+async fn statistics_free_space_and_sequences_survive_a_clean_stop() {
+    let cluster = TestCluster::start().await;
+    let (main, client) = create_tenant(&cluster).await;
+    load_table(&client, "", "items", 4000).await;
+    for sql in [
+        "ALTER TABLE items SET (autovacuum_enabled = off); CREATE SEQUENCE numbers",
+        "DELETE FROM items WHERE id % 2 = 0",
+        "VACUUM items",
+    ] {
+        execute_sql(&client, sql).await;
+    }
+    assert_eq!(query_i64(&client, "SELECT nextval('numbers')").await, 1);
+    let size_query = "SELECT pg_relation_size('items')";
+    let size = query_i64(&client, size_query).await;
+    drop(client);
+
+    let client = move_to_empty_host(&cluster, &main).await;
+    let sql = "SELECT n_tup_ins, n_tup_del, vacuum_count FROM pg_stat_user_tables";
+    assert_eq!(query_rows(&client, sql).await, [["4000", "2000", "1"]]);
+    assert_eq!(query_i64(&client, "SELECT nextval('numbers')").await, 2);
+    let sql = "INSERT INTO items SELECT id, make_payload(id) FROM generate_series(2, 3000, 2) id";
+    execute_sql(&client, sql).await;
+    assert_eq!(query_i64(&client, size_query).await, size);
+}
+
+/// No run lasts as long as PostgreSQL's default interval between autovacuum visits, and no run has
+/// enough dead rows of its own.
+#[tokio::test]
+async fn autovacuum_runs_on_a_tenant_that_suspends_often() {
+    let builder = TestCluster::builder().with_environment("BUNTING_IDLE_TIMEOUT", "2s");
+    let cluster = builder.start().await;
+    let (main, client) = create_tenant(&cluster).await;
+    let sql = "CREATE TABLE items (id integer)
+        WITH (autovacuum_vacuum_threshold = 250, autovacuum_vacuum_scale_factor = 0,
+              autovacuum_vacuum_insert_threshold = -1);
+        INSERT INTO items SELECT generate_series(1, 10000)";
+    execute_sql(&client, sql).await;
+    drop(client);
+    for round in 0..3 {
+        let sql = format!("DELETE FROM items WHERE id % 100 = {round}");
+        execute_sql(&main.connect().await, &sql).await;
+        wait_until("the compute is suspended", async || {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            cluster.show_branch(&main).await["compute"].is_null()
+        })
+        .await;
+    }
+    let sql = "SELECT autovacuum_count, n_dead_tup FROM pg_stat_user_tables";
+    assert_eq!(query_rows(&main.connect().await, sql).await, [["1", "0"]]);
+}

@@ -1,0 +1,45 @@
+//! PostgreSQL's regression and isolation suites, on a compute that keeps no page longer than it must.
+
+use std::process::Command;
+
+use stock_postgres::Suite;
+use test_cluster::TestCluster;
+
+use crate::read_compute_metric;
+
+/// docs/compatibility.md gives the reason for each.
+const EXCLUDED_TESTS: &[&str] = &["create_role", "tablespace"];
+
+async fn check_suite(suite: Suite) {
+    let cluster = TestCluster::builder()
+        .with_environment("BUNTING_SHARED_BUFFERS", "4MiB")
+        .with_environment("BUNTING_CONTINUOUS_EVICTION", "true")
+        .start()
+        .await;
+    let main = cluster.create_tenant("suite").await;
+    let installed = suite.install(cluster.get_scratch_directory(), EXCLUDED_TESTS);
+    let pid = cluster.get_postmaster_pid(&main).await;
+    let mut driver = Command::new(installed.get_program());
+    driver.arg(format!("--host=/proc/{pid}/cwd/operator"));
+    driver.args(["--port=5432", "--user=bunting_admin"]);
+    let run = tokio::task::spawn_blocking(move || installed.run(&mut driver));
+    if let Err(report) = run.await.unwrap() {
+        panic!("{report}");
+    }
+    assert_eq!(cluster.get_postmaster_pid(&main).await, pid);
+    for name in ["pages_evicted_total", "pages_fetched_total"] {
+        let count = read_compute_metric(&cluster, name).await;
+        println!("{name}: {count}");
+        assert!(count > 1000.0, "{name} is only {count}");
+    }
+}
+
+#[tokio::test]
+async fn regression_suite_passes_under_continuous_eviction() {
+    check_suite(Suite::Regression).await;
+}
+
+#[tokio::test]
+async fn isolation_suite_passes_under_continuous_eviction() {
+    check_suite(Suite::Isolation).await;
+}
