@@ -1,0 +1,127 @@
+//! The result of a check: how much the record covers, and what it violates.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use serde::Serialize;
+
+use super::Promise;
+use crate::record::*;
+
+/// One fault can spoil every later read, so only the earliest violations are kept.
+const EXAMPLE_COUNT_MAX: usize = 8;
+
+#[derive(Debug, Default, Serialize)]
+pub struct Report {
+    pub acknowledged_commit_count: usize,
+    /// COMMIT was sent, and no acknowledgement arrived.
+    pub unacknowledged_commit_count: usize,
+    pub read_count: usize,
+    /// Reads that compared a digest of all rows.
+    pub full_read_count: usize,
+    pub branch_count: usize,
+    pub restore_count: usize,
+    pub refusal_count: usize,
+    pub failed_copy_request_count: usize,
+    /// Computes that acknowledged a commit on a branch where another had done so before.
+    pub compute_restart_count: usize,
+    pub stale_writer_probe_count: usize,
+    pub quorum_outage_count: usize,
+    pub scenario_counts: BTreeMap<String, usize>,
+    pub sqlstate_counts: BTreeMap<String, usize>,
+    pub violations: BTreeMap<Promise, Violations>,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct Violations {
+    pub count: usize,
+    /// The earliest ones, each beginning with its time.
+    pub examples: Vec<String>,
+}
+
+impl Report {
+    pub(super) fn summarize(events: &[Event]) -> Self {
+        let mut report = Self::default();
+        let mut pending_transactions = HashMap::new();
+        let mut computes_by_branch: HashMap<_, HashSet<_>> = HashMap::new();
+        for event in events {
+            match event {
+                Event::Transaction(transaction) => {
+                    pending_transactions.insert(transaction.id, transaction);
+                }
+                Event::Acknowledgement { id, .. } => {
+                    report.acknowledged_commit_count += 1;
+                    if let Some(transaction) = pending_transactions.remove(id) {
+                        let computes = computes_by_branch.entry(&transaction.branch).or_default();
+                        computes.insert(transaction.compute_id);
+                    }
+                }
+                Event::Read(read) => {
+                    report.read_count += 1;
+                    report.full_read_count += usize::from(read.digest.is_some());
+                }
+                Event::CopyRequest(request) => match (&request.outcome, request.restore_time) {
+                    (CopyOutcome::Created, None) => report.branch_count += 1,
+                    (CopyOutcome::Created, Some(_)) => report.restore_count += 1,
+                    (CopyOutcome::Refused { .. }, _) => report.refusal_count += 1,
+                    (CopyOutcome::Failed { .. }, _) => report.failed_copy_request_count += 1,
+                },
+                Event::Scenario { name, .. } => {
+                    *report.scenario_counts.entry(name.clone()).or_default() += 1;
+                }
+                Event::QuorumOutage { .. } => report.quorum_outage_count += 1,
+                Event::StaleWriterProbe { .. } => report.stale_writer_probe_count += 1,
+                Event::SqlError { sqlstate, .. } => {
+                    *report.sqlstate_counts.entry(sqlstate.clone()).or_default() += 1;
+                }
+                Event::Settings(_) | Event::Tenant(_) | Event::Failure { .. } => {}
+            }
+        }
+        report.unacknowledged_commit_count = pending_transactions.len();
+        let restart_counts = computes_by_branch.values().map(|ids| ids.len() - 1);
+        report.compute_restart_count = restart_counts.sum();
+        report
+    }
+
+    pub(super) fn add_violation(&mut self, promise: Promise, time: Time, message: String) {
+        let violations = self.violations.entry(promise).or_default();
+        violations.count += 1;
+        (violations.examples).push(format!("{} {message}", format_time(time)));
+        violations.examples.sort_unstable();
+        violations.examples.truncate(EXAMPLE_COUNT_MAX);
+    }
+
+    pub fn is_passed(&self) -> bool {
+        self.violations.is_empty()
+    }
+
+    pub fn format_text(&self) -> String {
+        let counts = [
+            ("acknowledged commits", self.acknowledged_commit_count),
+            ("unacknowledged commits", self.unacknowledged_commit_count),
+            ("reads", self.read_count),
+            ("reads of all rows", self.full_read_count),
+            ("branches", self.branch_count),
+            ("restores", self.restore_count),
+            ("refusals", self.refusal_count),
+            ("failed copy requests", self.failed_copy_request_count),
+            ("compute restarts", self.compute_restart_count),
+            ("stale writer probes", self.stale_writer_probe_count),
+            ("quorum outages", self.quorum_outage_count),
+        ];
+        let mut lines = Vec::from(counts.map(|(name, count)| format!("{count:>9} {name}")));
+        for (name, count) in &self.scenario_counts {
+            lines.push(format!("{count:>9} runs of {name}"));
+        }
+        for (sqlstate, count) in &self.sqlstate_counts {
+            lines.push(format!("{count:>9} errors with SQLSTATE {sqlstate}"));
+        }
+        for (promise, Violations { count, examples }) in &self.violations {
+            lines.push(format!("VIOLATED: {promise:?}, {count} times"));
+            lines.extend(examples.iter().map(|example| format!("  {example}")));
+        }
+        if self.is_passed() {
+            lines.push("Every promise held.".to_owned());
+        }
+        lines.join("\n")
+    }
+}

@@ -1,0 +1,325 @@
+//! A correct record passes, and each planted violation is reported under its promise.
+
+use super::Promise::*;
+use super::*;
+use crate::record::ReadKind::*;
+
+const SECOND: Time = 1_000_000;
+const MAIN: &str = "shop/main";
+const COPY: &str = "shop/copy";
+
+/// Times are in seconds. The tenant exists from second 1, and the retention is 100 seconds.
+struct RecordBuilder {
+    events: Vec<Event>,
+}
+
+fn build_interval(start: Time, end: Time) -> Interval {
+    let (start, end) = (start * SECOND, end * SECOND);
+    Interval { start, end }
+}
+
+fn build_digest(ids: &[TransactionId]) -> Digest {
+    Digest {
+        row_count: ids.len() as i64,
+        payload_hash_sum: ids.iter().map(|id| 1 << id).sum(),
+        ..Digest::default()
+    }
+}
+
+impl RecordBuilder {
+    /// Odd IDs are in chain 0 and even IDs in chain 1. Transaction N is sent COMMIT at second
+    /// 10 N, and acknowledged two seconds later.
+    fn with_four_commits() -> Self {
+        let settings = Settings {
+            retention: 100 * SECOND,
+            clock_tolerance: 0,
+        };
+        let (branch, interval) = (MAIN.to_owned(), build_interval(0, 1));
+        let tenant = Tenant { branch, interval };
+        let events = vec![Event::Settings(settings), Event::Tenant(tenant)];
+        let builder = Self { events }.commit(MAIN, 1, 0).commit(MAIN, 2, 0);
+        builder.commit(MAIN, 3, 1).commit(MAIN, 4, 2)
+    }
+
+    fn add_event(mut self, event: Event) -> Self {
+        self.events.push(event);
+        self
+    }
+
+    fn send_commit(self, branch: &str, id: TransactionId, previous_id: TransactionId) -> Self {
+        self.add_event(Event::Transaction(Transaction {
+            id,
+            branch: branch.to_owned(),
+            chain_index: usize::from(id.is_multiple_of(2)),
+            previous_id,
+            compute_id: id as i64 / 3,
+            started_at: (id as Time * 10 - 1) * SECOND,
+            commit_sent_at: id as Time * 10 * SECOND,
+            delta: build_digest(&[id]),
+        }))
+    }
+
+    fn commit(self, branch: &str, id: TransactionId, previous_id: TransactionId) -> Self {
+        let time = (id as Time * 10 + 2) * SECOND;
+        (self.send_commit(branch, id, previous_id)).add_event(Event::Acknowledgement { id, time })
+    }
+
+    fn read(self, branch: &str, kind: ReadKind, time: Time, ids: &[TransactionId]) -> Self {
+        let mut heads = vec![NO_TRANSACTION; CHAIN_COUNT];
+        for &id in ids {
+            heads[usize::from(id.is_multiple_of(2))] = id;
+        }
+        self.add_event(Event::Read(Read {
+            branch: branch.to_owned(),
+            kind,
+            interval: build_interval(time, time),
+            heads,
+            digest: Some(build_digest(ids)),
+        }))
+    }
+
+    fn request_copy(
+        self,
+        (source, branch): (&str, &str),
+        time: Time,
+        restore_time: Option<Time>,
+        outcome: CopyOutcome,
+    ) -> Self {
+        self.add_event(Event::CopyRequest(CopyRequest {
+            source: source.to_owned(),
+            branch: branch.to_owned(),
+            restore_time: restore_time.map(|time| time * SECOND),
+            is_nearest_reachable: false,
+            interval: build_interval(time, time),
+            outcome,
+        }))
+    }
+
+    /// Copies `MAIN` to `COPY` at second 45.
+    fn copy_main(self, restore_time: Option<Time>, ids: &[TransactionId]) -> Self {
+        self.request_copy((MAIN, COPY), 45, restore_time, CopyOutcome::Created)
+            .read(COPY, ReadKind::First, 46, ids)
+    }
+
+    /// Refuses a restore at second 200.
+    fn refuse(self, restore_time: Time, nearest: Option<Time>) -> Self {
+        let nearest_reachable = nearest.map(|time| time * SECOND);
+        let outcome = CopyOutcome::Refused { nearest_reachable };
+        self.request_copy((MAIN, COPY), 200, Some(restore_time), outcome)
+    }
+
+    fn edit_last_event(mut self, edit: impl FnOnce(&mut Event)) -> Self {
+        edit(self.events.last_mut().unwrap());
+        self
+    }
+
+    #[track_caller]
+    fn expect_violations(self, expected: &[Promise]) {
+        let report = check_record(&self.events);
+        let promises: Vec<_> = report.violations.keys().copied().collect();
+        assert_eq!(promises, expected, "{}", report.format_text());
+    }
+}
+
+fn build_record() -> RecordBuilder {
+    RecordBuilder::with_four_commits()
+}
+
+#[test]
+fn accepts_a_correct_record_and_counts_its_events() {
+    let record = build_record()
+        .read(MAIN, Ordinary, 31, &[1, 2])
+        .read(MAIN, Ordinary, 31, &[1, 2, 3])
+        .copy_main(Some(25), &[1, 2])
+        .commit(COPY, 5, 1)
+        .commit(MAIN, 7, 3)
+        .read(COPY, Last, 80, &[1, 2, 5])
+        .read(MAIN, Last, 80, &[1, 2, 3, 4, 7]);
+    let report = check_record(&record.events);
+    assert_eq!(report.acknowledged_commit_count, 6);
+    assert_eq!(report.compute_restart_count, 2);
+    record.expect_violations(&[]);
+}
+
+#[test]
+fn accepts_either_outcome_of_an_unacknowledged_commit() {
+    for ids in [&[1, 2, 3, 4][..], &[1, 2, 3, 4, 5]] {
+        let record = build_record().send_commit(MAIN, 5, 3);
+        record.read(MAIN, Last, 60, ids).expect_violations(&[]);
+    }
+}
+
+#[test]
+fn detects_a_lost_last_commit() {
+    let record = build_record().read(MAIN, Last, 60, &[1, 2, 3]);
+    record.expect_violations(&[Durability]);
+}
+
+#[test]
+fn detects_a_commit_that_a_new_writer_overwrote() {
+    (build_record().commit(MAIN, 5, 1)).expect_violations(&[Durability]);
+}
+
+#[test]
+fn detects_the_loss_of_an_unacknowledged_commit_that_was_read() {
+    build_record()
+        .send_commit(MAIN, 5, 3)
+        .read(MAIN, Ordinary, 55, &[1, 2, 3, 4, 5])
+        .commit(MAIN, 7, 3)
+        .expect_violations(&[Durability]);
+}
+
+#[test]
+fn detects_a_stale_read() {
+    let record = build_record().read(MAIN, Ordinary, 33, &[1, 2]);
+    record.expect_violations(&[FreshReads]);
+}
+
+#[test]
+fn detects_a_stale_read_inside_a_transaction() {
+    (build_record().send_commit(MAIN, 5, 1).commit(MAIN, 7, 3)).expect_violations(&[FreshReads]);
+}
+
+#[test]
+fn detects_a_partial_transaction() {
+    build_record()
+        .read(MAIN, Last, 60, &[1, 2, 3, 4])
+        .edit_last_event(|event| match event {
+            Event::Read(read) => read.digest = Some(build_digest(&[1, 2, 3])),
+            _ => unreachable!(),
+        })
+        .expect_violations(&[Atomicity]);
+}
+
+#[test]
+fn detects_a_transaction_that_was_never_committed() {
+    let record = build_record().read(MAIN, Ordinary, 5, &[9]);
+    record.expect_violations(&[Atomicity]);
+}
+
+#[test]
+fn detects_an_error_that_indicates_damage() {
+    for (sqlstate, expected) in [("XX001", &[Atomicity][..]), ("57P01", &[])] {
+        let event = Event::SqlError {
+            branch: MAIN.to_owned(),
+            time: 0,
+            sqlstate: sqlstate.to_owned(),
+            message: String::new(),
+        };
+        build_record().add_event(event).expect_violations(expected);
+    }
+}
+
+#[test]
+fn detects_an_acknowledgement_without_a_quorum() {
+    for (start, end, expected) in [(29, 33, &[Quorum][..]), (31, 41, &[])] {
+        let interval = build_interval(start, end);
+        (build_record().add_event(Event::QuorumOutage { interval })).expect_violations(expected);
+    }
+}
+
+#[test]
+fn detects_an_inexact_restore() {
+    for (restore_time, ids, expected) in [
+        (32, &[1, 2, 3][..], &[][..]),
+        (31, &[1, 2, 3], &[]),
+        (31, &[1, 2], &[]),
+        (32, &[1, 2], &[ExactCopies]),
+        (29, &[1, 2, 3], &[ExactCopies]),
+        (35, &[1, 3], &[ExactCopies]),
+    ] {
+        (build_record().copy_main(Some(restore_time), ids)).expect_violations(expected);
+    }
+}
+
+#[test]
+fn detects_a_branch_that_lacks_an_acknowledged_commit() {
+    (build_record().copy_main(None, &[1, 2, 3, 4])).expect_violations(&[]);
+    (build_record().copy_main(None, &[1, 2, 3])).expect_violations(&[ExactCopies]);
+}
+
+#[test]
+fn detects_a_copy_of_a_commit_that_the_source_discarded() {
+    build_record()
+        .send_commit(MAIN, 5, 3)
+        .request_copy((MAIN, COPY), 55, None, CopyOutcome::Created)
+        .read(COPY, First, 56, &[1, 2, 3, 4, 5])
+        .commit(MAIN, 7, 3)
+        .expect_violations(&[ExactCopies]);
+}
+
+#[test]
+fn detects_a_restore_that_shrinks_when_repeated() {
+    build_record()
+        .copy_main(Some(31), &[1, 2, 3])
+        .request_copy((MAIN, "shop/second"), 50, Some(31), CopyOutcome::Created)
+        .read("shop/second", First, 51, &[1, 2])
+        .expect_violations(&[ExactCopies]);
+}
+
+#[test]
+fn checks_a_restore_of_a_copy_against_the_copys_lineage() {
+    for (restore_time, ids, expected) in [
+        (15, &[1][..], &[][..]),
+        (15, &[], &[ExactCopies]),
+        (44, &[1, 2], &[]),
+        (44, &[1, 2, 3, 4], &[ExactCopies, Independence]),
+        (55, &[1, 2, 5], &[]),
+    ] {
+        build_record()
+            .copy_main(Some(25), &[1, 2])
+            .commit(COPY, 5, 1)
+            .request_copy((COPY, "shop/x"), 60, Some(restore_time), CopyOutcome::Created)
+            .read("shop/x", First, 61, ids)
+            .expect_violations(expected);
+    }
+}
+
+#[test]
+fn detects_a_write_that_crosses_branches() {
+    let build_copy = || build_record().copy_main(None, &[1, 2, 3, 4]);
+    for (writer, reader) in [(COPY, MAIN), (MAIN, COPY)] {
+        (build_copy().commit(writer, 5, 3))
+            .read(reader, Last, 60, &[1, 2, 3, 4, 5])
+            .expect_violations(&[Independence]);
+    }
+}
+
+#[test]
+fn detects_an_accepted_time_outside_the_window() {
+    for (restore_time, expected) in [(99, &[Refusals][..]), (201, &[Refusals]), (150, &[])] {
+        build_record()
+            .request_copy((MAIN, COPY), 200, Some(restore_time), CopyOutcome::Created)
+            .expect_violations(expected);
+    }
+}
+
+#[test]
+fn detects_a_wrong_refusal() {
+    for (restore_time, nearest, expected) in [
+        (50, Some(110), &[][..]),
+        (300, Some(200), &[]),
+        (50, None, &[Refusals]),
+        (50, Some(90), &[Refusals]),
+        (50, Some(130), &[Refusals]),
+        (300, Some(150), &[Refusals]),
+        (150, Some(149), &[Refusals]),
+    ] {
+        (build_record().refuse(restore_time, nearest)).expect_violations(expected);
+    }
+}
+
+#[test]
+fn excuses_a_refusal_during_a_fault_unless_the_service_named_that_instant() {
+    let build_refusal = || {
+        let (name, interval) = ("fault".to_owned(), build_interval(140, 210));
+        (build_record().add_event(Event::Scenario { name, interval })).refuse(150, Some(140))
+    };
+    build_refusal().expect_violations(&[]);
+    build_refusal()
+        .edit_last_event(|event| match event {
+            Event::CopyRequest(request) => request.is_nearest_reachable = true,
+            _ => unreachable!(),
+        })
+        .expect_violations(&[Refusals]);
+}

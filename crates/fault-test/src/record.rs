@@ -1,0 +1,240 @@
+//! What clients sent and got back, and when. The checker's only input.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Context;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::check::Promise;
+
+/// Microseconds since the Unix epoch, on the clients' clock.
+pub type Time = i64;
+
+/// Unique in a record. [`NO_TRANSACTION`] is the head of a chain that is still empty.
+pub type TransactionId = u64;
+pub const NO_TRANSACTION: TransactionId = 0;
+
+/// Each branch has this many chains of transactions, and each writer extends one of them.
+pub const CHAIN_COUNT: usize = 6;
+
+pub fn get_time() -> Time {
+    jiff::Timestamp::now().as_microsecond()
+}
+
+pub fn convert_to_microseconds(duration: Duration) -> Time {
+    duration.as_micros().try_into().unwrap_or(Time::MAX)
+}
+
+pub fn format_time(time: Time) -> String {
+    jiff::Timestamp::from_microsecond(time).map_or(time.to_string(), |time| format!("{time:.6}"))
+}
+
+/// Branches are named `TENANT/BRANCH`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event {
+    Settings(Settings),
+    Tenant(Tenant),
+    /// Recorded before COMMIT is sent. A transaction without this event must never be visible.
+    Transaction(Transaction),
+    Acknowledgement {
+        id: TransactionId,
+        time: Time,
+    },
+    Read(Read),
+    CopyRequest(CopyRequest),
+    /// From the first injected fault of a scenario until the cluster has recovered.
+    Scenario {
+        name: String,
+        interval: Interval,
+    },
+    /// Fewer than two log nodes were reachable throughout `interval`.
+    QuorumOutage {
+        interval: Interval,
+    },
+    /// Requests were sent on connections to a compute after its successor's first commit.
+    StaleWriterProbe {
+        branch: String,
+        time: Time,
+    },
+    SqlError {
+        branch: String,
+        time: Time,
+        sqlstate: String,
+        message: String,
+    },
+    /// A violation that a client or a scenario detected by itself.
+    Failure {
+        promise: Promise,
+        time: Time,
+        message: String,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Settings {
+    pub retention: Time,
+    /// The largest difference between the clients' clock and the nodes' clocks.
+    pub clock_tolerance: Time,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Interval {
+    pub start: Time,
+    pub end: Time,
+}
+
+impl Interval {
+    pub fn end_now(start: Time) -> Self {
+        let end = get_time();
+        Self { start, end }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tenant {
+    pub branch: String,
+    /// From the first request for the tenant until its tables were committed.
+    pub interval: Interval,
+}
+
+/// Sums over the tables. Each is linear, so a database's digest is the sum of its transactions'.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    pub row_count: i64,
+    /// The same rows, counted through the index and the visibility map.
+    pub index_row_count: i64,
+    pub payload_hash_sum: i64,
+    pub weighted_balance_sum: i64,
+}
+
+impl std::ops::Add for Digest {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            row_count: self.row_count + other.row_count,
+            index_row_count: self.index_row_count + other.index_row_count,
+            payload_hash_sum: self.payload_hash_sum + other.payload_hash_sum,
+            weighted_balance_sum: self.weighted_balance_sum + other.weighted_balance_sum,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Transaction {
+    pub id: TransactionId,
+    pub branch: String,
+    pub chain_index: usize,
+    /// The chain's head as this transaction read it.
+    pub previous_id: TransactionId,
+    /// The postmaster's start time, which tells computes apart.
+    pub compute_id: i64,
+    pub started_at: Time,
+    pub commit_sent_at: Time,
+    pub delta: Digest,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReadKind {
+    /// Of a copy, before any write to it.
+    First,
+    Ordinary,
+    /// After the last write to the branch and the last copy of it.
+    Last,
+}
+
+/// One snapshot of a branch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub branch: String,
+    pub kind: ReadKind,
+    pub interval: Interval,
+    /// The last transaction of each chain. Empty if the tables do not exist.
+    pub heads: Vec<TransactionId>,
+    /// Absent if only the heads were read.
+    pub digest: Option<Digest>,
+}
+
+/// A request for a branch or a restore.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyRequest {
+    pub source: String,
+    pub branch: String,
+    /// Absent for `branch create`.
+    pub restore_time: Option<Time>,
+    /// `restore_time` is the `nearest_reachable` of the preceding refusal.
+    pub is_nearest_reachable: bool,
+    pub interval: Interval,
+    pub outcome: CopyOutcome,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CopyOutcome {
+    Created,
+    Refused { nearest_reachable: Option<Time> },
+    Failed { message: String },
+}
+
+/// Appends events to a file of JSON lines.
+pub struct Recorder {
+    /// Holds the first write error, which [`Recorder::flush`] reports.
+    writer: Mutex<std::io::Result<BufWriter<File>>>,
+}
+
+impl Recorder {
+    pub fn create(path: &Path) -> anyhow::Result<Self> {
+        let file = File::create(path).with_context(|| format!("cannot create {path:?}"))?;
+        let writer = Mutex::new(Ok(BufWriter::new(file)));
+        Ok(Self { writer })
+    }
+
+    pub fn record(&self, event: Event) {
+        let mut line = serde_json::to_vec(&event).expect("events have no map keys to reject");
+        line.push(b'\n');
+        let mut writer = self.writer.lock();
+        if let Ok(Err(error)) = writer.as_mut().map(|writer| writer.write_all(&line)) {
+            *writer = Err(error);
+        }
+    }
+
+    pub fn record_failure(&self, promise: Promise, message: String) {
+        report_progress(&format!("FAILURE: {message}"));
+        self.record(Event::Failure {
+            promise,
+            time: get_time(),
+            message,
+        });
+    }
+
+    pub fn flush(&self) -> anyhow::Result<()> {
+        match &mut *self.writer.lock() {
+            Ok(writer) => writer.flush().context("cannot write the record"),
+            Err(error) => anyhow::bail!("cannot write the record: {error}"),
+        }
+    }
+}
+
+pub fn read_record(path: &Path) -> anyhow::Result<Vec<Event>> {
+    let file = File::open(path).with_context(|| format!("cannot open {path:?}"))?;
+    let mut events = Vec::new();
+    for (index, line) in BufReader::new(file).lines().enumerate() {
+        let line = line?;
+        if !line.trim().is_empty() {
+            let event = serde_json::from_str(&line);
+            events.push(event.with_context(|| format!("line {} of {path:?}", index + 1))?);
+        }
+    }
+    Ok(events)
+}
+
+/// Prints one line on stderr, with the time in the form that the nodes' logs use.
+pub fn report_progress(message: &str) {
+    eprintln!("{} {message}", format_time(get_time()));
+}

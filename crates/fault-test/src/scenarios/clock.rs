@@ -1,0 +1,80 @@
+//! A compute host whose wall clock steps, by means of libfaketime.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use local_cluster::Role;
+use rand::seq::IndexedRandom;
+
+use super::Injector;
+use crate::cluster::{kill_nodes, start_node};
+use crate::record::report_progress;
+
+const LIBRARY_VARIABLE: &str = "BUNTING_FAKETIME_LIBRARY";
+/// Every step is larger than the clock skew that the promises assume.
+const STEP_SECONDS: [i64; 4] = [3, 30, 3600, 30 * 86_400];
+
+pub fn find_faketime_library() -> anyhow::Result<PathBuf> {
+    let multiarch_directory = format!("/usr/lib/{}-linux-gnu", std::env::consts::ARCH);
+    let directories = [&multiarch_directory, "/usr/lib", "/usr/local/lib"];
+    let paths = directories.map(|name| Path::new(name).join("faketime/libfaketime.so.1"));
+    let configured_path = std::env::var_os(LIBRARY_VARIABLE).map(PathBuf::from);
+    let path = (configured_path.into_iter().chain(paths)).find(|path| path.exists());
+    path.with_context(|| {
+        format!("step-clock needs libfaketime: install it, or set {LIBRARY_VARIABLE} to its path")
+    })
+}
+
+/// Replaces the file atomically, because every clock call reads it.
+fn set_clock_offset(path: &Path, offset_seconds: i64) -> anyhow::Result<()> {
+    report_progress(&format!("  clock offset {offset_seconds:+} s"));
+    let temporary_path = path.with_extension("new");
+    std::fs::write(&temporary_path, format!("{offset_seconds:+}\n"))?;
+    Ok(std::fs::rename(temporary_path, path)?)
+}
+
+impl Injector<'_> {
+    pub(super) async fn step_clock(&mut self) -> anyhow::Result<()> {
+        let offset_path = self.cluster.get_scratch_path("clock-offset");
+        set_clock_offset(&offset_path, 0)?;
+        let library_path = find_faketime_library()?;
+        let service = self.cluster.service.with_variables(&[
+            ("LD_PRELOAD", &library_path.to_string_lossy()),
+            ("FAKETIME_TIMESTAMP_FILE", &offset_path.to_string_lossy()),
+            ("FAKETIME_NO_CACHE", "1"),
+            ("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
+            ("NO_FAKE_STAT", "1"),
+            (
+                "BUNTING_POSTGRES_VARIABLES",
+                "LD_PRELOAD,FAKETIME_TIMESTAMP_FILE,FAKETIME_NO_CACHE,\
+                 FAKETIME_DONT_FAKE_MONOTONIC,NO_FAKE_STAT",
+            ),
+        ]);
+        let host = self.choose_node(Role::ComputeHost).await?;
+        kill_nodes(&[&host])?;
+        start_node(&service, &host).await?;
+        for direction in [1, -1] {
+            self.move_computes_to_host(&host.name).await?;
+            let step_seconds = STEP_SECONDS.choose(&mut self.rng).context("no steps")?;
+            set_clock_offset(&offset_path, direction * step_seconds)?;
+            self.sleep_randomly(2000..4000).await;
+            // Another host must take over while this one's clock is wrong.
+            self.workload.wait_for_commits().await?;
+            set_clock_offset(&offset_path, 0)?;
+        }
+        self.move_computes_to_host(&host.name).await?;
+        kill_nodes(&[&self.cluster.find_node(&host.name).await?])?;
+        self.cluster.start_node(&host).await
+    }
+
+    async fn move_computes_to_host(&mut self, name: &str) -> anyhow::Result<()> {
+        let hosts = self.cluster.find_nodes(Role::ComputeHost).await?;
+        let other_hosts: Vec<_> = hosts.iter().filter(|host| host.name != name).collect();
+        kill_nodes(&other_hosts)?;
+        self.workload.wait_for_commits().await?;
+        for host in other_hosts {
+            self.cluster.start_node(host).await?;
+        }
+        Ok(())
+    }
+}

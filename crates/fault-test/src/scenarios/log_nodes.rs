@@ -1,0 +1,162 @@
+//! Faults of log nodes and their disks.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use futures::future::try_join_all;
+use local_cluster::{NodeStatus, Role};
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::Injector;
+use super::compute::{find_compute, kill_postmaster};
+use crate::cluster::{kill_nodes, pause_node};
+use crate::disk::{copy_directory, erase_directory, flip_bits};
+use crate::record::{Event, Interval, get_time, report_progress};
+use crate::wait::{RECOVERY_TIMEOUT, retry_until_success};
+
+/// How long one log node is paused, at most, to see whether the other two can commit.
+const REDUNDANCY_PROBE_TIMEOUT: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum DiskFault {
+    Empty,
+    Old,
+    Corrupt,
+}
+
+impl Injector<'_> {
+    pub(super) async fn shuffle_log_nodes(&mut self) -> anyhow::Result<[NodeStatus; 3]> {
+        let mut nodes = self.cluster.find_nodes(Role::LogNode).await?;
+        nodes.shuffle(&mut self.rng);
+        let nodes = nodes.try_into().ok();
+        nodes.context("expected three log nodes to be up")
+    }
+
+    pub(super) async fn lose_quorum(&mut self) -> anyhow::Result<()> {
+        let [killed_node, paused_node, _] = self.shuffle_log_nodes().await?;
+        kill_nodes(&[&killed_node])?;
+        self.workload.wait_for_commits().await?;
+        let paused = pause_node(&paused_node)?;
+        let start = get_time();
+        self.sleep_randomly(3000..5000).await;
+        let interval = Interval::end_now(start);
+        (self.workload.context.recorder).record(Event::QuorumOutage { interval });
+        // Either node restores the quorum, although the killed one lacks recent commits.
+        if self.rng.random() {
+            drop(paused);
+            self.workload.wait_for_commits().await?;
+            self.cluster.start_node(&killed_node).await
+        } else {
+            self.cluster.start_node(&killed_node).await?;
+            self.workload.wait_for_commits().await
+        }
+    }
+
+    /// In a partition, recent commits are only on the damaged node and on the one that is cut off.
+    /// A new writer that trusted the damaged node would lose them.
+    pub(super) async fn damage_log_disk(
+        &mut self,
+        fault: DiskFault,
+        has_partition: bool,
+    ) -> anyhow::Result<()> {
+        let [mut damaged_node, cut_off_node, lagging_node] = self.shuffle_log_nodes().await?;
+        let old_copy_path = self.cluster.get_scratch_path("old-log-disk");
+        if fault == DiskFault::Old {
+            let paused = pause_node(&damaged_node)?;
+            copy_directory(&damaged_node.data_dir, &old_copy_path).await?;
+            drop(paused);
+            if self.rng.random() {
+                kill_nodes(&[&damaged_node])?;
+                self.cluster.start_node(&damaged_node).await?;
+                damaged_node = self.cluster.find_node(&damaged_node.name).await?;
+            }
+        }
+        if has_partition {
+            kill_nodes(&[&lagging_node])?;
+        }
+        self.workload.wait_for_commits().await?;
+        self.sleep_randomly(300..1500).await;
+        let branches = &self.workload.loaded_branches;
+        let computes = try_join_all(branches.iter().map(|branch| find_compute(branch))).await?;
+        let paused = has_partition.then(|| pause_node(&cut_off_node)).transpose()?;
+        kill_nodes(&[&damaged_node])?;
+        match fault {
+            DiskFault::Empty => erase_directory(&damaged_node.data_dir)?,
+            DiskFault::Old => {
+                erase_directory(&damaged_node.data_dir)?;
+                std::fs::rename(old_copy_path, &damaged_node.data_dir)?;
+            }
+            DiskFault::Corrupt => {
+                let bit_count = [1, 4].choose(&mut self.rng).copied().unwrap_or(1);
+                flip_bits(&damaged_node.data_dir, bit_count, &mut self.rng)?;
+            }
+        }
+        for (host, pid) in computes {
+            if has_partition || self.rng.random() {
+                kill_postmaster(&self.cluster.find_node(&host).await?, pid)?;
+            }
+        }
+        self.cluster.start_node(&damaged_node).await?;
+        if has_partition {
+            self.cluster.start_node(&lagging_node).await?;
+            self.sleep_randomly(3000..5000).await;
+        }
+        drop(paused);
+        self.wait_for_redundancy(&damaged_node.name).await
+    }
+
+    /// Waits until every branch commits on the log node `name` and one other, while the third is
+    /// paused. Until then, the loss of another disk would exceed what is promised.
+    pub(super) async fn wait_for_redundancy(&mut self, name: &str) -> anyhow::Result<()> {
+        let workload = self.workload;
+        let nodes = self.shuffle_log_nodes().await?;
+        let other_node = nodes.iter().find(|node| node.name != name);
+        let other_node = other_node.context("no other log node")?;
+        let description = format!("committing with {name} and without {}", other_node.name);
+        retry_until_success(&description, RECOVERY_TIMEOUT, || async {
+            let branches = workload.list_written_branches();
+            try_join_all(branches.iter().map(|branch| branch.commit_with_retries())).await?;
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            let _paused = pause_node(other_node)?;
+            let commits = branches.iter().map(async |branch| {
+                retry_until_success(&branch.id, REDUNDANCY_PROBE_TIMEOUT, || branch.try_commit())
+                    .await
+            });
+            try_join_all(commits).await.map(drop)
+        })
+        .await
+    }
+
+    pub(super) async fn replace_log_nodes(&mut self) -> anyhow::Result<()> {
+        let idle_branch = &self.workload.idle_branch;
+        idle_branch.commit_with_retries().await?;
+        let suspend = || async { Ok(idle_branch.run_command(&["compute", "suspend"]).await?) };
+        retry_until_success("suspending", RECOVERY_TIMEOUT, suspend).await?;
+        for node in self.shuffle_log_nodes().await? {
+            kill_nodes(&[&node])?;
+            erase_directory(&node.data_dir)?;
+            self.destroyed_names.insert(node.name.clone());
+            let service = &self.cluster.service;
+            let new_node = service.run_command(&["node", "add", "log-node"]).await?;
+            report_progress(&format!("  add {}", new_node["name"]));
+            let description = format!("replacing {}", node.name);
+            let attempt = || self.check_absence_of_member(&node.name);
+            retry_until_success(&description, RECOVERY_TIMEOUT, attempt).await?;
+        }
+        let compute = &idle_branch.fetch_details().await?["compute"];
+        ensure!(compute.is_null(), "the repair started {compute}");
+        idle_branch.commit_with_retries().await
+    }
+
+    async fn check_absence_of_member(&self, name: &str) -> anyhow::Result<()> {
+        for branch in self.workload.list_written_branches() {
+            let members = &branch.run_command(&["branch", "show"]).await?["log_nodes"];
+            let is_repaired = members.as_array().is_some_and(|members| {
+                members.len() == 3 && members.iter().all(|member| member != name)
+            });
+            ensure!(is_repaired, "{} has log nodes {members}", branch.id);
+        }
+        Ok(())
+    }
+}

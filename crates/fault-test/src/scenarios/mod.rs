@@ -1,0 +1,171 @@
+//! The faults. Each scenario begins and ends with a cluster that serves and has three log copies.
+
+mod clock;
+mod compute;
+mod log_nodes;
+mod storage;
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::ValueEnum;
+use local_cluster::{NodeState, NodeStatus, Role};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::cluster::Cluster;
+use crate::record::{Event, Interval, get_time, report_progress};
+use crate::workload::{Branch, Workload};
+pub use clock::find_faketime_library;
+use log_nodes::DiskFault;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Scenario {
+    /// Kill, restart or suspend each branch's PostgreSQL
+    KillCompute,
+    /// Kill a compute host with its PostgreSQL processes
+    LoseComputeHost,
+    /// Pause a compute host until its successors commit, then resume it
+    PauseWriter,
+    /// Pause a writer whose log tail reached only one log node, and elect its successor without it
+    DivergeLogTails,
+    /// Step a compute host's clock forward, then back; needs libfaketime
+    StepClock,
+    /// Kill every node at once, and start them again
+    KillAllNodes,
+    /// Pause or kill all log nodes but one
+    LoseQuorum,
+    /// Restart a log node with an empty disk
+    EmptyLogDisk,
+    /// The same, while another log node is cut off
+    EmptyLogDiskInPartition,
+    /// Restart a log node with an old copy of its disk
+    OldLogDisk,
+    /// The same, while another log node is cut off
+    OldLogDiskInPartition,
+    /// Restart a log node with flipped bits on its disk
+    CorruptLogDisk,
+    /// The same, while another log node is cut off
+    CorruptLogDiskInPartition,
+    /// Destroy and replace all log nodes in turn, with branches under load and suspended
+    ReplaceLogNodes,
+    /// Pause a page node during an upload or a deletion, until its successor has moved on
+    PausePageNode,
+    /// Pause a controller during a catalog write, until the other has moved on
+    PauseController,
+    /// Kill a controller, then a proxy
+    LoseControllerAndProxy,
+    /// Erase one log node and every page node and compute host while uploads fail
+    LoseDisksWithoutArchive,
+    /// Inject errors, lost responses, latency and an outage into the object store
+    DisturbObjectStore,
+}
+
+impl Scenario {
+    /// The mix of faults that restart computes.
+    pub const RESTART_MIX: [Self; 7] = [
+        Self::KillCompute,
+        Self::LoseComputeHost,
+        Self::KillCompute,
+        Self::PauseWriter,
+        Self::KillCompute,
+        Self::DivergeLogTails,
+        Self::KillCompute,
+    ];
+
+    fn get_name(self) -> String {
+        let value = self.to_possible_value();
+        value.map_or_else(String::new, |value| value.get_name().to_owned())
+    }
+}
+
+pub struct Injector<'a> {
+    cluster: &'a Cluster,
+    workload: &'a Workload,
+    rng: StdRng,
+    /// Nodes that were destroyed for good.
+    destroyed_names: HashSet<String>,
+}
+
+impl<'a> Injector<'a> {
+    pub fn new(cluster: &'a Cluster, workload: &'a Workload, seed: u64) -> Self {
+        Self {
+            cluster,
+            workload,
+            rng: StdRng::seed_from_u64(seed),
+            destroyed_names: HashSet::new(),
+        }
+    }
+
+    /// Fails if the cluster does not recover.
+    pub async fn run_scenario(&mut self, scenario: Scenario) -> anyhow::Result<()> {
+        let (start, name) = (get_time(), scenario.get_name());
+        report_progress(&name);
+        let result = async {
+            self.inject_faults(scenario).await?;
+            self.workload.wait_for_commits().await?;
+            self.check_for_exited_nodes().await
+        };
+        let result = result.await.context(name.clone());
+        let interval = Interval::end_now(start);
+        (self.workload.context.recorder).record(Event::Scenario { name, interval });
+        result
+    }
+
+    async fn inject_faults(&mut self, scenario: Scenario) -> anyhow::Result<()> {
+        use Scenario::*;
+        match scenario {
+            KillCompute => self.kill_computes().await,
+            LoseComputeHost => self.lose_compute_host().await,
+            PauseWriter => self.pause_writer().await,
+            DivergeLogTails => self.diverge_log_tails().await,
+            StepClock => self.step_clock().await,
+            KillAllNodes => self.kill_all_nodes().await,
+            LoseQuorum => self.lose_quorum().await,
+            EmptyLogDisk => self.damage_log_disk(DiskFault::Empty, false).await,
+            EmptyLogDiskInPartition => self.damage_log_disk(DiskFault::Empty, true).await,
+            OldLogDisk => self.damage_log_disk(DiskFault::Old, false).await,
+            OldLogDiskInPartition => self.damage_log_disk(DiskFault::Old, true).await,
+            CorruptLogDisk => self.damage_log_disk(DiskFault::Corrupt, false).await,
+            CorruptLogDiskInPartition => self.damage_log_disk(DiskFault::Corrupt, true).await,
+            ReplaceLogNodes => self.replace_log_nodes().await,
+            PausePageNode => self.pause_page_node().await,
+            PauseController => self.pause_controller().await,
+            LoseControllerAndProxy => self.lose_controller_and_proxy().await,
+            LoseDisksWithoutArchive => self.lose_disks_without_archive().await,
+            DisturbObjectStore => self.disturb_object_store().await,
+        }
+    }
+
+    /// Nothing restarts a node that exits by itself, so that would need an operator.
+    async fn check_for_exited_nodes(&self) -> anyhow::Result<()> {
+        for node in self.cluster.list_nodes().await? {
+            ensure!(
+                node.state == NodeState::Up || self.destroyed_names.contains(&node.name),
+                "{} exited by itself: see {}",
+                node.name,
+                node.log_file.display()
+            );
+        }
+        Ok(())
+    }
+
+    async fn sleep_randomly(&mut self, milliseconds: std::ops::Range<u64>) {
+        let duration = Duration::from_millis(self.rng.random_range(milliseconds));
+        tokio::time::sleep(duration).await;
+    }
+
+    fn choose_branch(&mut self) -> anyhow::Result<Arc<Branch>> {
+        let branch = self.workload.loaded_branches.choose(&mut self.rng);
+        branch.cloned().context("no branch is under load")
+    }
+
+    async fn choose_node(&mut self, role: Role) -> anyhow::Result<NodeStatus> {
+        let nodes = self.cluster.find_nodes(role).await?;
+        let node = nodes.choose(&mut self.rng).cloned();
+        node.with_context(|| format!("no {} is up", role.get_name()))
+    }
+}

@@ -1,0 +1,151 @@
+//! Faults of page nodes, controllers, proxies and the object store, and of all nodes together.
+
+use anyhow::{Context, ensure};
+use futures::future::try_join_all;
+use local_cluster::{NodeState, Role};
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use super::Injector;
+use crate::cluster::{kill_nodes, pause_node};
+use crate::disk::erase_directory;
+use crate::record::ReadKind;
+use crate::wait::{RECOVERY_TIMEOUT, retry_until_success};
+
+const LAYER_PREFIX: &str = "layers";
+const CATALOG_PREFIX: &str = "catalog";
+
+impl Injector<'_> {
+    pub(super) async fn kill_all_nodes(&mut self) -> anyhow::Result<()> {
+        let mut nodes = self.cluster.list_nodes().await?;
+        nodes.retain(|node| node.state == NodeState::Up);
+        kill_nodes(&nodes.iter().collect::<Vec<_>>())?;
+        // `node start` returns once the node serves, for which it may need the object store.
+        nodes.shuffle(&mut self.rng);
+        nodes.sort_by_key(|node| node.role != Role::ObjectStore);
+        for node in &nodes {
+            self.cluster.start_node(node).await?;
+        }
+        Ok(())
+    }
+
+    /// Delays `method` requests under `prefix`, and returns while one of them is in progress.
+    async fn intercept_store_request(&self, method: &str, prefix: &str) -> anyhow::Result<()> {
+        let key_prefix = format!("{prefix}/");
+        let arguments = ["--latency-ms=1500", "--method", method, "--prefix", &key_prefix];
+        self.cluster.change_store_faults(&arguments).await?;
+        self.cluster.wait_for_store_request(method, prefix).await
+    }
+
+    pub(super) async fn pause_page_node(&mut self) -> anyhow::Result<()> {
+        let mut page_nodes = self.cluster.find_nodes(Role::PageNode).await?;
+        page_nodes.shuffle(&mut self.rng);
+        // While one of the two is paused, every request for layers is the other's.
+        let mut paused = pause_node(&page_nodes[0])?;
+        self.wait_for_page_takeover(&page_nodes[0].name).await?;
+        for (method, node) in [("PUT", &page_nodes[1]), ("DELETE", &page_nodes[0])] {
+            self.intercept_store_request(method, LAYER_PREFIX).await?;
+            paused = pause_node(node)?;
+            self.cluster.change_store_faults(&["--clear"]).await?;
+            self.wait_for_page_takeover(&node.name).await?;
+        }
+        (self.cluster.wait_for_store_request("DELETE", LAYER_PREFIX)).await?;
+        drop(paused);
+        self.sleep_randomly(1000..2000).await;
+        self.kill_computes().await
+    }
+
+    /// Restarts the computes, whose reads then need a page node.
+    async fn wait_for_page_takeover(&mut self, name: &str) -> anyhow::Result<()> {
+        self.kill_computes().await?;
+        self.workload.wait_for_commits().await?;
+        let description = format!("moving shards from {name}");
+        retry_until_success(&description, RECOVERY_TIMEOUT, || async {
+            for branch in &self.workload.loaded_branches {
+                let details = branch.fetch_details().await?;
+                let owners = details["page_nodes"].as_array().context("no page_nodes")?;
+                ensure!(owners.iter().all(|owner| owner != name), "{details}");
+            }
+            Ok(())
+        })
+        .await?;
+        (self.cluster.wait_for_store_request("PUT", LAYER_PREFIX)).await
+    }
+
+    pub(super) async fn pause_controller(&mut self) -> anyhow::Result<()> {
+        for node in &self.cluster.find_nodes(Role::Controller).await? {
+            self.intercept_store_request("PUT", CATALOG_PREFIX).await?;
+            let _paused = pause_node(node)?;
+            self.cluster.change_store_faults(&["--clear"]).await?;
+            self.kill_computes().await?;
+            // The other controller advances horizons, after which log objects are deleted.
+            self.cluster.wait_for_store_request("DELETE", "log").await?;
+            self.workload.wait_for_commits().await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn lose_controller_and_proxy(&mut self) -> anyhow::Result<()> {
+        let controller = self.choose_node(Role::Controller).await?;
+        kill_nodes(&[&controller])?;
+        erase_directory(&controller.data_dir)?;
+        self.kill_computes().await?;
+        self.workload.wait_for_commits().await?;
+        self.cluster.start_node(&controller).await?;
+        // A branch's URL names one proxy.
+        let proxy = self.choose_node(Role::Proxy).await?;
+        kill_nodes(&[&proxy])?;
+        erase_directory(&proxy.data_dir)?;
+        self.sleep_randomly(500..1500).await;
+        self.cluster.start_node(&proxy).await
+    }
+
+    /// Afterwards, recent commits exist only on the log nodes that keep their disks. One of those
+    /// may lag, so the loss leaves a single copy.
+    pub(super) async fn lose_disks_without_archive(&mut self) -> anyhow::Result<()> {
+        for prefix in ["--prefix=log/", "--prefix=layers/"] {
+            let arguments = ["--outage", "--method=PUT", prefix];
+            self.cluster.change_store_faults(&arguments).await?;
+        }
+        let [lost_node, lagging_node, _] = self.shuffle_log_nodes().await?;
+        self.sleep_randomly(3000..12_000).await;
+        kill_nodes(&[&lagging_node])?;
+        self.workload.wait_for_commits().await?;
+        let mut nodes = self.cluster.find_nodes(Role::PageNode).await?;
+        nodes.extend(self.cluster.find_nodes(Role::ComputeHost).await?);
+        nodes.push(lost_node.clone());
+        kill_nodes(&nodes.iter().collect::<Vec<_>>())?;
+        self.cluster.start_node(&lagging_node).await?;
+        for node in &nodes {
+            erase_directory(&node.data_dir)?;
+            self.cluster.start_node(node).await?;
+        }
+        self.sleep_randomly(1000..3000).await;
+        self.cluster.change_store_faults(&["--clear"]).await?;
+        let branches = self.workload.loaded_branches.iter();
+        try_join_all(branches.map(|branch| branch.read_with_retries(ReadKind::Ordinary))).await?;
+        self.wait_for_redundancy(&lost_node.name).await
+    }
+
+    pub(super) async fn disturb_object_store(&mut self) -> anyhow::Result<()> {
+        let faults: [&[&str]; 3] = [
+            &["--error-rate=0.2", "--lost-response-rate=0.2"],
+            &["--latency-ms=700"],
+            &["--outage"],
+        ];
+        for arguments in faults {
+            self.cluster.change_store_faults(arguments).await?;
+            self.sleep_randomly(3000..6000).await;
+            // Commits of active branches do not depend on the object store.
+            self.workload.wait_for_commits().await?;
+            let killed_node = match self.rng.random() {
+                true => self.choose_node(Role::LogNode).await?,
+                false => self.choose_node(Role::PageNode).await?,
+            };
+            kill_nodes(&[&killed_node])?;
+            self.cluster.change_store_faults(&["--clear"]).await?;
+            self.cluster.start_node(&killed_node).await?;
+        }
+        Ok(())
+    }
+}

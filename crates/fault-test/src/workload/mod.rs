@@ -1,0 +1,268 @@
+//! Clients that commit, read, branch and restore, and record what they get back.
+
+mod clients;
+mod copier;
+mod session;
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context as _, ensure};
+use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
+use serde_json::Value;
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::check::Promise;
+use crate::record::*;
+use crate::service::{CommandError, Service};
+use crate::wait::{RECOVERY_TIMEOUT, retry_until_success};
+use copier::Copier;
+use session::Session;
+
+const WRITER_COUNT: usize = 3;
+const PROBE_CHAIN_INDEXES: [usize; 2] = [WRITER_COUNT, WRITER_COUNT + 1];
+/// The chain of single commits, which scenarios and the copier send.
+const SINGLE_COMMIT_CHAIN_INDEX: usize = CHAIN_COUNT - 1;
+/// One connection and request. A request that is routed to a paused node never gets an answer.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// What all clients share.
+pub struct Context {
+    pub service: Service,
+    pub recorder: Recorder,
+    pub settings: Settings,
+    /// For transactions and branch names.
+    next_id: AtomicU64,
+    pending_requests: TaskTracker,
+    /// The copies that have a log of their own, by ID.
+    written_copies: Mutex<BTreeMap<String, Arc<Branch>>>,
+}
+
+impl Context {
+    pub fn new(service: Service, recorder: Recorder, settings: Settings) -> Arc<Self> {
+        recorder.record(Event::Settings(settings));
+        Arc::new(Self {
+            service,
+            recorder,
+            settings,
+            next_id: AtomicU64::new(NO_TRANSACTION + 1),
+            pending_requests: TaskTracker::new(),
+            written_copies: Mutex::default(),
+        })
+    }
+
+    fn generate_name(&self, prefix: &str) -> String {
+        format!("{prefix}-{}", self.next_id.fetch_add(1, Ordering::Relaxed))
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct LastCommit {
+    pub compute_id: i64,
+    /// From COMMIT to its acknowledgement.
+    pub interval: Interval,
+}
+
+pub struct Branch {
+    context: Arc<Context>,
+    pub tenant: String,
+    pub name: String,
+    /// `TENANT/BRANCH`
+    pub id: String,
+    url: String,
+    pub last_commit: watch::Sender<LastCommit>,
+    /// The compute to which the prober holds connections.
+    pub probed_compute_id: watch::Sender<Option<i64>>,
+    /// The computes that have acknowledged a commit.
+    compute_ids: Mutex<HashSet<i64>>,
+    /// Held shared for a single commit, and exclusively from the last read on.
+    is_retired: tokio::sync::RwLock<bool>,
+}
+
+impl Branch {
+    fn from_json(context: &Arc<Context>, json: &Value) -> anyhow::Result<Arc<Self>> {
+        let get_field = |name: &str| {
+            let text = json[name].as_str().map(str::to_owned);
+            text.with_context(|| format!("the branch object has no {name}"))
+        };
+        let (tenant, name) = (get_field("tenant")?, get_field("branch")?);
+        Ok(Arc::new(Self {
+            context: context.clone(),
+            id: format!("{tenant}/{name}"),
+            url: get_field("url")?,
+            tenant,
+            name,
+            last_commit: watch::Sender::new(LastCommit {
+                compute_id: 0,
+                interval: Interval::end_now(get_time()),
+            }),
+            probed_compute_id: watch::Sender::new(None),
+            compute_ids: Mutex::default(),
+            is_retired: false.into(),
+        }))
+    }
+
+    /// Runs `bunting COMMAND TENANT BRANCH`.
+    pub async fn run_command(&self, command: &[&str]) -> Result<Value, CommandError> {
+        let arguments = [command, &[&self.tenant, &self.name]].concat();
+        self.context.service.run_command(&arguments).await
+    }
+
+    /// Returns the output of `branch show`.
+    pub async fn fetch_details(&self) -> anyhow::Result<Value> {
+        let attempt = || async { Ok(self.run_command(&["branch", "show"]).await?) };
+        retry_until_success("branch show", RECOVERY_TIMEOUT, attempt).await
+    }
+
+    /// Commits one transaction on a new connection, unless the branch is being deleted.
+    pub async fn try_commit(self: &Arc<Self>) -> anyhow::Result<()> {
+        let attempt = async {
+            let is_retired = self.is_retired.read().await;
+            if *is_retired {
+                return Ok(());
+            }
+            let session = Session::connect(self.clone()).await?;
+            session.extend_chain(SINGLE_COMMIT_CHAIN_INDEX).await
+        };
+        let result = tokio::time::timeout(ATTEMPT_TIMEOUT, attempt).await;
+        (result.unwrap_or_else(|elapsed| Err(elapsed.into()))).context(self.id.clone())
+    }
+
+    pub async fn commit_with_retries(self: &Arc<Self>) -> anyhow::Result<()> {
+        retry_until_success("a commit", RECOVERY_TIMEOUT, || self.try_commit()).await
+    }
+
+    /// Waits until a client's transaction is sent and acknowledged after this call.
+    pub async fn wait_for_commit(&self) -> anyhow::Result<()> {
+        let (start, mut commits) = (get_time(), self.last_commit.subscribe());
+        let commit = commits.wait_for(|commit| commit.interval.start > start);
+        let has_commit = tokio::time::timeout(RECOVERY_TIMEOUT, commit).await.is_ok();
+        ensure!(has_commit, "{}: no commit for {RECOVERY_TIMEOUT:?}", self.id);
+        Ok(())
+    }
+
+    /// Returns whether the tables exist.
+    pub async fn read_with_retries(self: &Arc<Self>, kind: ReadKind) -> anyhow::Result<bool> {
+        let attempt = || async {
+            let read = async { Session::connect(self.clone()).await?.read_all_rows(kind).await };
+            tokio::time::timeout(ATTEMPT_TIMEOUT, read).await?
+        };
+        let description = format!("a read of {}", self.id);
+        retry_until_success(&description, 2 * RECOVERY_TIMEOUT, attempt).await
+    }
+
+    /// Reads through a new compute, so that the rows come from storage.
+    async fn read_after_restart(self: &Arc<Self>, kind: ReadKind) -> anyhow::Result<()> {
+        let attempt = || async { Ok(self.run_command(&["compute", "restart", "--kill"]).await?) };
+        retry_until_success("a restart", 2 * RECOVERY_TIMEOUT, attempt).await?;
+        self.read_with_retries(kind).await.map(drop)
+    }
+}
+
+pub struct Workload {
+    pub context: Arc<Context>,
+    /// The `main` branch of each tenant under load.
+    pub loaded_branches: Vec<Arc<Branch>>,
+    /// The `main` branch of a tenant without clients, which stays suspended until it is used.
+    pub idle_branch: Arc<Branch>,
+    stop_clients: CancellationToken,
+    stop_copiers: CancellationToken,
+    copiers: Vec<JoinHandle<Copier>>,
+}
+
+impl Workload {
+    /// Creates the tenants, and returns once each has a commit.
+    pub async fn start(
+        context: Arc<Context>,
+        tenant_count: usize,
+        commit_rate: f64,
+    ) -> anyhow::Result<Self> {
+        let prefix = format!("fault-test-{:06x}", rand::random_range(0..1 << 24));
+        let creations = (0..=tenant_count).map(|_| create_tenant(&context, &prefix));
+        let mut loaded_branches = try_join_all(creations).await?;
+        let idle_branch = loaded_branches.remove(tenant_count);
+        let (stop_clients, stop_copiers) = (CancellationToken::new(), CancellationToken::new());
+        let mut copiers = Vec::new();
+        // All tenants together request about two copies a second.
+        let copy_interval = Duration::from_millis(500) * tenant_count as u32;
+        for branch in &loaded_branches {
+            clients::start_clients(branch, commit_rate / tenant_count as f64, &stop_clients);
+            let copier = Copier::new(branch.clone()).run(copy_interval, stop_copiers.clone());
+            copiers.push(tokio::spawn(copier));
+        }
+        Ok(Self {
+            context,
+            loaded_branches,
+            idle_branch,
+            stop_clients,
+            stop_copiers,
+            copiers,
+        })
+    }
+
+    /// Returns every branch that has a log of its own.
+    pub fn list_written_branches(&self) -> Vec<Arc<Branch>> {
+        let copies = self.context.written_copies.lock();
+        let branches = self.loaded_branches.iter().chain([&self.idle_branch]);
+        branches.chain(copies.values()).cloned().collect()
+    }
+
+    /// Returns how many computes have acknowledged a commit on a branch under load.
+    pub fn count_computes(&self) -> usize {
+        let branches = self.loaded_branches.iter();
+        branches.map(|branch| branch.compute_ids.lock().len()).sum()
+    }
+
+    pub async fn wait_for_commits(&self) -> anyhow::Result<()> {
+        let waits = self.loaded_branches.iter().map(|branch| branch.wait_for_commit());
+        try_join_all(waits).await.map(drop)
+    }
+
+    /// Stops the clients. Then restores and reads every branch once more, and verifies its objects.
+    pub async fn finish(self) -> anyhow::Result<()> {
+        self.stop_copiers.cancel();
+        let mut copiers = try_join_all(self.copiers).await?;
+        self.stop_clients.cancel();
+        self.context.pending_requests.close();
+        self.context.pending_requests.wait().await;
+        copiers.push(Copier::new(self.idle_branch));
+        for result in join_all(copiers.into_iter().map(Copier::finish)).await {
+            if let Err(error) = result {
+                (self.context.recorder).record_failure(Promise::Recovery, format!("{error:#}"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Stops the clients of a cluster that does not serve.
+    pub fn abort(self) {
+        self.stop_clients.cancel();
+        self.copiers.iter().for_each(JoinHandle::abort);
+    }
+}
+
+async fn create_tenant(context: &Arc<Context>, prefix: &str) -> anyhow::Result<Arc<Branch>> {
+    let (start, name) = (get_time(), context.generate_name(prefix));
+    let json = context.service.run_command(&["tenant", "create", &name]).await?;
+    let branch = Branch::from_json(context, &json)?;
+    let attempt = || async {
+        let session = Session::connect(branch.clone()).await?;
+        match session.has_tables().await? {
+            true => Ok(()),
+            false => session.create_tables().await,
+        }
+    };
+    retry_until_success("creating the tables", RECOVERY_TIMEOUT, attempt).await?;
+    context.recorder.record(Event::Tenant(Tenant {
+        branch: branch.id.clone(),
+        interval: Interval::end_now(start),
+    }));
+    branch.commit_with_retries().await?;
+    Ok(branch)
+}

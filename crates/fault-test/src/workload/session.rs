@@ -1,0 +1,241 @@
+//! One connection, and the SQL of the workload. Records every statement's result.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use anyhow::Context;
+use rand::{random_bool, random_range};
+use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{Branch, LastCommit};
+use crate::record::*;
+
+const ACCOUNT_COUNT: u32 = 2000;
+/// A transaction deletes most rows of the one this many before it in its chain.
+const DELETION_DISTANCE: u32 = 200;
+
+/// The lock timeout frees a backend whose client has abandoned it.
+const SESSION_SETTINGS: &str = "SET lock_timeout = '2s'; SET enable_seqscan = off; SET jit = off";
+const READ_HEADS: &str = "SELECT string_agg(transaction_id::text, ' ' ORDER BY chain) FROM heads";
+const READ_ALL_ROWS: &str = "
+    SELECT (SELECT string_agg(transaction_id::text, ' ' ORDER BY chain) FROM heads),
+        count(*),
+        (SELECT count(*) FROM entries WHERE chain >= 0),
+        coalesce(sum(hashtext(payload)), 0),
+        (SELECT sum(balance * id) FROM accounts)
+    FROM entries";
+
+pub struct Session {
+    branch: Arc<Branch>,
+    client: Client,
+    _connection: AbortOnDropHandle<Result<(), tokio_postgres::Error>>,
+}
+
+impl Session {
+    pub async fn connect(branch: Arc<Branch>) -> anyhow::Result<Self> {
+        let result = tokio_postgres::connect(&branch.url, NoTls).await;
+        let (client, connection) = result.inspect_err(|error| record_error(&branch, error))?;
+        let session = Self {
+            branch,
+            client,
+            _connection: AbortOnDropHandle::new(tokio::spawn(connection)),
+        };
+        session.execute(SESSION_SETTINGS).await?;
+        Ok(session)
+    }
+
+    pub async fn execute(&self, sql: &str) -> anyhow::Result<()> {
+        self.query_integers(sql).await.map(drop)
+    }
+
+    /// Returns the integers in all columns of all rows of all statements.
+    async fn query_integers(&self, sql: &str) -> anyhow::Result<Vec<i64>> {
+        let result = self.client.simple_query(sql).await;
+        let mut integers = Vec::new();
+        for message in result.inspect_err(|error| record_error(&self.branch, error))? {
+            if let SimpleQueryMessage::Row(row) = message {
+                let columns = (0..row.len()).filter_map(|index| row.get(index));
+                for text in columns.flat_map(str::split_whitespace) {
+                    integers.push(text.parse()?);
+                }
+            }
+        }
+        Ok(integers)
+    }
+
+    /// Returns whether the tables exist.
+    pub async fn has_tables(&self) -> anyhow::Result<bool> {
+        let sql = "SELECT count(to_regclass('heads'))";
+        Ok(self.query_integers(sql).await? == [1])
+    }
+
+    pub async fn create_tables(&self) -> anyhow::Result<()> {
+        let sql = format!(
+            "CREATE TABLE heads (chain int PRIMARY KEY, sequence bigint NOT NULL DEFAULT 0,
+                 transaction_id bigint NOT NULL DEFAULT 0, previous_id bigint NOT NULL DEFAULT 0);
+             CREATE TABLE entries (chain int, sequence bigint, part int, payload text NOT NULL,
+                 PRIMARY KEY (chain, sequence, part));
+             CREATE TABLE accounts (id int PRIMARY KEY, balance bigint NOT NULL DEFAULT 0);
+             INSERT INTO heads SELECT generate_series(0, {CHAIN_COUNT} - 1);
+             INSERT INTO accounts SELECT generate_series(1, {ACCOUNT_COUNT})"
+        );
+        self.execute(&sql).await
+    }
+
+    /// Begins a transaction that extends chain `chain_index`, and executes all of it but COMMIT.
+    /// With `updates_account`, it also locks rows that other transactions need.
+    pub async fn begin_transaction(
+        &self,
+        chain_index: usize,
+        updates_account: bool,
+    ) -> anyhow::Result<Transaction> {
+        let id = self.branch.context.next_id.fetch_add(1, Ordering::Relaxed);
+        let mut sql = format_entry_statements(id, chain_index);
+        let mut weighted_balance_sum = 0;
+        if updates_account {
+            // A few accounts are far busier than the rest. The shared lock creates multixacts.
+            let account = f64::from(ACCOUNT_COUNT).powf(rand::random()) as i64;
+            let amount = random_range(1..1000);
+            weighted_balance_sum = account * amount;
+            sql += &format!(
+                "SELECT FROM accounts WHERE id = 1 FOR KEY SHARE;
+                 UPDATE accounts SET balance = balance + {amount} WHERE id = {account}"
+            );
+        }
+        let started_at = get_time();
+        let values = self.query_integers(&sql).await?;
+        let [previous_id, compute_id, inserted, added_hash, deleted, removed_hash] = values[..]
+        else {
+            let message = format!("{}: transaction {id} returned {values:?}", self.branch.id);
+            let recorder = &self.branch.context.recorder;
+            recorder.record_failure(crate::check::Promise::Atomicity, message.clone());
+            anyhow::bail!(message);
+        };
+        Ok(Transaction {
+            id,
+            branch: self.branch.id.clone(),
+            chain_index,
+            previous_id: previous_id.cast_unsigned(),
+            compute_id,
+            started_at,
+            commit_sent_at: Time::MAX,
+            delta: Digest {
+                row_count: inserted - deleted,
+                index_row_count: inserted - deleted,
+                payload_hash_sum: added_hash - removed_hash,
+                weighted_balance_sum,
+            },
+        })
+    }
+
+    pub async fn commit_transaction(&self, mut transaction: Transaction) -> anyhow::Result<()> {
+        let recorder = &self.branch.context.recorder;
+        let (id, compute_id, sent_at) = (transaction.id, transaction.compute_id, get_time());
+        transaction.commit_sent_at = sent_at;
+        recorder.record(Event::Transaction(transaction));
+        self.execute("COMMIT").await?;
+        let time = get_time();
+        recorder.record(Event::Acknowledgement { id, time });
+        self.branch.compute_ids.lock().insert(compute_id);
+        self.branch.last_commit.send_replace(LastCommit {
+            compute_id,
+            interval: Interval {
+                start: sent_at,
+                end: time,
+            },
+        });
+        Ok(())
+    }
+
+    /// Commits a transaction, or occasionally first rolls one back.
+    pub async fn extend_chain(&self, chain_index: usize) -> anyhow::Result<()> {
+        if random_bool(0.03) {
+            self.begin_transaction(chain_index, true).await?;
+            self.execute("ROLLBACK").await?;
+        }
+        let transaction = self.begin_transaction(chain_index, true).await?;
+        self.commit_transaction(transaction).await
+    }
+
+    pub async fn read_heads(&self) -> anyhow::Result<()> {
+        let start = get_time();
+        let heads = self.query_integers(READ_HEADS).await?;
+        self.record_read(ReadKind::Ordinary, start, &heads, None);
+        Ok(())
+    }
+
+    /// Returns whether the tables exist.
+    pub async fn read_all_rows(&self, kind: ReadKind) -> anyhow::Result<bool> {
+        let start = get_time();
+        if kind == ReadKind::First && !self.has_tables().await? {
+            self.record_read(kind, start, &[], None);
+            return Ok(false);
+        }
+        let values = self.query_integers(READ_ALL_ROWS).await?;
+        let (heads, sums) = values.split_last_chunk().context("too few columns")?;
+        let [row_count, index_row_count, payload_hash_sum, weighted_balance_sum] = *sums;
+        let digest = Digest {
+            row_count,
+            index_row_count,
+            payload_hash_sum,
+            weighted_balance_sum,
+        };
+        self.record_read(kind, start, heads, Some(digest));
+        Ok(true)
+    }
+
+    fn record_read(&self, kind: ReadKind, start: Time, heads: &[i64], digest: Option<Digest>) {
+        self.branch.context.recorder.record(Event::Read(Read {
+            branch: self.branch.id.clone(),
+            kind,
+            interval: Interval::end_now(start),
+            heads: heads.iter().map(|head| head.cast_unsigned()).collect(),
+            digest,
+        }));
+    }
+}
+
+/// Payloads are hexadecimal digits, which compress 2:1. Some transactions are large, and some have
+/// a value that PostgreSQL stores out of line.
+fn format_entry_statements(id: TransactionId, chain_index: usize) -> String {
+    let (row_count, hash_count) = match random_range(0..300) {
+        0 => (500, 12),
+        1..6 => (1, 600),
+        _ => (random_range(1..4), random_range(1..12)),
+    };
+    let sequence = format!("(SELECT sequence FROM heads WHERE chain = {chain_index})");
+    format!(
+        "BEGIN;
+         UPDATE heads SET previous_id = transaction_id, transaction_id = {id},
+             sequence = sequence + 1 WHERE chain = {chain_index}
+             RETURNING previous_id, (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint;
+         SAVEPOINT discarded;
+         INSERT INTO entries VALUES ({chain_index}, {sequence}, 0, 'rolled back');
+         ROLLBACK TO discarded;
+         WITH inserted AS (INSERT INTO entries SELECT {chain_index}, {sequence}, part,
+                 (SELECT string_agg(md5(concat_ws(' ', {id}, part, number)), '')
+                  FROM generate_series(1, {hash_count}) number)
+             FROM generate_series(1, {row_count}) part RETURNING payload)
+         SELECT count(*), sum(hashtext(payload)) FROM inserted;
+         RELEASE discarded;
+         WITH deleted AS (DELETE FROM entries
+             WHERE chain = {chain_index} AND sequence = {sequence} - {DELETION_DISTANCE}
+                 AND (part > 1 OR sequence % 8 > 0) RETURNING payload)
+         SELECT count(*), coalesce(sum(hashtext(payload)), 0) FROM deleted;"
+    )
+}
+
+fn record_error(branch: &Branch, error: &tokio_postgres::Error) {
+    // Maintenance statements time out on their locks by design.
+    let error = error.as_db_error();
+    if let Some(error) = error.filter(|error| *error.code() != SqlState::LOCK_NOT_AVAILABLE) {
+        branch.context.recorder.record(Event::SqlError {
+            branch: branch.id.clone(),
+            time: get_time(),
+            sqlstate: error.code().code().to_owned(),
+            message: error.message().to_owned(),
+        });
+    }
+}
