@@ -53,6 +53,8 @@ enum Command {
     Proxy(proxy::Options),
     /// Measure a commit load with restores during it, or another scenario, on a temporary cluster
     Bench(bench::Options),
+    /// Check every promise under load while nodes fail, on a temporary cluster
+    FaultTest(fault_test::Options),
     /// Print a completion script for a shell
     Completion { shell: clap_complete::Shell },
 }
@@ -122,6 +124,11 @@ async fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Proxy(options) => proxy::run(options).await,
         Command::Bench(options) => {
             let report = bench::run(options).await?;
+            output.print(&report, || report.format_text())
+        }
+        Command::FaultTest(options) => {
+            let report = fault_test::run(options).await?;
+            anyhow::ensure!(report.is_passed(), "\n{}", report.format_text());
             output.print(&report, || report.format_text())
         }
         Command::Completion { shell } => {

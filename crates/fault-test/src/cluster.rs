@@ -55,7 +55,10 @@ impl Cluster {
         };
         let base_port = format!("--base-port={}", ports.base_port);
         let retention = format!("--retention={}", humantime::format_duration(retention));
-        let arguments = [&["up", "--detach", &base_port, &retention], &NODE_COUNT_ARGUMENTS[..]];
+        let arguments = [
+            &["up", "--detach", &base_port, &retention],
+            &NODE_COUNT_ARGUMENTS[..],
+        ];
         service.run_command(&arguments.concat()).await?;
         Ok(Self {
             service,
@@ -116,7 +119,9 @@ impl Cluster {
     async fn count_store_requests(&self, method: &str, prefix: &str) -> anyhow::Result<u64> {
         let arguments = ["object-store", "statistics"];
         let statistics = self.service.run_command(&arguments).await?;
-        let has_text = |value: &Value, text| (value.as_str()).is_some_and(|value| value.eq_ignore_ascii_case(text));
+        let has_text = |value: &Value, text| {
+            (value.as_str()).is_some_and(|value| value.eq_ignore_ascii_case(text))
+        };
         let counters = statistics["counters"].as_array().into_iter().flatten();
         Ok(counters
             .filter(|counter| has_text(&counter["method"], method))

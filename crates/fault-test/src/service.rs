@@ -52,7 +52,10 @@ impl Service {
     /// Runs `bunting --json ARGUMENTS`, and returns its output.
     pub async fn run_command(&self, arguments: &[&str]) -> Result<Value, CommandError> {
         let mut command = tokio::process::Command::new(&self.binary);
-        command.arg("--json").args(arguments).envs(&self.environment);
+        command
+            .arg("--json")
+            .args(arguments)
+            .envs(&self.environment);
         if let Some(directory) = &self.data_directory {
             command.env_remove("BUNTING_API_URL");
             command.env_remove("BUNTING_API_TOKEN");

@@ -86,7 +86,9 @@ fn find_cut_problems(
         let sent_at = get_last_commit_time(forest, &[head]);
         if sent_at > bounds.end {
             let sent_at = format_time(sent_at);
-            problems.push(format!("holds transaction {head}, sent COMMIT at {sent_at}"));
+            problems.push(format!(
+                "holds transaction {head}, sent COMMIT at {sent_at}"
+            ));
         }
     }
     problems
@@ -98,7 +100,10 @@ fn check_nesting(restores: &[(&CopyRequest, Vec<usize>)], report: &mut Report) {
         let larger = restores.iter().find(|(earlier, earlier_depths)| {
             earlier.interval.end < request.interval.start
                 && earlier.restore_time <= request.restore_time
-                && depths.iter().zip(earlier_depths).any(|(own, other)| own < other)
+                && depths
+                    .iter()
+                    .zip(earlier_depths)
+                    .any(|(own, other)| own < other)
         });
         if let Some((earlier, _)) = larger {
             let problem = format!("lacks commits that {} holds", earlier.branch);
@@ -161,7 +166,9 @@ fn find_window_problems(index: &EventIndex, request: &CopyRequest) -> Vec<String
         }
         CopyOutcome::Failed { .. } => {}
     }
-    let problems = conditions.into_iter().filter(|(is_violated, _)| *is_violated);
+    let problems = conditions
+        .into_iter()
+        .filter(|(is_violated, _)| *is_violated);
     let outcome = match request.outcome {
         CopyOutcome::Refused {
             nearest_reachable: Some(nearest),

@@ -238,7 +238,8 @@ fn collect_observations<'a>(
         }
     }
     for request in &index.copy_requests {
-        let heads = (index.find_first_read(&request.branch).into_iter()).flat_map(|read| &read.heads);
+        let heads =
+            (index.find_first_read(&request.branch).into_iter()).flat_map(|read| &read.heads);
         for (chain_index, &head) in heads.enumerate() {
             let time = request.interval.end;
             add_observation(&request.source, chain_index, head, time, true);

@@ -269,7 +269,12 @@ fn checks_a_restore_of_a_copy_against_the_copys_lineage() {
         build_record()
             .copy_main(Some(25), &[1, 2])
             .commit(COPY, 5, 1)
-            .request_copy((COPY, "shop/x"), 60, Some(restore_time), CopyOutcome::Created)
+            .request_copy(
+                (COPY, "shop/x"),
+                60,
+                Some(restore_time),
+                CopyOutcome::Created,
+            )
             .read("shop/x", First, 61, ids)
             .expect_violations(expected);
     }

@@ -79,7 +79,9 @@ impl Injector<'_> {
         self.sleep_randomly(300..1500).await;
         let branches = &self.workload.loaded_branches;
         let computes = try_join_all(branches.iter().map(|branch| find_compute(branch))).await?;
-        let paused = has_partition.then(|| pause_node(&cut_off_node)).transpose()?;
+        let paused = has_partition
+            .then(|| pause_node(&cut_off_node))
+            .transpose()?;
         kill_nodes(&[&damaged_node])?;
         match fault {
             DiskFault::Empty => erase_directory(&damaged_node.data_dir)?,

@@ -32,7 +32,13 @@ impl Injector<'_> {
     /// Delays `method` requests under `prefix`, and returns while one of them is in progress.
     async fn intercept_store_request(&self, method: &str, prefix: &str) -> anyhow::Result<()> {
         let key_prefix = format!("{prefix}/");
-        let arguments = ["--latency-ms=1500", "--method", method, "--prefix", &key_prefix];
+        let arguments = [
+            "--latency-ms=1500",
+            "--method",
+            method,
+            "--prefix",
+            &key_prefix,
+        ];
         self.cluster.change_store_faults(&arguments).await?;
         self.cluster.wait_for_store_request(method, prefix).await
     }

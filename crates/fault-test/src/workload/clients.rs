@@ -153,7 +153,10 @@ async fn probe_compute(branch: &Arc<Branch>) -> anyhow::Result<()> {
         let time = get_time();
         recorder.record(Event::StaleWriterProbe { branch, time });
     } else {
-        let _ = timeout(STALL_TIMEOUT_MIN, async { tokio::join!(commit, read, write) }).await;
+        let _ = timeout(STALL_TIMEOUT_MIN, async {
+            tokio::join!(commit, read, write)
+        })
+        .await;
     }
     Ok(())
 }

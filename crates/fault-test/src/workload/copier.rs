@@ -59,7 +59,8 @@ impl Copier {
 
     async fn run_step(&mut self) -> anyhow::Result<()> {
         let expiry_time = get_time() - 2 * self.context.settings.retention;
-        if let Some((_, copy)) = (self.unread_copies).pop_front_if(|(time, _)| *time < expiry_time) {
+        if let Some((_, copy)) = (self.unread_copies).pop_front_if(|(time, _)| *time < expiry_time)
+        {
             copy.read_with_retries(ReadKind::First).await?;
             self.delete_branch(&copy.name).await?;
         }
@@ -164,14 +165,16 @@ impl Copier {
                 message: error.to_string(),
             },
         };
-        self.context.recorder.record(Event::CopyRequest(CopyRequest {
-            source: source.id.clone(),
-            branch: format!("{}/{name}", source.tenant),
-            restore_time,
-            is_nearest_reachable,
-            interval: Interval::end_now(start),
-            outcome,
-        }));
+        self.context
+            .recorder
+            .record(Event::CopyRequest(CopyRequest {
+                source: source.id.clone(),
+                branch: format!("{}/{name}", source.tenant),
+                restore_time,
+                is_nearest_reachable,
+                interval: Interval::end_now(start),
+                outcome,
+            }));
         result
     }
 

@@ -143,14 +143,23 @@ impl Branch {
         let (start, mut commits) = (get_time(), self.last_commit.subscribe());
         let commit = commits.wait_for(|commit| commit.interval.start > start);
         let has_commit = tokio::time::timeout(RECOVERY_TIMEOUT, commit).await.is_ok();
-        ensure!(has_commit, "{}: no commit for {RECOVERY_TIMEOUT:?}", self.id);
+        ensure!(
+            has_commit,
+            "{}: no commit for {RECOVERY_TIMEOUT:?}",
+            self.id
+        );
         Ok(())
     }
 
     /// Returns whether the tables exist.
     pub async fn read_with_retries(self: &Arc<Self>, kind: ReadKind) -> anyhow::Result<bool> {
         let attempt = || async {
-            let read = async { Session::connect(self.clone()).await?.read_all_rows(kind).await };
+            let read = async {
+                Session::connect(self.clone())
+                    .await?
+                    .read_all_rows(kind)
+                    .await
+            };
             tokio::time::timeout(ATTEMPT_TIMEOUT, read).await?
         };
         let description = format!("a read of {}", self.id);
@@ -220,7 +229,10 @@ impl Workload {
     }
 
     pub async fn wait_for_commits(&self) -> anyhow::Result<()> {
-        let waits = self.loaded_branches.iter().map(|branch| branch.wait_for_commit());
+        let waits = self
+            .loaded_branches
+            .iter()
+            .map(|branch| branch.wait_for_commit());
         try_join_all(waits).await.map(drop)
     }
 
@@ -249,7 +261,10 @@ impl Workload {
 
 async fn create_tenant(context: &Arc<Context>, prefix: &str) -> anyhow::Result<Arc<Branch>> {
     let (start, name) = (get_time(), context.generate_name(prefix));
-    let json = context.service.run_command(&["tenant", "create", &name]).await?;
+    let json = context
+        .service
+        .run_command(&["tenant", "create", &name])
+        .await?;
     let branch = Branch::from_json(context, &json)?;
     let attempt = || async {
         let session = Session::connect(branch.clone()).await?;

@@ -106,7 +106,14 @@ impl Session {
         }
         let started_at = get_time();
         let values = self.query_integers(&sql).await?;
-        let [previous_id, compute_id, inserted, added_hash, deleted, removed_hash] = values[..]
+        let [
+            previous_id,
+            compute_id,
+            inserted,
+            added_hash,
+            deleted,
+            removed_hash,
+        ] = values[..]
         else {
             let message = format!("{}: transaction {id} returned {values:?}", self.branch.id);
             let recorder = &self.branch.context.recorder;
@@ -175,7 +182,12 @@ impl Session {
         }
         let values = self.query_integers(READ_ALL_ROWS).await?;
         let (heads, sums) = values.split_last_chunk().context("too few columns")?;
-        let [row_count, index_row_count, payload_hash_sum, weighted_balance_sum] = *sums;
+        let [
+            row_count,
+            index_row_count,
+            payload_hash_sum,
+            weighted_balance_sum,
+        ] = *sums;
         let digest = Digest {
             row_count,
             index_row_count,
