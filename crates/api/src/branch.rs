@@ -26,6 +26,8 @@ pub struct BranchDetails {
     pub earliest_restorable: String,
     pub latest_restorable: String,
     pub log_nodes: Vec<String>,
+    /// How many of the log's three members answer with an intact disk. Commits need two.
+    pub available_log_node_count: usize,
     pub page_nodes: Vec<String>,
     pub compute: Option<Compute>,
     /// The IDs in the keys of the branch's objects.

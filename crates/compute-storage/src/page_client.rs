@@ -57,12 +57,17 @@ fn list_shards(spec: &ComputeSpec) -> impl Iterator<Item = ShardId> {
 }
 
 fn get_address(spec: &ComputeSpec, shard: ShardId) -> &str {
-    &spec.branch.page_shards[usize::from(shard.index)].node.address
+    &spec.branch.page_shards[usize::from(shard.index)]
+        .node
+        .address
 }
 
 fn is_transient(kind: ErrorKind) -> bool {
     use ErrorKind::*;
-    matches!(kind, Unavailable | NotOpen | Superseded | BelowHorizon | LimitExceeded)
+    matches!(
+        kind,
+        Unavailable | NotOpen | Superseded | BelowHorizon | LimitExceeded
+    )
 }
 
 impl PageClient {
@@ -111,11 +116,16 @@ impl PageClient {
         request: &R,
     ) -> rpc::Result<R::Response> {
         let (client, address) = (&self.client, get_address(spec, shard));
-        match client.call_with_timeout(address, request, CALL_TIMEOUT).await {
+        match client
+            .call_with_timeout(address, request, CALL_TIMEOUT)
+            .await
+        {
             Err(error) if error.kind == ErrorKind::NotOpen => {
                 let spec = spec.branch.clone();
                 client.call(address, &OpenBranch { spec, shard }).await?;
-                client.call_with_timeout(address, request, CALL_TIMEOUT).await
+                client
+                    .call_with_timeout(address, request, CALL_TIMEOUT)
+                    .await
             }
             result => result,
         }
@@ -261,6 +271,17 @@ impl PageClient {
         Ok(positions.min().unwrap_or_default())
     }
 
+    async fn open_shards(&self, spec: &ComputeSpec) -> rpc::Result<()> {
+        let calls = list_shards(spec).map(|shard| async move {
+            let request = OpenBranch {
+                spec: spec.branch.clone(),
+                shard,
+            };
+            self.client.call(get_address(spec, shard), &request).await
+        });
+        try_join_all(calls).await.map(drop)
+    }
+
     pub async fn wait_for_ingest(&self, lsn: Lsn) {
         let query = |spec: Arc<_>| async move { self.query_ingest(&spec, lsn).await };
         loop {
@@ -281,10 +302,20 @@ impl PageClient {
     }
 
     pub async fn monitor_ingest(&self) {
+        let mut announced_generation = 0;
         loop {
             let _ = timeout(STATUS_INTERVAL_MAX, self.status_request.notified()).await;
             let spec = self.spec.borrow().clone();
-            let result = timeout(STATUS_TIMEOUT, self.query_ingest(&spec, Lsn::ZERO)).await;
+            let query = async {
+                // A page node learns only from a spec that the log has moved to other nodes.
+                let generation = spec.branch.log.configuration.generation;
+                if generation != announced_generation {
+                    self.open_shards(&spec).await?;
+                    announced_generation = generation;
+                }
+                self.query_ingest(&spec, Lsn::ZERO).await
+            };
+            let result = timeout(STATUS_TIMEOUT, query).await;
             let ingested_lsn = result.ok().and_then(Result::ok);
             *self.ingested_lsn.lock() = ingested_lsn;
             if ingested_lsn.is_none() {

@@ -15,6 +15,9 @@ use types::{BranchId, Timestamp};
 /// Leaves room in a name for the suffix that a promotion adds.
 const REPLACED_NAME_PREFIX_BYTES_MAX: usize = 32;
 
+/// After this, a branch's details report the archived position instead of the head.
+const LATEST_INSTANT_TIMEOUT: Duration = Duration::from_secs(2);
+
 impl Controller {
     pub fn describe_branch(&self, tenant: &TenantRecord, branch: &BranchRecord) -> api::Branch {
         let source = branch.source.and_then(|id| tenant.get_branch(id).ok());
@@ -79,10 +82,14 @@ impl Controller {
             let head = self.reach_head(&tenant, branch).await?;
             self.archive_head(&head).await
         };
-        let (archived, compute) = tokio::join!(find_latest, self.get_compute(&tenant, branch));
+        let (archived, compute, available_log_node_count) = tokio::join!(
+            tokio::time::timeout(LATEST_INSTANT_TIMEOUT, find_latest),
+            self.get_compute(&tenant, branch),
+            self.count_available_members(&tenant, branch)
+        );
         let latest = match archived {
-            Ok(()) => now,
-            Err(_) => self.get_archived_reach(&tenant, branch).await.1,
+            Ok(Ok(())) => now,
+            _ => self.get_archived_reach(&tenant, branch).await.1,
         };
         let members = branch.log_configuration.iter_members();
         Ok(api::BranchDetails {
@@ -94,6 +101,7 @@ impl Controller {
                 .to_string(),
             latest_restorable: latest.to_string(),
             log_nodes: members.map(|member| member.node.name.clone()).collect(),
+            available_log_node_count,
             page_nodes: get_page_node_names(&tenant),
             compute: compute.map(|status| describe_compute(branch, &status)),
             tenant_id: tenant.id.to_string(),

@@ -3,18 +3,19 @@
 use crate::{
     Controller,
     error::{Error, Result},
-    repair::Reassignment,
     tenants::RECORD_AGE_MAX,
 };
 use catalog::{BranchRecord, TenantRecord};
 use futures::future::{join_all, try_join_all};
 use node::Role;
 use rpc::{
-    compute::{ComputeStatus, GetCompute, ListComputes, StartCompute, StopCompute, StopMode, UpdateCompute},
+    compute::{
+        ComputeStatus, GetCompute, ListComputes, StartCompute, StopCompute, StopMode, UpdateCompute,
+    },
     controller::{BranchSelector, GetComputeSpec},
 };
 use std::{sync::Arc, time::Duration};
-use types::{BranchId, ComputeSpec, NodeAddress};
+use types::{ComputeSpec, NodeAddress};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const START_TIMEOUT: Duration = Duration::from_secs(60);
@@ -28,7 +29,10 @@ pub async fn get_compute_spec(
     Ok(controller.resolve_spec(&request).await?)
 }
 
-fn select_branch<'a>(tenant: &'a TenantRecord, selector: &BranchSelector) -> Result<&'a BranchRecord> {
+fn select_branch<'a>(
+    tenant: &'a TenantRecord,
+    selector: &BranchSelector,
+) -> Result<&'a BranchRecord> {
     Ok(match selector {
         BranchSelector::Name(name) => tenant.find_live_branch(name)?,
         BranchSelector::Id(id) => tenant.get_live_branch(*id)?,
@@ -39,14 +43,21 @@ impl Controller {
     async fn resolve_spec(self: &Arc<Self>, request: &GetComputeSpec) -> Result<ComputeSpec> {
         let name = &request.tenant_name;
         let is_wake = matches!(request.branch, BranchSelector::Name(_));
-        let cached = self.catalog.get_cached_tenant(name, Duration::MAX).filter(|tenant| {
-            request.failed_version.is_none_or(|failed| tenant.version > failed)
-                && select_branch(tenant, &request.branch).is_ok()
-        });
+        let cached = self
+            .catalog
+            .get_cached_tenant(name, Duration::MAX)
+            .filter(|tenant| {
+                request
+                    .failed_version
+                    .is_none_or(|failed| tenant.version > failed)
+                    && select_branch(tenant, &request.branch).is_ok()
+            });
         // The compute starts while the record is reread. If the record was outdated, the log
         // refuses the start or the newer spec replaces it before any client is admitted.
         if let Some(tenant) = cached.as_ref().filter(|_| is_wake) {
-            self.start_in_background(tenant.build_compute_spec(select_branch(tenant, &request.branch)?));
+            self.start_in_background(
+                tenant.build_compute_spec(select_branch(tenant, &request.branch)?),
+            );
         }
         let age_max = cached.map_or(Duration::ZERO, |_| RECORD_AGE_MAX);
         let tenant = self.get_available_tenant(name, age_max).await?;
@@ -59,22 +70,14 @@ impl Controller {
         Ok(tenant.build_compute_spec(tenant.get_live_branch(id)?))
     }
 
-    /// Moves the tenant's page shards, and the compute of `branch`, off nodes that are down.
-    pub async fn fail_over(&self, tenant: Arc<TenantRecord>, branch: Option<BranchId>) -> Result<Arc<TenantRecord>> {
-        let topology = self.get_topology();
-        let mut reassignment = Reassignment::default();
-        reassignment.plan_shards(&topology, &tenant, |node| topology.is_down(node));
-        if let Some(id) = branch {
-            reassignment.plan_compute(&topology, tenant.get_branch(id)?, |node| topology.is_down(node));
-        }
-        self.reassign(tenant, reassignment).await
-    }
-
     pub fn start_in_background(&self, spec: ComputeSpec) -> tokio::task::JoinHandle<()> {
         let client = self.node.client.clone();
         tokio::spawn(async move {
             let (address, request) = (spec.host.address.clone(), StartCompute { spec });
-            if let Err(error) = client.call_with_timeout(&address, &request, START_TIMEOUT).await {
+            if let Err(error) = client
+                .call_with_timeout(&address, &request, START_TIMEOUT)
+                .await
+            {
                 tracing::debug!(%error, "early compute start failed");
             }
         })
@@ -108,35 +111,67 @@ impl Controller {
     }
 
     /// Returns `None` also if the compute host does not answer.
-    pub async fn get_compute(&self, tenant: &TenantRecord, branch: &BranchRecord) -> Option<ComputeStatus> {
+    pub async fn get_compute(
+        &self,
+        tenant: &TenantRecord,
+        branch: &BranchRecord,
+    ) -> Option<ComputeStatus> {
         let request = GetCompute {
             key: tenant.get_key(branch),
         };
-        self.call_while_up(&branch.compute_host, &request, STATUS_TIMEOUT).await.ok()?
+        self.call_while_up(&branch.compute_host, &request, STATUS_TIMEOUT)
+            .await
+            .ok()?
     }
 
-    pub async fn stop_compute(&self, tenant: &TenantRecord, branch: &BranchRecord, mode: StopMode) -> Result<()> {
+    pub async fn stop_compute(
+        &self,
+        tenant: &TenantRecord,
+        branch: &BranchRecord,
+        mode: StopMode,
+    ) -> Result<()> {
         let key = tenant.get_key(branch);
-        Ok(self.call_while_up(&branch.compute_host, &StopCompute { key, mode }, STOP_TIMEOUT).await?)
+        Ok(self
+            .call_while_up(
+                &branch.compute_host,
+                &StopCompute { key, mode },
+                STOP_TIMEOUT,
+            )
+            .await?)
     }
 
-    pub async fn restart_compute(&self, name: &str, branch_name: &str, mode: StopMode) -> Result<api::Compute> {
+    pub async fn restart_compute(
+        &self,
+        name: &str,
+        branch_name: &str,
+        mode: StopMode,
+    ) -> Result<api::Compute> {
         let tenant = self.get_available_tenant(name, Duration::ZERO).await?;
         let id = tenant.find_live_branch(branch_name)?.id;
         let tenant = self.fail_over(tenant, Some(id)).await?;
         let branch = tenant.get_live_branch(id)?;
         self.stop_compute(&tenant, branch, mode).await?;
         let spec = tenant.build_compute_spec(branch);
-        let status = self.call_while_up(&branch.compute_host, &StartCompute { spec }, START_TIMEOUT).await?;
+        let status = self
+            .call_while_up(&branch.compute_host, &StartCompute { spec }, START_TIMEOUT)
+            .await?;
         Ok(describe_compute(branch, &status))
     }
 
     /// Returns the computes on the hosts that answer.
     pub async fn list_running_computes(&self) -> Vec<ComputeStatus> {
         let topology = self.get_topology();
-        let hosts = topology.iter_role(Role::ComputeHost).filter(|host| !host.is_down);
-        let calls = hosts.map(|host| self.call_while_up(&host.record.node, &ListComputes, STATUS_TIMEOUT));
-        join_all(calls).await.into_iter().flatten().flatten().collect()
+        let hosts = topology
+            .iter_role(Role::ComputeHost)
+            .filter(|host| !host.is_down);
+        let calls =
+            hosts.map(|host| self.call_while_up(&host.record.node, &ListComputes, STATUS_TIMEOUT));
+        join_all(calls)
+            .await
+            .into_iter()
+            .flatten()
+            .flatten()
+            .collect()
     }
 
     /// Gives each running compute of `tenant` its current spec.
@@ -149,11 +184,25 @@ impl Controller {
         Ok(())
     }
 
+    /// Tells a running compute, and through it the page nodes, of a new log configuration. A
+    /// writer that misses this learns it from the log nodes, or asks when it stalls.
+    pub fn update_compute_in_background(&self, tenant: &TenantRecord, branch: &BranchRecord) {
+        let (client, spec) = (self.node.client.clone(), tenant.build_compute_spec(branch));
+        tokio::spawn(async move {
+            let (address, request) = (spec.host.address.clone(), UpdateCompute { spec });
+            if let Err(error) = client.call(&address, &request).await {
+                tracing::debug!(%error, "a compute host missed a log configuration");
+            }
+        });
+    }
+
     pub async fn update_compute(&self, tenant: &TenantRecord, branch: &BranchRecord) -> Result<()> {
         let request = UpdateCompute {
             spec: tenant.build_compute_spec(branch),
         };
-        let response = self.call_while_up(&branch.compute_host, &request, START_TIMEOUT).await;
+        let response = self
+            .call_while_up(&branch.compute_host, &request, START_TIMEOUT)
+            .await;
         response.map_err(Error::from)
     }
 }

@@ -60,8 +60,11 @@ pub struct Options {
     /// How long a log node may be down before its logs are copied to another
     #[arg(long, env = "BUNTING_LOG_REPAIR_DELAY", default_value = "30s", value_parser = humantime::parse_duration)]
     pub log_repair_delay: Duration,
+    /// How many logs per second are copied to other log nodes
+    #[arg(long, env = "BUNTING_LOG_REPAIR_RATE", default_value = "100")]
+    pub log_repair_rate: std::num::NonZeroU32,
     /// How many tenants are repaired or moved at once
-    #[arg(long, env = "BUNTING_REPAIR_CONCURRENCY", default_value = "32")]
+    #[arg(long, env = "BUNTING_REPAIR_CONCURRENCY", default_value = "128")]
     pub repair_concurrency: std::num::NonZeroUsize,
 }
 
@@ -71,6 +74,7 @@ struct Controller {
     catalog: Arc<Catalog>,
     logs: log_client::LogClient,
     health: Health,
+    repair_rate: repair::RepairRate,
     rate_limits: http::RateLimits,
     /// The last cluster record that was read.
     cluster: Mutex<ClusterRecord>,
@@ -87,6 +91,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let tls = options.tls.load_server_config(options.api_listen)?;
     let listener = node::bind_listener(options.api_listen)?;
     let controller = Arc::new(Controller {
+        repair_rate: repair::RepairRate::new(options.log_repair_rate),
         options,
         catalog: Catalog::new(&node.objects),
         logs: log_client::LogClient::new(node.client.clone()),

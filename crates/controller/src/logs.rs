@@ -123,7 +123,7 @@ impl Controller {
     }
 
     /// Lets the members that `joint` removes discard their copies. Safety does not depend on it.
-    pub async fn announce_configuration(
+    pub fn announce_configuration(
         &self,
         tenant: &TenantRecord,
         branch: &BranchRecord,
@@ -132,8 +132,29 @@ impl Controller {
         let spec = tenant.build_log_spec(branch);
         let mut removed = joint.members.clone();
         removed.retain(|member| !spec.configuration.members.contains(member));
-        if let Err(error) = self.logs.retire_members(&spec, &removed).await {
-            tracing::debug!(log = %spec.key, %error, "a member missed the final configuration");
-        }
+        let logs = self.logs.clone();
+        tokio::spawn(async move {
+            if let Err(error) = logs.retire_members(&spec, &removed).await {
+                tracing::debug!(log = %spec.key, %error, "a member missed the final configuration");
+            }
+        });
+    }
+
+    /// Counts the members that answer under their disk identity. A node that a membership change
+    /// adds counts once the change is complete.
+    pub async fn count_available_members(
+        &self,
+        tenant: &TenantRecord,
+        branch: &BranchRecord,
+    ) -> usize {
+        let (topology, spec) = (self.get_topology(), tenant.build_log_spec(branch));
+        let members = spec.configuration.members.iter();
+        let probes = (members.filter(|member| !topology.is_down(&member.node)))
+            .map(|member| self.logs.is_member_answering(&spec, member));
+        let answers = futures::future::join_all(probes).await;
+        answers
+            .into_iter()
+            .filter(|is_answering| *is_answering)
+            .count()
     }
 }

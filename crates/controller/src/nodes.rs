@@ -44,8 +44,7 @@ impl Controller {
     }
 
     fn describe_node(&self, topology: &Topology, node: &NodeView) -> api::Node {
-        let is_repaired =
-            || self.cluster.lock().repaired_topology == topology.compute_repair_hash();
+        let is_repaired = || self.is_repaired(topology.compute_repair_hash());
         api::Node {
             name: node.record.node.name.clone(),
             role: node.record.role.get_name().to_owned(),

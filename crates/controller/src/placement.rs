@@ -26,6 +26,11 @@ impl NodeView {
         self.is_answering && !self.is_draining
     }
 
+    /// A draining node takes work only from a node that is down.
+    pub fn can_take_over_from(&self, topology: &Topology, source: &NodeAddress) -> bool {
+        self.accepts_work() || (self.is_answering && topology.is_down(source))
+    }
+
     fn to_member(&self) -> Option<LogMember> {
         Some(LogMember {
             node: self.record.node.clone(),
@@ -41,7 +46,10 @@ pub struct Topology {
 }
 
 pub fn compute_hash(seed: u64, name: &str) -> u64 {
-    let hash = blake3::Hasher::new().update(&seed.to_le_bytes()).update(name.as_bytes()).finalize();
+    let hash = blake3::Hasher::new()
+        .update(&seed.to_le_bytes())
+        .update(name.as_bytes())
+        .finalize();
     u64::from_le_bytes(hash.as_bytes().as_chunks().0[0])
 }
 
@@ -51,7 +59,9 @@ impl Topology {
     }
 
     pub fn iter_role(&self, role: Role) -> impl Iterator<Item = &NodeView> {
-        self.nodes.iter().filter(move |node| node.record.role == role)
+        self.nodes
+            .iter()
+            .filter(move |node| node.record.role == role)
     }
 
     /// A node that is not registered has been removed, unless no node is known yet.
@@ -63,7 +73,14 @@ impl Topology {
     }
 
     pub fn is_draining(&self, address: &NodeAddress) -> bool {
-        self.find_node(&address.name).is_some_and(|node| node.is_draining)
+        self.find_node(&address.name)
+            .is_some_and(|node| node.is_draining)
+    }
+
+    /// Returns whether the member's node answers, and still has the member's disk.
+    pub fn is_member_available(&self, member: &LogMember) -> bool {
+        let node = self.find_node(&member.node.name);
+        node.is_some_and(|node| node.is_answering && node.record.disk == Some(member.disk))
     }
 
     /// Returns the nodes of `role`, best first: those that accept work, then those that answer.
@@ -79,18 +96,30 @@ impl Topology {
     /// Returns whether controller `name` does the background work for `seed`.
     pub fn is_responsible(&self, name: &str, seed: u64) -> bool {
         let ranked = self.rank_nodes(Role::Controller, seed);
-        ranked.first().is_some_and(|node| node.record.node.name == name)
+        ranked
+            .first()
+            .is_some_and(|node| node.record.node.name == name)
     }
 
     pub fn choose_compute_host(&self, branch: BranchId) -> Result<&NodeView> {
         let ranked = self.rank_nodes(Role::ComputeHost, branch.0);
-        ranked.first().copied().ok_or_else(|| Error::unavailable("no compute host is registered"))
+        ranked
+            .first()
+            .copied()
+            .ok_or_else(|| Error::unavailable("no compute host is registered"))
     }
 
     /// Prefers the node that holds the fewest of `other_shards`.
-    pub fn choose_page_node(&self, tenant: TenantId, other_shards: &[PageShard]) -> Result<&NodeView> {
+    pub fn choose_page_node(
+        &self,
+        tenant: TenantId,
+        other_shards: &[PageShard],
+    ) -> Result<&NodeView> {
         let count_shards = |node: &NodeView| {
-            other_shards.iter().filter(|shard| shard.node == node.record.node).count()
+            other_shards
+                .iter()
+                .filter(|shard| shard.node == node.record.node)
+                .count()
         };
         (self.rank_nodes(Role::PageNode, tenant.0).into_iter())
             .min_by_key(|node| (!node.accepts_work(), !node.is_answering, count_shards(node)))
@@ -99,10 +128,14 @@ impl Topology {
 
     pub fn choose_log_configuration(&self, branch: BranchId) -> Result<LogConfiguration> {
         let candidates = self.rank_nodes(Role::LogNode, branch.0);
-        let members = self.complete_members(Vec::new(), &candidates).ok_or_else(|| {
-            let count = candidates.len();
-            Error::unavailable(format!("{count} of {LOG_MEMBER_COUNT} log nodes are registered"))
-        })?;
+        let members = self
+            .complete_members(Vec::new(), &candidates)
+            .ok_or_else(|| {
+                let count = candidates.len();
+                Error::unavailable(format!(
+                    "{count} of {LOG_MEMBER_COUNT} log nodes are registered"
+                ))
+            })?;
         Ok(LogConfiguration {
             generation: 1,
             members,
@@ -142,7 +175,10 @@ impl Topology {
         fallback.sort_by_key(|node| !node.is_answering);
         candidates.extend(&fallback);
         let members = self.complete_members(kept, &candidates)?;
-        members.iter().any(|member| !current.contains(member)).then_some(members)
+        members
+            .iter()
+            .any(|member| !current.contains(member))
+            .then_some(members)
     }
 
     /// Adds members from `candidates`, in order, preferring the zones that have the fewest.
@@ -153,7 +189,9 @@ impl Topology {
     ) -> Option<Vec<LogMember>> {
         while members.len() < LOG_MEMBER_COUNT {
             let count_in_zone = |zone: &str| {
-                let nodes = members.iter().filter_map(|member| self.find_node(&member.node.name));
+                let nodes = members
+                    .iter()
+                    .filter_map(|member| self.find_node(&member.node.name));
                 nodes.filter(|node| node.record.zone == zone).count()
             };
             let is_member = |name: &str| members.iter().any(|member| member.node.name == name);
@@ -168,11 +206,18 @@ impl Topology {
 
     /// Changes whenever some tenant may need repair, or a repair may have become possible.
     pub fn compute_repair_hash(&self) -> u64 {
-        let storage_roles = [Role::LogNode, Role::PageNode, Role::ComputeHost];
-        let nodes = self.nodes.iter().filter(|node| storage_roles.contains(&node.record.role));
+        let is_relevant = |node: &&NodeView| {
+            let role = node.record.role;
+            role == Role::LogNode || self.iter_role(role).any(|other| other.is_draining)
+        };
+        let nodes = self.nodes.iter().filter(is_relevant);
         nodes.fold(1, |hash, node| {
-            let is_lost = node.is_lost && node.record.role == Role::LogNode;
-            let state = (&node.record.node, node.record.disk, is_lost, node.is_draining);
+            let state = (
+                &node.record,
+                node.is_answering,
+                node.is_lost,
+                node.is_draining,
+            );
             compute_hash(hash, &format!("{state:?}"))
         })
     }
@@ -228,10 +273,18 @@ mod tests {
         for branch in 0..1000 {
             let configuration = topology.choose_log_configuration(BranchId(branch)).unwrap();
             let disks = get_disks(&configuration.members);
-            assert_eq!(disks.iter().map(|disk| disk / 2).collect::<Vec<_>>(), [0, 1, 2]);
-            disks.iter().for_each(|disk| log_counts[*disk as usize] += 1);
+            assert_eq!(
+                disks.iter().map(|disk| disk / 2).collect::<Vec<_>>(),
+                [0, 1, 2]
+            );
+            disks
+                .iter()
+                .for_each(|disk| log_counts[*disk as usize] += 1);
         }
-        assert!(log_counts.iter().all(|count| (420..580).contains(count)), "{log_counts:?}");
+        assert!(
+            log_counts.iter().all(|count| (420..580).contains(count)),
+            "{log_counts:?}"
+        );
     }
 
     #[test]
@@ -243,16 +296,23 @@ mod tests {
 
         mark_lost(&mut topology.nodes[0]);
         assert_eq!(topology.choose_next_members(branch, &members, false), None);
-        assert_eq!(topology.choose_log_configuration(branch).unwrap().members, members);
+        assert_eq!(
+            topology.choose_log_configuration(branch).unwrap().members,
+            members
+        );
 
         topology.nodes[1].record.disk = Some(DiskId(9));
-        let next = topology.choose_next_members(branch, &members, false).unwrap();
+        let next = topology
+            .choose_next_members(branch, &members, false)
+            .unwrap();
         assert_eq!(get_disks(&next), [0, 9, 2]);
 
         let mut topology = create_topology(&["a", "b", "c", "c", "a"]);
         assert_eq!(topology.choose_next_members(branch, &members, false), None);
         mark_lost(&mut topology.nodes[0]);
-        let next = topology.choose_next_members(branch, &members, false).unwrap();
+        let next = topology
+            .choose_next_members(branch, &members, false)
+            .unwrap();
         assert_eq!(get_disks(&next), [1, 2, 4]);
     }
 }

@@ -3,7 +3,9 @@
 
 use crate::{LogClient, session::Session};
 use futures::future::{join_all, select_ok};
-use log_protocol::{Command, Completion, Goal, LogPosition, Proposer, Reply, Request, StopReason};
+use log_protocol::{
+    Answer, Command, Completion, Goal, LogPosition, Proposer, Reply, Request, StopReason,
+};
 use rpc::{
     ErrorKind,
     log::{ArchiveLog, CallAcceptor},
@@ -14,6 +16,7 @@ use types::{BranchKey, LogMember, LogSpec};
 /// How long an upload may take before the next member is asked as well.
 const ARCHIVE_HEDGE_DELAY: Duration = Duration::from_millis(300);
 const ARCHIVE_RETRY_DELAY: Duration = Duration::from_millis(50);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A committed position at or above every commit acknowledged before `reach_head` was called.
@@ -96,6 +99,20 @@ impl LogClient {
     pub async fn delete_log(&self, spec: &LogSpec) -> rpc::Result<()> {
         let members = spec.configuration.iter_members();
         self.notify_members(spec, members, Command::Delete).await
+    }
+
+    /// Returns whether `member` answers within half a second, with the disk that `spec` names.
+    pub async fn is_member_answering(&self, spec: &LogSpec, member: &LogMember) -> bool {
+        let request = CallAcceptor(Request::new(spec, member.disk, Command::Query));
+        let (client, address) = (&self.driver.client, &member.node.address);
+        let reply = client.call_with_timeout(address, &request, PROBE_TIMEOUT);
+        matches!(
+            reply.await,
+            Ok(Reply::Answered {
+                answer: Answer::History(_),
+                ..
+            })
+        )
     }
 
     async fn notify_members(

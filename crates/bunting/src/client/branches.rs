@@ -267,7 +267,14 @@ fn print_details(details: &api::BranchDetails, output: Output) -> anyhow::Result
             Some(details.earliest_restorable.clone()),
         ),
         ("Latest restorable", Some(details.latest_restorable.clone())),
-        ("Log nodes", Some(details.log_nodes.join(", "))),
+        (
+            "Log nodes",
+            Some(format!(
+                "{} ({} available)",
+                details.log_nodes.join(", "),
+                details.available_log_node_count
+            )),
+        ),
         ("Page nodes", Some(details.page_nodes.join(", "))),
         ("Compute", Some(format_compute(details.compute.as_ref()))),
     ]);

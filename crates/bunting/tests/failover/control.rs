@@ -1,0 +1,49 @@
+//! The loss of controllers and proxies.
+
+use test_cluster::{Branch, get_current_time};
+
+use crate::workload::{Workload, configure_cluster};
+
+/// Returns `branch` with a URL that names `proxy`.
+fn route_through(workload: &Workload, branch: &Branch, proxy: &str) -> Branch {
+    let (credentials, rest) = branch.url.split_once('@').unwrap();
+    let (_, path) = rest.split_once('/').unwrap();
+    let address = workload.cluster.get_node(proxy).address;
+    Branch {
+        url: format!("{credentials}@{address}/{path}"),
+        ..branch.clone()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn first_request_succeeds_after_a_controller_or_a_proxy_is_lost() {
+    let mut workload = Workload::start(configure_cluster("--controllers 2 --proxies 2")).await;
+    workload.main = route_through(&workload, &workload.main, "proxy-1");
+    let cluster = &workload.cluster;
+    let load = workload.start_load().await;
+    cluster.kill_node("proxy-1");
+    let check_restore = async || {
+        let time = get_current_time();
+        let copy = cluster.restore_branch(&workload.main, time).await;
+        // Waking the suspended copy needs a controller too.
+        cluster.suspend_compute(&copy).await;
+        let client = route_through(&workload, &copy, "proxy-2").connect().await;
+        (workload.ledger.check_first_query(&client, time).await).unwrap();
+    };
+    cluster.kill_node("controller-1");
+    check_restore().await;
+    cluster.start_node("controller-1").await;
+    cluster.pause_node("controller-2");
+    check_restore().await;
+
+    // Sessions and known routes need no controller at all.
+    let main = route_through(&workload, &workload.main, "proxy-2");
+    main.connect().await;
+    cluster.kill_node("controller-1");
+    cluster.kill_node("controller-2");
+    workload.wait_for_commits().await;
+    load.stop().await.unwrap();
+    cluster.restart_node("compute-1").await;
+    let client = main.connect().await;
+    workload.ledger.check_and_reconcile(&client).await.unwrap();
+}

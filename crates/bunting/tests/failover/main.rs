@@ -1,0 +1,7 @@
+//! The service continues with no operator while nodes die, pause, lose disks and are drained.
+
+mod computes;
+mod control;
+mod log_repair;
+mod maintenance;
+mod workload;

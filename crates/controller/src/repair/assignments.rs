@@ -1,0 +1,174 @@
+//! Moves page shards and computes to other nodes.
+
+use crate::{
+    Controller,
+    error::{Error, Result},
+    placement::Topology,
+    retention::map_branches,
+};
+use catalog::{BranchRecord, TenantRecord};
+use rpc::compute::StopMode;
+use std::sync::Arc;
+use types::{BranchId, NodeAddress, PageShard};
+
+/// The move of a shard or a compute, which applies only if it still has `generation`.
+struct Move<T> {
+    subject: T,
+    generation: u32,
+    target: NodeAddress,
+}
+
+fn plan_shard_moves(
+    topology: &Topology,
+    tenant: &TenantRecord,
+    should_leave: impl Fn(&NodeAddress) -> bool,
+) -> Vec<Move<usize>> {
+    let mut placed: Vec<PageShard> = tenant.page_shards.clone();
+    placed.retain(|shard| !should_leave(&shard.node));
+    let mut moves = Vec::new();
+    for (index, shard) in tenant.page_shards.iter().enumerate() {
+        if should_leave(&shard.node)
+            && let Ok(target) = topology.choose_page_node(tenant.id, &placed)
+            && target.can_take_over_from(topology, &shard.node)
+        {
+            let node = target.record.node.clone();
+            moves.extend((node != shard.node).then(|| Move {
+                subject: index,
+                generation: shard.assignment_generation,
+                target: node.clone(),
+            }));
+            placed.push(PageShard { node, ..*shard });
+        }
+    }
+    moves
+}
+
+fn plan_compute_move(topology: &Topology, branch: &BranchRecord) -> Option<Move<BranchId>> {
+    let target = topology.choose_compute_host(branch.id).ok()?;
+    let is_better = target.can_take_over_from(topology, &branch.compute_host)
+        && target.record.node != branch.compute_host;
+    is_better.then(|| Move {
+        subject: branch.id,
+        generation: branch.writer_generation,
+        target: target.record.node.clone(),
+    })
+}
+
+impl Controller {
+    /// Moves the tenant's page shards, and the compute of `branch`, off nodes that are down.
+    pub async fn fail_over(
+        &self,
+        tenant: Arc<TenantRecord>,
+        branch: Option<BranchId>,
+    ) -> Result<Arc<TenantRecord>> {
+        let topology = self.get_topology();
+        let shards = plan_shard_moves(&topology, &tenant, |node| topology.is_down(node));
+        let compute = (branch.map(|id| tenant.get_branch(id)).transpose()?)
+            .filter(|branch| topology.is_down(&branch.compute_host))
+            .and_then(|branch| plan_compute_move(&topology, branch));
+        self.apply_moves(tenant, shards, Vec::from_iter(compute))
+            .await
+    }
+
+    /// Moves the tenant off draining nodes or, with `rebalances`, to its preferred ones. Returns
+    /// whether anything moved.
+    pub(super) async fn move_assignments(
+        self: &Arc<Self>,
+        tenant: Arc<TenantRecord>,
+        rebalances: bool,
+    ) -> Result<bool> {
+        let topology = self.get_topology();
+        let should_leave = |node: &NodeAddress| rebalances || topology.is_draining(node);
+        let shards = plan_shard_moves(&topology, &tenant, should_leave);
+        let mut computes = Vec::new();
+        for branch in tenant.iter_branches() {
+            if should_leave(&branch.compute_host)
+                && let Some(planned) = plan_compute_move(&topology, branch)
+                // Rebalancing alone never closes a client's connection.
+                && (topology.is_draining(&branch.compute_host)
+                    || self.get_compute(&tenant, branch).await.is_none())
+            {
+                computes.push(planned);
+            }
+        }
+        let is_moving = !shards.is_empty() || !computes.is_empty();
+        let tenant = match is_moving {
+            // A task of its own, because a later pass would not repeat the steps after the update.
+            true => tokio::spawn(self.clone().hand_over(tenant, shards, computes))
+                .await
+                .map_err(Error::unavailable)??,
+            false => tenant,
+        };
+        let mut nodes = (tenant.page_shards.iter().map(|shard| &shard.node))
+            .chain(tenant.iter_branches().map(|branch| &branch.compute_host));
+        match nodes.find(|node| topology.is_draining(node)) {
+            Some(node) => Err(Error::unavailable(format!(
+                "no node can take over from {}",
+                node.name
+            ))),
+            None => Ok(is_moving),
+        }
+    }
+
+    async fn hand_over(
+        self: Arc<Self>,
+        tenant: Arc<TenantRecord>,
+        shards: Vec<Move<usize>>,
+        computes: Vec<Move<BranchId>>,
+    ) -> Result<Arc<TenantRecord>> {
+        let ids: Vec<BranchId> = computes.iter().map(|planned| planned.subject).collect();
+        let iter_moved = || ids.iter().filter_map(|id| tenant.get_branch(*id).ok());
+        let moves_shards = !shards.is_empty();
+        // The computes stop just before the move, so that the next host finds their saved state.
+        let suspend = |branch| self.stop_compute(&tenant, branch, StopMode::Suspend);
+        map_branches(iter_moved(), suspend).await;
+        let updated = self.apply_moves(tenant.clone(), shards, computes).await?;
+        let fences = map_branches(iter_moved(), async |branch| {
+            // A client may have woken it on the old host in between.
+            let _ = self.stop_compute(&tenant, branch, StopMode::Suspend).await;
+            self.fence_log(&updated, updated.get_branch(branch.id)?)
+                .await
+        });
+        fences.await.into_iter().collect::<Result<()>>()?;
+        if moves_shards {
+            self.update_running_computes(&updated).await?;
+        }
+        Ok(updated)
+    }
+
+    async fn apply_moves(
+        &self,
+        tenant: Arc<TenantRecord>,
+        shards: Vec<Move<usize>>,
+        computes: Vec<Move<BranchId>>,
+    ) -> Result<Arc<TenantRecord>> {
+        if shards.is_empty() && computes.is_empty() {
+            return Ok(tenant);
+        }
+        let (shard_count, compute_count) = (shards.len(), computes.len());
+        let update = self.catalog.update_tenant(&tenant, move |record| {
+            for planned in &shards {
+                let shard = &mut record.page_shards[planned.subject];
+                if shard.assignment_generation == planned.generation {
+                    shard.node = planned.target.clone();
+                    shard.assignment_generation += 1;
+                }
+            }
+            for planned in &computes {
+                // A branch that was purged since needs no host.
+                let _ = record.move_compute(planned.subject, planned.generation, &planned.target);
+            }
+            Ok(())
+        });
+        let tenant = update.await?;
+        tracing::info!(
+            tenant = tenant.name,
+            shard_count,
+            compute_count,
+            "reassigned"
+        );
+        metrics::counter!("bunting_controller_shard_moves_total").increment(shard_count as u64);
+        metrics::counter!("bunting_controller_compute_moves_total").increment(compute_count as u64);
+        Ok(tenant)
+    }
+}

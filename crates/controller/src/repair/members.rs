@@ -1,0 +1,121 @@
+//! Changes the members of logs by joint consensus. Each step can be cancelled and repeated.
+
+use crate::{
+    Controller,
+    error::{Error, Result},
+    placement::Topology,
+    retention::{is_purging, map_branches},
+};
+use catalog::{BranchRecord, TenantRecord};
+use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
+use std::{num::NonZeroU32, sync::Arc};
+use types::{BranchId, LogConfiguration};
+
+/// Spaces the starts of membership changes evenly.
+pub struct RepairRate(DefaultDirectRateLimiter);
+
+impl RepairRate {
+    pub fn new(changes_per_second: NonZeroU32) -> Self {
+        let quota = Quota::per_second(changes_per_second).allow_burst(NonZeroU32::MIN);
+        Self(RateLimiter::direct(quota))
+    }
+}
+
+/// Returns the joint configuration to complete next, or `None` if the members are the best ones.
+fn plan_joint_configuration(
+    topology: &Topology,
+    branch: &BranchRecord,
+    rebalances: bool,
+) -> Result<Option<LogConfiguration>> {
+    let mut joint = branch.log_configuration.clone();
+    // A target that has become faulty itself is replaced, so a change cannot get stuck.
+    let target = joint.next_members.as_ref().unwrap_or(&joint.members);
+    if let Some(members) = topology.choose_next_members(branch.id, target, rebalances) {
+        joint.generation += 1;
+        joint.next_members = Some(members);
+    }
+    let refuse = |reason| {
+        Err(Error::unavailable(format!(
+            "log of {}: {reason}",
+            branch.name
+        )))
+    };
+    if joint.next_members.is_none() {
+        return match (joint.members.iter()).any(|member| topology.is_draining(&member.node)) {
+            true => refuse("no node can replace a draining member"),
+            false => Ok(None),
+        };
+    }
+    let available = (joint.members.iter()).filter(|member| topology.is_member_available(member));
+    match available.count() * 2 > joint.members.len() {
+        true => Ok(Some(joint)),
+        false => refuse("no quorum of its members is available"),
+    }
+}
+
+impl Controller {
+    /// Returns whether any log's members changed.
+    pub(super) async fn repair_logs(
+        &self,
+        tenant: &TenantRecord,
+        rebalances: bool,
+    ) -> Result<bool> {
+        let topology = self.get_topology();
+        let branches = tenant.iter_branches().filter(|branch| !is_purging(branch));
+        let results = map_branches(branches, async |branch| {
+            let Some(joint) = plan_joint_configuration(&topology, branch, rebalances)? else {
+                return Ok(false);
+            };
+            self.repair_rate.0.until_ready().await;
+            self.change_members(tenant, branch.id, joint).await?;
+            Ok(true)
+        });
+        let changes: Result<Vec<bool>> = results.await.into_iter().collect();
+        Ok(changes?.contains(&true))
+    }
+
+    async fn change_members(
+        &self,
+        tenant: &TenantRecord,
+        id: BranchId,
+        joint: LogConfiguration,
+    ) -> Result<()> {
+        let tenant = self
+            .publish_configuration(tenant, id, joint.clone())
+            .await?;
+        self.complete_joint_phase(&tenant, tenant.get_branch(id)?)
+            .await?;
+        let last = LogConfiguration {
+            generation: joint.generation + 1,
+            members: (joint.next_members.clone()).expect("the configuration must be joint"),
+            next_members: None,
+        };
+        let tenant = self.publish_configuration(&tenant, id, last).await?;
+        let branch = tenant.get_branch(id)?;
+        metrics::counter!("bunting_controller_membership_changes_total").increment(1);
+        tracing::info!(
+            tenant = tenant.name,
+            branch = branch.name,
+            generation = branch.log_configuration.generation,
+            "changed the log's members"
+        );
+        self.announce_configuration(&tenant, branch, &joint);
+        Ok(())
+    }
+
+    async fn publish_configuration(
+        &self,
+        tenant: &TenantRecord,
+        id: BranchId,
+        configuration: LogConfiguration,
+    ) -> Result<Arc<TenantRecord>> {
+        let update = self.catalog.update_tenant(tenant, move |record| {
+            record.set_log_configuration(id, &configuration)
+        });
+        let tenant = update.await?;
+        if let Ok(branch) = tenant.get_live_branch(id) {
+            self.update_compute_in_background(&tenant, branch);
+        }
+        Ok(tenant)
+    }
+}

@@ -1,0 +1,178 @@
+//! Passes over all tenants, which move logs off faulty nodes and all work off draining ones.
+//!
+//! The cluster record holds the hash of the topology for which a pass has completed. One
+//! controller runs passes until that hash is the current one. Computes and page shards leave a
+//! failed node on demand instead, in `Controller::fail_over`.
+
+mod assignments;
+mod members;
+
+pub use members::RepairRate;
+
+use crate::{
+    Controller,
+    error::{Error, Result},
+};
+use api::ErrorCode;
+use catalog::ClusterRecord;
+use futures::StreamExt;
+use rand::seq::SliceRandom;
+use std::{
+    collections::BTreeSet,
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::time::sleep;
+
+const CLUSTER_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const TOPOLOGY_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// By then, every controller has stopped placing new branches by an earlier topology.
+const TOPOLOGY_PROPAGATION_DELAY: Duration = Duration::from_secs(2);
+const RETRY_DELAY_MIN: Duration = Duration::from_millis(500);
+const RETRY_DELAY_MAX: Duration = Duration::from_secs(30);
+/// Finds what no topology change announces: an interrupted rebalancing, or a branch that a
+/// controller placed before a long pause.
+const PERIODIC_PASS_INTERVAL: Duration = Duration::from_secs(15 * 60);
+const NO_REPAIRED_TOPOLOGY: u64 = 0;
+
+pub async fn watch_topology(controller: Arc<Controller>) {
+    tokio::spawn(poll_cluster_record(controller.clone()));
+    loop {
+        let hash = controller.get_repair_duty();
+        let repair = async {
+            match hash {
+                Some(hash) => controller.keep_repaired(hash).await,
+                None => std::future::pending().await,
+            }
+        };
+        let wait_for_change = async {
+            while controller.get_repair_duty() == hash {
+                sleep(TOPOLOGY_POLL_INTERVAL).await;
+            }
+        };
+        // A change cancels the pass, so a step that waits for a failed node delays no other.
+        tokio::select! {
+            never = repair => match never {},
+            () = wait_for_change => {}
+        }
+    }
+}
+
+async fn poll_cluster_record(controller: Arc<Controller>) {
+    loop {
+        if let Ok(cluster) = controller.catalog.get_cluster().await {
+            controller.remember_cluster(cluster);
+        }
+        let is_repaired = controller.is_repaired(controller.get_topology().compute_repair_hash());
+        metrics::gauge!("bunting_controller_repair_pending").set(u8::from(!is_repaired));
+        sleep(CLUSTER_POLL_INTERVAL).await;
+    }
+}
+
+impl Controller {
+    /// Keeps `cluster` unless a newer record is known.
+    pub fn remember_cluster(&self, cluster: ClusterRecord) {
+        let mut known = self.cluster.lock();
+        if cluster.version > known.version {
+            *known = cluster;
+        }
+    }
+
+    pub fn is_repaired(&self, topology_hash: u64) -> bool {
+        self.cluster.lock().repaired_topology == topology_hash
+    }
+
+    /// Returns the topology's hash if this controller is the one that runs passes.
+    fn get_repair_duty(&self) -> Option<u64> {
+        let topology = self.get_topology();
+        (topology.is_responsible(&self.node.address.name, 0))
+            .then(|| topology.compute_repair_hash())
+    }
+
+    /// The caller drops the future when the topology's hash is no longer `hash`.
+    async fn keep_repaired(self: &Arc<Self>, hash: u64) -> Infallible {
+        let propagated_at = Instant::now() + TOPOLOGY_PROPAGATION_DELAY;
+        let mut retry_delay = RETRY_DELAY_MIN;
+        let mut periodic_pass_at = Instant::now() + PERIODIC_PASS_INTERVAL;
+        loop {
+            if self.is_repaired(hash) && Instant::now() < periodic_pass_at {
+                sleep(CLUSTER_POLL_INTERVAL).await;
+                continue;
+            }
+            match self.run_pass(hash, Instant::now() >= propagated_at).await {
+                Ok(()) => {
+                    retry_delay = RETRY_DELAY_MIN;
+                    periodic_pass_at = Instant::now() + PERIODIC_PASS_INTERVAL;
+                    tokio::time::sleep_until(propagated_at.into()).await;
+                }
+                Err(error) => {
+                    tracing::warn!(%error, ?retry_delay, "repair is incomplete");
+                    sleep(retry_delay).await;
+                    retry_delay = (retry_delay * 2).min(RETRY_DELAY_MAX);
+                }
+            }
+        }
+    }
+
+    /// Only a pass that starts once the topology `is_propagated` can complete the repair.
+    async fn run_pass(self: &Arc<Self>, hash: u64, is_propagated: bool) -> Result<()> {
+        // The stored topology may return while this pass has left a change half done.
+        self.store_repaired_topology(NO_REPAIRED_TOPOLOGY).await?;
+        match self.repair_tenants(false).await?.failed_tenant_count {
+            0 if is_propagated => self.store_repaired_topology(hash).await,
+            0 => Ok(()),
+            count => Err(Error::unavailable(format!("{count} tenants remain"))),
+        }
+    }
+
+    async fn store_repaired_topology(&self, hash: u64) -> Result<()> {
+        let update = (self.catalog).update_cluster(|cluster| cluster.repaired_topology = hash);
+        self.remember_cluster(update.await?);
+        Ok(())
+    }
+
+    /// Visits every tenant, those with a running compute first. The order is otherwise random, so
+    /// that passes which are cancelled again and again still reach all of them.
+    pub async fn repair_tenants(self: &Arc<Self>, rebalances: bool) -> Result<api::Rebalancing> {
+        let (running, names) =
+            tokio::join!(self.list_running_computes(), self.catalog.list_tenants());
+        let active: BTreeSet<&str> =
+            (running.iter().map(|compute| &*compute.tenant_name)).collect();
+        let mut names = names?;
+        names.shuffle(&mut rand::rng());
+        names.sort_by_key(|name| !active.contains(&**name));
+        let repair = async |name: String| (self.repair_tenant(&name, rebalances).await, name);
+        let mut results = futures::stream::iter(names)
+            .map(repair)
+            .buffer_unordered(self.options.repair_concurrency.get());
+        let mut summary = api::Rebalancing::default();
+        while let Some((result, tenant)) = results.next().await {
+            summary.tenant_count += 1;
+            match result {
+                Ok(is_changed) => summary.changed_tenant_count += u64::from(is_changed),
+                Err(error) => {
+                    // A cluster-wide cause fails every tenant with the same error.
+                    if summary.failed_tenant_count == 0 {
+                        tracing::info!(tenant, %error, "cannot repair a tenant yet");
+                    }
+                    summary.failed_tenant_count += 1;
+                }
+            }
+        }
+        Ok(summary)
+    }
+
+    /// Returns whether anything moved.
+    async fn repair_tenant(self: &Arc<Self>, name: &str, rebalances: bool) -> Result<bool> {
+        let tenant = match self.get_current_tenant(name).await {
+            Err(error) if error.0.code == ErrorCode::NotFound => return Ok(false),
+            tenant => tenant?,
+        };
+        let (logs, assignments) = tokio::join!(
+            self.repair_logs(&tenant, rebalances),
+            self.move_assignments(tenant.clone(), rebalances)
+        );
+        Ok(logs? | assignments?)
+    }
+}
