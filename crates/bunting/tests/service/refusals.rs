@@ -1,0 +1,104 @@
+//! A time that cannot be restored is refused with one that can.
+
+use std::time::Duration;
+
+use jiff::Timestamp;
+use test_cluster::{Branch, TestCluster, get_current_time, query_i64, wait_until};
+
+const COUNT: &str = "SELECT count(*) FROM items";
+
+async fn create_source(cluster: &TestCluster) -> Branch {
+    let main = cluster.create_tenant("shop").await;
+    let sql = "CREATE TABLE items AS SELECT generate_series(1, 10) id";
+    main.connect().await.batch_execute(sql).await.unwrap();
+    main
+}
+
+/// Returns the nearest reachable instant, after checking that no branch was created.
+async fn expect_refusal(cluster: &TestCluster, source: &Branch, time: impl ToString, cause: &str) -> Timestamp {
+    let list_branches = async || cluster.run(&["branch", "list", &source.tenant]).await;
+    let branches = list_branches().await;
+    let failure = cluster.try_restore_branch(source, time).await.unwrap_err();
+    assert_eq!((failure.exit_code, failure.get_code()), (Some(3), "time_out_of_range"), "{failure:?}");
+    assert!(failure.get_message().contains(cause), "{failure:?}");
+    assert_eq!(list_branches().await, branches);
+    failure.error["nearest_reachable"].as_str().unwrap().parse().unwrap()
+}
+
+async fn count_rows_at(cluster: &TestCluster, source: &Branch, time: Timestamp) -> i64 {
+    query_i64(&cluster.restore_branch(source, time).await.connect().await, COUNT).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn times_in_the_future_and_before_the_tenant_are_refused() {
+    let cluster = TestCluster::start().await;
+    let start = get_current_time();
+    let main = create_source(&cluster).await;
+    let loaded = get_current_time();
+    for time in [(loaded + Duration::from_secs(3600)).to_string(), "9000-01-01 00:00+00".to_owned()] {
+        let nearest = expect_refusal(&cluster, &main, time, "future").await;
+        assert!((loaded..=get_current_time()).contains(&nearest));
+        assert_eq!(count_rows_at(&cluster, &main, nearest).await, 10);
+    }
+    for time in ["1 hour ago", "8 days ago", "0001-01-01T00:00:00Z"] {
+        let nearest = expect_refusal(&cluster, &main, time, "was created").await;
+        assert!((start..loaded).contains(&nearest));
+        let client = cluster.restore_branch(&main, nearest).await.connect().await;
+        assert_eq!(query_i64(&client, "SELECT count(to_regclass('items'))").await, 0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn time_outside_the_window_is_refused() {
+    const RETENTION: Duration = Duration::from_secs(40);
+    let cluster = TestCluster::builder().with_arguments(["--retention", "40s"]).start().await;
+    let main = create_source(&cluster).await;
+    let loaded = get_current_time();
+    cluster.suspend_compute(&main).await;
+    tokio::time::sleep(RETENTION + Duration::from_secs(1)).await;
+    let requested_at = get_current_time();
+    let failure = cluster.try_restore_branch(&main, loaded).await.unwrap_err();
+    let nearest: Timestamp = failure.error["nearest_reachable"].as_str().unwrap().parse().unwrap();
+    let age = RETENTION - RETENTION / 10;
+    assert!((requested_at - age..=get_current_time() - age).contains(&nearest));
+    assert_eq!(count_rows_at(&cluster, &main, nearest).await, 10);
+    expect_refusal(&cluster, &main, loaded, "retention window of 40s").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn time_past_the_archived_point_is_refused_while_uploads_fail() {
+    let cluster = TestCluster::start().await;
+    let main = create_source(&cluster).await;
+    let client = main.connect().await;
+    client.batch_execute("INSERT INTO items VALUES (11)").await.unwrap();
+    cluster.show_branch(&main).await;
+    cluster.inject_faults(&["--outage", "--method", "PUT", "--prefix", "log/"]).await;
+    let outage_start = get_current_time();
+    client.batch_execute("DELETE FROM items").await.unwrap();
+    let time = get_current_time();
+    let nearest = expect_refusal(&cluster, &main, time, "past the last archived point").await;
+    assert!(nearest < outage_start);
+    // The instant just before the last archived commit.
+    assert_eq!(count_rows_at(&cluster, &main, nearest).await, 10);
+    let failure = cluster.expect_failure(&["branch", "create", "shop", "copy"]).await;
+    assert_eq!(failure.get_code(), "unavailable");
+    cluster.clear_faults().await;
+    wait_until("the archive catches up", async || cluster.try_restore_branch(&main, time).await.is_ok()).await;
+    assert_eq!(count_rows_at(&cluster, &main, time).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn without_a_log_quorum_only_archived_times_are_restored() {
+    let cluster = TestCluster::start().await;
+    let main = create_source(&cluster).await;
+    let loaded = get_current_time();
+    main.connect().await.batch_execute("DELETE FROM items").await.unwrap();
+    cluster.show_branch(&main).await;
+    let nodes = ["log-1", "log-2"];
+    nodes.iter().for_each(|node| cluster.pause_node(node));
+    let nearest = expect_refusal(&cluster, &main, "now", "fewer than two").await;
+    assert!(nearest >= loaded);
+    let copy = cluster.restore_branch(&main, nearest).await;
+    nodes.iter().for_each(|node| cluster.resume_node(node));
+    assert_eq!(query_i64(&copy.wait_for_connection().await, COUNT).await, 10);
+}
