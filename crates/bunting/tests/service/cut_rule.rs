@@ -35,33 +35,58 @@ async fn read_commits(cluster: &TestCluster, branch: &Branch) -> Vec<Commit> {
     let start: Lsn = get_field("lsn").parse().unwrap();
     let archive = log_archive::Archive::new(cluster.connect_object_store(), key);
     let chunks: Vec<_> = archive.read_from(start).try_collect().await.unwrap();
-    let wal: Vec<u8> = chunks.iter().flat_map(|chunk| chunk.bytes.to_vec()).collect();
+    let wal: Vec<u8> = chunks.iter().flat_map(|chunk| chunk.wal.to_vec()).collect();
     let (mut decoder, mut commits) = (pg_wal::Decoder::new(start, &wal), Vec::new());
     while let Some(record) = decoder.decode_next().unwrap() {
-        if let Some(time) = record.get_commit_time().filter(|_| xids.contains(&record.xid)) {
-            commits.push(Commit { xid: record.xid, time });
+        if let Some(time) = record
+            .get_commit_time()
+            .filter(|_| xids.contains(&record.xid))
+        {
+            commits.push(Commit {
+                xid: record.xid,
+                time,
+            });
         }
     }
     commits
 }
 
 /// `commits` is the log of `source`'s whole lineage.
-async fn check_restore(cluster: &TestCluster, source: &Branch, commits: &[Commit], time: Timestamp) {
+async fn check_restore(
+    cluster: &TestCluster,
+    source: &Branch,
+    commits: &[Commit],
+    time: Timestamp,
+) {
     let prefix = commits.iter().take_while(|commit| commit.time <= time);
     let expected: BTreeSet<u32> = prefix.map(|commit| commit.xid).collect();
     let copy = cluster.restore_branch(source, time).await;
-    assert_eq!(read_xids(&copy).await, expected, "{} at {time}", source.name);
+    assert_eq!(
+        read_xids(&copy).await,
+        expected,
+        "{} at {time}",
+        source.name
+    );
     cluster.suspend_compute(&copy).await;
 }
 
-async fn check_restores_around(cluster: &TestCluster, source: &Branch, commits: &[Commit], time: Timestamp) {
+async fn check_restores_around(
+    cluster: &TestCluster,
+    source: &Branch,
+    commits: &[Commit],
+    time: Timestamp,
+) {
     let times = [time - MICROSECOND, time, time + MICROSECOND];
     join_all(times.map(|time| check_restore(cluster, source, commits, time))).await;
 }
 
 async fn create_source(cluster: &TestCluster) -> Branch {
     let main = cluster.create_tenant("cuts").await;
-    main.connect().await.batch_execute(CREATE_TABLE).await.unwrap();
+    main.connect()
+        .await
+        .batch_execute(CREATE_TABLE)
+        .await
+        .unwrap();
     main
 }
 
@@ -85,12 +110,18 @@ async fn timestamps_out_of_log_order_cut_at_the_first_later_commit() {
     let find_inversions = async || {
         join_all((0..64).map(|_| insert_rows(&main, 100))).await;
         let commits = read_commits(&cluster, &main).await;
-        let pairs = commits.windows(2).filter(|pair| pair[1].time < pair[0].time);
-        let pairs: Vec<_> = pairs.map(|pair| [pair[0].time, pair[1].time]).take(INVERSION_COUNT).collect();
+        let pairs = commits
+            .windows(2)
+            .filter(|pair| pair[1].time < pair[0].time);
+        let pairs: Vec<_> = pairs
+            .map(|pair| [pair[0].time, pair[1].time])
+            .take(INVERSION_COUNT)
+            .collect();
         (pairs.len() == INVERSION_COUNT).then_some((commits, pairs))
     };
     let timeout = Duration::from_secs(240);
-    let (commits, pairs) = wait_for_value("commits are stamped out of order", timeout, find_inversions).await;
+    let (commits, pairs) =
+        wait_for_value("commits are stamped out of order", timeout, find_inversions).await;
     for time in pairs.concat() {
         check_restores_around(&cluster, &main, &commits, time).await;
     }
@@ -105,10 +136,18 @@ async fn each_commit_appears_at_its_own_microsecond_across_writer_terms() {
         insert_rows(&main, 2).await;
         // This transaction is in the log, and is still open when its term ends.
         let open = main.connect().await;
-        open.batch_execute(&format!("BEGIN; {INSERT}")).await.unwrap();
+        open.batch_execute(&format!("BEGIN; {INSERT}"))
+            .await
+            .unwrap();
         insert_rows(&main, 1).await;
-        terms.insert(cluster.show_branch(&main).await["compute"]["term"].as_u64().unwrap());
-        cluster.run(&[&["compute"], stop, &["cuts", "main"]].concat()).await;
+        terms.insert(
+            cluster.show_branch(&main).await["compute"]["term"]
+                .as_u64()
+                .unwrap(),
+        );
+        cluster
+            .run(&[&["compute"], stop, &["cuts", "main"]].concat())
+            .await;
         times_without_writer.push(get_time());
     }
     insert_rows(&main, 1).await;

@@ -9,28 +9,71 @@ async fn bad_names_and_times_change_nothing() {
     let main = cluster.create_tenant("shop").await;
     cluster.create_branch(&main, "copy").await;
     let read_state = async || {
-        (cluster.run(&["tenant", "list"]).await, cluster.run(&["branch", "list", "shop"]).await)
+        (
+            cluster.run(&["tenant", "list"]).await,
+            cluster.run(&["branch", "list", "shop"]).await,
+        )
     };
     let state = read_state().await;
     let long_name = format!("tenant|create|{}", "a".repeat(64));
     for (command, exit_code, code, cause) in [
-        ("restore|shop|--at|2027-01-06 14:05:09", 2, "invalid_value", "no UTC offset"),
-        ("restore|shop|--at|2027-02-30T00:00:00Z", 2, "invalid_value", "2027-02-30"),
+        (
+            "restore|shop|--at|2027-01-06 14:05:09",
+            2,
+            "invalid_value",
+            "no UTC offset",
+        ),
+        (
+            "restore|shop|--at|2027-02-30T00:00:00Z",
+            2,
+            "invalid_value",
+            "2027-02-30",
+        ),
         ("restore|shop|--at|teatime", 2, "invalid_value", "teatime"),
         ("restore|shop|--at|", 2, "invalid_value", "expected a date"),
         ("restore|shop|--at|10 minutes", 2, "invalid_value", "ago"),
         ("restore|shop", 2, "invalid_value", "--at"),
-        ("restore|shop|--at|now|--expires-at|1 hour ago", 2, "invalid_value", "future"),
-        ("restore|shop|--at|now|--name|copy", 1, "already_exists", "\"copy\""),
-        ("restore|shop|--at|now|--from|missing", 1, "not_found", "no branch \"missing\""),
-        ("restore|missing|--at|now", 1, "not_found", "tenant \"missing\""),
+        (
+            "restore|shop|--at|now|--expires-at|1 hour ago",
+            2,
+            "invalid_value",
+            "future",
+        ),
+        (
+            "restore|shop|--at|now|--name|copy",
+            1,
+            "already_exists",
+            "\"copy\"",
+        ),
+        (
+            "restore|shop|--at|now|--from|missing",
+            1,
+            "not_found",
+            "no branch \"missing\"",
+        ),
+        (
+            "restore|missing|--at|now",
+            1,
+            "not_found",
+            "tenant \"missing\"",
+        ),
         ("tenant|create|shop", 1, "already_exists", "\"shop\""),
         ("tenant|create|my shop", 2, "invalid_value", "\"my shop\""),
         ("tenant|create|../shop", 2, "invalid_value", "\"../shop\""),
         (&long_name, 2, "invalid_value", "1 to 63"),
         ("tenant|delete|missing", 1, "not_found", "\"missing\""),
-        ("tenant|set|shop|--max-connections|1", 2, "invalid_value", "max_connections"),
-        ("tenant|split|shop|--shards|3", 2, "invalid_value", "power of two"),
+        (
+            "tenant|set|shop|--max-connections|1",
+            2,
+            "invalid_value",
+            "max_connections",
+        ),
+        (
+            "tenant|split|shop|--shards|3",
+            2,
+            "invalid_value",
+            "power of two",
+        ),
         ("branch|create|shop|main", 1, "already_exists", "\"main\""),
         ("branch|create|shop|a.b", 2, "invalid_value", "\"a.b\""),
         ("branch|create|shop|new|--lsn|17", 2, "invalid_value", "LSN"),
@@ -38,21 +81,43 @@ async fn bad_names_and_times_change_nothing() {
         ("branch|delete|shop|", 2, "invalid_value", "invalid name"),
         ("branch|delete|shop|missing", 1, "not_found", "\"missing\""),
         ("branch|show|shop|missing", 1, "not_found", "\"missing\""),
-        ("compute|restart|shop|missing", 1, "not_found", "\"missing\""),
+        (
+            "compute|restart|shop|missing",
+            1,
+            "not_found",
+            "\"missing\"",
+        ),
         ("psql|shop|missing", 1, "not_found", "\"missing\""),
         ("verify|shop|missing", 1, "not_found", "\"missing\""),
         ("node|drain|log-9", 1, "not_found", "\"log-9\""),
         ("node|drain|log-1", 2, "invalid_value", "add one first"),
         ("node|remove|page-1", 2, "invalid_value", "is running"),
     ] {
-        let failure = cluster.expect_failure(&command.split('|').collect::<Vec<_>>()).await;
-        assert_eq!((failure.exit_code, failure.get_code()), (Some(exit_code), code), "{command}: {failure:?}");
-        assert!(failure.get_message().contains(cause), "{command}: {failure:?}");
+        let failure = cluster
+            .expect_failure(&command.split('|').collect::<Vec<_>>())
+            .await;
+        assert_eq!(
+            (failure.exit_code, failure.get_code()),
+            (Some(exit_code), code),
+            "{command}: {failure:?}"
+        );
+        assert!(
+            failure.get_message().contains(cause),
+            "{command}: {failure:?}"
+        );
     }
     assert_eq!(read_state().await, state);
-    for (route, cause) in [("shop.missing", "no branch \"missing\""), ("missing.main", "does not exist")] {
-        let error = test_cluster::try_connect(&main.url.replace("shop.main", route)).await.unwrap_err();
-        assert!(error.as_db_error().unwrap().message().contains(cause), "{error:?}");
+    for (route, cause) in [
+        ("shop.missing", "no branch \"missing\""),
+        ("missing.main", "does not exist"),
+    ] {
+        let error = test_cluster::try_connect(&main.url.replace("shop.main", route))
+            .await
+            .unwrap_err();
+        assert!(
+            error.as_db_error().unwrap().message().contains(cause),
+            "{error:?}"
+        );
     }
 }
 
@@ -61,11 +126,17 @@ async fn every_spelling_of_a_time_restores_the_same_instant() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     let client = main.connect().await;
-    client.batch_execute("CREATE TABLE items AS SELECT 1 id; SET timezone = 'Asia/Kolkata'").await.unwrap();
-    let (time, psql_time) = (get_current_time(), query_text(&client, "SELECT now()").await);
+    client
+        .batch_execute("CREATE TABLE items AS SELECT 1 id; SET timezone = 'Asia/Kolkata'")
+        .await
+        .unwrap();
+    let (time, psql_time) = (
+        get_current_time(),
+        query_text(&client, "SELECT now()").await,
+    );
     let shown = cluster.show_branch(&main).await;
     client.batch_execute("DELETE FROM items").await.unwrap();
-    let zoned = time.to_zoned(TimeZone::fixed(Offset::constant(-8)));
+    let zoned = time.to_zoned_datetime(TimeZone::fixed(Offset::constant(-8)));
     for text in [
         time.to_string(),
         time.to_string().to_lowercase(),
@@ -76,6 +147,10 @@ async fn every_spelling_of_a_time_restores_the_same_instant() {
         shown["latest_restorable"].as_str().unwrap().to_owned(),
     ] {
         let copy = cluster.restore_branch(&main, &text).await;
-        assert_eq!(query_i64(&copy.connect().await, "SELECT count(*) FROM items").await, 1, "{text}");
+        assert_eq!(
+            query_i64(&copy.connect().await, "SELECT count(*) FROM items").await,
+            1,
+            "{text}"
+        );
     }
 }

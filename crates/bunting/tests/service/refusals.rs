@@ -15,18 +15,35 @@ async fn create_source(cluster: &TestCluster) -> Branch {
 }
 
 /// Returns the nearest reachable instant, after checking that no branch was created.
-async fn expect_refusal(cluster: &TestCluster, source: &Branch, time: impl ToString, cause: &str) -> Timestamp {
+async fn expect_refusal(
+    cluster: &TestCluster,
+    source: &Branch,
+    time: impl ToString,
+    cause: &str,
+) -> Timestamp {
     let list_branches = async || cluster.run(&["branch", "list", &source.tenant]).await;
     let branches = list_branches().await;
     let failure = cluster.try_restore_branch(source, time).await.unwrap_err();
-    assert_eq!((failure.exit_code, failure.get_code()), (Some(3), "time_out_of_range"), "{failure:?}");
+    assert_eq!(
+        (failure.exit_code, failure.get_code()),
+        (Some(3), "time_out_of_range"),
+        "{failure:?}"
+    );
     assert!(failure.get_message().contains(cause), "{failure:?}");
     assert_eq!(list_branches().await, branches);
-    failure.error["nearest_reachable"].as_str().unwrap().parse().unwrap()
+    failure.error["nearest_reachable"]
+        .as_str()
+        .unwrap()
+        .parse()
+        .unwrap()
 }
 
 async fn count_rows_at(cluster: &TestCluster, source: &Branch, time: Timestamp) -> i64 {
-    query_i64(&cluster.restore_branch(source, time).await.connect().await, COUNT).await
+    query_i64(
+        &cluster.restore_branch(source, time).await.connect().await,
+        COUNT,
+    )
+    .await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -35,7 +52,10 @@ async fn times_in_the_future_and_before_the_tenant_are_refused() {
     let start = get_current_time();
     let main = create_source(&cluster).await;
     let loaded = get_current_time();
-    for time in [(loaded + Duration::from_secs(3600)).to_string(), "9000-01-01 00:00+00".to_owned()] {
+    for time in [
+        (loaded + Duration::from_secs(3600)).to_string(),
+        "9000-01-01 00:00+00".to_owned(),
+    ] {
         let nearest = expect_refusal(&cluster, &main, time, "future").await;
         assert!((loaded..=get_current_time()).contains(&nearest));
         assert_eq!(count_rows_at(&cluster, &main, nearest).await, 10);
@@ -44,21 +64,31 @@ async fn times_in_the_future_and_before_the_tenant_are_refused() {
         let nearest = expect_refusal(&cluster, &main, time, "was created").await;
         assert!((start..loaded).contains(&nearest));
         let client = cluster.restore_branch(&main, nearest).await.connect().await;
-        assert_eq!(query_i64(&client, "SELECT count(to_regclass('items'))").await, 0);
+        assert_eq!(
+            query_i64(&client, "SELECT count(to_regclass('items'))").await,
+            0
+        );
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn time_outside_the_window_is_refused() {
     const RETENTION: Duration = Duration::from_secs(40);
-    let cluster = TestCluster::builder().with_arguments(["--retention", "40s"]).start().await;
+    let cluster = TestCluster::builder()
+        .with_arguments(["--retention", "40s"])
+        .start()
+        .await;
     let main = create_source(&cluster).await;
     let loaded = get_current_time();
     cluster.suspend_compute(&main).await;
     tokio::time::sleep(RETENTION + Duration::from_secs(1)).await;
     let requested_at = get_current_time();
     let failure = cluster.try_restore_branch(&main, loaded).await.unwrap_err();
-    let nearest: Timestamp = failure.error["nearest_reachable"].as_str().unwrap().parse().unwrap();
+    let nearest: Timestamp = failure.error["nearest_reachable"]
+        .as_str()
+        .unwrap()
+        .parse()
+        .unwrap();
     let age = RETENTION - RETENTION / 10;
     assert!((requested_at - age..=get_current_time() - age).contains(&nearest));
     assert_eq!(count_rows_at(&cluster, &main, nearest).await, 10);
@@ -70,9 +100,14 @@ async fn time_past_the_archived_point_is_refused_while_uploads_fail() {
     let cluster = TestCluster::start().await;
     let main = create_source(&cluster).await;
     let client = main.connect().await;
-    client.batch_execute("INSERT INTO items VALUES (11)").await.unwrap();
+    client
+        .batch_execute("INSERT INTO items VALUES (11)")
+        .await
+        .unwrap();
     cluster.show_branch(&main).await;
-    cluster.inject_faults(&["--outage", "--method", "PUT", "--prefix", "log/"]).await;
+    cluster
+        .inject_faults(&["--outage", "--method", "PUT", "--prefix", "log/"])
+        .await;
     let outage_start = get_current_time();
     client.batch_execute("DELETE FROM items").await.unwrap();
     let time = get_current_time();
@@ -80,10 +115,15 @@ async fn time_past_the_archived_point_is_refused_while_uploads_fail() {
     assert!(nearest < outage_start);
     // The instant just before the last archived commit.
     assert_eq!(count_rows_at(&cluster, &main, nearest).await, 10);
-    let failure = cluster.expect_failure(&["branch", "create", "shop", "copy"]).await;
+    let failure = cluster
+        .expect_failure(&["branch", "create", "shop", "copy"])
+        .await;
     assert_eq!(failure.get_code(), "unavailable");
     cluster.clear_faults().await;
-    wait_until("the archive catches up", async || cluster.try_restore_branch(&main, time).await.is_ok()).await;
+    wait_until("the archive catches up", async || {
+        cluster.try_restore_branch(&main, time).await.is_ok()
+    })
+    .await;
     assert_eq!(count_rows_at(&cluster, &main, time).await, 0);
 }
 
@@ -92,7 +132,11 @@ async fn without_a_log_quorum_only_archived_times_are_restored() {
     let cluster = TestCluster::start().await;
     let main = create_source(&cluster).await;
     let loaded = get_current_time();
-    main.connect().await.batch_execute("DELETE FROM items").await.unwrap();
+    main.connect()
+        .await
+        .batch_execute("DELETE FROM items")
+        .await
+        .unwrap();
     cluster.show_branch(&main).await;
     let nodes = ["log-1", "log-2"];
     nodes.iter().for_each(|node| cluster.pause_node(node));
@@ -100,5 +144,8 @@ async fn without_a_log_quorum_only_archived_times_are_restored() {
     assert!(nearest >= loaded);
     let copy = cluster.restore_branch(&main, nearest).await;
     nodes.iter().for_each(|node| cluster.resume_node(node));
-    assert_eq!(query_i64(&copy.wait_for_connection().await, COUNT).await, 10);
+    assert_eq!(
+        query_i64(&copy.wait_for_connection().await, COUNT).await,
+        10
+    );
 }
