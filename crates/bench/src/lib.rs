@@ -37,6 +37,8 @@ enum Scenario {
     Cold(WithSetup<scenarios::cold::Options>),
     /// Wake of a suspended branch, to the first query result
     Wake(WithSetup<scenarios::wake::Options>),
+    /// Commit latency and recovery times when a node of each role fails under load
+    Failover(WithSetup<scenarios::failover::Options>),
     /// pgbench's load and scripts
     Pgbench(WithSetup<scenarios::pgbench::Options>),
 }
@@ -82,11 +84,15 @@ struct Setup {
     faults: FaultRule,
 }
 
-pub async fn run(options: Options) -> anyhow::Result<Report> {
+pub async fn run(mut options: Options) -> anyhow::Result<Report> {
     use scenarios::{cold, main_job, pgbench, wake};
-    match &options.scenario {
+    match &mut options.scenario {
         None => measure_systems(&options.main_job, main_job::run).await,
         Some(Scenario::Cold(options)) => measure_systems(options, cold::run).await,
+        Some(Scenario::Failover(options)) => {
+            scenarios::failover::add_spare_nodes(&mut options.setup.cluster);
+            measure_systems(options, scenarios::failover::run).await
+        }
         Some(Scenario::Wake(options)) => measure_systems(options, wake::run).await,
         Some(Scenario::Pgbench(options)) => measure_systems(options, pgbench::run).await,
     }

@@ -91,3 +91,15 @@ fn demo_recovers_the_deleted_rows() {
     assert!(output.status.success(), "{stdout}{stderr}");
     assert!(stdout.contains("All 100000 orders are back"), "{stdout}");
 }
+
+#[tokio::test]
+async fn failover_scenario_reports_recovery_times() {
+    let faults = "--fault=log-paused,postgres-killed,page-killed";
+    let report = run_bench(&format!("failover {SMALL_LEDGER} {faults}")).await;
+    let names = [
+        "log-paused.during_gap_ms",
+        "postgres-killed.next_commit_ms",
+        "page-killed.cache_miss_ms",
+    ];
+    assert_positive(&report["bunting"], &names);
+}

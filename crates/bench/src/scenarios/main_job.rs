@@ -126,7 +126,7 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
     Ok(figures)
 }
 
-fn get_latency(commit: &Commit) -> Duration {
+pub(super) fn get_latency(commit: &Commit) -> Duration {
     let microseconds = (commit.acknowledged_at - commit.sent_at).unsigned_abs();
     Duration::from_micros(microseconds + u64::from(commit.delay_microseconds))
 }

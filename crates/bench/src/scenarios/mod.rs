@@ -1,6 +1,7 @@
 //! What is measured, and the steps that scenarios share.
 
 pub(crate) mod cold;
+pub(crate) mod failover;
 pub(crate) mod main_job;
 pub(crate) mod pgbench;
 pub(crate) mod wake;

@@ -104,6 +104,10 @@ impl Bunting {
             .map(drop)
     }
 
+    pub fn get_cluster(&self) -> &LocalCluster {
+        &self.cluster
+    }
+
     pub fn get_retention(&self) -> Option<Duration> {
         self.cluster.get_options().retention
     }

@@ -1,0 +1,92 @@
+//! What clients see when one node fails under load. Every row is checked after each fault.
+
+mod faults;
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+use local_cluster::ClusterOptions;
+
+use super::LedgerOptions;
+use crate::report::Figures;
+use crate::systems::System;
+use faults::Trial;
+
+const WARM_UP_TIME: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+#[group(skip)]
+#[command(mut_arg("rate", |argument| argument.default_value("15000")
+    .help("Transactions per second; time spent behind this schedule counts as latency")))]
+#[command(mut_arg("duration", |argument| argument.default_value("5s")
+    .help("How long commits are measured before a log node fails, and while it is down")))]
+pub(crate) struct Options {
+    #[command(flatten)]
+    ledger: LedgerOptions,
+    /// The faults to inject, one after another [default: all]
+    #[arg(long = "fault", value_name = "FAULT", value_delimiter = ',')]
+    injected_faults: Vec<Fault>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+enum Fault {
+    LogKilled,
+    LogPaused,
+    LogWiped,
+    PostgresKilled,
+    HostKilled,
+    HostPaused,
+    PageKilled,
+    PagePaused,
+    ControllerKilled,
+    ControllerPaused,
+    ProxyKilled,
+    LogLost,
+}
+
+/// Gives each role a spare node, unless the command line sets its count.
+pub(crate) fn add_spare_nodes(cluster: &mut ClusterOptions) {
+    cluster.log_nodes.get_or_insert(4);
+    cluster.page_nodes.get_or_insert(2);
+    cluster.compute_hosts.get_or_insert(2);
+    cluster.controllers.get_or_insert(2);
+    cluster.proxies.get_or_insert(2);
+}
+
+pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Figures> {
+    let bunting = system.get_bunting()?;
+    let (database, ledger) = options.ledger.create_ledger(system).await?;
+    let mut trial = Trial::prepare(bunting, database, ledger, options.ledger.duration).await?;
+    (system.finish_loading(std::slice::from_ref(&trial.database))).await?;
+    let faults = match options.injected_faults.is_empty() {
+        true => Fault::value_variants(),
+        false => &options.injected_faults,
+    };
+    let mut figures = Figures::default();
+    for &fault in faults {
+        let value = fault.to_possible_value().expect("no variant is skipped");
+        eprintln!("injecting {}", value.get_name());
+        let (url, load_options) = (&trial.database.url, options.ledger.get_load_options());
+        let load = trial.ledger.start_load(url, load_options).await?;
+        tokio::time::sleep(WARM_UP_TIME.min(options.ledger.duration)).await;
+        for (name, figure) in trial.measure_fault(fault).await? {
+            figures.add(format!("{}.{name}", value.get_name()), figure);
+        }
+        let result = load.stop().await;
+        if !fault.ends_sessions() {
+            result?;
+        }
+        let client = crate::connect(&trial.database.url).await?;
+        trial.ledger.check_and_reconcile(&client).await?;
+    }
+    Ok(figures)
+}
+
+impl Fault {
+    fn ends_sessions(self) -> bool {
+        matches!(
+            self,
+            Self::PostgresKilled | Self::HostKilled | Self::HostPaused
+        )
+    }
+}
