@@ -20,6 +20,8 @@ pub const NO_TRANSACTION: TransactionId = 0;
 
 /// Each branch has this many chains of transactions, and each writer extends one of them.
 pub const CHAIN_COUNT: usize = 6;
+/// The chain of single commits, which scenarios and the copier send.
+pub const SINGLE_COMMIT_CHAIN_INDEX: usize = CHAIN_COUNT - 1;
 
 pub fn get_time() -> Time {
     jiff::Timestamp::now().as_microsecond()

@@ -26,9 +26,17 @@ pub struct Report {
     pub compute_restart_count: usize,
     pub stale_writer_probe_count: usize,
     pub quorum_outage_count: usize,
-    pub scenario_counts: BTreeMap<String, usize>,
+    pub scenarios: BTreeMap<String, ScenarioSummary>,
     pub sqlstate_counts: BTreeMap<String, usize>,
     pub violations: BTreeMap<Promise, Violations>,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct ScenarioSummary {
+    pub run_count: usize,
+    /// The longest time without an acknowledgement on a branch under load. Includes the time for
+    /// which the scenario kept a quorum down, so it is not checked.
+    pub commit_gap_max_seconds: f64,
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -43,16 +51,22 @@ impl Report {
         let mut report = Self::default();
         let mut pending_transactions = HashMap::new();
         let mut computes_by_branch: HashMap<_, HashSet<_>> = HashMap::new();
+        let mut acknowledgement_times = HashMap::new();
+        let mut commit_gap_max = 0;
         for event in events {
             match event {
                 Event::Transaction(transaction) => {
                     pending_transactions.insert(transaction.id, transaction);
                 }
-                Event::Acknowledgement { id, .. } => {
+                Event::Acknowledgement { id, time } => {
                     report.acknowledged_commit_count += 1;
                     if let Some(transaction) = pending_transactions.remove(id) {
                         let computes = computes_by_branch.entry(&transaction.branch).or_default();
                         computes.insert(transaction.compute_id);
+                        if transaction.chain_index != SINGLE_COMMIT_CHAIN_INDEX {
+                            let previous = acknowledgement_times.insert(&transaction.branch, *time);
+                            commit_gap_max = commit_gap_max.max(time - previous.unwrap_or(*time));
+                        }
                     }
                 }
                 Event::Read(read) => {
@@ -66,7 +80,11 @@ impl Report {
                     (CopyOutcome::Failed { .. }, _) => report.failed_copy_request_count += 1,
                 },
                 Event::Scenario { name, .. } => {
-                    *report.scenario_counts.entry(name.clone()).or_default() += 1;
+                    let summary = report.scenarios.entry(name.clone()).or_default();
+                    let gap_seconds = std::mem::take(&mut commit_gap_max) as f64 / 1e6;
+                    summary.commit_gap_max_seconds =
+                        summary.commit_gap_max_seconds.max(gap_seconds);
+                    summary.run_count += 1;
                 }
                 Event::QuorumOutage { .. } => report.quorum_outage_count += 1,
                 Event::StaleWriterProbe { .. } => report.stale_writer_probe_count += 1,
@@ -109,8 +127,11 @@ impl Report {
             ("quorum outages", self.quorum_outage_count),
         ];
         let mut lines = Vec::from(counts.map(|(name, count)| format!("{count:>9} {name}")));
-        for (name, count) in &self.scenario_counts {
-            lines.push(format!("{count:>9} runs of {name}"));
+        for (name, summary) in &self.scenarios {
+            let (count, gap) = (summary.run_count, summary.commit_gap_max_seconds);
+            lines.push(format!(
+                "{count:>9} runs of {name}, longest commit gap {gap:.1} s"
+            ));
         }
         for (sqlstate, count) in &self.sqlstate_counts {
             lines.push(format!("{count:>9} errors with SQLSTATE {sqlstate}"));

@@ -3,16 +3,17 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use futures::future::try_join_all;
 use local_cluster::Role;
 use rand::seq::IndexedRandom;
 
 use super::Injector;
 use crate::cluster::{kill_nodes, start_node};
-use crate::record::report_progress;
+use crate::record::{get_time, report_progress};
 
 const LIBRARY_VARIABLE: &str = "BUNTING_FAKETIME_LIBRARY";
 /// Every step is larger than the clock skew that the promises assume.
-const STEP_SECONDS: [i64; 4] = [3, 30, 3600, 30 * 86_400];
+const STEP_SECONDS: [i64; 5] = [1, 3, 30, 3600, 30 * 86_400];
 
 pub fn find_faketime_library() -> anyhow::Result<PathBuf> {
     let multiarch_directory = format!("/usr/lib/{}-linux-gnu", std::env::consts::ARCH);
@@ -37,7 +38,9 @@ impl Injector<'_> {
     pub(super) async fn step_clock(&mut self) -> anyhow::Result<()> {
         let offset_path = self.cluster.get_scratch_path("clock-offset");
         set_clock_offset(&offset_path, 0)?;
-        let library_path = find_faketime_library()?;
+        // Under root, PostgreSQL runs as another user, who may not reach the original.
+        let library_path = self.cluster.get_scratch_path("libfaketime.so");
+        std::fs::copy(find_faketime_library()?, &library_path)?;
         let service = self.cluster.service.with_variables(&[
             ("LD_PRELOAD", &library_path.to_string_lossy()),
             ("FAKETIME_TIMESTAMP_FILE", &offset_path.to_string_lossy()),
@@ -56,11 +59,19 @@ impl Injector<'_> {
         for direction in [1, -1] {
             self.move_computes_to_host(&host.name).await?;
             let step_seconds = STEP_SECONDS.choose(&mut self.rng).context("no steps")?;
+            let step_time = get_time();
             set_clock_offset(&offset_path, direction * step_seconds)?;
             self.sleep_randomly(2000..4000).await;
             // Another host must take over while this one's clock is wrong.
             self.workload.wait_for_commits().await?;
+            let later_time = get_time();
             set_clock_offset(&offset_path, 0)?;
+            // A commit stamped in the past would be in the first copy, and one stamped in the
+            // future would cut the second one short.
+            for time in [step_time, later_time] {
+                let branches = self.workload.loaded_branches.iter();
+                try_join_all(branches.map(|branch| branch.check_restore(time))).await?;
+            }
         }
         self.move_computes_to_host(&host.name).await?;
         kill_nodes(&[&self.cluster.find_node(&host.name).await?])?;

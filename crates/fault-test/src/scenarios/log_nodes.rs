@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::future::try_join_all;
-use local_cluster::{NodeStatus, Role};
+use local_cluster::Role;
 use rand::Rng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::IndexedRandom;
 
 use super::Injector;
 use super::compute::{find_compute, kill_postmaster};
@@ -26,15 +26,8 @@ pub(super) enum DiskFault {
 }
 
 impl Injector<'_> {
-    pub(super) async fn shuffle_log_nodes(&mut self) -> anyhow::Result<[NodeStatus; 3]> {
-        let mut nodes = self.cluster.find_nodes(Role::LogNode).await?;
-        nodes.shuffle(&mut self.rng);
-        let nodes = nodes.try_into().ok();
-        nodes.context("expected three log nodes to be up")
-    }
-
     pub(super) async fn lose_quorum(&mut self) -> anyhow::Result<()> {
-        let [killed_node, paused_node, _] = self.shuffle_log_nodes().await?;
+        let [killed_node, paused_node, _] = self.shuffle_nodes(Role::LogNode).await?;
         kill_nodes(&[&killed_node])?;
         self.workload.wait_for_commits().await?;
         let paused = pause_node(&paused_node)?;
@@ -60,7 +53,8 @@ impl Injector<'_> {
         fault: DiskFault,
         has_partition: bool,
     ) -> anyhow::Result<()> {
-        let [mut damaged_node, cut_off_node, lagging_node] = self.shuffle_log_nodes().await?;
+        let [mut damaged_node, cut_off_node, lagging_node] =
+            self.shuffle_nodes(Role::LogNode).await?;
         let old_copy_path = self.cluster.get_scratch_path("old-log-disk");
         if fault == DiskFault::Old {
             let paused = pause_node(&damaged_node)?;
@@ -112,7 +106,7 @@ impl Injector<'_> {
     /// paused. Until then, the loss of another disk would exceed what is promised.
     pub(super) async fn wait_for_redundancy(&mut self, name: &str) -> anyhow::Result<()> {
         let workload = self.workload;
-        let nodes = self.shuffle_log_nodes().await?;
+        let nodes = self.shuffle_nodes::<3>(Role::LogNode).await?;
         let other_node = nodes.iter().find(|node| node.name != name);
         let other_node = other_node.context("no other log node")?;
         let description = format!("committing with {name} and without {}", other_node.name);
@@ -135,7 +129,7 @@ impl Injector<'_> {
         idle_branch.commit_with_retries().await?;
         let suspend = || async { Ok(idle_branch.run_command(&["compute", "suspend"]).await?) };
         retry_until_success("suspending", RECOVERY_TIMEOUT, suspend).await?;
-        for node in self.shuffle_log_nodes().await? {
+        for node in self.shuffle_nodes::<3>(Role::LogNode).await? {
             kill_nodes(&[&node])?;
             erase_directory(&node.data_dir)?;
             self.destroyed_names.insert(node.name.clone());

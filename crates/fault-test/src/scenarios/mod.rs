@@ -3,6 +3,7 @@
 mod clock;
 mod compute;
 mod log_nodes;
+mod overlap;
 mod storage;
 
 use std::collections::HashSet;
@@ -13,7 +14,7 @@ use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use local_cluster::{NodeState, NodeStatus, Role};
 use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
 use crate::cluster::Cluster;
@@ -52,9 +53,9 @@ pub enum Scenario {
     CorruptLogDiskInPartition,
     /// Destroy and replace all log nodes in turn, with branches under load and suspended
     ReplaceLogNodes,
-    /// Pause a page node during an upload or a deletion, until its successor has moved on
+    /// Pause a page node during compaction, then during cleanup, until its successor has moved on
     PausePageNode,
-    /// Pause a controller during a catalog write, until the other has moved on
+    /// Pause a controller during a catalog write, then during cleanup, until the other has moved on
     PauseController,
     /// Kill a controller, then a proxy
     LoseControllerAndProxy,
@@ -62,6 +63,8 @@ pub enum Scenario {
     LoseDisksWithoutArchive,
     /// Inject errors, lost responses, latency and an outage into the object store
     DisturbObjectStore,
+    /// Kill, pause, start and resume random nodes, several at a time, for 20 seconds
+    OverlapFaults,
 }
 
 impl Scenario {
@@ -137,6 +140,7 @@ impl<'a> Injector<'a> {
             LoseControllerAndProxy => self.lose_controller_and_proxy().await,
             LoseDisksWithoutArchive => self.lose_disks_without_archive().await,
             DisturbObjectStore => self.disturb_object_store().await,
+            OverlapFaults => self.overlap_faults().await,
         }
     }
 
@@ -161,6 +165,17 @@ impl<'a> Injector<'a> {
     fn choose_branch(&mut self) -> anyhow::Result<Arc<Branch>> {
         let branch = self.workload.loaded_branches.choose(&mut self.rng);
         branch.cloned().context("no branch is under load")
+    }
+
+    /// Returns all running nodes of `role`, in random order.
+    async fn shuffle_nodes<const N: usize>(
+        &mut self,
+        role: Role,
+    ) -> anyhow::Result<[NodeStatus; N]> {
+        let mut nodes = self.cluster.find_nodes(role).await?;
+        nodes.shuffle(&mut self.rng);
+        let nodes = nodes.try_into().ok();
+        nodes.with_context(|| format!("expected {N} running nodes of role {}", role.get_name()))
     }
 
     async fn choose_node(&mut self, role: Role) -> anyhow::Result<NodeStatus> {

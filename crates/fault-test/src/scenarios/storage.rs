@@ -1,19 +1,21 @@
 //! Faults of page nodes, controllers, proxies and the object store, and of all nodes together.
 
+use std::time::Duration;
+
 use anyhow::{Context, ensure};
 use futures::future::try_join_all;
-use local_cluster::{NodeState, Role};
+use local_cluster::{NodeState, NodeStatus, Role};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::Injector;
-use crate::cluster::{kill_nodes, pause_node};
+use crate::cluster::{Paused, kill_nodes, pause_node};
 use crate::disk::erase_directory;
 use crate::record::ReadKind;
 use crate::wait::{RECOVERY_TIMEOUT, retry_until_success};
 
 const LAYER_PREFIX: &str = "layers";
-const CATALOG_PREFIX: &str = "catalog";
+const PAUSE_DURATION_MAX: Duration = Duration::from_secs(60);
 
 impl Injector<'_> {
     pub(super) async fn kill_all_nodes(&mut self) -> anyhow::Result<()> {
@@ -29,32 +31,37 @@ impl Injector<'_> {
         Ok(())
     }
 
-    /// Delays `method` requests under `prefix`, and returns while one of them is in progress.
+    async fn delay_store_requests(&self, method: &str, prefix: &str) -> anyhow::Result<()> {
+        let prefix = format!("--prefix={prefix}/");
+        let arguments = ["--latency-ms=1500", "--method", method, &prefix];
+        self.cluster.change_store_faults(&arguments).await
+    }
+
+    /// Returns while a `method` request under `prefix` is in progress.
     async fn intercept_store_request(&self, method: &str, prefix: &str) -> anyhow::Result<()> {
-        let key_prefix = format!("{prefix}/");
-        let arguments = [
-            "--latency-ms=1500",
-            "--method",
-            method,
-            "--prefix",
-            &key_prefix,
-        ];
-        self.cluster.change_store_faults(&arguments).await?;
+        self.delay_store_requests(method, prefix).await?;
         self.cluster.wait_for_store_request(method, prefix).await
     }
 
+    /// Pauses `node` in place of the nodes in `paused`. Its delayed request still takes effect.
+    async fn swap_paused_node(&self, paused: &mut Paused, node: &NodeStatus) -> anyhow::Result<()> {
+        *paused = pause_node(node)?;
+        self.cluster.change_store_faults(&["--clear"]).await
+    }
+
     pub(super) async fn pause_page_node(&mut self) -> anyhow::Result<()> {
-        let mut page_nodes = self.cluster.find_nodes(Role::PageNode).await?;
-        page_nodes.shuffle(&mut self.rng);
+        let [first, second] = &self.shuffle_nodes(Role::PageNode).await?;
         // While one of the two is paused, every request for layers is the other's.
-        let mut paused = pause_node(&page_nodes[0])?;
-        self.wait_for_page_takeover(&page_nodes[0].name).await?;
-        for (method, node) in [("PUT", &page_nodes[1]), ("DELETE", &page_nodes[0])] {
-            self.intercept_store_request(method, LAYER_PREFIX).await?;
-            paused = pause_node(node)?;
-            self.cluster.change_store_faults(&["--clear"]).await?;
-            self.wait_for_page_takeover(&node.name).await?;
-        }
+        let mut paused = pause_node(first)?;
+        self.wait_for_page_takeover(&first.name).await?;
+        self.delay_store_requests("PUT", LAYER_PREFIX).await?;
+        wait_for_compaction_output(second).await?;
+        self.swap_paused_node(&mut paused, second).await?;
+        self.wait_for_page_takeover(&second.name).await?;
+        wait_for_compaction_output(first).await?;
+        self.intercept_store_request("DELETE", LAYER_PREFIX).await?;
+        self.swap_paused_node(&mut paused, first).await?;
+        self.wait_for_page_takeover(&first.name).await?;
         (self.cluster.wait_for_store_request("DELETE", LAYER_PREFIX)).await?;
         drop(paused);
         self.sleep_randomly(1000..2000).await;
@@ -79,14 +86,16 @@ impl Injector<'_> {
     }
 
     pub(super) async fn pause_controller(&mut self) -> anyhow::Result<()> {
-        for node in &self.cluster.find_nodes(Role::Controller).await? {
-            self.intercept_store_request("PUT", CATALOG_PREFIX).await?;
-            let _paused = pause_node(node)?;
-            self.cluster.change_store_faults(&["--clear"]).await?;
+        let [first, second] = &self.shuffle_nodes(Role::Controller).await?;
+        let retention = self.workload.context.settings.retention.unsigned_abs();
+        let mut paused = pause_node(first)?;
+        for (node, method, prefix) in [(second, "PUT", "catalog"), (first, "DELETE", "log")] {
+            self.intercept_store_request(method, prefix).await?;
+            self.swap_paused_node(&mut paused, node).await?;
             self.kill_computes().await?;
-            // The other controller advances horizons, after which log objects are deleted.
+            // The other controller adds branches, advances horizons and deletes log objects.
+            tokio::time::sleep(Duration::from_micros(retention / 2).min(PAUSE_DURATION_MAX)).await;
             self.cluster.wait_for_store_request("DELETE", "log").await?;
-            self.workload.wait_for_commits().await?;
         }
         Ok(())
     }
@@ -113,7 +122,7 @@ impl Injector<'_> {
             let arguments = ["--outage", "--method=PUT", prefix];
             self.cluster.change_store_faults(&arguments).await?;
         }
-        let [lost_node, lagging_node, _] = self.shuffle_log_nodes().await?;
+        let [lost_node, lagging_node, _] = self.shuffle_nodes(Role::LogNode).await?;
         self.sleep_randomly(3000..12_000).await;
         kill_nodes(&[&lagging_node])?;
         self.workload.wait_for_commits().await?;
@@ -154,4 +163,25 @@ impl Injector<'_> {
         }
         Ok(())
     }
+}
+
+/// Waits until `node` has begun to upload the output of a compaction.
+async fn wait_for_compaction_output(node: &NodeStatus) -> anyhow::Result<()> {
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]);
+    let client = client.build()?;
+    let count_bytes = || async {
+        let metrics = client.get(&node.metrics_url).send().await?.text().await?;
+        let lines = metrics.lines().filter(|line| {
+            line.starts_with("bunting_page_layer_written_bytes_total") && !line.contains("flush")
+        });
+        let values = lines.filter_map(|line| line.rsplit(' ').next()?.parse::<u64>().ok());
+        anyhow::Ok(values.sum::<u64>())
+    };
+    let initial_count = count_bytes().await?;
+    let description = format!("waiting for a compaction on {}", node.name);
+    retry_until_success(&description, RECOVERY_TIMEOUT, || async {
+        ensure!(count_bytes().await? > initial_count, "no output");
+        Ok(())
+    })
+    .await
 }

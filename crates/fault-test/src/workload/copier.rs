@@ -83,6 +83,14 @@ impl Copier {
         Ok(())
     }
 
+    pub async fn check_restore(&self, time: Time) -> anyhow::Result<()> {
+        if let Some(copy) = self.create_copy(&self.main, Some(time)).await? {
+            copy.read_with_retries(ReadKind::First).await?;
+            self.delete_branch(&copy.name).await?;
+        }
+        Ok(())
+    }
+
     /// Returns `None` to branch at the head.
     fn choose_restore_time(&mut self, source: &Branch) -> Option<Time> {
         let (now, retention) = (get_time(), self.context.settings.retention);
@@ -91,6 +99,11 @@ impl Copier {
         intervals.retain(|interval| interval.start > window_start);
         intervals.push_back(self.main.last_commit.borrow().interval);
         let old_commit = intervals[random_range(0..intervals.len())];
+        if random_bool(0.3)
+            && let Some(time) = source.takeover_times.lock().pop_back()
+        {
+            return Some(time);
+        }
         Some(match random_range(0..12) {
             0 | 1 => return None,
             2 => now,

@@ -4,7 +4,7 @@ mod clients;
 mod copier;
 mod session;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -27,10 +27,9 @@ use session::Session;
 
 const WRITER_COUNT: usize = 3;
 const PROBE_CHAIN_INDEXES: [usize; 2] = [WRITER_COUNT, WRITER_COUNT + 1];
-/// The chain of single commits, which scenarios and the copier send.
-const SINGLE_COMMIT_CHAIN_INDEX: usize = CHAIN_COUNT - 1;
 /// One connection and request. A request that is routed to a paused node never gets an answer.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
+const TAKEOVER_TIME_COUNT_MAX: usize = 6;
 
 /// What all clients share.
 pub struct Context {
@@ -81,6 +80,8 @@ pub struct Branch {
     pub probed_compute_id: watch::Sender<Option<i64>>,
     /// The computes that have acknowledged a commit.
     compute_ids: Mutex<HashSet<i64>>,
+    /// Times just before and after recent changes of compute, where a restore is hardest.
+    takeover_times: Mutex<VecDeque<Time>>,
     /// Held shared for a single commit, and exclusively from the last read on.
     is_retired: tokio::sync::RwLock<bool>,
 }
@@ -104,8 +105,26 @@ impl Branch {
             }),
             probed_compute_id: watch::Sender::new(None),
             compute_ids: Mutex::default(),
+            takeover_times: Mutex::default(),
             is_retired: false.into(),
         }))
+    }
+
+    fn note_commit(&self, commit: LastCommit) {
+        let previous_end = self.last_commit.send_replace(commit).interval.end;
+        if self.compute_ids.lock().insert(commit.compute_id) {
+            let Interval { start, end } = commit.interval;
+            let mut times = self.takeover_times.lock();
+            for time in [previous_end, start - 1, end] {
+                times.push_front(time);
+            }
+            times.truncate(TAKEOVER_TIME_COUNT_MAX);
+        }
+    }
+
+    /// Restores this branch at `time`, and reads and deletes the copy.
+    pub async fn check_restore(self: &Arc<Self>, time: Time) -> anyhow::Result<()> {
+        Copier::new(self.clone()).check_restore(time).await
     }
 
     /// Runs `bunting COMMAND TENANT BRANCH`.

@@ -1,12 +1,15 @@
 //! One connection, and the SQL of the workload. Records every statement's result.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, LazyLock};
 
 use anyhow::Context;
 use rand::{random_bool, random_range};
+use tokio_postgres::config::SslMode;
 use tokio_postgres::error::SqlState;
-use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
+use tokio_postgres::tls::MakeTlsConnect;
+use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage, Socket};
+use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Branch, LastCommit};
@@ -27,20 +30,26 @@ const READ_ALL_ROWS: &str = "
         (SELECT sum(balance * id) FROM accounts)
     FROM entries";
 
+type ConnectionTask = AbortOnDropHandle<Result<(), tokio_postgres::Error>>;
+
 pub struct Session {
     branch: Arc<Branch>,
     client: Client,
-    _connection: AbortOnDropHandle<Result<(), tokio_postgres::Error>>,
+    _connection: ConnectionTask,
 }
 
 impl Session {
     pub async fn connect(branch: Arc<Branch>) -> anyhow::Result<Self> {
-        let result = tokio_postgres::connect(&branch.url, NoTls).await;
-        let (client, connection) = result.inspect_err(|error| record_error(&branch, error))?;
+        let config: Config = branch.url.parse()?;
+        let result = match config.get_ssl_mode() {
+            SslMode::Require => open_connection(&config, load_tls_connector()?).await,
+            _ => open_connection(&config, NoTls).await,
+        };
+        let (client, _connection) = result.inspect_err(|error| record_error(&branch, error))?;
         let session = Self {
             branch,
             client,
-            _connection: AbortOnDropHandle::new(tokio::spawn(connection)),
+            _connection,
         };
         session.execute(SESSION_SETTINGS).await?;
         Ok(session)
@@ -145,13 +154,13 @@ impl Session {
         self.execute("COMMIT").await?;
         let time = get_time();
         recorder.record(Event::Acknowledgement { id, time });
-        self.branch.compute_ids.lock().insert(compute_id);
-        self.branch.last_commit.send_replace(LastCommit {
+        let interval = Interval {
+            start: sent_at,
+            end: time,
+        };
+        self.branch.note_commit(LastCommit {
             compute_id,
-            interval: Interval {
-                start: sent_at,
-                end: time,
-            },
+            interval,
         });
         Ok(())
     }
@@ -207,6 +216,20 @@ impl Session {
             digest,
         }));
     }
+}
+
+async fn open_connection(
+    config: &Config,
+    tls: impl MakeTlsConnect<Socket, Stream: Send + 'static>,
+) -> Result<(Client, ConnectionTask), tokio_postgres::Error> {
+    let (client, connection) = config.connect(tls).await?;
+    Ok((client, AbortOnDropHandle::new(tokio::spawn(connection))))
+}
+
+fn load_tls_connector() -> anyhow::Result<MakeRustlsConnect> {
+    static CONNECTOR: LazyLock<Option<MakeRustlsConnect>> =
+        LazyLock::new(|| Some(MakeRustlsConnect::with_native_certs().ok()?.0));
+    (CONNECTOR.clone()).context("found no trusted certificate authority: set SSL_CERT_FILE")
 }
 
 /// Payloads are hexadecimal digits, which compress 2:1. Some transactions are large, and some have

@@ -1,0 +1,79 @@
+//! A short run of each scenario of `bunting fault-test`. `make fault-test` is the full run.
+
+use std::process::{Command, Stdio};
+
+use serde_json::Value;
+
+/// Returns the report of a run that violated no promise.
+fn run_fault_test(arguments: &[&str]) -> Value {
+    let output = Command::new(test_cluster::get_binary_path())
+        .args(["--json", "fault-test", "--tenants=2", "--rate=200"])
+        .args(arguments)
+        .stderr(Stdio::inherit())
+        .output()
+        .unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let message = report["error"]["message"].as_str().unwrap_or_default();
+    assert!(output.status.success(), "{message}");
+    for name in ["acknowledged_commit", "full_read", "restore", "refusal"] {
+        assert_ne!(get_count(&report, name), 0, "no {name} in {report}");
+    }
+    report
+}
+
+fn get_count(report: &Value, name: &str) -> u64 {
+    report[format!("{name}_count")].as_u64().unwrap()
+}
+
+#[test]
+fn promises_hold_while_computes_fail() {
+    let report = run_fault_test(&[
+        "kill-compute",
+        "lose-compute-host",
+        "pause-writer",
+        "diverge-log-tails",
+        "step-clock",
+        "--restarts=10",
+    ]);
+    assert!(get_count(&report, "compute_restart") >= 10, "{report}");
+    assert_ne!(get_count(&report, "stale_writer_probe"), 0, "{report}");
+}
+
+#[test]
+fn promises_hold_while_log_disks_fail() {
+    run_fault_test(&[
+        "empty-log-disk-in-partition",
+        "old-log-disk-in-partition",
+        "corrupt-log-disk-in-partition",
+        "replace-log-nodes",
+    ]);
+}
+
+#[test]
+fn promises_hold_while_many_nodes_fail() {
+    let report = run_fault_test(&[
+        "lose-quorum",
+        "kill-all-nodes",
+        "lose-disks-without-archive",
+        "lose-controller-and-proxy",
+        "overlap-faults",
+    ]);
+    assert_eq!(get_count(&report, "quorum_outage"), 1);
+}
+
+#[test]
+fn promises_hold_while_cleanup_is_paused() {
+    run_fault_test(&["pause-page-node", "pause-controller", "--retention=10s"]);
+}
+
+#[test]
+fn a_violation_in_a_record_fails_the_command() {
+    let mut record = tempfile::NamedTempFile::new().unwrap();
+    let event = r#"{"event":"sql_error","branch":"a/b","time":0,"sqlstate":"XX001","message":"m"}"#;
+    std::io::Write::write_all(&mut record, event.as_bytes()).unwrap();
+    let mut command = Command::new(test_cluster::get_binary_path());
+    command.args(["fault-test", "--check"]).arg(record.path());
+    let output = command.output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("VIOLATED: Atomicity"));
+}
