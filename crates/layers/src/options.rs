@@ -63,7 +63,7 @@ pub struct Geometry {
     pub tier_bytes_min: u64,
     /// Flushes wait for compaction while an epoch has this many history runs.
     pub history_runs_max: usize,
-    /// The stored history below which an epoch is not sealed.
+    /// The stored history below which an epoch is not sealed. At most one memtable.
     pub epoch_bytes_min: u64,
     /// Sealed epochs move from the manifest's root to a segment at this many runs.
     pub segment_run_count: usize,

@@ -65,8 +65,12 @@ impl BranchCore {
     ) {
         state.running_job_count += 1;
         let branch = self.clone();
+        let running_jobs = metrics::gauge!("bunting_page_compaction_jobs");
+        running_jobs.increment(1);
+        let running = scopeguard::guard(running_jobs, |gauge| gauge.decrement(1));
         self.spawn(async move {
             let result = work.await;
+            drop(running);
             if let Err(error) = &result {
                 tracing::warn!(branch = %branch.key, %error, "compaction failed");
                 metrics::counter!("bunting_page_compaction_failures_total").increment(1);

@@ -96,6 +96,9 @@ impl Upload {
             anyhow::bail!("this node no longer has all frames from {start_lsn} to {end_lsn}");
         };
         let archive = Archive::new(self.shared.objects.with_timeout(ATTEMPT_TIMEOUT), key);
+        let running_uploads = metrics::gauge!("bunting_log_node_running_uploads");
+        running_uploads.increment(1);
+        let _running = scopeguard::guard(running_uploads, |gauge| gauge.decrement(1));
         let object = match self.priority {
             Priority::Background => archive.upload(frames).await?,
             Priority::Requested => {

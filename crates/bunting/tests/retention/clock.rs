@@ -1,0 +1,67 @@
+//! A wrong clock erases no history.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use jiff::SignedDuration;
+use test_cluster::{TestClock, TestCluster, get_current_time};
+
+use crate::support::*;
+
+const EIGHT_DAYS: SignedDuration = SignedDuration::from_hours(8 * 24);
+/// A controller looks for due cleanup every 2 s.
+const JUMP_DURATION: Duration = Duration::from_secs(8);
+
+async fn list_history_keys(cluster: &TestCluster) -> BTreeSet<String> {
+    let objects = list_objects(cluster, "log").await;
+    objects.into_iter().map(|object| object.key).collect()
+}
+
+/// Steps the clocks of `names` ahead and back. The object store is always among them, because it
+/// would otherwise reject their requests.
+async fn check_jump(names: &[&str], restarts_controller: bool) {
+    let clock = TestClock::create();
+    let cluster = configure_cleanup(Duration::from_secs(7 * 24 * 3600)).start().await;
+    for name in names {
+        cluster.kill_node(name);
+        cluster.start_node_with_environment(name, &clock.get_environment()).await;
+    }
+    cluster.start_all_nodes().await;
+    let database = Database::create(&cluster, 200, 2).await;
+    let mut times = Vec::new();
+    for _ in 0..3 {
+        database.write_log(0.5 * MEGABYTE).await;
+        times.push(get_current_time());
+        cluster.show_branch(&database.branch).await;
+    }
+    // A deletion schedules a cleanup for the end of the window, which the jump passes.
+    let deleted = cluster.create_branch(&database.branch, "deleted").await;
+    cluster.run(&["branch", "delete", "ledger", "deleted"]).await;
+    cluster.suspend_compute(&database.branch).await;
+    let keys = list_history_keys(&cluster).await;
+
+    clock.set_offset(EIGHT_DAYS);
+    if restarts_controller {
+        cluster.kill_node("controller-1");
+        cluster.start_node_with_environment("controller-1", &clock.get_environment()).await;
+    }
+    tokio::time::sleep(JUMP_DURATION).await;
+    clock.set_offset(SignedDuration::ZERO);
+
+    assert!(list_history_keys(&cluster).await.is_superset(&keys));
+    wipe_caches(&cluster).await;
+    cluster.run(&["branch", "undelete", "ledger", "deleted"]).await;
+    database.check_copy(&deleted, times[2]).await;
+    database.check_restores(&cluster, times).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn controller_that_starts_eight_days_ahead_deletes_nothing() {
+    check_jump(&["object-store", "controller-1", "page-1", "log-1"], true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn jump_of_every_clock_by_eight_days_deletes_nothing() {
+    let names = ["object-store", "controller-1", "page-1", "compute-1"];
+    check_jump(&[&names[..], &LOG_NODES].concat(), false).await;
+}

@@ -1,0 +1,95 @@
+//! Deleted branches and tenants.
+
+use std::time::Duration;
+
+use test_cluster::{TestCluster, get_current_time, wait_until};
+
+use crate::support::*;
+
+async fn create_written_child(cluster: &TestCluster, parent: &Database, name: &str) -> Database {
+    let branch = cluster.create_branch(&parent.branch, name).await;
+    let prefixes = parent.check_copy(&branch, get_current_time()).await;
+    let child = Database::new(cluster, branch, parent.ledger.fork(&prefixes)).await;
+    child.write_log(MEGABYTE).await;
+    child
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deleted_branch_is_recoverable_with_its_history_after_every_restart() {
+    let cluster = configure_cleanup(Duration::from_secs(3600)).start().await;
+    let main = Database::create(&cluster, 200, 2).await;
+    let child = create_written_child(&cluster, &main, "child").await;
+    let time = get_current_time();
+    child.write_log(0.2 * MEGABYTE).await;
+    cluster.run(&["branch", "delete", "ledger", "child"]).await;
+    cluster.kill_node("controller-1");
+    wipe_caches(&cluster).await;
+    assert!(test_cluster::try_connect(&child.branch.url).await.is_err());
+    let failure = cluster.expect_failure(&["branch", "show", "ledger", "child"]).await;
+    assert_eq!(failure.get_code(), "not_found");
+
+    cluster.run(&["branch", "undelete", "ledger", "child"]).await;
+    child.check_head().await;
+    child.check_restores(&cluster, vec![time]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deleted_branch_is_purged_after_the_window_and_after_its_last_child() {
+    let cluster = configure_cleanup(Duration::from_secs(5)).start().await;
+    let main = Database::create(&cluster, 200, 2).await;
+    let parent = create_written_child(&cluster, &main, "parent").await;
+    let child = create_written_child(&cluster, &parent, "child").await;
+    let sibling = create_written_child(&cluster, &main, "sibling").await;
+    parent.write_log(MEGABYTE).await;
+    for name in ["parent", "sibling"] {
+        cluster.run(&["branch", "delete", "ledger", name]).await;
+    }
+    wait_until_deleted(&cluster, &sibling.infix).await;
+    let failure = cluster.expect_failure(&["branch", "undelete", "ledger", "sibling"]).await;
+    assert_eq!(failure.get_code(), "not_found");
+    wipe_caches(&cluster).await;
+    child.check_head().await;
+
+    cluster.run(&["branch", "delete", "ledger", "child"]).await;
+    wait_until_deleted(&cluster, &parent.infix).await;
+    wait_until_deleted(&cluster, &child.infix).await;
+    main.check_head().await;
+    cluster.run(&["verify", "ledger"]).await;
+}
+
+/// The deletion races with writers, new branches, delayed uploads and a log node that is down.
+#[tokio::test(flavor = "multi_thread")]
+async fn deleting_a_busy_tenant_leaves_none_of_its_objects() {
+    let cluster = configure_cleanup(Duration::from_secs(5)).start().await;
+    let main = Database::create(&cluster, 200, 2).await;
+    create_written_child(&cluster, &main, "child").await;
+    let load = main.start_load(2.0 * MEGABYTE).await;
+    for prefix in ["--prefix=log/", "--prefix=layers/"] {
+        let faults = ["--method=PUT", prefix, "--delayed-write-rate=0.3", "--write-delay-ms=4000"];
+        cluster.inject_faults(&faults).await;
+    }
+    main.wait_for_log(2.0 * MEGABYTE).await;
+    cluster.kill_node("log-2");
+    let restore_until_deleted = async || loop {
+        let result = cluster.try_restore_branch(&main.branch, get_current_time()).await;
+        if result.is_err_and(|failure| failure.get_code() == "not_found") {
+            return;
+        }
+    };
+    let delete = async {
+        sleep_randomly(Duration::from_millis(500)).await;
+        cluster.run(&["tenant", "delete", "ledger"]).await;
+        cluster.restart_node("controller-1").await;
+        cluster.start_node("log-2").await;
+    };
+    tokio::join!(restore_until_deleted(), restore_until_deleted(), delete);
+    load.stop().await.unwrap_err();
+
+    let (tenant_id, _) = main.infix.split_once('/').unwrap();
+    wait_until_deleted(&cluster, tenant_id).await;
+    // Nothing that was delayed or that a node still holds arrives afterwards.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let objects = list_objects(&cluster, "").await;
+    assert!(objects.iter().all(|object| !object.key.contains(tenant_id)), "{objects:#?}");
+    wait_until("no compute runs", async || cluster.get_process_tree("compute-1").len() == 1).await;
+}

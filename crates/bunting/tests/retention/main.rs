@@ -1,0 +1,14 @@
+//! The archive, compaction and cleanup on a running cluster.
+//!
+//! With `BUNTING_TEST_FULL_SIZE=1`, as `make test-retention-full` sets it, the tests run at
+//! production rates for many minutes, and print the figures of `docs/performance/space.md`.
+
+mod archive;
+mod clock;
+mod damage;
+mod deletion;
+mod depth;
+mod outage;
+mod races;
+mod space;
+mod support;
