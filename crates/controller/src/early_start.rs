@@ -23,7 +23,10 @@ impl Controller {
     pub fn start_early(&self, tenant: &TenantRecord, new: &NewBranch) -> Result<EarlyStart> {
         let mut draft = tenant.clone();
         let name = draft.choose_free_name(&new.name);
-        draft.add_branch(NewBranch { name, ..new.clone() })?;
+        draft.add_branch(NewBranch {
+            name,
+            ..new.clone()
+        })?;
         let start = self.start_in_background(draft.build_compute_spec(draft.get_branch(new.id)?));
         Ok(EarlyStart {
             draft,
@@ -34,7 +37,11 @@ impl Controller {
 
     /// Runs after the attempt to publish, whatever its outcome.
     pub async fn settle_early_start(self: Arc<Self>, early_start: EarlyStart) {
-        let EarlyStart { draft, branch, start } = early_start;
+        let EarlyStart {
+            draft,
+            branch,
+            start,
+        } = early_start;
         let cached = self.catalog.get_cached_tenant(&draft.name, Duration::MAX);
         if cached.is_some_and(|tenant| tenant.branches.contains_key(&branch)) {
             return;
@@ -59,7 +66,8 @@ impl Controller {
         match update.await {
             Ok(tenant) if tenant.branches.contains_key(&id) => Ok(()),
             Ok(_) | Err(catalog::Error::Refused(_)) => {
-                self.purge_branch(draft, draft.get_branch(id)?).await.map(drop)
+                self.purge_unpublished_branch(draft, draft.get_branch(id)?)
+                    .await
             }
             Err(error) => Err(error.into()),
         }

@@ -2,6 +2,7 @@
 
 use crate::{
     Controller,
+    cleanup_clock::CleanupClock,
     placement::{NodeView, Topology},
 };
 use node::{NodeRecord, NodeStatus, Ping, Role};
@@ -22,8 +23,7 @@ const DISCOVERY_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Health {
     nodes: Mutex<BTreeMap<String, Observation>>,
-    /// The last trusted time, and when it was computed.
-    trusted_time: Mutex<Option<(Timestamp, Instant)>>,
+    cleanup_clock: Mutex<CleanupClock>,
 }
 
 struct Observation {
@@ -49,23 +49,23 @@ impl Observation {
 
 impl Health {
     /// Returns the earliest of this controller's clock, the median of the log nodes' clocks, and
-    /// the previous result advanced at twice the rate of the monotonic clock. Cleanup uses it, so
-    /// a clock that jumps ahead, even on every node at once, erases nothing early.
+    /// what the monotonic clock allows. Cleanup uses it, so a clock that jumps ahead, even on every
+    /// node at once, erases nothing early.
     pub fn get_trusted_time(&self) -> Option<Timestamp> {
         let offset = find_median_offset(&self.nodes.lock())?;
-        let mut time = Timestamp(Timestamp::now().0 + offset.min(0));
-        let mut previous = self.trusted_time.lock();
-        if let Some((previous_time, computed_at)) = *previous {
-            time = time.min(previous_time + computed_at.elapsed() * 2);
-        }
-        *previous = Some((time, Instant::now()));
+        let (mut clock, now) = (self.cleanup_clock.lock(), Timestamp::now());
+        let time = clock.limit_time(Timestamp(now.0 + offset.min(0)), Instant::now());
+        metrics::gauge!("bunting_controller_cleanup_clock_lag_seconds")
+            .set(now.duration_since(time));
         Some(time)
     }
 }
 
 fn find_median_offset(nodes: &BTreeMap<String, Observation>) -> Option<i64> {
     let mut offsets: Vec<i64> = (nodes.values())
-        .filter(|node| node.record.role == Role::LogNode && node.status.is_some() && !node.is_down())
+        .filter(|node| {
+            node.record.role == Role::LogNode && node.status.is_some() && !node.is_down()
+        })
         .map(|node| node.clock_offset.0.midpoint(node.clock_offset.1))
         .collect();
     offsets.sort_unstable();
@@ -86,7 +86,10 @@ impl Controller {
                 is_down: node.is_down() || is_skewed,
                 is_lost: node.is_down()
                     && node.last_answered_at.elapsed() > self.options.log_repair_delay,
-                is_answering: node.status.as_ref().is_some_and(|status| !status.is_stopping)
+                is_answering: node
+                    .status
+                    .as_ref()
+                    .is_some_and(|status| !status.is_stopping)
                     && !node.is_down()
                     && !is_skewed,
                 is_draining: draining_nodes.contains(&node.record.node.name),
@@ -133,7 +136,9 @@ async fn ping_node(controller: Arc<Controller>, target: types::NodeAddress) {
     loop {
         let next_ping_at = tokio::time::Instant::now() + PING_INTERVAL;
         let sent_at = Timestamp::now();
-        let response = client.call_with_timeout(&target.address, &Ping, PING_TIMEOUT).await;
+        let response = client
+            .call_with_timeout(&target.address, &Ping, PING_TIMEOUT)
+            .await;
         let status = response.ok().filter(|status| status.record.node == target);
         match controller.health.nodes.lock().get_mut(&target.name) {
             Some(node) if node.record.node == target => record_ping(node, status, sent_at),
@@ -147,7 +152,10 @@ fn record_ping(node: &mut Observation, status: Option<NodeStatus>, sent_at: Time
     let was_down = node.is_down();
     match status {
         Some(status) => {
-            node.clock_offset = (status.clock.0 - Timestamp::now().0, status.clock.0 - sent_at.0);
+            node.clock_offset = (
+                status.clock.0 - Timestamp::now().0,
+                status.clock.0 - sent_at.0,
+            );
             node.record = status.record.clone();
             node.status = Some(status);
             node.failed_ping_count = 0;

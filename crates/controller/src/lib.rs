@@ -4,6 +4,7 @@
 //! any controller serves any request, and background work is safe when two of them run it.
 
 mod branches;
+mod cleanup_clock;
 mod computes;
 mod early_start;
 mod error;
@@ -80,6 +81,8 @@ struct Controller {
     cluster: Mutex<ClusterRecord>,
     /// By tenant name, the due time of a maintenance visit that is known to be scheduled.
     scheduled_visits: Cache<String, Timestamp>,
+    collections: retention::Collections,
+    purges: purge::Purges,
 }
 
 pub async fn run(options: Options) -> anyhow::Result<()> {
@@ -99,6 +102,8 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         rate_limits: http::RateLimits::default(),
         cluster: Mutex::default(),
         scheduled_visits: Cache::new(SCHEDULED_TENANTS_CACHED_MAX),
+        collections: Default::default(),
+        purges: Default::default(),
         node: node.clone(),
     });
     let router = rpc::Router::new().route(controller.clone(), computes::get_compute_spec);

@@ -20,7 +20,11 @@ const RETRY_DELAY_MAX: Duration = Duration::from_secs(60);
 pub async fn run(controller: Arc<Controller>) {
     tokio::spawn(schedule_active_tenants(controller.clone()));
     tokio::spawn(crate::purge::purge_deleted_tenants(controller.clone()));
-    let interval = controller.options.retention.get_cleanup_interval().min(POLL_INTERVAL_MAX);
+    let interval = controller
+        .options
+        .retention
+        .get_cleanup_interval()
+        .min(POLL_INTERVAL_MAX);
     let visited_tenants = Arc::new(Mutex::new(BTreeSet::new()));
     loop {
         tokio::time::sleep(interval).await;
@@ -48,17 +52,25 @@ async fn schedule_active_tenants(controller: Arc<Controller>) {
         let computes = controller.list_running_computes().await;
         let names: BTreeSet<String> = (computes.into_iter())
             .map(|compute| compute.tenant_name)
-            .filter(|name| topology.is_responsible(&controller.node.address.name, compute_hash(0, name)))
+            .filter(|name| {
+                topology.is_responsible(&controller.node.address.name, compute_hash(0, name))
+            })
             .collect();
         let schedule = async |name: String| controller.schedule_cleanup(&name).await;
-        futures::stream::iter(names).for_each_concurrent(CONCURRENT_VISITS_MAX, schedule).await;
+        futures::stream::iter(names)
+            .for_each_concurrent(CONCURRENT_VISITS_MAX, schedule)
+            .await;
     }
 }
 
 impl Controller {
     /// Makes sure that a visit follows once what the tenant writes now has left the window.
     pub async fn schedule_cleanup(&self, name: &str) {
-        if self.scheduled_visits.get(name).is_some_and(|due_at| due_at > Timestamp::now()) {
+        if self
+            .scheduled_visits
+            .get(name)
+            .is_some_and(|due_at| due_at > self.get_schedule_time())
+        {
             return;
         }
         let delay = self.options.retention.get_cleanup_age();
@@ -67,18 +79,40 @@ impl Controller {
         }
     }
 
+    /// Visits fall due by the cleanup clock, so a wall clock that is ahead must not schedule them.
+    fn get_schedule_time(&self) -> Timestamp {
+        self.health
+            .get_trusted_time()
+            .unwrap_or_else(Timestamp::now)
+    }
+
     /// Rounds up to a grid that depends on the tenant, so that visits for several reasons merge.
     pub async fn schedule_visit_after(&self, name: &str, delay: Duration) -> Result<()> {
-        let step = self.options.retention.get_cleanup_interval().min(delay).as_micros().max(1) as i64;
+        let step = self
+            .options
+            .retention
+            .get_cleanup_interval()
+            .min(delay)
+            .as_micros()
+            .max(1) as i64;
         let phase = (compute_hash(0, name) % step as u64) as i64;
-        let earliest = (Timestamp::now() + delay).0;
-        self.schedule_visit(name, Timestamp(earliest + (phase - earliest).rem_euclid(step))).await
+        let earliest = (self.get_schedule_time() + delay).0;
+        self.schedule_visit(
+            name,
+            Timestamp(earliest + (phase - earliest).rem_euclid(step)),
+        )
+        .await
     }
 
     pub async fn schedule_visit(&self, name: &str, due_at: Timestamp) -> Result<()> {
         if self.scheduled_visits.get(name) != Some(due_at) {
             let tenant_name = name.to_owned();
-            self.catalog.schedule_visit(&Visit { due_at, tenant_name }).await?;
+            self.catalog
+                .schedule_visit(&Visit {
+                    due_at,
+                    tenant_name,
+                })
+                .await?;
             self.scheduled_visits.insert(name.to_owned(), due_at);
         }
         Ok(())
@@ -89,14 +123,22 @@ impl Controller {
         let Some(now) = self.health.get_trusted_time() else {
             return by_tenant;
         };
-        let visits = self.catalog.list_due_visits(now).await.unwrap_or_else(|error| {
-            tracing::debug!(%error, "cannot list due maintenance");
-            Vec::new()
-        });
+        let visits = self
+            .catalog
+            .list_due_visits(now)
+            .await
+            .unwrap_or_else(|error| {
+                tracing::debug!(%error, "cannot list due maintenance");
+                Vec::new()
+            });
         let topology = self.get_topology();
         for visit in visits {
-            if topology.is_responsible(&self.node.address.name, compute_hash(0, &visit.tenant_name)) {
-                by_tenant.entry(visit.tenant_name.clone()).or_default().push(visit);
+            if topology.is_responsible(&self.node.address.name, compute_hash(0, &visit.tenant_name))
+            {
+                by_tenant
+                    .entry(visit.tenant_name.clone())
+                    .or_default()
+                    .push(visit);
             }
         }
         by_tenant
@@ -104,7 +146,11 @@ impl Controller {
 
     /// The next visit is stored before the due ones are removed, so a crash loses none.
     async fn complete_visits(&self, name: &str, visits: &[Visit]) -> Result<()> {
-        let retry_delay = self.options.retention.get_cleanup_interval().min(RETRY_DELAY_MAX);
+        let retry_delay = self
+            .options
+            .retention
+            .get_cleanup_interval()
+            .min(RETRY_DELAY_MAX);
         let next_delay = match self.get_current_tenant(name).await {
             Err(error) if error.0.code == ErrorCode::NotFound => {
                 self.catalog.finish_deletion(name).await?;

@@ -1,54 +1,106 @@
 //! Removes the logs and objects of deleted branches and tenants.
 //!
-//! An upload that was in flight can land after a removal. The catalog therefore forgets a branch
-//! or a tenant only after a pass, a grace period later, has found no object.
+//! An upload that was in flight can land after a removal, and a node that was down can write when
+//! it returns. The catalog therefore forgets a branch or a tenant only after passes over a grace
+//! period have found no object while every node was up, or else after the retention window.
 
 use crate::{
     Controller,
     error::Result,
-    retention::{is_purging, iter_shards, map_branches},
+    retention::{is_purging, map_branches},
 };
 use catalog::{BranchRecord, BranchState, TenantRecord};
 use futures::{StreamExt, future::try_join_all};
-use rpc::{compute::StopMode, page::CloseBranches};
-use std::{sync::Arc, time::Duration};
+use node::Role;
+use quick_cache::sync::Cache;
+use rpc::{
+    compute::{ListComputes, StopCompute, StopMode},
+    page::CloseBranches,
+};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use types::{BranchId, TenantId, Timestamp};
 
 const OBJECT_PREFIXES: [&str; 4] = ["log", "layers", "manifests", "compute"];
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const CONCURRENT_TENANTS_MAX: usize = 32;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Longer than a log node's default archive interval.
+const GRACE_PERIOD_MIN: Duration = Duration::from_secs(12);
+const TRACKED_PURGES_MAX: usize = 100_000;
+
+/// A tenant, or one of its branches.
+type Scope = (TenantId, Option<BranchId>);
+
+/// What this controller's passes have found. Losing it only repeats the passes.
+pub struct Purges(Cache<Scope, PurgeProgress>);
+
+#[derive(Clone, Copy)]
+struct PurgeProgress {
+    next_pass_at: Instant,
+    /// The end of the last pass that stopped the writers or found an object.
+    empty_since: Instant,
+    were_all_nodes_up: bool,
+}
+
+impl Default for Purges {
+    fn default() -> Self {
+        Self(Cache::new(TRACKED_PURGES_MAX))
+    }
+}
 
 pub async fn purge_deleted_tenants(controller: Arc<Controller>) {
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let topology = controller.get_topology();
-        let mut tenants = controller.catalog.list_deleted_tenants().await.unwrap_or_default();
-        tenants.retain(|id| topology.is_responsible(&controller.node.address.name, id.0));
+        let mut tenants = controller
+            .catalog
+            .list_deleted_tenants()
+            .await
+            .unwrap_or_default();
+        tenants.retain(|id| {
+            topology.is_responsible(&controller.node.address.name, id.0)
+                && controller.is_pass_due((*id, None))
+        });
         let purge = async |tenant: TenantId| {
             if let Err(error) = controller.purge_tenant(tenant).await {
                 tracing::warn!(%tenant, %error, "purge failed and will be retried");
             }
         };
-        futures::stream::iter(tenants).for_each_concurrent(CONCURRENT_TENANTS_MAX, purge).await;
+        futures::stream::iter(tenants)
+            .for_each_concurrent(CONCURRENT_TENANTS_MAX, purge)
+            .await;
     }
 }
 
 impl Controller {
     /// Kills the computes of a deleted tenant and deletes its logs, so that none can start again.
     pub async fn stop_tenant(&self, tenant: &TenantRecord) -> Result<()> {
-        let results = map_branches(tenant.iter_branches(), |branch| self.stop_branch(tenant, branch)).await;
+        let results = map_branches(tenant.iter_branches(), |branch| {
+            self.stop_branch(tenant, branch)
+        })
+        .await;
+        // A restore starts its compute before the record names its branch.
+        self.kill_running_computes(tenant.id).await?;
         results.into_iter().collect()
     }
 
     /// Purges the branches that are marked for it, and returns the resulting record.
-    pub async fn purge_branches(&self, tenant: Arc<TenantRecord>, now: Timestamp) -> Result<Arc<TenantRecord>> {
-        let grace_start = now - self.options.retention.get_margin();
-        let purging = tenant.iter_branches().filter(|branch| is_purging(branch));
-        let results = map_branches(purging, async |branch| {
-            let object_count = self.purge_branch(&tenant, branch).await?;
-            let is_past_grace = matches!(branch.state, BranchState::Purging { at } if at < grace_start);
-            Ok((object_count == 0 && is_past_grace).then_some(branch.id))
+    pub async fn purge_branches(&self, tenant: &Arc<TenantRecord>) -> Result<Arc<TenantRecord>> {
+        let due = tenant
+            .iter_branches()
+            .filter(|branch| is_purging(branch) && self.is_pass_due((tenant.id, Some(branch.id))));
+        let results = map_branches(due, async |branch| {
+            let BranchState::Purging { at } = branch.state else {
+                return Ok(None);
+            };
+            let stop = self.stop_branch(tenant, branch);
+            Ok(self
+                .run_pass((tenant.id, Some(branch.id)), at, stop)
+                .await?
+                .then_some(branch.id))
         });
         let mut purged = Vec::new();
         for result in results.await {
@@ -58,62 +110,156 @@ impl Controller {
             }
         }
         if purged.is_empty() {
-            return Ok(tenant);
+            return Ok(tenant.clone());
         }
-        let update = self.catalog.update_tenant(&tenant, move |record| {
+        let update = self.catalog.update_tenant(tenant, move |record| {
             purged.iter().for_each(|id| record.finish_purge(*id));
             Ok(())
         });
         Ok(update.await?)
     }
 
-    /// Returns the number of objects that were deleted.
-    pub async fn purge_branch(&self, tenant: &TenantRecord, branch: &BranchRecord) -> Result<usize> {
-        self.stop_branch(tenant, branch).await?;
-        self.close_branches(tenant, Some(branch.id)).await?;
-        self.delete_objects(&tenant.get_key(branch).to_string()).await
+    /// Removes a branch that no published record names, and returns when nothing of it can remain.
+    pub async fn purge_unpublished_branch(
+        &self,
+        draft: &TenantRecord,
+        branch: &BranchRecord,
+    ) -> Result<()> {
+        let scope = (draft.id, Some(branch.id));
+        while !self
+            .run_pass(scope, branch.created_at, self.stop_branch(draft, branch))
+            .await?
+        {
+            let next_pass_at = self
+                .purges
+                .0
+                .get(&scope)
+                .map_or_else(Instant::now, |it| it.next_pass_at);
+            tokio::time::sleep_until(next_pass_at.into()).await;
+        }
+        Ok(())
     }
 
     async fn purge_tenant(&self, id: TenantId) -> Result<()> {
-        let Some(deleted) = self.catalog.get_deleted_tenant(id).await? else {
-            return Ok(());
-        };
-        self.stop_tenant(&deleted.record).await?;
-        self.close_branches(&deleted.record, None).await?;
-        let grace_start = Timestamp::now() - self.options.retention.get_margin();
-        if self.delete_objects(&id.to_string()).await? == 0 && deleted.deleted_at < grace_start {
+        if let Some(deleted) = self.catalog.get_deleted_tenant(id).await?
+            && self
+                .run_pass(
+                    (id, None),
+                    deleted.deleted_at,
+                    self.stop_tenant(&deleted.record),
+                )
+                .await?
+        {
             self.catalog.remove_deleted_tenant(id).await?;
         }
         Ok(())
+    }
+
+    fn is_pass_due(&self, scope: Scope) -> bool {
+        (self.purges.0.get(&scope)).is_none_or(|progress| progress.next_pass_at <= Instant::now())
+    }
+
+    /// Deletes the objects of `scope`, after `stop_writers` unless every node has confirmed that
+    /// before. Returns whether the catalog may forget `scope`.
+    async fn run_pass(
+        &self,
+        scope: Scope,
+        started_at: Timestamp,
+        stop_writers: impl Future<Output = Result<()>>,
+    ) -> Result<bool> {
+        let previous = self.purges.0.get(&scope);
+        let was_stopped = previous.is_some_and(|progress| progress.were_all_nodes_up);
+        let were_all_nodes_up = was_stopped
+            || self
+                .get_topology()
+                .nodes
+                .iter()
+                .all(|node| node.is_answering);
+        if !was_stopped {
+            stop_writers.await?;
+            self.close_branches(scope).await?;
+        }
+        let object_count = self.delete_objects(scope).await?;
+        let (now, retention) = (Instant::now(), self.options.retention);
+        let unchanged =
+            previous.filter(|it| object_count == 0 && it.were_all_nodes_up == were_all_nodes_up);
+        let empty_since = unchanged.map_or(now, |progress| progress.empty_since);
+        let grace_period = retention.get_margin().max(GRACE_PERIOD_MIN);
+        let age = Timestamp::now().duration_since(started_at);
+        if now >= empty_since + grace_period && (were_all_nodes_up || age > retention.0) {
+            self.purges.0.remove(&scope);
+            return Ok(true);
+        }
+        let delay = match were_all_nodes_up {
+            true => grace_period / 2,
+            false => (grace_period / 2).max(age / 4),
+        };
+        let progress = PurgeProgress {
+            next_pass_at: now + delay,
+            empty_since,
+            were_all_nodes_up,
+        };
+        self.purges.0.insert(scope, progress);
+        Ok(false)
     }
 
     async fn stop_branch(&self, tenant: &TenantRecord, branch: &BranchRecord) -> Result<()> {
         let deleted = self.delete_log(tenant, branch).await;
         let stopped = self.stop_compute(tenant, branch, StopMode::Kill).await;
         // A compute on a host that is down can no longer commit, and stops when it finds that out.
-        deleted.and(stopped.or_else(|error| match self.get_topology().is_down(&branch.compute_host) {
-            true => Ok(()),
-            false => Err(error),
-        }))
+        deleted.and(stopped.or_else(
+            |error| match self.get_topology().is_down(&branch.compute_host) {
+                true => Ok(()),
+                false => Err(error),
+            },
+        ))
     }
 
-    async fn close_branches(&self, tenant: &TenantRecord, branch: Option<BranchId>) -> Result<()> {
+    async fn kill_running_computes(&self, tenant: TenantId) -> Result<()> {
         let topology = self.get_topology();
-        let request = CloseBranches {
-            tenant: tenant.id,
-            branch,
-        };
-        let is_lost = |name: &str| topology.find_node(name).is_none_or(|node| node.is_lost);
-        let calls = iter_shards(tenant)
-            .filter(|(_, node)| !is_lost(&node.name))
-            .map(|(_, node)| self.call_while_up(node, &request, CLOSE_TIMEOUT));
-        try_join_all(calls).await?;
+        let hosts = topology
+            .iter_role(Role::ComputeHost)
+            .filter(|host| host.is_answering);
+        let kills = hosts.map(async |host| {
+            let host = &host.record.node;
+            for compute in self
+                .call_while_up(host, &ListComputes, CLOSE_TIMEOUT)
+                .await?
+            {
+                let (key, mode) = (compute.key, StopMode::Kill);
+                if key.tenant == tenant {
+                    self.call_while_up(host, &StopCompute { key, mode }, CLOSE_TIMEOUT)
+                        .await?;
+                }
+            }
+            Ok::<_, rpc::Error>(())
+        });
+        try_join_all(kills).await?;
         Ok(())
     }
 
-    async fn delete_objects(&self, infix: &str) -> Result<usize> {
-        let prefixes = OBJECT_PREFIXES.map(|prefix| format!("{prefix}/{infix}/"));
-        let deletions = prefixes.iter().map(|prefix| self.node.objects.delete_prefix(prefix));
-        Ok(try_join_all(deletions).await?.into_iter().sum())
+    /// Asks every page node, because a previous owner of a shard may still hold unflushed versions.
+    async fn close_branches(&self, (tenant, branch): Scope) -> Result<()> {
+        let (topology, request) = (self.get_topology(), CloseBranches { tenant, branch });
+        let nodes = topology
+            .iter_role(Role::PageNode)
+            .filter(|node| node.is_answering);
+        try_join_all(
+            nodes.map(|node| self.call_while_up(&node.record.node, &request, CLOSE_TIMEOUT)),
+        )
+        .await?;
+        Ok(())
+    }
+
+    /// Returns the number of objects that were deleted.
+    async fn delete_objects(&self, (tenant, branch): Scope) -> Result<usize> {
+        let branch = branch.map_or_else(String::new, |branch| format!("{branch}/"));
+        let prefixes = OBJECT_PREFIXES.map(|prefix| format!("{prefix}/{tenant}/{branch}"));
+        let deletions = prefixes
+            .iter()
+            .map(|prefix| self.node.objects.delete_prefix(prefix));
+        let object_count: usize = try_join_all(deletions).await?.into_iter().sum();
+        metrics::counter!("bunting_controller_purged_objects_total").increment(object_count as u64);
+        Ok(object_count)
     }
 }

@@ -10,14 +10,39 @@ use crate::{
 use catalog::{BranchRecord, BranchState, Horizon, Refusal, TenantRecord};
 use futures::{StreamExt, future::try_join_all};
 use log_archive::Archive;
+use quick_cache::sync::Cache;
 use rpc::page::{CollectGarbage, FlushBranch};
-use std::{sync::Arc, time::Duration};
-use types::{BranchId, ShardId, Timestamp};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use types::{BranchId, BranchKey, Lsn, ShardId, Timestamp};
 
 const CONCURRENT_BRANCHES_MAX: usize = 16;
 const PAGE_NODE_TIMEOUT: Duration = Duration::from_secs(600);
 /// A tenant with less unexpired log than this is visited only a few times per window.
 const BUSY_LOG_BYTES_MIN: u64 = 64 << 20;
+
+const WINDOWS_PER_IDLE_COLLECTION: u32 = 4;
+const TRACKED_COLLECTIONS_MAX: usize = 200_000;
+
+/// Each branch's last garbage collection by this controller. Losing one only repeats it.
+pub struct Collections(Cache<BranchKey, Collection>);
+
+#[derive(Clone, Copy)]
+struct Collection {
+    /// Below one horizon, pins are only ever removed, so their number identifies them.
+    inputs: (Lsn, usize),
+    /// A page node that crashed has left deletions undone, so each collection is repeated once.
+    is_repeated: bool,
+    finished_at: Instant,
+}
+
+impl Default for Collections {
+    fn default() -> Self {
+        Self(Cache::new(TRACKED_COLLECTIONS_MAX))
+    }
+}
 
 /// What one visit found out about a branch.
 struct Progress {
@@ -29,7 +54,9 @@ struct Progress {
 
 pub fn iter_shards(tenant: &TenantRecord) -> impl Iterator<Item = (ShardId, &types::NodeAddress)> {
     let count = tenant.page_shards.len() as u8;
-    (0..count).zip(&tenant.page_shards).map(move |(index, shard)| (ShardId { index, count }, &shard.node))
+    (0..count)
+        .zip(&tenant.page_shards)
+        .map(move |(index, shard)| (ShardId { index, count }, &shard.node))
 }
 
 /// Runs `work` for each branch, a few at once, and returns every result.
@@ -38,7 +65,10 @@ pub async fn map_branches<'a, T, F: Future<Output = Result<T>>>(
     work: impl Fn(&'a BranchRecord) -> F,
 ) -> Vec<Result<T>> {
     let futures: Vec<F> = branches.map(work).collect();
-    futures::stream::iter(futures).buffer_unordered(CONCURRENT_BRANCHES_MAX).collect().await
+    futures::stream::iter(futures)
+        .buffer_unordered(CONCURRENT_BRANCHES_MAX)
+        .collect()
+        .await
 }
 
 impl Controller {
@@ -49,26 +79,81 @@ impl Controller {
         let horizon_time = now - self.options.retention.get_cleanup_age();
         let mut tenant = self.fail_over(tenant, None).await?;
         for branch in tenant.clone().iter_branches() {
-            if branch.state == BranchState::Live && branch.expires_at.is_some_and(|time| time <= now) {
+            if branch.state == BranchState::Live
+                && branch.expires_at.is_some_and(|time| time <= now)
+            {
                 tenant = self.expire_branch(&tenant, branch, now).await?;
             }
         }
         let kept = tenant.iter_branches().filter(|branch| !is_purging(branch));
-        let results = map_branches(kept, |branch| self.find_horizon(&tenant, branch, horizon_time)).await;
+        let results = map_branches(kept, |branch| {
+            self.find_horizon(&tenant, branch, horizon_time)
+        })
+        .await;
         // One failing branch must not stop the cleanup of the others.
-        let mut failure = results.iter().find_map(|result| result.as_ref().err().cloned());
+        let mut failure = results
+            .iter()
+            .find_map(|result| result.as_ref().err().cloned());
         let progress: Vec<Progress> = results.into_iter().flatten().collect();
-        let tenant = self.publish_horizons(&tenant, &progress, horizon_time, now).await?;
-        let tenant = self.purge_branches(tenant, now).await?;
-        let cleaned = tenant.iter_branches().filter(|branch| {
-            !is_purging(branch) && branch.horizon.cut.lsn > branch.start.lsn
-        });
-        let results = map_branches(cleaned, |branch| self.collect_garbage(&tenant, branch)).await;
-        failure = failure.or(results.into_iter().find_map(Result::err));
-        failure.map_or_else(|| Ok(self.choose_next_delay(&tenant, &progress, now)), Err)
+        let tenant = self
+            .publish_horizons(&tenant, &progress, horizon_time, now)
+            .await?;
+        let (_, purged) = tokio::join!(
+            self.collect_branches(&tenant, &mut failure),
+            self.purge_branches(&tenant)
+        );
+        let purged = purged?;
+        if purged.branches.len() < tenant.branches.len() {
+            self.collect_branches(&purged, &mut failure).await;
+        }
+        failure.map_or_else(|| Ok(self.choose_next_delay(&purged, &progress, now)), Err)
     }
 
-    async fn expire_branch(&self, tenant: &TenantRecord, branch: &BranchRecord, now: Timestamp) -> Result<Arc<TenantRecord>> {
+    async fn collect_branches(&self, tenant: &TenantRecord, failure: &mut Option<Error>) {
+        let cleaned = tenant
+            .iter_branches()
+            .filter(|branch| !is_purging(branch) && branch.horizon.cut.lsn > branch.start.lsn);
+        let results = map_branches(cleaned, |branch| self.collect_if_changed(tenant, branch)).await;
+        if failure.is_none() {
+            *failure = results.into_iter().find_map(Result::err);
+        }
+    }
+
+    /// A collection opens the branch on its page nodes, which an idle branch should be spared.
+    async fn collect_if_changed(&self, tenant: &TenantRecord, branch: &BranchRecord) -> Result<()> {
+        let (key, pins, horizon) = (
+            tenant.get_key(branch),
+            tenant.get_pins(branch.id),
+            branch.horizon.cut.lsn,
+        );
+        let inputs = (horizon, pins.partition_point(|pin| *pin < horizon));
+        let previous = self
+            .collections
+            .0
+            .get(&key)
+            .filter(|it| it.inputs == inputs);
+        let window = self.options.retention.0;
+        if previous.is_some_and(|it| {
+            it.is_repeated && it.finished_at.elapsed() < window * WINDOWS_PER_IDLE_COLLECTION
+        }) {
+            return Ok(());
+        }
+        self.collect_garbage(tenant, branch, pins).await?;
+        let collection = Collection {
+            inputs,
+            is_repeated: previous.is_some(),
+            finished_at: Instant::now(),
+        };
+        self.collections.0.insert(key, collection);
+        Ok(())
+    }
+
+    async fn expire_branch(
+        &self,
+        tenant: &TenantRecord,
+        branch: &BranchRecord,
+        now: Timestamp,
+    ) -> Result<Arc<TenantRecord>> {
         let id = branch.id;
         let update = self.catalog.update_tenant(tenant, move |record| {
             // The user may have moved the expiry since the record was read.
@@ -84,12 +169,20 @@ impl Controller {
         Ok(tenant)
     }
 
-    async fn find_horizon(&self, tenant: &TenantRecord, branch: &BranchRecord, time: Timestamp) -> Result<Progress> {
+    async fn find_horizon(
+        &self,
+        tenant: &TenantRecord,
+        branch: &BranchRecord,
+        time: Timestamp,
+    ) -> Result<Progress> {
         let archived = self.get_archived_position(tenant, branch).await?;
         let (mut cut, mut horizon) = (branch.horizon.cut, None);
-        let has_newer_commits = |cut: types::LogPoint| archived.max_commit_time > cut.max_commit_time;
+        let has_newer_commits =
+            |cut: types::LogPoint| archived.max_commit_time > cut.max_commit_time;
         if has_newer_commits(cut) && time > branch.created_at.max(branch.horizon.time) {
-            cut = self.find_cut(tenant, branch, time, archived.lsn, PAGE_NODE_TIMEOUT).await?;
+            cut = self
+                .find_cut(tenant, branch, time, archived.lsn, PAGE_NODE_TIMEOUT)
+                .await?;
         }
         if cut.lsn > branch.horizon.cut.lsn {
             let spec = tenant.build_branch_spec(branch);
@@ -119,7 +212,10 @@ impl Controller {
         horizon_time: Timestamp,
         now: Timestamp,
     ) -> Result<Arc<TenantRecord>> {
-        let horizons: Vec<_> = progress.iter().filter_map(|each| Some((each.branch, each.horizon?))).collect();
+        let horizons: Vec<_> = progress
+            .iter()
+            .filter_map(|each| Some((each.branch, each.horizon?)))
+            .collect();
         let shard_count = tenant.page_shards.len();
         let update = self.catalog.update_tenant(tenant, move |record| {
             // Shards that a split has added since were not flushed.
@@ -136,8 +232,13 @@ impl Controller {
         Ok(update.await?)
     }
 
-    async fn collect_garbage(&self, tenant: &TenantRecord, branch: &BranchRecord) -> Result<()> {
-        let (spec, pins) = (tenant.build_branch_spec(branch), tenant.get_pins(branch.id));
+    async fn collect_garbage(
+        &self,
+        tenant: &TenantRecord,
+        branch: &BranchRecord,
+        pins: Vec<Lsn>,
+    ) -> Result<()> {
+        let spec = tenant.build_branch_spec(branch);
         let collections = iter_shards(tenant).map(|(shard, node)| {
             let request = CollectGarbage {
                 spec: spec.clone(),
@@ -149,29 +250,55 @@ impl Controller {
             async move { self.call_while_up(node, &request, PAGE_NODE_TIMEOUT).await }
         });
         let archive = Archive::new(self.node.objects.clone(), tenant.get_key(branch));
-        let (collected, deleted) = tokio::join!(try_join_all(collections), archive.delete_below(branch.horizon.cut.lsn));
+        let (collected, deleted) = tokio::join!(
+            try_join_all(collections),
+            archive.delete_below(branch.horizon.cut.lsn)
+        );
         collected?;
-        deleted?;
+        metrics::counter!("bunting_controller_expired_log_objects_total")
+            .increment(deleted? as u64);
         Ok(())
     }
 
-    fn choose_next_delay(&self, tenant: &TenantRecord, progress: &[Progress], now: Timestamp) -> Option<Duration> {
+    fn choose_next_delay(
+        &self,
+        tenant: &TenantRecord,
+        progress: &[Progress],
+        now: Timestamp,
+    ) -> Option<Duration> {
         let retention = self.options.retention;
-        let (interval, age) = (retention.get_cleanup_interval(), retention.get_cleanup_age());
-        let for_history = progress.iter().filter_map(|each| match (each.unexpired, each.horizon) {
-            (Some((byte_count, _)), _) if byte_count >= BUSY_LOG_BYTES_MIN => Some(interval),
-            (Some((_, last_commit)), _) => Some((last_commit + age).duration_since(now).min(age / 4)),
-            // Page nodes delete replaced layers after a grace period, on a later call.
-            (None, Some(_)) => Some(interval),
-            (None, None) => None,
-        });
-        let parents: std::collections::BTreeSet<_> = tenant.iter_branches().filter_map(|branch| branch.parent).collect();
-        let for_deletions = tenant.iter_branches().filter_map(|branch| match branch.state {
-            BranchState::Deleted { at } if !parents.contains(&branch.id) => Some((at + age).duration_since(now)),
-            BranchState::Purging { .. } => Some(Duration::ZERO),
-            _ => None,
-        });
-        for_history.chain(for_deletions).min().map(|delay| delay.max(interval))
+        let (interval, age) = (
+            retention.get_cleanup_interval(),
+            retention.get_cleanup_age(),
+        );
+        let for_history = progress
+            .iter()
+            .filter_map(|each| match (each.unexpired, each.horizon) {
+                (Some((byte_count, _)), _) if byte_count >= BUSY_LOG_BYTES_MIN => Some(interval),
+                (Some((_, last_commit)), _) => {
+                    Some((last_commit + age).duration_since(now).min(age / 4))
+                }
+                // The collection at the last horizon is repeated.
+                (None, Some(_)) => Some(interval),
+                (None, None) => None,
+            });
+        let parents: std::collections::BTreeSet<_> = tenant
+            .iter_branches()
+            .filter_map(|branch| branch.parent)
+            .collect();
+        let for_deletions = tenant
+            .iter_branches()
+            .filter_map(|branch| match branch.state {
+                BranchState::Deleted { at } if !parents.contains(&branch.id) => {
+                    Some((at + age).duration_since(now))
+                }
+                BranchState::Purging { .. } => Some(Duration::ZERO),
+                _ => None,
+            });
+        for_history
+            .chain(for_deletions)
+            .min()
+            .map(|delay| delay.max(interval))
     }
 }
 

@@ -7,6 +7,7 @@ use crate::{
 };
 use catalog::{BranchRecord, TenantRecord};
 use log_archive::Archive;
+use rpc::compute::{TEMPLATE_FORMAT, Template};
 use rpc::page::{VerifyBranch, VerifyReport};
 use std::time::Duration;
 
@@ -14,16 +15,22 @@ const VERIFY_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 impl Controller {
     pub async fn verify(&self, name: &str, branch_name: Option<&str>) -> Result<api::Verification> {
-        let tenant = self.fail_over(self.get_current_tenant(name).await?, None).await?;
+        let tenant = self
+            .fail_over(self.get_current_tenant(name).await?, None)
+            .await?;
         let branches: Vec<&BranchRecord> = match branch_name {
-            Some(name) => tenant.iter_lineage(tenant.find_live_branch(name)?).collect(),
-            None => tenant.iter_branches().filter(|branch| !is_purging(branch)).collect(),
+            Some(name) => tenant
+                .iter_lineage(tenant.find_live_branch(name)?)
+                .collect(),
+            None => tenant
+                .iter_branches()
+                .filter(|branch| !is_purging(branch))
+                .collect(),
         };
         let mut verification = api::Verification::default();
-        let template_key = tenant.template.get_object_key();
-        if self.node.objects.head(&template_key).await?.is_none() {
-            verification.problems.push(format!("object {template_key} is missing"));
-        }
+        verification
+            .problems
+            .extend(self.verify_template(&tenant).await?);
         let results = map_branches(branches.into_iter(), async |branch| {
             Ok((branch, self.verify_branch(&tenant, branch).await?))
         });
@@ -33,14 +40,37 @@ impl Controller {
             verification.object_count += report.object_count;
             verification.byte_count += report.byte_count;
             let problems = report.problems.iter();
-            verification.problems.extend(problems.map(|problem| format!("branch {}: {problem}", branch.name)));
+            verification
+                .problems
+                .extend(problems.map(|problem| format!("branch {}: {problem}", branch.name)));
         }
         metrics::counter!("bunting_controller_verification_problems_total")
             .increment(verification.problems.len() as u64);
         Ok(verification)
     }
 
-    async fn verify_branch(&self, tenant: &TenantRecord, branch: &BranchRecord) -> Result<VerifyReport> {
+    /// Returns what is wrong with the template, which holds every page that the log never changed.
+    async fn verify_template(&self, tenant: &TenantRecord) -> Result<Option<String>> {
+        let key = tenant.template.get_object_key();
+        let Some(object) = self.node.objects.get(&key).await? else {
+            return Ok(Some(format!("object {key} is missing")));
+        };
+        let decode = move || -> anyhow::Result<Template> {
+            Ok(TEMPLATE_FORMAT.decode(&zstd::decode_all(&object.bytes[..])?)?)
+        };
+        let result = tokio::task::spawn_blocking(decode)
+            .await
+            .expect("decoding must not panic");
+        Ok(result
+            .err()
+            .map(|error| format!("object {key} is damaged: {error}")))
+    }
+
+    async fn verify_branch(
+        &self,
+        tenant: &TenantRecord,
+        branch: &BranchRecord,
+    ) -> Result<VerifyReport> {
         let mut report = self.verify_archive(tenant, branch).await?;
         let spec = tenant.build_branch_spec(branch);
         for (shard, node) in iter_shards(tenant) {
@@ -57,7 +87,11 @@ impl Controller {
     }
 
     /// Cleanup may delete objects during the check, so a problem counts only if the horizon stood still.
-    async fn verify_archive(&self, tenant: &TenantRecord, branch: &BranchRecord) -> Result<VerifyReport> {
+    async fn verify_archive(
+        &self,
+        tenant: &TenantRecord,
+        branch: &BranchRecord,
+    ) -> Result<VerifyReport> {
         let archive = Archive::new(self.node.objects.clone(), tenant.get_key(branch));
         let end = self.get_archived_position(tenant, branch).await?.lsn;
         let mut start = branch.horizon.cut.lsn;

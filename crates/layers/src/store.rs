@@ -46,7 +46,11 @@ pub(crate) struct StoreCore {
 
 impl Store {
     /// `directory` holds the disk cache and spill files, all unnamed and none needed after a restart.
-    pub fn new(objects: ObjectClient, directory: &Path, mut options: StoreOptions) -> io::Result<Self> {
+    pub fn new(
+        objects: ObjectClient,
+        directory: &Path,
+        mut options: StoreOptions,
+    ) -> io::Result<Self> {
         let epoch_bytes_min = &mut options.geometry.epoch_bytes_min;
         *epoch_bytes_min = options.memtable_size.as_u64().min(*epoch_bytes_min);
         std::fs::create_dir_all(directory)?;

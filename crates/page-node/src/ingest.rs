@@ -24,6 +24,7 @@ pub(crate) async fn run_branch(branch: Arc<Branch>) {
         () = wait_until_deactivated(&branch) => false,
         () = ingest_until_fenced(&branch) => true,
         () = flush_until_fenced(&branch) => true,
+        never = branch.repair_compaction_inputs() => match never {},
     };
     // Deleting a branch closes its layers too, which must not close the tenant's other branches.
     if is_fenced && !branch.closed.is_cancelled() {

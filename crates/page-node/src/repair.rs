@@ -6,10 +6,23 @@ use crate::ingest::open_log;
 use layers::{Rebuild, RunId};
 use pg_ingest::{BranchReader, Ingester};
 use rpc::ErrorKind;
-use std::sync::Arc;
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
-/// One read can meet several damaged runs, one after another.
-const REPAIRS_PER_OPERATION_MAX: usize = 16;
+/// A run whose damage persists, because the object store corrupts its replacements, stops there.
+const REPAIRS_PER_OPERATION_MAX: usize = 1024;
+/// Longer than a failed compaction job waits for its retry.
+const COMPACTION_REPAIR_INTERVAL: Duration = Duration::from_secs(10);
+
+enum RebuildError {
+    Read(pg_ingest::Error),
+    Other(rpc::Error),
+}
+
+impl<E: Into<pg_ingest::Error>> From<E> for RebuildError {
+    fn from(error: E) -> Self {
+        Self::Read(error.into())
+    }
+}
 
 impl Branch {
     /// Runs `operation` again after each damaged run that it meets and that can be repaired.
@@ -31,20 +44,11 @@ impl Branch {
 
     /// Succeeds if `error` names a damaged run of the lineage, and that run is now repaired.
     pub async fn repair_damage(self: &Arc<Self>, error: pg_ingest::Error) -> rpc::Result<()> {
-        let pg_ingest::Error::Layers(layers::Error::Damaged {
-            branch: key, run, ..
-        }) = &error
-        else {
-            return Err(convert_error(error));
-        };
-        let Some(owner) = self
-            .iter_lineage()
-            .find(|branch| branch.identity.key == *key)
-        else {
+        let Some((owner, run)) = self.find_damaged_run(&error) else {
             return Err(convert_error(error));
         };
         tracing::warn!(%error, "repairing a damaged run");
-        owner.repair_run(*run).await.map_err(|cause| {
+        owner.repair_run(run).await.map_err(|cause| {
             let kind = match cause.kind {
                 ErrorKind::Unavailable | ErrorKind::Superseded => cause.kind,
                 _ => ErrorKind::Corrupt,
@@ -53,47 +57,84 @@ impl Branch {
         })
     }
 
-    /// Concurrent calls for one run rebuild it once: the others find it replaced.
-    pub async fn repair_run(self: &Arc<Self>, run: RunId) -> rpc::Result<()> {
-        let lease = self.acquire_lease()?;
-        let _guard = lease.repair_lock.lock().await;
-        self.wait_until_readable(self.identity.start.lsn).await?;
-        let result = async {
-            if let Some(rebuild) = self
-                .layers
-                .begin_rebuild(run)
-                .await
-                .map_err(convert_error)?
-            {
-                self.ingest_again(&rebuild).await?;
-                rebuild.finish().await.map_err(convert_error)?;
+    /// Never returns. A damaged run that only compaction reads would otherwise block its merge.
+    pub async fn repair_compaction_inputs(self: &Arc<Self>) -> Infallible {
+        loop {
+            let error = self.layers.wait_for_damage().await;
+            if let Err(error) = self.repair_damage(error.into()).await {
+                tracing::error!(key = %self.identity.key, %error, "compaction is blocked");
             }
-            Ok(())
-        };
-        let result = result.await;
-        let outcome = if result.is_ok() { "repaired" } else { "failed" };
-        metrics::counter!("bunting_page_repairs_total", "outcome" => outcome).increment(1);
-        result
+            tokio::time::sleep(COMPACTION_REPAIR_INTERVAL).await;
+        }
     }
 
-    async fn ingest_again(&self, rebuild: &Rebuild) -> rpc::Result<()> {
+    fn find_damaged_run(self: &Arc<Self>, error: &pg_ingest::Error) -> Option<(Arc<Self>, RunId)> {
+        let pg_ingest::Error::Layers(layers::Error::Damaged { branch, run, .. }) = error else {
+            return None;
+        };
+        let owner = self
+            .iter_lineage()
+            .find(|owner| owner.identity.key == *branch)?;
+        Some((owner.clone(), *run))
+    }
+
+    /// A rebuild reads older runs, so those of them that are damaged too are rebuilt first.
+    pub async fn repair_run(self: &Arc<Self>, run: RunId) -> rpc::Result<()> {
+        let count_outcome = |outcome| {
+            metrics::counter!("bunting_page_repairs_total", "outcome" => outcome).increment(1)
+        };
+        let mut pending = vec![(self.clone(), run)];
+        while let Some((owner, run)) = pending.last().cloned() {
+            let is_new = |(_, run): &(_, RunId)| pending.iter().all(|(_, other)| other != run);
+            let error = match owner.rebuild_run(run).await {
+                Ok(()) => {
+                    count_outcome("repaired");
+                    pending.pop();
+                    continue;
+                }
+                Err(RebuildError::Other(error)) => error,
+                Err(RebuildError::Read(error)) => {
+                    match owner.find_damaged_run(&error).filter(is_new) {
+                        Some(older) => {
+                            pending.push(older);
+                            continue;
+                        }
+                        None => convert_error(error),
+                    }
+                }
+            };
+            count_outcome("failed");
+            return Err(error);
+        }
+        Ok(())
+    }
+
+    /// Concurrent calls for one run rebuild it once: the others find it replaced.
+    async fn rebuild_run(self: &Arc<Self>, run: RunId) -> Result<(), RebuildError> {
+        let lease = self.acquire_lease().map_err(RebuildError::Other)?;
+        let _guard = lease.repair_lock.lock().await;
+        (self.wait_until_readable(self.identity.start.lsn).await).map_err(RebuildError::Other)?;
+        if let Some(rebuild) = self.layers.begin_rebuild(run).await? {
+            self.ingest_again(&rebuild).await?;
+            rebuild.finish().await?;
+        }
+        Ok(())
+    }
+
+    async fn ingest_again(&self, rebuild: &Rebuild) -> Result<(), RebuildError> {
         let (shard, start) = (self.identity.shard, self.identity.start);
         let reader = BranchReader::new(rebuild.branch.clone(), self.template.clone(), shard, start);
-        let mut ingester = Ingester::open(Arc::new(reader))
-            .await
-            .map_err(convert_error)?;
+        let mut ingester = Ingester::open(Arc::new(reader)).await?;
         let mut log = open_log(self, ingester.get_lsn());
         log.get_control().request_lsn(rebuild.end_lsn);
         while ingester.get_lsn() < rebuild.end_lsn {
-            let mut wal = match log.read_chunk().await {
-                Err(error @ log_reader::Error::Missing { .. }) => {
-                    Err(ErrorKind::Corrupt.with_message(error))
-                }
-                result => result.map_err(convert_log_error),
-            }?
-            .wal;
+            let chunk = log.read_chunk().await.map_err(|error| match error {
+                log_reader::Error::Missing { .. } => ErrorKind::Corrupt.with_message(error),
+                _ => convert_log_error(error),
+            });
+            let mut wal = chunk.map_err(RebuildError::Other)?.wal;
             wal.truncate(rebuild.end_lsn.bytes_since(ingester.get_lsn()) as usize);
-            ingester = ingester.ingest_wal(wal).await.map_err(convert_error)?;
+            ingester = ingester.ingest_wal(wal).await?;
         }
         Ok(())
     }

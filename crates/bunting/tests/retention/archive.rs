@@ -63,7 +63,11 @@ async fn wait_for_uploader(cluster: &TestCluster) -> &'static str {
         let mut names = LOG_NODES;
         names.shuffle(&mut rand::rng());
         for name in names {
-            if cluster.read_metric(name, "bunting_log_node_running_uploads").await > 0.0 {
+            if cluster
+                .read_metric(name, "bunting_log_node_running_uploads")
+                .await
+                > 0.0
+            {
                 return Some(name);
             }
         }
@@ -83,16 +87,23 @@ async fn archive_has_no_gap_after_failed_lost_and_reordered_uploads_and_killed_u
         .start()
         .await;
     let database = Database::create(&cluster, select_size(2000, 20_000), 16).await;
-    let (client, probe) = (database.branch.connect().await, TrimProbe::new(&cluster, &database));
+    let (client, probe) = (
+        database.branch.connect().await,
+        TrimProbe::new(&cluster, &database),
+    );
     let faults = "--method=PUT --prefix=log/ --error-rate=0.2 --lost-response-rate=0.1 --delayed-write-rate=0.1";
-    cluster.inject_faults(&Vec::from_iter(faults.split(' '))).await;
+    cluster
+        .inject_faults(&Vec::from_iter(faults.split(' ')))
+        .await;
 
     let (start_time, start_lsn) = (get_current_time(), read_flushed_lsn(&client).await);
     let (load, start) = (database.start_load(log_rate).await, Instant::now());
     let mut kill_count = 0;
     let kill_uploaders = async {
         while kill_count < kill_count_min || start.elapsed().as_secs() < duration {
-            database.wait_for_log(log_rate * rand::random_range(1.0..3.0)).await;
+            database
+                .wait_for_log(log_rate * rand::random_range(1.0..3.0))
+                .await;
             let name = wait_for_uploader(&cluster).await;
             cluster.kill_node(name);
             kill_count += 1;
@@ -124,7 +135,11 @@ async fn archive_has_no_gap_after_failed_lost_and_reordered_uploads_and_killed_u
     // Without layers, every page comes from the archive.
     stop_and_wipe_caches(&cluster);
     for prefix in ["layers", "manifests"] {
-        cluster.connect_object_store().delete_prefix(prefix).await.unwrap();
+        cluster
+            .connect_object_store()
+            .delete_prefix(prefix)
+            .await
+            .unwrap();
     }
     cluster.start_all_nodes().await;
     database.check_head().await;
@@ -143,7 +158,10 @@ async fn segment_switches_are_archived_and_restorable() {
     let mut times = Vec::new();
     for _ in 0..3 {
         database.write_log(0.1 * MEGABYTE).await;
-        operator.batch_execute("SELECT pg_switch_wal()").await.unwrap();
+        operator
+            .batch_execute("SELECT pg_switch_wal()")
+            .await
+            .unwrap();
         let time = get_current_time();
         database.check_restores(&cluster, vec![time]).await;
         times.push(time);

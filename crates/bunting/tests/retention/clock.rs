@@ -21,10 +21,14 @@ async fn list_history_keys(cluster: &TestCluster) -> BTreeSet<String> {
 /// would otherwise reject their requests.
 async fn check_jump(names: &[&str], restarts_controller: bool) {
     let clock = TestClock::create();
-    let cluster = configure_cleanup(Duration::from_secs(7 * 24 * 3600)).start().await;
+    let cluster = configure_cleanup(Duration::from_secs(7 * 24 * 3600))
+        .start()
+        .await;
     for name in names {
         cluster.kill_node(name);
-        cluster.start_node_with_environment(name, &clock.get_environment()).await;
+        cluster
+            .start_node_with_environment(name, &clock.get_environment())
+            .await;
     }
     cluster.start_all_nodes().await;
     let database = Database::create(&cluster, 200, 2).await;
@@ -36,21 +40,27 @@ async fn check_jump(names: &[&str], restarts_controller: bool) {
     }
     // A deletion schedules a cleanup for the end of the window, which the jump passes.
     let deleted = cluster.create_branch(&database.branch, "deleted").await;
-    cluster.run(&["branch", "delete", "ledger", "deleted"]).await;
+    cluster
+        .run(&["branch", "delete", "ledger", "deleted"])
+        .await;
     cluster.suspend_compute(&database.branch).await;
     let keys = list_history_keys(&cluster).await;
 
     clock.set_offset(EIGHT_DAYS);
     if restarts_controller {
         cluster.kill_node("controller-1");
-        cluster.start_node_with_environment("controller-1", &clock.get_environment()).await;
+        cluster
+            .start_node_with_environment("controller-1", &clock.get_environment())
+            .await;
     }
     tokio::time::sleep(JUMP_DURATION).await;
     clock.set_offset(SignedDuration::ZERO);
 
     assert!(list_history_keys(&cluster).await.is_superset(&keys));
     wipe_caches(&cluster).await;
-    cluster.run(&["branch", "undelete", "ledger", "deleted"]).await;
+    cluster
+        .run(&["branch", "undelete", "ledger", "deleted"])
+        .await;
     database.check_copy(&deleted, times[2]).await;
     database.check_restores(&cluster, times).await;
 }

@@ -45,14 +45,21 @@ async fn damaged_and_missing_layers_are_reported_and_rebuilt_from_the_archive() 
     }
     cluster.start_all_nodes().await;
     let problems = expect_problems(&cluster).await;
-    assert!(problems.contains(&format!("layers/{}", database.infix)), "{problems}");
+    assert!(
+        problems.contains(&format!("layers/{}", database.infix)),
+        "{problems}"
+    );
     let is_repaired = async || cluster.try_run(&["verify", "ledger"]).await.is_ok();
     wait_until("verify has triggered the repair", is_repaired).await;
     database.check_restores(&cluster, times.clone()).await;
 
     // This time reads find the damage.
     flush_and_stop(&cluster, &database).await;
-    cluster.connect_object_store().delete_prefix("layers").await.unwrap();
+    cluster
+        .connect_object_store()
+        .delete_prefix("layers")
+        .await
+        .unwrap();
     cluster.start_all_nodes().await;
     database.check_head().await;
     database.check_restores(&cluster, times).await;
@@ -83,7 +90,10 @@ async fn verify_names_a_gap_in_the_archive_and_each_damaged_object() {
     // Objects may overlap, so the gap needs every one that holds some position.
     let ranges = database.list_log_ranges(&cluster).await;
     let lsn = ranges[ranges.len() / 2].0;
-    for (start, end) in ranges.into_iter().filter(|range| (range.0..range.1).contains(&lsn)) {
+    for (start, end) in ranges
+        .into_iter()
+        .filter(|range| (range.0..range.1).contains(&lsn))
+    {
         let key = format!("log/{}/{end:016x}-{start:016x}", database.infix);
         cluster.connect_object_store().delete(&key).await.unwrap();
     }
@@ -109,12 +119,18 @@ async fn lost_layer_from_before_the_window_is_an_error_and_never_zeros() {
     cluster.start_all_nodes().await;
     let read = async {
         let client = try_connect(&database.branch.url).await?;
-        database.ledger.check_copy(&client, get_current_time(), Depth::Full).await
+        database
+            .ledger
+            .check_copy(&client, get_current_time(), Depth::Full)
+            .await
     };
     let message = format!("{:?}", read.await.unwrap_err());
     assert!(message.contains("cannot be rebuilt"), "{message}");
     let problems = expect_problems(&cluster).await;
-    assert!(problems.contains(&format!("layers/{}", database.infix)), "{problems}");
+    assert!(
+        problems.contains(&format!("layers/{}", database.infix)),
+        "{problems}"
+    );
 
     // The failure changed nothing, so the objects can be put back from a backup.
     for (layer, bytes) in layers.iter().zip(contents) {

@@ -25,10 +25,14 @@ async fn deleted_branch_is_recoverable_with_its_history_after_every_restart() {
     cluster.kill_node("controller-1");
     wipe_caches(&cluster).await;
     assert!(test_cluster::try_connect(&child.branch.url).await.is_err());
-    let failure = cluster.expect_failure(&["branch", "show", "ledger", "child"]).await;
+    let failure = cluster
+        .expect_failure(&["branch", "show", "ledger", "child"])
+        .await;
     assert_eq!(failure.get_code(), "not_found");
 
-    cluster.run(&["branch", "undelete", "ledger", "child"]).await;
+    cluster
+        .run(&["branch", "undelete", "ledger", "child"])
+        .await;
     child.check_head().await;
     child.check_restores(&cluster, vec![time]).await;
 }
@@ -45,7 +49,9 @@ async fn deleted_branch_is_purged_after_the_window_and_after_its_last_child() {
         cluster.run(&["branch", "delete", "ledger", name]).await;
     }
     wait_until_deleted(&cluster, &sibling.infix).await;
-    let failure = cluster.expect_failure(&["branch", "undelete", "ledger", "sibling"]).await;
+    let failure = cluster
+        .expect_failure(&["branch", "undelete", "ledger", "sibling"])
+        .await;
     assert_eq!(failure.get_code(), "not_found");
     wipe_caches(&cluster).await;
     child.check_head().await;
@@ -65,13 +71,20 @@ async fn deleting_a_busy_tenant_leaves_none_of_its_objects() {
     create_written_child(&cluster, &main, "child").await;
     let load = main.start_load(2.0 * MEGABYTE).await;
     for prefix in ["--prefix=log/", "--prefix=layers/"] {
-        let faults = ["--method=PUT", prefix, "--delayed-write-rate=0.3", "--write-delay-ms=4000"];
+        let faults = [
+            "--method=PUT",
+            prefix,
+            "--delayed-write-rate=0.3",
+            "--write-delay-ms=4000",
+        ];
         cluster.inject_faults(&faults).await;
     }
     main.wait_for_log(2.0 * MEGABYTE).await;
     cluster.kill_node("log-2");
     let restore_until_deleted = async || loop {
-        let result = cluster.try_restore_branch(&main.branch, get_current_time()).await;
+        let result = cluster
+            .try_restore_branch(&main.branch, get_current_time())
+            .await;
         if result.is_err_and(|failure| failure.get_code() == "not_found") {
             return;
         }
@@ -90,6 +103,12 @@ async fn deleting_a_busy_tenant_leaves_none_of_its_objects() {
     // Nothing that was delayed or that a node still holds arrives afterwards.
     tokio::time::sleep(Duration::from_secs(5)).await;
     let objects = list_objects(&cluster, "").await;
-    assert!(objects.iter().all(|object| !object.key.contains(tenant_id)), "{objects:#?}");
-    wait_until("no compute runs", async || cluster.get_process_tree("compute-1").len() == 1).await;
+    assert!(
+        objects.iter().all(|object| !object.key.contains(tenant_id)),
+        "{objects:#?}"
+    );
+    wait_until("no compute runs", async || {
+        cluster.get_process_tree("compute-1").len() == 1
+    })
+    .await;
 }

@@ -12,7 +12,9 @@ const UPDATES_PER_COMMIT: i64 = 50;
 /// Returns the most layers, versions and branches of one read in the last minute, after checking their bounds.
 async fn check_read_bounds(cluster: &TestCluster, branch_count_max: f64) -> [f64; 3] {
     let read = async |name: &str| {
-        let value = cluster.read_metric("page-1", &format!("bunting_page_read_{name}")).await;
+        let value = cluster
+            .read_metric("page-1", &format!("bunting_page_read_{name}"))
+            .await;
         assert!(value >= 1.0, "bunting_page_read_{name} is {value}");
         value
     };
@@ -24,7 +26,10 @@ async fn check_read_bounds(cluster: &TestCluster, branch_count_max: f64) -> [f64
     let layer_count_max = branch_count * read("layers_per_branch_bound").await;
     assert!(layer_count <= layer_count_max, "{layer_count} layers");
     let version_count_max = layer_count * read("deltas_per_layer_bound").await;
-    assert!(version_count <= version_count_max, "{version_count} versions");
+    assert!(
+        version_count <= version_count_max,
+        "{version_count} versions"
+    );
     [layer_count, version_count, branch_count]
 }
 
@@ -81,13 +86,22 @@ async fn hot_page_is_read_within_the_bounds_on_each_of_seven_days() {
 
     // Half a day later the first day has left the window, and cleanup follows the new clock.
     cluster.suspend_compute(&main).await;
-    let first_key = list_objects(&cluster, "log").await.into_iter().map(|it| it.key);
-    let branch_id = cluster.show_branch(&main).await["branch_id"].take();
-    let first_key = first_key.filter(|key| key.contains(branch_id.as_str().unwrap())).min().unwrap();
     clock.set_offset(SignedDuration::from_hours(7 * 24 + 12));
     cluster.restart_node("controller-1").await;
-    wait_until_deleted(&cluster, &first_key).await;
-    let failure = cluster.try_restore_branch(&main, &instants[1].0).await.unwrap_err();
+    wait_until("cleanup deletes log objects", async || {
+        cluster
+            .read_metric(
+                "controller-1",
+                "bunting_controller_expired_log_objects_total",
+            )
+            .await
+            > 0.0
+    })
+    .await;
+    let failure = cluster
+        .try_restore_branch(&main, &instants[1].0)
+        .await
+        .unwrap_err();
     assert_eq!(failure.exit_code, Some(3));
     let nearest = failure.error["nearest_reachable"].as_str().unwrap();
     let copy = cluster.restore_branch(&main, nearest).await;
@@ -103,13 +117,20 @@ async fn read_at_the_end_of_a_long_chain_of_branches_is_within_the_bounds() {
     let schema = "CREATE TABLE links (number integer); CREATE TABLE unchanged AS SELECT 7 AS value";
     branch.connect().await.batch_execute(schema).await.unwrap();
     for number in 1..=chain_length {
-        let child = cluster.create_branch(&branch, &format!("link-{number}")).await;
+        let child = cluster
+            .create_branch(&branch, &format!("link-{number}"))
+            .await;
         cluster.suspend_compute(&branch).await;
         let insert = format!("INSERT INTO links VALUES ({number})");
         child.connect().await.batch_execute(&insert).await.unwrap();
         branch = child;
     }
-    let is_idle = async || cluster.read_metric("page-1", "bunting_page_compaction_jobs").await == 0.0;
+    let is_idle = async || {
+        cluster
+            .read_metric("page-1", "bunting_page_compaction_jobs")
+            .await
+            == 0.0
+    };
     wait_until("no compaction job runs", is_idle).await;
     cluster.suspend_compute(&branch).await;
     cluster.stop_node("page-1").await;

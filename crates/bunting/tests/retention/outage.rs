@@ -23,14 +23,21 @@ async fn expect_refused_restore(cluster: &TestCluster, database: &Database) {
     let time = get_current_time();
     let failure = (cluster.try_restore_branch(&database.branch, time).await).unwrap_err();
     assert_eq!(failure.get_code(), "time_out_of_range", "{failure:?}");
-    assert!(failure.get_message().contains("past the last archived point"), "{failure:?}");
+    assert!(
+        failure
+            .get_message()
+            .contains("past the last archived point"),
+        "{failure:?}"
+    );
     let nearest = failure.error["nearest_reachable"].as_str().unwrap();
     assert!(nearest.parse::<jiff::Timestamp>().unwrap() < time);
 }
 
 /// Kills the compute under `load`, and then restarts it cleanly.
 async fn restart_compute(cluster: &TestCluster, database: &Database, load: bench::ledger::Load) {
-    cluster.run(&["compute", "restart", "ledger", "main", "--kill"]).await;
+    cluster
+        .run(&["compute", "restart", "ledger", "main", "--kill"])
+        .await;
     load.stop().await.unwrap_err();
     database.check_head().await;
     cluster.run(&["compute", "restart", "ledger", "main"]).await;
@@ -53,7 +60,10 @@ async fn check_outage(duration: Duration, log_rate: f64) {
     sleep(duration / 2).await;
     restart_compute(&cluster, &database, load).await;
     let load = database.start_load(log_rate).await;
-    tokio::join!(expect_refused_restore(&cluster, &database), sleep(duration / 2));
+    tokio::join!(
+        expect_refused_restore(&cluster, &database),
+        sleep(duration / 2)
+    );
     database.wait_for_log(log_rate).await;
     let client = database.branch.connect().await;
     let (end_lsn, outage_duration) = (read_flushed_lsn(&client).await, start.elapsed());
@@ -76,10 +86,17 @@ async fn check_outage(duration: Duration, log_rate: f64) {
     for (name, limit) in MEMORY_LIMITS {
         let peak_bytes = cluster.get_process(name).read_peak_memory_bytes().unwrap();
         println!("{name}: peak memory {} MiB", peak_bytes / MEBIBYTE);
-        assert!(peak_bytes <= limit, "{name} used {peak_bytes} bytes; the limit is {limit}");
+        assert!(
+            peak_bytes <= limit,
+            "{name} used {peak_bytes} bytes; the limit is {limit}"
+        );
     }
     let branches = cluster.run(&["branch", "list", "ledger"]).await;
-    assert_eq!(branches["branches"].as_array().unwrap().len(), 1, "{branches}");
+    assert_eq!(
+        branches["branches"].as_array().unwrap().len(),
+        1,
+        "{branches}"
+    );
     wipe_caches(&cluster).await;
     database.check_head().await;
     let times = (0..4).map(|_| choose_instant(start_time, end_time));
@@ -123,7 +140,10 @@ async fn full_log_disk_stalls_the_writer_and_loses_nothing() {
     assert!(database.find_archive_end(&cluster).await <= start_lsn);
     for name in LOG_NODES {
         let byte_count = sum_file_bytes(&cluster.get_node(name).data_dir);
-        assert!(byte_count <= BUDGET_BYTES + MEBIBYTE, "{name} holds {byte_count} bytes");
+        assert!(
+            byte_count <= BUDGET_BYTES + MEBIBYTE,
+            "{name} holds {byte_count} bytes"
+        );
     }
     cluster.restart_node("log-1").await;
 
@@ -139,7 +159,10 @@ async fn full_log_disk_stalls_the_writer_and_loses_nothing() {
 
 fn sum_file_bytes(path: &std::path::Path) -> u64 {
     match std::fs::read_dir(path) {
-        Ok(entries) => entries.flatten().map(|entry| sum_file_bytes(&entry.path())).sum(),
+        Ok(entries) => entries
+            .flatten()
+            .map(|entry| sum_file_bytes(&entry.path()))
+            .sum(),
         Err(_) => path.metadata().map_or(0, |metadata| metadata.len()),
     }
 }

@@ -61,14 +61,21 @@ async fn create_sources(cluster: &TestCluster) -> (Vec<Source>, Vec<Load>) {
         database.wait_for_log(LOG_RATE).await;
         let time = get_current_time();
         let child = cluster.restore_branch(&database.branch, time).await;
-        let ledger = database.ledger.fork(&database.check_copy(&child, time).await);
+        let ledger = database
+            .ledger
+            .fork(&database.check_copy(&child, time).await);
         database = Database::new(cluster, child, ledger).await;
     }
 }
 
 impl Race {
     fn count_outcome(&self, outcome: String) {
-        *self.outcome_counts.lock().unwrap().entry(outcome).or_default() += 1;
+        *self
+            .outcome_counts
+            .lock()
+            .unwrap()
+            .entry(outcome)
+            .or_default() += 1;
     }
 
     /// Never returns.
@@ -122,7 +129,8 @@ impl Race {
                 let mut positions = source.positions.lock().unwrap();
                 let index = positions.partition_point(|position| position.0 < time);
                 if let Some((time, lsn)) = positions.remove(index) {
-                    let arguments = format!("branch create ledger {name} --from {from} --lsn {lsn}");
+                    let arguments =
+                        format!("branch create ledger {name} --from {from} --lsn {lsn}");
                     return ("horizon", expect(time, true), arguments);
                 }
                 ("window", now)
@@ -136,17 +144,25 @@ impl Race {
     async fn request_branch(&self, name: String) -> bool {
         let (kind, expectation, arguments) = self.choose_request(&name);
         self.expectations.lock().unwrap().insert(name, expectation);
-        match self.cluster.try_run(&Vec::from_iter(arguments.split(' '))).await {
+        match self
+            .cluster
+            .try_run(&Vec::from_iter(arguments.split(' ')))
+            .await
+        {
             Ok(json) => {
                 let branch = Branch::from(json);
                 self.count_outcome(format!("{kind}: created"));
-                self.run_with_retries(&["compute", "suspend", "ledger", &branch.name]).await;
+                self.run_with_retries(&["compute", "suspend", "ledger", &branch.name])
+                    .await;
                 self.created.lock().unwrap().push(branch);
                 true
             }
             Err(failure) => {
                 let is_refusal = failure.get_code() == "time_out_of_range";
-                assert!(is_refusal || is_transient(&failure), "{arguments}: {failure:?}");
+                assert!(
+                    is_refusal || is_transient(&failure),
+                    "{arguments}: {failure:?}"
+                );
                 let is_expired = expectation.time < get_current_time() - self.retention;
                 assert!(is_expired || !is_refusal, "{arguments}: {failure:?}");
                 self.count_outcome(format!("{kind}: {}", failure.get_code()));
@@ -156,28 +172,41 @@ impl Race {
     }
 
     async fn run_with_retries(&self, arguments: &[&str]) {
-        wait_for_value(&format!("{arguments:?} succeeds"), LONG_TIMEOUT, async || {
-            match self.cluster.try_run(arguments).await {
-                // A deletion whose response was lost has taken effect.
-                Err(failure) if failure.get_code() != "not_found" => {
-                    assert!(is_transient(&failure), "{arguments:?}: {failure:?}");
-                    None
+        wait_for_value(
+            &format!("{arguments:?} succeeds"),
+            LONG_TIMEOUT,
+            async || {
+                match self.cluster.try_run(arguments).await {
+                    // A deletion whose response was lost has taken effect.
+                    Err(failure) if failure.get_code() != "not_found" => {
+                        assert!(is_transient(&failure), "{arguments:?}: {failure:?}");
+                        None
+                    }
+                    _ => Some(()),
                 }
-                _ => Some(()),
-            }
-        })
+            },
+        )
         .await;
     }
 
     async fn check_branch(&self, branch: &Branch) {
-        let expectation = self.expectations.lock().unwrap().remove(&branch.name).unwrap();
+        let expectation = self
+            .expectations
+            .lock()
+            .unwrap()
+            .remove(&branch.name)
+            .unwrap();
         let last_commit = branch.json["last_inherited_commit"].as_str();
         let last_commit = last_commit.filter(|_| expectation.is_at_lsn);
         let time = last_commit.map_or(expectation.time, |text| {
             expectation.time.max(text.parse().unwrap())
         });
-        self.sources[expectation.source_index].database.check_copy(branch, time).await;
-        self.run_with_retries(&["compute", "suspend", "ledger", &branch.name]).await;
+        self.sources[expectation.source_index]
+            .database
+            .check_copy(branch, time)
+            .await;
+        self.run_with_retries(&["compute", "suspend", "ledger", &branch.name])
+            .await;
     }
 
     /// Each branch is read once, as late as possible: before its deletion, or at the end.
@@ -188,7 +217,8 @@ impl Race {
             created.swap_remove(index)
         };
         self.check_branch(&branch).await;
-        self.run_with_retries(&["branch", "delete", "ledger", &branch.name]).await;
+        self.run_with_retries(&["branch", "delete", "ledger", &branch.name])
+            .await;
         self.count_outcome("deleted".into());
     }
 
@@ -203,7 +233,9 @@ impl Race {
                 self.delete_random_branch().await;
             }
         };
-        stream::iter(0..branch_count).for_each_concurrent(concurrency, create_branch).await;
+        stream::iter(0..branch_count)
+            .for_each_concurrent(concurrency, create_branch)
+            .await;
     }
 }
 
@@ -233,7 +265,10 @@ async fn branches_at_the_edge_of_the_window_stay_exact_while_cleanup_runs_and_is
         sleep(retention * 4 / 3).await;
         race.create_branches(branch_count, concurrency).await;
     };
-    let recorders = race.sources.iter().map(|source| race.record_positions(source));
+    let recorders = race
+        .sources
+        .iter()
+        .map(|source| race.record_positions(source));
     tokio::select! {
         () = create_branches => {}
         () = race.inject_faults() => unreachable!(),
@@ -253,19 +288,26 @@ async fn branches_at_the_edge_of_the_window_stay_exact_while_cleanup_runs_and_is
     // Every branch point is now below its parent's horizon, and every parent is deleted.
     let expiries = race.sources.iter().map(async |source| {
         source.database.wait_for_expiry(cluster).await;
-        race.run_with_retries(&["branch", "delete", "ledger", &source.database.branch.name]).await;
+        race.run_with_retries(&["branch", "delete", "ledger", &source.database.branch.name])
+            .await;
     });
     futures::future::join_all(expiries).await;
     sleep(retention * 3 / 2).await;
     wipe_caches(cluster).await;
     let mut listing = cluster.run(&["branch", "list", "ledger"]).await;
-    let listed = listing["branches"].as_array_mut().unwrap().drain(..).map(Branch::from);
+    let listed = listing["branches"]
+        .as_array_mut()
+        .unwrap()
+        .drain(..)
+        .map(Branch::from);
     let listed: BTreeMap<_, _> = listed.map(|branch| (branch.name.clone(), branch)).collect();
     for branch in race.created.lock().unwrap().iter() {
         assert!(listed.contains_key(&branch.name), "{} is gone", branch.name);
     }
     let checks = stream::iter(listed.values());
-    checks.for_each_concurrent(concurrency, |branch| race.check_branch(branch)).await;
+    checks
+        .for_each_concurrent(concurrency, |branch| race.check_branch(branch))
+        .await;
     println!("{} branches are exact at the end", listed.len());
     cluster.run(&["verify", "ledger"]).await;
     delete_tenant(cluster, &race.sources[0].database).await;

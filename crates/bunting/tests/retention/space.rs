@@ -22,7 +22,12 @@ async fn take_sample(cluster: &TestCluster, database: &Database, lsn: u64) -> Sa
     let statistics = cluster.get_object_store_statistics().await;
     let mut stored_bytes = [0; 3];
     for (byte_count, prefix) in stored_bytes.iter_mut().zip(PREFIXES) {
-        *byte_count = database.list_objects(cluster, prefix).await.iter().map(|it| it.size).sum();
+        *byte_count = database
+            .list_objects(cluster, prefix)
+            .await
+            .iter()
+            .map(|it| it.size)
+            .sum();
     }
     Sample {
         lsn,
@@ -36,7 +41,9 @@ async fn stored_bytes_level_off_and_deleting_the_tenant_removes_them() {
     let (seconds, log_rate) = select_size((10, 1.0 * MEGABYTE), (480, 5.0 * MEGABYTE));
     let retention = Duration::from_secs(seconds);
     let defaults = TestCluster::builder().with_arguments([format!("--retention={seconds}s")]);
-    let cluster = select_size(configure_cleanup(retention), defaults).start().await;
+    let cluster = select_size(configure_cleanup(retention), defaults)
+        .start()
+        .await;
     let database = Database::create(&cluster, select_size(200, 20_000), 8).await;
     let client = database.branch.connect().await;
     let load = database.start_load(log_rate).await;
@@ -47,10 +54,16 @@ async fn stored_bytes_level_off_and_deleting_the_tenant_removes_them() {
         samples.push(take_sample(&cluster, &database, read_flushed_lsn(&client).await).await);
     }
     println!("window, MB of log in it, stored per byte of log (archive, mean, maximum), written");
-    for (index, samples) in samples.windows(SAMPLES_PER_WINDOW + 1).step_by(SAMPLES_PER_WINDOW).enumerate() {
+    for (index, samples) in samples
+        .windows(SAMPLES_PER_WINDOW + 1)
+        .step_by(SAMPLES_PER_WINDOW)
+        .enumerate()
+    {
         let (first, last) = (samples[0], samples[SAMPLES_PER_WINDOW]);
         let log_bytes = (last.lsn - first.lsn) as f64;
-        let totals = samples.iter().map(|sample| sample.stored_bytes.iter().sum::<u64>());
+        let totals = samples
+            .iter()
+            .map(|sample| sample.stored_bytes.iter().sum::<u64>());
         let archive_bytes: u64 = samples.iter().map(|sample| sample.stored_bytes[0]).sum();
         println!(
             "{}, {:.0}, {:.2}, {:.2}, {:.2}, {:.2}",
@@ -66,10 +79,13 @@ async fn stored_bytes_level_off_and_deleting_the_tenant_removes_them() {
     // Without cleanup the total would be three windows' worth. How far cleanup lags depends on the
     // machine, so the load continues until a sample is within the limit.
     let window_bytes = log_rate * retention.as_secs_f64();
-    test_cluster::wait_until("at most 2 bytes are stored per byte of log in the window", async || {
-        let sample = take_sample(&cluster, &database, 0).await;
-        sample.stored_bytes.iter().sum::<u64>() as f64 <= 2.0 * window_bytes
-    })
+    test_cluster::wait_until(
+        "at most 2 bytes are stored per byte of log in the window",
+        async || {
+            let sample = take_sample(&cluster, &database, 0).await;
+            sample.stored_bytes.iter().sum::<u64>() as f64 <= 2.0 * window_bytes
+        },
+    )
     .await;
     load.stop().await.unwrap();
     wipe_caches(&cluster).await;

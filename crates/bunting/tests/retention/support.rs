@@ -79,7 +79,10 @@ impl Database {
         let added_count = (byte_count / LOG_BYTES_PER_TRANSACTION).ceil() as usize;
         let expected = self.ledger.count_acknowledged() + added_count;
         let condition = format!("{added_count} more transactions are acknowledged");
-        wait_until(&condition, async || self.ledger.count_acknowledged() >= expected).await;
+        wait_until(&condition, async || {
+            self.ledger.count_acknowledged() >= expected
+        })
+        .await;
     }
 
     pub async fn write_log(&self, byte_count: f64) {
@@ -131,18 +134,28 @@ impl Database {
     pub async fn find_archive_end(&self, cluster: &TestCluster) -> u64 {
         let ranges = self.list_log_ranges(cluster).await;
         let extend = |lsn: u64, (start, end)| if start <= lsn { lsn.max(end) } else { lsn };
-        ranges.into_iter().fold(parse_lsn(&self.branch.json["lsn"]), extend)
+        ranges
+            .into_iter()
+            .fold(parse_lsn(&self.branch.json["lsn"]), extend)
     }
 
     /// Waits until cleanup has deleted the log that had been archived at the call.
     pub async fn wait_for_expiry(&self, cluster: &TestCluster) {
-        let last_end = (self.list_log_ranges(cluster).await.iter().map(|range| range.1)).max();
+        let last_end = (self
+            .list_log_ranges(cluster)
+            .await
+            .iter()
+            .map(|range| range.1))
+        .max();
         // The object that holds the last commit is kept, so a later commit must follow it.
         let client = self.branch.wait_for_connection().await;
         wait_for_value("cleanup deletes the old log", LONG_TIMEOUT, async || {
             client.batch_execute("SELECT txid_current()").await.unwrap();
             let ranges = self.list_log_ranges(cluster).await;
-            ranges.iter().all(|range| Some(range.1) > last_end).then_some(())
+            ranges
+                .iter()
+                .all(|range| Some(range.1) > last_end)
+                .then_some(())
         })
         .await;
     }
@@ -182,7 +195,9 @@ pub fn stop_and_wipe_caches(cluster: &TestCluster) {
 /// Deletes the tenant, and waits until no object key contains its ID.
 pub async fn delete_tenant(cluster: &TestCluster, database: &Database) {
     let (tenant_id, _) = database.infix.split_once('/').unwrap();
-    cluster.run(&["tenant", "delete", &database.branch.tenant]).await;
+    cluster
+        .run(&["tenant", "delete", &database.branch.tenant])
+        .await;
     wait_until_deleted(cluster, tenant_id).await;
 }
 

@@ -38,6 +38,22 @@ impl Branch {
             .cloned()
             .map_or(Ok(()), Err)
     }
+
+    /// Returns the [`Error::Damaged`] of a failed compaction job, once there is one.
+    pub async fn wait_for_damage(&self) -> Error {
+        let mut damage = None;
+        let is_damage = |error: &&Error| matches!(error, Error::Damaged { .. });
+        let wait = self.core.wait_until(|state| {
+            damage = state.job_errors.iter().find(is_damage).cloned();
+            damage.is_some()
+        });
+        // A closed branch runs no more jobs.
+        let _ = wait.await;
+        match damage {
+            Some(error) => error,
+            None => std::future::pending().await,
+        }
+    }
 }
 
 impl BranchCore {
