@@ -32,7 +32,7 @@ impl Controller {
             .problems
             .extend(self.verify_template(&tenant).await?);
         let results = map_branches(branches.into_iter(), async |branch| {
-            Ok((branch, self.verify_branch(&tenant, branch).await?))
+            Ok((branch, self.verify_unless_purged(&tenant, branch).await?))
         });
         for result in results.await {
             let (branch, report) = result?;
@@ -64,6 +64,25 @@ impl Controller {
         Ok(result
             .err()
             .map(|error| format!("object {key} is damaged: {error}")))
+    }
+
+    /// A purge may delete the branch's objects during the check, and then nothing needs them.
+    async fn verify_unless_purged(
+        &self,
+        tenant: &TenantRecord,
+        branch: &BranchRecord,
+    ) -> Result<VerifyReport> {
+        let result = self.verify_branch(tenant, branch).await;
+        if !result
+            .as_ref()
+            .is_ok_and(|report| report.problems.is_empty())
+        {
+            let current = self.get_current_tenant(&tenant.name).await?;
+            if current.get_branch(branch.id).ok().is_none_or(is_purging) {
+                return Ok(VerifyReport::default());
+            }
+        }
+        result
     }
 
     async fn verify_branch(
@@ -99,13 +118,10 @@ impl Controller {
             let report = archive.verify(start..end.max(start)).await?;
             if !report.problems.is_empty() {
                 let current = self.get_current_tenant(&tenant.name).await?;
-                match current.get_branch(branch.id) {
-                    Ok(branch) if !is_purging(branch) && branch.horizon.cut.lsn == start => {}
-                    Ok(branch) if !is_purging(branch) => {
-                        start = branch.horizon.cut.lsn;
-                        continue;
-                    }
-                    _ => return Ok(VerifyReport::default()),
+                let horizon = current.get_branch(branch.id)?.horizon.cut.lsn;
+                if horizon > start {
+                    start = horizon;
+                    continue;
                 }
             }
             return Ok(VerifyReport {

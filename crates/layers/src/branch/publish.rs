@@ -218,6 +218,22 @@ impl BranchCore {
         });
     }
 
+    /// Fails if another owner has taken over. That owner deletes runs that this handle's manifest
+    /// still names, so an object that is missing is then no sign of damage.
+    pub(super) async fn check_ownership(self: &Arc<Self>) -> Result<()> {
+        let generation = self.load().await?;
+        match self.fetch_manifest(self.shard).await {
+            Ok(Some((stored, _)))
+                if stored.writer_id != self.writer_id && stored.generation >= generation =>
+            {
+                self.mark_fenced();
+                Err(self.get_close_reason())
+            }
+            Err(error @ Error::Unavailable(_)) => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     fn mark_fenced(&self) {
         tracing::info!(branch = %self.key, shard = %self.shard, "fenced by another owner");
         self.state.lock().is_fenced = true;

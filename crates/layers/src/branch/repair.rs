@@ -87,6 +87,9 @@ impl Branch {
         while let Some(result) = results.next().await {
             result.or_else(|error| report.record_problem(error))?;
         }
+        if !report.problems.is_empty() {
+            core.check_ownership().await?;
+        }
         Ok(report)
     }
 
@@ -95,6 +98,7 @@ impl Branch {
     pub async fn begin_rebuild(&self, id: RunId) -> Result<Option<Rebuild>> {
         let (core, target) = (self.core.clone(), self.clone());
         let generation = core.load().await?;
+        core.check_ownership().await?;
         let recompute = async move { core.recompute_run(id).await };
         let Some(damaged) = self.core.run_detached(recompute).await? else {
             return Ok(None);
