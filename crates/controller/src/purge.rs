@@ -98,7 +98,7 @@ impl Controller {
             };
             let stop = self.stop_branch(tenant, branch);
             Ok(self
-                .run_pass((tenant.id, Some(branch.id)), at, stop)
+                .run_purge_pass((tenant.id, Some(branch.id)), at, stop)
                 .await?
                 .then_some(branch.id))
         });
@@ -127,7 +127,7 @@ impl Controller {
     ) -> Result<()> {
         let scope = (draft.id, Some(branch.id));
         while !self
-            .run_pass(scope, branch.created_at, self.stop_branch(draft, branch))
+            .run_purge_pass(scope, branch.created_at, self.stop_branch(draft, branch))
             .await?
         {
             let next_pass_at = self
@@ -143,7 +143,7 @@ impl Controller {
     async fn purge_tenant(&self, id: TenantId) -> Result<()> {
         if let Some(deleted) = self.catalog.get_deleted_tenant(id).await?
             && self
-                .run_pass(
+                .run_purge_pass(
                     (id, None),
                     deleted.deleted_at,
                     self.stop_tenant(&deleted.record),
@@ -161,7 +161,7 @@ impl Controller {
 
     /// Deletes the objects of `scope`, after `stop_writers` unless every node has confirmed that
     /// before. Returns whether the catalog may forget `scope`.
-    async fn run_pass(
+    async fn run_purge_pass(
         &self,
         scope: Scope,
         started_at: Timestamp,
