@@ -1,13 +1,17 @@
 //! The JSON bodies of the REST API, which the controller serves and the CLI prints.
 
 mod branch;
+mod diff;
 mod error;
+mod history;
 mod node;
 mod tenant;
 pub mod time;
 
 pub use branch::*;
+pub use diff::*;
 pub use error::{ApiError, ErrorBody, ErrorCode};
+pub use history::*;
 pub use node::*;
 pub use tenant::*;
 

@@ -1,0 +1,87 @@
+//! The comparison of two branches. Its response is a stream of JSON lines, one `DiffEntry` each.
+
+use crate::ApiError;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Diff {
+    /// The branch with the good data, usually a restored one.
+    pub old_branch: String,
+    /// The branch to compare with it, and to repair.
+    pub new_branch: String,
+    /// Defaults to `app`.
+    pub database: Option<String>,
+    /// Compare these tables, with their rows. Without any, the whole schema is compared.
+    #[serde(default)]
+    pub tables: Vec<String>,
+    /// Instead of the differences, send a script that puts the old rows back into the new branch.
+    #[serde(default)]
+    pub sql: bool,
+}
+
+/// A complete response ends with `summary` or `error`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DiffEntry {
+    Schema(SchemaDifference),
+    Row(RowDifference),
+    /// The next part of the script.
+    Sql(String),
+    Summary(DiffSummary),
+    Error(ApiError),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Change {
+    /// Only in the old branch.
+    Missing,
+    Changed,
+    /// Only in the new branch.
+    Added,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SchemaDifference {
+    pub change: Change,
+    /// Such as `table`, `column`, `index` or `function`.
+    pub object_type: String,
+    pub name: String,
+    /// The definitions in the two branches.
+    pub old: Option<String>,
+    pub new: Option<String>,
+}
+
+/// Column values in PostgreSQL's text form, by column name.
+pub type ColumnValues = BTreeMap<String, Option<String>>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RowDifference {
+    pub change: Change,
+    pub table: String,
+    #[schema(value_type = BTreeMap<String, Option<String>>)]
+    pub key: ColumnValues,
+    /// The other columns in the two branches. A changed row has only those that differ.
+    #[schema(value_type = Option<BTreeMap<String, Option<String>>>)]
+    pub old: Option<ColumnValues>,
+    #[schema(value_type = Option<BTreeMap<String, Option<String>>>)]
+    pub new: Option<ColumnValues>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DiffSummary {
+    pub schema_difference_count: u64,
+    pub tables: Vec<TableSummary>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TableSummary {
+    pub table: String,
+    pub missing_row_count: u64,
+    pub changed_row_count: u64,
+    pub added_row_count: u64,
+    pub equal_row_count: u64,
+}

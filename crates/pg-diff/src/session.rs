@@ -1,0 +1,106 @@
+//! One side of a comparison.
+
+use crate::Result;
+use api::{ApiError, ErrorCode};
+use std::io;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::Mutex;
+use tokio_postgres::{Client, Config, NoTls};
+use tokio_util::codec::{LengthDelimitedCodec, LengthDelimitedCodecError};
+use tokio_util::{io::StreamReader, task::AbortOnDropHandle};
+
+/// The server decides the size of a row, so the client must bound it.
+const MESSAGE_BYTES_MAX: usize = 64 << 20;
+
+/// These fix the text form of values, whatever the role or the database has configured.
+pub(crate) const FORMAT_SETTINGS: &str = "\
+SET LOCAL client_encoding = 'UTF8';
+SET LOCAL DateStyle = 'ISO, YMD';
+SET LOCAL IntervalStyle = 'postgres';
+SET LOCAL TimeZone = 'UTC';
+SET LOCAL extra_float_digits = 1;
+SET LOCAL bytea_output = 'hex';
+SET LOCAL lc_monetary = 'C';
+";
+
+/// Without `row_security`, a policy causes an error instead of hiding rows. The server ends a query
+/// whose client has gone.
+const SESSION_SETTINGS: &str = "
+SET LOCAL search_path = pg_catalog;
+SET LOCAL standard_conforming_strings = on;
+SET LOCAL quote_all_identifiers = off;
+SET LOCAL row_security = off;
+SET LOCAL statement_timeout = 0;
+SET LOCAL idle_in_transaction_session_timeout = 0;
+SET LOCAL client_connection_check_interval = '1s';
+SET LOCAL jit = off;
+";
+
+/// Dropping it closes the connection.
+pub struct Session {
+    pub(crate) client: Client,
+    pub(crate) branch: String,
+    connection: Mutex<Option<AbortOnDropHandle<std::result::Result<(), tokio_postgres::Error>>>>,
+}
+
+impl Session {
+    /// Logs in over `stream`. `branch` names this side in messages.
+    pub async fn connect(
+        branch: &str,
+        config: &Config,
+        stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    ) -> Result<Self> {
+        let (reader, writer) = tokio::io::split(stream);
+        // A message is a type byte, a length that includes itself, and a body.
+        let messages = LengthDelimitedCodec::builder()
+            .length_field_offset(1)
+            .length_adjustment(1)
+            .num_skip(0)
+            .max_frame_length(MESSAGE_BYTES_MAX)
+            .new_read(reader);
+        let stream = tokio::io::join(StreamReader::new(messages), writer);
+        let connected = config.connect_raw(stream, NoTls).await;
+        let (client, connection) = connected.map_err(|error| convert_error(branch, &error))?;
+        let connection = AbortOnDropHandle::new(tokio::spawn(connection));
+        Ok(Self { client, branch: branch.to_owned(), connection: Mutex::new(Some(connection)) })
+    }
+
+    pub(crate) async fn begin_snapshot(&self) -> Result<()> {
+        let begin = format!("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {FORMAT_SETTINGS}{SESSION_SETTINGS} SELECT");
+        self.check_result(self.client.batch_execute(&begin).await).await
+    }
+
+    /// Converts an error. A closed connection is explained by the error that closed it.
+    pub(crate) async fn check_result<T>(&self, result: std::result::Result<T, tokio_postgres::Error>) -> Result<T> {
+        let mut error = match result {
+            Ok(value) => return Ok(value),
+            Err(error) => error,
+        };
+        if error.is_closed()
+            && let Some(connection) = self.connection.lock().await.take()
+            && let Ok(Err(cause)) = connection.await
+        {
+            error = cause;
+        }
+        Err(convert_error(&self.branch, &error))
+    }
+}
+
+fn convert_error(branch: &str, error: &tokio_postgres::Error) -> ApiError {
+    let cause = std::error::Error::source(error).and_then(|cause| cause.downcast_ref::<io::Error>());
+    let (code, reason) = match (error.as_db_error(), cause) {
+        (Some(error), _) => match &error.code().code()[..2] {
+            _ if error.code().code() == "42501" => (ErrorCode::Forbidden, error.message().to_owned()),
+            "28" => (ErrorCode::Forbidden, error.message().to_owned()),
+            "3D" => (ErrorCode::NotFound, error.message().to_owned()),
+            "08" | "40" | "53" | "57" => (ErrorCode::Unavailable, error.message().to_owned()),
+            _ => (ErrorCode::InvalidValue, error.message().to_owned()),
+        },
+        (_, Some(cause)) if cause.get_ref().is_some_and(|cause| cause.is::<LengthDelimitedCodecError>()) => {
+            (ErrorCode::LimitExceeded, format!("a row is longer than {} MiB as text", MESSAGE_BYTES_MAX >> 20))
+        }
+        (_, Some(cause)) => (ErrorCode::Unavailable, format!("{error}: {cause}")),
+        (None, None) => (ErrorCode::Unavailable, error.to_string()),
+    };
+    code.with_message(format!("branch {branch:?}: {reason}"))
+}

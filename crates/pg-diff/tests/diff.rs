@@ -1,0 +1,179 @@
+//! Comparisons of two databases of a stock server: `old`, and a damaged copy `new`.
+
+use api::{ApiError, Change, DiffEntry, ErrorCode};
+use pg_diff::{Comparison, Output, Session};
+use stock_postgres::StockPostgres;
+use tokio::net::UnixStream;
+
+struct Databases(StockPostgres);
+
+impl Databases {
+    fn create(setup: &str, damage: &str) -> Self {
+        let server = StockPostgres::initialize("");
+        server.start();
+        server.run_sql(&format!(
+            "CREATE ROLE owner LOGIN; CREATE DATABASE old OWNER owner;\n\\c old owner\n{setup};\n\\c postgres postgres\n\
+             CREATE DATABASE new TEMPLATE old OWNER owner;\n\\c new owner\n{damage};"
+        ));
+        Self(server)
+    }
+
+    async fn connect(&self, database: &str) -> Session {
+        let stream = UnixStream::connect(self.0.get_socket_directory().join(".s.PGSQL.5432")).await.unwrap();
+        Session::connect(database, tokio_postgres::Config::new().user("owner").dbname(database), stream).await.unwrap()
+    }
+
+    async fn compare(&self, tables: &[&str], writes_sql: bool) -> Result<Vec<DiffEntry>, ApiError> {
+        let tables: Vec<String> = tables.iter().map(|table| table.to_string()).collect();
+        let comparison = Comparison::prepare(self.connect("old").await, self.connect("new").await, &tables, writes_sql).await?;
+        let (output, mut receiver) = Output::create_channel();
+        tokio::spawn(comparison.run(output));
+        let mut entries = Vec::new();
+        while let Some(chunk) = receiver.recv().await {
+            entries.extend(serde_json::Deserializer::from_slice(&chunk).into_iter::<DiffEntry>().map(Result::unwrap));
+        }
+        match entries.last() {
+            Some(DiffEntry::Error(error)) => Err(error.clone()),
+            _ => Ok(entries),
+        }
+    }
+
+    async fn build_script(&self, tables: &[&str]) -> String {
+        let entries = self.compare(tables, true).await.unwrap().into_iter();
+        entries.filter_map(|entry| if let DiffEntry::Sql(text) = entry { Some(text) } else { None }).collect()
+    }
+
+    fn run_sql(&self, database: &str, sql: &str) -> String {
+        self.0.run_sql(&format!("\\c {database} owner\n{sql}"))
+    }
+
+    /// Checks with PostgreSQL's own output that each query has the same rows in both databases.
+    fn assert_same_results(&self, queries: &[&str]) {
+        for query in queries {
+            let sql = format!("RESET ALL; SET DateStyle = ISO; SET TimeZone = UTC; SET extra_float_digits = 3; SELECT t::text FROM ({query}) t ORDER BY 1");
+            let expected = self.run_sql("old", &sql);
+            assert!(!expected.is_empty() && self.run_sql("new", &sql) == expected, "{query}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn lists_rows_by_primary_key() {
+    let databases = Databases::create(
+        "CREATE TABLE t (note text, id int, region text, total numeric, PRIMARY KEY (id, region));
+         INSERT INTO t SELECT 'n', id, region, 1 FROM generate_series(-20, 200) id, unnest('{a,B,ä,\"a b\"}'::text[]) region",
+        "DELETE FROM t WHERE id = -10 AND region = 'B'; UPDATE t SET note = NULL WHERE id = 100 AND region = 'ä';
+         INSERT INTO t VALUES ('', 9, 'new', NULL)",
+    );
+    let entries = databases.compare(&["T"], false).await.unwrap();
+    let expected = serde_json::json!([
+        {"row": {"change": "missing", "table": "public.t", "key": {"id": "-10", "region": "B"}, "old": {"note": "n", "total": "1"}, "new": null}},
+        {"row": {"change": "added", "table": "public.t", "key": {"id": "9", "region": "new"}, "old": null, "new": {"note": "", "total": null}}},
+        {"row": {"change": "changed", "table": "public.t", "key": {"id": "100", "region": "ä"}, "old": {"note": "n"}, "new": {"note": null}}},
+        {"summary": {"schema_difference_count": 0, "tables": [
+            {"table": "public.t", "missing_row_count": 1, "changed_row_count": 1, "added_row_count": 1, "equal_row_count": 882}]}},
+    ]);
+    assert_eq!(serde_json::json!(entries), expected);
+}
+
+#[tokio::test]
+async fn lists_schema_differences() {
+    let databases = Databases::create(
+        "CREATE TYPE size AS ENUM ('s'); CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+         CREATE TABLE t (id serial PRIMARY KEY, a int, b text CHECK (b <> '')); CREATE INDEX by_a ON t (a);
+         CREATE TABLE parts (id int) PARTITION BY RANGE (id); CREATE TABLE part PARTITION OF parts DEFAULT;
+         CREATE VIEW v AS SELECT id FROM t; CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+         CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION f(); CREATE POLICY p ON t USING (true);
+         CREATE EXTENSION citext",
+        "ALTER TYPE size ADD VALUE 'm'; ALTER TABLE t DROP a, ALTER b TYPE varchar(5), ADD c date;
+         CREATE OR REPLACE VIEW v AS SELECT id FROM t WHERE id > 0; ALTER TABLE t DISABLE TRIGGER g; DROP POLICY p ON t;
+         GRANT SELECT ON t TO PUBLIC; DROP EXTENSION citext",
+    );
+    let differences: Vec<_> = (databases.compare(&[], false).await.unwrap().into_iter())
+        .filter_map(|entry| if let DiffEntry::Schema(it) = entry { Some((it.change, format!("{} {}", it.object_type, it.name))) } else { None })
+        .collect();
+    let expected = [
+        (Change::Missing, "extension citext"),
+        (Change::Changed, "type public.size"),
+        (Change::Missing, "column public.t.a"),
+        (Change::Changed, "column public.t.b"),
+        (Change::Added, "column public.t.c"),
+        (Change::Changed, "constraint t_b_check on public.t"),
+        (Change::Missing, "index public.by_a"),
+        (Change::Changed, "trigger g on public.t"),
+        (Change::Missing, "policy p on public.t"),
+        (Change::Added, "privileges public.t"),
+        (Change::Changed, "view public.v"),
+    ];
+    assert_eq!(differences, expected.map(|(change, name)| (change, name.to_owned())));
+}
+
+#[tokio::test]
+async fn keeps_names_and_values_as_text_in_a_script() {
+    let table = "\"x\"\"; DROP TABLE y; --\n\\q\"";
+    let databases = Databases::create(
+        &format!(
+            r#"CREATE TABLE {table} (
+                 "k'ey" text PRIMARY KEY, id int GENERATED ALWAYS AS IDENTITY, "select" text, data bytea, ratio float8,
+                 at timestamptz, span interval, tags text[], document json, flag bool, code char(4), price money,
+                 doubled int GENERATED ALWAYS AS (id * 2) STORED);
+               INSERT INTO {table} ("k'ey", "select", data, ratio, at, span, tags, document, flag, code, price)
+               SELECT value || n, value, convert_to(value, 'UTF8'), 0.1::float8 + 0.2, '2027-02-03 04:05:06.789+01',
+                      '-1 day +2 hours', ARRAY[value, NULL], to_json(value), true, 'a', 1234.5
+               FROM unnest(ARRAY['', 'NULL', $$'); DROP TABLE y; --$$, '\', '\N', E'a\n\\.\n\\q\r\n\t', ':name', '😀']) value,
+                    generate_series(1, 2) n"#
+        ),
+        &format!(
+            r#"DELETE FROM {table} WHERE "k'ey" LIKE '%1';
+               UPDATE {table} SET "select" = '\''', data = NULL, ratio = 0.3, at = now(), document = '[]', flag = false, code = 'b';
+               ALTER DATABASE new SET DateStyle = 'SQL, DMY'; ALTER DATABASE new SET standard_conforming_strings = off;
+               ALTER DATABASE new SET extra_float_digits = -3; ALTER DATABASE new SET TimeZone = 'Asia/Tokyo'"#
+        ),
+    );
+    databases.run_sql("new", &databases.build_script(&[table]).await);
+    databases.assert_same_results(&[&format!("TABLE {table}")]);
+}
+
+#[tokio::test]
+async fn puts_back_dropped_objects_and_rows_with_foreign_keys() {
+    let databases = Databases::create(
+        "CREATE TABLE staff (id int PRIMARY KEY, manager int REFERENCES staff, name text);
+         INSERT INTO staff SELECT id, nullif(id + 1, 20001), 'name ' || id FROM generate_series(1, 20000) id;
+         CREATE TABLE tasks (id uuid PRIMARY KEY, assignee int REFERENCES staff ON DELETE CASCADE, note text) PARTITION BY HASH (id);
+         CREATE TABLE tasks_0 PARTITION OF tasks FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+         INSERT INTO tasks SELECT gen_random_uuid(), id * 40, 'note ' || id FROM generate_series(1, 500) id;
+         CREATE INDEX ON staff (manager); CREATE INDEX ON tasks (assignee);
+         CREATE SCHEMA archive; CREATE TABLE archive.notes (body text NOT NULL, day date PRIMARY KEY);
+         INSERT INTO archive.notes VALUES ('a', '2027-01-02')",
+        "DELETE FROM staff WHERE id <= 15000; UPDATE staff SET name = '' WHERE id > 19990;
+         ALTER TABLE tasks DROP note; DROP SCHEMA archive CASCADE",
+    );
+    let script = databases.build_script(&["tasks", "notes", "staff"]).await;
+    databases.run_sql("new", "UPDATE staff SET name = 'newer' WHERE id = 20000; INSERT INTO staff VALUES (20001)");
+    databases.run_sql("new", &script);
+    databases.assert_same_results(&["SELECT * FROM staff WHERE id < 20000", "TABLE tasks", "TABLE archive.notes"]);
+    assert_eq!(databases.run_sql("new", "SELECT id, name FROM staff WHERE id >= 20000 ORDER BY id"), "20000|newer\n20001|");
+}
+
+#[tokio::test]
+async fn refuses_what_it_cannot_compare_exactly() {
+    let databases = Databases::create(
+        "CREATE TABLE heap (a int); CREATE TABLE repeated (id int PRIMARY KEY); CREATE TABLE rekeyed (id int PRIMARY KEY);
+         CREATE TABLE hidden (id int PRIMARY KEY); CREATE TABLE wide (id int PRIMARY KEY, body text);
+         CREATE SCHEMA a; CREATE SCHEMA b; CREATE TABLE a.twin (); CREATE TABLE b.twin ()",
+        "ALTER TABLE repeated DROP CONSTRAINT repeated_pkey; INSERT INTO repeated VALUES (1), (1); ALTER TABLE rekeyed RENAME id TO key;
+         ALTER TABLE hidden ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; INSERT INTO wide VALUES (1, repeat('x', 70000000))",
+    );
+    for (table, code, expected) in [
+        ("no such table", ErrorCode::NotFound, "has no table"),
+        ("twin", ErrorCode::InvalidValue, "ambiguous"),
+        ("heap", ErrorCode::InvalidValue, "no primary key"),
+        ("rekeyed", ErrorCode::InvalidValue, "lacks the primary key column id"),
+        ("repeated", ErrorCode::InvalidValue, "not unique"),
+        ("hidden", ErrorCode::Forbidden, "row-level security"),
+        ("wide", ErrorCode::LimitExceeded, "longer than 64 MiB"),
+    ] {
+        let error = databases.compare(&[table], false).await.unwrap_err();
+        assert!(error.code == code && error.message.contains(expected), "{table}: {error:?}");
+    }
+}
