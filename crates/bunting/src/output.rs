@@ -16,6 +16,16 @@ pub struct Output {
     pub is_json: bool,
 }
 
+/// The context of an error that a command has already printed as part of its JSON object.
+#[derive(Debug)]
+pub struct PrintedError;
+
+impl std::fmt::Display for PrintedError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("the output is incomplete")
+    }
+}
+
 impl Output {
     /// Prints a command's result on stdout: `value` as one line of JSON, or text for a person.
     pub fn print(
@@ -42,7 +52,7 @@ impl Output {
             None => json!({ "code": get_local_code(error) }),
         };
         body["message"] = format!("{error:#}").into();
-        if self.is_json {
+        if self.is_json && !error.is::<PrintedError>() {
             let _ = self.print(&json!({ "error": body }), String::new);
         } else {
             eprintln!("error: {error:#}");
@@ -76,6 +86,18 @@ pub fn report_usage_error(error: &clap::Error) -> ExitCode {
     let message = error.to_string();
     let message = message.trim().trim_start_matches("error: ");
     Output { is_json }.report_error(&ErrorCode::InvalidValue.with_message(message).into())
+}
+
+/// Keeps a name or a value from a database from acting on the terminal.
+pub fn escape_controls(text: &str) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        match character.is_control() {
+            true => escaped.extend(character.escape_default()),
+            false => escaped.push(character),
+        }
+    }
+    escaped
 }
 
 /// Formats `rows` under `header` as left-aligned columns.

@@ -13,6 +13,7 @@ mod table;
 
 pub use output::Output;
 pub use session::Session;
+pub use tokio_postgres::Config;
 
 use api::{ApiError, DiffEntry, DiffSummary, ErrorCode};
 use table::TablePair;
@@ -31,12 +32,19 @@ pub struct Comparison {
 
 impl Comparison {
     /// Refuses a table that does not exist or has no primary key.
-    pub async fn prepare(old: Session, new: Session, table_names: &[String], writes_sql: bool) -> Result<Self> {
+    pub async fn prepare(
+        old: Session,
+        new: Session,
+        table_names: &[String],
+        writes_sql: bool,
+    ) -> Result<Self> {
         if writes_sql && table_names.is_empty() {
             return Err(refuse("a script needs at least one table"));
         }
         if table_names.len() > TABLE_COUNT_MAX {
-            return Err(refuse(format!("a comparison has at most {TABLE_COUNT_MAX} tables")));
+            return Err(refuse(format!(
+                "a comparison has at most {TABLE_COUNT_MAX} tables"
+            )));
         }
         let mut names = Vec::new();
         for name in table_names {
@@ -50,7 +58,12 @@ impl Comparison {
         for name in names {
             tables.push(TablePair::load(&old, &new, name).await?);
         }
-        Ok(Self { old, new, tables: table::sort_by_references(tables), writes_sql })
+        Ok(Self {
+            old,
+            new,
+            tables: table::sort_by_references(tables),
+            writes_sql,
+        })
     }
 
     /// Sends every entry to `output`, and ends with a summary or an error.
@@ -66,12 +79,16 @@ impl Comparison {
     async fn compare(&self, output: &mut Output) -> Result<DiffSummary> {
         let mut summary = DiffSummary::default();
         if self.writes_sql {
-            summary.tables = script::write_script(&self.old, &self.new, &self.tables, output).await?;
+            summary.tables =
+                script::write_script(&self.old, &self.new, &self.tables, output).await?;
             return Ok(summary);
         }
-        summary.schema_difference_count = schema::compare_schemas(&self.old, &self.new, &self.tables, output).await?;
+        summary.schema_difference_count =
+            schema::compare_schemas(&self.old, &self.new, &self.tables, output).await?;
         for table in &self.tables {
-            summary.tables.push(rows::list_differences(&self.old, &self.new, table, output).await?);
+            summary
+                .tables
+                .push(rows::list_differences(&self.old, &self.new, table, output).await?);
         }
         Ok(summary)
     }

@@ -38,7 +38,9 @@ impl Row {
 
     /// The server sends valid UTF-8 or fails.
     pub fn list_values(&self) -> Vec<Option<&str>> {
-        self.iter_fields().map(|field| str::from_utf8(field?).ok()).collect()
+        self.iter_fields()
+            .map(|field| str::from_utf8(field?).ok())
+            .collect()
     }
 
     fn compare_keys(&self, other: &Self, orders: &[KeyOrder]) -> Ordering {
@@ -49,7 +51,9 @@ impl Row {
             KeyOrder::Integer => parse(left).cmp(&parse(right)),
             KeyOrder::Text => left.cmp(&right),
         });
-        orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
+        orderings
+            .find(|ordering| ordering.is_ne())
+            .unwrap_or(Ordering::Equal)
     }
 }
 
@@ -79,9 +83,16 @@ struct Side<'a> {
 
 impl<'a> Side<'a> {
     async fn open(session: &'a Session, query: Option<&str>) -> Result<Self> {
-        let mut side = Self { session, stream: None, row: None };
+        let mut side = Self {
+            session,
+            stream: None,
+            row: None,
+        };
         if let Some(query) = query {
-            let stream = session.client.copy_out(&format!("COPY ({query}) TO STDOUT (FORMAT binary)")).await;
+            let stream = session
+                .client
+                .copy_out(&format!("COPY ({query}) TO STDOUT (FORMAT binary)"))
+                .await;
             side.stream = Some(Box::pin(session.check_result(stream).await?));
             side.row = side.read_row(COPY_HEADER_BYTES).await?;
         }
@@ -91,8 +102,16 @@ impl<'a> Side<'a> {
     /// The server sends one message per row. The first one starts with the header.
     async fn read_row(&mut self, skipped_bytes: usize) -> Result<Option<Row>> {
         while let Some(stream) = &mut self.stream {
-            match self.session.check_result(stream.next().await.transpose()).await? {
-                Some(message) if message.get(skipped_bytes..).is_some_and(|row| row != COPY_TRAILER) => {
+            match self
+                .session
+                .check_result(stream.next().await.transpose())
+                .await?
+            {
+                Some(message)
+                    if message
+                        .get(skipped_bytes..)
+                        .is_some_and(|row| row != COPY_TRAILER) =>
+                {
                     return Ok(Some(Row(message.slice(skipped_bytes..))));
                 }
                 Some(_) => {}
@@ -106,10 +125,16 @@ impl<'a> Side<'a> {
     async fn advance(&mut self, orders: &[KeyOrder], subject: &str) -> Result<Row> {
         let next = self.read_row(0).await?;
         let row = std::mem::replace(&mut self.row, next).expect("the caller has seen a row");
-        if self.row.as_ref().is_some_and(|next| row.compare_keys(next, orders).is_ge()) {
+        if self
+            .row
+            .as_ref()
+            .is_some_and(|next| row.compare_keys(next, orders).is_ge())
+        {
             let (branch, key) = (&self.session.branch, &row.list_values()[..orders.len()]);
             let key: Vec<&str> = key.iter().map(|value| value.unwrap_or("NULL")).collect();
-            return Err(refuse(format!("in branch {branch:?}, the key of {subject} is not unique or not sorted at {key:?}")));
+            return Err(refuse(format!(
+                "in branch {branch:?}, the key of {subject} is not unique or not sorted at {key:?}"
+            )));
         }
         Ok(row)
     }
@@ -131,7 +156,13 @@ impl<'a> Merge<'a> {
         subject: &'a str,
     ) -> Result<Self> {
         let (old, new) = tokio::try_join!(Side::open(old, old_query), Side::open(new, new_query))?;
-        Ok(Self { old, new, orders, subject, equal_row_count: 0 })
+        Ok(Self {
+            old,
+            new,
+            orders,
+            subject,
+            equal_row_count: 0,
+        })
     }
 
     /// Returns the next difference in key order.

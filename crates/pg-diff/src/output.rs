@@ -20,7 +20,13 @@ impl Output {
     /// Each received chunk holds whole lines.
     pub fn create_channel() -> (Self, mpsc::Receiver<Bytes>) {
         let (sender, receiver) = mpsc::channel(QUEUED_CHUNK_COUNT_MAX);
-        (Self { buffer: Vec::new(), sender }, receiver)
+        (
+            Self {
+                buffer: Vec::new(),
+                sender,
+            },
+            receiver,
+        )
     }
 
     /// Completes when the receiver is dropped.
@@ -44,7 +50,9 @@ impl Output {
         }
         let chunk = std::mem::take(&mut self.buffer).into();
         let sent = self.sender.send_timeout(chunk, SEND_TIMEOUT).await;
-        sent.map_err(|_| ErrorCode::Unavailable.with_message("the client stopped reading the comparison"))
+        sent.map_err(|_| {
+            ErrorCode::Unavailable.with_message("the client stopped reading the comparison")
+        })
     }
 
     pub(crate) async fn finish(mut self, last_entry: &DiffEntry) -> Result<()> {

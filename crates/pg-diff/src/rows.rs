@@ -13,8 +13,14 @@ pub(crate) struct Differences<'a> {
 
 impl<'a> Differences<'a> {
     pub async fn open(old: &'a Session, new: &'a Session, table: &'a TablePair) -> Result<Self> {
-        let summary = TableSummary { table: table.name.clone(), ..TableSummary::default() };
-        Ok(Self { merge: table.open_merge(old, new).await?, summary })
+        let summary = TableSummary {
+            table: table.name.clone(),
+            ..TableSummary::default()
+        };
+        Ok(Self {
+            merge: table.open_merge(old, new).await?,
+            summary,
+        })
     }
 
     pub async fn read_pair(&mut self) -> Result<Option<Pair>> {
@@ -29,14 +35,24 @@ impl<'a> Differences<'a> {
     }
 
     pub fn into_summary(self) -> TableSummary {
-        TableSummary { equal_row_count: self.merge.equal_row_count, ..self.summary }
+        TableSummary {
+            equal_row_count: self.merge.equal_row_count,
+            ..self.summary
+        }
     }
 }
 
-pub(crate) async fn list_differences(old: &Session, new: &Session, table: &TablePair, output: &mut Output) -> Result<TableSummary> {
+pub(crate) async fn list_differences(
+    old: &Session,
+    new: &Session,
+    table: &TablePair,
+    output: &mut Output,
+) -> Result<TableSummary> {
     let mut differences = Differences::open(old, new, table).await?;
     while let Some(pair) = differences.read_pair().await? {
-        output.send_entry(&DiffEntry::Row(describe_pair(table, &pair))).await?;
+        output
+            .send_entry(&DiffEntry::Row(describe_pair(table, &pair)))
+            .await?;
     }
     Ok(differences.into_summary())
 }
@@ -44,12 +60,13 @@ pub(crate) async fn list_differences(old: &Session, new: &Session, table: &Table
 fn describe_pair(table: &TablePair, pair: &Pair) -> RowDifference {
     let (change, row, old, new) = pair.split();
     let (old, new) = (old.map(Row::list_values), new.map(Row::list_values));
-    let select_values = |values: &[Option<&str>], is_selected: &dyn Fn(usize) -> bool| -> ColumnValues {
-        let columns = table.columns.iter().zip(values).enumerate();
-        (columns.filter(|(index, _)| is_selected(*index)))
-            .map(|(_, (column, value))| (column.name.clone(), value.map(str::to_owned)))
-            .collect()
-    };
+    let select_values =
+        |values: &[Option<&str>], is_selected: &dyn Fn(usize) -> bool| -> ColumnValues {
+            let columns = table.columns.iter().zip(values).enumerate();
+            (columns.filter(|(index, _)| is_selected(*index)))
+                .map(|(_, (column, value))| (column.name.clone(), value.map(str::to_owned)))
+                .collect()
+        };
     let is_key = |index| index < table.key_orders.len();
     let is_listed = |index| match (&old, &new) {
         (Some(old), Some(new)) => old.get(index) != new.get(index),

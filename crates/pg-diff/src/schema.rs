@@ -10,8 +10,16 @@ const LIST_OBJECTS: &str = include_str!("schema.sql");
 const KEY_ORDERS: [KeyOrder; 4] = [KeyOrder::Text; 4];
 
 /// Compares the objects of `tables`, or all objects if there are none. Returns how many differ.
-pub(crate) async fn compare_schemas(old: &Session, new: &Session, tables: &[TablePair], output: &mut Output) -> Result<u64> {
-    let names: Vec<String> = tables.iter().map(|table| escape_literal(&table.name)).collect();
+pub(crate) async fn compare_schemas(
+    old: &Session,
+    new: &Session,
+    tables: &[TablePair],
+    output: &mut Output,
+) -> Result<u64> {
+    let names: Vec<String> = tables
+        .iter()
+        .map(|table| escape_literal(&table.name))
+        .collect();
     let condition = match names.is_empty() {
         true => "true".to_owned(),
         false => format!("parent IN ({})", names.join(", ")),
@@ -21,10 +29,22 @@ pub(crate) async fn compare_schemas(old: &Session, new: &Session, tables: &[Tabl
          FROM ({LIST_OBJECTS}) objects (parent, rank, object_type, name, definition)
          WHERE {condition} ORDER BY 1, 2, 3, 4"
     );
-    let mut merge = Merge::open([(old, Some(&query)), (new, Some(&query))], &KEY_ORDERS, "the schema").await?;
+    let mut merge = Merge::open(
+        [(old, Some(&query)), (new, Some(&query))],
+        &KEY_ORDERS,
+        "the schema",
+    )
+    .await?;
     let mut difference_count = 0;
     while let Some(pair) = merge.read_pair().await? {
-        let get_field = |row: &Row, index: usize| row.list_values().get(index).copied().flatten().unwrap_or_default().to_owned();
+        let get_field = |row: &Row, index: usize| {
+            row.list_values()
+                .get(index)
+                .copied()
+                .flatten()
+                .unwrap_or_default()
+                .to_owned()
+        };
         let (change, row, old, new) = pair.split();
         let difference = SchemaDifference {
             change,

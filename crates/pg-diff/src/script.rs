@@ -14,7 +14,12 @@ use postgres_protocol::escape::escape_literal;
 /// The text after which an `INSERT` statement ends, and a part of the script is sent.
 const STATEMENT_BYTES: usize = 64 << 10;
 
-pub(crate) async fn write_script(old: &Session, new: &Session, tables: &[TablePair], output: &mut Output) -> Result<Vec<TableSummary>> {
+pub(crate) async fn write_script(
+    old: &Session,
+    new: &Session,
+    tables: &[TablePair],
+    output: &mut Output,
+) -> Result<Vec<TableSummary>> {
     let (old_branch, new_branch) = (&old.branch, &new.branch);
     let text = format!(
         "-- Puts the rows of branch {old_branch:?} back into branch {new_branch:?}. Review it, then run it on {new_branch:?}.\n\
@@ -22,7 +27,11 @@ pub(crate) async fn write_script(old: &Session, new: &Session, tables: &[TablePa
          -- Triggers fire as for any other statement.\n\
          BEGIN;\n{FORMAT_SETTINGS}SET CONSTRAINTS ALL DEFERRED;\n"
     );
-    let mut writer = ScriptWriter { text, is_in_insert: false, output };
+    let mut writer = ScriptWriter {
+        text,
+        is_in_insert: false,
+        output,
+    };
     let mut summaries = Vec::new();
     // PostgreSQL refuses to alter a table that has deferred checks pending.
     for table in tables {
@@ -30,12 +39,16 @@ pub(crate) async fn write_script(old: &Session, new: &Session, tables: &[TablePa
     }
     for table in tables {
         writer.text.push('\n');
-        let mut write_pass = async |pass| writer.write_rows(Differences::open(old, new, table).await?, table, pass).await;
+        let mut write_pass = async |pass| {
+            writer
+                .write_rows(Differences::open(old, new, table).await?, table, pass)
+                .await
+        };
         summaries.push(match table.refers_to(&table.name) {
             true => {
- write_pass(Pass::SingleInsert).await?;
- write_pass(Pass::Updates).await?
-}
+                write_pass(Pass::SingleInsert).await?;
+                write_pass(Pass::Updates).await?
+            }
             false => write_pass(Pass::All).await?,
         });
     }
@@ -61,7 +74,9 @@ struct ScriptWriter<'a> {
 
 impl ScriptWriter<'_> {
     async fn send_text(&mut self) -> Result<()> {
-        self.output.send_entry(&DiffEntry::Sql(std::mem::take(&mut self.text))).await
+        self.output
+            .send_entry(&DiffEntry::Sql(std::mem::take(&mut self.text)))
+            .await
     }
 
     fn end_insert(&mut self) {
@@ -70,16 +85,37 @@ impl ScriptWriter<'_> {
         }
     }
 
-    async fn write_rows(&mut self, mut differences: Differences<'_>, table: &TablePair, pass: Pass) -> Result<TableSummary> {
-        let writable: Vec<usize> = (0..table.columns.len()).filter(|index| is_writable(table, &table.columns[*index])).collect();
-        let names = join_list(writable.iter().map(|index| table.columns[*index].quoted_name.clone()));
-        let insert = format!("INSERT INTO {} ({names}) OVERRIDING SYSTEM VALUE VALUES\n  ", table.name);
+    async fn write_rows(
+        &mut self,
+        mut differences: Differences<'_>,
+        table: &TablePair,
+        pass: Pass,
+    ) -> Result<TableSummary> {
+        let writable: Vec<usize> = (0..table.columns.len())
+            .filter(|index| is_writable(table, &table.columns[*index]))
+            .collect();
+        let names = join_list(
+            writable
+                .iter()
+                .map(|index| table.columns[*index].quoted_name.clone()),
+        );
+        let insert = format!(
+            "INSERT INTO {} ({names}) OVERRIDING SYSTEM VALUE VALUES\n  ",
+            table.name
+        );
         while let Some(pair) = differences.read_pair().await? {
             match pair {
                 Pair::Missing(row) if pass != Pass::Updates => {
                     let values = row.list_values();
-                    self.text += if std::mem::replace(&mut self.is_in_insert, true) { ",\n  " } else { &insert };
-                    self.text += &format!("({})", join_list(writable.iter().map(|index| format_value(values[*index]))));
+                    self.text += if std::mem::replace(&mut self.is_in_insert, true) {
+                        ",\n  "
+                    } else {
+                        &insert
+                    };
+                    self.text += &format!(
+                        "({})",
+                        join_list(writable.iter().map(|index| format_value(values[*index])))
+                    );
                 }
                 Pair::Changed { old, new } if pass != Pass::SingleInsert => {
                     self.end_insert();
@@ -100,7 +136,10 @@ impl ScriptWriter<'_> {
 }
 
 fn is_writable(table: &TablePair, column: &Column) -> bool {
-    let new_column = table.new.as_ref().and_then(|new| new.find_column(&column.name));
+    let new_column = table
+        .new
+        .as_ref()
+        .and_then(|new| new.find_column(&column.name));
     new_column.unwrap_or(column).generation_expression.is_none()
 }
 
@@ -110,25 +149,46 @@ fn join_list(items: impl Iterator<Item = String>) -> String {
 
 /// The literal has no type, so PostgreSQL parses it as the column's.
 fn format_value(value: Option<&str>) -> String {
-    value.map_or("NULL".to_owned(), |text| escape_literal(text).trim_start().to_owned())
+    value.map_or("NULL".to_owned(), |text| {
+        escape_literal(text).trim_start().to_owned()
+    })
 }
 
 /// Returns nothing if only generated columns differ.
 fn format_update(table: &TablePair, writable: &[usize], old: &Row, new: &Row) -> String {
     let (old, new) = (old.list_values(), new.list_values());
-    let changed = writable.iter().copied().filter(|index| old[*index] != new[*index]);
-    let format_equation = |index: usize| format!("{} = {}", table.columns[index].quoted_name, format_value(old[index]));
+    let changed = writable
+        .iter()
+        .copied()
+        .filter(|index| old[*index] != new[*index]);
+    let format_equation = |index: usize| {
+        format!(
+            "{} = {}",
+            table.columns[index].quoted_name,
+            format_value(old[index])
+        )
+    };
     let assignments = join_list(changed.clone().map(format_equation));
     if assignments.is_empty() {
         return String::new();
     }
     let guards = changed.map(|index| match new[index] {
         None => format!("{}::text IS NULL", table.columns[index].quoted_name),
-        value => format!("{}::text = {}", table.columns[index].quoted_name, format_value(value)),
+        value => format!(
+            "{}::text = {}",
+            table.columns[index].quoted_name,
+            format_value(value)
+        ),
     });
-    let conditions: Vec<String> = (0..table.key_orders.len()).map(format_equation).chain(guards).collect();
+    let conditions: Vec<String> = (0..table.key_orders.len())
+        .map(format_equation)
+        .chain(guards)
+        .collect();
     let target = &table.new.as_ref().unwrap_or(&table.old).target;
-    format!("UPDATE {target} SET {assignments} WHERE {};\n", conditions.join(" AND "))
+    format!(
+        "UPDATE {target} SET {assignments} WHERE {};\n",
+        conditions.join(" AND ")
+    )
 }
 
 /// Recreates the table, or the columns, that the new branch lacks.
@@ -144,15 +204,29 @@ fn format_definitions(table: &TablePair) -> String {
     let (name, columns) = (&table.name, table.old.columns.iter());
     if let Some(new) = &table.new {
         let missing = columns.filter(|column| new.find_column(&column.name).is_none());
-        return match join_list(missing.map(|column| format!("ADD COLUMN {}", format_column(column)))) {
+        return match join_list(
+            missing.map(|column| format!("ADD COLUMN {}", format_column(column))),
+        ) {
             additions if additions.is_empty() => additions,
             additions => format!("{NOTE}ALTER TABLE {name} {additions};\n"),
         };
     }
     let definitions: String = columns
-        .map(|column| format!("  {}{},\n", format_column(column), if column.is_required { " NOT NULL" } else { "" }))
+        .map(|column| {
+            format!(
+                "  {}{},\n",
+                format_column(column),
+                if column.is_required { " NOT NULL" } else { "" }
+            )
+        })
         .collect();
-    let key = join_list(table.columns[..table.key_orders.len()].iter().map(|column| column.quoted_name.clone()));
+    let key = join_list(
+        table.columns[..table.key_orders.len()]
+            .iter()
+            .map(|column| column.quoted_name.clone()),
+    );
     let schema = &table.old.quoted_schema;
-    format!("{NOTE}CREATE SCHEMA IF NOT EXISTS {schema};\nCREATE TABLE {name} (\n{definitions}  PRIMARY KEY ({key})\n);\n")
+    format!(
+        "{NOTE}CREATE SCHEMA IF NOT EXISTS {schema};\nCREATE TABLE {name} (\n{definitions}  PRIMARY KEY ({key})\n);\n"
+    )
 }

@@ -62,16 +62,26 @@ impl Session {
         let connected = config.connect_raw(stream, NoTls).await;
         let (client, connection) = connected.map_err(|error| convert_error(branch, &error))?;
         let connection = AbortOnDropHandle::new(tokio::spawn(connection));
-        Ok(Self { client, branch: branch.to_owned(), connection: Mutex::new(Some(connection)) })
+        Ok(Self {
+            client,
+            branch: branch.to_owned(),
+            connection: Mutex::new(Some(connection)),
+        })
     }
 
     pub(crate) async fn begin_snapshot(&self) -> Result<()> {
-        let begin = format!("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {FORMAT_SETTINGS}{SESSION_SETTINGS} SELECT");
-        self.check_result(self.client.batch_execute(&begin).await).await
+        let begin = format!(
+            "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {FORMAT_SETTINGS}{SESSION_SETTINGS} SELECT"
+        );
+        self.check_result(self.client.batch_execute(&begin).await)
+            .await
     }
 
     /// Converts an error. A closed connection is explained by the error that closed it.
-    pub(crate) async fn check_result<T>(&self, result: std::result::Result<T, tokio_postgres::Error>) -> Result<T> {
+    pub(crate) async fn check_result<T>(
+        &self,
+        result: std::result::Result<T, tokio_postgres::Error>,
+    ) -> Result<T> {
         let mut error = match result {
             Ok(value) => return Ok(value),
             Err(error) => error,
@@ -87,17 +97,30 @@ impl Session {
 }
 
 fn convert_error(branch: &str, error: &tokio_postgres::Error) -> ApiError {
-    let cause = std::error::Error::source(error).and_then(|cause| cause.downcast_ref::<io::Error>());
+    let cause =
+        std::error::Error::source(error).and_then(|cause| cause.downcast_ref::<io::Error>());
     let (code, reason) = match (error.as_db_error(), cause) {
         (Some(error), _) => match &error.code().code()[..2] {
-            _ if error.code().code() == "42501" => (ErrorCode::Forbidden, error.message().to_owned()),
+            _ if error.code().code() == "42501" => {
+                (ErrorCode::Forbidden, error.message().to_owned())
+            }
             "28" => (ErrorCode::Forbidden, error.message().to_owned()),
             "3D" => (ErrorCode::NotFound, error.message().to_owned()),
             "08" | "40" | "53" | "57" => (ErrorCode::Unavailable, error.message().to_owned()),
             _ => (ErrorCode::InvalidValue, error.message().to_owned()),
         },
-        (_, Some(cause)) if cause.get_ref().is_some_and(|cause| cause.is::<LengthDelimitedCodecError>()) => {
-            (ErrorCode::LimitExceeded, format!("a row is longer than {} MiB as text", MESSAGE_BYTES_MAX >> 20))
+        (_, Some(cause))
+            if cause
+                .get_ref()
+                .is_some_and(|cause| cause.is::<LengthDelimitedCodecError>()) =>
+        {
+            (
+                ErrorCode::LimitExceeded,
+                format!(
+                    "a row is longer than {} MiB as text",
+                    MESSAGE_BYTES_MAX >> 20
+                ),
+            )
         }
         (_, Some(cause)) => (ErrorCode::Unavailable, format!("{error}: {cause}")),
         (None, None) => (ErrorCode::Unavailable, error.to_string()),

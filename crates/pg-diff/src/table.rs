@@ -65,7 +65,9 @@ pub(crate) struct TablePair {
 pub(crate) async fn resolve_name(session: &Session, name: &str) -> Result<String> {
     let name = name.trim();
     let client = &session.client;
-    let mut rows = session.check_result(client.query(FIND_BY_EXACT_NAME, &[&name]).await).await?;
+    let mut rows = session
+        .check_result(client.query(FIND_BY_EXACT_NAME, &[&name]).await)
+        .await?;
     if rows.len() != 1
         && let Ok(found) = client.query(FIND_BY_SQL_NAME, &[&name]).await
         && !found.is_empty()
@@ -76,7 +78,10 @@ pub(crate) async fn resolve_name(session: &Session, name: &str) -> Result<String
     match &names[..] {
         [name] => Ok(name.clone()),
         [] => Err(report_missing_table(session, name)),
-        _ => Err(refuse(format!("table {name:?} is ambiguous; name one of {}", names.join(", ")))),
+        _ => Err(refuse(format!(
+            "table {name:?} is ambiguous; name one of {}",
+            names.join(", ")
+        ))),
     }
 }
 
@@ -91,7 +96,11 @@ impl Table {
                 return Ok(None);
             };
             let mut columns = Vec::new();
-            for row in session.client.query(LIST_COLUMNS, &[&row.try_get::<_, u32>(0)?]).await? {
+            for row in session
+                .client
+                .query(LIST_COLUMNS, &[&row.try_get::<_, u32>(0)?])
+                .await?
+            {
                 columns.push(Column {
                     name: row.try_get(0)?,
                     quoted_name: row.try_get(1)?,
@@ -118,54 +127,97 @@ impl Table {
 
 impl TablePair {
     pub async fn load(old_session: &Session, new_session: &Session, name: String) -> Result<Self> {
-        let (old, new) = tokio::try_join!(Table::load(old_session, &name), Table::load(new_session, &name))?;
+        let (old, new) = tokio::try_join!(
+            Table::load(old_session, &name),
+            Table::load(new_session, &name)
+        )?;
         let old = old.ok_or_else(|| report_missing_table(old_session, &name))?;
         let mut columns = old.columns.clone();
         columns.sort_by_key(|column| column.key_position.unwrap_or(i32::MAX));
         let mut key_orders = Vec::new();
-        for column in columns.iter().filter(|column| column.key_position.is_some()) {
-            let new_column = new.as_ref().map_or(Some(column), |new| new.find_column(&column.name));
+        for column in columns
+            .iter()
+            .filter(|column| column.key_position.is_some())
+        {
+            let new_column = new
+                .as_ref()
+                .map_or(Some(column), |new| new.find_column(&column.name));
             let new_column = new_column.ok_or_else(|| {
                 let (branch, column) = (&new_session.branch, &column.quoted_name);
-                refuse(format!("in branch {branch:?}, {name} lacks the primary key column {column}"))
+                refuse(format!(
+                    "in branch {branch:?}, {name} lacks the primary key column {column}"
+                ))
             })?;
-            let is_integer = |column: &Column| matches!(&*column.type_name, "smallint" | "integer" | "bigint");
+            let is_integer =
+                |column: &Column| matches!(&*column.type_name, "smallint" | "integer" | "bigint");
             key_orders.push(match is_integer(column) && is_integer(new_column) {
                 true => KeyOrder::Integer,
                 false => KeyOrder::Text,
             });
         }
         if key_orders.is_empty() {
-            return Err(refuse(format!("{name} has no primary key, so its rows cannot be matched")));
+            return Err(refuse(format!(
+                "{name} has no primary key, so its rows cannot be matched"
+            )));
         }
-        Ok(Self { name, old, new, columns, key_orders })
+        Ok(Self {
+            name,
+            old,
+            new,
+            columns,
+            key_orders,
+        })
     }
 
     pub fn refers_to(&self, name: &str) -> bool {
         let table = self.new.as_ref().unwrap_or(&self.old);
-        table.referenced_tables.iter().any(|referenced| referenced == name)
+        table
+            .referenced_tables
+            .iter()
+            .any(|referenced| referenced == name)
     }
 
     pub async fn open_merge<'a>(&'a self, old: &'a Session, new: &'a Session) -> Result<Merge<'a>> {
-        let (old_query, new_query) = (self.build_query(&self.old), self.new.as_ref().map(|new| self.build_query(new)));
-        Merge::open([(old, Some(&old_query)), (new, new_query.as_deref())], &self.key_orders, &self.name).await
+        let (old_query, new_query) = (
+            self.build_query(&self.old),
+            self.new.as_ref().map(|new| self.build_query(new)),
+        );
+        Merge::open(
+            [(old, Some(&old_query)), (new, new_query.as_deref())],
+            &self.key_orders,
+            &self.name,
+        )
+        .await
     }
 
     /// A column that `table` lacks reads as NULL. Integer and UUID keys can use their index.
     fn build_query(&self, table: &Table) -> String {
-        let columns: Vec<_> = self.columns.iter().map(|column| table.find_column(&column.name)).collect();
+        let columns: Vec<_> = self
+            .columns
+            .iter()
+            .map(|column| table.find_column(&column.name))
+            .collect();
         let values = columns.iter().map(|column| match column {
             Some(column) => format!("t.{}::text", column.quoted_name),
             None => "NULL::text".to_owned(),
         });
-        let sort_keys = columns.iter().flatten().zip(&self.key_orders).map(|(column, order)| {
-            match *order == KeyOrder::Integer || column.type_name == "uuid" {
-                true => format!("t.{}", column.quoted_name),
-                false => format!("t.{}::text COLLATE \"C\"", column.quoted_name),
-            }
-        });
+        let sort_keys = columns
+            .iter()
+            .flatten()
+            .zip(&self.key_orders)
+            .map(|(column, order)| {
+                match *order == KeyOrder::Integer || column.type_name == "uuid" {
+                    true => format!("t.{}", column.quoted_name),
+                    false => format!("t.{}::text COLLATE \"C\"", column.quoted_name),
+                }
+            });
         let (values, sort_keys): (Vec<_>, Vec<_>) = (values.collect(), sort_keys.collect());
-        format!("SELECT {} FROM {} t ORDER BY {}", values.join(", "), table.target, sort_keys.join(", "))
+        format!(
+            "SELECT {} FROM {} t ORDER BY {}",
+            values.join(", "),
+            table.target,
+            sort_keys.join(", ")
+        )
     }
 }
 
@@ -174,7 +226,9 @@ pub(crate) fn sort_by_references(mut remaining: Vec<TablePair>) -> Vec<TablePair
     let mut sorted = Vec::new();
     while !remaining.is_empty() {
         let is_ready = |table: &TablePair| {
-            !remaining.iter().any(|other| other.name != table.name && table.refers_to(&other.name))
+            !remaining
+                .iter()
+                .any(|other| other.name != table.name && table.refers_to(&other.name))
         };
         let index = remaining.iter().position(is_ready).unwrap_or(0);
         sorted.push(remaining.remove(index));

@@ -19,18 +19,36 @@ impl Databases {
     }
 
     async fn connect(&self, database: &str) -> Session {
-        let stream = UnixStream::connect(self.0.get_socket_directory().join(".s.PGSQL.5432")).await.unwrap();
-        Session::connect(database, tokio_postgres::Config::new().user("owner").dbname(database), stream).await.unwrap()
+        let stream = UnixStream::connect(self.0.get_socket_directory().join(".s.PGSQL.5432"))
+            .await
+            .unwrap();
+        Session::connect(
+            database,
+            tokio_postgres::Config::new().user("owner").dbname(database),
+            stream,
+        )
+        .await
+        .unwrap()
     }
 
     async fn compare(&self, tables: &[&str], writes_sql: bool) -> Result<Vec<DiffEntry>, ApiError> {
         let tables: Vec<String> = tables.iter().map(|table| table.to_string()).collect();
-        let comparison = Comparison::prepare(self.connect("old").await, self.connect("new").await, &tables, writes_sql).await?;
+        let comparison = Comparison::prepare(
+            self.connect("old").await,
+            self.connect("new").await,
+            &tables,
+            writes_sql,
+        )
+        .await?;
         let (output, mut receiver) = Output::create_channel();
         tokio::spawn(comparison.run(output));
         let mut entries = Vec::new();
         while let Some(chunk) = receiver.recv().await {
-            entries.extend(serde_json::Deserializer::from_slice(&chunk).into_iter::<DiffEntry>().map(Result::unwrap));
+            entries.extend(
+                serde_json::Deserializer::from_slice(&chunk)
+                    .into_iter::<DiffEntry>()
+                    .map(Result::unwrap),
+            );
         }
         match entries.last() {
             Some(DiffEntry::Error(error)) => Err(error.clone()),
@@ -40,7 +58,15 @@ impl Databases {
 
     async fn build_script(&self, tables: &[&str]) -> String {
         let entries = self.compare(tables, true).await.unwrap().into_iter();
-        entries.filter_map(|entry| if let DiffEntry::Sql(text) = entry { Some(text) } else { None }).collect()
+        entries
+            .filter_map(|entry| {
+                if let DiffEntry::Sql(text) = entry {
+                    Some(text)
+                } else {
+                    None
+                }
+            })
+            .collect()
     }
 
     fn run_sql(&self, database: &str, sql: &str) -> String {
@@ -50,9 +76,14 @@ impl Databases {
     /// Checks with PostgreSQL's own output that each query has the same rows in both databases.
     fn assert_same_results(&self, queries: &[&str]) {
         for query in queries {
-            let sql = format!("RESET ALL; SET DateStyle = ISO; SET TimeZone = UTC; SET extra_float_digits = 3; SELECT t::text FROM ({query}) t ORDER BY 1");
+            let sql = format!(
+                "RESET ALL; SET DateStyle = ISO; SET TimeZone = UTC; SET extra_float_digits = 3; SELECT t::text FROM ({query}) t ORDER BY 1"
+            );
             let expected = self.run_sql("old", &sql);
-            assert!(!expected.is_empty() && self.run_sql("new", &sql) == expected, "{query}");
+            assert!(
+                !expected.is_empty() && self.run_sql("new", &sql) == expected,
+                "{query}"
+            );
         }
     }
 }
@@ -90,7 +121,13 @@ async fn lists_schema_differences() {
          GRANT SELECT ON t TO PUBLIC; DROP EXTENSION citext",
     );
     let differences: Vec<_> = (databases.compare(&[], false).await.unwrap().into_iter())
-        .filter_map(|entry| if let DiffEntry::Schema(it) = entry { Some((it.change, format!("{} {}", it.object_type, it.name))) } else { None })
+        .filter_map(|entry| {
+            if let DiffEntry::Schema(it) = entry {
+                Some((it.change, format!("{} {}", it.object_type, it.name)))
+            } else {
+                None
+            }
+        })
         .collect();
     let expected = [
         (Change::Missing, "extension citext"),
@@ -105,7 +142,10 @@ async fn lists_schema_differences() {
         (Change::Added, "privileges public.t"),
         (Change::Changed, "view public.v"),
     ];
-    assert_eq!(differences, expected.map(|(change, name)| (change, name.to_owned())));
+    assert_eq!(
+        differences,
+        expected.map(|(change, name)| (change, name.to_owned()))
+    );
 }
 
 #[tokio::test]
@@ -149,10 +189,23 @@ async fn puts_back_dropped_objects_and_rows_with_foreign_keys() {
          ALTER TABLE tasks DROP note; DROP SCHEMA archive CASCADE",
     );
     let script = databases.build_script(&["tasks", "notes", "staff"]).await;
-    databases.run_sql("new", "UPDATE staff SET name = 'newer' WHERE id = 20000; INSERT INTO staff VALUES (20001)");
+    databases.run_sql(
+        "new",
+        "UPDATE staff SET name = 'newer' WHERE id = 20000; INSERT INTO staff VALUES (20001)",
+    );
     databases.run_sql("new", &script);
-    databases.assert_same_results(&["SELECT * FROM staff WHERE id < 20000", "TABLE tasks", "TABLE archive.notes"]);
-    assert_eq!(databases.run_sql("new", "SELECT id, name FROM staff WHERE id >= 20000 ORDER BY id"), "20000|newer\n20001|");
+    databases.assert_same_results(&[
+        "SELECT * FROM staff WHERE id < 20000",
+        "TABLE tasks",
+        "TABLE archive.notes",
+    ]);
+    assert_eq!(
+        databases.run_sql(
+            "new",
+            "SELECT id, name FROM staff WHERE id >= 20000 ORDER BY id"
+        ),
+        "20000|newer\n20001|"
+    );
 }
 
 #[tokio::test]
@@ -168,12 +221,19 @@ async fn refuses_what_it_cannot_compare_exactly() {
         ("no such table", ErrorCode::NotFound, "has no table"),
         ("twin", ErrorCode::InvalidValue, "ambiguous"),
         ("heap", ErrorCode::InvalidValue, "no primary key"),
-        ("rekeyed", ErrorCode::InvalidValue, "lacks the primary key column id"),
+        (
+            "rekeyed",
+            ErrorCode::InvalidValue,
+            "lacks the primary key column id",
+        ),
         ("repeated", ErrorCode::InvalidValue, "not unique"),
         ("hidden", ErrorCode::Forbidden, "row-level security"),
         ("wide", ErrorCode::LimitExceeded, "longer than 64 MiB"),
     ] {
         let error = databases.compare(&[table], false).await.unwrap_err();
-        assert!(error.code == code && error.message.contains(expected), "{table}: {error:?}");
+        assert!(
+            error.code == code && error.message.contains(expected),
+            "{table}: {error:?}"
+        );
     }
 }

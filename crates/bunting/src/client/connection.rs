@@ -137,12 +137,43 @@ impl Service {
         self.send(method, path, |request| request).await
     }
 
-    /// `path` holds the segments after `/v1`. Every attempt carries the same idempotency key.
+    /// Returns a successful response whose body is still to be read.
+    pub async fn open_stream(
+        &self,
+        method: Method,
+        path: &[&str],
+        body: &impl Serialize,
+    ) -> anyhow::Result<reqwest::Response> {
+        self.exchange(
+            method,
+            path,
+            |request| request.json(body),
+            async |response| Ok(response),
+        )
+        .await
+    }
+
     async fn send<T: DeserializeOwned>(
         &self,
         method: Method,
         path: &[&str],
         complete: impl Fn(reqwest::RequestBuilder) -> reqwest::RequestBuilder,
+    ) -> anyhow::Result<T> {
+        let read = async |response: reqwest::Response| {
+            Ok((response.url().join("/"), response.bytes().await?))
+        };
+        let (base, body) = self.exchange(method, path, complete, read).await?;
+        let base = base?;
+        serde_json::from_slice(&body).with_context(|| format!("{base} is not a Bunting API"))
+    }
+
+    /// `path` holds the segments after `/v1`. Every attempt carries the same idempotency key.
+    async fn exchange<T>(
+        &self,
+        method: Method,
+        path: &[&str],
+        complete: impl Fn(reqwest::RequestBuilder) -> reqwest::RequestBuilder,
+        read: impl AsyncFn(reqwest::Response) -> reqwest::Result<T>,
     ) -> anyhow::Result<T> {
         // An empty or dotted segment would change which operation the URL names.
         for segment in path {
@@ -158,18 +189,18 @@ impl Service {
                 .header(api::IDEMPOTENCY_KEY_HEADER, &key);
             let exchange = async {
                 let response = complete(request).send().await?;
-                reqwest::Result::Ok((response.status(), response.bytes().await?))
+                reqwest::Result::Ok(match response.status() {
+                    status if status.is_success() => Ok(read(response).await?),
+                    status => Err((status, response.bytes().await?)),
+                })
             };
             let result = tokio::select! {
                 result = exchange => result.map_err(|error| anyhow!(error.without_url())),
                 () = self.wait_until_unresponsive(base) => Err(anyhow!("it has stopped answering")),
             };
             match result {
-                Ok((status, body)) if status.is_success() => {
-                    return serde_json::from_slice(&body)
-                        .with_context(|| format!("{base} is not a Bunting API"));
-                }
-                Ok((status, body)) => {
+                Ok(Ok(value)) => return Ok(value),
+                Ok(Err((status, body))) => {
                     return Err(match serde_json::from_slice::<ErrorBody>(&body) {
                         Ok(body) => body.error.into(),
                         Err(_) => anyhow!("{base} answered {status}"),

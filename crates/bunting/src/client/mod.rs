@@ -2,6 +2,9 @@
 
 mod branches;
 mod connection;
+mod diff;
+mod history;
+mod import;
 mod nodes;
 mod psql;
 mod tenants;
@@ -34,6 +37,10 @@ pub enum Command {
     Branch(Call<Group<branches::BranchCommand>>),
     /// Open a past instant as a new branch
     Restore(Call<branches::RestoreOptions>),
+    /// List schema changes, truncations, and large deletes and updates, each with the instant before it
+    History(Call<history::HistoryOptions>),
+    /// Compare two branches, or write a script that puts lost rows back
+    Diff(Call<diff::DiffOptions>),
     /// Restart or suspend a branch's PostgreSQL
     Compute(Call<Group<branches::ComputeCommand>>),
     /// Open psql on a branch
@@ -57,6 +64,8 @@ pub async fn run_command(command: Command, output: Output) -> anyhow::Result<()>
         Command::Tenant(call) => call.run(output, tenants::run_tenant_command).await,
         Command::Branch(call) => call.run(output, branches::run_branch_command).await,
         Command::Restore(call) => call.run(output, branches::restore_branch).await,
+        Command::History(call) => call.run(output, history::list_history).await,
+        Command::Diff(call) => call.run(output, diff::compare_branches).await,
         Command::Compute(call) => call.run(output, branches::run_compute_command).await,
         Command::Psql(call) => call.run(output, psql::open_psql).await,
         Command::Verify(call) => call.run(output, tenants::verify_tenant).await,

@@ -1,9 +1,10 @@
 //! `bunting psql`.
 
 use std::ffi::OsString;
-use std::os::unix::process::CommandExt;
+use std::os::unix::{ffi::OsStringExt, process::CommandExt};
 
 use anyhow::Context;
+use percent_encoding::percent_decode_str;
 use reqwest::Url;
 
 use super::Service;
@@ -31,19 +32,30 @@ pub async fn open_psql(service: &Service, options: PsqlOptions, _: Output) -> an
         &options.branch,
         "url",
     ];
-    let mut url = Url::parse(&service.get::<api::Branch>(&path).await?.url)?;
-    // Other users can read a command line, but not the environment.
-    let password = url.password().unwrap_or_default().to_owned();
-    let _ = url.set_password(None);
-    let program =
-        local_cluster::find_postgres_program(None, "psql").unwrap_or_else(|_| "psql".into());
-    let mut command = std::process::Command::new(&program);
-    command
-        .env("PGPASSWORD", password)
-        .arg(format!("--dbname={url}"));
+    let mut command = build_client_command("psql", &service.get::<api::Branch>(&path).await?.url);
     for sql in &options.commands {
         command.arg("-c").arg(sql);
     }
     Err(command.args(&options.arguments).exec())
-        .with_context(|| format!("cannot run {}", program.display()))
+        .with_context(|| format!("cannot run {}", command.get_program().display()))
+}
+
+/// Returns a command that runs one of PostgreSQL's client programs on the database at `url`.
+pub fn build_client_command(program: &str, url: &str) -> std::process::Command {
+    let path = local_cluster::find_postgres_program(None, program);
+    let mut command = std::process::Command::new(path.unwrap_or_else(|_| program.into()));
+    // Other users can read a command line, but not the environment.
+    let mut url = url.to_owned();
+    if let Ok(mut parsed) = Url::parse(&url)
+        && let Some(password) = parsed.password()
+    {
+        command.env(
+            "PGPASSWORD",
+            OsString::from_vec(percent_decode_str(password).collect()),
+        );
+        let _ = parsed.set_password(None);
+        url = parsed.into();
+    }
+    command.arg(format!("--dbname={url}"));
+    command
 }

@@ -2,7 +2,10 @@
 
 mod access;
 mod branches;
+mod console;
+mod diff;
 mod extract;
+mod history;
 mod nodes;
 mod tenants;
 
@@ -90,6 +93,8 @@ fn build_router(controller: Arc<Controller>) -> axum::Router {
     let (router, document) = Routes::with_openapi(Document::openapi())
         .merge(tenants::build_routes())
         .merge(branches::build_routes())
+        .merge(history::build_routes())
+        .merge(diff::build_routes())
         .merge(nodes::build_routes())
         .route_layer(middleware::from_fn_with_state(
             controller.clone(),
@@ -103,6 +108,7 @@ fn build_router(controller: Arc<Controller>) -> axum::Router {
             "/v1/openapi.json",
             get(async move || Json(document.clone())),
         )
+        .merge(console::build_routes())
         .fallback(refuse_unknown_route)
         .method_not_allowed_fallback(refuse_unknown_route)
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))

@@ -1,0 +1,252 @@
+//! `bunting diff`, which prints each difference as it arrives.
+
+use std::io::{BufWriter, ErrorKind, Stdout, Write};
+
+use anyhow::Context;
+use api::{ApiError, Change, ColumnValues, DiffEntry, DiffSummary, ErrorCode};
+use reqwest::Method;
+
+use super::Service;
+use crate::output::{Output, PrintedError, escape_controls};
+
+#[derive(clap::Args)]
+pub struct DiffOptions {
+    tenant: String,
+    /// The branch with the good data, usually a restored one
+    #[arg(value_name = "OLD_BRANCH")]
+    old_branch: String,
+    /// The branch to compare with it, and to repair
+    #[arg(value_name = "NEW_BRANCH")]
+    new_branch: String,
+    /// Compare this table's rows by primary key; may be repeated [default: the whole schema, without rows]
+    #[arg(long = "table", value_name = "TABLE")]
+    tables: Vec<String>,
+    /// Write a script that puts the old branch's missing and changed rows back into the new one
+    #[arg(long, requires = "tables")]
+    sql: bool,
+    /// [default: app]
+    #[arg(long)]
+    database: Option<String>,
+}
+
+pub async fn compare_branches(
+    service: &Service,
+    options: DiffOptions,
+    output: Output,
+) -> anyhow::Result<()> {
+    let DiffOptions {
+        tenant,
+        old_branch,
+        new_branch,
+        tables,
+        sql,
+        database,
+    } = options;
+    let request = api::Diff {
+        old_branch,
+        new_branch,
+        database,
+        tables,
+        sql,
+    };
+    let response = service
+        .open_stream(Method::POST, &["tenants", &tenant, "diff"], &request)
+        .await?;
+    let mut printer = Printer {
+        stdout: BufWriter::new(std::io::stdout()),
+        is_json: output.is_json,
+        request,
+        section: None,
+    };
+    match printer.print_response(response).await {
+        // The reader, such as `head`, has what it needs.
+        Err(error)
+            if error
+                .downcast_ref()
+                .is_some_and(|error: &std::io::Error| error.kind() == ErrorKind::BrokenPipe) =>
+        {
+            Ok(())
+        }
+        result => result,
+    }
+}
+
+/// The parts of the JSON object, in their order.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Section {
+    Schema,
+    Rows,
+    Sql,
+    End,
+}
+
+struct Printer {
+    stdout: BufWriter<Stdout>,
+    is_json: bool,
+    request: api::Diff,
+    /// The section of the last JSON value.
+    section: Option<Section>,
+}
+
+impl Printer {
+    async fn print_response(&mut self, mut response: reqwest::Response) -> anyhow::Result<()> {
+        let mut pending = Vec::new();
+        while let Ok(Some(chunk)) = response.chunk().await {
+            pending.extend_from_slice(&chunk);
+            let Some(index) = chunk.iter().rposition(|byte| *byte == b'\n') else {
+                continue;
+            };
+            let line_bytes = pending.len() - (chunk.len() - index - 1);
+            for entry in serde_json::Deserializer::from_slice(&pending[..line_bytes]).into_iter() {
+                match entry.context("the response is not a comparison")? {
+                    DiffEntry::Error(error) => return self.print_error(error),
+                    DiffEntry::Summary(summary) => return Ok(self.print_summary(&summary)?),
+                    entry if self.is_json => self.print_json(&entry)?,
+                    entry => self.print_text(&entry)?,
+                }
+            }
+            pending.drain(..line_bytes);
+            self.stdout.flush()?;
+        }
+        self.print_error(
+            ErrorCode::Unavailable
+                .with_message("the connection ended before the comparison was complete"),
+        )
+    }
+
+    /// Writes what lies between the last JSON value and the next one, which is in `section`.
+    fn enter_section(&mut self, section: Section) -> std::io::Result<()> {
+        let previous = self.section.replace(section);
+        if previous == Some(section) && section != Section::Sql {
+            return self.stdout.write_all(b",");
+        }
+        let openings = [
+            (Section::Schema, r#"{"schema":["#),
+            (Section::Rows, r#"],"rows":["#),
+            (Section::Sql, r#"],"sql":""#),
+            (Section::End, r#"","#),
+        ];
+        let mut entered = openings
+            .iter()
+            .filter(|(other, _)| previous < Some(*other) && *other <= section);
+        entered.try_for_each(|(_, opening)| self.stdout.write_all(opening.as_bytes()))
+    }
+
+    fn print_json(&mut self, entry: &DiffEntry) -> std::io::Result<()> {
+        let (section, json) = match entry {
+            DiffEntry::Schema(difference) => (Section::Schema, serde_json::to_string(difference)?),
+            DiffEntry::Row(difference) => (Section::Rows, serde_json::to_string(difference)?),
+            DiffEntry::Sql(text) => (Section::Sql, serde_json::to_string(text)?),
+            DiffEntry::Summary(_) | DiffEntry::Error(_) => {
+                (Section::End, serde_json::to_string(entry)? + "\n")
+            }
+        };
+        self.enter_section(section)?;
+        // The script continues one string, and the last entry continues the whole object.
+        let text = match section {
+            Section::Schema | Section::Rows => &json[..],
+            Section::Sql => &json[1..json.len() - 1],
+            Section::End => &json[1..],
+        };
+        self.stdout.write_all(text.as_bytes())
+    }
+
+    fn print_text(&mut self, entry: &DiffEntry) -> std::io::Result<()> {
+        let (change, line) = match entry {
+            DiffEntry::Sql(text) => return self.stdout.write_all(text.as_bytes()),
+            DiffEntry::Schema(difference) => {
+                let definitions = [&difference.old, &difference.new].into_iter().flatten();
+                let definitions: Vec<String> = definitions
+                    .map(|text| text.split_whitespace().collect::<Vec<_>>().join(" "))
+                    .collect();
+                (
+                    difference.change,
+                    format!(
+                        "{} {}: {}",
+                        difference.object_type,
+                        difference.name,
+                        definitions.join(" -> ")
+                    ),
+                )
+            }
+            DiffEntry::Row(row) => {
+                let values: Vec<String> = [&row.old, &row.new]
+                    .into_iter()
+                    .flatten()
+                    .map(format_values)
+                    .collect();
+                (
+                    row.change,
+                    format!(
+                        "{} {}: {}",
+                        row.table,
+                        format_values(&row.key),
+                        values.join(" -> ")
+                    ),
+                )
+            }
+            DiffEntry::Summary(_) | DiffEntry::Error(_) => return Ok(()),
+        };
+        let label = match change {
+            Change::Missing => "missing",
+            Change::Changed => "changed",
+            Change::Added => "added  ",
+        };
+        writeln!(self.stdout, "{label} {}", escape_controls(&line))
+    }
+
+    fn print_summary(&mut self, summary: &DiffSummary) -> std::io::Result<()> {
+        if self.is_json {
+            self.print_json(&DiffEntry::Summary(summary.clone()))?;
+            return self.stdout.flush();
+        }
+        let api::Diff {
+            old_branch,
+            new_branch,
+            sql,
+            ..
+        } = &self.request;
+        let mut lines = Vec::new();
+        if !sql {
+            lines.push(format!(
+                "Schema differences from {old_branch} to {new_branch}: {}",
+                summary.schema_difference_count
+            ));
+        }
+        lines.extend(summary.tables.iter().map(|table| {
+            format!(
+                "Rows of {} in {new_branch}: {} missing, {} changed, {} added, {} equal",
+                escape_controls(&table.table),
+                table.missing_row_count,
+                table.changed_row_count,
+                table.added_row_count,
+                table.equal_row_count,
+            )
+        }));
+        match sql {
+            true => eprintln!("{}", lines.join("\n")),
+            false => writeln!(self.stdout, "{}", lines.join("\n"))?,
+        }
+        self.stdout.flush()
+    }
+
+    /// With `--json`, the error becomes a field of the object that has begun.
+    fn print_error(&mut self, error: ApiError) -> anyhow::Result<()> {
+        if self.is_json {
+            self.print_json(&DiffEntry::Error(error.clone()))?;
+        }
+        self.stdout.flush()?;
+        Err(match self.is_json {
+            true => anyhow::Error::new(error).context(PrintedError),
+            false => error.into(),
+        })
+    }
+}
+
+fn format_values(values: &ColumnValues) -> String {
+    let fields = values.iter().map(|(name, value)| match value {
+        Some(value) => format!("{name}={value:?}"),
+        None => format!("{name}=NULL"),
+    });
+    fields.collect::<Vec<_>>().join(" ")
+}

@@ -1,0 +1,201 @@
+//! A branch's events and write activity, which the page service derives from the log.
+
+use super::{
+    Routes, State,
+    extract::{BranchPath, Parameters},
+};
+use crate::{
+    Controller,
+    error::{Error, Result},
+};
+use api::time::parse_time;
+use axum::Json;
+use rpc::history::{Event, EventFilter, GetActivity, ListEvents};
+use std::{ops::RangeInclusive, time::Duration};
+use types::{BranchSpec, CLOCK_SKEW_MAX, Lsn, Timestamp};
+use utoipa_axum::routes;
+
+const EVENT_COUNT_DEFAULT: usize = 100;
+const EVENT_COUNTS: RangeInclusive<usize> = 1..=10_000;
+const INTERVAL_COUNT_DEFAULT: u32 = 200;
+const INTERVAL_COUNTS: RangeInclusive<u32> = 1..=2000;
+const QUERY_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub fn build_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(list_history))
+        .routes(routes!(get_activity))
+}
+
+/// The log and the period that a query covers.
+struct Scope {
+    spec: BranchSpec,
+    through_lsn: Lsn,
+    since: Timestamp,
+    until: Timestamp,
+}
+
+impl Controller {
+    /// Covers every commit that was acknowledged before the call. Starts no compute.
+    async fn resolve_scope(
+        &self,
+        path: &BranchPath,
+        since: Option<&str>,
+        until: Option<&str>,
+    ) -> Result<Scope> {
+        let now = Timestamp::now();
+        let parse = |text: Option<&str>| text.map(|text| parse_time(text, now)).transpose();
+        let (since, until) = (parse(since)?, parse(until)?);
+        if let (Some(since), Some(until)) = (since, until)
+            && since > until
+        {
+            return Err(Error::invalid(format!(
+                "since ({since}) is after until ({until})"
+            )));
+        }
+        let tenant = self
+            .get_available_tenant(&path.tenant, Duration::ZERO)
+            .await?;
+        let tenant = self.fail_over(tenant, None).await?;
+        let branch = tenant.find_live_branch(&path.branch)?;
+        let start = self.options.retention.get_start(&tenant, now);
+        let until = until.unwrap_or(Timestamp::MAX).min(now + CLOCK_SKEW_MAX);
+        Ok(Scope {
+            spec: tenant.build_branch_spec(branch),
+            through_lsn: self.reach_head(&tenant, branch).await?.position.lsn,
+            since: since.unwrap_or(start).max(start),
+            until,
+        })
+    }
+}
+
+fn check_range<T: PartialOrd + std::fmt::Debug>(
+    name: &str,
+    value: T,
+    range: RangeInclusive<T>,
+) -> Result<T> {
+    match range.contains(&value) {
+        true => Ok(value),
+        false => Err(Error::invalid(format!(
+            "{name} is {value:?}, expected {:?} to {:?}",
+            range.start(),
+            range.end()
+        ))),
+    }
+}
+
+/// List schema changes, truncations, and unusually large deletes and updates
+#[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}/history", params(BranchPath, api::ListHistory),
+    responses((status = OK, body = api::History)))]
+async fn list_history(
+    controller: State,
+    path: BranchPath,
+    Parameters(parameters): Parameters<api::ListHistory>,
+) -> Result<Json<api::History>> {
+    let event_count_max = check_range(
+        "limit",
+        parameters.limit.unwrap_or(EVENT_COUNT_DEFAULT),
+        EVENT_COUNTS,
+    )?;
+    let scope = controller.resolve_scope(
+        &path,
+        parameters.since.as_deref(),
+        parameters.until.as_deref(),
+    );
+    let Scope {
+        spec,
+        through_lsn,
+        since,
+        until,
+    } = scope.await?;
+    let filter = EventFilter {
+        since,
+        until,
+        table: parameters.table,
+        event_count_max,
+    };
+    let request = ListEvents {
+        spec,
+        through_lsn,
+        filter,
+    };
+    let page = controller
+        .call_while_up(&request.spec.page_shards[0].node, &request, QUERY_TIMEOUT)
+        .await?;
+    Ok(Json(api::History {
+        tenant: path.tenant,
+        branch: path.branch,
+        since: since.to_string(),
+        events: page.events.into_iter().map(describe_event).collect(),
+        next_until: page.next_until.map(|time| time.to_string()),
+    }))
+}
+
+fn describe_event(event: Event) -> api::HistoryEvent {
+    api::HistoryEvent {
+        commit_time: event.commit_time.to_string(),
+        // A restore cuts before the first commit that is stamped after its time.
+        restore_at: (event.commit_time - Duration::from_micros(1)).to_string(),
+        lsn: event.lsn.to_string(),
+        is_estimate: event.row_count.is_some() && !matches!(&*event.kind, "delete" | "update"),
+        database: event.database,
+        kind: event.kind,
+        table: event.table,
+        detail: event.detail,
+        row_count: event.row_count,
+    }
+}
+
+/// Count commits and changed rows over time
+#[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}/activity", params(BranchPath, api::GetActivity),
+    responses((status = OK, body = api::Activity)))]
+async fn get_activity(
+    controller: State,
+    path: BranchPath,
+    Parameters(parameters): Parameters<api::GetActivity>,
+) -> Result<Json<api::Activity>> {
+    let interval_count_max = check_range(
+        "intervals",
+        parameters.intervals.unwrap_or(INTERVAL_COUNT_DEFAULT),
+        INTERVAL_COUNTS,
+    )?;
+    let received_at = Timestamp::now();
+    let scope = controller.resolve_scope(
+        &path,
+        parameters.since.as_deref(),
+        parameters.until.as_deref(),
+    );
+    let Scope {
+        spec,
+        through_lsn,
+        since,
+        until,
+    } = scope.await?;
+    let until = until.min(received_at).max(since);
+    let request = GetActivity {
+        spec,
+        through_lsn,
+        since,
+        until,
+        interval_count_max,
+    };
+    let activity = controller
+        .call_while_up(&request.spec.page_shards[0].node, &request, QUERY_TIMEOUT)
+        .await?;
+    let intervals = activity
+        .intervals
+        .into_iter()
+        .map(|(start, counts)| api::ActivityInterval {
+            start: start.to_string(),
+            commit_count: counts.commit_count,
+            inserted_row_count: counts.inserted_row_count,
+            updated_row_count: counts.updated_row_count,
+            deleted_row_count: counts.deleted_row_count,
+        });
+    Ok(Json(api::Activity {
+        since: since.to_string(),
+        until: until.to_string(),
+        interval_seconds: activity.interval_seconds,
+        intervals: intervals.collect(),
+    }))
+}
