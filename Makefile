@@ -3,7 +3,7 @@ TOOLS := $(CURDIR)/.cache
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 export PATH := $(TOOLS)/bin:$(TOOLS)/postgresql/usr/lib/postgresql/15/bin:$(PATH)
 
-.PHONY: build demo test simulate plant-bugs lint postgresql nextest
+.PHONY: build demo test test-cuts simulate plant-bugs lint postgresql nextest
 
 build: postgresql
 	cargo build --release --locked --package bunting
@@ -14,6 +14,9 @@ demo: build
 test: postgresql nextest
 	cargo nextest run --workspace --locked
 	cargo test --workspace --locked --doc
+
+test-cuts: postgresql
+	BUNTING_TEST_CUT_COUNT=$(or $(CUT_COUNT),200) cargo test --locked --package bunting --test exactness -- --nocapture cuts
 
 simulate:
 	cargo run --release --locked --package simulation -- --seed-count $(or $(SEED_COUNT),100000) --thread-count $$(nproc)

@@ -37,6 +37,10 @@ pub const POSTGRES_SETTINGS: &[(&str, &str)] = &[
     // At `minimal`, new relations would bypass WAL.
     ("wal_level", "replica"),
     ("full_page_writes", "off"),
+    // Ingest decodes no compressed image, and stores neither hint bits nor commit timestamps.
+    ("wal_compression", "off"),
+    ("wal_log_hints", "off"),
+    ("track_commit_timestamp", "off"),
     ("wal_init_zero", "off"),
     ("wal_recycle", "off"),
     ("restart_after_crash", "off"),

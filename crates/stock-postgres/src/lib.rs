@@ -1,6 +1,7 @@
 //! A stock PostgreSQL server as the oracle of tests. It listens only on a socket in its own
 //! temporary directory. Every function panics on failure.
 
+mod data_files;
 mod suites;
 pub mod workloads;
 

@@ -1,0 +1,183 @@
+//! Branches at arbitrary record boundaries, against stock crash recovery of the same log.
+//!
+//! `make test-cuts` sets `BUNTING_TEST_CUT_COUNT`, which also adds PostgreSQL's regression and
+//! isolation suites to the log. `BUNTING_TEST_SEED` selects other cuts.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use futures::{StreamExt, stream};
+use rand::{SeedableRng, rngs::StdRng};
+use stock_postgres::{Suite, workloads};
+use test_cluster::{Branch, TestCluster};
+use types::Lsn;
+
+use crate::cut_selection::{Cut, select_cuts};
+use crate::psql::OperatorSocket;
+use crate::stock_log::StockLog;
+
+const PARALLEL_CUT_COUNT: usize = 4;
+/// Five kinds of position, five inside indexes, each statement, four non-transactional changes
+/// and the random cuts. Only two statements of `DROP DATABASE` precede its non-transactional change.
+const KIND_COUNT_MIN: usize = 21;
+
+const STATEMENT_SETUP: &str = "
+    CREATE TABLE rewritten AS SELECT i AS id, md5(i::text) AS body FROM generate_series(1, 3000) i;
+    ALTER TABLE rewritten ADD PRIMARY KEY (id)";
+
+const STATEMENTS: [(&str, &str); 7] = [
+    ("CREATE DATABASE", "CREATE DATABASE logged STRATEGY wal_log"),
+    ("a file copy", "CREATE DATABASE copied STRATEGY file_copy"),
+    ("DROP DATABASE", "DROP DATABASE logged; DROP DATABASE copied"),
+    ("VACUUM FULL pg_proc", "VACUUM FULL pg_proc"),
+    ("VACUUM FULL pg_class", "VACUUM FULL pg_class, pg_database"),
+    ("a table rewrite", "ALTER TABLE rewritten ALTER id TYPE bigint"),
+    ("a truncation", "DELETE FROM rewritten WHERE id > 100; VACUUM rewritten"),
+];
+
+async fn connect_operator(cluster: &TestCluster, branch: &Branch) -> OperatorSocket {
+    OperatorSocket::for_postmaster(cluster.get_postmaster_pid(branch).await)
+}
+
+/// Returns the range of the log that each of `STATEMENTS` wrote.
+async fn write_log(server: &OperatorSocket) -> Vec<(&'static str, Range<Lsn>)> {
+    let run_script = async |script: &str| server.run_script("app", script).await.unwrap();
+    let get_lsn = async || {
+        let lsn = run_script("SELECT pg_current_wal_insert_lsn()").await;
+        pg_wal::layout::get_boundary_before(lsn.trim().parse().unwrap())
+    };
+    run_script(STATEMENT_SETUP).await;
+    let mut statements = Vec::new();
+    for (name, statement) in STATEMENTS {
+        let start_lsn = get_lsn().await;
+        run_script(statement).await;
+        statements.push((name, start_lsn..get_lsn().await));
+    }
+    for remainder in [0, 56] {
+        let script = include_str!("sql/pad_segment.sql");
+        run_script(&format!("\\set remainder {remainder}\n{script}")).await;
+    }
+    for script in workloads::ACCESS_METHODS {
+        run_script(script).await;
+    }
+    statements
+}
+
+/// Only the log matters here. Another test checks the suites' results.
+async fn run_suites(cluster: &TestCluster, server: &OperatorSocket) {
+    for suite in [Suite::Regression, Suite::Isolation] {
+        let suite = suite.install(cluster.get_scratch_directory(), &["tablespace", "create_role"]);
+        let mut driver = server.build_command(suite.get_program().to_str().unwrap());
+        _ = tokio::task::block_in_place(|| suite.run(driver.as_std_mut()));
+    }
+}
+
+async fn list_databases(server: &OperatorSocket) -> Result<Vec<String>, String> {
+    let query = "SELECT datname FROM pg_database WHERE datallowconn ORDER BY oid";
+    let names = server.run_script("app", query).await?;
+    Ok(names.lines().map(String::from).collect())
+}
+
+async fn compute_digests(server: &OperatorSocket) -> Result<BTreeSet<String>, String> {
+    let mut digests = BTreeSet::new();
+    for database in list_databases(server).await? {
+        let lines = (server.run_script(&database, include_str!("sql/digest.sql"))).await?;
+        digests.extend(lines.lines().map(|line| format!("{database}.{line}")));
+    }
+    Ok(digests)
+}
+
+fn compare_digests(actual: &BTreeSet<String>, expected: &BTreeSet<String>) -> Result<(), String> {
+    let extra = Vec::from_iter(actual.difference(expected));
+    let missing = Vec::from_iter(expected.difference(actual));
+    match actual == expected {
+        true => Ok(()),
+        false => Err(format!("the rows are {extra:?}, expected {missing:?}")),
+    }
+}
+
+async fn check_structures(server: &OperatorSocket) -> Result<(), String> {
+    let mut amcheck = server.build_command("pg_amcheck");
+    amcheck.args(["--all", "--install-missing", "--heapallindexed", "--parent-check"]);
+    let output = amcheck.output().await.unwrap();
+    if !output.status.success() {
+        let report = [output.stdout, output.stderr].concat();
+        return Err(format!("pg_amcheck: {}", String::from_utf8_lossy(&report)));
+    }
+    for database in list_databases(server).await? {
+        let problems = (server.run_script(&database, include_str!("sql/check_maps.sql"))).await?;
+        if !problems.is_empty() {
+            return Err(format!("pg_visibility in {database}: {problems}"));
+        }
+    }
+    Ok(())
+}
+
+/// Kills the compute after its writes, so that the last checks read them from the page service.
+async fn check_branch(
+    cluster: &TestCluster,
+    branch: &Branch,
+    expected: &BTreeSet<String>,
+) -> Result<(), String> {
+    let server = connect_operator(cluster, branch).await;
+    compare_digests(&compute_digests(&server).await?, expected)?;
+    check_structures(&server).await?;
+    for database in list_databases(&server).await? {
+        (server.run_script(&database, include_str!("sql/write.sql"))).await?;
+    }
+    // A commit, which makes the preceding VACUUM durable.
+    server.run_script("app", "DROP TABLE written_after_cut").await?;
+    let written = compute_digests(&server).await?;
+    let arguments = ["compute", "restart", &branch.tenant, &branch.name, "--kill"];
+    cluster.run(&arguments).await;
+    let server = connect_operator(cluster, branch).await;
+    let after_restart = |error| format!("after writes and a restart: {error}");
+    compare_digests(&compute_digests(&server).await?, &written).map_err(after_restart)?;
+    check_structures(&server).await.map_err(after_restart)
+}
+
+async fn check_cut(cluster: &TestCluster, log: &StockLog, index: usize, cut: &Cut) -> Result<(), String> {
+    let expected = {
+        let stock = tokio::task::block_in_place(|| log.recover_server(cut.oracle_lsn));
+        let socket = OperatorSocket(stock.get_socket_directory().display().to_string());
+        compute_digests(&socket).await.map_err(|error| format!("stock server: {error}"))?
+    };
+    let (name, lsn) = (format!("cut-{index}"), cut.lsn.to_string());
+    let arguments = ["branch", "create", "source", &name, "--lsn", &lsn];
+    let branch = Branch::from(cluster.run(&arguments).await);
+    assert_eq!(branch.json["lsn"], lsn);
+    let result = check_branch(cluster, &branch, &expected).await;
+    cluster.run(&["branch", "delete", "source", &name]).await;
+    result
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn branch_at_any_cut_equals_stock_recovery_and_accepts_writes() {
+    let read_variable = |name| Some(std::env::var(name).ok()?.parse::<usize>().unwrap());
+    let random_count = read_variable("BUNTING_TEST_CUT_COUNT");
+    let seed = read_variable("BUNTING_TEST_SEED").unwrap_or(1);
+    // Autovacuum would change the statistics catalogs of a branch before they are compared.
+    let builder = TestCluster::builder().with_environment("BUNTING_POSTGRES_SETTINGS", "autovacuum=off");
+    let cluster = builder.start().await;
+    let main = cluster.create_tenant("source").await;
+    let _session_against_suspension = main.connect().await;
+    let server = connect_operator(&cluster, &main).await;
+    let statements = write_log(&server).await;
+    if random_count.is_some() {
+        run_suites(&cluster, &server).await;
+    }
+    let log = StockLog::download(&cluster, &main).await;
+    let counts = random_count.map_or((3, 1), |count| (count, count.div_ceil(50)));
+    let cuts = select_cuts(&log, &statements, counts, &mut StdRng::seed_from_u64(seed as u64));
+    let kinds = BTreeSet::from_iter(cuts.iter().map(|cut| &cut.kind));
+    assert!(kinds.len() >= KIND_COUNT_MIN, "only {kinds:#?}");
+    println!("{} cuts in {} MB of WAL", cuts.len(), log.wal.len() / 1_000_000);
+    let (cluster, log) = (&cluster, &log);
+    let checks = stream::iter(cuts.iter().enumerate()).map(|(index, cut)| async move {
+        let result = check_cut(cluster, log, index, cut).await;
+        println!("{} ({}): {result:?}", cut.lsn, cut.kind);
+        result.is_err()
+    });
+    let results: Vec<bool> = checks.buffer_unordered(PARALLEL_CUT_COUNT).collect().await;
+    assert_eq!(results.iter().filter(|is_failure| **is_failure).count(), 0, "failed cuts");
+}

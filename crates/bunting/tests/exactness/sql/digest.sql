@@ -1,0 +1,9 @@
+-- One line for each table, catalog and sequence: a digest of its visible rows and their addresses.
+SELECT format(
+    'SELECT %L, count(*), sum(hashtextextended(whole_row.ctid::text || (whole_row.*)::text, 0))
+     FROM ONLY %s whole_row', oid::regclass, oid::regclass)
+FROM pg_class WHERE relpersistence <> 't' AND relkind IN ('r', 'm') AND relispopulated ORDER BY oid
+\gexec
+SELECT format('SELECT %L, last_value, is_called FROM %s', oid::regclass, oid::regclass)
+FROM pg_class WHERE relpersistence <> 't' AND relkind = 'S' ORDER BY oid
+\gexec
