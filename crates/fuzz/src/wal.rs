@@ -1,10 +1,9 @@
 //! The WAL decoder and the boundary scanner.
 
-use pg_wal::{BlockReference, DecodeError, Decoder, Encoder, NewRecord, PageImage};
+use pg_wal::{BlockReference, Decoder, Encoder, NewRecord, PageImage};
 use pg_wal::{RECORD_HEADER_BYTES, ResourceManager, layout, scan_records};
 use types::{Fork, Lsn, RelationId, Timestamp};
 
-const CHECKSUM_OFFSET: u32 = 20;
 const CHECKSUM_REPAIRS_MAX: usize = 8;
 
 /// The input is a start LSN and the WAL from there on. Whatever the decoder accepts, the scanner
@@ -36,14 +35,9 @@ pub fn check_stream(input: &[u8]) {
                 (decoder.get_boundary(), last_record_lsn, max_commit_time)
             );
         }
-        let Some((lsn, DecodeError::ChecksumMismatch { actual, .. })) =
-            error.map(|error| (error.lsn, error.cause))
-        else {
+        if !error.is_some_and(|error| error.repair_checksum(start_lsn, &mut wal)) {
             return;
-        };
-        let word_lsn = layout::get_record_start(layout::get_record_end(lsn, CHECKSUM_OFFSET & !7));
-        let offset = word_lsn.bytes_since(start_lsn) as usize + CHECKSUM_OFFSET as usize % 8;
-        wal[offset..][..4].copy_from_slice(&actual.to_le_bytes());
+        }
     }
 }
 

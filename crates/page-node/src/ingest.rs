@@ -9,7 +9,7 @@ use pg_ingest::Ingester;
 use rpc::ErrorKind;
 use std::{future::pending, panic::AssertUnwindSafe, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, sleep_until};
-use types::Lsn;
+use types::{Lsn, Timestamp};
 
 const TRANSIENT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Damage can be repaired, by a request or by an operator, so ingest tries again after that too.
@@ -148,6 +148,35 @@ pub(crate) fn open_log(branch: &Branch, start_lsn: Lsn) -> LogReader {
         configuration,
         start_lsn,
     )
+}
+
+/// Ingest has stopped with `error` before `through_lsn`. Returns the ingested LSN if the cut for
+/// `time` lies at or before it, which the record headers of the remaining log are enough to show.
+pub(crate) async fn bound_cut_after_failure(
+    branch: &Branch,
+    time: Timestamp,
+    through_lsn: Lsn,
+    error: rpc::Error,
+) -> rpc::Result<Lsn> {
+    if error.kind != ErrorKind::Corrupt {
+        return Err(error);
+    }
+    let point = (branch.reader.get_ingested_point().await).map_err(convert_error)?;
+    let (mut log, mut scanned_lsn) = (open_log(branch, point.lsn), point.lsn);
+    log.get_control().request_lsn(through_lsn);
+    while scanned_lsn < through_lsn && point.max_commit_time <= time {
+        let chunk = log.read_chunk().await.map_err(convert_log_error)?;
+        let scan = pg_wal::scan_records(chunk.start_lsn, &chunk.wal).map_err(|_| error.clone())?;
+        match scan.first_commit_time {
+            Some(commit_time) if commit_time <= time => {
+                let message = format!("{error}; only times before {commit_time} can be restored");
+                return Err(error.kind.with_message(message));
+            }
+            Some(_) => break,
+            None => scanned_lsn = chunk.get_end_lsn(),
+        }
+    }
+    Ok(point.lsn.min(through_lsn))
 }
 
 async fn forward_demand(branch: &Branch, control: ReaderControl) {

@@ -130,7 +130,9 @@ async fn find_cut(registry: Arc<Registry>, request: FindCut) -> Result<LogPoint>
         if point.lsn >= through_lsn || point.max_commit_time > time {
             break point.lsn.min(through_lsn);
         }
-        branch.wait_for_ingest(point.lsn + 1).await?;
+        if let Err(error) = branch.wait_for_ingest(point.lsn + 1).await {
+            break crate::ingest::bound_cut_after_failure(&branch, time, through_lsn, error).await?;
+        }
     };
     branch.wait_until_readable(lsn).await?;
     let estimate = (branch.run_with_repair(|| branch.reader.estimate_cut(time, lsn))).await?;

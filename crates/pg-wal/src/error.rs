@@ -1,6 +1,8 @@
 //! Reasons for rejecting WAL bytes.
 
 use crate::Truncated;
+use crate::layout::{get_record_end, get_record_start};
+use crate::record::CHECKSUM_OFFSET;
 use types::Lsn;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -9,6 +11,21 @@ pub struct WalError {
     /// The start of the rejected record.
     pub lsn: Lsn,
     pub cause: DecodeError,
+}
+
+impl WalError {
+    /// For tests: makes the decoder accept the rejected record's checksum in `wal`, which starts at
+    /// `start_lsn`. Returns false if the error has another cause.
+    pub fn repair_checksum(&self, start_lsn: Lsn, wal: &mut [u8]) -> bool {
+        let DecodeError::ChecksumMismatch { actual, .. } = self.cause else {
+            return false;
+        };
+        // A page header can precede the 8-byte word that holds the checksum.
+        let word_lsn = get_record_start(get_record_end(self.lsn, CHECKSUM_OFFSET as u32 & !7));
+        let offset = word_lsn.bytes_since(start_lsn) as usize + CHECKSUM_OFFSET % 8;
+        wal[offset..][..4].copy_from_slice(&actual.to_le_bytes());
+        true
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -22,6 +22,8 @@ pub struct Scan {
     pub last_record_lsn: Option<Lsn>,
     /// The latest timestamp of the complete commit records, or `Timestamp::ZERO`.
     pub max_commit_time: Timestamp,
+    /// The timestamp of the first complete commit record.
+    pub first_commit_time: Option<Timestamp>,
     /// If a partial record follows and its length is present, a lower bound of its end.
     pub partial_record_end: Option<Lsn>,
 }
@@ -34,6 +36,7 @@ pub fn scan_records(start_lsn: Lsn, bytes: &[u8]) -> Result<Scan, WalError> {
         end_lsn: start_lsn,
         last_record_lsn: None,
         max_commit_time: Timestamp::ZERO,
+        first_commit_time: None,
         partial_record_end: None,
     };
     while let Some(extent) = range.locate_record(scan.end_lsn)? {
@@ -46,6 +49,7 @@ pub fn scan_records(start_lsn: Lsn, bytes: &[u8]) -> Result<Scan, WalError> {
                 .read_commit_time(&extent)
                 .map_err(|cause| extent.create_error(cause))?;
             scan.max_commit_time = scan.max_commit_time.max(commit_time);
+            scan.first_commit_time.get_or_insert(commit_time);
         }
         scan.end_lsn = extent.end_lsn;
         scan.last_record_lsn = Some(extent.start_lsn);

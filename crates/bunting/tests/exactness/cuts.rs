@@ -17,9 +17,9 @@ use crate::psql::OperatorSocket;
 use crate::stock_log::StockLog;
 
 const PARALLEL_CUT_COUNT: usize = 4;
-/// Five kinds of position, five inside indexes, each statement, four non-transactional changes
-/// and the random cuts. Only two statements of `DROP DATABASE` precede its non-transactional change.
-const KIND_COUNT_MIN: usize = 21;
+/// Five kinds of position, five inside indexes, seven inside statements, four after
+/// non-transactional changes, and the random cuts.
+const KIND_COUNT_MIN: usize = 22;
 
 const STATEMENT_SETUP: &str = "
     CREATE TABLE rewritten AS SELECT i AS id, md5(i::text) AS body FROM generate_series(1, 3000) i;

@@ -2,7 +2,7 @@
 
 use crate::mask::mask_page;
 use pg_redo::Page;
-use pg_wal::{BlockReference, Decoder, Record, ResourceManager, layout};
+use pg_wal::{BlockReference, Decoder, FieldReader, Record, ResourceManager, layout};
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fs, time::Duration};
@@ -10,6 +10,7 @@ use stock_postgres::StockPostgres;
 use types::{Fork, Lsn, PAGE_BYTES, RelationId};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const STORAGE_TRUNCATE: u8 = 0x20;
 const REPORTED_DIFFERENCES_MAX: usize = 20;
 
 #[derive(Clone, Copy, Default)]
@@ -87,14 +88,45 @@ impl Checker {
     pub fn check_wal(&mut self, bytes: &[u8]) {
         let mut wal = std::mem::take(&mut self.partial_record);
         wal.extend_from_slice(bytes);
-        let mut decoder = Decoder::new(self.boundary, &wal);
-        while let Some(record) = decoder.decode_next().unwrap() {
-            self.check_record(&record);
+        let mut torn_record_lsn = None;
+        loop {
+            let mut decoder = Decoder::new(self.boundary, &wal);
+            let error = loop {
+                match decoder.decode_next() {
+                    Ok(Some(record)) => {
+                        let is_torn = torn_record_lsn == Some(record.start_lsn);
+                        let may_tear = record.blocks.iter().any(|it| is_unlocked(&record, it));
+                        assert!(!is_torn || may_tear, "{} is torn", describe_record(&record));
+                        self.check_record(&record);
+                    }
+                    result => break result.err(),
+                }
+            };
+            let byte_count = decoder.get_boundary().bytes_since(self.boundary);
+            wal.drain(..byte_count as usize);
+            self.boundary = self.boundary + byte_count;
+            self.wal_byte_count += byte_count;
+            let Some(error) = error else {
+                self.partial_record = wal;
+                return;
+            };
+            let is_repaired = error.repair_checksum(self.boundary, &mut wal);
+            assert!(is_repaired, "{error}");
+            torn_record_lsn = Some(error.lsn);
         }
-        let byte_count = decoder.get_boundary().bytes_since(self.boundary);
-        wal.drain(..byte_count as usize);
-        (self.boundary, self.partial_record) = (self.boundary + byte_count, wal);
-        self.wal_byte_count += byte_count;
+    }
+
+    fn truncate_visibility_map(&mut self, record: &Record) {
+        let mut fields = FieldReader::new(record.main_data);
+        let [heap_block_count, _, database, file_number] = [(); 4].map(|()| fields.read_u32().unwrap());
+        let relation = RelationId { database, file_number };
+        let plan = pg_redo::plan_visibility_map_truncation(heap_block_count);
+        // No table in these workloads needs a second map page.
+        let address = (relation, Fork::VisibilityMap, 0);
+        match (self.pages.get_mut(&address), plan.last_block_delta) {
+            (Some(page), Some(delta)) => pg_redo::apply_delta(page, 0, record.end_lsn, &delta).unwrap(),
+            _ => drop(self.pages.remove(&address)),
+        }
     }
 
     fn check_record(&mut self, record: &Record) {
@@ -108,6 +140,9 @@ impl Checker {
                 .unwrap_or_else(|error| panic!("{}: {error}", describe_record(record)));
         });
         result.unwrap();
+        if (record.resource_manager, record.info) == (ResourceManager::Storage, STORAGE_TRUNCATE) {
+            self.truncate_visibility_map(record);
+        }
         let mut compared_page_count = 0;
         for block in &record.blocks {
             compared_page_count += u64::from(self.compare_block(record, block));
@@ -117,10 +152,10 @@ impl Checker {
         counts.compared_page_count += compared_page_count;
     }
 
-    /// Returns false for a block that redo restores from its image, which leaves nothing to compare.
+    /// Returns false if there is nothing to compare: redo restores the image, or it is unreliable.
     fn compare_block(&mut self, record: &Record, block: &BlockReference) -> bool {
         let image = match block.image {
-            Some(image) if !image.replaces_redo => image,
+            Some(image) if !image.replaces_redo && !is_unlocked(record, block) => image,
             Some(_) => return false,
             None => panic!("{} has no after-image", describe_record(record)),
         };
@@ -147,6 +182,14 @@ impl Checker {
         }
         true
     }
+}
+
+/// A hash record that deletes or moves tuples names the bucket's first page without changing or
+/// locking it. Its image can change while it is logged, which even breaks the record's checksum.
+/// Without `wal_consistency_checking`, such a block never has an image.
+fn is_unlocked(record: &Record, block: &BlockReference) -> bool {
+    let kind = (record.resource_manager, record.info, block.id);
+    matches!(kind, (ResourceManager::Hash, 0x70 | 0x80 | 0x90, 0))
 }
 
 /// The primary clears other entries before it logs that, so only the record's own entry is exact.
