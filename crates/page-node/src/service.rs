@@ -131,7 +131,8 @@ async fn find_cut(registry: Arc<Registry>, request: FindCut) -> Result<LogPoint>
             break point.lsn.min(through_lsn);
         }
         if let Err(error) = branch.wait_for_ingest(point.lsn + 1).await {
-            break crate::ingest::bound_cut_after_failure(&branch, time, through_lsn, error).await?;
+            break crate::ingest::bound_cut_after_failure(&branch, time, through_lsn, error)
+                .await?;
         }
     };
     branch.wait_until_readable(lsn).await?;

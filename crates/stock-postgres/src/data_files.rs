@@ -39,7 +39,9 @@ impl StockPostgres {
         let write_at = |lsn: Lsn, bytes: &[u8]| {
             (segment.write_all_at(bytes, lsn.0 % layout::SEGMENT_BYTES)).unwrap();
         };
-        for page_start in [layout::get_segment_start, layout::get_page_start].map(|get| get(boundary)) {
+        for page_start in
+            [layout::get_segment_start, layout::get_page_start].map(|get| get(boundary))
+        {
             let mut header = Vec::new();
             layout::encode_page_header(page_start, 0, system_identifier, &mut header);
             write_at(page_start, &header);

@@ -42,24 +42,43 @@ pub fn select_cuts(
             continue;
         }
         let oracle_lsn = unfinished.map_or(lsn, |effect| effect.start_lsn);
-        let statement = statements.iter().find(|(_, lsns)| lsns.contains(&record.start_lsn));
+        let statement = statements
+            .iter()
+            .find(|(_, lsns)| lsns.contains(&record.start_lsn));
         let statement_kind = statement.and_then(|(name, lsns)| match unfinished {
             Some(_) => Some(format!("{name}, after a non-transactional change")),
             None => (lsn < lsns.end).then(|| format!("inside {name}")),
         });
-        let kinds = [Some(RANDOM), classify_position(&record), classify_split(&record)];
-        for kind in kinds.into_iter().flatten().map(String::from).chain(statement_kind) {
+        let kinds = [
+            Some(RANDOM),
+            classify_position(&record),
+            classify_split(&record),
+        ];
+        for kind in kinds
+            .into_iter()
+            .flatten()
+            .map(String::from)
+            .chain(statement_kind)
+        {
             candidates.entry(kind).or_default().push((lsn, oracle_lsn));
         }
     }
     let mut cuts = Vec::new();
     for (kind, points) in candidates {
-        let count = if kind == RANDOM { random_count } else { count_per_kind };
-        cuts.extend(points.choose_multiple(random, count).map(|&(lsn, oracle_lsn)| Cut {
-            lsn,
-            oracle_lsn,
-            kind: kind.clone(),
-        }));
+        let count = if kind == RANDOM {
+            random_count
+        } else {
+            count_per_kind
+        };
+        cuts.extend(
+            points
+                .choose_multiple(random, count)
+                .map(|&(lsn, oracle_lsn)| Cut {
+                    lsn,
+                    oracle_lsn,
+                    kind: kind.clone(),
+                }),
+        );
     }
     cuts
 }
@@ -68,14 +87,20 @@ fn classify_position(record: &Record) -> Option<&'static str> {
     let get_remainder = |size| record.end_lsn.0.next_multiple_of(size) - record.end_lsn.0;
     let is_switch = (record.resource_manager, record.info)
         == (ResourceManager::Xlog, pg_wal::xlog_info::SWITCH);
-    Some(match (get_remainder(SEGMENT_BYTES), get_remainder(WAL_PAGE_BYTES)) {
-        _ if is_switch => "after a segment switch",
-        (0, _) => "on a segment boundary",
-        (_, 0) => "on a page boundary",
-        (remainder, _) if SHORT_REMAINDER_BYTES.contains(&remainder) => "before a segment boundary",
-        (_, remainder) if SHORT_REMAINDER_BYTES.contains(&remainder) => "before a page boundary",
-        _ => return None,
-    })
+    Some(
+        match (get_remainder(SEGMENT_BYTES), get_remainder(WAL_PAGE_BYTES)) {
+            _ if is_switch => "after a segment switch",
+            (0, _) => "on a segment boundary",
+            (_, 0) => "on a page boundary",
+            (remainder, _) if SHORT_REMAINDER_BYTES.contains(&remainder) => {
+                "before a segment boundary"
+            }
+            (_, remainder) if SHORT_REMAINDER_BYTES.contains(&remainder) => {
+                "before a page boundary"
+            }
+            _ => return None,
+        },
+    )
 }
 
 /// Each of these records leaves an index in a state that a later record completes.

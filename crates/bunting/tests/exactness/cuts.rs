@@ -28,11 +28,20 @@ const STATEMENT_SETUP: &str = "
 const STATEMENTS: [(&str, &str); 7] = [
     ("CREATE DATABASE", "CREATE DATABASE logged STRATEGY wal_log"),
     ("a file copy", "CREATE DATABASE copied STRATEGY file_copy"),
-    ("DROP DATABASE", "DROP DATABASE logged; DROP DATABASE copied"),
+    (
+        "DROP DATABASE",
+        "DROP DATABASE logged; DROP DATABASE copied",
+    ),
     ("VACUUM FULL pg_proc", "VACUUM FULL pg_proc"),
     ("VACUUM FULL pg_class", "VACUUM FULL pg_class, pg_database"),
-    ("a table rewrite", "ALTER TABLE rewritten ALTER id TYPE bigint"),
-    ("a truncation", "DELETE FROM rewritten WHERE id > 100; VACUUM rewritten"),
+    (
+        "a table rewrite",
+        "ALTER TABLE rewritten ALTER id TYPE bigint",
+    ),
+    (
+        "a truncation",
+        "DELETE FROM rewritten WHERE id > 100; VACUUM rewritten",
+    ),
 ];
 
 async fn connect_operator(cluster: &TestCluster, branch: &Branch) -> OperatorSocket {
@@ -66,7 +75,10 @@ async fn write_log(server: &OperatorSocket) -> Vec<(&'static str, Range<Lsn>)> {
 /// Only the log matters here. Another test checks the suites' results.
 async fn run_suites(cluster: &TestCluster, server: &OperatorSocket) {
     for suite in [Suite::Regression, Suite::Isolation] {
-        let suite = suite.install(cluster.get_scratch_directory(), &["tablespace", "create_role"]);
+        let suite = suite.install(
+            cluster.get_scratch_directory(),
+            &["tablespace", "create_role"],
+        );
         let mut driver = server.build_command(suite.get_program().to_str().unwrap());
         _ = tokio::task::block_in_place(|| suite.run(driver.as_std_mut()));
     }
@@ -98,7 +110,12 @@ fn compare_digests(actual: &BTreeSet<String>, expected: &BTreeSet<String>) -> Re
 
 async fn check_structures(server: &OperatorSocket) -> Result<(), String> {
     let mut amcheck = server.build_command("pg_amcheck");
-    amcheck.args(["--all", "--install-missing", "--heapallindexed", "--parent-check"]);
+    amcheck.args([
+        "--all",
+        "--install-missing",
+        "--heapallindexed",
+        "--parent-check",
+    ]);
     let output = amcheck.output().await.unwrap();
     if !output.status.success() {
         let report = [output.stdout, output.stderr].concat();
@@ -126,7 +143,9 @@ async fn check_branch(
         (server.run_script(&database, include_str!("sql/write.sql"))).await?;
     }
     // A commit, which makes the preceding VACUUM durable.
-    server.run_script("app", "DROP TABLE written_after_cut").await?;
+    server
+        .run_script("app", "DROP TABLE written_after_cut")
+        .await?;
     let written = compute_digests(&server).await?;
     let arguments = ["compute", "restart", &branch.tenant, &branch.name, "--kill"];
     cluster.run(&arguments).await;
@@ -136,11 +155,18 @@ async fn check_branch(
     check_structures(&server).await.map_err(after_restart)
 }
 
-async fn check_cut(cluster: &TestCluster, log: &StockLog, index: usize, cut: &Cut) -> Result<(), String> {
+async fn check_cut(
+    cluster: &TestCluster,
+    log: &StockLog,
+    index: usize,
+    cut: &Cut,
+) -> Result<(), String> {
     let expected = {
         let stock = tokio::task::block_in_place(|| log.recover_server(cut.oracle_lsn));
         let socket = OperatorSocket(stock.get_socket_directory().display().to_string());
-        compute_digests(&socket).await.map_err(|error| format!("stock server: {error}"))?
+        compute_digests(&socket)
+            .await
+            .map_err(|error| format!("stock server: {error}"))?
     };
     let (name, lsn) = (format!("cut-{index}"), cut.lsn.to_string());
     let arguments = ["branch", "create", "source", &name, "--lsn", &lsn];
@@ -157,7 +183,8 @@ async fn branch_at_any_cut_equals_stock_recovery_and_accepts_writes() {
     let random_count = read_variable("BUNTING_TEST_CUT_COUNT");
     let seed = read_variable("BUNTING_TEST_SEED").unwrap_or(1);
     // Autovacuum would change the statistics catalogs of a branch before they are compared.
-    let builder = TestCluster::builder().with_environment("BUNTING_POSTGRES_SETTINGS", "autovacuum=off");
+    let builder =
+        TestCluster::builder().with_environment("BUNTING_POSTGRES_SETTINGS", "autovacuum=off");
     let cluster = builder.start().await;
     let main = cluster.create_tenant("source").await;
     let _session_against_suspension = main.connect().await;
@@ -168,10 +195,19 @@ async fn branch_at_any_cut_equals_stock_recovery_and_accepts_writes() {
     }
     let log = StockLog::download(&cluster, &main).await;
     let counts = random_count.map_or((3, 1), |count| (count, count.div_ceil(50)));
-    let cuts = select_cuts(&log, &statements, counts, &mut StdRng::seed_from_u64(seed as u64));
+    let cuts = select_cuts(
+        &log,
+        &statements,
+        counts,
+        &mut StdRng::seed_from_u64(seed as u64),
+    );
     let kinds = BTreeSet::from_iter(cuts.iter().map(|cut| &cut.kind));
     assert!(kinds.len() >= KIND_COUNT_MIN, "only {kinds:#?}");
-    println!("{} cuts in {} MB of WAL", cuts.len(), log.wal.len() / 1_000_000);
+    println!(
+        "{} cuts in {} MB of WAL",
+        cuts.len(),
+        log.wal.len() / 1_000_000
+    );
     let (cluster, log) = (&cluster, &log);
     let checks = stream::iter(cuts.iter().enumerate()).map(|(index, cut)| async move {
         let result = check_cut(cluster, log, index, cut).await;
@@ -179,5 +215,9 @@ async fn branch_at_any_cut_equals_stock_recovery_and_accepts_writes() {
         result.is_err()
     });
     let results: Vec<bool> = checks.buffer_unordered(PARALLEL_CUT_COUNT).collect().await;
-    assert_eq!(results.iter().filter(|is_failure| **is_failure).count(), 0, "failed cuts");
+    assert_eq!(
+        results.iter().filter(|is_failure| **is_failure).count(),
+        0,
+        "failed cuts"
+    );
 }

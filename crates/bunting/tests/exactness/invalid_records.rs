@@ -7,26 +7,52 @@ async fn tenant_cannot_write_a_record_that_ingest_refuses() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     let owner = main.connect().await;
-    (owner.batch_execute("CREATE TABLE items AS SELECT 1 AS id").await).unwrap();
+    (owner
+        .batch_execute("CREATE TABLE items AS SELECT 1 AS id")
+        .await)
+        .unwrap();
     for (statement, expected) in [
-        ("BEGIN; INSERT INTO items VALUES (2); PREPARE TRANSACTION 'p'", "are disabled"),
+        (
+            "BEGIN; INSERT INTO items VALUES (2); PREPARE TRANSACTION 'p'",
+            "are disabled",
+        ),
         ("CREATE TABLESPACE extra LOCATION ''", "permission denied"),
-        ("ALTER TABLE items SET TABLESPACE pg_global", "permission denied"),
-        ("CREATE DATABASE other TABLESPACE pg_global", "permission denied"),
+        (
+            "ALTER TABLE items SET TABLESPACE pg_global",
+            "permission denied",
+        ),
+        (
+            "CREATE DATABASE other TABLESPACE pg_global",
+            "permission denied",
+        ),
         ("SET allow_in_place_tablespaces = on", "permission denied"),
         ("SET wal_compression = pglz", "permission denied"),
-        ("ALTER DATABASE app SET wal_compression = pglz", "permission denied"),
-        ("SELECT pg_logical_emit_message(false, 'p', 'm')", "permission denied"),
+        (
+            "ALTER DATABASE app SET wal_compression = pglz",
+            "permission denied",
+        ),
+        (
+            "SELECT pg_logical_emit_message(false, 'p', 'm')",
+            "permission denied",
+        ),
     ] {
         let error = owner.batch_execute(statement).await.unwrap_err();
         let message = error.as_db_error().unwrap().message();
         assert!(message.contains(expected), "{statement}: {message}");
     }
     let operator = cluster.connect_as_operator(&main).await;
-    (operator.batch_execute("SET allow_in_place_tablespaces = on").await).unwrap();
-    let result = operator.batch_execute("CREATE TABLESPACE extra LOCATION ''").await;
+    (operator
+        .batch_execute("SET allow_in_place_tablespaces = on")
+        .await)
+        .unwrap();
+    let result = operator
+        .batch_execute("CREATE TABLESPACE extra LOCATION ''")
+        .await;
     let error = result.unwrap_err();
-    assert_eq!(error.as_db_error().unwrap().message(), "tablespaces are not supported");
+    assert_eq!(
+        error.as_db_error().unwrap().message(),
+        "tablespaces are not supported"
+    );
     // Catalog rewrites and both ways to copy a database are open to the owner.
     for statement in [
         "VACUUM FULL",
@@ -47,12 +73,23 @@ async fn tenant_cannot_write_a_record_that_ingest_refuses() {
 #[tokio::test]
 async fn undecodable_record_stops_only_its_own_branch() {
     let cluster = TestCluster::start().await;
-    let (main, neighbor) = (cluster.create_tenant("shop").await, cluster.create_tenant("blog").await);
+    let (main, neighbor) = (
+        cluster.create_tenant("shop").await,
+        cluster.create_tenant("blog").await,
+    );
     let create_table = "CREATE TABLE items AS SELECT generate_series(1, 1000) AS id";
     for branch in [&main, &neighbor] {
-        branch.connect().await.batch_execute(create_table).await.unwrap();
+        branch
+            .connect()
+            .await
+            .batch_execute(create_table)
+            .await
+            .unwrap();
     }
-    let (sibling, valid_time) = (cluster.create_branch(&main, "sibling").await, get_current_time());
+    let (sibling, valid_time) = (
+        cluster.create_branch(&main, "sibling").await,
+        get_current_time(),
+    );
     let operator = cluster.connect_as_operator(&main).await;
     let statements = "SET wal_compression = pglz; CREATE INDEX ON items (id)";
     operator.batch_execute(statements).await.unwrap();
@@ -62,13 +99,23 @@ async fn undecodable_record_stops_only_its_own_branch() {
     })
     .await;
 
-    let failure = cluster.expect_failure(&["branch", "create", "shop", "late"]).await;
+    let failure = cluster
+        .expect_failure(&["branch", "create", "shop", "late"])
+        .await;
     assert!(failure.get_message().contains(reason), "{failure:?}");
     let earlier = cluster.restore_branch(&main, valid_time).await;
     for branch in [&earlier, &sibling, &neighbor] {
         let client = branch.connect().await;
-        client.batch_execute("DELETE FROM items WHERE id > 10").await.unwrap();
-        let copy = cluster.create_branch(branch, &format!("{}-copy", branch.name)).await;
-        assert_eq!(query_i64(&copy.connect().await, "SELECT count(*) FROM items").await, 10);
+        client
+            .batch_execute("DELETE FROM items WHERE id > 10")
+            .await
+            .unwrap();
+        let copy = cluster
+            .create_branch(branch, &format!("{}-copy", branch.name))
+            .await;
+        assert_eq!(
+            query_i64(&copy.connect().await, "SELECT count(*) FROM items").await,
+            10
+        );
     }
 }

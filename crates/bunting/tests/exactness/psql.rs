@@ -32,7 +32,9 @@ impl OperatorSocket {
         let mut child = command.stdin(Stdio::piped()).spawn().unwrap();
         let mut input = child.stdin.take().unwrap();
         let write_input = async move { _ = input.write_all(script.as_bytes()).await };
-        let output = tokio::join!(write_input, child.wait_with_output()).1.unwrap();
+        let output = tokio::join!(write_input, child.wait_with_output())
+            .1
+            .unwrap();
         match output.status.success() && output.stderr.is_empty() {
             true => Ok(String::from_utf8_lossy(&output.stdout).into_owned()),
             false => Err(format!(

@@ -118,13 +118,19 @@ impl Checker {
 
     fn truncate_visibility_map(&mut self, record: &Record) {
         let mut fields = FieldReader::new(record.main_data);
-        let [heap_block_count, _, database, file_number] = [(); 4].map(|()| fields.read_u32().unwrap());
-        let relation = RelationId { database, file_number };
+        let [heap_block_count, _, database, file_number] =
+            [(); 4].map(|()| fields.read_u32().unwrap());
+        let relation = RelationId {
+            database,
+            file_number,
+        };
         let plan = pg_redo::plan_visibility_map_truncation(heap_block_count);
         // No table in these workloads needs a second map page.
         let address = (relation, Fork::VisibilityMap, 0);
         match (self.pages.get_mut(&address), plan.last_block_delta) {
-            (Some(page), Some(delta)) => pg_redo::apply_delta(page, 0, record.end_lsn, &delta).unwrap(),
+            (Some(page), Some(delta)) => {
+                pg_redo::apply_delta(page, 0, record.end_lsn, &delta).unwrap()
+            }
             _ => drop(self.pages.remove(&address)),
         }
     }
