@@ -21,6 +21,9 @@ pub use postgres::{PostgresEnd, ProcessKind};
 pub const MEMORY_VARIABLE: &str = "BUNTING_COMMIT_MEMORY";
 pub const WAKEUP_VARIABLE: &str = "BUNTING_COMMIT_WAKEUP";
 
+/// Set if a contended commit may release its locks before it is durable.
+pub const EARLY_RELEASE_VARIABLE: &str = "BUNTING_COMMIT_EARLY_RELEASE";
+
 /// The directory, relative to the data directory, of the only socket that admits a superuser.
 pub const OPERATOR_SOCKET_DIRECTORY: &str = "operator";
 

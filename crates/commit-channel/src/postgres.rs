@@ -93,17 +93,38 @@ impl PostgresEnd {
     /// Blocks until a quorum has committed the published position `lsn`. Signals do not end the
     /// wait. No two live processes may share a `waiter_index`.
     pub fn wait_until_durable(&self, waiter_index: usize, lsn: u64) {
+        while !self.wait_once(waiter_index, lsn, None, || false) {}
+    }
+
+    /// Returns true if `lsn` is durable or `is_finished` holds. Otherwise sleeps until `lsn` is
+    /// durable, `wake_waiter`, a signal or `timeout`, and returns false.
+    pub fn wait_once(
+        &self,
+        waiter_index: usize,
+        lsn: u64,
+        timeout: Option<Duration>,
+        is_finished: impl Fn() -> bool,
+    ) -> bool {
+        let is_ready = || self.get_durable_lsn() >= lsn || is_finished();
+        if is_ready() {
+            return true;
+        }
         let waiter = &self.shared.waiters[waiter_index];
         let waiter_count = &self.shared.control.waiter_count;
         if waiter_count.load(SeqCst) as usize <= waiter_index {
             waiter_count.fetch_max(waiter_index as u32 + 1, SeqCst);
         }
-        waiter.lsn.store(lsn, SeqCst);
-        while !waiter
-            .event
-            .wait_once(None, || self.get_durable_lsn() >= lsn)
-        {}
+        // The host may clear the position at once, so it is stored after the event's count is read.
+        let was_ready = waiter.event.wait_once(timeout, || {
+            waiter.lsn.store(lsn, SeqCst);
+            is_ready()
+        });
         waiter.lsn.store(0, SeqCst);
+        was_ready
+    }
+
+    pub fn wake_waiter(&self, waiter_index: usize) {
+        self.shared.waiters[waiter_index].event.notify_all();
     }
 
     /// Returns whether the lease is valid now, and asks for a renewal if one is due.

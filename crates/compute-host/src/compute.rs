@@ -42,6 +42,7 @@ enum Phase {
 struct Usage {
     guard_count: usize,
     last_release_time: Instant,
+    has_had_client: bool,
 }
 
 /// How to reach a running server.
@@ -103,6 +104,7 @@ impl Compute {
             usage: Mutex::new(Usage {
                 guard_count: 0,
                 last_release_time: Instant::now(),
+                has_had_client: false,
             }),
             exited: CancellationToken::new(),
         }
@@ -184,6 +186,10 @@ impl Compute {
         });
     }
 
+    pub fn has_had_client(&self) -> bool {
+        self.usage.lock().has_had_client
+    }
+
     /// Requests suspension if no guard has existed for `idle_timeout`.
     pub fn suspend_if_unused(&self, idle_timeout: Duration) {
         let usage = self.usage.lock();
@@ -253,6 +259,10 @@ pub struct ComputeGuard {
 impl ComputeGuard {
     pub fn get_status(&self) -> &ComputeStatus {
         &self.endpoint.status
+    }
+
+    pub fn record_client(&self) {
+        self.compute.usage.lock().has_had_client = true;
     }
 
     /// The postmaster's socket for clients, who authenticate by SCRAM and cannot be a superuser.

@@ -30,6 +30,7 @@ async fn admit_client(host: &Arc<Host>, incoming: IncomingStream) -> anyhow::Res
     });
     ingress::write_value(&mut stream, &admission).await?;
     let Ok(guard) = guard else { return Ok(()) };
+    guard.record_client();
     // A proxy that connects to the postmaster itself closes the stream instead.
     if stream.read_u8().await.ok() == Some(RELAY_MARKER) {
         let mut server = UnixStream::connect(guard.get_socket_path()).await?;

@@ -149,14 +149,18 @@ impl Run<'_> {
     async fn watch_idleness(&self) -> Infallible {
         loop {
             let settings = &self.compute.get_spec().settings;
-            let idle_timeout = self.host.options.get_limits(settings).idle_timeout;
-            sleep((idle_timeout / 8).clamp(Duration::from_millis(50), Duration::from_secs(5)))
-                .await;
+            let mut idle_timeout = self.host.options.get_limits(settings).idle_timeout;
+            // A restore starts its copy's compute before it knows whether a client will come.
+            if !self.compute.has_had_client() {
+                idle_timeout = idle_timeout.min(self.host.options.unused_timeout);
+            }
             let activity = self.log.get_channel().get_activity();
             let is_idle = activity.client_count == 0 && activity.autovacuum_count == 0;
             if is_idle && activity.time_since_disconnect >= idle_timeout {
                 self.compute.suspend_if_unused(idle_timeout);
             }
+            sleep((idle_timeout / 8).clamp(Duration::from_millis(50), Duration::from_secs(5)))
+                .await;
         }
     }
 

@@ -52,6 +52,12 @@ pub struct ComputeOptions {
     /// The default limit on a compute's memory, shared buffers included [default: none]
     #[arg(long, env = "BUNTING_MEMORY_LIMIT")]
     pub memory_limit: Option<ByteSize>,
+    /// Whether, by default, a commit that others wait for releases its locks before it is durable
+    #[arg(long, env = "BUNTING_EARLY_LOCK_RELEASE", default_value_t = true, action = clap::ArgAction::Set)]
+    pub early_lock_release: bool,
+    /// The time after which a compute that has had no client since its start is suspended
+    #[arg(long, env = "BUNTING_UNUSED_TIMEOUT", default_value = "20s", value_parser = humantime::parse_duration)]
+    pub unused_timeout: Duration,
     /// A compute's writes slow down while a healthy page node is further behind than this
     #[arg(long, env = "BUNTING_INGEST_LAG_MAX", default_value = "256MiB")]
     pub ingest_lag_max: ByteSize,
@@ -74,9 +80,14 @@ pub struct Limits {
 impl ComputeOptions {
     pub fn get_limits(&self, settings: &ComputeSettings) -> Limits {
         let default_log_rate = self.log_rate_limit.map(|size| size.as_u64());
-        let memory_bytes = settings.memory_limit_bytes.or(self.memory_limit.map(|size| size.as_u64()));
+        let memory_bytes = settings
+            .memory_limit_bytes
+            .or(self.memory_limit.map(|size| size.as_u64()));
         // Shared buffers cannot be reclaimed, so the default size leaves room under a memory limit.
-        let default_buffer_bytes = self.shared_buffers.as_u64().min(memory_bytes.unwrap_or(u64::MAX) / 4);
+        let default_buffer_bytes = self
+            .shared_buffers
+            .as_u64()
+            .min(memory_bytes.unwrap_or(u64::MAX) / 4);
         Limits {
             shared_buffers_bytes: settings
                 .shared_buffers_bytes

@@ -10,7 +10,9 @@ use crate::{
     },
 };
 use anyhow::{Context, ensure};
-use commit_channel::{HostEnd, MEMORY_VARIABLE, OPERATOR_SOCKET_DIRECTORY, WAKEUP_VARIABLE};
+use commit_channel::{
+    EARLY_RELEASE_VARIABLE, HostEnd, MEMORY_VARIABLE, OPERATOR_SOCKET_DIRECTORY, WAKEUP_VARIABLE,
+};
 use compute_storage::ComputeStorage;
 use rpc::{ErrorKind, compute::ComputeStatus};
 use rustix::process::Signal;
@@ -166,6 +168,9 @@ fn create_command(
     for (name, descriptor) in storage_descriptors.chain(channel_descriptors) {
         let number = command.inherit_descriptor(descriptor)?;
         command.set_variable(name, number.to_string());
+    }
+    if (spec.settings.early_lock_release).unwrap_or(host.options.early_lock_release) {
+        command.set_variable(EARLY_RELEASE_VARIABLE, "1");
     }
     let library_path = format!(
         "/proc/self/fd/{}",

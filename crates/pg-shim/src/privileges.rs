@@ -15,9 +15,11 @@ use std::{
 
 const OWNER_ROLE: &CStr = c"owner";
 const STATUS_OK: c_int = 0;
+const OAT_POST_CREATE: c_int = 0;
 const OAT_DROP: c_int = 1;
 const OAT_POST_ALTER: c_int = 2;
 const OAT_FUNCTION_EXECUTE: c_int = 4;
+const PG_TABLESPACE_OID: u32 = 1213;
 const PG_AUTHID_OID: u32 = 1260;
 /// The two overloads of `pg_logical_emit_message`, whose record can exceed the size of a frame.
 const EMIT_MESSAGE_OIDS: [u32; 2] = [3577, 3578];
@@ -40,6 +42,12 @@ const LOGICAL_MESSAGE: Report = Report {
     sqlstate: *b"42501",
     message: c"permission denied for function pg_logical_emit_message",
     hint: c"Bunting does not support logical decoding.",
+};
+const TABLESPACE_CREATION: Report = Report {
+    level: Level::Error,
+    sqlstate: *b"0A000",
+    message: c"tablespaces are not supported",
+    hint: c"The page service stores every relation of a branch.",
 };
 
 /// The start of `Port`.
@@ -106,7 +114,12 @@ unsafe extern "C" fn check_object_access(
 ) {
     // SAFETY: PostgreSQL calls the hook inside a transaction. A rename is not yet visible then.
     unsafe {
+        if access == OAT_FUNCTION_EXECUTE {
+            crate::commit::record_function_call(object);
+        }
         let report = match (access, catalog) {
+            // Also for a superuser, because the page service cannot ingest the record.
+            (OAT_POST_CREATE, PG_TABLESPACE_OID) => return TABLESPACE_CREATION.raise(),
             (OAT_DROP | OAT_POST_ALTER, PG_AUTHID_OID)
                 if object == get_role_oid(OWNER_ROLE.as_ptr(), true) =>
             {

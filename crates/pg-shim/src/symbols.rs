@@ -19,7 +19,7 @@ macro_rules! call_next {
 /// Declares PostgreSQL's functions as unsafe Rust functions of the same name.
 macro_rules! postgres_functions {
     ($($visibility:vis fn $name:ident($($argument:ident: $type:ty),*) $(-> $result:ty)?;)+) => {$(
-        #[allow(non_snake_case)]
+        #[allow(non_snake_case, clippy::too_many_arguments)]
         $visibility unsafe fn $name($($argument: $type),*) $(-> $result)? {
             type Function = unsafe extern "C" fn($($type),*) $(-> $result)?;
             let address = resolve_symbol!(libc::RTLD_DEFAULT, $name);

@@ -1,12 +1,11 @@
 //! The two data paths between an admitted client and its compute.
+//!
+//! Once either has begun, the proxy must not send the client a message of its own.
 
-use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
-use std::{
-    io::{self, IoSlice},
-    mem::MaybeUninit,
-    os::fd::AsFd,
-    path::Path,
-};
+use crate::tls::TlsClient;
+use client_handoff::Handoff;
+use rpc::ingress::RELAY_MARKER;
+use std::{io, os::fd::AsFd};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::{TcpStream, UnixStream},
@@ -14,44 +13,68 @@ use tokio::{
 
 const RELAY_BUFFER_BYTES: usize = 32 << 10;
 
-/// Sends `client` and its startup packet to the postmaster's socket, where the preload library
-/// makes it the new backend's connection. Returns once the backend holds the descriptor.
-pub async fn pass_socket(client: &TcpStream, startup: &[u8], socket_path: &Path) -> io::Result<()> {
-    let mut postmaster = UnixStream::connect(socket_path).await?;
-    {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-        let descriptors = [client.as_fd()];
-        let mut ancillary = SendAncillaryBuffer::new(&mut space);
-        ancillary.push(SendAncillaryMessage::ScmRights(&descriptors));
-        // The send buffer is empty and larger than any startup packet, so the write is whole.
-        sendmsg(
-            &postmaster,
-            &[IoSlice::new(startup)],
-            &mut ancillary,
-            SendFlags::NOSIGNAL,
-        )?;
-    }
-    match postmaster.read(&mut [0]).await? {
-        0 => Ok(()),
-        _ => Err(io::Error::other(
-            "the compute did not take the client's socket",
-        )),
-    }
+pub enum Client {
+    Cleartext(TcpStream),
+    Tls(Box<TlsClient>),
 }
 
-pub async fn relay(
-    client: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    first_bytes: &[u8],
-    mut server: impl AsyncRead + AsyncWrite + Unpin,
-) -> io::Result<()> {
-    server.write_all(first_bytes).await?;
-    server.flush().await?;
-    let size = RELAY_BUFFER_BYTES;
-    if let Err(error) =
-        tokio::io::copy_bidirectional_with_sizes(client, &mut server, size, size).await
-    {
-        // The session has begun, so the proxy must not add a message of its own.
-        tracing::debug!(%error, "relay ended");
+impl Client {
+    /// Sends `message` and closes the connection.
+    pub async fn send_last_message(self, message: &[u8]) -> io::Result<()> {
+        async fn send(mut stream: impl AsyncWrite + Unpin, message: &[u8]) -> io::Result<()> {
+            stream.write_all(message).await?;
+            stream.shutdown().await
+        }
+        match self {
+            Self::Cleartext(socket) => send(socket, message).await,
+            Self::Tls(client) => send(client.stream, message).await,
+        }
     }
-    Ok(())
+
+    pub fn is_passable(&self) -> bool {
+        match self {
+            Self::Cleartext(_) => true,
+            Self::Tls(client) => client.is_exportable(),
+        }
+    }
+
+    /// Makes the client's socket the connection of a new backend. Returns once the backend has it.
+    pub async fn pass_socket(self, startup: &[u8], mut postmaster: UnixStream) -> io::Result<()> {
+        metrics::counter!("bunting_proxy_sessions_total", "path" => "passed").increment(1);
+        let (socket, tls) = match self {
+            Self::Cleartext(socket) => (socket, None),
+            Self::Tls(mut client) => {
+                client.stream.flush().await?;
+                let (socket, secrets) = client.export_session()?;
+                (socket, Some(secrets))
+            }
+        };
+        // Leaves the runtime's epoll set, so that the session's requests do not wake the proxy.
+        let socket = socket.into_std()?;
+        let initial_bytes = startup.to_vec();
+        Handoff { initial_bytes, tls }.send(postmaster.as_fd(), socket.as_fd())?;
+        postmaster.read(&mut [0]).await.map(drop)
+    }
+
+    pub async fn relay_to_host(self, startup: &[u8], host: rpc::Stream) -> io::Result<()> {
+        self.relay(&[&[RELAY_MARKER], startup].concat(), host).await
+    }
+
+    /// Sends `initial_bytes` to `server`, and then copies in both directions until both have ended.
+    pub async fn relay(
+        self,
+        initial_bytes: &[u8],
+        mut server: impl AsyncRead + AsyncWrite + Unpin,
+    ) -> io::Result<()> {
+        use tokio::io::copy_bidirectional_with_sizes as copy;
+        metrics::counter!("bunting_proxy_sessions_total", "path" => "relayed").increment(1);
+        server.write_all(initial_bytes).await?;
+        server.flush().await?;
+        let size = RELAY_BUFFER_BYTES;
+        match self {
+            Self::Cleartext(mut socket) => copy(&mut socket, &mut server, size, size).await?,
+            Self::Tls(mut client) => copy(&mut client.stream, &mut server, size, size).await?,
+        };
+        Ok(())
+    }
 }

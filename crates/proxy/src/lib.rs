@@ -6,6 +6,7 @@ mod forward;
 mod refusal;
 mod routing;
 mod startup;
+mod tls;
 
 use connection::Proxy;
 use node::{Node, NodeOptions, Role, TlsOptions};
@@ -25,7 +26,7 @@ pub struct Options {
     #[command(flatten)]
     pub tls: TlsOptions,
     /// Relay also for a compute on this machine, instead of passing it the client's socket.
-    /// Relaying is slower; it is needed where the proxy cannot reach the compute host's files.
+    /// It is slower, and keeps TLS session keys out of PostgreSQL (journal/socket-passing.md)
     #[arg(long, env = "BUNTING_ALWAYS_RELAY")]
     pub always_relay: bool,
     /// How many route lookups and compute starts one client IP address may cause per second.
@@ -39,11 +40,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let tls = options.tls.load_server_config(options.postgres_listen)?;
     let listener = node::bind_listener(options.postgres_listen)?;
     let router = routing::Router::new(node.clone(), options.wakes_per_second);
-    let proxy = Arc::new(Proxy::new(
-        router,
-        tls.map(Into::into),
-        options.always_relay,
-    ));
+    let proxy = Arc::new(Proxy::new(router, tls, options.always_relay));
     tokio::select! {
         result = node.serve(rpc::Router::new(), None) => result,
         () = accept_clients(listener, proxy) => Ok(()),

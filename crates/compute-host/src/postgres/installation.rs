@@ -13,12 +13,13 @@ use std::{
 
 pub const MAJOR_VERSION: u32 = 15;
 
-/// 15.9 stopped losing in-place catalog updates, on which the page service's redo relies.
-const MINOR_VERSION_MIN: u32 = 9;
+/// 15.9 stopped losing in-place catalog updates, on which the page service's redo relies. 15.13
+/// stopped bitmap scans from skipping table pages, which early lock release must see.
+const MINOR_VERSION_MIN: u32 = 13;
 
 /// libc functions that the preload library must see.
-const REQUIRED_IMPORTS: [&str; 8] = [
-    "accept",
+const REQUIRED_IMPORTS: [&str; 9] = [
+    "epoll_ctl",
     "epoll_wait",
     "ftruncate",
     "open",
@@ -26,16 +27,16 @@ const REQUIRED_IMPORTS: [&str; 8] = [
     "pread",
     "pwrite",
     "recv",
+    "send",
 ];
 
 /// libc functions through which file I/O, requests or waits would bypass the preload library.
-const FORBIDDEN_IMPORTS: [&str; 22] = [
+const FORBIDDEN_IMPORTS: [&str; 21] = [
     "__open64_2",
     "__open_2",
     "__pread64_chk",
     "__pread_chk",
     "__recv_chk",
-    "accept4",
     "copy_file_range",
     "epoll_pwait",
     "epoll_pwait2",
@@ -182,8 +183,8 @@ mod tests {
     fn accepts_only_supported_versions() {
         for (version, is_supported) in [
             ("15.20 (Debian 15.20-0+deb12u1)", true),
-            ("15.9", true),
-            ("15.8", false),
+            ("15.13", true),
+            ("15.12", false),
             ("16.10", false),
             ("15beta1", false),
         ] {
@@ -197,7 +198,7 @@ mod tests {
         let installation = Installation::find(None).unwrap();
         let initdb = fs::read(installation.get_program("initdb")).unwrap();
         let message = check_imports(&initdb).unwrap_err().to_string();
-        assert!(message.contains("does not import accept"), "{message}");
+        assert!(message.contains("does not import epoll_ctl"), "{message}");
     }
 
     #[test]

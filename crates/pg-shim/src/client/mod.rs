@@ -1,8 +1,57 @@
-//! A backend's connection to its client.
+//! A backend's connection to its client. Every request arrives through `recv`, and every reply
+//! leaves through `send`.
 
-mod handoff;
+mod connection;
 
-use std::ffi::{c_int, c_void};
+use connection::{Connection, Port};
+use std::{
+    ffi::{c_int, c_void},
+    io, slice,
+};
+
+postgres_variables! {
+    static MyProcPort: *mut Port;
+}
+
+static mut CONNECTION: Option<Connection> = None;
+
+/// # Safety
+///
+/// No other reference to the connection may be in use.
+unsafe fn get_connection() -> &'static mut Option<Connection> {
+    let connection = &raw mut CONNECTION;
+    // SAFETY: the process has one thread.
+    unsafe { &mut *connection }
+}
+
+/// A backend registers its socket with epoll before any other use, and a registration does not
+/// follow `dup2`. So this is the moment at which the client's own socket takes its place.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn epoll_ctl(
+    descriptor: c_int,
+    operation: c_int,
+    target: c_int,
+    event: *mut libc::epoll_event,
+) -> c_int {
+    // SAFETY: `MyProcPort` is null or this backend's. The arguments are the caller's.
+    unsafe {
+        if let Some(port) = (*MyProcPort()).as_mut()
+            && port.socket == target
+            && get_connection().is_none()
+        {
+            *get_connection() = Some(Connection::accept(port));
+            libc::atexit(close_connection);
+        }
+        call_next!(epoll_ctl(descriptor: c_int, operation: c_int, target: c_int, event: *mut libc::epoll_event) -> c_int)
+    }
+}
+
+extern "C" fn close_connection() {
+    // SAFETY: the process is exiting outside `recv` and `send`.
+    if let Some(connection) = unsafe { get_connection() } {
+        connection.close();
+    }
+}
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn recv(
@@ -12,17 +61,42 @@ unsafe extern "C" fn recv(
     flags: c_int,
 ) -> isize {
     // SAFETY: the arguments are the caller's.
-    let byte_count = unsafe {
-        match handoff::take_replayed_bytes(std::slice::from_raw_parts_mut(buffer.cast(), length)) {
-            0 => {
-                call_next!(recv(socket: c_int, buffer: *mut c_void, length: usize, flags: c_int) -> isize)
-            }
-            byte_count => byte_count as isize,
+    unsafe {
+        let Some(connection) = get_connection().as_mut().filter(|it| it.has_socket(socket)) else {
+            return call_next!(recv(socket: c_int, buffer: *mut c_void, length: usize, flags: c_int) -> isize);
+        };
+        let result = connection.read(slice::from_raw_parts_mut(buffer.cast(), length));
+        if matches!(result, Ok(1..)) && !crate::commit::wait_for_lease(socket) {
+            return convert_result(Err(io::ErrorKind::ConnectionReset.into()));
         }
-    };
-    if byte_count > 0 && !crate::commit::wait_for_lease(socket) {
-        crate::symbols::set_errno(libc::ECONNRESET);
-        return -1;
+        convert_result(result)
     }
-    byte_count
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn send(
+    socket: c_int,
+    buffer: *const c_void,
+    length: usize,
+    flags: c_int,
+) -> isize {
+    // SAFETY: the arguments are the caller's.
+    unsafe {
+        let Some(connection) = get_connection().as_mut().filter(|it| it.has_socket(socket)) else {
+            return call_next!(send(socket: c_int, buffer: *const c_void, length: usize, flags: c_int) -> isize);
+        };
+        if !crate::commit::hold_reply(length) {
+            return convert_result(Err(io::ErrorKind::ConnectionReset.into()));
+        }
+        convert_result(connection.write(slice::from_raw_parts(buffer.cast(), length)))
+    }
+}
+
+fn convert_result(result: io::Result<usize>) -> isize {
+    let error_number = match result {
+        Ok(byte_count) => return byte_count as isize,
+        Err(error) => error.raw_os_error(),
+    };
+    crate::symbols::set_errno(error_number.unwrap_or(libc::ECONNRESET));
+    -1
 }

@@ -2,6 +2,7 @@
 //! no request is served without a read lease.
 
 mod activity;
+mod early_release;
 mod lease;
 mod wait;
 pub mod wal;
@@ -10,7 +11,12 @@ use commit_channel::{MEMORY_VARIABLE, PostgresEnd, WAKEUP_VARIABLE};
 use std::sync::OnceLock;
 
 pub use activity::register_client;
+pub use early_release::{hold_reply, record_function_call};
 pub use lease::wait_for_lease;
+
+postgres_variables! {
+    static MyBackendId: std::ffi::c_int;
+}
 
 static CHANNEL: OnceLock<PostgresEnd> = OnceLock::new();
 
@@ -27,6 +33,7 @@ pub fn install_hooks() {
     if get_channel().is_some() {
         wait::install_hooks();
         activity::install_hooks();
+        early_release::install_hooks();
         // SAFETY: the handler takes no arguments and does not unwind.
         unsafe { libc::atexit(handle_exit) };
     }
@@ -35,6 +42,12 @@ pub fn install_hooks() {
 /// Returns `None` if no compute host started this server. WAL is then discarded.
 fn get_channel() -> Option<&'static PostgresEnd> {
     CHANNEL.get()
+}
+
+/// Only a backend that is connected to a database has one.
+fn get_waiter_index() -> usize {
+    // SAFETY: reads a variable of this process.
+    unsafe { *MyBackendId() as usize }
 }
 
 /// Runs in each process that exits in order. Any other exit stops the whole server.

@@ -10,14 +10,17 @@
 //! | Cancel, terminate or postmaster death during the wait | The wait ignores them |
 //! | Cancel or terminate before the wait | The wait happens inside the warning that abandons it |
 //! | Any other | The process aborts before it acknowledges the commit |
+//!
+//! [`early_release`] moves the wait of a contended commit behind the release of its locks.
 
-use super::{get_channel, wal};
+use super::{early_release, get_channel, wal};
 use std::{
     ffi::{CStr, c_char, c_int, c_void},
     ptr,
     sync::atomic::{AtomicBool, AtomicI32, Ordering::Relaxed},
 };
 
+const LOCK_KIND_TRANSACTION: u8 = 5;
 const SYNC_REP_WAITING: c_int = 1;
 const SYNC_REP_WAIT_COMPLETE: c_int = 2;
 const SYNCHRONOUS_COMMIT_ON: c_int = 3;
@@ -28,9 +31,19 @@ const XACT_EVENT_PRE_COMMIT: c_int = 5;
 /// The start of `PGPROC`, whose layout is fixed within a major version.
 #[repr(C)]
 struct ProcessEntry {
-    _other_fields: [u64; 19],
+    _leading_fields: [u64; 14],
+    awaited_lock: *const LockTag,
+    _other_fields: [u64; 4],
     wait_lsn: u64,
     sync_rep_state: c_int,
+}
+
+/// The start of `LOCK`.
+#[repr(C)]
+struct LockTag {
+    xid: u32,
+    _other_fields: [u16; 5],
+    kind: u8,
 }
 
 /// The start of `Latch`.
@@ -61,7 +74,6 @@ postgres_functions! {
 }
 
 postgres_variables! {
-    static MyBackendId: c_int;
     static MyLatch: *mut Latch;
     static MyProc: *mut ProcessEntry;
     static MyProcPort: *mut c_void;
@@ -91,6 +103,13 @@ fn get_awaited_lsn() -> Option<u64> {
     (entry.sync_rep_state == SYNC_REP_WAITING).then_some(entry.wait_lsn)
 }
 
+/// Returns the transaction whose end this process waits for.
+fn get_awaited_xid() -> Option<u32> {
+    // SAFETY: the lock stays in shared memory after a grant, when a stale result is harmless.
+    let tag = unsafe { (*MyProc()).as_ref()?.awaited_lock.as_ref()? };
+    (tag.kind == LOCK_KIND_TRANSACTION).then_some(tag.xid)
+}
+
 fn wait_for_quorum(lsn: u64) {
     let channel = get_channel().expect("a server that waits for a quorum must have a channel");
     wal::publish_flushed();
@@ -98,7 +117,7 @@ fn wait_for_quorum(lsn: u64) {
     unsafe {
         // Leaving PostgreSQL's queue before the sleep spares a woken group a convoy on its lock.
         SyncRepCleanupAtProcExit();
-        channel.wait_until_durable(*MyBackendId() as usize, lsn);
+        early_release::wait_for_commit(channel, GetTopTransactionIdIfAny(), lsn);
         (**MyProc()).sync_rep_state = SYNC_REP_WAIT_COMPLETE;
     }
 }
@@ -119,6 +138,9 @@ unsafe extern "C" fn epoll_wait(
             unsafe { (**MyLatch()).is_set.store(1, Relaxed) };
             crate::symbols::set_errno(libc::EINTR);
             return -1;
+        }
+        if let Some(xid) = get_awaited_xid() {
+            early_release::request_release(xid);
         }
         // A background process may wait for the page service to ingest what another one flushed.
         // SAFETY: reads two pointers of this process.
@@ -161,6 +183,9 @@ extern "C" fn handle_transaction_event(event: c_int, _argument: *mut c_void) {
             XACT_EVENT_PRE_COMMIT => {
                 let has_changes = *XactLastRecEnd() != 0 && GetTopTransactionIdIfAny() != 0;
                 MUST_BE_DURABLE.store(has_changes, Relaxed);
+                if !has_changes {
+                    early_release::hold_unlogged_commit();
+                }
                 let session_level = *synchronous_commit();
                 if session_level != SYNCHRONOUS_COMMIT_ON {
                     SESSION_COMMIT_LEVEL.store(session_level, Relaxed);
@@ -168,9 +193,13 @@ extern "C" fn handle_transaction_event(event: c_int, _argument: *mut c_void) {
                 }
             }
             XACT_EVENT_COMMIT | XACT_EVENT_ABORT => {
-                if event == XACT_EVENT_COMMIT && MUST_BE_DURABLE.load(Relaxed) {
+                if event == XACT_EVENT_COMMIT
+                    && MUST_BE_DURABLE.load(Relaxed)
+                    && !early_release::has_pending_commit()
+                {
                     assert_durable(*XactLastCommitEnd());
                 }
+                early_release::end_transaction();
                 let session_level = SESSION_COMMIT_LEVEL.swap(SYNCHRONOUS_COMMIT_ON, Relaxed);
                 if session_level != SYNCHRONOUS_COMMIT_ON {
                     set_commit_level(session_level);

@@ -1,0 +1,120 @@
+//! Both data paths of the proxy, with and without TLS, as libpq uses them.
+
+use std::process::Output;
+
+use test_cluster::{TestCluster, get_postgres_program, query_i64, wait_until};
+use tokio::process::Command;
+use tokio_postgres::{NoTls, error::SqlState};
+
+use crate::{format_url, get_connection_error};
+
+async fn run_psql(url: &str, commands: &[&str]) -> String {
+    let mut psql = Command::new(get_postgres_program("psql"));
+    psql.args(["--no-psqlrc", "-qAt", "--set=ON_ERROR_STOP=1", url]);
+    psql.args(
+        commands
+            .iter()
+            .map(|command| format!("--command={command}")),
+    );
+    let Output {
+        status,
+        stdout,
+        stderr,
+    } = psql.output().await.unwrap();
+    assert!(
+        status.success(),
+        "{url}: {}",
+        String::from_utf8_lossy(&stderr)
+    );
+    String::from_utf8(stdout).unwrap().trim().to_owned()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_data_path_carries_large_transfers_with_and_without_tls() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let get_path = |name| {
+        cluster
+            .get_scratch_directory()
+            .join(name)
+            .display()
+            .to_string()
+    };
+    let [certificate, key, rows] = ["certificate.pem", "key.pem", "rows"].map(get_path);
+    let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    std::fs::write(&certificate, certified.cert.pem()).unwrap();
+    std::fs::write(&key, certified.signing_key.serialize_pem()).unwrap();
+    let tls = format!("sslmode=verify-full&sslrootcert={certificate}");
+    let tls_1_2 = format!("{tls}&ssl_max_protocol_version=TLSv1.2");
+    let transfer = [
+        &format!("\\copy (SELECT md5(i::text) FROM generate_series(1, 300000) i) TO '{rows}'"),
+        "CREATE TEMPORARY TABLE hashes (i serial, hash text)",
+        &format!("\\copy hashes (hash) FROM '{rows}'"),
+        "SELECT count(*), inet_client_addr() FROM hashes WHERE hash = md5(i::text)",
+    ];
+    // A backend sees the client's address only on a passed socket.
+    let (passed, relayed) = ("300000|127.0.0.1", "300000|");
+    for (always_relay, expected) in [("false", [passed, passed, relayed]), ("true", [relayed; 3])] {
+        cluster.stop_node("proxy-1").await;
+        let environment = [
+            ("BUNTING_TLS_CERTIFICATE", certificate.as_str()),
+            ("BUNTING_TLS_KEY", &key),
+            ("BUNTING_ALWAYS_RELAY", always_relay),
+        ];
+        cluster
+            .start_node_with_environment("proxy-1", &environment)
+            .await;
+        for (parameters, expected) in ["sslmode=disable", &tls, &tls_1_2]
+            .into_iter()
+            .zip(expected)
+        {
+            let url = format!("{}&{parameters}", main.url);
+            assert_eq!(run_psql(&url, &transfer).await, expected, "{parameters}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn passed_session_can_be_cancelled_and_outlives_its_proxy() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let (client, monitor) = (main.connect().await, main.connect().await);
+    let cancel = async {
+        let sql = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+        wait_until("the query runs", async || {
+            query_i64(&monitor, sql).await == 1
+        })
+        .await;
+        client.cancel_token().cancel_query(NoTls).await.unwrap();
+    };
+    let (result, ()) = tokio::join!(client.batch_execute("SELECT pg_sleep(100)"), cancel);
+    assert_eq!(result.unwrap_err().code(), Some(&SqlState::QUERY_CANCELED));
+
+    cluster.kill_node("proxy-1");
+    cluster.kill_node("controller-1");
+    let sql = "CREATE TABLE items AS SELECT 1 AS id; SELECT id FROM items";
+    assert_eq!(query_i64(&client, sql).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refused_connection_names_its_cause() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let other = cluster.create_tenant("other").await;
+    let (without_route, _) = main.url.split_once('?').unwrap();
+    for (url, expected) in [
+        (
+            format_url(&main, "owner", "wrong"),
+            "password authentication failed",
+        ),
+        (
+            other.url.replace("other.main", "shop.main"),
+            "password authentication failed",
+        ),
+        (main.url.replace("shop.main", "shop.missing"), "missing"),
+        (without_route.to_owned(), "names no branch"),
+    ] {
+        let message = get_connection_error(&url).await;
+        assert!(message.contains(expected), "{url}: {message}");
+    }
+}

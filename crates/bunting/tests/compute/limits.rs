@@ -1,0 +1,93 @@
+//! A tenant's limits hold, and do not apply to its neighbor.
+
+use std::time::{Duration, Instant};
+
+use test_cluster::{Branch, ProcessId, TestCluster, query_i64};
+
+use crate::{configure_tenant, get_connection_error, get_error_message};
+
+/// Returns a tenant with the limits in `arguments`, and one without limits.
+async fn create_tenants(cluster: &TestCluster, arguments: &[&str]) -> [Branch; 2] {
+    let limited = cluster.create_tenant("limited").await;
+    configure_tenant(cluster, &limited, arguments).await;
+    [limited, cluster.create_tenant("neighbor").await]
+}
+
+/// Returns false, after checking the warning, if the host may not create control groups.
+async fn are_control_groups_available(cluster: &TestCluster) -> bool {
+    let metric = "bunting_compute_unenforced_limits_total";
+    let is_available = cluster.read_metric("compute-1", metric).await == 0.0;
+    let has_warning = cluster
+        .read_log("compute-1")
+        .contains("limits are not enforced");
+    assert_eq!(has_warning, !is_available);
+    is_available
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn connections_past_the_limit_are_refused() {
+    let cluster = TestCluster::start().await;
+    let [limited, neighbor] = create_tenants(&cluster, &["--max-connections", "5"]).await;
+    let mut clients = Vec::new();
+    for _ in 0..5 {
+        clients.push(limited.wait_for_connection().await);
+    }
+    let message = get_connection_error(&limited.url).await;
+    assert!(message.contains("connection slots"), "{message}");
+    clients.extend(futures::future::join_all((0..200).map(|_| neighbor.connect())).await);
+    for client in &clients {
+        assert_eq!(query_i64(client, "SELECT 1").await, 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn log_rate_stays_below_the_limit() {
+    let cluster = TestCluster::start().await;
+    let [limited, _] = create_tenants(&cluster, &["--log-rate", "2MB"]).await;
+    let client = limited.connect().await;
+    let position_sql = "SELECT pg_current_wal_lsn() - '0/0'";
+    let (start_position, start_time) = (query_i64(&client, position_sql).await, Instant::now());
+    let sql = "CREATE TABLE items AS SELECT md5(i::text) FROM generate_series(1, 80000) i";
+    client.batch_execute(sql).await.unwrap();
+    let byte_count = query_i64(&client, position_sql).await - start_position;
+    assert!(byte_count > 6_000_000, "{byte_count}");
+    let rate = byte_count as f64 / start_time.elapsed().as_secs_f64();
+    assert!(rate < 2.2e6, "{rate} bytes per second");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cpu_time_stays_below_the_limit() {
+    let cluster = TestCluster::start().await;
+    let [limited, _] = create_tenants(&cluster, &["--cpu-millicores", "200"]).await;
+    let client = limited.connect().await;
+    let backend = ProcessId::find(query_i64(&client, "SELECT pg_backend_pid()").await as i32);
+    let get_cpu_time = || backend.unwrap().read_cpu_times().unwrap().0;
+    let (start_cpu_time, start_time) = (get_cpu_time(), Instant::now());
+    let sql = "SET statement_timeout = '2s'; DO 'BEGIN LOOP END LOOP; END'";
+    assert!(get_error_message(&client, sql).await.contains("timeout"));
+    let cpu_time = get_cpu_time() - start_cpu_time;
+    if are_control_groups_available(&cluster).await {
+        let cpu_time_max = start_time.elapsed() / 5 + Duration::from_millis(50);
+        assert!(cpu_time <= cpu_time_max, "{cpu_time:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn compute_past_its_memory_limit_restarts_and_keeps_its_commits() {
+    const ALLOCATION: &str = "SELECT length(repeat(md5(random()::text), 12000000))";
+    let cluster = TestCluster::start().await;
+    let [limited, neighbor] = create_tenants(&cluster, &["--memory-limit", "192MiB"]).await;
+    let (client, neighbor) = (limited.connect().await, neighbor.connect().await);
+    client
+        .batch_execute("CREATE TABLE items AS SELECT 1 AS id")
+        .await
+        .unwrap();
+    let is_limited = are_control_groups_available(&cluster).await;
+    assert_eq!(client.batch_execute(ALLOCATION).await.is_err(), is_limited);
+    assert_eq!(query_i64(&neighbor, ALLOCATION).await, 384_000_000);
+    test_cluster::wait_until("the table is readable", async || {
+        let client = limited.wait_for_connection().await;
+        client.query_one("SELECT id FROM items", &[]).await.is_ok()
+    })
+    .await;
+}

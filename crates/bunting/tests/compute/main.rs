@@ -1,0 +1,42 @@
+//! A compute as its tenant sees it: commits, connections, privileges, limits and its life cycle.
+
+mod connections;
+mod early_release;
+mod isolation;
+mod lifecycle;
+mod limits;
+
+use test_cluster::{Branch, Client, TestCluster, try_connect};
+
+/// Runs `bunting tenant set`, and restarts the compute so that every setting applies.
+async fn configure_tenant(cluster: &TestCluster, branch: &Branch, arguments: &[&str]) {
+    let command = [&["tenant", "set", &branch.tenant], arguments].concat();
+    cluster.run(&command).await;
+    cluster.suspend_compute(branch).await;
+}
+
+/// Returns the server's message for a statement that must fail.
+async fn get_error_message(client: &Client, sql: &str) -> String {
+    match client.batch_execute(sql).await {
+        Ok(()) => panic!("{sql} succeeded"),
+        Err(error) => format_error(&error),
+    }
+}
+
+async fn get_connection_error(url: &str) -> String {
+    match try_connect(url).await {
+        Ok(_) => panic!("the connection to {url} succeeded"),
+        Err(error) => format_error(&error),
+    }
+}
+
+fn format_error(error: &tokio_postgres::Error) -> String {
+    let message = error.as_db_error().map(|error| error.message().to_owned());
+    message.unwrap_or_else(|| error.to_string())
+}
+
+/// Returns the branch's URL with another role.
+fn format_url(branch: &Branch, role: &str, password: &str) -> String {
+    let (_, address) = branch.url.split_once('@').unwrap();
+    format!("postgresql://{role}:{password}@{address}")
+}

@@ -1,0 +1,68 @@
+//! Moves a client's connection from the proxy into a PostgreSQL backend on the same machine.
+//!
+//! The proxy connects to the postmaster's Unix socket and sends one message: a [`Handoff`] with the
+//! client's descriptor attached. The backend continues on that descriptor, and on the client's TLS
+//! session if there is one. It gets the traffic secrets of that one session, never the private key.
+
+mod tls;
+
+pub use tls::{CipherSuite, TlsSecrets, TlsSession, TrafficSecret};
+
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags,
+};
+use serde::{Deserialize, Serialize};
+use std::{
+    io::{self, IoSlice, IoSliceMut},
+    mem::MaybeUninit,
+    os::fd::{BorrowedFd, OwnedFd},
+};
+
+/// Exceeds PostgreSQL's limit on a startup packet, 10,000 bytes, plus the secrets.
+const MESSAGE_BYTES_MAX: usize = 12 << 10;
+
+#[derive(Serialize, Deserialize)]
+pub struct Handoff {
+    /// What the proxy has already read from the client, in cleartext.
+    pub initial_bytes: Vec<u8>,
+    pub tls: Option<TlsSecrets>,
+}
+
+impl Handoff {
+    /// Sends the message as the first data on `postmaster`. Its send buffer is then empty and
+    /// larger than the message, so the write is whole.
+    pub fn send(&self, postmaster: BorrowedFd, client: BorrowedFd) -> io::Result<()> {
+        let bytes = postcard::to_stdvec(self).map_err(io::Error::other)?;
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let descriptors = [client];
+        let mut ancillary = SendAncillaryBuffer::new(&mut space);
+        ancillary.push(SendAncillaryMessage::ScmRights(&descriptors));
+        let buffers = [IoSlice::new(&bytes)];
+        rustix::net::sendmsg(postmaster, &buffers, &mut ancillary, SendFlags::NOSIGNAL)?;
+        Ok(())
+    }
+
+    /// Reads the first data on `socket` without blocking, and returns the client's descriptor if
+    /// one is attached. Data without a descriptor is a client's own and becomes `initial_bytes`.
+    pub fn receive(socket: BorrowedFd) -> io::Result<(Self, Option<OwnedFd>)> {
+        let mut bytes = vec![0; MESSAGE_BYTES_MAX];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut ancillary = RecvAncillaryBuffer::new(&mut space);
+        let buffers = &mut [IoSliceMut::new(&mut bytes)];
+        let message = rustix::net::recvmsg(socket, buffers, &mut ancillary, RecvFlags::DONTWAIT)?;
+        bytes.truncate(message.bytes);
+        let client = ancillary.drain().find_map(|message| match message {
+            RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
+            _ => None,
+        });
+        let handoff = match client {
+            Some(_) => postcard::from_bytes(&bytes).map_err(io::Error::other)?,
+            None => Self {
+                initial_bytes: bytes,
+                tls: None,
+            },
+        };
+        Ok((handoff, client))
+    }
+}

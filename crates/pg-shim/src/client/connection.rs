@@ -1,0 +1,131 @@
+//! The byte stream to the client: the socket that the postmaster accepted, or the one that the
+//! proxy sent through it.
+
+use client_handoff::{Handoff, TlsSession};
+use rustix::{
+    event::{PollFd, PollFlags, Timespec},
+    net::{RecvFlags, SendFlags},
+};
+use std::{
+    collections::VecDeque,
+    ffi::c_int,
+    io::{self, Read, Write},
+    os::fd::{AsRawFd, BorrowedFd},
+};
+
+/// Only the proxy, the host and the operator reach the postmaster, and each writes at once.
+const HANDOFF_TIMEOUT: Timespec = Timespec {
+    tv_sec: 30,
+    tv_nsec: 0,
+};
+
+/// The start of PostgreSQL's `Port`.
+#[repr(C)]
+pub struct Port {
+    pub socket: c_int,
+    _is_nonblocking: bool,
+    _protocol_version: u32,
+    local_address: SocketAddress,
+    remote_address: SocketAddress,
+}
+
+#[repr(C)]
+struct SocketAddress {
+    storage: libc::sockaddr_storage,
+    length: libc::socklen_t,
+}
+
+type AddressGetter =
+    unsafe extern "C" fn(c_int, *mut libc::sockaddr, *mut libc::socklen_t) -> c_int;
+
+impl SocketAddress {
+    fn load_address(&mut self, socket: c_int, get_address: AddressGetter) {
+        self.length = size_of_val(&self.storage) as libc::socklen_t;
+        // SAFETY: `length` is the size of `storage`. It fails only if the client has disconnected.
+        unsafe { get_address(socket, (&raw mut self.storage).cast(), &mut self.length) };
+    }
+}
+
+/// Makes direct system calls, which do not re-enter the interposers.
+struct Socket(BorrowedFd<'static>);
+
+impl Read for Socket {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        Ok(rustix::net::recv(self.0, buffer, RecvFlags::empty())?.0)
+    }
+}
+
+impl Write for Socket {
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        Ok(rustix::net::send(self.0, data, SendFlags::empty())?)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+pub struct Connection {
+    socket: Socket,
+    initial_bytes: VecDeque<u8>,
+    tls: Option<TlsSession>,
+}
+
+impl Connection {
+    /// Waits for the first message. After a failure, PostgreSQL sees a closed connection.
+    pub fn accept(port: &mut Port) -> Self {
+        let mut connection = Self {
+            // SAFETY: a backend never closes its socket.
+            socket: Socket(unsafe { BorrowedFd::borrow_raw(port.socket) }),
+            initial_bytes: VecDeque::new(),
+            tls: None,
+        };
+        if connection.receive_handoff(port).is_err() {
+            let _ = rustix::net::shutdown(connection.socket.0, rustix::net::Shutdown::Both);
+        }
+        connection
+    }
+
+    fn receive_handoff(&mut self, port: &mut Port) -> io::Result<()> {
+        let request = &mut [PollFd::new(&self.socket.0, PollFlags::IN)];
+        rustix::io::retry_on_intr(|| rustix::event::poll(request, Some(&HANDOFF_TIMEOUT)))?;
+        let (handoff, client) = Handoff::receive(self.socket.0)?;
+        if let Some(client) = client {
+            // SAFETY: both descriptors are open. The proxy has made the client's non-blocking.
+            if unsafe { libc::dup2(client.as_raw_fd(), port.socket) } < 0 {
+                return Err(io::Error::last_os_error());
+            }
+            (port.local_address).load_address(port.socket, libc::getsockname);
+            (port.remote_address).load_address(port.socket, libc::getpeername);
+        }
+        self.initial_bytes = handoff.initial_bytes.into();
+        self.tls = handoff.tls.map(TlsSession::new);
+        Ok(())
+    }
+
+    pub fn has_socket(&self, socket: c_int) -> bool {
+        self.socket.0.as_raw_fd() == socket
+    }
+
+    pub fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match &mut self.tls {
+            _ if !self.initial_bytes.is_empty() => self.initial_bytes.read(buffer),
+            Some(tls) => tls.read(&mut self.socket, buffer),
+            None => self.socket.read(buffer),
+        }
+    }
+
+    pub fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        match &mut self.tls {
+            Some(tls) => tls.write(&mut self.socket, data),
+            None => self.socket.write(data),
+        }
+    }
+
+    pub fn close(&mut self) {
+        if let Some(tls) = &mut self.tls {
+            // The client may already have disconnected.
+            let _ = tls.close(&mut self.socket);
+        }
+    }
+}
