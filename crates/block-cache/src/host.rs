@@ -4,9 +4,12 @@ use crate::{
     BlockCache, BlockKey, LockTimeout, Page, Pin,
     lock::wake_waiters,
     memory::Slot,
-    slots::{FAILED, FETCHING, LockedBlock, REFERENCED, REQUESTED, VALID, WRITTEN},
+    slots::{
+        CLUSTER_BLOCK_COUNT, FAILED, FETCHING, LockedBlock, REFERENCED, REQUESTED, VALID, WRITTEN,
+    },
 };
-use std::{io, sync::atomic::Ordering::*};
+use std::{io, os::unix::fs::FileExt, sync::atomic::Ordering::*};
+use types::PAGE_BYTES;
 
 /// A slot at one moment. An operation on a snapshot does nothing if the slot has changed since,
 /// so a late response cannot replace a newer write, and an eviction cannot discard one.
@@ -22,6 +25,15 @@ pub enum SlotStatus {
     /// The host can produce the slot's content again in the same way.
     Clean,
     Written(Pin),
+}
+
+impl SlotSnapshot {
+    /// Returns whether `next` follows this slot in both its file and the cache file, and in the
+    /// same cluster, whose blocks all have different locks.
+    pub fn precedes(&self, next: &Self) -> bool {
+        (self.key.0 + 1, self.index + 1) == (next.key.0, next.index)
+            && !next.key.0.is_multiple_of(CLUSTER_BLOCK_COUNT)
+    }
 }
 
 impl LockedBlock<'_> {
@@ -75,8 +87,36 @@ impl BlockCache {
         Ok(locked.map_or(Ok(()), |(block, slot)| block.store_page(slot, page, pin, 0)))
     }
 
+    /// Completes `claims`, each of which precedes the next, with the concatenated `pages` of the
+    /// page service. The kernel serializes writes to one file, and one write of many pages holds
+    /// that lock for far less time than many writes. Returns false, with no slot changed, if a
+    /// claim is outdated or locked or the write fails; the caller then uses [`Self::fill_slot`].
+    pub fn try_fill_adjacent_slots(&self, claims: &[SlotSnapshot], pages: &[u8]) -> bool {
+        assert!(
+            claims.is_sorted_by(SlotSnapshot::precedes),
+            "claims must be adjacent"
+        );
+        assert_eq!(pages.len(), claims.len() * PAGE_BYTES);
+        let lock = |claim: &SlotSnapshot| self.lock_unchanged(*claim).ok().flatten();
+        let Some(locked) = claims.iter().map(lock).collect::<Option<Vec<_>>>() else {
+            return false;
+        };
+        let offset = locked.first().map_or(0, |(block, _)| block.get_offset());
+        if self.cache_file.write_all_at(pages, offset).is_err() {
+            return false;
+        }
+        for ((block, slot), page) in locked.into_iter().zip(pages.as_chunks().0) {
+            block.mark_valid(slot, page, Pin::NONE, 0);
+        }
+        true
+    }
+
     /// Adds an absent page that the host cannot produce again, as if PostgreSQL had written it.
-    pub fn insert_only_copy(&self, key: BlockKey, page: &Page) -> Result<io::Result<()>, LockTimeout> {
+    pub fn insert_only_copy(
+        &self,
+        key: BlockKey,
+        page: &Page,
+    ) -> Result<io::Result<()>, LockTimeout> {
         let block = self.lock_block(key)?;
         Ok(match block.get_slot().or_else(|| block.insert_slot(0)) {
             Some(slot) => block.store_page(slot, page, Pin::Permanent, WRITTEN),

@@ -25,7 +25,7 @@ const PIN_VIRTUAL: u32 = 1 << 8;
 const PIN_PERMANENT: u32 = 1 << 9;
 
 /// This many consecutive blocks get adjacent buckets, so that a scan touches little memory.
-const CLUSTER_BLOCK_COUNT: u64 = 64;
+pub(crate) const CLUSTER_BLOCK_COUNT: u64 = 64;
 const RESERVE_SLOTS_MAX: u32 = 16_384;
 
 /// A block of a segment file. Keys order by file, then block.
@@ -119,7 +119,7 @@ impl<'a> LockedBlock<'a> {
         }
     }
 
-    fn get_offset(&self) -> u64 {
+    pub fn get_offset(&self) -> u64 {
         u64::from(self.get_index() - 1) * PAGE_BYTES as u64
     }
 
@@ -142,6 +142,14 @@ impl<'a> LockedBlock<'a> {
         let is_zeros = *page == [0; PAGE_BYTES];
         if !is_zeros {
             (self.cache.cache_file).write_all_at(page, self.get_offset())?;
+        }
+        self.mark_valid(slot, page, pin, flags | (u32::from(is_zeros) * ZEROS));
+        Ok(())
+    }
+
+    /// The cache file must hold `page` at the slot's offset, unless `flags` has `ZEROS`.
+    pub fn mark_valid(&self, slot: &Slot, page: &Page, pin: Pin, flags: u32) {
+        if flags & ZEROS == 0 {
             slot.checksum.store(crc32c::crc32c(page), Relaxed);
         }
         let (pin_flag, epoch) = match pin {
@@ -150,8 +158,7 @@ impl<'a> LockedBlock<'a> {
         };
         slot.epoch.store(epoch, Relaxed);
         slot.logged_version.store(get_logged_version(page), Relaxed);
-        slot.change_state(VALID | REFERENCED | (u32::from(is_zeros) * ZEROS) | pin_flag | flags);
-        Ok(())
+        slot.change_state(VALID | REFERENCED | pin_flag | flags);
     }
 }
 
@@ -194,7 +201,10 @@ impl BlockCache {
     fn allocate_slot(&self, reserve: u32) -> Option<u32> {
         let header = self.get_header();
         let has_room = |used: u32| (used + reserve < self.get_slot_count()).then_some(used + 1);
-        (header.used_slot_count.fetch_update(SeqCst, SeqCst, has_room)).ok()?;
+        (header
+            .used_slot_count
+            .fetch_update(SeqCst, SeqCst, has_room))
+        .ok()?;
         // A slot is freed before `used_slot_count` falls, so one of the two sources has a slot.
         let pop = |head: u64| {
             let next = self.get_slot(head as u32).next.load(SeqCst);

@@ -160,6 +160,20 @@ fn a_write_outlasts_a_late_fill_and_a_late_eviction() {
 }
 
 #[test]
+fn adjacent_slots_are_filled_together_unless_one_was_written() {
+    let Fixture { host, backend, .. } = &create_fixture(64);
+    let file = host.add_file(FileName::parse("base/1/1").unwrap(), 4);
+    let keys = [0, 1, 2, 3].map(|block| BlockKey::new(file.unwrap().unwrap(), block));
+    let claims = keys.map(|key| host.claim_block(key, true).unwrap().unwrap());
+    let pages = [1, 2, 3, 4].map(|value| build_page(1000, value));
+    write_page(backend, keys[3], &build_page(2000, 9));
+    assert!(!host.try_fill_adjacent_slots(&claims, pages.as_flattened()));
+    assert!(host.try_fill_adjacent_slots(&claims[..3], pages[..3].as_flattened()));
+    let found = keys.map(|key| read_page(backend, key, &mut Readahead::new(0)));
+    assert!(found[..3] == pages[..3] && found[3] == build_page(2000, 9));
+}
+
+#[test]
 fn only_a_logged_change_renews_the_pin_of_a_settled_page() {
     let Fixture { host, backend, .. } = &create_fixture(64);
     let key = BlockKey::new(create_file(backend, 1), 0);

@@ -20,7 +20,11 @@ const CONCURRENT_PREFETCH_BATCHES_MAX: usize = 64;
 static ZERO_PAGE: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
 
 pub fn create_fetch_permits() -> [Semaphore; 2] {
-    [CONCURRENT_DEMAND_BATCHES_MAX, CONCURRENT_PREFETCH_BATCHES_MAX].map(Semaphore::new)
+    [
+        CONCURRENT_DEMAND_BATCHES_MAX,
+        CONCURRENT_PREFETCH_BATCHES_MAX,
+    ]
+    .map(Semaphore::new)
 }
 
 /// Groups the prefetches that arrive together into batches.
@@ -163,8 +167,15 @@ impl Compute {
         metrics::counter!("bunting_compute_pages_fetched_total").increment(blocks.len() as u64);
         match self.pages.read_pages(blocks).await {
             Ok(pages) => {
-                for (slot, page) in slots.iter().zip(pages) {
-                    self.fill_slot(*slot, &page, Pin::NONE).await;
+                let mut remaining = &pages[..];
+                for run in slots.chunk_by(SlotSnapshot::precedes) {
+                    let pages;
+                    (pages, remaining) = remaining.split_at(run.len() * PAGE_BYTES);
+                    if run.len() == 1 || !self.cache.try_fill_adjacent_slots(run, pages) {
+                        for (slot, page) in run.iter().zip(pages.chunks(PAGE_BYTES)) {
+                            self.fill_slot(*slot, page, Pin::NONE).await;
+                        }
+                    }
                 }
             }
             Err(error) => self.fail_slots(slots.iter().copied(), error.into()).await,
@@ -175,7 +186,10 @@ impl Compute {
         let slots = run.iter().map(|(slot, _)| *slot);
         let blocks: Vec<_> = run.iter().map(|(_, block)| block).collect();
         let is_recomputable = slots.clone().all(|slot| {
-            let file = self.cache.get_file_name(slot.key.get_file()).map(|name| name.file);
+            let file = self
+                .cache
+                .get_file_name(slot.key.get_file())
+                .map(|name| name.file);
             matches!(file, Some(FileId::Relation(_, Fork::FreeSpaceMap)))
         });
         let bytes = match self.overlay.read_blocks(&blocks, is_recomputable).await {

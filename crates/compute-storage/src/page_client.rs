@@ -8,7 +8,7 @@ use rpc::{
     page::{BootState, GetBootState, GetPages, OpenBranch, WaitForIngest},
 };
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering::SeqCst},
@@ -33,8 +33,6 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const STATUS_INTERVAL_MIN: Duration = Duration::from_millis(100);
 /// Keeps the branch open on its page nodes.
 const STATUS_INTERVAL_MAX: Duration = Duration::from_secs(10);
-/// A rate-limited compute may read this far ahead of its rate.
-const READ_BURST: Duration = Duration::from_secs(1);
 
 pub struct PageClient {
     pub key: BranchKey,
@@ -47,8 +45,6 @@ pub struct PageClient {
     ingested_lsn: Mutex<Option<Lsn>>,
     status_request: Notify,
     failure: Notify,
-    /// When the reads so far are paid for, at the tenant's rate limit.
-    reads_paid_at: Mutex<Instant>,
 }
 
 fn list_shards(spec: &ComputeSpec) -> impl Iterator<Item = ShardId> {
@@ -60,6 +56,15 @@ fn get_address(spec: &ComputeSpec, shard: ShardId) -> &str {
     &spec.branch.page_shards[usize::from(shard.index)]
         .node
         .address
+}
+
+/// Divides the tenant's read limit between its page nodes.
+fn get_node_read_rate(spec: &ComputeSpec) -> Option<u64> {
+    let rate = spec.settings.page_reads_per_second?;
+    let nodes: BTreeSet<_> = list_shards(spec)
+        .map(|shard| get_address(spec, shard))
+        .collect();
+    Some(rate / nodes.len() as u64)
 }
 
 fn is_transient(kind: ErrorKind) -> bool {
@@ -81,7 +86,6 @@ impl PageClient {
             ingested_lsn: Mutex::new(None),
             status_request: Notify::new(),
             failure: Notify::new(),
-            reads_paid_at: Mutex::new(Instant::now()),
         }
     }
 
@@ -197,9 +201,8 @@ impl PageClient {
         }
     }
 
-    /// Returns one page for each of `blocks`, in the same order.
-    pub async fn read_pages(&self, blocks: &[(FileId, u32)]) -> rpc::Result<Vec<Bytes>> {
-        self.wait_for_rate_limit(blocks.len()).await;
+    /// Returns the pages of `blocks`, concatenated.
+    pub async fn read_pages(&self, blocks: &[(FileId, u32)]) -> rpc::Result<Bytes> {
         self.retry_call(|spec| async move {
             let shard_count = spec.branch.page_shards.len() as u8;
             let mut indexes_by_shard = BTreeMap::<_, Vec<_>>::new();
@@ -211,14 +214,17 @@ impl PageClient {
                 let ranges = merge_into_ranges(indexes.iter().map(|index| blocks[*index]));
                 self.read_from_shard(&spec, *shard, ranges)
             });
-            let mut pages = vec![Bytes::new(); blocks.len()];
-            let responses = try_join_all(reads).await?;
-            for (indexes, mut response) in indexes_by_shard.values().zip(responses) {
-                for index in indexes {
-                    pages[*index] = response.split_to(PAGE_BYTES);
+            let mut responses = try_join_all(reads).await?;
+            if responses.len() == 1 {
+                return Ok(responses.remove(0));
+            }
+            let mut pages = vec![&[][..]; blocks.len()];
+            for (indexes, response) in indexes_by_shard.values().zip(&responses) {
+                for (index, page) in indexes.iter().zip(response.chunks(PAGE_BYTES)) {
+                    pages[*index] = page;
                 }
             }
-            Ok(pages)
+            Ok(pages.concat().into())
         })
         .await
     }
@@ -235,6 +241,7 @@ impl PageClient {
             shard,
             lsn: Lsn(self.read_lsn.load(SeqCst)),
             ranges,
+            pages_per_second_max: get_node_read_rate(spec),
         };
         let response = self.call_shard(spec, shard, &request).await?;
         if response.len() != block_count as usize * PAGE_BYTES {
@@ -242,21 +249,6 @@ impl PageClient {
             return Err(ErrorKind::Corrupt.with_message(message));
         }
         Ok(response)
-    }
-
-    async fn wait_for_rate_limit(&self, block_count: usize) {
-        let Some(rate) = self.spec.borrow().settings.page_reads_per_second else {
-            return;
-        };
-        let cost = Duration::from_secs_f64(block_count as f64 / rate.max(1) as f64);
-        let delay = {
-            let (mut paid_at, now) = (self.reads_paid_at.lock(), Instant::now());
-            *paid_at = now.max(*paid_at) + cost;
-            (*paid_at - now).saturating_sub(READ_BURST)
-        };
-        if !delay.is_zero() {
-            sleep(delay).await;
-        }
     }
 
     /// Returns the lowest ingested position, once it reaches `lsn` or the page nodes stop waiting.

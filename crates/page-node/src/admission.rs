@@ -1,4 +1,4 @@
-//! Fair shares of page reads between tenants.
+//! Fair shares of page reads between tenants, and their rate limits.
 //!
 //! The runtime and the object client serve work in arrival order, so a tenant's share of both is
 //! its share of the pages in flight. Each of `n` reading tenants may have `1/n` of a fixed number
@@ -6,18 +6,28 @@
 //! are counted apart from bulk reads, and never queue behind a scan.
 
 use parking_lot::Mutex;
-use std::{collections::HashMap, sync::Arc};
+use rpc::ErrorKind;
+use std::{collections::HashMap, sync::Arc, time::Duration};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 use types::TenantId;
 
 /// 128 MiB, which sustains more than 1 GB/s at an object-store latency of 100 ms.
 const PAGES_IN_FLIGHT_MAX: u32 = 16_384;
 const SMALL_READ_PAGES_MAX: u64 = 16;
+/// A tenant may read this far ahead of its rate.
+const READ_BURST: Duration = Duration::from_secs(1);
+/// A read that would wait longer is refused at no charge, well before its caller's timeout.
+const READ_DELAY_MAX: Duration = Duration::from_secs(5);
+/// Past this many rate-limited tenants, those that owe nothing are forgotten.
+const LIMITED_TENANTS_MAX: usize = 10_000;
 
 #[derive(Default)]
 pub(crate) struct Admission {
     small_reads: Queues,
     bulk_reads: Queues,
+    /// When each rate-limited tenant's reads so far are paid for.
+    payment_times: Mutex<HashMap<TenantId, Instant>>,
 }
 
 /// Holds a tenant only while one of its reads runs or waits.
@@ -36,6 +46,29 @@ pub(crate) struct ReadPermit<'a> {
 }
 
 impl Admission {
+    /// Charges `tenant` for a read, and returns when it may start.
+    pub fn schedule_read(
+        &self,
+        tenant: TenantId,
+        page_count: u64,
+        pages_per_second: u64,
+    ) -> rpc::Result<Instant> {
+        let (mut times, now) = (self.payment_times.lock(), Instant::now());
+        if times.len() > LIMITED_TENANTS_MAX {
+            times.retain(|_, paid_at| *paid_at > now);
+        }
+        let paid_at = times.entry(tenant).or_insert(now);
+        let delay = (*paid_at - now).saturating_sub(READ_BURST);
+        if delay > READ_DELAY_MAX {
+            let message =
+                format!("tenant {tenant} exceeds {pages_per_second} page reads per second");
+            return Err(ErrorKind::LimitExceeded.with_message(message));
+        }
+        let cost = Duration::from_secs_f64(page_count as f64 / pages_per_second.max(1) as f64);
+        *paid_at = now.max(*paid_at) + cost;
+        Ok(now + delay)
+    }
+
     /// Waits until `tenant` may start a read of `page_count` pages. Cancel-safe.
     pub async fn admit_read(&self, tenant: TenantId, page_count: u64) -> ReadPermit<'_> {
         let queues = match page_count <= SMALL_READ_PAGES_MAX {
@@ -99,6 +132,17 @@ mod tests {
         drop(second);
         assert_eq!(fill_share(&admission, TenantId(1)).len(), 16);
         assert!(admission.bulk_reads.0.lock().is_empty());
+    }
+
+    #[test]
+    fn delays_reads_past_the_rate_and_refuses_a_long_queue() {
+        let (admission, start) = (Admission::default(), Instant::now());
+        let schedule = |id| admission.schedule_read(TenantId(id), 2000, 1000);
+        let times: Vec<Instant> = std::iter::from_fn(|| schedule(1).ok()).collect();
+        assert!((4..=5).contains(&times.len()), "{times:?}");
+        assert!(times[3] - start >= Duration::from_secs(5));
+        assert_eq!(schedule(1).unwrap_err().kind, ErrorKind::LimitExceeded);
+        assert!(schedule(2).unwrap() <= Instant::now());
     }
 
     #[test]

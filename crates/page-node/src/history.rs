@@ -106,6 +106,7 @@ impl ShardedPages<'_> {
             shard,
             lsn,
             ranges,
+            pages_per_second_max: None,
         };
         let response = self
             .branch

@@ -11,7 +11,7 @@ use rpc::page::{
 };
 use rpc::{ErrorKind, Result, Router};
 use std::{sync::Arc, time::Duration};
-use tokio::time::timeout;
+use tokio::time::{sleep_until, timeout};
 use types::{BranchSpec, LogPoint, Lsn, ShardId};
 
 const INGEST_POLL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -69,6 +69,7 @@ async fn get_pages(registry: Arc<Registry>, request: GetPages) -> Result<Bytes> 
         shard,
         lsn,
         ranges,
+        pages_per_second_max,
     } = request;
     let page_count: u64 = ranges
         .iter()
@@ -83,6 +84,14 @@ async fn get_pages(registry: Arc<Registry>, request: GetPages) -> Result<Bytes> 
     }
     let branch = registry.get_branch(key, shard)?;
     branch.wait_until_readable(lsn).await?;
+    if let Some(rate) = pages_per_second_max {
+        sleep_until(
+            registry
+                .admission
+                .schedule_read(key.tenant, page_count, rate)?,
+        )
+        .await;
+    }
     let _permit = registry.admission.admit_read(key.tenant, page_count).await;
     metrics::counter!("bunting_page_reads_total").increment(page_count);
     branch.start_slru_prefetch(&ranges, lsn);

@@ -82,6 +82,8 @@ pub struct GetPages {
     pub shard: ShardId,
     pub lsn: Lsn,
     pub ranges: Vec<BlockRange>,
+    /// The limit on this node for all of the tenant's computes together.
+    pub pages_per_second_max: Option<u64>,
 }
 
 /// Returns when `lsn` is ingested, or after a second. Each call keeps the branch open.
