@@ -177,7 +177,7 @@ impl View {
         access: Access,
     ) -> Result<(Vec<Chain>, KeySet)> {
         let (lookups, unresolved) = self.look_up(keys, access).await?;
-        if access == Access::Foreground {
+        if access.is_foreground() {
             metrics::histogram!("bunting_page_read_layers").record(lookups.len() as f64);
         }
         let mut loads = Vec::new();
@@ -226,7 +226,7 @@ impl View {
             }
         };
         let values = keys.iter().map(read_key).collect();
-        if access == Access::Foreground {
+        if access.is_foreground() {
             metrics::histogram!("bunting_page_read_versions").record(version_count_max as f64);
         }
         Ok(values)

@@ -110,6 +110,14 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
     }
     let copy = OpenCopy::restore(system, &source, &ledger, time).await?;
     measure_scan(&copy.client, options, "warm_scan", &mut figures).await?;
+
+    empty_caches().await?;
+    let copy = OpenCopy::restore(system, &source, &ledger, time).await?;
+    let duration = measure_index_scan(&copy.client, &accounts).await?;
+    figures.add(
+        "cold_index_scan_rows_per_s",
+        accounts.len() as f64 / duration.as_secs_f64(),
+    );
     Ok(figures)
 }
 
@@ -169,4 +177,22 @@ async fn measure_point_reads(
         );
     }
     Ok(latencies)
+}
+
+/// Times one query that looks `accounts` up by ID, in random order and without a prefetch hint.
+async fn measure_index_scan(
+    client: &Client,
+    accounts: &[AccountAddress],
+) -> anyhow::Result<Duration> {
+    let (ids, expected): (Vec<i32>, Vec<i64>) = accounts.iter().map(|row| (row.1, row.2)).unzip();
+    let sql = "SELECT (SELECT balance FROM accounts WHERE id = key) FROM unnest($1::integer[]) key";
+    let started_at = Instant::now();
+    let rows = client.query(sql, &[&ids]).await?;
+    let duration = started_at.elapsed();
+    let found: Vec<i64> = rows.iter().map(|row| row.get(0)).collect();
+    ensure!(
+        found == expected,
+        "the index scan found other balances than the sequential scan"
+    );
+    Ok(duration)
 }

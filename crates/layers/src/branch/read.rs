@@ -19,6 +19,8 @@ use crate::{Error, Result};
 
 /// A larger read is split over tasks, so that it is decoded on several cores.
 const KEYS_PER_TASK: usize = 128;
+/// A read of this many consecutive keys is part of a scan.
+const SCAN_KEYS_MIN: usize = 96;
 const TASKS_PER_READ_MAX: usize = 32;
 
 impl Branch {
@@ -34,18 +36,21 @@ impl Branch {
             self.core.start_inheritance();
         }
         self.core.start_readahead(&view, keys);
+        let is_consecutive = |run: &[Key]| {
+            run[SCAN_KEYS_MIN - 1].0.wrapping_sub(run[0].0) == SCAN_KEYS_MIN as u128 - 1
+        };
+        let access = match keys.windows(SCAN_KEYS_MIN).any(is_consecutive) {
+            true => Access::Scan,
+            false => Access::Foreground,
+        };
         if keys.len() <= KEYS_PER_TASK {
-            return view
-                .read(keys, Access::Foreground)
-                .await?
-                .into_iter()
-                .collect();
+            return view.read(keys, access).await?.into_iter().collect();
         }
         let view = Arc::new(view);
         let groups: Vec<Vec<Key>> = keys.chunks(KEYS_PER_TASK).map(<[Key]>::to_vec).collect();
         let spawn_read = move |keys: Vec<Key>| {
             let view = view.clone();
-            let read = async move { view.read(&keys, Access::Foreground).await };
+            let read = async move { view.read(&keys, access).await };
             AbortOnDropHandle::new(tokio::spawn(read))
         };
         let results = stream::iter(groups)

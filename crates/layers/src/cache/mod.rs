@@ -4,7 +4,9 @@
 //! of latency, so it costs little more than one block and usually holds the next ones needed.
 
 mod disk;
+mod miss_history;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
@@ -24,6 +26,7 @@ use crate::run::{Access, Node, Run, RunReader, split_range};
 use crate::tombstones::TombstoneSet;
 use crate::{Error, Result, StoreOptions};
 use disk::DiskCache;
+use miss_history::MissHistory;
 
 const CHUNK_BYTES_MAX: u64 = 256 << 10;
 /// Adjacent chunks share a request up to this count.
@@ -31,6 +34,7 @@ const REQUEST_CHUNKS_MAX: usize = 4;
 /// Compaction reads that may wait for downloads at once. Each makes a few requests, so most of the
 /// object client's concurrency stays free for foreground reads.
 const BACKGROUND_READS_MAX: usize = 64;
+const WHOLE_OBJECT_DOWNLOADS_MAX: usize = 8;
 /// Few, because an item must fit in one shard.
 const MEMORY_SHARD_COUNT: usize = 16;
 const ITEM_OVERHEAD_BYTES: usize = 128;
@@ -47,6 +51,8 @@ pub(crate) struct Cache {
     /// A chunk stays here until the disk cache has it.
     downloads: Mutex<HashMap<ChunkId, Download>>,
     background_permits: Semaphore,
+    miss_history: Mutex<MissHistory>,
+    whole_object_permits: Arc<Semaphore>,
 }
 
 #[derive(Clone)]
@@ -132,6 +138,10 @@ impl Cache {
             ),
             disk: DiskCache::new(directory, options.disk_cache_size.as_u64())?,
             downloads: Mutex::default(),
+            miss_history: Mutex::new(MissHistory::new(
+                options.disk_cache_size.as_u64() / u64::from(options.geometry.object_bytes),
+            )),
+            whole_object_permits: Arc::new(Semaphore::new(WHOLE_OBJECT_DOWNLOADS_MAX)),
             background_permits: Semaphore::new(BACKGROUND_READS_MAX),
         })
     }
@@ -164,11 +174,14 @@ impl Cache {
             .flat_map(split)
             .map(&mut read_cached)
             .collect();
-        let _permit = match access != Access::Foreground && !missing_indexes.is_empty() {
+        let _permit = match !access.is_foreground() && !missing_indexes.is_empty() {
             true => self.background_permits.acquire().await.ok(),
             false => None,
         };
         let downloads = self.start_downloads(reader, missing_indexes);
+        if access == Access::Foreground {
+            self.record_misses(reader, downloads.keys().copied());
+        }
         let mut cached = cached.into_iter();
         let mut contents = Vec::with_capacity(ranges.len());
         for range in ranges {
@@ -195,6 +208,29 @@ impl Cache {
         indexes.retain(|&index| !self.disk.contains((reader.run.id.nonce, index)));
         for download in self.start_downloads(reader, indexes).into_values() {
             let _ = download.response.await;
+        }
+    }
+
+    /// Starts to download the rest of each object that keeps being missed.
+    fn record_misses(
+        self: &Arc<Self>,
+        reader: &RunReader,
+        chunk_indexes: impl Iterator<Item = u64>,
+    ) {
+        let (run, object_bytes) = (&reader.run, u64::from(reader.run.layout.object_bytes));
+        let get_object_index = |index| index * get_chunk_bytes(run) / object_bytes;
+        for index in chunk_indexes.map(get_object_index).collect::<BTreeSet<_>>() {
+            if self.miss_history.lock().record_miss((run.id.nonce, index))
+                && let Ok(permit) = self.whole_object_permits.clone().try_acquire_owned()
+            {
+                let start = index * object_bytes;
+                let range = start..run.layout.byte_count.min(start + object_bytes);
+                let (cache, reader) = (self.clone(), reader.clone());
+                tokio::spawn(async move {
+                    cache.prefetch(&reader, std::iter::once(range)).await;
+                    drop(permit);
+                });
+            }
         }
     }
 

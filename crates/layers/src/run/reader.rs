@@ -19,10 +19,20 @@ use crate::{Error, Result};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Access {
     Foreground,
+    /// A foreground read that keeps blocks out of the memory cache, where they would replace those
+    /// that are read repeatedly.
+    Scan,
     /// Keeps blocks out of the memory cache.
     Background,
     /// Bypasses every cache, to learn what the object store holds.
     Uncached,
+}
+
+impl Access {
+    /// Returns whether a client waits for the read.
+    pub fn is_foreground(self) -> bool {
+        matches!(self, Self::Foreground | Self::Scan)
+    }
 }
 
 #[derive(Clone)]
