@@ -72,6 +72,12 @@ struct Setup {
     #[arg(long = "postgres-setting", value_name = "SETTING")]
     #[arg(env = "BUNTING_POSTGRES_SETTINGS", value_delimiter = ';')]
     postgres_settings: Vec<String>,
+    /// Add this round-trip time, such as 1ms, to the path to each log node or standby
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    round_trip: Option<std::time::Duration>,
+    /// Offer TLS to clients on every system. pgbench then uses it
+    #[arg(long)]
+    tls: bool,
     /// Kill this node of the cluster after the data is loaded, such as log-3; may be repeated
     #[arg(long = "kill-node", value_name = "NAME")]
     killed_nodes: Vec<String>,

@@ -29,6 +29,8 @@ pub struct Launcher {
     pub binary: PathBuf,
     /// Settings for the nodes. They override those stored when the cluster was created.
     pub environment: BTreeMap<String, String>,
+    /// Further settings for single nodes, by node name.
+    pub node_environments: BTreeMap<String, BTreeMap<String, String>>,
 }
 
 impl Launcher {
@@ -41,6 +43,7 @@ impl Launcher {
             environment: variables
                 .filter(|(name, _)| name.starts_with("BUNTING_"))
                 .collect(),
+            node_environments: BTreeMap::new(),
         })
     }
 
@@ -218,6 +221,7 @@ impl Launcher {
             .envs(&self.environment)
             .env_remove("BUNTING_ADVERTISE")
             .env_remove("BUNTING_API_TOKEN")
+            .envs(self.node_environments.get(&node.name).into_iter().flatten())
             .env("BUNTING_CLUSTER_SECRET", &configuration.cluster_secret)
             .env("BUNTING_S3_ENDPOINT", store.endpoints.join(","))
             .env("BUNTING_S3_BUCKET", &store.bucket)

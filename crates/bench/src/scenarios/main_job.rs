@@ -10,9 +10,10 @@ use tokio::time::sleep;
 use super::{LedgerOptions, OpenCopy, add_restore_figures, choose_early_instant};
 use crate::ledger::{Commit, Depth};
 use crate::report::Figures;
-use crate::systems::System;
+use crate::systems::{Database, System};
 use crate::usage::{Usage, add_peak_memory};
 
+const LAG_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 const WARM_UP_TIME: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
@@ -59,14 +60,14 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
         .await?;
     sleep(WARM_UP_TIME).await;
 
+    let (source, ledger) = (&source, &ledger);
     let measure_load = async {
         let (before, start) = (Usage::sample(system, &clients).await?, Timestamp::now());
-        sleep(duration).await;
+        let lags = sample_ingest_lag(system, source, &clients[0], duration).await?;
         let (end, after) = (Timestamp::now(), Usage::sample(system, &clients).await?);
         load.stop().await?;
-        anyhow::Ok((start, end, before, after))
+        anyhow::Ok((start, end, before, after, lags))
     };
-    let (source, ledger) = (&source, &ledger);
     let cold_lock = &tokio::sync::Mutex::new(());
     let run_burst = |index| async move {
         sleep(duration * (2 * index + 1) / (2 * restore_count)).await;
@@ -92,7 +93,7 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
         anyhow::Ok((restores, start..end))
     };
     let run_bursts = try_join_all((0..restore_count).map(run_burst));
-    let ((start, end, before, after), bursts) = tokio::try_join!(measure_load, run_bursts)?;
+    let ((start, end, before, after, lags), bursts) = tokio::try_join!(measure_load, run_bursts)?;
 
     let mut figures = Figures::default();
     let commits = ledger.find_commits(start, end);
@@ -113,6 +114,12 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
         );
     }
     after.add_figures(&before, commits.len() as f64, "", &mut figures);
+    let (first_half, second_half) = lags.split_at(lags.len() / 2);
+    for (name, lags) in [("first_half", first_half), ("second_half", second_half)] {
+        if let Some(lag) = lags.iter().max() {
+            figures.add(format!("ingest_lag_max_mb.{name}"), *lag as f64 / 1e6);
+        }
+    }
     add_peak_memory(system, &mut figures);
 
     eprintln!("checking every row");
@@ -124,6 +131,44 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
     }
     ledger.check_and_reconcile(&clients[0]).await?;
     Ok(figures)
+}
+
+/// Returns after `duration`, with samples of how many bytes the first page shard was behind.
+async fn sample_ingest_lag(
+    system: &System,
+    source: &Database,
+    client: &tokio_postgres::Client,
+    duration: Duration,
+) -> anyhow::Result<Vec<u64>> {
+    let mut lags = Vec::new();
+    let sample = async {
+        let Ok(bunting) = system.get_bunting() else {
+            return std::future::pending().await;
+        };
+        let (nodes, spec) = (bunting.connect_nodes()?, bunting.get_spec(source).await?);
+        let request = rpc::page::WaitForIngest {
+            key: spec.branch.log.key,
+            shard: types::ShardId {
+                index: 0,
+                count: spec.branch.page_shards.len().try_into()?,
+            },
+            lsn: types::Lsn::ZERO,
+        };
+        let address = &spec.branch.page_shards[0].node.address;
+        loop {
+            let sql = "SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint";
+            let end_lsn = client.query_one(sql, &[]).await?.get::<_, i64>(0) as u64;
+            // A scenario may have killed the page node.
+            if let Ok(status) = nodes.call(address, &request).await {
+                lags.push(end_lsn.saturating_sub(status.ingested_lsn.0));
+            }
+            sleep(LAG_SAMPLE_INTERVAL).await;
+        }
+    };
+    match tokio::time::timeout(duration, sample).await {
+        Ok(error) => error,
+        Err(_) => Ok(lags),
+    }
 }
 
 pub(super) fn get_latency(commit: &Commit) -> Duration {

@@ -50,6 +50,9 @@ pub(crate) struct Options {
     /// The length of each run, in whole seconds
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     duration: Duration,
+    /// Also run this many select-only clients on the first database during each run
+    #[arg(long = "readers", value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    reader_count: Option<u16>,
     /// Also time CREATE INDEX, VACUUM and pg_restore
     #[arg(long)]
     maintenance: bool,
@@ -184,7 +187,8 @@ impl Run<'_> {
                 log_directory.path(),
             )
         });
-        let summaries = try_join_all(runs).await?;
+        let (summaries, ()) =
+            tokio::try_join!(try_join_all(runs), self.measure_readers(&name, figures))?;
         let usage_after = Usage::sample(self.system, self.clients).await?;
         for ((client, before), summary) in self.clients.iter().zip(totals_before).zip(&summaries) {
             check_totals(
@@ -209,6 +213,24 @@ impl Run<'_> {
                 .sum();
             usage_after.add_figures(&usage_before, count as f64, &format!("{name}."), figures);
         }
+        Ok(())
+    }
+
+    async fn measure_readers(&self, name: &str, figures: &mut Figures) -> anyhow::Result<()> {
+        let Some(reader_count) = self.options.reader_count else {
+            return Ok(());
+        };
+        let log_directory = tempfile::tempdir_in(self.system.get_directory())?;
+        let (database, path) = (&self.databases[0], log_directory.path());
+        let run = self.run_pgbench(
+            database,
+            Script::SelectOnly,
+            "select-only",
+            reader_count,
+            path,
+        );
+        figures.add(format!("{name}.readers.tps"), run.await?.tps);
+        figures.add_latencies(&format!("{name}.readers.latency"), read_latencies(path)?);
         Ok(())
     }
 

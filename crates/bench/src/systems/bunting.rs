@@ -16,7 +16,7 @@ use serde_json::Value;
 use tokio::process::Command;
 use types::ComputeSpec;
 
-use super::Database;
+use super::{CERTIFICATE_FILE, Database, KEY_FILE, delay};
 use crate::Setup;
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -49,6 +49,7 @@ impl Bunting {
                 setup.postgres_settings.join(";"),
             );
         }
+        configure_network(&mut launcher, directory, setup)?;
         Ok(Self {
             cluster: launcher.start_cluster(directory, &options).await?,
             launcher,
@@ -211,4 +212,41 @@ impl Bunting {
             eprintln!("--- {} ---\n{tail}", node.name);
         }
     }
+}
+
+/// Gives the proxy its certificate, and puts a delaying relay before each log node.
+fn configure_network(
+    launcher: &mut Launcher,
+    directory: &Path,
+    setup: &Setup,
+) -> anyhow::Result<()> {
+    let mut set = |node: &str, name: &str, value: String| {
+        let environment = launcher.node_environments.entry(node.to_owned());
+        environment.or_default().insert(name.to_owned(), value);
+    };
+    if setup.tls {
+        for (name, file) in [
+            ("BUNTING_TLS_CERTIFICATE", CERTIFICATE_FILE),
+            ("BUNTING_TLS_KEY", KEY_FILE),
+        ] {
+            set(
+                "proxy-1",
+                name,
+                directory.with_file_name(file).display().to_string(),
+            );
+        }
+    }
+    let Some(round_trip) = setup.round_trip else {
+        return Ok(());
+    };
+    for number in 1..=setup.cluster.log_nodes.unwrap_or(3) {
+        let name = format!("log-{number}");
+        let (directory, target) = (directory.to_owned(), name.clone());
+        let address = delay::start_relay(round_trip, move || {
+            let cluster = LocalCluster::open(&directory)?;
+            Ok(cluster.get_node(&target)?.get_internal_address())
+        })?;
+        set(&name, "BUNTING_ADVERTISE", address.to_string());
+    }
+    Ok(())
 }

@@ -1,6 +1,7 @@
 //! The systems under measurement, behind one interface.
 
 mod bunting;
+mod delay;
 mod postgres;
 
 use std::path::{Path, PathBuf};
@@ -14,6 +15,9 @@ use crate::Setup;
 pub(crate) use bunting::Bunting;
 pub(crate) use postgres::Peer;
 use postgres::Postgres;
+
+const CERTIFICATE_FILE: &str = "certificate.pem";
+const KEY_FILE: &str = "key.pem";
 
 pub(crate) struct System {
     kind: Kind,
@@ -39,6 +43,9 @@ impl System {
     pub async fn start(peer: Option<Peer>, setup: &Setup) -> anyhow::Result<Self> {
         let program_directory = find_postgres_program(setup.cluster.pg_config.as_deref(), "")?;
         let directory = TemporaryDirectory::create(&std::env::current_exe()?, &setup.directory)?;
+        if setup.tls {
+            write_certificate(directory.get_path())?;
+        }
         let kind = match peer {
             None => Kind::Bunting(
                 Bunting::start(&directory.get_cluster_path(), setup)
@@ -149,4 +156,13 @@ impl System {
             bunting.print_logs();
         }
     }
+}
+
+fn write_certificate(directory: &Path) -> anyhow::Result<()> {
+    let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
+    let key_path = directory.join(KEY_FILE);
+    std::fs::write(directory.join(CERTIFICATE_FILE), certified.cert.pem())?;
+    std::fs::write(&key_path, certified.signing_key.serialize_pem())?;
+    let permissions = std::os::unix::fs::PermissionsExt::from_mode(0o600);
+    Ok(std::fs::set_permissions(key_path, permissions)?)
 }

@@ -7,6 +7,7 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::Write;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use local_cluster::{PortBlock, ProcessId, Signal};
 use parking_lot::Mutex;
 use tokio::process::Command;
 
-use super::Database;
+use super::{CERTIFICATE_FILE, Database, KEY_FILE, delay};
 use crate::{Setup, connect, run_program};
 
 /// `nobody`. PostgreSQL refuses to run as root.
@@ -60,6 +61,7 @@ pub(crate) struct Postgres {
     settings: String,
     password: String,
     user_id: Option<u32>,
+    round_trip: Option<Duration>,
     state: Mutex<State>,
 }
 
@@ -89,6 +91,12 @@ impl Postgres {
         if peer == Peer::Ceiling {
             settings += "fsync = off\nfull_page_writes = off\n";
         }
+        if setup.tls {
+            std::os::unix::fs::chown(directory.join(KEY_FILE), user_id, user_id)?;
+            settings += &format!(
+                "ssl = on\nssl_cert_file = '../{CERTIFICATE_FILE}'\nssl_key_file = '../{KEY_FILE}'\n"
+            );
+        }
         for setting in &setup.postgres_settings {
             let (name, value) = setting
                 .split_once('=')
@@ -102,6 +110,7 @@ impl Postgres {
             settings,
             password: format!("{:032x}", rand::random::<u128>()),
             user_id,
+            round_trip: setup.round_trip,
             state: Mutex::default(),
         })
     }
@@ -176,6 +185,7 @@ impl Postgres {
             )
             .await?;
             self.append_settings(&name, &format!("cluster_name = {standby}"))?;
+            self.set_primary_address(&name, primary)?;
             self.start_server(&primary.name, &name, "standbys", "SELECT true")
                 .await?;
         }
@@ -189,6 +199,21 @@ impl Postgres {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         Ok(())
+    }
+
+    /// Replication is in cleartext, as between Bunting's nodes on loopback.
+    fn set_primary_address(&self, standby: &str, primary: &Database) -> anyhow::Result<()> {
+        let config: tokio_postgres::Config = primary.url.parse()?;
+        let mut address = SocketAddr::from((Ipv4Addr::LOCALHOST, config.get_ports()[0]));
+        if let Some(round_trip) = self.round_trip {
+            address = delay::start_relay(round_trip, move || Ok(address))?;
+        }
+        let url = format!("postgresql://bench@{address}?sslmode=disable");
+        let path = self
+            .get_data_directory(standby)
+            .join("postgresql.auto.conf");
+        let mut file = File::options().append(true).open(path)?;
+        Ok(writeln!(file, "primary_conninfo = '{url}'")?)
     }
 
     async fn copy_server(
