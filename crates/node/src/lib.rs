@@ -87,7 +87,7 @@ impl Node {
             shutdown: watch_signals()?,
             load: Arc::default(),
             listener: Arc::new(Mutex::new(Some(listener))),
-            telemetry: telemetry::Telemetry::start(options.metrics_listen)?,
+            telemetry: telemetry::Telemetry::start(role, options.metrics_listen)?,
             _lock_file: Arc::new(lock_file),
         })
     }

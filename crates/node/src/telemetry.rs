@@ -1,5 +1,6 @@
 //! Logs on stderr, and the HTTP endpoints `/metrics` and `/health`.
 
+use crate::Role;
 use axum::{http::StatusCode, routing::get};
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder};
 use std::{
@@ -40,6 +41,19 @@ pub fn init_logging(format: LogFormat) {
     };
 }
 
+/// An alert on a counter's increase needs the series to exist before the first event.
+fn get_alert_counters(role: Role) -> &'static [&'static str] {
+    match role {
+        Role::LogNode => &["bunting_log_node_upload_errors_total"],
+        Role::PageNode => &["bunting_page_layer_damage_total", "bunting_page_ingest_errors_total"],
+        Role::Controller => &[
+            "bunting_controller_maintenance_failures_total",
+            "bunting_controller_verification_problems_total",
+        ],
+        Role::ComputeHost | Role::Proxy => &[],
+    }
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct Telemetry {
     is_healthy: Arc<AtomicBool>,
@@ -47,7 +61,7 @@ pub(crate) struct Telemetry {
 
 impl Telemetry {
     /// Without an `address`, no metrics are recorded.
-    pub(crate) fn start(address: Option<SocketAddr>) -> anyhow::Result<Self> {
+    pub(crate) fn start(role: Role, address: Option<SocketAddr>) -> anyhow::Result<Self> {
         let telemetry = Self::default();
         let Some(address) = address else {
             return Ok(telemetry);
@@ -56,6 +70,9 @@ impl Telemetry {
         let recorder = PrometheusBuilder::new()
             .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &DURATION_BUCKET_SECONDS)?
             .install_recorder()?;
+        for name in get_alert_counters(role) {
+            metrics::counter!(*name).increment(0);
+        }
         let upkeep_recorder = recorder.clone();
         tokio::spawn(async move {
             loop {

@@ -21,7 +21,7 @@ use object_store::path::Path;
 use tokio::sync::Semaphore;
 
 pub use error::{Error, Result};
-pub use options::ObjectStoreOptions;
+pub use options::{ObjectStoreOptions, is_cleartext_outside_loopback};
 pub use write::CasOutcome;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);

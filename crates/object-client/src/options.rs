@@ -39,6 +39,9 @@ pub struct ObjectStoreOptions {
         hide_env_values = true
     )]
     pub secret_access_key: String,
+    /// Allow an http:// endpoint outside loopback. Tenants' data and passwords then travel in cleartext
+    #[arg(long = "s3-allow-cleartext", env = "BUNTING_S3_ALLOW_CLEARTEXT")]
+    pub allows_cleartext: bool,
     /// Time after which a slow request is sent a second time; 0s disables hedging
     #[arg(
         long = "s3-hedge-delay",
@@ -58,6 +61,7 @@ impl ObjectStoreOptions {
             region: DEFAULT_REGION.to_owned(),
             access_key_id: access_key_id.to_owned(),
             secret_access_key: secret_access_key.to_owned(),
+            allows_cleartext: false,
             hedge_delay: DEFAULT_HEDGE_DELAY,
         }
     }
@@ -81,6 +85,11 @@ impl ObjectStoreOptions {
         if !is_plain_http && !endpoint.starts_with("https://") {
             return Err(Error::Configuration(format!(
                 "--s3-endpoint {endpoint:?} must start with http:// or https://"
+            )));
+        }
+        if is_cleartext_outside_loopback(endpoint) && !self.allows_cleartext {
+            return Err(Error::Configuration(format!(
+                "--s3-endpoint {endpoint:?} is not a loopback address: use https://, or set --s3-allow-cleartext"
             )));
         }
         let client_options = ClientOptions::new()
@@ -108,6 +117,16 @@ impl ObjectStoreOptions {
             .map_err(|error| Error::Configuration(error.to_string()))?;
         Ok(Arc::new(store))
     }
+}
+
+/// Returns whether `url` is an `http://` URL of a host other than this machine's loopback.
+pub fn is_cleartext_outside_loopback(url: &str) -> bool {
+    let url = url::Url::parse(url).ok().filter(|url| url.scheme() == "http");
+    url.is_some_and(|url| match url.host() {
+        Some(url::Host::Ipv4(address)) => !address.is_loopback(),
+        Some(url::Host::Ipv6(address)) => !address.is_loopback(),
+        host => host != Some(url::Host::Domain("localhost")),
+    })
 }
 
 impl fmt::Debug for ObjectStoreOptions {

@@ -1,5 +1,8 @@
 //! The service as customers and operators use it: the cut rule, refusals, the API and access.
 
+mod access;
 mod cut_rule;
 mod invalid_input;
+mod operations;
 mod refusals;
+mod rest_api;

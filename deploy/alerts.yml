@@ -1,0 +1,61 @@
+# Prometheus alert rules. Scrape every node's --metrics-listen address in a job named bunting.
+groups:
+  - name: bunting
+    rules:
+      - alert: BuntingArchiveStalled
+        expr: bunting_log_node_unarchived_bytes > 0 and rate(bunting_log_node_upload_errors_total[2m]) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} cannot archive its log. Recent instants are not restorable."
+      - alert: BuntingArchiveLag
+        expr: min_over_time(bunting_log_node_unarchived_bytes[2m]) > 1024 * 1024 * 1024
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} holds {{ $value | humanize1024 }}B of log that is not archived."
+      - alert: BuntingLogDiskFilling
+        expr: bunting_log_node_journal_bytes / bunting_log_node_disk_budget_bytes > 0.8
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The journal of {{ $labels.instance }} is nearly full. Commits stall when two are full."
+      - alert: BuntingLogRedundancyLost
+        expr: max by (node) (bunting_controller_node_up{role="log-node"}) == 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.node }} is down. Its logs have two copies until they are repaired."
+      - alert: BuntingRepairIncomplete
+        expr: min(bunting_controller_repair_pending) == 1
+        for: 30m
+        labels: { severity: page }
+        annotations:
+          summary: Some logs still name a lost, wiped or draining node. Add a log node if too few are left.
+      - alert: BuntingVerificationFailed
+        expr: increase(bunting_controller_verification_problems_total[1h]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: bunting verify found a gap in an archive, or a missing or damaged object.
+      - alert: BuntingLayerDamaged
+        expr: increase(bunting_page_layer_damage_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} read a missing or damaged layer. Its log names the object."
+      - alert: BuntingIngestFailing
+        expr: increase(bunting_page_ingest_errors_total[5m]) > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} cannot ingest a branch's log. Its log names the record."
+      - alert: BuntingCleanupFailing
+        expr: increase(bunting_controller_maintenance_failures_total[10m]) > 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: Expired history is not being removed, so stored bytes grow.
+      - alert: BuntingNodeDown
+        expr: up{job="bunting"} == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
