@@ -30,7 +30,9 @@ pub fn init_logging(format: LogFormat) {
     let filter = EnvFilter::builder()
         .with_default_directive(LevelFilter::INFO.into())
         .with_env_var("BUNTING_LOG")
-        .from_env_lossy();
+        .from_env_lossy()
+        // Its debug messages hold whole statements, and one of those sets a password verifier.
+        .add_directive("tokio_postgres=warn".parse().expect("a valid directive"));
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_ansi(false)
@@ -45,7 +47,10 @@ pub fn init_logging(format: LogFormat) {
 fn get_alert_counters(role: Role) -> &'static [&'static str] {
     match role {
         Role::LogNode => &["bunting_log_node_upload_errors_total"],
-        Role::PageNode => &["bunting_page_layer_damage_total", "bunting_page_ingest_errors_total"],
+        Role::PageNode => &[
+            "bunting_page_layer_damage_total",
+            "bunting_page_ingest_errors_total",
+        ],
         Role::Controller => &[
             "bunting_controller_maintenance_failures_total",
             "bunting_controller_verification_problems_total",

@@ -121,7 +121,9 @@ impl ObjectStoreOptions {
 
 /// Returns whether `url` is an `http://` URL of a host other than this machine's loopback.
 pub fn is_cleartext_outside_loopback(url: &str) -> bool {
-    let url = url::Url::parse(url).ok().filter(|url| url.scheme() == "http");
+    let url = url::Url::parse(url)
+        .ok()
+        .filter(|url| url.scheme() == "http");
     url.is_some_and(|url| match url.host() {
         Some(url::Host::Ipv4(address)) => !address.is_loopback(),
         Some(url::Host::Ipv6(address)) => !address.is_loopback(),

@@ -96,7 +96,9 @@ fn refuse_value(message: impl std::fmt::Display) -> anyhow::Error {
 
 fn parse_url(text: &str) -> anyhow::Result<Url> {
     if object_client::is_cleartext_outside_loopback(text) {
-        return Err(refuse_value(format!("API URL {text:?} is not a loopback address, so it needs https://")));
+        return Err(refuse_value(format!(
+            "API URL {text:?} is not a loopback address, so it needs https://"
+        )));
     }
     let url = Url::parse(text.trim())
         .ok()

@@ -6,12 +6,24 @@ use test_cluster::{Branch, TestCluster, get_current_time, try_connect};
 
 use crate::rest_api::send;
 
-const OPERATOR_ONLY_OPERATIONS: [&str; 4] = ["create_tenant", "delete_tenant", "update_settings", "split_shards"];
+const OPERATOR_ONLY_OPERATIONS: [&str; 4] = [
+    "create_tenant",
+    "delete_tenant",
+    "update_settings",
+    "split_shards",
+];
 
-fn build_request(cluster: &TestCluster, method: &str, path: &str, token: Option<&str>) -> reqwest::RequestBuilder {
+fn build_request(
+    cluster: &TestCluster,
+    method: &str,
+    path: &str,
+    token: Option<&str>,
+) -> reqwest::RequestBuilder {
     let (client, request) = cluster.build_api_request(method, path).build_split();
     let request = client.request(method.parse().unwrap(), request.unwrap().url().clone());
-    token.into_iter().fold(request, reqwest::RequestBuilder::bearer_auth)
+    token
+        .into_iter()
+        .fold(request, reqwest::RequestBuilder::bearer_auth)
 }
 
 async fn create_token(cluster: &TestCluster, tenant: &str) -> String {
@@ -31,16 +43,26 @@ async fn every_operation_checks_the_token_and_its_tenant() {
     let mut operation_count = 0;
     for (template, operations) in document["paths"].as_object().unwrap() {
         for (method, operation) in operations.as_object().unwrap() {
-            let (name, method) = (operation["operationId"].as_str().unwrap(), method.to_uppercase());
+            let (name, method) = (
+                operation["operationId"].as_str().unwrap(),
+                method.to_uppercase(),
+            );
             let get_status = async |tenant: &str, token: Option<&str>| {
-                let path = template.replace("{tenant}", tenant).replace("{branch}", "main").replace("{node}", "log-1");
+                let path = template
+                    .replace("{tenant}", tenant)
+                    .replace("{branch}", "main")
+                    .replace("{node}", "log-1");
                 send(build_request(&cluster, &method, &path, token)).await.0
             };
             if name == "get_health" {
                 continue;
             }
             for invalid in [None, Some("guess"), Some("own.guess"), Some(&*relabelled)] {
-                assert_eq!(get_status("other", invalid).await, 401, "{name} with {invalid:?}");
+                assert_eq!(
+                    get_status("other", invalid).await,
+                    401,
+                    "{name} with {invalid:?}"
+                );
             }
             if name != "list_tenants" {
                 assert_eq!(get_status("other", Some(&token)).await, 403, "{name}");
@@ -55,16 +77,32 @@ async fn every_operation_checks_the_token_and_its_tenant() {
 
     let run_as_tenant = async |arguments: &[&str]| -> Value {
         let mut command = cluster.build_command();
-        command.env("BUNTING_API_URL", &cluster.open_local_cluster().get_api_urls()[0]);
-        let output = command.env("BUNTING_API_TOKEN", &token).arg("--json").args(arguments).output();
+        command.env(
+            "BUNTING_API_URL",
+            &cluster.open_local_cluster().get_api_urls()[0],
+        );
+        let output = command
+            .env("BUNTING_API_TOKEN", &token)
+            .arg("--json")
+            .args(arguments)
+            .output();
         serde_json::from_slice(&output.await.unwrap().stdout).unwrap()
     };
-    assert_eq!(run_as_tenant(&["tenant", "list"]).await["tenants"], serde_json::json!([{ "tenant": "own" }]));
-    assert_eq!(run_as_tenant(&["restore", "own", "--at", "now"]).await["parent"], "main");
+    assert_eq!(
+        run_as_tenant(&["tenant", "list"]).await["tenants"],
+        serde_json::json!([{ "tenant": "own" }])
+    );
+    assert_eq!(
+        run_as_tenant(&["restore", "own", "--at", "now"]).await["parent"],
+        "main"
+    );
     let at_lsn = ["branch", "create", "own", "copy", "--lsn", "0/2000000"];
     assert_eq!(run_as_tenant(&at_lsn).await["error"]["code"], "forbidden");
     cluster.run(&["tenant", "revoke-tokens", "own"]).await;
-    assert_eq!(run_as_tenant(&["tenant", "list"]).await["error"]["code"], "unauthorized");
+    assert_eq!(
+        run_as_tenant(&["tenant", "list"]).await["error"]["code"],
+        "unauthorized"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -78,8 +116,13 @@ async fn too_frequent_requests_are_refused_for_that_caller_only() {
     let request = build_request(&cluster, "GET", "/v1/tenants", None);
     let call = |token: &str| send(request.try_clone().unwrap().bearer_auth(token));
     for token in [&*tokens[0], "busy.guess"] {
-        let responses = stream::iter(0..100_000).map(|_| call(token)).buffer_unordered(64);
-        let refusal = responses.filter(|(status, _)| std::future::ready(*status == 429)).next().await;
+        let responses = stream::iter(0..100_000)
+            .map(|_| call(token))
+            .buffer_unordered(64);
+        let refusal = responses
+            .filter(|(status, _)| std::future::ready(*status == 429))
+            .next()
+            .await;
         assert_eq!(refusal.unwrap().1["error"]["code"], "limit_exceeded");
         assert_eq!(call(&tokens[1]).await.0, 200);
         cluster.run(&["tenant", "list"]).await;
@@ -92,48 +135,108 @@ async fn rotated_password_comes_back_on_no_branch_and_in_no_log() {
     let cluster = environment.start().await;
     let main = cluster.create_tenant("shop").await;
     let token = create_token(&cluster, "shop").await;
-    main.connect().await.batch_execute("CREATE TABLE items ()").await.unwrap();
+    main.connect()
+        .await
+        .batch_execute("CREATE TABLE items ()")
+        .await
+        .unwrap();
     let suspended = cluster.create_branch(&main, "suspended").await;
     suspended.connect().await;
     cluster.suspend_compute(&suspended).await;
     let before = get_current_time();
     let rotated = cluster.run(&["tenant", "rotate-password", "shop"]).await;
-    let mut branches: Vec<Branch> = rotated["branches"].as_array().unwrap().iter().cloned().map(Branch::from).collect();
+    let mut branches: Vec<Branch> = rotated["branches"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .cloned()
+        .map(Branch::from)
+        .collect();
     branches.push(cluster.restore_branch(&main, before).await);
-    let get_password = |branch: &Branch| reqwest::Url::parse(&branch.url).unwrap().password().unwrap().to_owned();
+    let get_password = |branch: &Branch| {
+        reqwest::Url::parse(&branch.url)
+            .unwrap()
+            .password()
+            .unwrap()
+            .to_owned()
+    };
     let (old, new) = (get_password(&main), get_password(&branches[0]));
     assert_eq!(branches.len(), 3);
     for branch in &branches {
-        let error = try_connect(&branch.url.replace(&new, &old)).await.unwrap_err();
-        assert_eq!(error.code(), Some(&tokio_postgres::error::SqlState::INVALID_PASSWORD), "{}", branch.name);
-        branch.connect().await.batch_execute("TABLE items").await.unwrap();
+        let error = try_connect(&branch.url.replace(&new, &old))
+            .await
+            .unwrap_err();
+        assert_eq!(
+            error.code(),
+            Some(&tokio_postgres::error::SqlState::INVALID_PASSWORD),
+            "{}",
+            branch.name
+        );
+        branch
+            .connect()
+            .await
+            .batch_execute("TABLE items")
+            .await
+            .unwrap();
     }
     send(build_request(&cluster, "GET", "/v1/tenants", Some(&token))).await;
     let local = cluster.open_local_cluster();
     let store_secret = local.get_object_store_options().secret_access_key;
-    let secrets = [&old, &new, &token, "SCRAM-SHA-256$", &store_secret, local.get_api_token(), local.get_cluster_secret()];
+    let secrets = [
+        &old,
+        &new,
+        &token,
+        "SCRAM-SHA-256$",
+        &store_secret,
+        local.get_api_token(),
+        local.get_cluster_secret(),
+    ];
     for node in local.get_nodes() {
         let log = cluster.read_log(&node.name);
         assert!(!log.is_empty());
-        let leak = log.lines().find(|line| secrets.iter().any(|secret| line.contains(secret)));
+        let leak = log
+            .lines()
+            .find(|line| secrets.iter().any(|secret| line.contains(secret)));
         assert_eq!(leak, None, "{}", node.name);
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nodes_answer_only_with_the_cluster_secret_also_over_tls() {
-    let cluster = TestCluster::builder().with_environment("BUNTING_ENCRYPT_LOOPBACK", "true").start().await;
+    let cluster = TestCluster::builder()
+        .with_environment("BUNTING_ENCRYPT_LOOPBACK", "true")
+        .start()
+        .await;
     let main = cluster.create_tenant("shop").await;
-    main.connect().await.batch_execute("CREATE TABLE items ()").await.unwrap();
+    main.connect()
+        .await
+        .batch_execute("CREATE TABLE items ()")
+        .await
+        .unwrap();
     let copy = cluster.restore_branch(&main, "now").await;
-    copy.connect().await.batch_execute("TABLE items").await.unwrap();
+    copy.connect()
+        .await
+        .batch_execute("TABLE items")
+        .await
+        .unwrap();
     let local = cluster.open_local_cluster();
-    for node in local.get_nodes().iter().filter(|node| node.name != "object-store") {
+    for node in local
+        .get_nodes()
+        .iter()
+        .filter(|node| node.name != "object-store")
+    {
         let address = node.get_internal_address().to_string();
-        for (secret, is_accepted) in [(local.get_cluster_secret(), true), ("another cluster's secret", false)] {
+        for (secret, is_accepted) in [
+            (local.get_cluster_secret(), true),
+            ("another cluster's secret", false),
+        ] {
             for uses_tls in [false, true] {
-                let credentials = rpc::Credentials::from_secret(secret).unwrap().with_loopback_encryption(uses_tls);
-                let response = rpc::Client::new(credentials).call(&address, &node::Ping).await;
+                let credentials = rpc::Credentials::from_secret(secret)
+                    .unwrap()
+                    .with_loopback_encryption(uses_tls);
+                let response = rpc::Client::new(credentials)
+                    .call(&address, &node::Ping)
+                    .await;
                 assert_eq!(response.is_ok(), is_accepted, "{}: {response:?}", node.name);
             }
         }
@@ -142,8 +245,15 @@ async fn nodes_answer_only_with_the_cluster_secret_also_over_tls() {
         secret_access_key: "another secret".to_owned(),
         ..local.get_object_store_options()
     };
-    let error = object_client::ObjectClient::new(&options).unwrap().get("catalog/cluster").await.err();
-    assert!(matches!(error, Some(object_client::Error::Rejected { .. })), "{error:?}");
+    let error = object_client::ObjectClient::new(&options)
+        .unwrap()
+        .get("catalog/cluster")
+        .await
+        .err();
+    assert!(
+        matches!(error, Some(object_client::Error::Rejected { .. })),
+        "{error:?}"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -151,17 +261,26 @@ async fn api_serves_tls_and_the_client_checks_its_certificate() {
     let directory = tempfile::tempdir().unwrap();
     let write_certificate = |name: &str| {
         let generated = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
-        let [certificate, key] = ["crt", "key"].map(|extension| directory.path().join(name).with_extension(extension));
+        let [certificate, key] =
+            ["crt", "key"].map(|extension| directory.path().join(name).with_extension(extension));
         std::fs::write(&certificate, generated.cert.pem()).unwrap();
         std::fs::write(&key, generated.signing_key.serialize_pem()).unwrap();
         [certificate, key].map(|path| path.display().to_string())
     };
-    let ([certificate, key], [unrelated, _]) = (write_certificate("server"), write_certificate("unrelated"));
+    let ([certificate, key], [unrelated, _]) =
+        (write_certificate("server"), write_certificate("unrelated"));
     let builder = TestCluster::builder().with_environment("BUNTING_TLS_CERTIFICATE", &certificate);
-    let cluster = builder.with_environment("BUNTING_TLS_KEY", key).start().await;
+    let cluster = builder
+        .with_environment("BUNTING_TLS_KEY", key)
+        .start()
+        .await;
     assert!(cluster.open_local_cluster().get_api_urls()[0].starts_with("https://"));
-    cluster.run(&["tenant", "create", "shop", "--api-ca", &certificate]).await;
-    let failure = cluster.expect_failure(&["tenant", "list", "--api-ca", &unrelated]).await;
+    cluster
+        .run(&["tenant", "create", "shop", "--api-ca", &certificate])
+        .await;
+    let failure = cluster
+        .expect_failure(&["tenant", "list", "--api-ca", &unrelated])
+        .await;
     assert!(failure.get_message().contains("certificate"), "{failure:?}");
 }
 
@@ -173,15 +292,34 @@ async fn cleartext_is_refused_outside_loopback() {
     let port = cluster.get_base_port();
     let store = format!("--s3-endpoint http://127.0.0.1:{port}");
     for (arguments, cause) in [
-        (format!("proxy {node} {store} --postgres-listen 0.0.0.0:0"), "--tls-certificate"),
-        (format!("controller {node} {store} --api-listen 0.0.0.0:0 --proxy-address localhost:{port}"), "--tls-certificate"),
-        (format!("log-node {node} --s3-endpoint http://0.0.0.0:{port}"), "https://"),
-        (format!("tenant list --api-url http://0.0.0.0:{port}"), "https://"),
+        (
+            format!("proxy {node} {store} --postgres-listen 0.0.0.0:0"),
+            "--tls-certificate",
+        ),
+        (
+            format!(
+                "controller {node} {store} --api-listen 0.0.0.0:0 --proxy-address localhost:{port}"
+            ),
+            "--tls-certificate",
+        ),
+        (
+            format!("log-node {node} --s3-endpoint http://0.0.0.0:{port}"),
+            "https://",
+        ),
+        (
+            format!("tenant list --api-url http://0.0.0.0:{port}"),
+            "https://",
+        ),
     ] {
         let mut command = cluster.build_command();
-        command.envs(["BUNTING_API_TOKEN", "BUNTING_CLUSTER_SECRET"].map(|name| (name, "0123456789abcdef")));
+        command.envs(
+            ["BUNTING_API_TOKEN", "BUNTING_CLUSTER_SECRET"].map(|name| (name, "0123456789abcdef")),
+        );
         let output = command.args(arguments.split(' ')).output().await.unwrap();
         let stderr = String::from_utf8_lossy(&output.stderr);
-        assert!(!output.status.success() && stderr.contains(cause), "{arguments}: {stderr}");
+        assert!(
+            !output.status.success() && stderr.contains(cause),
+            "{arguments}: {stderr}"
+        );
     }
 }

@@ -8,13 +8,18 @@ const ALERT_RULES: &str = include_str!("../../../../deploy/alerts.yml");
 #[tokio::test(flavor = "multi_thread")]
 async fn idle_cluster_exports_every_metric_that_an_alert_uses() {
     let cluster = TestCluster::start().await;
-    let words = ALERT_RULES.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
+    let words =
+        ALERT_RULES.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
     let mut missing: Vec<_> = words.filter(|word| word.starts_with("bunting_")).collect();
     assert!(missing.len() > 5);
     wait_until("every metric is exported", async || {
         for node in cluster.open_local_cluster().get_nodes() {
             let metrics = cluster.read_metrics(&node.name).await;
-            assert!(metrics.contains("bunting_"), "{} exports no metric", node.name);
+            assert!(
+                metrics.contains("bunting_"),
+                "{} exports no metric",
+                node.name
+            );
             missing.retain(|name| !metrics.contains(&format!("# TYPE {name} ")));
         }
         missing.is_empty()
@@ -24,23 +29,61 @@ async fn idle_cluster_exports_every_metric_that_an_alert_uses() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_role_logs_json_and_stops_on_sigterm() {
-    let cluster = TestCluster::builder().with_environment("BUNTING_LOG_FORMAT", "json").start().await;
+    let cluster = TestCluster::builder()
+        .with_environment("BUNTING_LOG_FORMAT", "json")
+        .start()
+        .await;
     let main = cluster.create_tenant("shop").await;
-    assert!(main.connect().await.batch_execute("SELECT 1 / 0").await.is_err());
+    assert!(
+        main.connect()
+            .await
+            .batch_execute("SELECT 1 / 0")
+            .await
+            .is_err()
+    );
     cluster.stop_node("log-3").await;
     let series = r#"bunting_controller_node_up{node="log-3",role="log-node"} 0"#;
-    wait_until("log-3 is reported", async || cluster.read_metrics("controller-1").await.contains(series)).await;
+    wait_until("log-3 is reported", async || {
+        cluster.read_metrics("controller-1").await.contains(series)
+    })
+    .await;
     let nodes = cluster.run(&["node", "list"]).await;
     let is_down = |node: &&serde_json::Value| node["state"] == "down";
-    assert!(nodes["nodes"].as_array().unwrap().iter().filter(is_down).any(|node| node["name"] == "log-3"));
-    for name in ["proxy-1", "controller-1", "compute-1", "page-1", "log-1", "log-2", "object-store"] {
+    assert!(
+        nodes["nodes"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .filter(is_down)
+            .any(|node| node["name"] == "log-3")
+    );
+    for name in [
+        "proxy-1",
+        "controller-1",
+        "compute-1",
+        "page-1",
+        "log-1",
+        "log-2",
+        "object-store",
+    ] {
         cluster.stop_node(name).await;
         assert_eq!(cluster.get_node(name).state, NodeState::Down);
         let log = cluster.read_log(name);
         for line in log.lines() {
-            let entry: serde_json::Value = serde_json::from_str(line).unwrap_or_else(|_| panic!("{name}: {line}"));
-            assert!(entry["level"].is_string() && entry["timestamp"].is_string(), "{name}: {line}");
+            let entry: serde_json::Value =
+                serde_json::from_str(line).unwrap_or_else(|_| panic!("{name}: {line}"));
+            assert!(
+                entry["level"].is_string() && entry["timestamp"].is_string(),
+                "{name}: {line}"
+            );
         }
-        assert!(log.contains(if name == "object-store" { "serving" } else { "stopping" }), "{name}: {log}");
+        assert!(
+            log.contains(if name == "object-store" {
+                "serving"
+            } else {
+                "stopping"
+            }),
+            "{name}: {log}"
+        );
     }
 }
