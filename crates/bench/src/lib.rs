@@ -3,6 +3,7 @@
 //! Each scenario starts its own cluster in a temporary directory, runs, and removes it. With
 //! `--peer`, it then runs the same way on stock PostgreSQL.
 
+mod fleet;
 pub mod ledger;
 mod report;
 mod scenarios;
@@ -11,12 +12,14 @@ mod systems;
 mod usage;
 
 use std::path::PathBuf;
+use std::sync::LazyLock;
 
 use anyhow::Context;
 use bytesize::ByteSize;
 use local_cluster::ClusterOptions;
 use local_s3::FaultRule;
-use tokio_postgres::{Client, NoTls};
+use tokio_postgres::{Client, Config, NoTls, config::SslMode};
+use tokio_postgres_rustls::MakeRustlsConnect;
 
 pub use report::Report;
 use systems::{Peer, System};
@@ -39,6 +42,12 @@ enum Scenario {
     Wake(WithSetup<scenarios::wake::Options>),
     /// Commit latency and recovery times when a node of each role fails under load
     Failover(WithSetup<scenarios::failover::Options>),
+    /// Creation, idle cost, restarts and latencies with many tenants and branches
+    Fleet(WithSetup<fleet::idle::Options>),
+    /// A quiet tenant's latencies beside one that floods the log or scans cold pages
+    Neighbours(WithSetup<fleet::neighbours::Options>),
+    /// Many tenants' commits, wakes, restarts and restores on a running cluster, which keeps them
+    Traffic(fleet::traffic::Options),
     /// pgbench's load and scripts
     Pgbench(WithSetup<scenarios::pgbench::Options>),
 }
@@ -99,6 +108,13 @@ pub async fn run(mut options: Options) -> anyhow::Result<Report> {
             scenarios::failover::add_spare_nodes(&mut options.setup.cluster);
             measure_systems(options, scenarios::failover::run).await
         }
+        Some(Scenario::Fleet(options)) => measure_systems(options, fleet::idle::run).await,
+        Some(Scenario::Neighbours(options)) => measure_systems(options, fleet::neighbours::run).await,
+        Some(Scenario::Traffic(options)) => {
+            let mut report = Report::default();
+            report.add_system("bunting", fleet::traffic::run(options).await?);
+            Ok(report)
+        }
         Some(Scenario::Wake(options)) => measure_systems(options, wake::run).await,
         Some(Scenario::Pgbench(options)) => measure_systems(options, pgbench::run).await,
     }
@@ -128,8 +144,17 @@ async fn measure_systems<T: clap::Args>(
     Ok(report)
 }
 
-async fn connect(url: &str) -> Result<Client, tokio_postgres::Error> {
-    let (client, connection) = tokio_postgres::connect(url, NoTls).await?;
+/// A URL that requires TLS is checked against the system's certificate authorities, or those in
+/// the file `SSL_CERT_FILE`.
+async fn connect(url: &str) -> anyhow::Result<Client> {
+    static TLS: LazyLock<Option<MakeRustlsConnect>> = LazyLock::new(|| Some(MakeRustlsConnect::with_native_certs().ok()?.0));
+    let config: Config = url.parse()?;
+    if config.get_ssl_mode() != SslMode::Require {
+        let (client, connection) = config.connect(NoTls).await?;
+        tokio::spawn(connection);
+        return Ok(client);
+    }
+    let (client, connection) = config.connect(TLS.clone().context("found no certificate authority")?).await?;
     tokio::spawn(connection);
     Ok(client)
 }

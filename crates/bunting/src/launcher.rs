@@ -1,9 +1,8 @@
 //! The commands that act on the local cluster.
 
-use std::path::PathBuf;
 use std::time::Duration;
 
-use local_cluster::{ClusterOptions, Launcher, LocalCluster, NodeState, NodeStatus, Role};
+use local_cluster::{DataDirectory, ClusterOptions, Launcher, LocalCluster, NodeState, NodeStatus, Role};
 use local_s3::FaultRule;
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
@@ -11,25 +10,6 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::output::{Output, format_table};
 
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(500);
-
-#[derive(Clone, Debug, clap::Args)]
-pub struct DataDirectory {
-    /// The local cluster's directory
-    #[arg(
-        long = "data-dir",
-        global = true,
-        env = "BUNTING_DATA_DIR",
-        value_name = "DIR",
-        default_value = ".bunting"
-    )]
-    pub data_directory: PathBuf,
-}
-
-impl DataDirectory {
-    pub fn open_cluster(&self) -> anyhow::Result<LocalCluster> {
-        LocalCluster::open(&self.data_directory)
-    }
-}
 
 #[derive(clap::Args)]
 pub struct UpOptions {

@@ -32,7 +32,7 @@ enum Command {
     /// Stop every process of the local cluster
     Down(launcher::DownOptions),
     /// Show the nodes of the local cluster
-    Status(launcher::DataDirectory),
+    Status(local_cluster::DataDirectory),
     #[command(flatten)]
     Client(client::Command),
     /// Manage nodes
@@ -80,7 +80,7 @@ enum ObjectStoreCommand {
     /// Change the injected faults; with no option, show them
     Fault(launcher::FaultOptions),
     /// Show request counts by method and prefix
-    Statistics(launcher::DataDirectory),
+    Statistics(local_cluster::DataDirectory),
 }
 
 fn main() -> ExitCode {

@@ -57,6 +57,25 @@ pub enum Error {
     InvalidValue(String),
 }
 
+#[derive(Clone, Debug, clap::Args)]
+pub struct DataDirectory {
+    /// The local cluster's directory
+    #[arg(
+        long = "data-dir",
+        global = true,
+        env = "BUNTING_DATA_DIR",
+        value_name = "DIR",
+        default_value = ".bunting"
+    )]
+    pub data_directory: PathBuf,
+}
+
+impl DataDirectory {
+    pub fn open_cluster(&self) -> anyhow::Result<LocalCluster> {
+        LocalCluster::open(&self.data_directory)
+    }
+}
+
 /// The stored description of a local cluster, whether or not it runs.
 #[derive(Clone)]
 pub struct LocalCluster {

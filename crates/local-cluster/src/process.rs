@@ -76,6 +76,11 @@ impl ProcessId {
         Some(Process::new(self.pid).ok()?.status().ok()?.vmhwm? * 1024)
     }
 
+    /// Returns the resident memory that no file backs.
+    pub fn read_private_memory_bytes(self) -> Option<u64> {
+        Some(Process::new(self.pid).ok()?.status().ok()?.rssanon? * 1024)
+    }
+
     /// Has no effect on a process that has exited.
     pub fn send_signal(self, signal: Signal) -> std::io::Result<()> {
         let Some(pid) = Pid::from_raw(self.pid).filter(|_| self.is_alive()) else {

@@ -55,7 +55,7 @@ impl Ledger {
         self.check_account_version(&row)
     }
 
-    async fn check_account(&self, client: &Client, id: i32) -> anyhow::Result<()> {
+    pub(crate) async fn check_account(&self, client: &Client, id: i32) -> anyhow::Result<()> {
         let sql = format!("SELECT {ACCOUNT_COLUMNS} FROM accounts a WHERE id = {id}");
         let row = client.query_typed(&sql, &[]).await?.pop();
         self.check_account_version(&row.with_context(|| format!("account {id} is missing"))?)
@@ -89,7 +89,11 @@ impl Ledger {
     /// Checks every row of a database that has no running writer, and records the outcome of the
     /// transactions that got no answer, so that a new load can continue the history.
     pub async fn check_and_reconcile(&self, client: &Client) -> anyhow::Result<()> {
-        let prefixes = self.check_copy(client, Timestamp::MAX, Depth::Full).await?;
+        self.reconcile(client, Depth::Full).await
+    }
+
+    pub(crate) async fn reconcile(&self, client: &Client, depth: Depth) -> anyhow::Result<()> {
+        let prefixes = self.check_copy(client, Timestamp::MAX, depth).await?;
         for (commits, length) in self.commits.iter().zip(prefixes) {
             let mut commits = commits.lock();
             commits.truncate(length);

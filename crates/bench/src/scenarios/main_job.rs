@@ -171,7 +171,7 @@ async fn sample_ingest_lag(
     }
 }
 
-pub(super) fn get_latency(commit: &Commit) -> Duration {
+pub(crate) fn get_latency(commit: &Commit) -> Duration {
     let microseconds = (commit.acknowledged_at - commit.sent_at).unsigned_abs();
     Duration::from_micros(microseconds + u64::from(commit.delay_microseconds))
 }

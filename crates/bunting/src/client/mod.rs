@@ -1,7 +1,6 @@
 //! Commands that call the REST API. Each makes one call and prints its result.
 
 mod branches;
-mod connection;
 mod diff;
 mod history;
 mod import;
@@ -9,7 +8,7 @@ mod nodes;
 mod psql;
 mod tenants;
 
-pub use connection::{Service, ServiceOptions};
+pub use api_client::{Service, ServiceOptions};
 pub use nodes::{NodeCommand, run_node_command};
 
 use crate::output::Output;

@@ -1,15 +1,15 @@
 //! Finding the service, and calling it with retries.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
 use api::{ErrorBody, ErrorCode};
-use local_cluster::LocalCluster;
-use reqwest::{Certificate, Method, Url};
+use local_cluster::DataDirectory;
+use reqwest::{Certificate, Url};
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::launcher::DataDirectory;
+pub use reqwest::Method;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A controller that does not answer a health request in this time is passed over.
@@ -58,7 +58,7 @@ impl ServiceOptions {
             .collect();
         let token = match token {
             token if urls.is_empty() => {
-                let cluster = LocalCluster::open(&self.directory.data_directory)?;
+                let cluster = self.directory.open_cluster()?;
                 urls = cluster.get_api_urls();
                 token.unwrap_or_else(|| cluster.get_api_token().to_owned())
             }
@@ -69,12 +69,19 @@ impl ServiceOptions {
                 ));
             }
         };
+        Service::new(&urls, &token, self.api_ca.as_deref())
+    }
+}
+
+impl Service {
+    /// `authorities` is a PEM file that replaces the system's certificate authorities.
+    pub fn new(urls: &[String], token: &str, authorities: Option<&Path>) -> anyhow::Result<Self> {
         let urls: Vec<Url> = urls
             .iter()
             .map(|url| parse_url(url))
             .collect::<anyhow::Result<_>>()?;
         let mut http = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT);
-        if let Some(path) = &self.api_ca {
+        if let Some(path) = authorities {
             let pem =
                 std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
             http = http.tls_certs_only(Certificate::from_pem_bundle(&pem)?);
@@ -82,7 +89,7 @@ impl ServiceOptions {
             // Loading the system's certificates takes longer than most requests.
             http = http.tls_certs_only([]).no_proxy();
         }
-        Ok(Service {
+        Ok(Self {
             http: http.build()?,
             urls,
             token: token.trim().to_owned(),
