@@ -109,7 +109,9 @@ pub async fn run(mut options: Options) -> anyhow::Result<Report> {
             measure_systems(options, scenarios::failover::run).await
         }
         Some(Scenario::Fleet(options)) => measure_systems(options, fleet::idle::run).await,
-        Some(Scenario::Neighbours(options)) => measure_systems(options, fleet::neighbours::run).await,
+        Some(Scenario::Neighbours(options)) => {
+            measure_systems(options, fleet::neighbours::run).await
+        }
         Some(Scenario::Traffic(options)) => {
             let mut report = Report::default();
             report.add_system("bunting", fleet::traffic::run(options).await?);
@@ -147,14 +149,17 @@ async fn measure_systems<T: clap::Args>(
 /// A URL that requires TLS is checked against the system's certificate authorities, or those in
 /// the file `SSL_CERT_FILE`.
 async fn connect(url: &str) -> anyhow::Result<Client> {
-    static TLS: LazyLock<Option<MakeRustlsConnect>> = LazyLock::new(|| Some(MakeRustlsConnect::with_native_certs().ok()?.0));
+    static TLS: LazyLock<Option<MakeRustlsConnect>> =
+        LazyLock::new(|| Some(MakeRustlsConnect::with_native_certs().ok()?.0));
     let config: Config = url.parse()?;
     if config.get_ssl_mode() != SslMode::Require {
         let (client, connection) = config.connect(NoTls).await?;
         tokio::spawn(connection);
         return Ok(client);
     }
-    let (client, connection) = config.connect(TLS.clone().context("found no certificate authority")?).await?;
+    let (client, connection) = config
+        .connect(TLS.clone().context("found no certificate authority")?)
+        .await?;
     tokio::spawn(connection);
     Ok(client)
 }

@@ -50,7 +50,10 @@ impl Backend {
         }
     }
 
-    fn retry_on_timeout<T>(&self, operation: impl Fn() -> std::result::Result<T, LockTimeout>) -> T {
+    fn retry_on_timeout<T>(
+        &self,
+        operation: impl Fn() -> std::result::Result<T, LockTimeout>,
+    ) -> T {
         loop {
             match operation() {
                 Ok(value) => return value,
@@ -63,7 +66,12 @@ impl Backend {
         self.retry_on_timeout(|| self.cache.lock_block(key))
     }
 
-    fn wait_for_host(&self, word: &AtomicU32, value: u32, is_cancelled: fn() -> bool) -> Result<()> {
+    fn wait_for_host(
+        &self,
+        word: &AtomicU32,
+        value: u32,
+        is_cancelled: fn() -> bool,
+    ) -> Result<()> {
         if !wait_for_change(word, value, POLL_INTERVAL) {
             self.check_host();
         }
@@ -126,7 +134,9 @@ impl Backend {
         let _guard = self.retry_on_timeout(|| entry.size_lock.acquire());
         let old_block_count = self.cache.get_block_count(file);
         if block_count >= old_block_count {
-            return (block_count == old_block_count).then_some(()).ok_or(Errno::INVAL);
+            return (block_count == old_block_count)
+                .then_some(())
+                .ok_or(Errno::INVAL);
         }
         entry.block_count.store(block_count, SeqCst);
         (block_count..old_block_count)
@@ -210,7 +220,12 @@ impl Backend {
     }
 
     /// Writes a block, extending the file if necessary. A write to a removed file is discarded.
-    pub fn write_block(&self, key: BlockKey, page: &Page, is_cancelled: fn() -> bool) -> Result<()> {
+    pub fn write_block(
+        &self,
+        key: BlockKey,
+        page: &Page,
+        is_cancelled: fn() -> bool,
+    ) -> Result<()> {
         let (file, number) = (key.get_file(), key.get_block());
         let Some(name) = self.cache.get_file_name(file) else {
             return Ok(());
@@ -267,7 +282,11 @@ impl Backend {
     pub fn reserve_temporary_bytes(&self, byte_count: u64) -> Result<()> {
         let header = self.cache.get_header();
         let limit = header.temporary_bytes_max.load(SeqCst);
-        let add = |total: u64| total.checked_add(byte_count).filter(|total| *total <= limit);
+        let add = |total: u64| {
+            total
+                .checked_add(byte_count)
+                .filter(|total| *total <= limit)
+        };
         let result = header.temporary_bytes.fetch_update(SeqCst, SeqCst, add);
         result.map(drop).map_err(|_| Errno::NOSPC)
     }

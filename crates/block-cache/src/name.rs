@@ -127,7 +127,10 @@ impl FileName {
         let (identifier, kind) = match self.file {
             FileId::Relation(relation, fork) => {
                 let database = u64::from(relation.database);
-                (database << 32 | u64::from(relation.file_number), fork as u64)
+                (
+                    database << 32 | u64::from(relation.file_number),
+                    fork as u64,
+                )
             }
             FileId::Slru(slru) => (0, FORK_SUFFIXES.len() as u64 + slru as u64),
         };

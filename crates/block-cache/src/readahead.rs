@@ -62,7 +62,12 @@ mod tests {
     fn a_scan_with_gaps_requests_each_block_once_in_few_ranges() {
         let requests = collect_requests((0..100_000).filter(|block| block % 512 < 64));
         assert!(requests.len() < 300, "{} requests", requests.len());
-        assert!(requests.windows(2).skip(30).all(|pair| pair[0].end == pair[1].start));
+        assert!(
+            requests
+                .windows(2)
+                .skip(30)
+                .all(|pair| pair[0].end == pair[1].start)
+        );
         assert!(requests.last().unwrap().end >= 100_000);
     }
 

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use local_cluster::{DataDirectory, ClusterOptions, Launcher, LocalCluster, NodeState, NodeStatus, Role};
+use local_cluster::{
+    ClusterOptions, DataDirectory, Launcher, LocalCluster, NodeState, NodeStatus, Role,
+};
 use local_s3::FaultRule;
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};

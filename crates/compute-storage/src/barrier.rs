@@ -59,7 +59,9 @@ impl Barriers {
     pub fn request_progress(&self) -> BarrierSnapshot {
         self.requests.iter().for_each(Notify::notify_one);
         BarrierSnapshot(self.states.lock().each_ref().map(|state| {
-            let is_stalled = state.started_at.is_some_and(|start| start.elapsed() > STALL_TIMEOUT);
+            let is_stalled = state
+                .started_at
+                .is_some_and(|start| start.elapsed() > STALL_TIMEOUT);
             (state.passed_epoch, is_stalled)
         }))
     }
@@ -81,7 +83,10 @@ pub async fn run_barrier(compute: Arc<Compute>, barrier: Barrier) {
             (state.started_at, state.reply) = (Some(Instant::now()), Some(sender));
         }
         let epoch = compute.cache.advance_epoch();
-        let Ok(()) = compute.send_to_worker(ToWorker::AwaitBarrier(barrier)).await else {
+        let Ok(()) = compute
+            .send_to_worker(ToWorker::AwaitBarrier(barrier))
+            .await
+        else {
             return;
         };
         let Ok((start_lsn, end_lsn)) = reply.await else {

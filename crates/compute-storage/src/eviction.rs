@@ -80,17 +80,19 @@ impl<'a> Sweep<'a> {
         let is_dropped = match compute.cache.inspect_slot(index)? {
             None => false,
             Some((slot, SlotStatus::Clean)) => compute.cache.evict_slot(slot, || {})?,
-            Some((slot, SlotStatus::Written(pin))) => match self.checker.get_status(slot.key, pin)? {
-                PinStatus::Released => {
-                    let remove_older_version = || compute.overlay.remove_block(slot.key);
-                    compute.cache.evict_slot(slot, remove_older_version)?
+            Some((slot, SlotStatus::Written(pin))) => {
+                match self.checker.get_status(slot.key, pin)? {
+                    PinStatus::Released => {
+                        let remove_older_version = || compute.overlay.remove_block(slot.key);
+                        compute.cache.evict_slot(slot, remove_older_version)?
+                    }
+                    PinStatus::ReleasedSoon => false,
+                    PinStatus::Held => {
+                        self.held_slots.push((slot, pin));
+                        false
+                    }
                 }
-                PinStatus::ReleasedSoon => false,
-                PinStatus::Held => {
-                    self.held_slots.push((slot, pin));
-                    false
-                }
-            },
+            }
         };
         self.dropped_count += usize::from(is_dropped);
         Ok(())
@@ -113,7 +115,8 @@ impl<'a> Sweep<'a> {
                 tokio::task::yield_now().await;
             }
         }
-        metrics::counter!("bunting_compute_pages_evicted_total").increment(self.dropped_count as u64);
+        metrics::counter!("bunting_compute_pages_evicted_total")
+            .increment(self.dropped_count as u64);
     }
 }
 
@@ -123,7 +126,9 @@ pub async fn run_eviction(compute: Arc<Compute>) {
     loop {
         if compute.host.options.continuous_eviction {
             sleep(CONTINUOUS_EVICTION_INTERVAL).await;
-            Sweep::new(&compute).advance_hand(&mut hand, usize::MAX).await;
+            Sweep::new(&compute)
+                .advance_hand(&mut hand, usize::MAX)
+                .await;
         } else {
             compute.reclaim_request.notified().await;
         }
@@ -137,7 +142,11 @@ pub async fn run_eviction(compute: Arc<Compute>) {
             if sweep.held_slots.len() > sweep.dropped_count {
                 freed_count += spill_slots(&compute, sweep.held_slots).await;
             }
-            fruitless_count = if freed_count == 0 { fruitless_count + 1 } else { 0 };
+            fruitless_count = if freed_count == 0 {
+                fruitless_count + 1
+            } else {
+                0
+            };
             if fruitless_count > 1 {
                 let _ = timeout(BARRIER_POLL_INTERVAL, compute.barriers.progress.notified()).await;
             }
@@ -176,7 +185,8 @@ async fn spill_batch(compute: &Compute, slots: &[(SlotSnapshot, Pin)]) -> anyhow
     for ((slot, pin), mut block) in copied.into_iter().zip(blocks) {
         block.pin = pin;
         let publish = || compute.overlay.insert_block(slot.key, block.clone());
-        spilled_count += usize::from(retry_on_timeout(|| compute.cache.evict_slot(slot, publish)).await);
+        spilled_count +=
+            usize::from(retry_on_timeout(|| compute.cache.evict_slot(slot, publish)).await);
     }
     compute.cache.announce_free_slots();
     Ok(spilled_count)

@@ -49,7 +49,8 @@ impl Drop for PageObject {
         if self.is_temporary.load(SeqCst) {
             let (objects, key) = (self.objects.clone(), std::mem::take(&mut self.key));
             // After a failure, the branch's next clean stop deletes the object.
-            self.runtime.spawn(async move { objects.delete(&key).await });
+            self.runtime
+                .spawn(async move { objects.delete(&key).await });
         }
     }
 }

@@ -62,7 +62,11 @@ impl SavedState {
     }
 
     /// The cache must have the files of `iter_file_sizes`, and no block yet.
-    pub async fn restore(self, compute: &Compute, directory: &DataDirectory<'_>) -> anyhow::Result<()> {
+    pub async fn restore(
+        self,
+        compute: &Compute,
+        directory: &DataDirectory<'_>,
+    ) -> anyhow::Result<()> {
         for (path, bytes) in &self.data_files {
             directory.write_file(path, bytes)?;
         }
@@ -153,7 +157,10 @@ impl<'a> StateBuilder<'a> {
             let inspected = retry_on_timeout(|| compute.cache.inspect_slot(index)).await;
             if let Some((slot, SlotStatus::Written(pin))) = inspected {
                 stored.remove(&slot.key);
-                slots.extend(self.classify_page(slot.key, pin).map(|content| (slot, content)));
+                slots.extend(
+                    self.classify_page(slot.key, pin)
+                        .map(|content| (slot, content)),
+                );
             }
         }
         slots.sort_unstable_by_key(|(slot, content)| (*content, slot.key));
@@ -195,15 +202,18 @@ impl<'a> StateBuilder<'a> {
             let pages = pages_by_file.entry(key.get_file()).or_default();
             pages.insert(key.get_block(), page);
         }
-        let segments = self.files.into_iter().filter_map(|(file, (name, content))| {
-            let pages = pages_by_file.remove(&file).unwrap_or_default();
-            let block_count = self.compute.cache.get_block_count(file);
-            (content != Content::Sequence || !pages.is_empty()).then_some(SavedSegment {
-                name,
-                block_count,
-                pages,
-            })
-        });
+        let segments = self
+            .files
+            .into_iter()
+            .filter_map(|(file, (name, content))| {
+                let pages = pages_by_file.remove(&file).unwrap_or_default();
+                let block_count = self.compute.cache.get_block_count(file);
+                (content != Content::Sequence || !pages.is_empty()).then_some(SavedSegment {
+                    name,
+                    block_count,
+                    pages,
+                })
+            });
         let mut object_keys: Vec<_> = self.object_indexes.into_iter().collect();
         object_keys.sort_unstable_by_key(|(_, index)| *index);
         let object_keys = object_keys.into_iter().map(|(key, _)| key);
@@ -217,7 +227,9 @@ async fn upload_slots(
     slots: &[(SlotSnapshot, Content)],
 ) -> anyhow::Result<Vec<(BlockKey, OverlayBlock)>> {
     let pages = Bytes::from(compute.copy_slots(slots.iter().copied()).await?.0);
-    let is_irreplaceable = slots.iter().any(|(_, content)| *content == Content::Unlogged);
+    let is_irreplaceable = slots
+        .iter()
+        .any(|(_, content)| *content == Content::Unlogged);
     loop {
         match compute.overlay.upload_pages(pages.clone()).await {
             Ok(blocks) => return Ok(slots.iter().map(|(slot, _)| slot.key).zip(blocks).collect()),
@@ -256,7 +268,8 @@ pub async fn save_state(compute: Arc<Compute>) -> anyhow::Result<()> {
     });
     let mut builder = StateBuilder::new(&compute).await;
     builder.collect_pages().await?;
-    let is_irreplaceable = (builder.files.values()).any(|(_, content)| *content == Content::Unlogged);
+    let is_irreplaceable =
+        (builder.files.values()).any(|(_, content)| *content == Content::Unlogged);
     let (object_keys, segments) = builder.finish();
     let state = SavedState {
         stop_lsn,

@@ -37,7 +37,9 @@ impl Retention {
 
     /// The earliest instant that is restorable at `now`.
     pub fn get_start(self, tenant: &TenantRecord, now: Timestamp) -> Timestamp {
-        (now - self.0).max(tenant.created_at).max(tenant.horizon_time)
+        (now - self.0)
+            .max(tenant.created_at)
+            .max(tenant.horizon_time)
     }
 
     /// The earliest instant that is still restorable when a user passes it back.
@@ -45,7 +47,12 @@ impl Retention {
         self.get_start(tenant, now + self.get_margin())
     }
 
-    pub fn refuse_early_time(self, tenant: &TenantRecord, time: Timestamp, now: Timestamp) -> Error {
+    pub fn refuse_early_time(
+        self,
+        tenant: &TenantRecord,
+        time: Timestamp,
+        now: Timestamp,
+    ) -> Error {
         let reason = match time < tenant.created_at {
             true => format!("is before tenant {:?} was created", tenant.name),
             false => {

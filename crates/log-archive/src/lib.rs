@@ -84,12 +84,20 @@ impl Archive {
 
     /// Like [`Archive::upload`], but sends `request_count` identical requests and returns when the
     /// first succeeds, which cuts the tail of the store's latency. Panics if `request_count` is 0.
-    pub async fn upload_redundantly(&self, frames: Vec<Frame>, request_count: usize) -> Result<ArchivedObject> {
+    pub async fn upload_redundantly(
+        &self,
+        frames: Vec<Frame>,
+        request_count: usize,
+    ) -> Result<ArchivedObject> {
         let (object, encoded) = format::encode_object(self.key, frames).await;
         // Every version of a key holds the same WAL, so these writes need no precondition. The
         // slower ones run to completion, which keeps their connections usable.
         let requests = (0..request_count).map(|_| {
-            let (objects, key, encoded) = (self.objects.clone(), object.get_key(self.key), encoded.clone());
+            let (objects, key, encoded) = (
+                self.objects.clone(),
+                object.get_key(self.key),
+                encoded.clone(),
+            );
             let request = tokio::spawn(async move { objects.put(&key, encoded).await });
             Box::pin(join_task(request))
         });

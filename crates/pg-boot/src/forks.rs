@@ -36,11 +36,13 @@ pub fn list_file_extents(state: &BootState, checkpoint: &CheckPoint) -> Vec<Bloc
         first_block: segment.segment_number * SLRU_SEGMENT_BLOCK_COUNT,
         block_count: segment.block_count,
     }));
-    extents.extend(list_current_slru_blocks(checkpoint).map(|(file, block)| BlockRange {
-        file,
-        first_block: block - block % SLRU_SEGMENT_BLOCK_COUNT,
-        block_count: block % SLRU_SEGMENT_BLOCK_COUNT + 1,
-    }));
+    extents.extend(
+        list_current_slru_blocks(checkpoint).map(|(file, block)| BlockRange {
+            file,
+            first_block: block - block % SLRU_SEGMENT_BLOCK_COUNT,
+            block_count: block % SLRU_SEGMENT_BLOCK_COUNT + 1,
+        }),
+    );
     extents
 }
 
@@ -49,8 +51,14 @@ pub fn list_current_slru_blocks(checkpoint: &CheckPoint) -> [(FileId, u32); 3] {
     let next_xid = checkpoint.next_full_xid as u32;
     [
         (Slru::TransactionStatus, next_xid / TRANSACTIONS_PER_BLOCK),
-        (Slru::MultixactOffsets, checkpoint.next_multixact / MULTIXACTS_PER_BLOCK),
-        (Slru::MultixactMembers, checkpoint.next_multixact_offset / MEMBERS_PER_BLOCK),
+        (
+            Slru::MultixactOffsets,
+            checkpoint.next_multixact / MULTIXACTS_PER_BLOCK,
+        ),
+        (
+            Slru::MultixactMembers,
+            checkpoint.next_multixact_offset / MEMBERS_PER_BLOCK,
+        ),
     ]
     .map(|(slru, block)| (FileId::Slru(slru), block))
 }

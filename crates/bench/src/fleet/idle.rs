@@ -51,21 +51,36 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
     let empty = measure_idle_cost(bunting, options, "alone", &mut figures).await?;
     population.create_tenants(fleet, &mut figures).await?;
     let full = measure_idle_cost(bunting, options, "fleet", &mut figures).await?;
-    for (index, name) in ["memory_kb_per_tenant", "stored_kb_per_tenant"].into_iter().enumerate() {
-        figures.add(name, (full[index] - empty[index]) / 1e3 / f64::from(population.tenant_count));
+    for (index, name) in ["memory_kb_per_tenant", "stored_kb_per_tenant"]
+        .into_iter()
+        .enumerate()
+    {
+        figures.add(
+            name,
+            (full[index] - empty[index]) / 1e3 / f64::from(population.tenant_count),
+        );
     }
     measure_latencies(fleet, options, "fleet", &mut figures).await?;
     measure_restarts(bunting, fleet, population, &mut figures).await?;
     measure_many_branches(fleet, options.tenant_branches, &mut figures).await?;
     let count = options.check_count.min(population.tenant_count);
     eprintln!("checking {count} tenants");
-    let indexes = rand::seq::index::sample(&mut rand::rng(), population.tenant_count as usize, count as usize);
+    let indexes = rand::seq::index::sample(
+        &mut rand::rng(),
+        population.tenant_count as usize,
+        count as usize,
+    );
     let checks = stream::iter(indexes).map(|index| population.check_tenant(fleet, index as u32));
     figures.add_latencies("cold_wake", checks.buffer_unordered(8).try_collect().await?);
     Ok(figures)
 }
 
-async fn measure_latencies(fleet: &Fleet, options: &Options, label: &str, figures: &mut Figures) -> anyhow::Result<()> {
+async fn measure_latencies(
+    fleet: &Fleet,
+    options: &Options,
+    label: &str,
+    figures: &mut Figures,
+) -> anyhow::Result<()> {
     eprintln!("measuring one tenant's latencies ({label})");
     let main = fleet.create_tenant(&format!("probe-{label}")).await?;
     let ledger = Ledger::create(&main.url, 5000, 8).await?;
@@ -75,12 +90,23 @@ async fn measure_latencies(fleet: &Fleet, options: &Options, label: &str, figure
     let end = Timestamp::now();
     load.stop().await?;
     let commits = ledger.find_commits(start, end);
-    figures.add_latencies(&format!("{label}.commit"), commits.iter().map(get_latency).collect());
+    figures.add_latencies(
+        &format!("{label}.commit"),
+        commits.iter().map(get_latency).collect(),
+    );
     let (mut restores, mut wakes) = (Vec::new(), Vec::new());
     for _ in 0..options.sample_count {
-        restores.push(fleet.check_restore(&main, &ledger, choose_instant(start, end)).await?);
+        restores.push(
+            fleet
+                .check_restore(&main, &ledger, choose_instant(start, end))
+                .await?,
+        );
         fleet.suspend_compute(&main).await?;
-        let wake = async { ledger.check_first_query(&crate::connect(&main.url).await?, Timestamp::MAX).await };
+        let wake = async {
+            ledger
+                .check_first_query(&crate::connect(&main.url).await?, Timestamp::MAX)
+                .await
+        };
         wakes.push(measure_time(wake).await?.1);
     }
     figures.add_latencies(&format!("{label}.restore"), restores);
@@ -89,51 +115,103 @@ async fn measure_latencies(fleet: &Fleet, options: &Options, label: &str, figure
 }
 
 /// Returns the bytes of all nodes' private memory, and the bytes in the object store.
-async fn measure_idle_cost(bunting: &Bunting, options: &Options, label: &str, figures: &mut Figures) -> anyhow::Result<[f64; 2]> {
-    eprintln!("idling for {:?} ({label})", options.settle_time + options.duration);
+async fn measure_idle_cost(
+    bunting: &Bunting,
+    options: &Options,
+    label: &str,
+    figures: &mut Figures,
+) -> anyhow::Result<[f64; 2]> {
+    eprintln!(
+        "idling for {:?} ({label})",
+        options.settle_time + options.duration
+    );
     sleep(options.settle_time).await;
     let mut processes = bunting.list_processes();
     processes.retain(|(name, _)| !name.starts_with("object-store"));
     let sample = async || {
-        let times = processes.iter().filter_map(|(_, process)| process.read_cpu_times());
-        anyhow::Ok((times.map(|(own, _)| own).sum::<Duration>(), bunting.count_object_requests().await?))
+        let times = processes
+            .iter()
+            .filter_map(|(_, process)| process.read_cpu_times());
+        anyhow::Ok((
+            times.map(|(own, _)| own).sum::<Duration>(),
+            bunting.count_object_requests().await?,
+        ))
     };
     let before = sample().await?;
     sleep(options.duration).await;
     let (after, seconds) = (sample().await?, options.duration.as_secs_f64());
-    figures.add(format!("{label}.idle_cpu_percent"), (after.0 - before.0).as_secs_f64() * 100.0 / seconds);
-    figures.add(format!("{label}.idle_requests_per_s"), (after.1 - before.1) as f64 / seconds);
+    figures.add(
+        format!("{label}.idle_cpu_percent"),
+        (after.0 - before.0).as_secs_f64() * 100.0 / seconds,
+    );
+    figures.add(
+        format!("{label}.idle_requests_per_s"),
+        (after.1 - before.1) as f64 / seconds,
+    );
     let mut memory_bytes = 0.0;
     for (name, process) in &processes {
         let byte_count = process.read_private_memory_bytes().unwrap_or_default() as f64;
         figures.add(format!("{label}.memory_mb.{name}"), byte_count / 1e6);
         memory_bytes += byte_count;
     }
-    let objects = bunting.connect_object_store()?.with_timeout(Duration::from_secs(600)).list("").await?;
+    let objects = bunting
+        .connect_object_store()?
+        .with_timeout(Duration::from_secs(600))
+        .list("")
+        .await?;
     figures.add(format!("{label}.objects"), objects.len() as f64);
-    Ok([memory_bytes, objects.iter().map(|object| object.size).sum::<u64>() as f64])
+    Ok([
+        memory_bytes,
+        objects.iter().map(|object| object.size).sum::<u64>() as f64,
+    ])
 }
 
 /// Times each role's first node, from its start after SIGKILL until it serves and a tenant answers.
-async fn measure_restarts(bunting: &Bunting, fleet: &Fleet, population: &Population, figures: &mut Figures) -> anyhow::Result<()> {
+async fn measure_restarts(
+    bunting: &Bunting,
+    fleet: &Fleet,
+    population: &Population,
+    figures: &mut Figures,
+) -> anyhow::Result<()> {
     let (cluster, launcher) = (bunting.get_cluster(), Launcher::from_current_process()?);
-    for role in [Role::Proxy, Role::Controller, Role::LogNode, Role::PageNode, Role::ComputeHost] {
-        let name = &cluster.get_nodes().iter().find(|node| node.role == role).expect("every role has a node").name;
+    for role in [
+        Role::Proxy,
+        Role::Controller,
+        Role::LogNode,
+        Role::PageNode,
+        Role::ComputeHost,
+    ] {
+        let name = &cluster
+            .get_nodes()
+            .iter()
+            .find(|node| node.role == role)
+            .expect("every role has a node")
+            .name;
         kill_processes(cluster.find_process(name).as_slice())?;
         let started_at = Instant::now();
         launcher.start_node(cluster, name).await?;
         let start_time = started_at.elapsed();
-        let wake_time = population.check_tenant(fleet, rand::random_range(0..population.tenant_count)).await?;
-        figures.add(format!("restart_ms.{name}"), (start_time + wake_time).as_secs_f64() * 1e3);
+        let wake_time = population
+            .check_tenant(fleet, rand::random_range(0..population.tenant_count))
+            .await?;
+        figures.add(
+            format!("restart_ms.{name}"),
+            (start_time + wake_time).as_secs_f64() * 1e3,
+        );
     }
     Ok(())
 }
 
-async fn measure_many_branches(fleet: &Fleet, branch_count: u32, figures: &mut Figures) -> anyhow::Result<()> {
+async fn measure_many_branches(
+    fleet: &Fleet,
+    branch_count: u32,
+    figures: &mut Figures,
+) -> anyhow::Result<()> {
     eprintln!("creating {branch_count} branches of one tenant");
     let tenant = fleet.create_tenant("many-branches").await?;
     let ledger = Ledger::create(&tenant.url, 100, 1).await?;
-    let create = |number| measure_time(fleet.create_branch(&tenant.tenant, format!("branch-{number}")));
+    let create =
+        |number| measure_time(fleet.create_branch(&tenant.tenant, format!("branch-{number}")));
     let first_end = BRANCH_SAMPLE_COUNT.min(branch_count);
     let middle_end = branch_count.max(first_end);
     for (label, numbers, concurrency) in [
@@ -141,9 +219,15 @@ async fn measure_many_branches(fleet: &Fleet, branch_count: u32, figures: &mut F
         ("concurrent_branches", first_end..middle_end, 64),
         ("last_branches", middle_end..middle_end + first_end, 1),
     ] {
-        let created: Vec<_> = stream::iter(numbers).map(create).buffered(concurrency).try_collect().await?;
+        let created: Vec<_> = stream::iter(numbers)
+            .map(create)
+            .buffered(concurrency)
+            .try_collect()
+            .await?;
         if let Some((branch, _)) = created.last() {
-            ledger.check_and_reconcile(&crate::connect(&branch.url).await?).await?;
+            ledger
+                .check_and_reconcile(&crate::connect(&branch.url).await?)
+                .await?;
         }
         figures.add_latencies(label, created.into_iter().map(|(_, time)| time).collect());
     }

@@ -36,13 +36,17 @@ impl From<api::Branch> for Branch {
     }
 }
 
-async fn measure_time<T>(operation: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<(T, Duration)> {
+async fn measure_time<T>(
+    operation: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<(T, Duration)> {
     let started_at = Instant::now();
     Ok((operation.await?, started_at.elapsed()))
 }
 
 fn has_code(error: &anyhow::Error, code: api::ErrorCode) -> bool {
-    error.downcast_ref::<api::ApiError>().is_some_and(|error| error.code == code)
+    error
+        .downcast_ref::<api::ApiError>()
+        .is_some_and(|error| error.code == code)
 }
 
 impl Fleet {
@@ -53,17 +57,37 @@ impl Fleet {
     }
 
     async fn create_tenant(&self, name: &str) -> anyhow::Result<Branch> {
-        let body = api::CreateTenant { name: name.to_owned() };
-        Ok(self.service.call::<api::Branch>(Method::POST, &["tenants"], &body).await?.into())
+        let body = api::CreateTenant {
+            name: name.to_owned(),
+        };
+        Ok(self
+            .service
+            .call::<api::Branch>(Method::POST, &["tenants"], &body)
+            .await?
+            .into())
     }
 
     async fn get_branch(&self, tenant: &str, name: &str) -> anyhow::Result<Branch> {
-        Ok(self.service.get::<api::Branch>(&["tenants", tenant, "branches", name, "url"]).await?.into())
+        Ok(self
+            .service
+            .get::<api::Branch>(&["tenants", tenant, "branches", name, "url"])
+            .await?
+            .into())
     }
 
     async fn create_branch(&self, tenant: &str, name: String) -> anyhow::Result<Branch> {
-        let (path, body) = (["tenants", tenant, "branches"], api::CreateBranch { name, ..Default::default() });
-        Ok(self.service.call::<api::Branch>(Method::POST, &path, &body).await?.into())
+        let (path, body) = (
+            ["tenants", tenant, "branches"],
+            api::CreateBranch {
+                name,
+                ..Default::default()
+            },
+        );
+        Ok(self
+            .service
+            .call::<api::Branch>(Method::POST, &path, &body)
+            .await?
+            .into())
     }
 
     async fn restore_branch(&self, source: &Branch, time: Timestamp) -> anyhow::Result<Branch> {
@@ -73,25 +97,56 @@ impl Fleet {
             ..Default::default()
         };
         let path = ["tenants", &source.tenant, "restores"];
-        Ok(self.service.call::<api::Branch>(Method::POST, &path, &body).await?.into())
+        Ok(self
+            .service
+            .call::<api::Branch>(Method::POST, &path, &body)
+            .await?
+            .into())
     }
 
-    async fn control_compute(&self, branch: &Branch, action: &str, kill: bool) -> anyhow::Result<()> {
-        let path = ["tenants", &branch.tenant, "branches", &branch.name, "compute", action];
+    async fn control_compute(
+        &self,
+        branch: &Branch,
+        action: &str,
+        kill: bool,
+    ) -> anyhow::Result<()> {
+        let path = [
+            "tenants",
+            &branch.tenant,
+            "branches",
+            &branch.name,
+            "compute",
+            action,
+        ];
         let body = api::RestartCompute { kill };
-        self.service.call::<api::ComputeState>(Method::POST, &path, &body).await.map(drop)
+        self.service
+            .call::<api::ComputeState>(Method::POST, &path, &body)
+            .await
+            .map(drop)
     }
 
     async fn suspend_compute(&self, branch: &Branch) -> anyhow::Result<()> {
         self.control_compute(branch, "suspend", false).await
     }
 
-    async fn change_settings(&self, tenant: &str, settings: &api::TenantSettings) -> anyhow::Result<()> {
-        self.service.call::<api::Tenant>(Method::PATCH, &["tenants", tenant, "settings"], settings).await.map(drop)
+    async fn change_settings(
+        &self,
+        tenant: &str,
+        settings: &api::TenantSettings,
+    ) -> anyhow::Result<()> {
+        self.service
+            .call::<api::Tenant>(Method::PATCH, &["tenants", tenant, "settings"], settings)
+            .await
+            .map(drop)
     }
 
     /// Restores and checks a copy, and returns the time from the request to the first result.
-    async fn check_restore(&self, source: &Branch, ledger: &Ledger, time: Timestamp) -> anyhow::Result<Duration> {
+    async fn check_restore(
+        &self,
+        source: &Branch,
+        ledger: &Ledger,
+        time: Timestamp,
+    ) -> anyhow::Result<Duration> {
         let open = async {
             let copy = self.restore_branch(source, time).await?;
             let client = crate::connect(&copy.url).await?;

@@ -16,7 +16,10 @@ const QUIET_LOAD: LoadOptions = LoadOptions {
     rate: Some(500.0),
     is_interactive: false,
 };
-const FLOOD_LOAD: LoadOptions = LoadOptions { rate: None, ..QUIET_LOAD };
+const FLOOD_LOAD: LoadOptions = LoadOptions {
+    rate: None,
+    ..QUIET_LOAD
+};
 const FLOOD_BATCH_SIZE: usize = 200;
 const READ_INTERVAL: Duration = Duration::from_millis(5);
 const SMALL_CACHE_BYTES: u64 = 16 << 20;
@@ -43,7 +46,12 @@ struct Tenant {
     ledger: Ledger,
 }
 
-async fn create_tenant(fleet: &Fleet, name: &str, account_count: i32, settings: api::TenantSettings) -> anyhow::Result<Tenant> {
+async fn create_tenant(
+    fleet: &Fleet,
+    name: &str,
+    account_count: i32,
+    settings: api::TenantSettings,
+) -> anyhow::Result<Tenant> {
     let main = fleet.create_tenant(name).await?;
     let ledger = Ledger::create(&main.url, account_count, 8).await?;
     fleet.change_settings(name, &settings).await?;
@@ -66,7 +74,10 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
         ..Default::default()
     };
     let noisy = create_tenant(fleet, "noisy", options.account_count, limits).await?;
-    writer.ledger.check_and_reconcile(&crate::connect(&writer.main.url).await?).await?;
+    writer
+        .ledger
+        .check_and_reconcile(&crate::connect(&writer.main.url).await?)
+        .await?;
     let mut figures = Figures::default();
     let measure = async |label| measure_quiet_tenants(&writer, &reader, options, label).await;
     figures.append(measure("alone").await?);
@@ -77,42 +88,75 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
             // Each start has an empty cache, so every page comes from the page node.
             fleet.control_compute(&noisy.main, "restart", true).await?;
             let client = crate::connect(&noisy.main.url).await?;
-            let count: i64 = client.query_one("SELECT count(balance) FROM accounts", &[]).await?.get(0);
-            anyhow::ensure!(count == i64::from(options.account_count), "the scan found {count} rows");
+            let count: i64 = client
+                .query_one("SELECT count(balance) FROM accounts", &[])
+                .await?
+                .get(0);
+            anyhow::ensure!(
+                count == i64::from(options.account_count),
+                "the scan found {count} rows"
+            );
             scan_count += 1;
         }
     };
     figures.append(tokio::select! { result = measure("scan") => result, result = scan => result }?);
     let scanned_megabytes = f64::from(scan_count) * f64::from(options.account_count) * 4096e-6;
-    figures.add("scan.noisy_mb_per_s", scanned_megabytes / options.duration.as_secs_f64());
+    figures.add(
+        "scan.noisy_mb_per_s",
+        scanned_megabytes / options.duration.as_secs_f64(),
+    );
 
-    let flood = noisy.ledger.start_batched_load(&noisy.main.url, FLOOD_LOAD, FLOOD_BATCH_SIZE).await?;
+    let flood = noisy
+        .ledger
+        .start_batched_load(&noisy.main.url, FLOOD_LOAD, FLOOD_BATCH_SIZE)
+        .await?;
     figures.append(measure("flood").await?);
     let count = noisy.ledger.count_acknowledged();
     flood.stop().await?;
-    figures.add("flood.noisy_tps", count as f64 / options.duration.as_secs_f64());
+    figures.add(
+        "flood.noisy_tps",
+        count as f64 / options.duration.as_secs_f64(),
+    );
     for tenant in [&writer, &noisy] {
         let client = crate::connect(&tenant.main.url).await?;
-        tenant.ledger.check_copy(&client, Timestamp::MAX, Depth::Full).await?;
+        tenant
+            .ledger
+            .check_copy(&client, Timestamp::MAX, Depth::Full)
+            .await?;
     }
     Ok(figures)
 }
 
 /// Measures one tenant's commits, and another's point reads, most of which miss its cache.
-async fn measure_quiet_tenants(writer: &Tenant, reader: &Tenant, options: &Options, label: &str) -> anyhow::Result<Figures> {
+async fn measure_quiet_tenants(
+    writer: &Tenant,
+    reader: &Tenant,
+    options: &Options,
+    label: &str,
+) -> anyhow::Result<Figures> {
     eprintln!("measuring the quiet tenants ({label})");
     let client = crate::connect(&reader.main.url).await?;
-    let load = writer.ledger.start_load(&writer.main.url, QUIET_LOAD).await?;
+    let load = writer
+        .ledger
+        .start_load(&writer.main.url, QUIET_LOAD)
+        .await?;
     let (start, started_at, mut reads) = (Timestamp::now(), Instant::now(), Vec::new());
     while started_at.elapsed() < options.duration {
         let id = rand::random_range(0..options.account_count / 4);
-        reads.push(measure_time(reader.ledger.check_account(&client, id)).await?.1);
+        reads.push(
+            measure_time(reader.ledger.check_account(&client, id))
+                .await?
+                .1,
+        );
         tokio::time::sleep(READ_INTERVAL).await;
     }
     load.stop().await?;
     let commits = writer.ledger.find_commits(start, Timestamp::now());
     let mut figures = Figures::default();
-    figures.add_latencies(&format!("{label}.commit"), commits.iter().map(get_latency).collect());
+    figures.add_latencies(
+        &format!("{label}.commit"),
+        commits.iter().map(get_latency).collect(),
+    );
     figures.add_latencies(&format!("{label}.read"), reads);
     Ok(figures)
 }

@@ -36,7 +36,11 @@ fn generate_rows(tenant: &str) -> Vec<String> {
     let mut hasher = DefaultHasher::new();
     tenant.hash(&mut hasher);
     let mut generator = SmallRng::seed_from_u64(hasher.finish());
-    let mut generate_row = || (0..6).map(|_| format!("{:032x}", generator.random::<u128>())).collect();
+    let mut generate_row = || {
+        (0..6)
+            .map(|_| format!("{:032x}", generator.random::<u128>()))
+            .collect()
+    };
     (0..ROW_COUNT).map(|_| generate_row()).collect()
 }
 
@@ -46,19 +50,29 @@ impl Population {
     }
 
     fn count_branches(&self, index: u32) -> u32 {
-        self.branch_count / self.tenant_count + u32::from(index < self.branch_count % self.tenant_count)
+        self.branch_count / self.tenant_count
+            + u32::from(index < self.branch_count % self.tenant_count)
     }
 
     /// Skips the tenants that exist.
-    pub(super) async fn create_tenants(&self, fleet: &Fleet, figures: &mut Figures) -> anyhow::Result<()> {
+    pub(super) async fn create_tenants(
+        &self,
+        fleet: &Fleet,
+        figures: &mut Figures,
+    ) -> anyhow::Result<()> {
         let started_at = Instant::now();
         let creations = stream::iter(0..self.tenant_count).map(async |index| {
             if index % PROGRESS_STEP == 0 {
                 eprintln!("creating tenant {index} after {:.0?}", started_at.elapsed());
             }
-            self.create_tenant(fleet, index).await.with_context(|| self.format_name(index))
+            self.create_tenant(fleet, index)
+                .await
+                .with_context(|| self.format_name(index))
         });
-        let times: Vec<_> = creations.buffer_unordered(self.concurrency.into()).try_collect().await?;
+        let times: Vec<_> = creations
+            .buffer_unordered(self.concurrency.into())
+            .try_collect()
+            .await?;
         let (tenant_times, branch_times): (Vec<_>, Vec<_>) = times.into_iter().flatten().unzip();
         figures.add("created_tenants", tenant_times.len() as f64);
         figures.add("creation_seconds", started_at.elapsed().as_secs_f64());
@@ -68,14 +82,20 @@ impl Population {
     }
 
     /// Returns the times of the tenant's creation and of each branch's.
-    async fn create_tenant(&self, fleet: &Fleet, index: u32) -> anyhow::Result<Option<(Duration, Vec<Duration>)>> {
+    async fn create_tenant(
+        &self,
+        fleet: &Fleet,
+        index: u32,
+    ) -> anyhow::Result<Option<(Duration, Vec<Duration>)>> {
         let name = self.format_name(index);
         let (main, tenant_time) = match measure_time(fleet.create_tenant(&name)).await {
             Err(error) if has_code(&error, api::ErrorCode::AlreadyExists) => return Ok(None),
             result => result?,
         };
         let client = crate::connect(&main.url).await?;
-        client.batch_execute("CREATE TABLE notes (id integer PRIMARY KEY, body text NOT NULL)").await?;
+        client
+            .batch_execute("CREATE TABLE notes (id integer PRIMARY KEY, body text NOT NULL)")
+            .await?;
         let insert = "INSERT INTO notes SELECT id, body FROM unnest($1::text[]) WITH ORDINALITY AS t(body, id)";
         client.execute(insert, &[&generate_rows(&name)]).await?;
         drop(client);
@@ -83,7 +103,10 @@ impl Population {
         let creations = (0..self.count_branches(index))
             .map(|number| measure_time(fleet.create_branch(&name, format!("branch-{number}"))));
         let branches = try_join_all(creations).await?;
-        Ok(Some((tenant_time, branches.into_iter().map(|(_, time)| time).collect())))
+        Ok(Some((
+            tenant_time,
+            branches.into_iter().map(|(_, time)| time).collect(),
+        )))
     }
 
     /// Wakes a random branch of tenant `index`, checks its rows and suspends it again. Returns the
@@ -96,11 +119,17 @@ impl Population {
         let branch = fleet.get_branch(&self.format_name(index), &name).await?;
         let read = async {
             let client = crate::connect(&branch.url).await?;
-            Ok(client.query_typed("SELECT body FROM notes ORDER BY id", &[]).await?)
+            Ok(client
+                .query_typed("SELECT body FROM notes ORDER BY id", &[])
+                .await?)
         };
         let (rows, duration) = measure_time(read).await?;
         let rows: Vec<String> = rows.iter().map(|row| row.get(0)).collect();
-        ensure!(rows == generate_rows(&branch.tenant), "{}/{name} has wrong rows", branch.tenant);
+        ensure!(
+            rows == generate_rows(&branch.tenant),
+            "{}/{name} has wrong rows",
+            branch.tenant
+        );
         fleet.suspend_compute(&branch).await?;
         Ok(duration)
     }

@@ -81,10 +81,15 @@ type Sample = (Timestamp, Duration);
 fn is_transient(error: &anyhow::Error) -> bool {
     let is_lost = |error: &tokio_postgres::Error| {
         // Classes 08, 53 and 57: connection failure, exhausted resource, and shutdown.
-        error.code().is_none_or(|code| ["08", "53", "57"].contains(&&code.code()[..2]))
+        error
+            .code()
+            .is_none_or(|code| ["08", "53", "57"].contains(&&code.code()[..2]))
     };
     let is_refusal = |error: &api::ApiError| {
-        matches!(error.code, api::ErrorCode::Unavailable | api::ErrorCode::TimeOutOfRange)
+        matches!(
+            error.code,
+            api::ErrorCode::Unavailable | api::ErrorCode::TimeOutOfRange
+        )
     };
     error.downcast_ref().is_some_and(is_lost) || error.downcast_ref().is_some_and(is_refusal)
 }
@@ -98,35 +103,69 @@ where
     loop {
         let lost_time = started_at.elapsed();
         match tokio::time::timeout(OPERATION_TIMEOUT, attempt()).await? {
-            Err(error) if is_transient(&error) && lost_time < OPERATION_TIMEOUT => sleep(RETRY_DELAY).await,
+            Err(error) if is_transient(&error) && lost_time < OPERATION_TIMEOUT => {
+                sleep(RETRY_DELAY).await
+            }
             result => return Ok((result?, lost_time)),
         }
     }
 }
 
 impl Tenant {
-    async fn create(fleet: &Fleet, name: String, rate: Option<f64>, is_busy: bool) -> anyhow::Result<Arc<Self>> {
+    async fn create(
+        fleet: &Fleet,
+        name: String,
+        rate: Option<f64>,
+        is_busy: bool,
+    ) -> anyhow::Result<Arc<Self>> {
         let main = fleet.create_tenant(&name).await?;
         if is_busy {
-            let settings = api::TenantSettings { shared_buffers_bytes: Some(BUSY_SHARED_BUFFERS_BYTES), ..Default::default() };
+            let settings = api::TenantSettings {
+                shared_buffers_bytes: Some(BUSY_SHARED_BUFFERS_BYTES),
+                ..Default::default()
+            };
             fleet.change_settings(&name, &settings).await?;
         }
         let writer_count = rate.map_or(1, |rate| (rate / WRITER_RATE_MAX).ceil() as usize);
-        let account_count = if is_busy { 100_000 } else { 200 * writer_count as i32 };
-        let ledger = Ledger::create(&main.url, account_count, writer_count).await.context(name)?;
-        let load = LoadOptions { zipf_exponent: ACCOUNT_ZIPF_EXPONENT, rate, is_interactive: false };
+        let account_count = if is_busy {
+            100_000
+        } else {
+            200 * writer_count as i32
+        };
+        let ledger = Ledger::create(&main.url, account_count, writer_count)
+            .await
+            .context(name)?;
+        let load = LoadOptions {
+            zipf_exponent: ACCOUNT_ZIPF_EXPONENT,
+            rate,
+            is_interactive: false,
+        };
         Ok(Arc::new(Self { main, ledger, load }))
     }
 
     /// Returns each interruption: from the failed commit's start until the tenant served again.
-    async fn run_writers(self: Arc<Self>, is_stopping: Arc<AtomicBool>) -> anyhow::Result<Vec<Sample>> {
+    async fn run_writers(
+        self: Arc<Self>,
+        is_stopping: Arc<AtomicBool>,
+    ) -> anyhow::Result<Vec<Sample>> {
         let mut interruptions = Vec::new();
         loop {
-            match self.ledger.run_writers(&self.main.url, self.load, &is_stopping).await {
+            match self
+                .ledger
+                .run_writers(&self.main.url, self.load, &is_stopping)
+                .await
+            {
                 Err(error) if is_transient(&error) => {}
-                result => return result.map(|()| interruptions).context(self.main.tenant.clone()),
+                result => {
+                    return result
+                        .map(|()| interruptions)
+                        .context(self.main.tenant.clone());
+                }
             }
-            let start = self.ledger.find_first_unanswered().unwrap_or_else(Timestamp::now);
+            let start = self
+                .ledger
+                .find_first_unanswered()
+                .unwrap_or_else(Timestamp::now);
             let reconciled = retry_operation(|| self.reconcile(Depth::Sample)).await;
             reconciled.context(self.main.tenant.clone())?;
             interruptions.push((start, Timestamp::now().duration_since(start).unsigned_abs()));
@@ -144,36 +183,61 @@ impl Tenant {
 }
 
 /// Starts `operation` `count_per_hour` times an hour. It returns the time that counts of an attempt.
-async fn repeat_operation<F>(count_per_hour: u32, duration: Duration, operation: impl Fn(u32) -> F) -> anyhow::Result<Vec<Sample>>
+async fn repeat_operation<F>(
+    count_per_hour: u32,
+    duration: Duration,
+    operation: impl Fn(u32) -> F,
+) -> anyhow::Result<Vec<Sample>>
 where
     F: Future<Output = anyhow::Result<Duration>>,
 {
     let count = (f64::from(count_per_hour) * duration.as_secs_f64() / 3600.0) as u32;
     let run = async |index: u32| {
-        sleep(duration.mul_f64((f64::from(index) + rand::random::<f64>()) / f64::from(count))).await;
+        sleep(duration.mul_f64((f64::from(index) + rand::random::<f64>()) / f64::from(count)))
+            .await;
         let (start, choice) = (Timestamp::now(), rand::random());
         let (time, lost_time) = retry_operation(|| operation(choice)).await?;
         Ok((start, lost_time + time))
     };
-    stream::iter(0..count).map(run).buffer_unordered(count as usize + 1).try_collect().await
+    stream::iter(0..count)
+        .map(run)
+        .buffer_unordered(count as usize + 1)
+        .try_collect()
+        .await
 }
 
-async fn create_active_tenants(fleet: &Fleet, options: &Options) -> anyhow::Result<Vec<Arc<Tenant>>> {
-    let prefix = format!("{}-{:06x}", options.population.prefix, rand::random::<u32>() >> 8);
-    let weight_sum: f64 = (1..=options.active_count).map(|rank| 1.0 / f64::from(rank)).sum();
+async fn create_active_tenants(
+    fleet: &Fleet,
+    options: &Options,
+) -> anyhow::Result<Vec<Arc<Tenant>>> {
+    let prefix = format!(
+        "{}-{:06x}",
+        options.population.prefix,
+        rand::random::<u32>() >> 8
+    );
+    let weight_sum: f64 = (1..=options.active_count)
+        .map(|rank| 1.0 / f64::from(rank))
+        .sum();
     let creations = (1..=options.active_count + options.busy_count).map(|rank| {
         let is_busy = rank > options.active_count;
         let rate = match is_busy {
             true => Some(f64::from(options.busy_rate)),
-            false => options.rate.map(|rate| f64::from(rate) / f64::from(rank) / weight_sum),
+            false => options
+                .rate
+                .map(|rate| f64::from(rate) / f64::from(rank) / weight_sum),
         };
         Tenant::create(fleet, format!("{prefix}-{rank}"), rate, is_busy)
     });
-    stream::iter(creations).buffered(options.population.concurrency.into()).try_collect().await
+    stream::iter(creations)
+        .buffered(options.population.concurrency.into())
+        .try_collect()
+        .await
 }
 
 pub(crate) async fn run(options: &Options) -> anyhow::Result<Figures> {
-    let fleet = &Fleet { service: options.service.connect()? };
+    let fleet = &Fleet {
+        service: options.service.connect()?,
+    };
     let (population, mut figures) = (&options.population, Figures::default());
     if !options.populated {
         population.create_tenants(fleet, &mut figures).await?;
@@ -187,17 +251,32 @@ pub(crate) async fn run(options: &Options) -> anyhow::Result<Figures> {
         sleep(delay.context("the set-up ended after --start-at")?).await;
     }
     let (start, duration) = (Timestamp::now(), options.duration);
-    eprintln!("{} tenants commit from {start} for {duration:?}", tenants.len());
+    eprintln!(
+        "{} tenants commit from {start} for {duration:?}",
+        tenants.len()
+    );
     let is_stopping = Arc::new(AtomicBool::new(false));
-    let writers = tenants.iter().map(|tenant| tokio::spawn(tenant.clone().run_writers(is_stopping.clone())));
+    let writers = tenants
+        .iter()
+        .map(|tenant| tokio::spawn(tenant.clone().run_writers(is_stopping.clone())));
     let writers = try_join_all(writers.map(async |writer| writer.await?));
     let restarts = repeat_operation(options.restarts_per_hour, duration, async |choice| {
         let tenant = &tenants[(choice % options.active_count) as usize];
-        Ok(super::measure_time(fleet.control_compute(&tenant.main, "restart", true)).await?.1)
+        Ok(
+            super::measure_time(fleet.control_compute(&tenant.main, "restart", true))
+                .await?
+                .1,
+        )
     });
     let restores = repeat_operation(options.restores_per_hour, duration, async |choice| {
         let tenant = &tenants[choice as usize % tenants.len()];
-        fleet.check_restore(&tenant.main, &tenant.ledger, choose_instant(start, Timestamp::now())).await
+        fleet
+            .check_restore(
+                &tenant.main,
+                &tenant.ledger,
+                choose_instant(start, Timestamp::now()),
+            )
+            .await
     });
     let wakes = repeat_operation(options.wakes_per_hour, duration, |choice| {
         population.check_tenant(fleet, choice % population.tenant_count)
@@ -207,22 +286,42 @@ pub(crate) async fn run(options: &Options) -> anyhow::Result<Figures> {
         is_stopping.store(true, Ordering::Relaxed);
         Ok(())
     };
-    let (interruptions, restarts, restores, wakes, ()) = tokio::try_join!(writers, restarts, restores, wakes, stop)?;
-    let samples = [("interruption", interruptions.concat()), ("restart", restarts), ("restore", restores), ("wake", wakes)];
+    let (interruptions, restarts, restores, wakes, ()) =
+        tokio::try_join!(writers, restarts, restores, wakes, stop)?;
+    let samples = [
+        ("interruption", interruptions.concat()),
+        ("restart", restarts),
+        ("restore", restores),
+        ("wake", wakes),
+    ];
     let (active, busy) = tenants.split_at(options.active_count as usize);
     let parts = (0..options.part_count).map(|index| {
         let length = duration / options.part_count;
-        (format!("part_{}.", index + 1), start + length * index, length)
+        (
+            format!("part_{}.", index + 1),
+            start + length * index,
+            length,
+        )
     });
     for (label, start, length) in [(String::new(), start, duration)].into_iter().chain(parts) {
-        for (kind, tenants) in [("", active), ("busy_", busy)].into_iter().filter(|(_, tenants)| !tenants.is_empty()) {
-            let commits = tenants.iter().flat_map(|tenant| tenant.ledger.find_commits(start, start + length));
+        for (kind, tenants) in [("", active), ("busy_", busy)]
+            .into_iter()
+            .filter(|(_, tenants)| !tenants.is_empty())
+        {
+            let commits = tenants
+                .iter()
+                .flat_map(|tenant| tenant.ledger.find_commits(start, start + length));
             let latencies: Vec<_> = commits.map(|commit| get_latency(&commit)).collect();
-            figures.add(format!("{label}{kind}tps"), latencies.len() as f64 / length.as_secs_f64());
+            figures.add(
+                format!("{label}{kind}tps"),
+                latencies.len() as f64 / length.as_secs_f64(),
+            );
             figures.add_latencies(&format!("{label}{kind}commit"), latencies);
         }
         for (name, samples) in &samples {
-            let samples = samples.iter().filter(|(time, _)| (start..start + length).contains(time));
+            let samples = samples
+                .iter()
+                .filter(|(time, _)| (start..start + length).contains(time));
             let times: Vec<_> = samples.map(|(_, time)| *time).collect();
             figures.add(format!("{label}{name}_count"), times.len() as f64);
             figures.add_latencies(&format!("{label}{name}"), times);
@@ -235,11 +334,17 @@ pub(crate) async fn run(options: &Options) -> anyhow::Result<Figures> {
         let results = join_all(tenants.iter().map(|tenant| {
             retry_operation(async || {
                 fleet.control_compute(&tenant.main, "restart", true).await?;
-                tenant.reconcile(Depth::Full).await.context(tenant.main.tenant.clone())?;
+                tenant
+                    .reconcile(Depth::Full)
+                    .await
+                    .context(tenant.main.tenant.clone())?;
                 fleet.suspend_compute(&tenant.main).await
             })
         }));
-        results.await.into_iter().try_for_each(|result| result.map(drop))?;
+        results
+            .await
+            .into_iter()
+            .try_for_each(|result| result.map(drop))?;
     }
     Ok(figures)
 }

@@ -91,9 +91,21 @@ impl Ledger {
     }
 
     /// Runs the writers on the caller's runtime, until `is_stopping` is set or one of them fails.
-    pub(crate) async fn run_writers(&self, url: &str, options: LoadOptions, is_stopping: &Arc<AtomicBool>) -> anyhow::Result<()> {
-        let run = async |writer| Writer::connect(self, url, writer, options).await?.run(1, is_stopping.clone()).await;
-        try_join_all((0..self.commits.len().try_into()?).map(run)).await.map(drop)
+    pub(crate) async fn run_writers(
+        &self,
+        url: &str,
+        options: LoadOptions,
+        is_stopping: &Arc<AtomicBool>,
+    ) -> anyhow::Result<()> {
+        let run = async |writer| {
+            Writer::connect(self, url, writer, options)
+                .await?
+                .run(1, is_stopping.clone())
+                .await
+        };
+        try_join_all((0..self.commits.len().try_into()?).map(run))
+            .await
+            .map(drop)
     }
 }
 

@@ -131,7 +131,10 @@ impl Ledger {
 
     /// Returns when the earliest transaction whose outcome is unknown was sent.
     pub(crate) fn find_first_unanswered(&self) -> Option<Timestamp> {
-        let last_commits = self.commits.iter().filter_map(|commits| commits.lock().last().copied());
+        let last_commits = self
+            .commits
+            .iter()
+            .filter_map(|commits| commits.lock().last().copied());
         let unanswered = last_commits.filter(|commit| commit.acknowledged_at == i64::MAX);
         Timestamp::from_microsecond(unanswered.map(|commit| commit.sent_at).min()?).ok()
     }

@@ -37,16 +37,33 @@ impl ControlGroups {
     /// Creates no group for a limit that is `None`, because joining one delays the start.
     pub fn create(cpu_millicores: Option<u32>, memory_bytes: Option<u64>) -> anyhow::Result<Self> {
         let mut groups = Self::default();
-        let name = format!("{NAME_PREFIX}{}-{:016x}", std::process::id(), rand::random::<u64>());
+        let name = format!(
+            "{NAME_PREFIX}{}-{:016x}",
+            std::process::id(),
+            rand::random::<u64>()
+        );
         if let Some(millicores) = cpu_millicores {
             let period = CPU_PERIOD_MICROSECONDS;
             let quota = (u64::from(millicores) * period / 1000).max(CPU_QUOTA_MICROSECONDS_MIN);
-            let version_1 = [("cpu.cfs_period_us", period.to_string()), ("cpu.cfs_quota_us", quota.to_string())];
-            groups.set_limit("cpu", &name, &version_1, ("cpu.max", format!("{quota} {period}")))?;
+            let version_1 = [
+                ("cpu.cfs_period_us", period.to_string()),
+                ("cpu.cfs_quota_us", quota.to_string()),
+            ];
+            groups.set_limit(
+                "cpu",
+                &name,
+                &version_1,
+                ("cpu.max", format!("{quota} {period}")),
+            )?;
         }
         if let Some(bytes) = memory_bytes {
             let version_1 = [("memory.limit_in_bytes", bytes.to_string())];
-            groups.set_limit("memory", &name, &version_1, ("memory.max", bytes.to_string()))?;
+            groups.set_limit(
+                "memory",
+                &name,
+                &version_1,
+                ("memory.max", bytes.to_string()),
+            )?;
         }
         Ok(groups)
     }
@@ -64,25 +81,32 @@ impl ControlGroups {
             Parent::Version1(parent) => (parent, version_1_values),
             Parent::Version2(parent) => {
                 let file = parent.join("cgroup.subtree_control");
-                fs::write(&file, format!("+{controller}")).with_context(|| format!("cannot write {}", file.display()))?;
+                fs::write(&file, format!("+{controller}"))
+                    .with_context(|| format!("cannot write {}", file.display()))?;
                 (parent, std::slice::from_ref(&version_2_value))
             }
         };
         let directory = parent.join(name);
         if !self.directories.contains(&directory) {
             remove_abandoned_groups(&parent);
-            fs::create_dir(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
+            fs::create_dir(&directory)
+                .with_context(|| format!("cannot create {}", directory.display()))?;
             self.directories.push(directory.clone());
         }
         for (file, value) in values {
-            fs::write(directory.join(file), value).with_context(|| format!("cannot set {file} to {value}"))?;
+            fs::write(directory.join(file), value)
+                .with_context(|| format!("cannot set {file} to {value}"))?;
         }
         Ok(())
     }
 
     /// Returns the files to which a process writes `0` to join the groups.
     pub fn open_member_files(&self) -> io::Result<Vec<File>> {
-        let open = |directory: &PathBuf| File::options().write(true).open(directory.join("cgroup.procs"));
+        let open = |directory: &PathBuf| {
+            File::options()
+                .write(true)
+                .open(directory.join("cgroup.procs"))
+        };
         self.directories.iter().map(open).collect()
     }
 }
@@ -109,9 +133,12 @@ impl Drop for ControlGroups {
 /// In version 2, a group that limits its children can hold no process. The host therefore runs in a
 /// subgroup named `host` of a delegated group, and the computes' groups are its siblings.
 fn find_parent(memberships: &str, controller: &str) -> Option<Parent> {
-    let mut hierarchies = memberships.lines().filter_map(|line| line.split_once(':')?.1.split_once(":/"));
+    let mut hierarchies = memberships
+        .lines()
+        .filter_map(|line| line.split_once(':')?.1.split_once(":/"));
     let mount_point = Path::new(MOUNT_POINT);
-    let has_controller = |(names, _): &(&str, &str)| names.split(',').any(|name| name == controller);
+    let has_controller =
+        |(names, _): &(&str, &str)| names.split(',').any(|name| name == controller);
     if let Some((_, path)) = hierarchies.clone().find(has_controller) {
         return Some(Parent::Version1(mount_point.join(controller).join(path)));
     }
@@ -127,8 +154,12 @@ fn find_parent(memberships: &str, controller: &str) -> Option<Parent> {
 fn remove_abandoned_groups(parent: &Path) {
     for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
         let name = entry.file_name();
-        let host_pid = name.to_str().and_then(|name| name.strip_prefix(NAME_PREFIX)?.split_once('-'));
-        if host_pid.is_some_and(|(pid, _)| pid.parse::<u32>().is_ok() && !Path::new("/proc").join(pid).exists()) {
+        let host_pid = name
+            .to_str()
+            .and_then(|name| name.strip_prefix(NAME_PREFIX)?.split_once('-'));
+        if host_pid.is_some_and(|(pid, _)| {
+            pid.parse::<u32>().is_ok() && !Path::new("/proc").join(pid).exists()
+        }) {
             let _ = fs::remove_dir(entry.path());
         }
     }
@@ -141,7 +172,10 @@ mod tests {
     #[test]
     fn finds_the_parent_group_in_both_versions() {
         let hybrid = "3:cpuset:/other\n2:cpu,cpuacct:/a:b\n0::/unified\n";
-        assert_eq!(find_parent(hybrid, "cpu"), Some(Parent::Version1("/sys/fs/cgroup/cpu/a:b".into())));
+        assert_eq!(
+            find_parent(hybrid, "cpu"),
+            Some(Parent::Version1("/sys/fs/cgroup/cpu/a:b".into()))
+        );
         let delegated = "0::/system.slice/bunting.service/host\n";
         let expected = Parent::Version2("/sys/fs/cgroup/system.slice/bunting.service".into());
         assert_eq!(find_parent(delegated, "memory"), Some(expected));

@@ -124,7 +124,12 @@ fn advance_position(number: c_int, byte_count: ssize_t) -> ssize_t {
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn pread(number: c_int, buffer: *mut c_void, length: size_t, offset: off_t) -> ssize_t {
+unsafe extern "C" fn pread(
+    number: c_int,
+    buffer: *mut c_void,
+    length: size_t,
+    offset: off_t,
+) -> ssize_t {
     unsafe {
         if get_segment(number).is_some() {
             let buffer = slice::from_raw_parts_mut(buffer.cast(), length);
@@ -138,14 +143,21 @@ unsafe extern "C" fn pread(number: c_int, buffer: *mut c_void, length: size_t, o
 unsafe extern "C" fn read(number: c_int, buffer: *mut c_void, length: size_t) -> ssize_t {
     unsafe {
         match get_segment(number) {
-            Some(segment) => advance_position(number, pread(number, buffer, length, segment.position)),
+            Some(segment) => {
+                advance_position(number, pread(number, buffer, length, segment.position))
+            }
             None => call_next!(read(number: c_int, buffer: *mut c_void, length: size_t) -> ssize_t),
         }
     }
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn pwrite(number: c_int, buffer: *const c_void, length: size_t, offset: off_t) -> ssize_t {
+unsafe extern "C" fn pwrite(
+    number: c_int,
+    buffer: *const c_void,
+    length: size_t,
+    offset: off_t,
+) -> ssize_t {
     unsafe {
         match get_descriptor(number) {
             Some(Descriptor::Segment(segment)) => {
@@ -172,8 +184,12 @@ unsafe extern "C" fn pwrite(number: c_int, buffer: *const c_void, length: size_t
 unsafe extern "C" fn write(number: c_int, buffer: *const c_void, length: size_t) -> ssize_t {
     unsafe {
         match get_segment(number) {
-            Some(segment) => advance_position(number, pwrite(number, buffer, length, segment.position)),
-            None => call_next!(write(number: c_int, buffer: *const c_void, length: size_t) -> ssize_t),
+            Some(segment) => {
+                advance_position(number, pwrite(number, buffer, length, segment.position))
+            }
+            None => {
+                call_next!(write(number: c_int, buffer: *const c_void, length: size_t) -> ssize_t)
+            }
         }
     }
 }
@@ -208,7 +224,12 @@ unsafe extern "C" fn ftruncate(number: c_int, length: off_t) -> c_int {
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn posix_fadvise(number: c_int, offset: off_t, length: off_t, advice: c_int) -> c_int {
+unsafe extern "C" fn posix_fadvise(
+    number: c_int,
+    offset: off_t,
+    length: off_t,
+    advice: c_int,
+) -> c_int {
     let Some(segment) = get_segment(number) else {
         return unsafe {
             call_next!(posix_fadvise(number: c_int, offset: off_t, length: off_t, advice: c_int) -> c_int)
@@ -238,7 +259,12 @@ unsafe extern "C" fn fdatasync(number: c_int) -> c_int {
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn sync_file_range(number: c_int, offset: off_t, length: off_t, flags: c_uint) -> c_int {
+unsafe extern "C" fn sync_file_range(
+    number: c_int,
+    offset: off_t,
+    length: off_t,
+    flags: c_uint,
+) -> c_int {
     match BACKEND.get() {
         Some(_) => 0,
         None => unsafe {

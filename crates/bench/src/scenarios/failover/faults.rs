@@ -205,7 +205,11 @@ impl<'a> Trial<'a> {
     async fn measure_next_commit(&self, url: &str, started_at: Instant) -> Results {
         let commit = async || {
             let client = crate::connect(url).await?;
-            anyhow::Ok(client.batch_execute("INSERT INTO probes VALUES (1)").await?)
+            anyhow::Ok(
+                client
+                    .batch_execute("INSERT INTO probes VALUES (1)")
+                    .await?,
+            )
         };
         while commit().await.is_err() {
             sleep(RECONNECT_DELAY).await;
