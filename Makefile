@@ -27,6 +27,7 @@ plant-bugs:
 lint: postgresql
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+	scripts/lint-test-clients
 
 postgresql:
 	@scripts/install-postgresql $(TOOLS)/postgresql

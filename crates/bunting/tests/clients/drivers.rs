@@ -1,0 +1,68 @@
+//! Drivers of other languages. Each program asserts its own results, and leaves rows that a branch
+//! must then contain.
+
+use std::path::{Path, PathBuf};
+
+use test_cluster::{TestCluster, query_i64};
+use tokio::process::Command;
+
+use crate::run_command;
+
+fn get_source_path(relative_path: &str) -> PathBuf {
+    (Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/clients")).join(relative_path)
+}
+
+/// Returns the directory of the installed driver.
+async fn install_driver(language: &str) -> PathBuf {
+    let script = get_source_path("../../../../scripts/install-test-clients");
+    run_command(Command::new(script).arg(language)).await.into()
+}
+
+async fn check_program(command: &mut Command, table: &str, expected_row_count: i64) {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    run_command(command.env("DATABASE_URL", &main.url)).await;
+    let copy = cluster.create_branch(&main, "copy").await.connect().await;
+    let row_count = query_i64(&copy, &format!("SELECT count(*) FROM {table}")).await;
+    assert_eq!(row_count, expected_row_count);
+}
+
+async fn build_python_command(script: &str) -> Command {
+    let mut command = Command::new(install_driver("python").await.join("bin/python"));
+    command.arg("-B").arg(get_source_path(script));
+    command
+}
+
+#[tokio::test]
+async fn psycopg_copies_cancels_and_listens() {
+    let mut command = build_python_command("python/check_psycopg.py").await;
+    check_program(&mut command, "items", 10_100).await;
+}
+
+#[tokio::test]
+async fn django_migrates_forward_and_backward() {
+    let mut command = build_python_command("python/check_django.py").await;
+    check_program(&mut command, "shop_product WHERE slug = lower(name)", 100).await;
+}
+
+#[tokio::test]
+async fn node_postgres_copies_cancels_and_listens() {
+    let mut command = Command::new("node");
+    command.env(
+        "NODE_PATH",
+        install_driver("node").await.join("node_modules"),
+    );
+    command.arg(get_source_path("node/check-node-postgres.js"));
+    check_program(&mut command, "items", 10_100).await;
+}
+
+#[tokio::test]
+async fn jdbc_copies_cancels_and_listens() {
+    let mut command = Command::new("java");
+    let archive = install_driver("java")
+        .await
+        .join("usr/share/java/postgresql.jar");
+    command.arg("--class-path").arg(archive);
+    command.arg(get_source_path("java/CheckJdbc.java"));
+    check_program(&mut command, "items", 10_100).await;
+}

@@ -1,0 +1,86 @@
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.net.URI;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+
+/** Exercises pgJDBC against the server in DATABASE_URL. */
+public final class CheckJdbc {
+  private static final int TIMEOUT_MILLISECONDS = 60_000;
+  private static final String QUERY_CANCELED = "57014";
+
+  private CheckJdbc() {}
+
+  /** JDBC takes the role and the password beside the URL. The rest of the URL is unchanged. */
+  private static Connection openConnection() throws SQLException {
+    String url = System.getenv("DATABASE_URL");
+    String userInfo = URI.create(url).getRawUserInfo();
+    String[] credentials = userInfo.split(":");
+    String jdbcUrl = "jdbc:" + url.replace(userInfo + "@", "");
+    return DriverManager.getConnection(jdbcUrl, credentials[0], credentials[1]);
+  }
+
+  private static void assertEqual(Object actual, Object expected) {
+    if (!expected.equals(actual)) {
+      throw new AssertionError("got " + actual + ", expected " + expected);
+    }
+  }
+
+  private static void checkCopy(Connection connection) throws Exception {
+    String rows =
+        IntStream.range(0, 10_000).mapToObj(id -> id + "\tname\n").collect(Collectors.joining());
+    connection.createStatement().execute("CREATE TABLE items (id int PRIMARY KEY, name text)");
+    CopyManager copyManager = connection.unwrap(PGConnection.class).getCopyAPI();
+    copyManager.copyIn("COPY items FROM STDIN", new StringReader(rows));
+    StringWriter output = new StringWriter();
+    copyManager.copyOut("COPY (TABLE items ORDER BY id) TO STDOUT", output);
+    assertEqual(output.toString(), rows);
+  }
+
+  private static void checkBatch(Connection connection) throws SQLException {
+    PreparedStatement insert = connection.prepareStatement("INSERT INTO items VALUES (?)");
+    for (int index = 1; index <= 100; index++) {
+      insert.setInt(1, -index);
+      insert.addBatch();
+    }
+    assertEqual(IntStream.of(insert.executeBatch()).sum(), 100);
+  }
+
+  private static void checkNotification(Connection listener, Connection sender)
+      throws SQLException {
+    listener.createStatement().execute("LISTEN events");
+    sender.createStatement().execute("NOTIFY events, 'loaded'");
+    var notifications = listener.unwrap(PGConnection.class).getNotifications(TIMEOUT_MILLISECONDS);
+    assertEqual(notifications[0].getParameter(), "loaded");
+  }
+
+  /** The driver enforces a query timeout with the protocol's cancel request. */
+  private static void checkCancel(Connection connection) throws SQLException {
+    Statement statement = connection.createStatement();
+    statement.setQueryTimeout(1);
+    String state = "no error";
+    try {
+      statement.execute("SELECT pg_sleep(60)");
+    } catch (SQLException error) {
+      state = error.getSQLState();
+    }
+    assertEqual(state, QUERY_CANCELED);
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    try (Connection connection = openConnection();
+        Connection otherConnection = openConnection()) {
+      checkCopy(connection);
+      checkBatch(connection);
+      checkNotification(connection, otherConnection);
+      checkCancel(connection);
+    }
+  }
+}
