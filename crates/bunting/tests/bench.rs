@@ -103,3 +103,52 @@ async fn failover_scenario_reports_recovery_times() {
     ];
     assert_positive(&report["bunting"], &names);
 }
+
+#[tokio::test]
+async fn fleet_scenario_reports_creation_idle_cost_and_restarts() {
+    let sizes = "--tenants=10 --branches=25 --tenant-branches=60 --samples=2";
+    let report = run_bench(&format!("fleet {sizes} --settle-time=1s --duration=1s")).await;
+    let names = [
+        "create_tenant_p99_ms",
+        "stored_kb_per_tenant",
+        "fleet.wake_p50_ms",
+        "restart_ms.log-1",
+        "last_branches_p50_ms",
+    ];
+    assert_positive(&report["bunting"], &names);
+    assert_eq!(report["bunting"]["created_tenants"], 10.0);
+}
+
+#[tokio::test]
+async fn neighbours_scenario_reports_the_quiet_tenants() {
+    let report = run_bench("neighbours --accounts=2000 --duration=1s --log-rate=10MB").await;
+    assert_positive(
+        &report["bunting"],
+        &[
+            "alone.commit_p99_ms",
+            "scan.read_p99_ms",
+            "flood.commit_p99_ms",
+        ],
+    );
+}
+
+#[tokio::test]
+async fn traffic_scenario_checks_tenants_through_restarts_and_restores() {
+    let cluster = TestCluster::start().await;
+    let options = "--tenants=4 --branches=4 --active=4 --rate=300 --duration=4s --parts=2";
+    let report = cluster
+        .run(
+            &format!("bench traffic {options}")
+                .split(' ')
+                .collect::<Vec<_>>(),
+        )
+        .await;
+    let names = [
+        "tps",
+        "part_2.tps",
+        "interruption_count",
+        "restore_p99_ms",
+        "wake_p99_ms",
+    ];
+    assert_positive(&report["bunting"], &names);
+}

@@ -28,7 +28,7 @@ pub(crate) struct System {
 
 enum Kind {
     Bunting(Box<Bunting>),
-    Postgres(Postgres),
+    Postgres(Box<Postgres>),
 }
 
 /// A database, or a restored copy of one.
@@ -52,12 +52,12 @@ impl System {
                     .await?
                     .into(),
             ),
-            Some(peer) => Kind::Postgres(Postgres::new(
+            Some(peer) => Kind::Postgres(Box::new(Postgres::new(
                 peer,
                 directory.get_path(),
                 &program_directory,
                 setup,
-            )?),
+            )?)),
         };
         Ok(Self {
             kind,
