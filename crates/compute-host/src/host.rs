@@ -2,6 +2,7 @@
 
 use crate::{
     compute::{Compute, ComputeGuard},
+    copy_starts::CopyStarts,
     lifecycle,
     log::LogThreads,
     options::ComputeOptions,
@@ -33,6 +34,7 @@ pub struct Host {
     pub installation: Installation,
     pub accounts: Accounts,
     pub launcher: Launcher,
+    pub copy_starts: CopyStarts,
     pub log_threads: LogThreads,
     pub storage: StorageHost,
     /// The preload library. It is in memory, so no directory must be readable or executable for it.
@@ -65,6 +67,7 @@ impl Host {
             installation,
             accounts: Accounts::detect(options.first_user_id, &computes_directory)?,
             launcher: Launcher::start()?,
+            copy_starts: CopyStarts::new(options.concurrent_copy_starts),
             log_threads: LogThreads::start(&node.client, options.log_threads)?,
             storage: StorageHost::new(
                 storage,

@@ -5,6 +5,7 @@
 //! - [`log`] is the commit path.
 
 mod compute;
+mod copy_starts;
 mod host;
 mod ingress;
 mod lifecycle;

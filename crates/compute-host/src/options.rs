@@ -61,6 +61,9 @@ pub struct ComputeOptions {
     /// A compute's writes slow down while a healthy page node is further behind than this
     #[arg(long, env = "BUNTING_INGEST_LAG_MAX", default_value = "256MiB")]
     pub ingest_lag_max: ByteSize,
+    /// How many new branches and restored copies may start at once [default: one per eight cores]
+    #[arg(long, env = "BUNTING_CONCURRENT_COPY_STARTS")]
+    pub concurrent_copy_starts: Option<std::num::NonZeroUsize>,
     /// The threads that ship all computes' WAL [default: one per eight cores]
     #[arg(long, env = "BUNTING_LOG_THREADS")]
     pub log_threads: Option<std::num::NonZeroUsize>,

@@ -14,6 +14,7 @@ use commit_channel::{
     EARLY_RELEASE_VARIABLE, HostEnd, MEMORY_VARIABLE, OPERATOR_SOCKET_DIRECTORY, WAKEUP_VARIABLE,
 };
 use compute_storage::ComputeStorage;
+use futures::future::OptionFuture;
 use rpc::{ErrorKind, compute::ComputeStatus};
 use rustix::process::Signal;
 use std::{
@@ -47,6 +48,10 @@ impl Server {
         let election_time = start_time.elapsed();
 
         let (spec, term) = (compute.get_spec(), start.term);
+        let is_new_copy =
+            start.end.lsn == spec.branch.log.start.lsn && !spec.branch.ancestors.is_empty();
+        let _permit =
+            OptionFuture::from(is_new_copy.then(|| host.copy_starts.acquire_permit())).await;
         let owner = directory.get_owner_id().map(|id| (id, id));
         let prepared = host
             .storage
