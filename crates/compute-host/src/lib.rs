@@ -12,6 +12,7 @@ mod lifecycle;
 mod log;
 mod options;
 mod postgres;
+mod reachability;
 mod readiness;
 mod server;
 mod service;
@@ -27,6 +28,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let node = Node::start(Role::ComputeHost, options.node).await?;
     let host = Host::start(node.clone(), options.compute, options.storage)?;
     let router = service::create_router(&host);
+    tokio::spawn(reachability::watch_storage_nodes(node.clone()));
     node.serve(router, None).await?;
     host.suspend_all().await;
     Ok(())

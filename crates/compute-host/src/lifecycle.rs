@@ -16,6 +16,11 @@ use tokio::time::{sleep, timeout};
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const SUSPEND_TIMEOUT: Duration = Duration::from_secs(60);
 const SPEC_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
+/// A start that takes longer may be waiting for a page node that has failed.
+const SLOW_START_DURATION: Duration = Duration::from_millis(400);
+const PAUSE_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// One observation is not enough: when a paused machine resumes, the host may run first.
+const PAUSED_POLLS_UNTIL_KILL: u32 = 3;
 
 /// After this many crashes in a row, each within `SHORT_RUN_DURATION` of its start, only a client
 /// starts the compute again.
@@ -34,7 +39,8 @@ enum Outcome {
 #[tracing::instrument(name = "compute", skip_all, fields(branch = %compute.get_spec().branch.log.key))]
 pub async fn run_compute(host: Arc<Host>, compute: Arc<Compute>, crash_count: u32) {
     let start_time = Instant::now();
-    let result = match LogSender::start(&host.log_threads, &compute.get_spec()) {
+    let initial_spec = compute.get_spec();
+    let result = match LogSender::start(&host.log_threads, &initial_spec) {
         Ok(log) => {
             Run {
                 host: &host,
@@ -67,6 +73,10 @@ pub async fn run_compute(host: Arc<Host>, compute: Arc<Compute>, crash_count: u3
         }
         // The clients that waited for a cancelled start begin another.
         Err(_) if compute.is_stop_requested() => compute.mark_released(Ok(())),
+        Err(_) if spec.branch.page_shards != initial_spec.branch.page_shards => {
+            tracing::info!("starting again on other page nodes");
+            compute.mark_released(host.get_or_start_compute(&spec, crash_count).map(drop));
+        }
         Err(error) => {
             tracing::warn!(%error, "start failed");
             metrics::counter!("bunting_compute_start_failures_total").increment(1);
@@ -107,10 +117,29 @@ impl Run<'_> {
             error = self.log.wait_for_failure() => Err(error),
             () = self.compute.wait_for_stop_request(StopMode::Kill) => fail("the start was cancelled"),
             () = sleep(START_TIMEOUT) => fail("the start timed out"),
+            () = self.wait_for_shard_move() => fail("the page shards have moved"),
             never = self.track_spec(None) => match never {},
         }?;
         metrics::histogram!("bunting_compute_start_duration_seconds").record(start_time.elapsed());
         Ok(server)
+    }
+
+    /// A start uses the page nodes of its first spec, so it must be repeated if they are replaced.
+    async fn wait_for_shard_move(&self) {
+        let mut specs = self.compute.watch_spec();
+        let shards = specs.borrow().branch.page_shards.clone();
+        let poll = async {
+            sleep(SLOW_START_DURATION).await;
+            loop {
+                // The catalog may not have the branch yet, if a restore started its compute early.
+                let _ = self.refresh_spec().await;
+                sleep(SPEC_REFRESH_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            _ = specs.wait_for(|spec| spec.branch.page_shards != shards) => {}
+            () = poll => {}
+        }
     }
 
     async fn supervise_server(&self, server: &Server) -> Outcome {
@@ -122,6 +151,10 @@ impl Run<'_> {
                 if error.kind == ErrorKind::Internal { Outcome::Crashed } else { Outcome::Fenced }
             }
             outcome = self.wait_for_exit_or_suspend(server) => outcome,
+            () = wait_until_paused(server) => {
+                tracing::warn!("PostgreSQL is paused");
+                Outcome::Crashed
+            }
             never = self.watch_idleness() => match never {},
             never = self.track_spec(Some(server)) => match never {},
         }
@@ -188,7 +221,9 @@ impl Run<'_> {
                     Some(()) = futures::future::OptionFuture::from(page_failure) => {}
                     () = self.log.wait_for_stall() => {}
                 }
-                self.refresh_spec().await;
+                if self.refresh_spec().await == Err(ErrorKind::NotFound) {
+                    self.compute.request_stop(StopMode::Kill);
+                }
                 sleep(SPEC_REFRESH_INTERVAL).await;
             }
         };
@@ -199,19 +234,30 @@ impl Run<'_> {
     }
 
     /// The failing nodes may have been replaced, or the branch moved or deleted.
-    async fn refresh_spec(&self) {
+    async fn refresh_spec(&self) -> Result<(), ErrorKind> {
         let spec = self.compute.get_spec();
         let request = GetComputeSpec {
             tenant_name: spec.tenant_name.clone(),
             branch: BranchSelector::Id(spec.branch.log.key.branch),
             failed_version: Some(spec.branch.catalog_version),
         };
-        match self.host.node.directory.call_controller(&request).await {
-            Ok(spec) => self.host.record_spec(&spec),
-            Err(error) if error.kind == ErrorKind::NotFound => {
-                self.compute.request_stop(StopMode::Kill)
-            }
-            Err(error) => tracing::debug!(%error, "cannot refresh the spec"),
-        }
+        let response = self.host.node.directory.call_controller(&request).await;
+        let response =
+            response.inspect_err(|error| tracing::debug!(%error, "cannot refresh the spec"));
+        self.host
+            .record_spec(&response.map_err(|error| error.kind)?);
+        Ok(())
+    }
+}
+
+/// A paused postmaster accepts no connection, and no controller can see that.
+async fn wait_until_paused(server: &Server) {
+    let mut paused_count = 0;
+    while paused_count < PAUSED_POLLS_UNTIL_KILL {
+        sleep(PAUSE_POLL_INTERVAL).await;
+        paused_count = match server.postmaster.is_stopped() {
+            true => paused_count + 1,
+            false => 0,
+        };
     }
 }

@@ -27,7 +27,9 @@ use bytesize::ByteSize;
 use node::{Node, NodeOptions, Role};
 use std::{os::unix::process::CommandExt, process::Command, time::Duration};
 
-const LOAD_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+const STATUS_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+/// A journal that takes longer than this for one write counts as failed until it responds.
+const DISK_STALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, clap::Args)]
 #[group(skip)]
@@ -90,7 +92,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         LogService::start(settings, node.client.clone(), node.objects.clone()).await?;
     let failure = tokio::select! {
         result = node.serve(service.build_router(), Some(service.get_disk())) => result.map(|()| None)?,
-        () = publish_load(&node, service.build_load_counter()) => None,
+        () = publish_status(&node, service.build_monitor()) => None,
         failure = service.wait_for_failure() => Some(failure),
     };
     service.stop().await?;
@@ -109,9 +111,16 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     }
 }
 
-async fn publish_load(node: &Node, count_active_logs: impl Fn() -> u64) {
+async fn publish_status(node: &Node, monitor: service::Monitor) {
     loop {
-        node.set_load(count_active_logs());
-        tokio::time::sleep(LOAD_UPDATE_INTERVAL).await;
+        node.set_load(monitor.count_active_logs());
+        let flush = tokio::time::timeout(DISK_STALL_TIMEOUT, monitor.flush_journal());
+        let is_disk_stalled = flush.await.is_err();
+        node.update_condition(|condition| condition.is_disk_stalled = is_disk_stalled);
+        if is_disk_stalled {
+            tracing::warn!("the journal has not responded for {DISK_STALL_TIMEOUT:?}");
+        } else {
+            tokio::time::sleep(STATUS_UPDATE_INTERVAL).await;
+        }
     }
 }

@@ -110,10 +110,8 @@ impl LogService {
         self.shared.disk
     }
 
-    /// Returns a function that counts the logs in recent use.
-    pub fn build_load_counter(&self) -> impl Fn() -> u64 + use<> {
-        let shared = self.shared.clone();
-        move || shared.store.lock().active.len() as u64
+    pub(crate) fn build_monitor(&self) -> Monitor {
+        Monitor(self.shared.clone())
     }
 
     pub fn build_router(&self) -> rpc::Router {
@@ -167,6 +165,20 @@ impl LogService {
         })
         .await
         .context("cannot retire the journal")
+    }
+}
+
+pub(crate) struct Monitor(Arc<Shared>);
+
+impl Monitor {
+    /// Counts the logs in recent use.
+    pub fn count_active_logs(&self) -> u64 {
+        self.0.store.lock().active.len() as u64
+    }
+
+    /// Returns once the append thread has completed a round, or has stopped.
+    pub async fn flush_journal(&self) {
+        let _ = self.0.flush_journal().await;
     }
 }
 

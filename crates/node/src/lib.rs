@@ -8,7 +8,7 @@ mod tls;
 
 pub use directory::Directory;
 pub use options::{NodeOptions, Secret, parse_name};
-pub use record::{NodeRecord, NodeStatus, Ping, Role};
+pub use record::{Condition, NodeRecord, NodeStatus, Ping, Role};
 pub use telemetry::{LogFormat, init_logging};
 pub use tls::TlsOptions;
 
@@ -50,6 +50,7 @@ pub struct Node {
     /// Cancelled on SIGTERM or SIGINT.
     pub shutdown: CancellationToken,
     load: Arc<AtomicU64>,
+    condition: Arc<Mutex<Condition>>,
     listener: Arc<Mutex<Option<TcpListener>>>,
     telemetry: telemetry::Telemetry,
     _lock_file: Arc<File>,
@@ -86,6 +87,7 @@ impl Node {
             objects,
             shutdown: watch_signals()?,
             load: Arc::default(),
+            condition: Arc::default(),
             listener: Arc::new(Mutex::new(Some(listener))),
             telemetry: telemetry::Telemetry::start(role, options.metrics_listen)?,
             _lock_file: Arc::new(lock_file),
@@ -95,6 +97,11 @@ impl Node {
     /// Sets the number of active branches, which controllers use for placement.
     pub fn set_load(&self, active_branch_count: u64) {
         self.load.store(active_branch_count, Ordering::Relaxed);
+    }
+
+    /// Changes what the replies to pings report.
+    pub fn update_condition(&self, change: impl FnOnce(&mut Condition)) {
+        change(&mut self.condition.lock());
     }
 
     /// Serves `router` and pings, registers the node in the background, and returns once
@@ -117,6 +124,7 @@ impl Node {
                 clock: Timestamp::now(),
                 load: node.load.load(Ordering::Relaxed),
                 is_stopping: node.shutdown.is_cancelled(),
+                condition: node.condition.lock().clone(),
             })
         });
         tokio::spawn(router.serve(listener, self.credentials.clone()));

@@ -49,4 +49,14 @@ pub struct NodeStatus {
     /// The number of active branches.
     pub load: u64,
     pub is_stopping: bool,
+    pub condition: Condition,
+}
+
+/// Faults that a node finds by itself, and that do not keep it from answering pings.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Condition {
+    /// Set by a log node whose journal accepts no write.
+    pub is_disk_stalled: bool,
+    /// The names of the log and page nodes that do not answer this compute host.
+    pub unreachable_nodes: Vec<String>,
 }

@@ -4,4 +4,5 @@ mod computes;
 mod control;
 mod log_repair;
 mod maintenance;
+mod partial_failures;
 mod workload;

@@ -152,6 +152,13 @@ impl Process {
         let _ = rustix::process::pidfd_send_signal(self.pidfd.get_ref(), signal);
     }
 
+    /// Returns whether a signal such as SIGSTOP has stopped the process.
+    pub fn is_stopped(&self) -> bool {
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        let status = rustix::process::waitid(WaitId::PidFd(self.pidfd.as_fd()), options);
+        status.is_ok_and(|status| status.is_some())
+    }
+
     /// Leaves the process a zombie, so its ID is not reused while `self` lives.
     pub async fn wait_for_exit(&self) -> io::Result<ExitStatus> {
         wait_for_status(&self.pidfd, WaitIdOptions::NOWAIT).await

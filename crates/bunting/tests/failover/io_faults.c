@@ -1,0 +1,29 @@
+/* Preloaded into one node. Refuses connections to the ports in REFUSED_PORTS, each of which has a
+   comma on both sides, and blocks positional writes while the file DISK_STALL_FILE exists. */
+#define _GNU_SOURCE
+#include <errno.h>
+#include <netinet/in.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+int connect(int descriptor, const struct sockaddr *address, socklen_t length) {
+    const char *ports = getenv("REFUSED_PORTS");
+    if (ports && address->sa_family == AF_INET) {
+        char port[8];
+        snprintf(port, sizeof port, ",%d,", ntohs(((const struct sockaddr_in *)address)->sin_port));
+        if (strstr(ports, port)) {
+            errno = ENETUNREACH;
+            return -1;
+        }
+    }
+    return syscall(SYS_connect, descriptor, address, length);
+}
+
+ssize_t pwrite64(int descriptor, const void *buffer, size_t length, off64_t offset) {
+    const char *path = getenv("DISK_STALL_FILE");
+    while (path && access(path, F_OK) == 0) usleep(10000);
+    return syscall(SYS_pwrite64, descriptor, buffer, length, offset);
+}

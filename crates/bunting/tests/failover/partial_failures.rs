@@ -1,0 +1,103 @@
+//! Nodes that answer the controller's pings, but cannot do their work.
+
+use std::process::Command;
+
+use jiff::SignedDuration;
+use test_cluster::{ProcessId, Signal, TestClock, TestCluster, wait_until};
+
+use crate::workload::{Workload, configure_cluster};
+
+/// Restarts the node with `io_faults.c` preloaded, and with `variable` set to `value`.
+async fn restart_with_io_faults(cluster: &TestCluster, name: &str, variable: &str, value: &str) {
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/failover/io_faults.c");
+    let library = cluster.get_scratch_directory().join("io_faults.so");
+    let library = library.to_str().unwrap();
+    let arguments = ["-shared", "-fPIC", "-o", library, source];
+    assert!(
+        Command::new("cc")
+            .args(arguments)
+            .status()
+            .unwrap()
+            .success()
+    );
+    cluster.kill_node(name);
+    let environment = [("LD_PRELOAD", library), (variable, value)];
+    cluster
+        .start_node_with_environment(name, &environment)
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn compute_moves_off_a_host_that_is_cut_off_from_a_log_quorum() {
+    let workload = Workload::start(configure_cluster("--compute-hosts 2")).await;
+    let cluster = &workload.cluster;
+    let host = workload.get_compute_host().await;
+    let nodes = cluster.open_local_cluster();
+    let get_port = |name| nodes.get_node(name).unwrap().get_internal_address().port();
+    let ports = format!(",{},{},", get_port("log-1"), get_port("log-2"));
+    restart_with_io_faults(cluster, &host, "REFUSED_PORTS", &ports).await;
+    workload.check_branch().await;
+    assert_ne!(workload.get_compute_host().await, host);
+    workload.check_new_commits().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn log_nodes_with_a_stalled_disk_or_a_wrong_clock_are_replaced_with_no_failed_commit() {
+    let clock = TestClock::create();
+    let builder = configure_cluster("--log-nodes 5");
+    let workload =
+        Workload::start(builder.with_environment("BUNTING_LOG_REPAIR_DELAY", "3s")).await;
+    let cluster = &workload.cluster;
+    let members = workload.list_log_nodes().await;
+    let stall_file = cluster.get_scratch_directory().join("stall");
+    let stall_path = stall_file.to_str().unwrap();
+    restart_with_io_faults(cluster, &members[0], "DISK_STALL_FILE", stall_path).await;
+    cluster.kill_node(&members[1]);
+    (cluster.start_node_with_environment(&members[1], &clock.get_environment())).await;
+    let wait_for_removal = async |name: &String| {
+        wait_until(&format!("{name} is replaced"), async || {
+            !workload.list_log_nodes().await.contains(name)
+        })
+        .await;
+        workload.wait_for_commits().await;
+    };
+
+    let load = workload.start_load().await;
+    std::fs::write(&stall_file, "").unwrap();
+    wait_for_removal(&members[0]).await;
+    clock.set_offset(SignedDuration::from_secs(-60));
+    wait_for_removal(&members[1]).await;
+    load.stop().await.unwrap();
+    workload.check_branch().await;
+    workload.check_new_commits().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn paused_postgres_is_replaced_while_its_host_runs() {
+    let workload = Workload::start(configure_cluster("")).await;
+    let cluster = &workload.cluster;
+    let load = workload.start_load().await;
+    let processes = &cluster.get_process_tree("compute-1")[1..];
+    for process in processes {
+        process.send_signal(Signal::STOP).unwrap();
+    }
+    wait_until("the paused processes have exited", async || {
+        !processes.iter().copied().any(ProcessId::is_alive)
+    })
+    .await;
+    assert!(load.stop().await.is_err());
+    workload.check_branch().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn start_that_waits_for_a_paused_page_node_continues_on_another() {
+    let workload = Workload::start(configure_cluster("--page-nodes 2")).await;
+    let cluster = &workload.cluster;
+    let page_node = workload.get_page_node().await;
+    cluster.pause_node(&page_node);
+    cluster
+        .run(&["compute", "restart", "ledger", "main", "--kill"])
+        .await;
+    assert_ne!(workload.get_page_node().await, page_node);
+    workload.check_branch().await;
+}

@@ -1,0 +1,42 @@
+//! Pings the storage nodes, so that a controller which reaches both sides of a partition can tell.
+
+use node::{Node, NodeRecord, Ping, Role};
+use std::{collections::HashMap, time::Duration};
+use tokio::time::{Instant, sleep_until};
+
+const PING_INTERVAL: Duration = Duration::from_millis(500);
+const PING_TIMEOUT: Duration = Duration::from_secs(1);
+const FAILED_PINGS_UNTIL_UNREACHABLE: u32 = 2;
+const DISCOVERY_INTERVAL: Duration = Duration::from_secs(10);
+
+pub async fn watch_storage_nodes(node: Node) {
+    let discover = async {
+        loop {
+            node.directory.refresh().await;
+            tokio::time::sleep(DISCOVERY_INTERVAL).await;
+        }
+    };
+    tokio::join!(discover, ping_storage_nodes(&node));
+}
+
+async fn ping_storage_nodes(node: &Node) {
+    let mut failure_counts = HashMap::<String, u32>::new();
+    loop {
+        let next_round_at = Instant::now() + PING_INTERVAL;
+        let mut targets = node.directory.get_known_nodes();
+        targets.retain(|target| matches!(target.role, Role::LogNode | Role::PageNode));
+        let ping = async |NodeRecord { node: target, .. }| {
+            let response = (node.client).call_with_timeout(&target.address, &Ping, PING_TIMEOUT);
+            response.await.err()?;
+            let count = failure_counts.get(&target.name).unwrap_or(&0);
+            Some((target.name, count.saturating_add(1)))
+        };
+        let failures = futures::future::join_all(targets.into_iter().map(ping)).await;
+        failure_counts = failures.into_iter().flatten().collect();
+        let unreachable = (failure_counts.iter())
+            .filter(|(_, count)| **count >= FAILED_PINGS_UNTIL_UNREACHABLE)
+            .map(|(name, _)| name.clone());
+        node.update_condition(|condition| condition.unreachable_nodes = unreachable.collect());
+        sleep_until(next_round_at).await;
+    }
+}

@@ -1,0 +1,235 @@
+//! Decides from the replies to pings whether a node can do its work. No I/O.
+
+use node::{NodeRecord, NodeStatus, Role};
+use std::{collections::BTreeMap, time::Instant};
+use types::CLOCK_SKEW_MAX;
+
+/// Counting pings instead of elapsed time keeps a paused controller from marking every node down.
+pub const FAILED_PINGS_UNTIL_DOWN: u32 = 3;
+/// Once a node has answered this many pings in a row, a compute host that still reports it as
+/// unreachable is not merely late in noticing its return.
+const ANSWERED_PINGS_UNTIL_STABLE: u32 = 15;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    NoResponse,
+    /// A compute host with a wrong clock refuses to serve, and a log node refuses frames or leases.
+    ClockSkew,
+    DiskStall,
+    /// A compute host cannot reach the storage nodes, or most hosts cannot reach a storage node.
+    Partition,
+}
+
+pub struct Observation {
+    pub record: NodeRecord,
+    /// The last reply.
+    pub status: Option<NodeStatus>,
+    /// The node's clock minus ours in microseconds, as bounds given by the last ping's round trip.
+    pub clock_offset: (i64, i64),
+    /// These three count consecutive pings, up to the latest.
+    pub answered_ping_count: u32,
+    pub unanswered_ping_count: u32,
+    pub faulty_ping_count: u32,
+    pub last_healthy_at: Instant,
+}
+
+impl Observation {
+    pub fn new(record: NodeRecord) -> Self {
+        Self {
+            record,
+            status: None,
+            clock_offset: (0, 0),
+            answered_ping_count: 0,
+            unanswered_ping_count: 0,
+            faulty_ping_count: 0,
+            last_healthy_at: Instant::now(),
+        }
+    }
+
+    pub fn is_down(&self) -> bool {
+        self.faulty_ping_count >= FAILED_PINGS_UNTIL_DOWN
+    }
+}
+
+#[derive(Default)]
+pub struct Observations(pub BTreeMap<String, Observation>);
+
+impl Observations {
+    /// Returns what the latest ping of `node` shows.
+    pub fn find_fault(&self, node: &Observation) -> Option<Fault> {
+        let Some(status) = node
+            .status
+            .as_ref()
+            .filter(|_| node.unanswered_ping_count == 0)
+        else {
+            return Some(Fault::NoResponse);
+        };
+        let is_partitioned = match node.record.role {
+            Role::ComputeHost => self.is_host_partitioned(status),
+            _ => self.is_unreachable_for_most_hosts(node),
+        };
+        let faults = [
+            (self.is_clock_skewed(node), Fault::ClockSkew),
+            (status.condition.is_disk_stalled, Fault::DiskStall),
+            (is_partitioned, Fault::Partition),
+        ];
+        (faults.into_iter()).find_map(|(is_present, fault)| is_present.then_some(fault))
+    }
+
+    /// Returns the median of the log nodes' clocks minus ours, in microseconds.
+    pub fn find_median_offset(&self) -> Option<i64> {
+        let mut offsets: Vec<i64> = (self.iter_responsive(Role::LogNode))
+            .map(|(node, _)| node.clock_offset.0.midpoint(node.clock_offset.1))
+            .collect();
+        offsets.sort_unstable();
+        offsets.get(offsets.len().saturating_sub(1) / 2).copied()
+    }
+
+    fn iter_responsive(&self, role: Role) -> impl Iterator<Item = (&Observation, &NodeStatus)> {
+        (self.0.values())
+            .filter(move |node| node.record.role == role)
+            .filter(|node| node.unanswered_ping_count < FAILED_PINGS_UNTIL_DOWN)
+            .filter_map(|node| Some((node, node.status.as_ref()?)))
+    }
+
+    /// Of two clocks that disagree, neither is known to be the wrong one.
+    fn is_clock_skewed(&self, node: &Observation) -> bool {
+        let (lower, upper) = node.clock_offset;
+        let skew = CLOCK_SKEW_MAX.as_micros() as i64;
+        let is_far = |offset| lower > offset + skew || upper < offset - skew;
+        let others = self
+            .iter_responsive(Role::LogNode)
+            .map(|(other, _)| other.clock_offset);
+        let far_count = others
+            .filter(|(lower, upper)| is_far(*lower) && is_far(*upper))
+            .count();
+        matches!(node.record.role, Role::ComputeHost | Role::LogNode)
+            && far_count >= 2
+            && self.find_median_offset().is_some_and(is_far)
+    }
+
+    fn is_unreachable_for_most_hosts(&self, node: &Observation) -> bool {
+        let name = &node.record.node.name;
+        let hosts = || self.iter_responsive(Role::ComputeHost);
+        let reports = hosts().filter(|(_, host)| host.condition.unreachable_nodes.contains(name));
+        node.answered_ping_count >= ANSWERED_PINGS_UNTIL_STABLE
+            && reports.count() * 2 > hosts().count()
+    }
+
+    /// Returns whether the host lacks a page node or a log quorum that other hosts have.
+    fn is_host_partitioned(&self, host: &NodeStatus) -> bool {
+        let names = host.condition.unreachable_nodes.iter();
+        let nodes: Vec<&Observation> = names.filter_map(|name| self.0.get(name)).collect();
+        let log_nodes = nodes
+            .iter()
+            .filter(|node| node.record.role == Role::LogNode);
+        let lacks_quorum = log_nodes.count() >= 2;
+        nodes.iter().any(|node| {
+            node.answered_ping_count >= ANSWERED_PINGS_UNTIL_STABLE
+                && !self.is_unreachable_for_most_hosts(node)
+                && (node.record.role == Role::PageNode || lacks_quorum)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use node::Condition;
+    use types::{NodeAddress, Timestamp};
+
+    /// Returns three log nodes, a page node and two compute hosts, all healthy.
+    fn observe_cluster() -> Observations {
+        let roles = [
+            ("log-1 log-2 log-3", Role::LogNode),
+            ("page-1", Role::PageNode),
+            ("compute-1 compute-2", Role::ComputeHost),
+        ];
+        let mut nodes = Observations::default();
+        for (names, role) in roles {
+            for name in names.split(' ').map(str::to_owned) {
+                let record = NodeRecord {
+                    node: NodeAddress {
+                        name: name.clone(),
+                        address: name.clone(),
+                    },
+                    role,
+                    zone: String::new(),
+                    disk: None,
+                };
+                let status = NodeStatus {
+                    record: record.clone(),
+                    start_id: 0,
+                    clock: Timestamp::ZERO,
+                    load: 0,
+                    is_stopping: false,
+                    condition: Condition::default(),
+                };
+                let observation = Observation {
+                    status: Some(status),
+                    answered_ping_count: ANSWERED_PINGS_UNTIL_STABLE,
+                    ..Observation::new(record)
+                };
+                nodes.0.insert(name, observation);
+            }
+        }
+        nodes
+    }
+
+    fn list_faulty(nodes: &Observations, fault: Fault) -> String {
+        let faulty = (nodes.0.iter()).filter(|(_, node)| nodes.find_fault(node) == Some(fault));
+        Vec::from_iter(faulty.map(|(name, _)| name.as_str())).join(" ")
+    }
+
+    #[test]
+    fn attributes_a_partition_to_the_minority_side() {
+        // What each host cannot reach, the node that has just restarted, and the expected result.
+        for (reports, restarted, expected) in [
+            (["log-1", ""], "", ""),
+            (["log-1 log-2", ""], "", "compute-1"),
+            (["log-1 log-2", ""], "log-1", "compute-1"),
+            (["log-1 log-2", "log-1"], "", "compute-1 log-1"),
+            (["log-1 log-2", "log-1 log-2"], "", "log-1 log-2"),
+            (["", "page-1"], "", "compute-2"),
+            (["", "page-1"], "page-1", ""),
+            (["page-1", "page-1"], "", "page-1"),
+            (["page-1", "page-1"], "page-1", ""),
+        ] {
+            let mut nodes = observe_cluster();
+            for (host, report) in ["compute-1", "compute-2"].into_iter().zip(reports) {
+                let status = nodes.0.get_mut(host).unwrap().status.as_mut().unwrap();
+                status.condition.unreachable_nodes =
+                    report.split_whitespace().map(Into::into).collect();
+            }
+            if let Some(node) = nodes.0.get_mut(restarted) {
+                node.answered_ping_count = 1;
+            }
+            assert_eq!(
+                list_faulty(&nodes, Fault::Partition),
+                expected,
+                "{reports:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn attributes_clock_skew_to_the_nodes_that_differ_from_most_log_nodes() {
+        // The nodes whose clocks are 2 s behind, the node that is down, and the expected result.
+        for (shifted, down, expected) in [
+            ("compute-1 page-1", "", "compute-1"),
+            ("compute-1", "log-3", "compute-1"),
+            ("log-1", "", "log-1"),
+            ("log-1", "log-3", ""),
+            ("log-1 log-2 log-3 compute-1 compute-2", "", ""),
+        ] {
+            let mut nodes = observe_cluster();
+            for name in shifted.split(' ') {
+                nodes.0.get_mut(name).unwrap().clock_offset = (-2_000_100, -2_000_000);
+            }
+            if let Some(node) = nodes.0.get_mut(down) {
+                node.unanswered_ping_count = FAILED_PINGS_UNTIL_DOWN;
+            }
+            assert_eq!(list_faulty(&nodes, Fault::ClockSkew), expected, "{shifted}");
+        }
+    }
+}

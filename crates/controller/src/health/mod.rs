@@ -1,0 +1,150 @@
+//! Failure detection by pings, and a clock that no single wrong clock can advance.
+
+mod diagnosis;
+
+use crate::{
+    Controller,
+    cleanup_clock::CleanupClock,
+    placement::{NodeView, Topology},
+};
+use diagnosis::{Observation, Observations};
+use node::{NodeRecord, NodeStatus, Ping};
+use parking_lot::Mutex;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use types::Timestamp;
+
+const PING_INTERVAL: Duration = Duration::from_millis(200);
+const PING_TIMEOUT: Duration = Duration::from_millis(400);
+const DISCOVERY_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Health {
+    nodes: Mutex<Observations>,
+    cleanup_clock: Mutex<CleanupClock>,
+}
+
+impl Health {
+    /// Returns the earliest of this controller's clock, the median of the log nodes' clocks, and
+    /// what the monotonic clock allows. Cleanup uses it, so a clock that jumps ahead, even on every
+    /// node at once, erases nothing early.
+    pub fn get_trusted_time(&self) -> Option<Timestamp> {
+        let offset = self.nodes.lock().find_median_offset()?;
+        let (mut clock, now) = (self.cleanup_clock.lock(), Timestamp::now());
+        let time = clock.limit_time(Timestamp(now.0 + offset.min(0)), Instant::now());
+        metrics::gauge!("bunting_controller_cleanup_clock_lag_seconds")
+            .set(now.duration_since(time));
+        Some(time)
+    }
+}
+
+impl Controller {
+    pub fn get_topology(&self) -> Topology {
+        let draining_nodes = self.cluster.lock().draining_nodes.clone();
+        let nodes = self.health.nodes.lock();
+        let views = nodes.0.values().map(|node| NodeView {
+            record: node.record.clone(),
+            is_down: node.is_down(),
+            is_lost: node.is_down()
+                && node.last_healthy_at.elapsed() > self.options.log_repair_delay,
+            is_answering: !node.is_down()
+                && node
+                    .status
+                    .as_ref()
+                    .is_some_and(|status| !status.is_stopping),
+            is_draining: draining_nodes.contains(&node.record.node.name),
+            load: node.status.as_ref().map_or(0, |status| status.load),
+        });
+        Topology {
+            nodes: views.collect(),
+        }
+    }
+}
+
+/// Keeps one ping task running for each registered node.
+pub async fn watch_nodes(controller: Arc<Controller>) {
+    loop {
+        controller.node.directory.refresh().await;
+        let records = controller.node.directory.get_known_nodes();
+        update_observations(&controller, records);
+        controller.health.get_trusted_time();
+        controller.get_topology().export_metrics();
+        tokio::time::sleep(DISCOVERY_INTERVAL).await;
+    }
+}
+
+fn update_observations(controller: &Arc<Controller>, records: Vec<NodeRecord>) {
+    let nodes = &mut controller.health.nodes.lock().0;
+    nodes.retain(|_, node| records.iter().any(|record| record.node == node.record.node));
+    for record in records {
+        nodes.entry(record.node.name.clone()).or_insert_with(|| {
+            tokio::spawn(ping_node(controller.clone(), record.node.clone()));
+            Observation::new(record)
+        });
+    }
+}
+
+async fn ping_node(controller: Arc<Controller>, target: types::NodeAddress) {
+    let client = &controller.node.client;
+    loop {
+        let next_ping_at = tokio::time::Instant::now() + PING_INTERVAL;
+        let sent_at = Timestamp::now();
+        let response = client
+            .call_with_timeout(&target.address, &Ping, PING_TIMEOUT)
+            .await;
+        let status = response.ok().filter(|status| status.record.node == target);
+        if record_ping(
+            &mut controller.health.nodes.lock(),
+            &target,
+            status,
+            sent_at,
+        )
+        .is_none()
+        {
+            return;
+        }
+        tokio::time::sleep_until(next_ping_at).await;
+    }
+}
+
+/// Returns `None` if `target` is no longer registered.
+fn record_ping(
+    nodes: &mut Observations,
+    target: &types::NodeAddress,
+    status: Option<NodeStatus>,
+    sent_at: Timestamp,
+) -> Option<()> {
+    let increment_if = |condition, count: u32| {
+        if condition {
+            count.saturating_add(1)
+        } else {
+            0
+        }
+    };
+    let node = (nodes.0.get_mut(&target.name)).filter(|node| node.record.node == *target)?;
+    node.answered_ping_count = increment_if(status.is_some(), node.answered_ping_count);
+    node.unanswered_ping_count = increment_if(status.is_none(), node.unanswered_ping_count);
+    if let Some(status) = status {
+        let clock = status.clock.0;
+        node.clock_offset = (clock - Timestamp::now().0, clock - sent_at.0);
+        node.record = status.record.clone();
+        node.status = Some(status);
+    }
+    let fault = nodes.find_fault(&nodes.0[&target.name]);
+    let node = nodes.0.get_mut(&target.name)?;
+    let was_down = node.is_down();
+    node.faulty_ping_count = increment_if(fault.is_some(), node.faulty_ping_count);
+    match fault {
+        None => node.last_healthy_at = Instant::now(),
+        Some(fault) if node.is_down() && !was_down => {
+            tracing::warn!(name = target.name, ?fault, "node is down");
+        }
+        Some(_) => {}
+    }
+    if was_down && !node.is_down() {
+        tracing::info!(name = target.name, "node is up");
+    }
+    Some(())
+}
