@@ -3,7 +3,7 @@ TOOLS := $(CURDIR)/.cache
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 export PATH := $(TOOLS)/bin:$(TOOLS)/postgresql/usr/lib/postgresql/15/bin:$(PATH)
 
-.PHONY: build demo test test-cuts simulate plant-bugs lint postgresql nextest
+.PHONY: build demo test test-cuts simulate plant-bugs test-retention-full lint postgresql nextest
 
 build: postgresql
 	cargo build --release --locked --package bunting
@@ -23,6 +23,11 @@ simulate:
 
 plant-bugs:
 	scripts/plant-bugs
+	scripts/plant-retention-bugs
+
+# About an hour and 15 GB of disk. TEST selects tests by name.
+test-retention-full: postgresql
+	BUNTING_TEST_FULL_SIZE=1 cargo test --locked --package bunting --test retention -- --nocapture --test-threads 1 $(TEST)
 
 lint: postgresql
 	cargo fmt --all --check

@@ -48,6 +48,7 @@ async fn check_outage(duration: Duration, log_rate: f64) {
         .with_environment("BUNTING_WRITE_BUFFER_SIZE", select_size("16MiB", "256MiB"))
         .with_environment("BUNTING_MEMTABLE_SIZE", select_size("4MiB", "64MiB"))
         .with_environment("BUNTING_MEMORY_CACHE_SIZE", "128MiB")
+        .with_environment("BUNTING_INGEST_LAG_MAX", select_size("16MiB", "256MiB"))
         .start()
         .await;
     let database = Database::create(&cluster, select_size(2000, 20_000), 16).await;
@@ -133,18 +134,18 @@ async fn full_log_disk_stalls_the_writer_and_loses_nothing() {
     wait_for_value("commits stall", LONG_TIMEOUT, async || {
         let commit_count = database.ledger.count_acknowledged();
         sleep(Duration::from_secs(3)).await;
+        for name in LOG_NODES {
+            let byte_count = sum_file_bytes(&cluster.get_node(name).data_dir);
+            assert!(
+                byte_count <= BUDGET_BYTES + MEBIBYTE,
+                "{name} holds {byte_count} bytes"
+            );
+        }
         (database.ledger.count_acknowledged() == commit_count).then_some(())
     })
     .await;
     let stall_time = get_current_time();
     assert!(database.find_archive_end(&cluster).await <= start_lsn);
-    for name in LOG_NODES {
-        let byte_count = sum_file_bytes(&cluster.get_node(name).data_dir);
-        assert!(
-            byte_count <= BUDGET_BYTES + MEBIBYTE,
-            "{name} holds {byte_count} bytes"
-        );
-    }
     cluster.restart_node("log-1").await;
 
     cluster.clear_faults().await;

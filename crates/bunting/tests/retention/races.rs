@@ -152,8 +152,6 @@ impl Race {
             Ok(json) => {
                 let branch = Branch::from(json);
                 self.count_outcome(format!("{kind}: created"));
-                self.run_with_retries(&["compute", "suspend", "ledger", &branch.name])
-                    .await;
                 self.created.lock().unwrap().push(branch);
                 true
             }
@@ -205,8 +203,6 @@ impl Race {
             .database
             .check_copy(branch, time)
             .await;
-        self.run_with_retries(&["compute", "suspend", "ledger", &branch.name])
-            .await;
     }
 
     /// Each branch is read once, as late as possible: before its deletion, or at the end.
@@ -249,6 +245,7 @@ async fn branches_at_the_edge_of_the_window_stay_exact_while_cleanup_runs_and_is
     let retention = Duration::from_secs(retention);
     let cluster = configure_cleanup(retention)
         .with_arguments(["--page-nodes=2", "--controllers=2"])
+        .with_environment("BUNTING_IDLE_TIMEOUT", "2s")
         .start()
         .await;
     let (sources, loads) = create_sources(&cluster).await;

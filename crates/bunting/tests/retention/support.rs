@@ -13,7 +13,7 @@ use test_cluster::{
 pub const MEGABYTE: f64 = 1e6;
 pub const LOG_NODES: [&str; 3] = ["log-1", "log-2", "log-3"];
 /// For waits that replay or delete much data. A test that passes never waits this long.
-pub const LONG_TIMEOUT: Duration = Duration::from_secs(300);
+pub const LONG_TIMEOUT: Duration = Duration::from_secs(240);
 /// Slightly below the real figure, so that a load reaches its stated rate.
 const LOG_BYTES_PER_TRANSACTION: f64 = 2450.0;
 const COMMITS_PER_SECOND: f64 = 500.0;
