@@ -2,7 +2,7 @@
 
 use crate::{
     Barrier, BlockCache, BlockKey, FileHandle, FileName, LockTimeout, MESSAGE_BYTES_MAX, Page, Pin,
-    Priority, Readahead, ToHost, encode_message,
+    Priority, Readahead, ToHost, WriteKind, encode_message,
     lock::wait_for_change,
     memory::Slot,
     page::{get_logged_version, get_lsn},
@@ -224,6 +224,7 @@ impl Backend {
         &self,
         key: BlockKey,
         page: &Page,
+        kind: WriteKind,
         is_cancelled: fn() -> bool,
     ) -> Result<()> {
         let (file, number) = (key.get_file(), key.get_block());
@@ -231,7 +232,7 @@ impl Backend {
             return Ok(());
         };
         if number < self.cache.get_block_count(file) {
-            return self.store_block(name, key, page, is_cancelled);
+            return self.store_block(name, key, page, kind, is_cancelled);
         }
         let entry = self.cache.get_file_entry(file.get_index());
         let _guard = self.retry_on_timeout(|| entry.size_lock.acquire());
@@ -241,9 +242,9 @@ impl Backend {
         // A hole is written too, because the page service may hold a version from before a truncation.
         for hole in entry.block_count.load(SeqCst)..number {
             let hole = BlockKey::new(file, hole);
-            self.store_block(name, hole, &[0; PAGE_BYTES], is_cancelled)?;
+            self.store_block(name, hole, &[0; PAGE_BYTES], kind, is_cancelled)?;
         }
-        self.store_block(name, key, page, is_cancelled)?;
+        self.store_block(name, key, page, kind, is_cancelled)?;
         entry.block_count.fetch_max(number + 1, SeqCst);
         Ok(())
     }
@@ -253,12 +254,13 @@ impl Backend {
         name: FileName,
         key: BlockKey,
         page: &Page,
+        kind: WriteKind,
         is_cancelled: fn() -> bool,
     ) -> Result<()> {
         let (block, slot, is_new) = self.lock_or_insert(key, is_cancelled)?;
         let header = self.cache.get_header();
         // The page was changed before the epoch is read, so that epoch's barrier covers the change.
-        let mut pin = Pin::for_write(name, page, header.epoch.load(SeqCst));
+        let mut pin = Pin::for_write(name, page, kind, header.epoch.load(SeqCst));
         // Keeping the pin when only hints changed lets a long scan of old data evict as it goes.
         if matches!(pin, Pin::Until { barrier, .. } if barrier == Barrier::Transactions)
             && slot.has_flag(VALID)

@@ -19,6 +19,7 @@ mod message;
 mod name;
 mod page;
 mod readahead;
+mod running;
 mod slots;
 
 pub use backend::Backend;
@@ -31,8 +32,9 @@ pub use message::{
     ToWorker, create_socket_pair, encode_message,
 };
 pub use name::{Directory, FileName};
-pub use page::{Barrier, Page, Pin};
+pub use page::{Barrier, Page, Pin, WriteKind};
 pub use readahead::Readahead;
+pub use running::RunningTransactions;
 pub use slots::BlockKey;
 
 #[cfg(test)]

@@ -17,6 +17,8 @@ pub(crate) const FILE_INDEX_BITS: u32 = 22;
 pub(crate) const FILE_COUNT_MAX: u32 = 1 << FILE_INDEX_BITS;
 const FILE_BUCKET_COUNT_MIN: usize = 1 << 14;
 const SLOT_COUNT_MAX: u32 = 1 << 30;
+const SLOT_LIMIT_MIN: u32 = 1024;
+const TEMPORARY_LIMIT_BYTES_MIN: u64 = 16 << 20;
 const HEADER_BYTES: usize = 4096;
 
 /// Lists link their elements by index. Index 0 is never allocated, and ends a list.
@@ -39,6 +41,8 @@ pub(crate) struct Header {
     /// The highest slot ever allocated. The cache file grows only when no freed slot is left.
     pub last_slot_index: AtomicU32,
     pub used_slot_count: AtomicU32,
+    /// The most slots that may be used. Below `slot_count` only while the host's disk is low.
+    slot_limit: AtomicU32,
     /// A futex that the host increments after it frees slots.
     pub reclaim_count: AtomicU32,
     pub file_table_lock: Lock,
@@ -131,6 +135,7 @@ impl BlockCache {
         let header = cache.get_header();
         header.slot_count.store(geometry.slot_count, SeqCst);
         (header.file_bucket_count).store(geometry.file_bucket_count, SeqCst);
+        header.slot_limit.store(geometry.slot_count, SeqCst);
         header.epoch.store(1, SeqCst);
         Ok((cache, memory.into()))
     }
@@ -198,8 +203,25 @@ impl BlockCache {
         self.get_header().settled_lsn.fetch_max(lsn.0, SeqCst);
     }
 
-    pub fn set_temporary_bytes_max(&self, byte_count: u64) {
-        (self.get_header().temporary_bytes_max).store(byte_count, SeqCst);
+    pub(crate) fn get_slot_limit(&self) -> u32 {
+        (self.get_header().slot_limit.load(SeqCst)).min(self.get_slot_count())
+    }
+
+    pub fn allow_growth(&self, temporary_bytes_max: u64) {
+        let header = self.get_header();
+        header.slot_limit.store(self.get_slot_count(), SeqCst);
+        header
+            .temporary_bytes_max
+            .store(temporary_bytes_max, SeqCst);
+    }
+
+    /// Limits the cache file and the temporary files to their present sizes, or to small minimums.
+    pub fn stop_growth(&self, temporary_bytes_max: u64) {
+        let header = self.get_header();
+        let slot_limit = self.get_last_slot_index().max(SLOT_LIMIT_MIN);
+        header.slot_limit.store(slot_limit, SeqCst);
+        let temporary_limit = (header.temporary_bytes.load(SeqCst)).max(TEMPORARY_LIMIT_BYTES_MIN);
+        (header.temporary_bytes_max).store(temporary_limit.min(temporary_bytes_max), SeqCst);
     }
 }
 

@@ -1,6 +1,6 @@
 //! Messages on the socket that all of a compute's processes share with the host.
 
-use crate::{Barrier, FileHandle};
+use crate::{Barrier, FileHandle, RunningTransactions};
 use rustix::net::{AddressFamily, SocketFlags, SocketType};
 use serde::{Deserialize, Serialize};
 use std::{io, ops::Range, os::fd::OwnedFd};
@@ -11,7 +11,7 @@ pub const MEMORY_VARIABLE: &str = "BUNTING_CACHE_MEMORY_FD";
 pub const CACHE_FILE_VARIABLE: &str = "BUNTING_CACHE_FILE_FD";
 pub const SOCKET_VARIABLE: &str = "BUNTING_CACHE_SOCKET_FD";
 
-pub const MESSAGE_BYTES_MAX: usize = 64;
+pub const MESSAGE_BYTES_MAX: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Priority {
@@ -36,6 +36,8 @@ pub enum ToHost {
         barrier: Barrier,
         start_lsn: Lsn,
         end_lsn: Lsn,
+        /// Sampled before `end_lsn`.
+        running: RunningTransactions,
     },
 }
 

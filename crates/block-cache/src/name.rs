@@ -16,10 +16,21 @@ const FORK_SUFFIXES: [(Fork, &str); 4] = [
     (Fork::Init, "_init"),
 ];
 
-const SLRU_DIRECTORIES: [(Slru, &str); 3] = [
-    (Slru::TransactionStatus, "pg_xact"),
-    (Slru::MultixactOffsets, "pg_multixact/offsets"),
-    (Slru::MultixactMembers, "pg_multixact/members"),
+/// The SLRUs that WAL maintains.
+const LOGGED_SLRUS: [Slru; 3] = [
+    Slru::TransactionStatus,
+    Slru::MultixactOffsets,
+    Slru::MultixactMembers,
+];
+
+/// The last three start empty, and one idle transaction can make each grow to gigabytes.
+const SLRU_DIRECTORIES: [(Directory, &str); 6] = [
+    (Directory::Slru(LOGGED_SLRUS[0]), "pg_xact"),
+    (Directory::Slru(LOGGED_SLRUS[1]), "pg_multixact/offsets"),
+    (Directory::Slru(LOGGED_SLRUS[2]), "pg_multixact/members"),
+    (Directory::TransientSlru(0), "pg_notify"),
+    (Directory::TransientSlru(1), "pg_serial"),
+    (Directory::TransientSlru(2), "pg_subtrans"),
 ];
 
 /// A directory that holds segment files. Database 0 is `global`.
@@ -27,6 +38,8 @@ const SLRU_DIRECTORIES: [(Slru, &str); 3] = [
 pub enum Directory {
     Database(u32),
     Slru(Slru),
+    /// Holds the `FileName::transient_id` of its segments.
+    TransientSlru(u32),
 }
 
 impl Directory {
@@ -40,7 +53,7 @@ impl Directory {
             Some(database) => database.parse().ok().map(Self::Database),
             None => (SLRU_DIRECTORIES.iter())
                 .find(|(_, directory)| *directory == path)
-                .map(|(slru, _)| Self::Slru(*slru)),
+                .map(|(directory, _)| *directory),
         }
     }
 }
@@ -50,8 +63,9 @@ impl Directory {
 pub struct FileName {
     pub file: FileId,
     pub segment_number: u32,
-    /// The backend that owns a temporary relation.
-    pub backend: Option<u32>,
+    /// Set for a file that no page node has and no later compute needs: the backend ID of a
+    /// temporary relation, or the number of a transient SLRU, whose `file` only gives its layout.
+    pub transient_id: Option<u32>,
 }
 
 impl FileName {
@@ -62,7 +76,7 @@ impl FileName {
         let name = Self {
             file,
             segment_number: block / segment_block_count,
-            backend: None,
+            transient_id: None,
         };
         (name, block % segment_block_count)
     }
@@ -82,21 +96,25 @@ impl FileName {
     pub fn get_directory(self) -> Directory {
         match self.file {
             FileId::Relation(relation, _) => Directory::Database(relation.database),
-            FileId::Slru(slru) => Directory::Slru(slru),
+            FileId::Slru(slru) => {
+                (self.transient_id).map_or(Directory::Slru(slru), Directory::TransientSlru)
+            }
         }
     }
 
     /// Returns `None` unless `path`, relative to the data directory, names a segment file.
     pub fn parse(path: &str) -> Option<Self> {
         let (directory, name) = path.rsplit_once('/')?;
-        match Directory::parse(directory)? {
-            Directory::Database(database) => Self::parse_relation(database, name),
-            Directory::Slru(slru) => Some(Self {
-                file: FileId::Slru(slru),
-                segment_number: u32::from_str_radix(name, 16).ok()?,
-                backend: None,
-            }),
-        }
+        let (slru, transient_id) = match Directory::parse(directory)? {
+            Directory::Database(database) => return Self::parse_relation(database, name),
+            Directory::Slru(slru) => (slru, None),
+            Directory::TransientSlru(id) => (Slru::TransactionStatus, Some(id)),
+        };
+        Some(Self {
+            file: FileId::Slru(slru),
+            segment_number: u32::from_str_radix(name, 16).ok()?,
+            transient_id,
+        })
     }
 
     /// Parses `[tBACKEND_]NUMBER[_FORK][.SEGMENT]`.
@@ -118,11 +136,11 @@ impl FileName {
         Some(Self {
             file: FileId::Relation(relation, *fork),
             segment_number: segment_number.parse().ok()?,
-            backend,
+            transient_id: backend,
         })
     }
 
-    /// The second word holds the kind (3 bits), the backend plus one (29) and the segment (32).
+    /// The second word holds the kind (3 bits), `transient_id` plus one (29) and the segment (32).
     pub(crate) fn encode(self) -> [u64; 2] {
         let (identifier, kind) = match self.file {
             FileId::Relation(relation, fork) => {
@@ -134,7 +152,9 @@ impl FileName {
             }
             FileId::Slru(slru) => (0, FORK_SUFFIXES.len() as u64 + slru as u64),
         };
-        let backend = self.backend.map_or(0, |backend| u64::from(backend) + 1);
+        let backend = self
+            .transient_id
+            .map_or(0, |backend| u64::from(backend) + 1);
         let segment_number = u64::from(self.segment_number);
         [identifier, kind << 61 | backend << 32 | segment_number]
     }
@@ -147,12 +167,12 @@ impl FileName {
         let kind = (fields >> 61) as usize;
         let file = match FORK_SUFFIXES.get(kind) {
             Some((fork, _)) => FileId::Relation(relation, *fork),
-            None => FileId::Slru(SLRU_DIRECTORIES.get(kind - FORK_SUFFIXES.len())?.0),
+            None => FileId::Slru(*LOGGED_SLRUS.get(kind - FORK_SUFFIXES.len())?),
         };
         Some(Self {
             file,
             segment_number: fields as u32,
-            backend: ((fields << 3 >> 35) as u32).checked_sub(1),
+            transient_id: ((fields << 3 >> 35) as u32).checked_sub(1),
         })
     }
 }
@@ -162,7 +182,7 @@ impl fmt::Display for FileName {
         let FileId::Relation(relation, fork) = self.file else {
             return write!(formatter, "{:04X}", self.segment_number);
         };
-        if let Some(backend) = self.backend {
+        if let Some(backend) = self.transient_id {
             write!(formatter, "t{backend}_")?;
         }
         let (_, suffix) = FORK_SUFFIXES[fork as usize];
@@ -188,6 +208,8 @@ mod tests {
             "base/16384/t0_16400.32767",
             "base/16384/t262143_16400_fsm",
             "pg_xact/0FFF",
+            "pg_notify/0000",
+            "pg_subtrans/FFFF",
             "pg_multixact/offsets/0000",
             "pg_multixact/members/14078",
         ] {
@@ -207,7 +229,7 @@ mod tests {
             "base/5/pg_internal.init.123",
             "base/5",
             "base/pgsql_tmp/pgsql_tmp12.0",
-            "pg_subtrans/0000",
+            "pg_commit_ts/0000",
             "pg_xact/..",
             "/base/5/1259",
         ] {

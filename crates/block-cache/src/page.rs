@@ -22,10 +22,20 @@ pub enum Barrier {
     Transactions = 0,
     /// All of them. Concurrent index builds and VACUUM have no transaction ID.
     VirtualTransactions = 1,
+    /// None. No pin names it: while `Transactions` stalls, it releases the pages on which no running
+    /// transaction depends.
+    Log = 2,
 }
 
 impl Barrier {
-    pub const ALL: [Self; 2] = [Self::Transactions, Self::VirtualTransactions];
+    pub const ALL: [Self; 3] = [Self::Transactions, Self::VirtualTransactions, Self::Log];
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WriteKind {
+    Page,
+    /// `CREATE DATABASE ... STRATEGY file_copy` logs one record, after it has copied every file.
+    FileCopy,
 }
 
 /// How long a written page stays pinned, unless its relation turns out to be unlogged.
@@ -44,16 +54,17 @@ impl Pin {
         epoch: 0,
     };
 
-    pub(crate) fn for_write(name: FileName, page: &Page, epoch: u32) -> Self {
+    pub(crate) fn for_write(name: FileName, page: &Page, kind: WriteKind, epoch: u32) -> Self {
         let is_logged_fork = matches!(name.file, FileId::Relation(_, Fork::Main));
-        let special_bytes = PAGE_BYTES.saturating_sub(read_u16(page, SPECIAL_OFFSET).into());
+        let special_bytes = get_special_bytes(page);
         let is_sequence = special_bytes == 8 && read_u16(page, PAGE_BYTES - 8) == SEQUENCE_MAGIC;
-        if !is_logged_fork || name.backend.is_some() || is_sequence {
+        if !is_logged_fork || name.transient_id.is_some() || is_sequence {
             return Self::Permanent;
         }
         let has_cycle_id = special_bytes == 16
             && (1..=BTREE_CYCLE_ID_MAX).contains(&read_u16(page, PAGE_BYTES - 2));
-        let barrier = match has_cycle_id || get_lsn(page) < FIRST_LOGGED_LSN {
+        let is_logged_later = kind == WriteKind::FileCopy || get_lsn(page) < FIRST_LOGGED_LSN;
+        let barrier = match has_cycle_id || is_logged_later {
             true => Barrier::VirtualTransactions,
             false => Barrier::Transactions,
         };
@@ -61,13 +72,20 @@ impl Pin {
     }
 }
 
-fn read_u16(page: &Page, offset: usize) -> u16 {
-    u16::from_le_bytes([page[offset], page[offset + 1]])
+pub(crate) fn read_u16(bytes: &[u8], offset: usize) -> u16 {
+    u16::from_le_bytes([bytes[offset], bytes[offset + 1]])
+}
+
+pub(crate) fn read_u32(bytes: &[u8], offset: usize) -> u32 {
+    u32::from(read_u16(bytes, offset + 2)) << 16 | u32::from(read_u16(bytes, offset))
+}
+
+pub(crate) fn get_special_bytes(page: &Page) -> usize {
+    PAGE_BYTES.saturating_sub(read_u16(page, SPECIAL_OFFSET).into())
 }
 
 pub(crate) fn get_lsn(page: &Page) -> u64 {
-    let (halves, _) = page.as_chunks();
-    u64::from(u32::from_le_bytes(halves[0])) << 32 | u64::from(u32::from_le_bytes(halves[1]))
+    u64::from(read_u32(page, 0)) << 32 | u64::from(read_u32(page, 4))
 }
 
 /// Returns a value that changes with every logged change: the page's LSN, and the all-visible

@@ -190,17 +190,17 @@ impl BlockCache {
 
     pub fn get_free_slot_count(&self) -> u32 {
         let used_slot_count = self.get_header().used_slot_count.load(SeqCst);
-        self.get_slot_count().saturating_sub(used_slot_count)
+        self.get_slot_limit().saturating_sub(used_slot_count)
     }
 
     /// The host starts to evict when fewer slots than this are free.
     pub fn get_reserve_slot_count(&self) -> u32 {
-        (self.get_slot_count() / 8).min(RESERVE_SLOTS_MAX)
+        (self.get_slot_limit() / 8).min(RESERVE_SLOTS_MAX)
     }
 
     fn allocate_slot(&self, reserve: u32) -> Option<u32> {
         let header = self.get_header();
-        let has_room = |used: u32| (used + reserve < self.get_slot_count()).then_some(used + 1);
+        let has_room = |used: u32| (used + reserve < self.get_slot_limit()).then_some(used + 1);
         (header
             .used_slot_count
             .fetch_update(SeqCst, SeqCst, has_room))

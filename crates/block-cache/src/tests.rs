@@ -57,7 +57,9 @@ fn create_file(backend: &Backend, file_number: u32) -> FileHandle {
 }
 
 fn write_page(backend: &Backend, key: BlockKey, page: &Page) {
-    backend.write_block(key, page, || false).unwrap();
+    backend
+        .write_block(key, page, WriteKind::Page, || false)
+        .unwrap();
 }
 
 fn read_page(backend: &Backend, key: BlockKey, readahead: &mut Readahead) -> Page {
@@ -201,7 +203,7 @@ fn a_wait_for_a_block_or_a_slot_can_be_cancelled() {
     let result = backend.read_block(first, &mut page, &mut Readahead::new(0), || true);
     assert_eq!(result, Err(Errno::CANCELED));
     assert_eq!(
-        backend.write_block(second, &page, || true),
+        backend.write_block(second, &page, WriteKind::Page, || true),
         Err(Errno::CANCELED)
     );
 }

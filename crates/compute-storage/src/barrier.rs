@@ -4,7 +4,7 @@
 //! running, wait until every shard has ingested the log up to then, and raise the read LSN.
 
 use crate::compute::Compute;
-use block_cache::{Barrier, Pin, ToWorker};
+use block_cache::{Barrier, Pin, RunningTransactions, ToWorker};
 use parking_lot::Mutex;
 use std::{
     sync::Arc,
@@ -16,37 +16,61 @@ use types::Lsn;
 /// Pages behind a barrier that takes longer than this may be spilled.
 const STALL_TIMEOUT: Duration = Duration::from_millis(250);
 
+/// The fields of `ToHost::BarrierPassed`.
+type Reply = (Lsn, Lsn, RunningTransactions);
+
 #[derive(Default)]
 struct BarrierState {
     passed_epoch: u32,
+    /// The transactions that were running when `passed_epoch` had ended.
+    running: RunningTransactions,
     started_at: Option<Instant>,
-    reply: Option<oneshot::Sender<(Lsn, Lsn)>>,
+    reply: Option<oneshot::Sender<Reply>>,
 }
 
 /// Arrays are indexed by `Barrier`.
 #[derive(Default)]
 pub struct Barriers {
-    states: Mutex<[BarrierState; 2]>,
-    requests: [Notify; 2],
+    states: Mutex<[BarrierState; 3]>,
+    requests: [Notify; 3],
     pub progress: Notify,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PinStatus {
     Released,
+    /// Released, unless `BarrierSnapshot::running` depends on the page's content.
+    ReleasedIfIndependent,
     ReleasedSoon,
     Held,
 }
 
-/// The barriers at one moment: each one's last passed epoch, and whether it is stalled.
-pub struct BarrierSnapshot([(u32, bool); 2]);
+/// The barriers at one moment.
+pub struct BarrierSnapshot {
+    /// Each barrier's last passed epoch, and whether it is stalled.
+    progress: [(u32, bool); 3],
+    /// The transactions that `Barrier::Log` did not wait for.
+    pub running: RunningTransactions,
+}
 
 impl BarrierSnapshot {
     pub fn get_pin_status(&self, pin: Pin) -> PinStatus {
         let Pin::Until { barrier, epoch } = pin else {
             return PinStatus::Held;
         };
-        match self.0[barrier as usize] {
+        match self.get_barrier_status(barrier, epoch) {
+            PinStatus::Held if barrier == Barrier::Transactions => {
+                match self.get_barrier_status(Barrier::Log, epoch) {
+                    PinStatus::Released => PinStatus::ReleasedIfIndependent,
+                    status => status,
+                }
+            }
+            status => status,
+        }
+    }
+
+    fn get_barrier_status(&self, barrier: Barrier, epoch: u32) -> PinStatus {
+        match self.progress[barrier as usize] {
             (passed_epoch, _) if epoch <= passed_epoch => PinStatus::Released,
             (_, false) => PinStatus::ReleasedSoon,
             (_, true) => PinStatus::Held,
@@ -55,20 +79,23 @@ impl BarrierSnapshot {
 }
 
 impl Barriers {
-    /// Makes both barriers pass the current epoch as soon as they can, and returns their state now.
+    /// Makes every barrier pass the current epoch as soon as it can, and returns their state now.
     pub fn request_progress(&self) -> BarrierSnapshot {
         self.requests.iter().for_each(Notify::notify_one);
-        BarrierSnapshot(self.states.lock().each_ref().map(|state| {
+        let states = self.states.lock();
+        let progress = states.each_ref().map(|state| {
             let is_stalled = state
                 .started_at
                 .is_some_and(|start| start.elapsed() > STALL_TIMEOUT);
             (state.passed_epoch, is_stalled)
-        }))
+        });
+        let running = states[Barrier::Log as usize].running;
+        BarrierSnapshot { progress, running }
     }
 
-    pub fn record_reply(&self, barrier: Barrier, start_lsn: Lsn, end_lsn: Lsn) {
-        if let Some(reply) = self.states.lock()[barrier as usize].reply.take() {
-            let _ = reply.send((start_lsn, end_lsn));
+    pub fn record_reply(&self, barrier: Barrier, reply: Reply) {
+        if let Some(sender) = self.states.lock()[barrier as usize].reply.take() {
+            let _ = sender.send(reply);
         }
     }
 }
@@ -89,14 +116,17 @@ pub async fn run_barrier(compute: Arc<Compute>, barrier: Barrier) {
         else {
             return;
         };
-        let Ok((start_lsn, end_lsn)) = reply.await else {
+        let Ok((start_lsn, end_lsn, running)) = reply.await else {
             return;
         };
         compute.pages.wait_for_ingest(end_lsn).await;
         compute.pages.advance_read_lsn(end_lsn);
-        compute.cache.set_settled_lsn(start_lsn);
+        if barrier != Barrier::Log {
+            compute.cache.set_settled_lsn(start_lsn);
+        }
         barriers.states.lock()[index] = BarrierState {
             passed_epoch: epoch,
+            running,
             ..BarrierState::default()
         };
         barriers.progress.notify_one();

@@ -78,7 +78,11 @@ impl BootRequest {
         checkpoint: &BootCheckpoint,
     ) -> anyhow::Result<Option<SavedState>> {
         let log = &self.spec.branch.log;
-        if self.end_lsn == log.start.lsn || !checkpoint.follows_checkpoint {
+        if self.end_lsn == log.start.lsn {
+            return Ok(None);
+        }
+        if !checkpoint.follows_checkpoint {
+            self.host.saved_store.discard_objects(log.key, self.end_lsn);
             return Ok(None);
         }
         let mut forks = state.databases.iter().flat_map(|files| &files.forks);
@@ -102,7 +106,7 @@ impl BootRequest {
         let geometry = Geometry::new(slot_count, files.len());
         let (cache, memory) = BlockCache::create(geometry, cache_file.try_clone()?)?;
         cache.set_settled_lsn(self.end_lsn);
-        cache.set_temporary_bytes_max(options.temporary_file_budget.as_u64());
+        cache.allow_growth(options.temporary_file_budget.as_u64());
         for (name, block_count) in files {
             let file = cache.add_file(*name, *block_count).ok().flatten();
             file.with_context(|| format!("{} files exceed the file table", files.len()))?;

@@ -62,6 +62,7 @@ impl Compute {
             compute.close_socket();
         });
         self.spawn_task(|compute| async move { compute.pages.monitor_ingest().await });
+        self.spawn_task(crate::disk_space::apply_disk_limits);
         self.spawn_task(eviction::run_eviction);
         self.spawn_task(eviction::run_spill_expiry);
         for barrier in block_cache::Barrier::ALL {
@@ -104,7 +105,10 @@ impl Compute {
                         barrier,
                         start_lsn,
                         end_lsn,
-                    } => self.barriers.record_reply(barrier, start_lsn, end_lsn),
+                        running,
+                    } => self
+                        .barriers
+                        .record_reply(barrier, (start_lsn, end_lsn, running)),
                 }
                 tokio::task::coop::consume_budget().await;
             }
@@ -131,7 +135,7 @@ impl Compute {
     /// Whether the file belongs to a relation with an init fork. PostgreSQL creates that fork last,
     /// so the answer for a new relation is reliable only once a barrier has passed.
     pub fn is_unlogged(&self, name: FileName) -> Result<bool, LockTimeout> {
-        let (FileId::Relation(relation, _), None) = (name.file, name.backend) else {
+        let (FileId::Relation(relation, _), None) = (name.file, name.transient_id) else {
             return Ok(false);
         };
         let (init_fork, _) = FileName::locate_block(FileId::Relation(relation, Fork::Init), 0);

@@ -5,7 +5,7 @@ use crate::{
     barrier::{BarrierSnapshot, PinStatus},
     compute::{Compute, retry_on_timeout},
 };
-use block_cache::{BlockKey, FileHandle, LockTimeout, Pin, SlotSnapshot, SlotStatus};
+use block_cache::{BlockKey, Directory, FileHandle, LockTimeout, Pin, SlotSnapshot, SlotStatus};
 use futures::future::join_all;
 use std::{
     collections::HashMap,
@@ -47,8 +47,12 @@ impl<'a> PinChecker<'a> {
             return Ok(PinStatus::Released);
         };
         let status = self.barriers.get_pin_status(pin);
-        if status != PinStatus::Released {
+        if matches!(status, PinStatus::ReleasedSoon | PinStatus::Held) {
             return Ok(status);
+        }
+        // Page nodes apply DROP DATABASE's mark in `pg_database` only when its transaction ends.
+        if status != PinStatus::Released && name.get_directory() == Directory::Database(0) {
+            return Ok(PinStatus::Held);
         }
         let is_unlogged = match self.is_unlogged_by_file.get(&file) {
             Some(is_unlogged) => *is_unlogged,
@@ -80,22 +84,31 @@ impl<'a> Sweep<'a> {
         let is_dropped = match compute.cache.inspect_slot(index)? {
             None => false,
             Some((slot, SlotStatus::Clean)) => compute.cache.evict_slot(slot, || {})?,
-            Some((slot, SlotStatus::Written(pin))) => {
-                match self.checker.get_status(slot.key, pin)? {
-                    PinStatus::Released => {
-                        let remove_older_version = || compute.overlay.remove_block(slot.key);
-                        compute.cache.evict_slot(slot, remove_older_version)?
-                    }
-                    PinStatus::ReleasedSoon => false,
-                    PinStatus::Held => {
-                        self.held_slots.push((slot, pin));
-                        false
-                    }
-                }
-            }
+            Some((slot, SlotStatus::Written(pin))) => self.visit_written_slot(slot, pin)?,
         };
         self.dropped_count += usize::from(is_dropped);
         Ok(())
+    }
+
+    /// Returns whether the slot was freed.
+    fn visit_written_slot(&mut self, slot: SlotSnapshot, pin: Pin) -> Result<bool, LockTimeout> {
+        let compute = self.checker.compute;
+        let is_held = match self.checker.get_status(slot.key, pin)? {
+            PinStatus::Released => false,
+            PinStatus::ReleasedIfIndependent => {
+                let mut page = [0; PAGE_BYTES];
+                !matches!(compute.cache.copy_slot(slot, &mut page)?, Some(Ok(())))
+                    || self.checker.barriers.running.depend_on_page(&page)
+            }
+            PinStatus::ReleasedSoon => return Ok(false),
+            PinStatus::Held => true,
+        };
+        if is_held {
+            self.held_slots.push((slot, pin));
+            return Ok(false);
+        }
+        let remove_older_version = || compute.overlay.remove_block(slot.key);
+        compute.cache.evict_slot(slot, remove_older_version)
     }
 
     async fn advance_hand(&mut self, hand: &mut u32, goal_count: usize) {
@@ -122,7 +135,6 @@ impl<'a> Sweep<'a> {
 
 pub async fn run_eviction(compute: Arc<Compute>) {
     let (cache, mut hand) = (&compute.cache, 0);
-    let reserve = cache.get_reserve_slot_count();
     loop {
         if compute.host.options.continuous_eviction {
             sleep(CONTINUOUS_EVICTION_INTERVAL).await;
@@ -132,6 +144,7 @@ pub async fn run_eviction(compute: Arc<Compute>) {
         } else {
             compute.reclaim_request.notified().await;
         }
+        let reserve = cache.get_reserve_slot_count();
         // A sweep that only cleared reference bits is repeated at once.
         let mut fruitless_count = 0;
         while cache.get_free_slot_count() < reserve {
@@ -153,7 +166,7 @@ pub async fn run_eviction(compute: Arc<Compute>) {
         }
         cache.announce_free_slots();
         // A process that took a slot before the announcement sent no message.
-        if cache.get_free_slot_count() < reserve {
+        if cache.get_free_slot_count() < cache.get_reserve_slot_count() {
             compute.reclaim_request.notify_one();
         }
     }

@@ -86,7 +86,7 @@ enum Source {
 fn choose_source(name: FileName, is_unlogged: bool, block: u32) -> Source {
     let block = name.get_first_block().wrapping_add(block);
     match name.file {
-        _ if name.backend.is_some() => Source::Missing,
+        _ if name.transient_id.is_some() => Source::Missing,
         FileId::Relation(_, Fork::FreeSpaceMap) => Source::Zeros,
         FileId::Relation(_, Fork::VisibilityMap) if is_unlogged => Source::Zeros,
         FileId::Relation(relation, Fork::Main) if is_unlogged => {

@@ -6,6 +6,7 @@
 mod barrier;
 mod boot;
 mod compute;
+mod disk_space;
 mod eviction;
 mod fetch;
 mod overlay;
@@ -25,7 +26,10 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
-use tokio::runtime::{Handle, Runtime};
+use tokio::{
+    runtime::{Handle, Runtime},
+    sync::watch,
+};
 use tokio_util::task::AbortOnDropHandle;
 use types::{ComputeSpec, Lsn};
 
@@ -63,6 +67,10 @@ pub struct StorageOptions {
     #[arg(long, env = "BUNTING_TEMPORARY_FILE_BUDGET", default_value = "32GiB")]
     pub temporary_file_budget: ByteSize,
 
+    /// While less disk space than this is available, no compute's cache or temporary files grow
+    #[arg(long, env = "BUNTING_DISK_RESERVE", default_value = "1GiB")]
+    pub disk_reserve: ByteSize,
+
     /// Evict every page as soon as that is safe. This only slows a compute down: it is for tests of
     /// the page service and of the eviction rule (journal/eviction.md)
     #[arg(long, env = "BUNTING_CONTINUOUS_EVICTION")]
@@ -81,6 +89,7 @@ struct HostState {
     objects: ObjectClient,
     cache_directory: PathBuf,
     saved_store: SavedStore,
+    is_disk_low: watch::Sender<bool>,
     handle: Handle,
     runtime: Option<Runtime>,
 }
@@ -118,12 +127,20 @@ impl StorageHost {
             .enable_all()
             .build()?;
         runtime.spawn(saved_store.clone().expire_local_copies());
+        let is_disk_low = watch::Sender::new(false);
+        let (directory, reserve_bytes) = (cache_directory.clone(), options.disk_reserve.as_u64());
+        runtime.spawn(disk_space::monitor_disk(
+            directory,
+            reserve_bytes,
+            is_disk_low.clone(),
+        ));
         let shared = Arc::new(HostState {
             options,
             client,
             objects,
             cache_directory,
             saved_store,
+            is_disk_low,
             handle: runtime.handle().clone(),
             runtime: Some(runtime),
         });

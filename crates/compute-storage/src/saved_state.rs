@@ -123,7 +123,7 @@ impl<'a> StateBuilder<'a> {
     async fn new(compute: &'a Compute) -> Self {
         let mut files = HashMap::new();
         for (file, name) in compute.cache.iter_files() {
-            let (FileId::Relation(_, fork), None) = (name.file, name.backend) else {
+            let (FileId::Relation(_, fork), None) = (name.file, name.transient_id) else {
                 continue;
             };
             let content = match (fork, retry_on_timeout(|| compute.is_unlogged(name)).await) {

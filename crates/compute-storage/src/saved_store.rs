@@ -136,6 +136,17 @@ impl SavedStore {
         }
     }
 
+    /// Deletes, in the background, what the terms before a crash at `end_lsn` spilled or saved.
+    pub fn discard_objects(&self, branch: BranchKey, end_lsn: Lsn) {
+        let objects = self.objects.clone();
+        tokio::spawn(delete_obsolete_objects(
+            objects,
+            branch,
+            end_lsn,
+            Vec::new(),
+        ));
+    }
+
     pub async fn expire_local_copies(self) {
         loop {
             tokio::time::sleep(EXPIRY_INTERVAL).await;

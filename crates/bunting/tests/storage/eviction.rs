@@ -3,7 +3,9 @@
 use std::os::unix::fs::MetadataExt;
 
 use bench::ledger::{Ledger, LoadOptions};
-use test_cluster::{Branch, TestCluster, query_i64, query_rows, query_text, wait_until};
+use futures::StreamExt;
+use test_cluster::{Branch, TestCluster, connect, query_i64, query_rows, query_text, wait_until};
+use tokio_postgres::AsyncMessage;
 
 use crate::*;
 
@@ -109,7 +111,7 @@ async fn idle_transaction_keeps_its_view_while_others_write() {
 async fn temporary_and_unlogged_tables_exceed_the_budget() {
     let cluster = configure_small_computes().start().await;
     let (main, client) = create_tenant(&cluster).await;
-    let row_count = get_tenfold_row_count() / 3;
+    let row_count = get_tenfold_row_count() / 5;
     for kind in ["TEMPORARY", "UNLOGGED"] {
         load_table(&client, kind, "items", row_count).await;
         check_table(&client, "items", row_count).await;
@@ -212,4 +214,71 @@ async fn upserts_and_vacuum_race_under_continuous_eviction() {
     let sql = "SET enable_seqscan = off; SELECT count, count(*) FROM counters GROUP BY 1";
     let expected = [2 * writer_count, round_count / 2 * batch_size].map(|value| value.to_string());
     assert_eq!(query_rows(&client, sql).await, [expected]);
+}
+
+/// An idle listener keeps the notification queue from being truncated, and its snapshot keeps
+/// `pg_subtrans`.
+#[tokio::test]
+async fn queue_of_an_idle_listener_stays_within_the_budget() {
+    let cluster = configure_small_computes().start().await;
+    let (main, client) = create_tenant(&cluster).await;
+    let (idle, mut connection) = tokio_postgres::connect(&main.url, tokio_postgres::NoTls)
+        .await
+        .unwrap();
+    let messages = futures::stream::poll_fn(move |context| connection.poll_message(context));
+    let notification_count = 2 * get_budget_mebibytes() * PAYLOAD_ROWS_PER_MEBIBYTE;
+    let payloads = messages.filter_map(async |message| match message.unwrap() {
+        AsyncMessage::Notification(notification) => Some(notification.payload().to_owned()),
+        _ => None,
+    });
+    let payloads = tokio::spawn(
+        payloads
+            .take(notification_count as usize)
+            .collect::<String>(),
+    );
+    execute_sql(&idle, "LISTEN events; COMMIT; BEGIN").await;
+    let series = format!("FROM generate_series(1, {notification_count}) id");
+    execute_sql(
+        &client,
+        &format!("SELECT pg_notify('events', make_payload(id)) {series}"),
+    )
+    .await;
+    check_disk_use(&cluster, &main).await;
+    let sql = format!("SELECT string_agg(make_payload(id), '' ORDER BY id) {series}");
+    let expected = query_text(&client, &sql).await;
+    // The connection closes after the last notification, which precedes the response.
+    let _ = idle.batch_execute("COMMIT").await;
+    assert!(payloads.await.unwrap() == expected);
+}
+
+#[tokio::test]
+async fn cache_does_not_grow_while_the_disk_is_low() {
+    let builder = TestCluster::builder().with_environment("BUNTING_DISK_RESERVE", "1PiB");
+    let cluster = builder
+        .with_environment("BUNTING_SHARED_BUFFERS", "4MiB")
+        .start()
+        .await;
+    let (main, client) = create_tenant(&cluster).await;
+    let row_count = 24 * PAYLOAD_ROWS_PER_MEBIBYTE;
+    load_table(&client, "", "items", row_count).await;
+    check_table(&client, "items", row_count).await;
+    check_disk_use(&cluster, &main).await;
+}
+
+/// Neither the copied pages nor those of an unlogged table are in the log when they are written.
+#[tokio::test]
+async fn database_copies_survive_continuous_eviction() {
+    let builder =
+        configure_small_computes().with_environment("BUNTING_CONTINUOUS_EVICTION", "true");
+    let cluster = builder.start().await;
+    let (main, client) = create_tenant(&cluster).await;
+    load_table(&client, "", "logged", 8000).await;
+    load_table(&client, "UNLOGGED", "unlogged", 500).await;
+    for strategy in ["file_copy", "wal_log"] {
+        let sql = format!("CREATE DATABASE {strategy} TEMPLATE app STRATEGY {strategy}");
+        execute_sql(&client, &sql).await;
+        let copy = connect(&main.url.replace("/app", &format!("/{strategy}"))).await;
+        check_table(&copy, "logged", 8000).await;
+        check_table(&copy, "unlogged", 500).await;
+    }
 }

@@ -2,7 +2,7 @@
 //! ended, so that the pages they wrote can be evicted. It sleeps until the host asks.
 
 use super::{get_backend, terminate_process};
-use block_cache::{Barrier, MESSAGE_BYTES_MAX, ToHost, ToWorker};
+use block_cache::{Barrier, MESSAGE_BYTES_MAX, RunningTransactions, ToHost, ToWorker};
 use rustix::{io::Errno, net::RecvFlags};
 use std::{
     ffi::{CStr, c_char, c_int, c_long, c_void},
@@ -36,6 +36,19 @@ struct WorkerDefinition {
     notified_pid: c_int,
 }
 
+/// PostgreSQL's `RunningTransactionsData`.
+#[repr(C)]
+struct RunningTransactionsData {
+    transaction_count: c_int,
+    subtransaction_count: c_int,
+    /// Nonzero if `xids` lacks subtransactions. A `bool` in some minor versions, an enum in others.
+    overflow: u8,
+    next_xid: u32,
+    oldest_running_xid: u32,
+    latest_completed_xid: u32,
+    xids: *const u32,
+}
+
 /// A backend ID and a local transaction ID.
 type VirtualTransactionId = [u32; 2];
 
@@ -55,6 +68,8 @@ postgres_functions! {
     fn pfree(pointer: *mut c_void);
     fn ReadNextFullTransactionId() -> u64;
     fn GetOldestActiveTransactionId() -> u32;
+    fn GetRunningTransactionData() -> *const RunningTransactionsData;
+    fn LWLockReleaseAll();
     fn GetXLogInsertRecPtr() -> u64;
     fn XLogFlush(lsn: u64);
 }
@@ -125,6 +140,21 @@ fn list_virtual_transactions() -> Vec<VirtualTransactionId> {
     }
 }
 
+fn sample_running_transactions() -> RunningTransactions {
+    // SAFETY: the result is this process's own copy. The call returns with two locks held, and the
+    // worker holds no other.
+    unsafe {
+        let data = &*GetRunningTransactionData();
+        LWLockReleaseAll();
+        let xid_count = data.transaction_count + data.subtransaction_count;
+        let xids = std::slice::from_raw_parts(data.xids, xid_count as usize);
+        match data.overflow {
+            0 => RunningTransactions::new(xids, data.next_xid),
+            _ => RunningTransactions::new(&[], data.oldest_running_xid),
+        }
+    }
+}
+
 impl PendingBarrier {
     fn start(barrier: Barrier) -> Self {
         // Read first: whoever logged below this position has started by the time of the snapshot.
@@ -137,6 +167,7 @@ impl PendingBarrier {
             Barrier::VirtualTransactions => {
                 Running::VirtualTransactions(list_virtual_transactions())
             }
+            Barrier::Log => Running::VirtualTransactions(Vec::new()),
         };
         Self { start_lsn, running }
     }
@@ -185,12 +216,14 @@ unsafe extern "C" fn run_barrier_worker(_argument: usize) {
             for barrier in Barrier::ALL {
                 if let Some(passed) = pending[barrier as usize].take_if(PendingBarrier::has_passed)
                 {
+                    let running = sample_running_transactions();
                     let end_lsn = get_insert_boundary();
                     XLogFlush(end_lsn.0);
                     backend.send_message(&ToHost::BarrierPassed {
                         barrier,
                         start_lsn: passed.start_lsn,
                         end_lsn,
+                        running,
                     });
                 }
             }

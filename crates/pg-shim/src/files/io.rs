@@ -7,7 +7,7 @@ use super::{
     get_backend,
 };
 use crate::commit::wal;
-use block_cache::{BlockKey, FileName, Page};
+use block_cache::{BlockKey, FileName, Page, WriteKind};
 use libc::{off_t, size_t, ssize_t};
 use rustix::io::Errno;
 use std::{
@@ -88,6 +88,7 @@ unsafe fn write_segment(
     buffer: *const c_void,
     length: size_t,
     offset: off_t,
+    kind: WriteKind,
 ) -> Result<usize, Errno> {
     let first_block = convert_to_block_count(offset)?;
     let end_block = convert_to_block_count(offset + length as off_t)?;
@@ -100,7 +101,7 @@ unsafe fn write_segment(
         let page = unsafe { buffer.cast::<Page>().add(index).read() };
         let page = std::hint::black_box(&page);
         let key = BlockKey::new(segment.file, block);
-        get_backend().write_block(key, page, get_cancellation_check(segment))?;
+        get_backend().write_block(key, page, kind, get_cancellation_check(segment))?;
     }
     Ok(length)
 }
@@ -161,7 +162,13 @@ unsafe extern "C" fn pwrite(
     unsafe {
         match get_descriptor(number) {
             Some(Descriptor::Segment(segment)) => {
-                return finish_transfer(write_segment(&segment, buffer, length, offset));
+                return finish_transfer(write_segment(
+                    &segment,
+                    buffer,
+                    length,
+                    offset,
+                    WriteKind::Page,
+                ));
             }
             Some(Descriptor::Wal { start_lsn }) => {
                 let bytes = slice::from_raw_parts(buffer.cast(), length);
@@ -183,14 +190,21 @@ unsafe extern "C" fn pwrite(
 #[unsafe(no_mangle)]
 unsafe extern "C" fn write(number: c_int, buffer: *const c_void, length: size_t) -> ssize_t {
     unsafe {
-        match get_segment(number) {
-            Some(segment) => {
-                advance_position(number, pwrite(number, buffer, length, segment.position))
+        match get_descriptor(number) {
+            Some(Descriptor::Segment(segment)) => {
+                let (offset, kind) = (segment.position, WriteKind::FileCopy);
+                let result = write_segment(&segment, buffer, length, offset, kind);
+                return advance_position(number, finish_transfer(result));
             }
-            None => {
-                call_next!(write(number: c_int, buffer: *const c_void, length: size_t) -> ssize_t)
+            // PostgreSQL appends zeros to allocate dynamic shared memory.
+            Some(Descriptor::Temporary) => {
+                if let Err(error) = get_backend().reserve_temporary_bytes(length as u64) {
+                    return convert_result(Err(error));
+                }
             }
+            Some(Descriptor::Wal { .. }) | None => {}
         }
+        call_next!(write(number: c_int, buffer: *const c_void, length: size_t) -> ssize_t)
     }
 }
 

@@ -19,7 +19,7 @@ use std::{
 };
 use types::PAGE_BYTES;
 
-const TEMPORARY_DIRECTORY: &str = "base/pgsql_tmp/";
+const TEMPORARY_DIRECTORIES: [&str; 2] = ["base/pgsql_tmp/", "pg_dynshmem/"];
 
 enum PathKind {
     Segment(FileName),
@@ -43,7 +43,10 @@ unsafe fn classify_path(path: *const c_char) -> PathKind {
         PathKind::Segment(name)
     } else if let Some(lsn) = wal_name.and_then(pg_wal::layout::parse_segment_name) {
         PathKind::Wal { start_lsn: lsn.0 }
-    } else if path.starts_with(TEMPORARY_DIRECTORY) {
+    } else if TEMPORARY_DIRECTORIES
+        .iter()
+        .any(|directory| path.starts_with(directory))
+    {
         PathKind::Temporary
     } else {
         PathKind::Other

@@ -1,0 +1,107 @@
+//! Whether redo reproduces a page exactly although transactions that may have written it still run.
+
+use crate::page::{Page, get_special_bytes, read_u16, read_u32};
+use serde::{Deserialize, Serialize};
+use types::PAGE_BYTES;
+
+const LISTED_XID_COUNT_MAX: usize = 32;
+
+const LOWER_OFFSET: usize = 12;
+const LINE_POINTERS_OFFSET: usize = 24;
+const LINE_POINTER_NORMAL: u32 = 1;
+const GIST_PAGE_ID: u16 = 0xFF81;
+
+const TUPLE_XMAX_OFFSET: usize = 4;
+const TUPLE_COMMAND_ID_OFFSET: usize = 8;
+const TUPLE_NEXT_ITEM_OFFSET: usize = 16;
+const TUPLE_INFOMASK_OFFSET: usize = 20;
+const TUPLE_HEADER_BYTES: usize = 23;
+const SPECULATIVE_TOKEN_ITEM: u16 = 0xFFFE;
+const HAS_COMBO_COMMAND_ID: u16 = 0x0020;
+const XMAX_IS_MULTIXACT: u16 = 0x1000;
+const FIRST_NORMAL_XID: u32 = 3;
+
+/// A superset of the transactions and subtransactions that were running at one moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunningTransactions {
+    /// Padded with zeros.
+    oldest_xids: [u32; LISTED_XID_COUNT_MAX],
+    /// This ID and every later one counts as running.
+    first_unlisted_xid: u32,
+}
+
+impl RunningTransactions {
+    /// `xids` must hold every running ID that precedes `first_unlisted_xid`.
+    pub fn new(xids: &[u32], first_unlisted_xid: u32) -> Self {
+        let mut xids = xids.to_vec();
+        xids.push(first_unlisted_xid);
+        xids.retain(|xid| xid.wrapping_sub(first_unlisted_xid) as i32 <= 0);
+        xids.sort_unstable_by_key(|xid| xid.wrapping_sub(first_unlisted_xid) as i32);
+        let listed_count = (xids.len() - 1).min(LISTED_XID_COUNT_MAX);
+        let mut oldest_xids = [0; LISTED_XID_COUNT_MAX];
+        oldest_xids[..listed_count].copy_from_slice(&xids[..listed_count]);
+        Self {
+            oldest_xids,
+            first_unlisted_xid: xids[listed_count],
+        }
+    }
+
+    fn contains_xid(&self, xid: u32) -> bool {
+        xid >= FIRST_NORMAL_XID
+            && (xid.wrapping_sub(self.first_unlisted_xid) as i32 >= 0
+                || self.oldest_xids.contains(&xid))
+    }
+
+    /// Returns whether `page`, which is pinned by `Barrier::Transactions` and was written before
+    /// this moment, may hold something that WAL omits and that one of the transactions needs.
+    pub fn depend_on_page(&self, page: &Page) -> bool {
+        if get_special_bytes(page) > 0 {
+            // Unlogged GiST pages have nonzero LSNs, and their init fork may not exist yet.
+            return read_u16(page, PAGE_BYTES - 2) == GIST_PAGE_ID;
+        }
+        let lower = usize::from(read_u16(page, LOWER_OFFSET));
+        let Some(pointers) = page.get(LINE_POINTERS_OFFSET..lower) else {
+            return true;
+        };
+        let pointers = pointers.as_chunks().0.iter();
+        pointers
+            .map(|bytes| u32::from_le_bytes(*bytes))
+            .any(|pointer| {
+                let (offset, state) = ((pointer & 0x7FFF) as usize, pointer >> 15 & 3);
+                let header = page.get(offset..offset + TUPLE_HEADER_BYTES);
+                state == LINE_POINTER_NORMAL
+                    && header.is_none_or(|header| self.depend_on_tuple(header))
+            })
+    }
+
+    /// Redo writes command ID 0, so the tuples of a transaction's first command are exact.
+    fn depend_on_tuple(&self, header: &[u8]) -> bool {
+        let infomask = read_u16(header, TUPLE_INFOMASK_OFFSET);
+        let has_unlogged_field = read_u32(header, TUPLE_COMMAND_ID_OFFSET) != 0
+            || infomask & HAS_COMBO_COMMAND_ID != 0
+            || read_u16(header, TUPLE_NEXT_ITEM_OFFSET) == SPECULATIVE_TOKEN_ITEM;
+        has_unlogged_field
+            && (infomask & XMAX_IS_MULTIXACT != 0
+                || self.contains_xid(read_u32(header, 0))
+                || self.contains_xid(read_u32(header, TUPLE_XMAX_OFFSET)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_list_across_wraparound_stays_a_superset() {
+        let first_xid = u32::MAX - 100;
+        let xids = (0..60).rev().map(|index| first_xid.wrapping_add(index * 7));
+        let xids: Vec<u32> = xids.collect();
+        let running = RunningTransactions::new(&xids, 1000);
+        assert!(xids.iter().all(|xid| running.contains_xid(*xid)));
+        for finished_xid in [0, first_xid - 1, first_xid + 1, 5] {
+            assert!(!running.contains_xid(finished_xid), "{finished_xid}");
+        }
+        assert!(RunningTransactions::new(&[], 1000).contains_xid(1000));
+        assert!(!RunningTransactions::new(&[], 1000).contains_xid(999));
+    }
+}
