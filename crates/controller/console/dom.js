@@ -33,7 +33,11 @@ export function createElement(tag, attributes = {}, ...children) {
  * @param {...(Node | string)} children
  */
 export function createShape(tag, attributes = {}, ...children) {
-  return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+  return fillElement(
+    document.createElementNS("http://www.w3.org/2000/svg", tag),
+    attributes,
+    children,
+  );
 }
 
 /**

@@ -32,7 +32,11 @@ export function renderEvents({ events, next_until }, { selectEvent, loadOlder })
  */
 function renderEvent(event, select) {
   const time = createElement("time", { title: event.commit_time }, formatTime(event.commit_time));
-  const badge = createElement("span", { class: `badge ${classifyEvent(event)}` }, formatKind(event));
+  const badge = createElement(
+    "span",
+    { class: `badge ${classifyEvent(event)}` },
+    formatKind(event),
+  );
   const detail = createElement("span", { class: "hint" }, event.detail ?? "");
   return createElement(
     "tr",

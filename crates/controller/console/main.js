@@ -63,7 +63,8 @@ async function listTenants() {
     const { tenants } = await callApi(["tenants"]);
     return tenants.map(({ tenant }) => tenant);
   } catch (error) {
-    if (error instanceof ApiError && error.code === "forbidden") return (getToken() ?? "").split(".", 1);
+    if (error instanceof ApiError && error.code === "forbidden")
+      return (getToken() ?? "").split(".", 1);
     throw error;
   }
 }
@@ -84,7 +85,8 @@ async function loadPage() {
       const names = await listTenants();
       const options = names.map((value) => createElement("option", { value }));
       getElement("tenant-names", HTMLElement).replaceChildren(...options);
-      if (!names[0]) throw new Error("There is no tenant yet. Create one with: bunting tenant create NAME");
+      if (!names[0])
+        throw new Error("There is no tenant yet. Create one with: bunting tenant create NAME");
       view.tenant = names[0];
       history.replaceState(null, "", buildLink(view));
     }
@@ -92,7 +94,8 @@ async function loadPage() {
     /** @type {{branches: Branch[]}} */
     const { branches } = await callApi(["tenants", view.tenant, "branches"]);
     if (!isCurrent()) return;
-    view.branch ||= (branches.find(({ branch }) => branch === "main") ?? branches[0])?.branch ?? "main";
+    view.branch ||=
+      (branches.find(({ branch }) => branch === "main") ?? branches[0])?.branch ?? "main";
     workspace.hidden = false;
     workspace.dataset.tenant = view.tenant;
     showBranches(view, branches);
@@ -152,10 +155,13 @@ async function loadHistory(view, isCurrent) {
   ]);
   /** @type {(time: string, context: string) => void} */
   const offerRestore = (time, context) =>
-    openRestoreDialog({ tenant, branch, time, context }, (restored) => changeView({ tenant, branch: restored.branch }));
+    openRestoreDialog({ tenant, branch, time, context }, (restored) =>
+      changeView({ tenant, branch: restored.branch }),
+    );
   const actions = {
     /** @param {string} time */
-    selectInstant: (time) => offerRestore(time, "The copy holds every transaction committed by this instant."),
+    selectInstant: (time) =>
+      offerRestore(time, "The copy holds every transaction committed by this instant."),
     /** @param {HistoryEvent} event */
     selectEvent: (event) => offerRestore(event.restore_at, `Just before: ${formatEvent(event)}`),
     /** @type {(since: string, until: string) => void} */
@@ -176,7 +182,8 @@ async function loadHistory(view, isCurrent) {
     if (!isCurrent()) return;
     redrawTimeline = () => renderTimeline(timeline, activity, listed.events, actions);
     redrawTimeline();
-    getElement("timeline-unit", HTMLElement).textContent = `rows per ${formatDuration(activity.interval_seconds)}`;
+    getElement("timeline-unit", HTMLElement).textContent =
+      `rows per ${formatDuration(activity.interval_seconds)}`;
     eventsElement.replaceChildren(...renderEvents(listed, actions));
   };
   showHistory();
@@ -204,7 +211,9 @@ bindForm("sign-in", () => {
   tokenInput.value = "";
   void loadPage();
 });
-bindForm("tenant-form", () => changeView({ tenant: tenantInput.value.trim(), branch: "", table: "" }));
+bindForm("tenant-form", () =>
+  changeView({ tenant: tenantInput.value.trim(), branch: "", table: "" }),
+);
 bindForm("table-form", () => changeView({ table: tableInput.value.trim() }));
 getElement("sign-out", HTMLElement).addEventListener("click", () => {
   history.replaceState(null, "", "#");

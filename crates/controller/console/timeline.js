@@ -2,7 +2,13 @@
 
 /** @import { Activity, HistoryEvent } from "./api.js" */
 import { createElement, createShape } from "./dom.js";
-import { classifyEvent, formatCompactCount, formatCount, formatEvent, formatTime } from "./format.js";
+import {
+  classifyEvent,
+  formatCompactCount,
+  formatCount,
+  formatEvent,
+  formatTime,
+} from "./format.js";
 
 /**
  * @typedef {object} TimelineActions
@@ -29,7 +35,12 @@ const SERIES = /** @type {const} */ (["inserted", "updated", "deleted"]);
 export function renderTimeline(container, activity, events, actions) {
   const scale = createScale(container, activity);
   const { width, height } = scale;
-  const chart = createShape("svg", { width, height, role: "img", "aria-label": "Rows written over time" });
+  const chart = createShape("svg", {
+    width,
+    height,
+    role: "img",
+    "aria-label": "Rows written over time",
+  });
   const rowCountMax = findAxisMaximum(activity);
   const markers = new Map(events.toReversed().map((event) => [drawMarker(scale, event), event]));
   chart.append(drawAxes(scale, rowCountMax), drawBars(scale, activity, rowCountMax));
@@ -51,7 +62,12 @@ function createScale({ clientWidth: width, clientHeight: height }, activity) {
   /** @param {number} time */
   const clampTime = (time) => Math.min(Math.max(time, since), until);
   return {
-    width, height, since, until, left, right,
+    width,
+    height,
+    since,
+    until,
+    left,
+    right,
     top: MARGIN.top,
     bottom: height - MARGIN.bottom,
     pixelsPerMillisecond,
@@ -67,7 +83,9 @@ function createScale({ clientWidth: width, clientHeight: height }, activity) {
  * @param {Activity} activity
  */
 function findAxisMaximum({ intervals }) {
-  const totals = intervals.map((it) => it.inserted_row_count + it.updated_row_count + it.deleted_row_count);
+  const totals = intervals.map(
+    (it) => it.inserted_row_count + it.updated_row_count + it.deleted_row_count,
+  );
   const maximum = Math.max(10, ...totals);
   const step = 2 * 10 ** Math.floor(Math.log10(maximum / 2));
   return Math.ceil(maximum / step) * step;
@@ -88,7 +106,8 @@ function drawAxes(scale, rowCountMax) {
     );
   }
   const secondsMin = TICK_PIXELS_MIN / scale.pixelsPerMillisecond / 1000;
-  const seconds = TICK_SECONDS.find((step) => step >= secondsMin) ?? Math.ceil(secondsMin / 86400) * 86400;
+  const seconds =
+    TICK_SECONDS.find((step) => step >= secondsMin) ?? Math.ceil(secondsMin / 86400) * 86400;
   const step = seconds * 1000;
   for (let time = Math.ceil(scale.since / step) * step; time <= scale.until; time += step) {
     const [date = "", clock = ""] = formatTime(time).split(" ");
@@ -152,7 +171,9 @@ function describeInstant(activity, time) {
     return offset >= 0 && offset < activity.interval_seconds * 1000;
   });
   if (!interval) return `${formatTime(time)}\nNo commits`;
-  const counts = SERIES.map((series) => `${formatCount(interval[`${series}_row_count`])} ${series}`);
+  const counts = SERIES.map(
+    (series) => `${formatCount(interval[`${series}_row_count`])} ${series}`,
+  );
   return `${formatTime(time)}\n${formatCount(interval.commit_count)} commits\n${counts.join(", ")}`;
 }
 
@@ -164,12 +185,19 @@ function describeInstant(activity, time) {
  */
 function trackPointer({ chart, tooltip, scale, activity, markers }, actions) {
   const cursor = createShape("line", { class: "cursor", y1: scale.top, y2: scale.bottom });
-  const selection = createShape("rect", { class: "selection", y: scale.top, height: scale.bottom - scale.top });
+  const selection = createShape("rect", {
+    class: "selection",
+    y: scale.top,
+    height: scale.bottom - scale.top,
+  });
   /** @type {number | null} */
   let dragStartX = null;
   /** @param {PointerEvent} pointer */
   const locatePointer = ({ clientX, clientY }) => {
-    const x = Math.min(Math.max(clientX - chart.getBoundingClientRect().left, scale.left), scale.right);
+    const x = Math.min(
+      Math.max(clientX - chart.getBoundingClientRect().left, scale.left),
+      scale.right,
+    );
     const marker = document.elementFromPoint(clientX, clientY)?.closest(".marker") ?? null;
     return { x, event: markers.get(marker) };
   };

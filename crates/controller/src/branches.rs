@@ -6,6 +6,7 @@ use crate::{
     error::{Error, Result},
     fork::format_compact_time,
     placement::compute_hash,
+    retention::map_branches,
 };
 use catalog::{BranchRecord, BranchState, OperationId, Refusal, TenantRecord};
 use rpc::compute::{DEFAULT_DATABASE, OWNER_ROLE, ROUTE_PARAMETER, StopMode};
@@ -17,6 +18,7 @@ const REPLACED_NAME_PREFIX_BYTES_MAX: usize = 32;
 
 /// After this, a branch's details report the archived position instead of the head.
 const LATEST_INSTANT_TIMEOUT: Duration = Duration::from_secs(2);
+const PROMOTION_VISIT_DELAY: Duration = Duration::from_secs(10);
 
 impl Controller {
     pub fn describe_branch(&self, tenant: &TenantRecord, branch: &BranchRecord) -> api::Branch {
@@ -135,6 +137,9 @@ impl Controller {
     ) -> Result<api::Branch> {
         let tenant = self.get_current_tenant(name).await?;
         let id = tenant.find_deleted_branch(branch_name)?.id;
+        tenant.check_name_is_free(&new_name).map_err(|refusal| {
+            Error::new(api::ErrorCode::AlreadyExists, format!("{refusal}; choose another name with --name"))
+        })?;
         let update = self
             .catalog
             .update_tenant(&tenant, move |record| record.undelete_branch(id, &new_name));
@@ -174,6 +179,15 @@ impl Controller {
             )));
         }
         let tenant = self.get_current_tenant(name).await?;
+        if tenant.find_promotion(operation).is_none() {
+            // A promotion that cannot fence must not begin, and one that begins must end fenced.
+            let (promoted, replaced) = (tenant.find_live_branch(&promoted_name)?, tenant.find_live_branch(&replaced_name)?);
+            tokio::try_join!(
+                self.reach_head(&tenant, promoted),
+                self.reach_head(&tenant, replaced),
+                self.schedule_visit_after(name, PROMOTION_VISIT_DELAY),
+            )?;
+        }
         let prefix = &replaced_name[..replaced_name.len().min(REPLACED_NAME_PREFIX_BYTES_MAX)];
         let base = format!("{prefix}-before-{}", format_compact_time(Timestamp::now()));
         let update = self.catalog.update_tenant(&tenant, move |record| {
@@ -198,7 +212,7 @@ impl Controller {
         let previous = self.describe_branch(&tenant, tenant.get_branch(replaced)?);
         fences.map_err(|error| {
             Error::unavailable(format!(
-                "the branch is promoted, but connections to {:?} may still be open: {error}",
+                "the branch is promoted, but connections to {:?} stay open until its log nodes answer: {error}",
                 previous.branch
             ))
         })?;
@@ -206,6 +220,13 @@ impl Controller {
             branch: self.describe_branch(&tenant, tenant.get_branch(promoted)?),
             previous,
         })
+    }
+
+    /// Repeats the fences of past promotions, in case their controller failed before it set them.
+    pub async fn complete_promotions(&self, tenant: &TenantRecord) -> Result<()> {
+        let ids = tenant.iter_branches().filter_map(|branch| Some([branch.id, branch.promotion?.1]));
+        let branches = ids.flatten().filter_map(|id| tenant.get_live_branch(id).ok());
+        map_branches(branches, |branch| self.fence_log(tenant, branch)).await.into_iter().collect()
     }
 
     /// Returns once no compute of an earlier writer generation can commit or answer a read.

@@ -77,6 +77,7 @@ impl Controller {
         let now = self.health.get_trusted_time();
         let now = now.ok_or_else(|| Error::unavailable("no log node confirms the time"))?;
         let horizon_time = now - self.options.retention.get_cleanup_age();
+        let fenced = self.complete_promotions(&tenant).await;
         let mut tenant = self.fail_over(tenant, None).await?;
         for branch in tenant.clone().iter_branches() {
             if branch.state == BranchState::Live
@@ -93,7 +94,7 @@ impl Controller {
         // One failing branch must not stop the cleanup of the others.
         let mut failure = results
             .iter()
-            .find_map(|result| result.as_ref().err().cloned());
+            .find_map(|result| result.as_ref().err().cloned()).or(fenced.err());
         let progress: Vec<Progress> = results.into_iter().flatten().collect();
         let tenant = self
             .publish_horizons(&tenant, &progress, horizon_time, now)

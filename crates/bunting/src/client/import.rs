@@ -30,7 +30,7 @@ SELECT json_build_object(
   'major_version', current_setting('server_version_num')::int / 10000,
   'collation', (SELECT datcollate FROM pg_database WHERE datname = current_database()),
   'estimated_row_count', (
-    SELECT coalesce(sum(greatest(reltuples, n_live_tup)), 0)::bigint
+    SELECT coalesce(sum(CASE WHEN reltuples > 0 THEN reltuples::bigint ELSE n_live_tup END), 0)::bigint
     FROM pg_stat_user_tables JOIN pg_class c ON c.oid = relid WHERE relkind = 'r'),
   'roles', ARRAY(
     SELECT DISTINCT rolname FROM pg_shdepend JOIN pg_roles r ON r.oid = refobjid

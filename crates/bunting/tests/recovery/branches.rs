@@ -112,6 +112,29 @@ async fn a_cached_route_cannot_reach_the_previous_branch_without_a_controller() 
 }
 
 #[tokio::test]
+async fn a_promotion_is_fenced_after_its_controller_has_died() {
+    let cluster = TestCluster::start().await;
+    let (main, _) = create_branches(&cluster).await;
+    let client = main.connect().await;
+    let record_key = "catalog/tenants/shop";
+    let read_record = || std::fs::read(cluster.get_object_path(record_key)).unwrap();
+    let record = read_record();
+    // The controller dies after its write has landed, while it reads the record back.
+    cluster.inject_faults(&["--prefix", record_key, "--latency-ms", "1000"]).await;
+    cluster.inject_faults(&["--prefix", record_key, "--method", "PUT", "--lost-response-rate", "1"]).await;
+    let kill_controller = async {
+        wait_until("the record has changed", async || read_record() != record).await;
+        cluster.kill_node("controller-1");
+    };
+    tokio::join!(cluster.expect_failure(&["branch", "promote", "shop", "repaired"]), kill_controller);
+    client.batch_execute("INSERT INTO writes VALUES (1)").await.unwrap();
+    cluster.clear_faults().await;
+    cluster.start_node("controller-1").await;
+    wait_until("the writer is fenced", async || client.batch_execute("INSERT INTO writes VALUES (2)").await.is_err()).await;
+    assert_eq!(read_label(&main).await, "repaired");
+}
+
+#[tokio::test]
 async fn a_promotion_without_a_log_quorum_changes_nothing() {
     let cluster = TestCluster::start().await;
     let (main, _) = create_branches(&cluster).await;

@@ -18,7 +18,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use std::ops::RangeInclusive;
 use types::{Fork, LogPoint, Lsn, RelationId};
 
-/// A change is large at one row per block of the table, which is about 1%, within these bounds.
+/// A change is large at one row per this many blocks of the table, within `LARGE_ROW_COUNTS`.
+const BLOCKS_PER_LARGE_ROW: u32 = 4;
 const LARGE_ROW_COUNTS: RangeInclusive<u64> = 10..=1000;
 
 /// After this many large changes of one table in one period, such changes are routine there: only
@@ -246,7 +247,7 @@ impl Recorder {
                 .get_block_count((relation, Fork::Main))
                 .unwrap_or(0);
             let threshold =
-                u64::from(block_count).clamp(*LARGE_ROW_COUNTS.start(), *LARGE_ROW_COUNTS.end());
+                u64::from(block_count / BLOCKS_PER_LARGE_ROW).clamp(*LARGE_ROW_COUNTS.start(), *LARGE_ROW_COUNTS.end());
             for (operation, row_count) in [
                 (RowOperation::Delete, counts.deleted_row_count),
                 (RowOperation::Update, counts.updated_row_count),
