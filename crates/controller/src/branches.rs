@@ -138,7 +138,10 @@ impl Controller {
         let tenant = self.get_current_tenant(name).await?;
         let id = tenant.find_deleted_branch(branch_name)?.id;
         tenant.check_name_is_free(&new_name).map_err(|refusal| {
-            Error::new(api::ErrorCode::AlreadyExists, format!("{refusal}; choose another name with --name"))
+            Error::new(
+                api::ErrorCode::AlreadyExists,
+                format!("{refusal}; choose another name with --name"),
+            )
         })?;
         let update = self
             .catalog
@@ -181,7 +184,10 @@ impl Controller {
         let tenant = self.get_current_tenant(name).await?;
         if tenant.find_promotion(operation).is_none() {
             // A promotion that cannot fence must not begin, and one that begins must end fenced.
-            let (promoted, replaced) = (tenant.find_live_branch(&promoted_name)?, tenant.find_live_branch(&replaced_name)?);
+            let (promoted, replaced) = (
+                tenant.find_live_branch(&promoted_name)?,
+                tenant.find_live_branch(&replaced_name)?,
+            );
             tokio::try_join!(
                 self.reach_head(&tenant, promoted),
                 self.reach_head(&tenant, replaced),
@@ -224,9 +230,19 @@ impl Controller {
 
     /// Repeats the fences of past promotions, in case their controller failed before it set them.
     pub async fn complete_promotions(&self, tenant: &TenantRecord) -> Result<()> {
-        let ids = tenant.iter_branches().filter_map(|branch| Some([branch.id, branch.promotion?.1]));
-        let branches = ids.flatten().filter_map(|id| tenant.get_live_branch(id).ok());
-        map_branches(branches, |branch| self.fence_log(tenant, branch)).await.into_iter().collect()
+        let ids = tenant
+            .iter_branches()
+            .filter_map(|branch| Some([branch.id, branch.promotion?.1]));
+        let branches: Vec<_> = ids
+            .flatten()
+            .filter_map(|id| tenant.get_live_branch(id).ok())
+            .collect();
+        map_branches(branches.into_iter(), |branch| {
+            self.fence_log(tenant, branch)
+        })
+        .await
+        .into_iter()
+        .collect()
     }
 
     /// Returns once no compute of an earlier writer generation can commit or answer a read.

@@ -94,7 +94,8 @@ impl Controller {
         // One failing branch must not stop the cleanup of the others.
         let mut failure = results
             .iter()
-            .find_map(|result| result.as_ref().err().cloned()).or(fenced.err());
+            .find_map(|result| result.as_ref().err().cloned())
+            .or(fenced.err());
         let progress: Vec<Progress> = results.into_iter().flatten().collect();
         let tenant = self
             .publish_horizons(&tenant, &progress, horizon_time, now)

@@ -8,7 +8,11 @@ use test_cluster::{Branch, TestCluster, query_i64, query_text, try_connect, wait
 /// Returns `main` and its branch `repaired`. Each has its own name in the table `label`.
 async fn create_branches(cluster: &TestCluster) -> (Branch, Branch) {
     let main = cluster.create_tenant("shop").await;
-    run_sql(&main, "CREATE TABLE label AS SELECT 'original' AS name; CREATE TABLE writes (id bigint)").await;
+    run_sql(
+        &main,
+        "CREATE TABLE label AS SELECT 'original' AS name; CREATE TABLE writes (id bigint)",
+    )
+    .await;
     let repaired = cluster.create_branch(&main, "repaired").await;
     run_sql(&repaired, "UPDATE label SET name = 'repaired'").await;
     (main, repaired)
@@ -19,25 +23,44 @@ async fn read_label(branch: &Branch) -> String {
 }
 
 async fn list_branches(cluster: &TestCluster, options: &[&str]) -> Vec<String> {
-    list_fields(&cluster.run(&[&["branch", "list", "shop"], options].concat()).await["branches"], "branch")
+    list_fields(
+        &cluster
+            .run(&[&["branch", "list", "shop"], options].concat())
+            .await["branches"],
+        "branch",
+    )
 }
 
 #[tokio::test]
 async fn no_write_reaches_the_previous_branch_after_a_promotion() {
-    let cluster = TestCluster::builder().with_arguments(["--compute-hosts", "2", "--controllers", "2"]).start().await;
+    let cluster = TestCluster::builder()
+        .with_arguments(["--compute-hosts", "2", "--controllers", "2"])
+        .start()
+        .await;
     let (main, repaired) = create_branches(&cluster).await;
     let (idle_client, repaired_client) = (main.connect().await, repaired.connect().await);
-    idle_client.batch_execute("BEGIN; INSERT INTO writes VALUES (-1)").await.unwrap();
+    idle_client
+        .batch_execute("BEGIN; INSERT INTO writes VALUES (-1)")
+        .await
+        .unwrap();
 
     // Each writer returns its acknowledged IDs, each with the label of the branch that took it.
     let (next_id, is_stopped) = (AtomicI64::new(0), AtomicBool::new(false));
     let run_writer = async |writes_per_connection: usize| {
         let mut acknowledged: Vec<(i64, String)> = Vec::new();
         while !is_stopped.load(Ordering::SeqCst) {
-            let Ok(client) = try_connect(&main.url).await else { continue };
+            let Ok(client) = try_connect(&main.url).await else {
+                continue;
+            };
             for _ in 0..writes_per_connection {
                 let id = next_id.fetch_add(1, Ordering::SeqCst);
-                match client.query_one("INSERT INTO writes VALUES ($1) RETURNING (TABLE label)", &[&id]).await {
+                match client
+                    .query_one(
+                        "INSERT INTO writes VALUES ($1) RETURNING (TABLE label)",
+                        &[&id],
+                    )
+                    .await
+                {
                     Ok(row) => acknowledged.push((id, row.get(0))),
                     Err(_) => break,
                 }
@@ -47,11 +70,16 @@ async fn no_write_reaches_the_previous_branch_after_a_promotion() {
     };
     let wait_for_writes = async || {
         let target = next_id.load(Ordering::SeqCst) + 200;
-        wait_until("the writers make progress", async || next_id.load(Ordering::SeqCst) > target).await;
+        wait_until("the writers make progress", async || {
+            next_id.load(Ordering::SeqCst) > target
+        })
+        .await;
     };
     let promote = async {
         wait_for_writes().await;
-        let promotion = cluster.run(&["branch", "promote", "shop", "repaired"]).await;
+        let promotion = cluster
+            .run(&["branch", "promote", "shop", "repaired"])
+            .await;
         let first_later_id = next_id.load(Ordering::SeqCst);
         wait_for_writes().await;
         is_stopped.store(true, Ordering::SeqCst);
@@ -68,30 +96,60 @@ async fn no_write_reaches_the_previous_branch_after_a_promotion() {
     assert_eq!(list_branches(&cluster, &[]).await, [&previous.name, "main"]);
     for (branch, label) in [(&previous, "original"), (&main, "repaired")] {
         assert_eq!(read_label(branch).await, label);
-        let ids: Vec<i64> = acknowledged.iter().flatten().filter(|write| write.1 == label).map(|write| write.0).collect();
-        let row = branch.connect().await.query_one("SELECT count(*) FROM writes WHERE id = ANY($1)", &[&ids]).await.unwrap();
-        assert!(!ids.is_empty() && row.get::<_, i64>(0) == ids.len() as i64, "{label} lost acknowledged writes");
+        let ids: Vec<i64> = acknowledged
+            .iter()
+            .flatten()
+            .filter(|write| write.1 == label)
+            .map(|write| write.0)
+            .collect();
+        let row = branch
+            .connect()
+            .await
+            .query_one("SELECT count(*) FROM writes WHERE id = ANY($1)", &[&ids])
+            .await
+            .unwrap();
+        assert!(
+            !ids.is_empty() && row.get::<_, i64>(0) == ids.len() as i64,
+            "{label} lost acknowledged writes"
+        );
     }
     let count_later = format!("SELECT count(*) FROM writes WHERE id >= {first_later_id} OR id < 0");
     assert_eq!(query_i64(&previous.connect().await, &count_later).await, 0);
 
-    cluster.run(&["branch", "promote", "shop", &previous.name]).await;
+    cluster
+        .run(&["branch", "promote", "shop", &previous.name])
+        .await;
     assert_eq!(read_label(&main).await, "original");
 }
 
 #[tokio::test]
 async fn a_promotion_fences_a_paused_compute_host() {
-    let cluster = TestCluster::builder().with_arguments(["--compute-hosts", "2"]).start().await;
+    let cluster = TestCluster::builder()
+        .with_arguments(["--compute-hosts", "2"])
+        .start()
+        .await;
     let (main, _) = create_branches(&cluster).await;
     let client = main.connect().await;
-    let host = cluster.show_branch(&main).await["compute"]["host"].as_str().unwrap().to_owned();
+    let host = cluster.show_branch(&main).await["compute"]["host"]
+        .as_str()
+        .unwrap()
+        .to_owned();
     cluster.pause_node(&host);
-    let promotion = cluster.run(&["branch", "promote", "shop", "repaired"]).await;
+    let promotion = cluster
+        .run(&["branch", "promote", "shop", "repaired"])
+        .await;
     cluster.resume_node(&host);
 
-    assert!(client.batch_execute("INSERT INTO writes VALUES (1)").await.is_err());
+    assert!(
+        client
+            .batch_execute("INSERT INTO writes VALUES (1)")
+            .await
+            .is_err()
+    );
     assert_eq!(read_label(&main).await, "repaired");
-    let previous = Branch::from(promotion["previous"].clone()).wait_for_connection().await;
+    let previous = Branch::from(promotion["previous"].clone())
+        .wait_for_connection()
+        .await;
     assert_eq!(query_i64(&previous, "SELECT count(*) FROM writes").await, 0);
 }
 
@@ -99,8 +157,13 @@ async fn a_promotion_fences_a_paused_compute_host() {
 async fn a_cached_route_cannot_reach_the_previous_branch_without_a_controller() {
     let cluster = TestCluster::start().await;
     let (main, _) = create_branches(&cluster).await;
-    let promotion = cluster.run(&["branch", "promote", "shop", "repaired"]).await;
-    assert_eq!(read_label(&promotion["previous"].clone().into()).await, "original");
+    let promotion = cluster
+        .run(&["branch", "promote", "shop", "repaired"])
+        .await;
+    assert_eq!(
+        read_label(&promotion["previous"].clone().into()).await,
+        "original"
+    );
     cluster.kill_node("controller-1");
 
     // The proxy knows only the outdated route. The connection must wait for a controller.
@@ -108,7 +171,10 @@ async fn a_cached_route_cannot_reach_the_previous_branch_without_a_controller() 
         tokio::time::sleep(Duration::from_secs(3)).await;
         cluster.start_node("controller-1").await;
     };
-    assert_eq!(tokio::join!(read_label(&main), restart_controller).0, "repaired");
+    assert_eq!(
+        tokio::join!(read_label(&main), restart_controller).0,
+        "repaired"
+    );
 }
 
 #[tokio::test]
@@ -120,17 +186,40 @@ async fn a_promotion_is_fenced_after_its_controller_has_died() {
     let read_record = || std::fs::read(cluster.get_object_path(record_key)).unwrap();
     let record = read_record();
     // The controller dies after its write has landed, while it reads the record back.
-    cluster.inject_faults(&["--prefix", record_key, "--latency-ms", "1000"]).await;
-    cluster.inject_faults(&["--prefix", record_key, "--method", "PUT", "--lost-response-rate", "1"]).await;
+    cluster
+        .inject_faults(&["--prefix", record_key, "--latency-ms", "1000"])
+        .await;
+    cluster
+        .inject_faults(&[
+            "--prefix",
+            record_key,
+            "--method",
+            "PUT",
+            "--lost-response-rate",
+            "1",
+        ])
+        .await;
     let kill_controller = async {
         wait_until("the record has changed", async || read_record() != record).await;
         cluster.kill_node("controller-1");
     };
-    tokio::join!(cluster.expect_failure(&["branch", "promote", "shop", "repaired"]), kill_controller);
-    client.batch_execute("INSERT INTO writes VALUES (1)").await.unwrap();
+    tokio::join!(
+        cluster.expect_failure(&["branch", "promote", "shop", "repaired"]),
+        kill_controller
+    );
+    client
+        .batch_execute("INSERT INTO writes VALUES (1)")
+        .await
+        .unwrap();
     cluster.clear_faults().await;
     cluster.start_node("controller-1").await;
-    wait_until("the writer is fenced", async || client.batch_execute("INSERT INTO writes VALUES (2)").await.is_err()).await;
+    wait_until("the writer is fenced", async || {
+        client
+            .batch_execute("INSERT INTO writes VALUES (2)")
+            .await
+            .is_err()
+    })
+    .await;
     assert_eq!(read_label(&main).await, "repaired");
 }
 
@@ -138,15 +227,24 @@ async fn a_promotion_is_fenced_after_its_controller_has_died() {
 async fn a_promotion_without_a_log_quorum_changes_nothing() {
     let cluster = TestCluster::start().await;
     let (main, _) = create_branches(&cluster).await;
-    let failure = cluster.expect_failure(&["branch", "promote", "shop", "main"]).await;
-    assert!(failure.get_message().contains("cannot replace itself"), "{failure:?}");
+    let failure = cluster
+        .expect_failure(&["branch", "promote", "shop", "main"])
+        .await;
+    assert!(
+        failure.get_message().contains("cannot replace itself"),
+        "{failure:?}"
+    );
     cluster.kill_node("log-1");
     cluster.kill_node("log-2");
-    let failure = cluster.expect_failure(&["branch", "promote", "shop", "repaired"]).await;
+    let failure = cluster
+        .expect_failure(&["branch", "promote", "shop", "repaired"])
+        .await;
     assert_eq!(failure.get_code(), "unavailable");
     assert_eq!(list_branches(&cluster, &[]).await, ["main", "repaired"]);
     cluster.start_all_nodes().await;
-    cluster.run(&["branch", "promote", "shop", "repaired"]).await;
+    cluster
+        .run(&["branch", "promote", "shop", "repaired"])
+        .await;
     assert_eq!(read_label(&main).await, "repaired");
 }
 
@@ -155,30 +253,71 @@ async fn an_expired_branch_is_deleted_and_can_be_recovered() {
     let cluster = TestCluster::start().await;
     let (main, repaired) = create_branches(&cluster).await;
     let client = repaired.connect().await;
-    cluster.run(&["branch", "create", "shop", "kept", "--expires-at", "1 hour"]).await;
-    cluster.run(&["branch", "create", "shop", "promoted", "--expires-at", "1 hour"]).await;
-    let promotion = cluster.run(&["branch", "promote", "shop", "promoted", "--replace", "kept"]).await;
+    cluster
+        .run(&["branch", "create", "shop", "kept", "--expires-at", "1 hour"])
+        .await;
+    cluster
+        .run(&[
+            "branch",
+            "create",
+            "shop",
+            "promoted",
+            "--expires-at",
+            "1 hour",
+        ])
+        .await;
+    let promotion = cluster
+        .run(&["branch", "promote", "shop", "promoted", "--replace", "kept"])
+        .await;
     assert!(promotion["expires_at"].is_null() && promotion["previous"]["expires_at"].is_null());
-    let failure = cluster.expect_failure(&["branch", "expire", "shop", "repaired", "--at", "1 hour ago"]).await;
+    let failure = cluster
+        .expect_failure(&["branch", "expire", "shop", "repaired", "--at", "1 hour ago"])
+        .await;
     assert_eq!(failure.exit_code, Some(2));
 
-    cluster.run(&["branch", "expire", "shop", "repaired", "--at", "2 seconds"]).await;
+    cluster
+        .run(&["branch", "expire", "shop", "repaired", "--at", "2 seconds"])
+        .await;
     cluster.restart_node("controller-1").await;
-    wait_until("the branch has expired", async || list_branches(&cluster, &["--deleted"]).await == ["repaired"]).await;
-    wait_until("its connection is closed", async || client.batch_execute("SELECT").await.is_err()).await;
+    wait_until("the branch has expired", async || {
+        list_branches(&cluster, &["--deleted"]).await == ["repaired"]
+    })
+    .await;
+    wait_until("its connection is closed", async || {
+        client.batch_execute("SELECT").await.is_err()
+    })
+    .await;
     assert!(try_connect(&repaired.url).await.is_err());
 
     let successor = cluster.create_branch(&main, "repaired").await;
     assert_eq!(read_label(&successor).await, "original");
-    let failure = cluster.expect_failure(&["branch", "undelete", "shop", "repaired"]).await;
-    assert!(failure.get_code() == "already_exists" && failure.get_message().contains("--name"), "{failure:?}");
-    let recovered: Branch = cluster.run(&["branch", "undelete", "shop", "repaired", "--name", "recovered"]).await.into();
+    let failure = cluster
+        .expect_failure(&["branch", "undelete", "shop", "repaired"])
+        .await;
+    assert!(
+        failure.get_code() == "already_exists" && failure.get_message().contains("--name"),
+        "{failure:?}"
+    );
+    let recovered: Branch = cluster
+        .run(&[
+            "branch",
+            "undelete",
+            "shop",
+            "repaired",
+            "--name",
+            "recovered",
+        ])
+        .await
+        .into();
     assert!(recovered.json["expires_at"].is_null());
     run_sql(&recovered, "INSERT INTO writes VALUES (1)").await;
     assert_eq!(read_label(&recovered).await, "repaired");
     assert_eq!(read_label(&successor).await, "original");
 
     cluster.run(&["branch", "delete", "shop", "main"]).await;
-    assert_eq!(cluster.run(&["branch", "undelete", "shop", "main"]).await["url"], main.url);
+    assert_eq!(
+        cluster.run(&["branch", "undelete", "shop", "main"]).await["url"],
+        main.url
+    );
     assert_eq!(read_label(&main).await, "original");
 }

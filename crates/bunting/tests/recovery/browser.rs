@@ -22,13 +22,30 @@ pub struct Browser {
 
 impl Browser {
     pub async fn start(cluster: &TestCluster) -> Self {
-        let (port, directory) = (cluster.get_base_port() + DRIVER_PORT_OFFSET, cluster.get_scratch_directory());
+        let (port, directory) = (
+            cluster.get_base_port() + DRIVER_PORT_OFFSET,
+            cluster.get_scratch_directory(),
+        );
         let mut command = Command::new("sh");
-        command.args(["-c", RUN_DRIVER, "sh", &port.to_string()]).env("HOME", directory).env("TMPDIR", directory);
-        let driver = command.stdin(Stdio::piped()).process_group(0).spawn().unwrap();
+        command
+            .args(["-c", RUN_DRIVER, "sh", &port.to_string()])
+            .env("HOME", directory)
+            .env("TMPDIR", directory);
+        let driver = command
+            .stdin(Stdio::piped())
+            .process_group(0)
+            .spawn()
+            .unwrap();
         let mut arguments = vec![
-            "--headless", "--window-size=1280,900", "--hide-scrollbars", "--disable-gpu", "--disable-quic",
-            "--disable-dev-shm-usage", "--disable-background-networking", "--disable-component-update", "--no-proxy-server",
+            "--headless",
+            "--window-size=1280,900",
+            "--hide-scrollbars",
+            "--disable-gpu",
+            "--disable-quic",
+            "--disable-dev-shm-usage",
+            "--disable-background-networking",
+            "--disable-component-update",
+            "--no-proxy-server",
             "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
         ];
         // Chromium refuses to start its sandbox as root.
@@ -36,22 +53,41 @@ impl Browser {
             arguments.push("--no-sandbox");
         }
         let mut options = json!({"args": arguments});
-        if let Some(path) = std::env::split_paths(&std::env::var_os("PATH").unwrap()).map(|directory| directory.join("chromium")).find(|path| path.exists()) {
+        if let Some(path) = std::env::split_paths(&std::env::var_os("PATH").unwrap())
+            .map(|directory| directory.join("chromium"))
+            .find(|path| path.exists())
+        {
             options["binary"] = json!(path);
         }
-        wait_until("ChromeDriver listens", async || tokio::net::TcpStream::connect(("127.0.0.1", port)).await.is_ok()).await;
+        wait_until("ChromeDriver listens", async || {
+            tokio::net::TcpStream::connect(("127.0.0.1", port))
+                .await
+                .is_ok()
+        })
+        .await;
         let mut builder = ClientBuilder::new(HttpConnector::new());
-        builder.capabilities([("goog:chromeOptions".to_owned(), options)].into_iter().collect());
-        let client = builder.connect(&format!("http://127.0.0.1:{port}")).await.unwrap();
+        builder.capabilities(
+            [("goog:chromeOptions".to_owned(), options)]
+                .into_iter()
+                .collect(),
+        );
+        let client = builder
+            .connect(&format!("http://127.0.0.1:{port}"))
+            .await
+            .unwrap();
         Self { client, driver }
     }
 
     /// Waits for a visible element that matches the CSS `selector`.
     pub async fn find_element(&self, selector: &str) -> Element {
-        wait_for_value(&format!("{selector} is visible"), WAIT_TIMEOUT, async || {
-            let element = self.client.find(Locator::Css(selector)).await.ok()?;
-            element.is_displayed().await.ok()?.then_some(element)
-        })
+        wait_for_value(
+            &format!("{selector} is visible"),
+            WAIT_TIMEOUT,
+            async || {
+                let element = self.client.find(Locator::Css(selector)).await.ok()?;
+                element.is_displayed().await.ok()?.then_some(element)
+            },
+        )
         .await
     }
 
@@ -67,31 +103,52 @@ impl Browser {
     }
 
     pub async fn get_input_value(&self, selector: &str) -> String {
-        self.find_element(selector).await.prop("value").await.unwrap().unwrap()
+        self.find_element(selector)
+            .await
+            .prop("value")
+            .await
+            .unwrap()
+            .unwrap()
     }
 
     pub async fn run_script(&self, script: &str, argument: impl Into<Value>) -> Value {
-        self.client.execute(script, vec![argument.into()]).await.unwrap()
+        self.client
+            .execute(script, vec![argument.into()])
+            .await
+            .unwrap()
     }
 
     /// Waits until the visible elements that match `selector` contain the texts `expected`, in order.
     pub async fn wait_for_texts(&self, selector: &str, expected: &[&str]) {
         let script = "return [...document.querySelectorAll(arguments[0])].filter(it => it.checkVisibility()).map(it => it.textContent)";
         wait_until(&format!("{selector} shows {expected:?}"), async || {
-            let texts: Vec<String> = serde_json::from_value(self.run_script(script, selector).await).unwrap();
-            texts.len() == expected.len() && texts.iter().zip(expected).all(|(text, expected)| text.contains(expected))
+            let texts: Vec<String> =
+                serde_json::from_value(self.run_script(script, selector).await).unwrap();
+            texts.len() == expected.len()
+                && texts
+                    .iter()
+                    .zip(expected)
+                    .all(|(text, expected)| text.contains(expected))
         })
         .await;
     }
 
     /// Presses the mouse button at `start`, and releases it at `end`.
     pub async fn drag_mouse(&self, start: (f64, f64), end: (f64, f64)) {
-        let move_to = |(x, y)| PointerAction::MoveTo { duration: None, x, y };
+        let move_to = |(x, y)| PointerAction::MoveTo {
+            duration: None,
+            x,
+            y,
+        };
         let actions = MouseActions::new("mouse".to_owned())
             .then(move_to(start))
-            .then(PointerAction::Down { button: MOUSE_BUTTON_LEFT })
+            .then(PointerAction::Down {
+                button: MOUSE_BUTTON_LEFT,
+            })
             .then(move_to(end))
-            .then(PointerAction::Up { button: MOUSE_BUTTON_LEFT });
+            .then(PointerAction::Up {
+                button: MOUSE_BUTTON_LEFT,
+            });
         self.client.perform_actions(actions).await.unwrap();
     }
 }

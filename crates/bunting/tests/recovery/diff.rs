@@ -16,7 +16,10 @@ async fn a_script_puts_the_rows_back_and_keeps_later_ones() {
     let arguments = ["diff", "shop", "before", "main", "--table", "t"];
     let diff = cluster.run(&arguments).await;
     assert_eq!(list_fields(&diff["schema"], "name"), ["public.t_note_idx"]);
-    assert_eq!(list_fields(&diff["rows"], "change")[..3], ["added", "changed", "missing"]);
+    assert_eq!(
+        list_fields(&diff["rows"], "change")[..3],
+        ["added", "changed", "missing"]
+    );
     assert_eq!(diff["rows"][15_001]["old"], json!({"note": "\"\n20000"}));
     assert_eq!(diff["summary"]["tables"][0]["missing_row_count"], 15_000);
 
@@ -26,7 +29,10 @@ async fn a_script_puts_the_rows_back_and_keeps_later_ones() {
     run_sql(&main, &script).await;
     let checksum = "SELECT md5(string_agg(t::text, '' ORDER BY id)) FROM t WHERE id > 0";
     let client = main.connect().await;
-    assert_eq!(query_text(&client, checksum).await, query_text(&before.connect().await, checksum).await);
+    assert_eq!(
+        query_text(&client, checksum).await,
+        query_text(&before.connect().await, checksum).await
+    );
     assert_eq!(query_i64(&client, "SELECT count(*) FROM t").await, 20_001);
 }
 
@@ -43,22 +49,44 @@ async fn a_comparison_has_only_the_rights_of_the_tenant() {
         ("GET", "other/branches/main/history", 403),
         ("GET", "other/branches/main/activity", 403),
     ] {
-        let (client, request) = cluster.build_api_request(method, &format!("/v1/tenants/{path}")).build_split();
+        let (client, request) = cluster
+            .build_api_request(method, &format!("/v1/tenants/{path}"))
+            .build_split();
         let mut request = request.unwrap();
-        request.headers_mut().insert("authorization", format!("Bearer {token}").parse().unwrap());
-        *request.body_mut() = Some(json!({"old_branch": "main", "new_branch": "main"}).to_string().into());
-        assert_eq!(client.execute(request).await.unwrap().status(), expected, "{path}");
+        request
+            .headers_mut()
+            .insert("authorization", format!("Bearer {token}").parse().unwrap());
+        *request.body_mut() = Some(
+            json!({"old_branch": "main", "new_branch": "main"})
+                .to_string()
+                .into(),
+        );
+        assert_eq!(
+            client.execute(request).await.unwrap().status(),
+            expected,
+            "{path}"
+        );
     }
 
-    run_sql(&main, "CREATE TABLE unreadable (id int PRIMARY KEY); REVOKE ALL ON unreadable FROM owner").await;
+    run_sql(
+        &main,
+        "CREATE TABLE unreadable (id int PRIMARY KEY); REVOKE ALL ON unreadable FROM owner",
+    )
+    .await;
     for (arguments, code) in [
         (["--table", "pg_authid"], "forbidden"),
         (["--table", "unreadable"], "forbidden"),
         (["--table", "t; SELECT 1"], "not_found"),
         (["--database", "host=other dbname=app"], "not_found"),
     ] {
-        let failure = cluster.expect_failure(&[&["diff", "shop", "main", "main"], &arguments[..]].concat()).await;
-        assert_eq!((failure.exit_code, failure.get_code()), (Some(1), code), "{failure:?}");
+        let failure = cluster
+            .expect_failure(&[&["diff", "shop", "main", "main"], &arguments[..]].concat())
+            .await;
+        assert_eq!(
+            (failure.exit_code, failure.get_code()),
+            (Some(1), code),
+            "{failure:?}"
+        );
     }
 }
 
@@ -69,7 +97,14 @@ async fn an_unfinished_comparison_is_reported_and_released() {
     cluster.create_branch(&main, "empty").await;
     run_sql(&main, "CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t SELECT id, repeat('x', 100000) FROM generate_series(1, 2000) id").await;
     let body = json!({"old_branch": "main", "new_branch": "empty", "tables": ["t"], "sql": true});
-    let open_stream = async || cluster.build_api_request("POST", "/v1/tenants/shop/diff").json(&body).send().await.unwrap();
+    let open_stream = async || {
+        cluster
+            .build_api_request("POST", "/v1/tenants/shop/diff")
+            .json(&body)
+            .send()
+            .await
+            .unwrap()
+    };
 
     // Nothing reads these responses, so their comparisons wait.
     let mut responses = Vec::new();
@@ -79,11 +114,22 @@ async fn an_unfinished_comparison_is_reported_and_released() {
     assert_eq!(open_stream().await.status(), 429);
     responses.truncate(1);
     let client = main.connect().await;
-    let count_sessions = "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'bunting diff'";
-    wait_until("the abandoned comparisons have ended", async || query_i64(&client, count_sessions).await == 1).await;
+    let count_sessions =
+        "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'bunting diff'";
+    wait_until("the abandoned comparisons have ended", async || {
+        query_i64(&client, count_sessions).await == 1
+    })
+    .await;
 
-    cluster.run(&["compute", "restart", "shop", "main", "--kill"]).await;
+    cluster
+        .run(&["compute", "restart", "shop", "main", "--kill"])
+        .await;
     let text = responses.remove(0).text().await.unwrap();
-    assert!(text.lines().last().unwrap().starts_with(r#"{"error":{"code":"unavailable""#));
+    assert!(
+        text.lines()
+            .last()
+            .unwrap()
+            .starts_with(r#"{"error":{"code":"unavailable""#)
+    );
     assert!(!text.contains("COMMIT"));
 }

@@ -4,34 +4,70 @@ use crate::{list_fields, run_for_text, run_sql};
 use serde_json::Value;
 use test_cluster::{TestCluster, query_i64, query_rows};
 
-const CREATE_ORDERS: &str = "CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders SELECT generate_series(1, 5000)";
+const CREATE_ORDERS: &str =
+    "CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders SELECT generate_series(1, 5000)";
 
 #[tokio::test]
 async fn the_instant_before_an_event_restores_every_earlier_commit() {
-    let cluster = TestCluster::builder().with_arguments(["--page-nodes", "2"]).start().await;
+    let cluster = TestCluster::builder()
+        .with_arguments(["--page-nodes", "2"])
+        .start()
+        .await;
     let main = cluster.create_tenant("shop").await;
-    cluster.run(&["tenant", "split", "shop", "--shards", "4"]).await;
+    cluster
+        .run(&["tenant", "split", "shop", "--shards", "4"])
+        .await;
     let client = main.connect().await;
-    for sql in [CREATE_ORDERS, "INSERT INTO orders VALUES (0)", "DELETE FROM orders WHERE id > 1000", "TRUNCATE orders", "DROP TABLE orders"] {
+    for sql in [
+        CREATE_ORDERS,
+        "INSERT INTO orders VALUES (0)",
+        "DELETE FROM orders WHERE id > 1000",
+        "TRUNCATE orders",
+        "DROP TABLE orders",
+    ] {
         query_rows(&client, sql).await;
     }
     cluster.suspend_compute(&main).await;
 
     let events = cluster.run(&["history", "shop"]).await["events"].take();
-    assert_eq!(list_fields(&events, "kind"), ["drop_table", "truncate", "delete", "create_table"]);
+    assert_eq!(
+        list_fields(&events, "kind"),
+        ["drop_table", "truncate", "delete", "create_table"]
+    );
     assert_eq!(list_fields(&events, "table"), ["public.orders"; 4]);
     assert_eq!(events[2]["row_count"], 4000);
     assert_eq!(cluster.show_branch(&main).await["compute"], Value::Null);
-    for (time, expected) in list_fields(&events, "restore_at").into_iter().zip([0, 1001, 5001]) {
+    for (time, expected) in list_fields(&events, "restore_at")
+        .into_iter()
+        .zip([0, 1001, 5001])
+    {
         let copy = cluster.restore_branch(&main, time).await.connect().await;
-        assert_eq!(query_i64(&copy, "SELECT count(*) FROM orders").await, expected);
+        assert_eq!(
+            query_i64(&copy, "SELECT count(*) FROM orders").await,
+            expected
+        );
     }
 
     let delete_time = events[2]["commit_time"].as_str().unwrap();
-    let later = cluster.run(&["history", "shop", "--since", delete_time, "--table", "ORDERS"]).await;
-    assert_eq!(list_fields(&later["events"], "kind"), ["drop_table", "truncate", "delete"]);
+    let later = cluster
+        .run(&[
+            "history",
+            "shop",
+            "--since",
+            delete_time,
+            "--table",
+            "ORDERS",
+        ])
+        .await;
+    assert_eq!(
+        list_fields(&later["events"], "kind"),
+        ["drop_table", "truncate", "delete"]
+    );
     let text = run_for_text(&cluster, &["history", "shop", "--limit", "2"]).await;
-    assert!(text.ends_with(&format!("For older events, add --until {delete_time}\n")), "{text}");
+    assert!(
+        text.ends_with(&format!("For older events, add --until {delete_time}\n")),
+        "{text}"
+    );
     let text = run_for_text(&cluster, &["history", "shop", "--table", "other"]).await;
     assert!(text.starts_with("No events since"), "{text}");
 }
@@ -46,13 +82,32 @@ async fn a_branch_lists_only_its_own_lineage() {
     run_sql(&child, "UPDATE orders SET id = -id").await;
     for (branch, expected) in [("main", "delete"), ("child", "update")] {
         let history = cluster.run(&["history", "shop", "--branch", branch]).await;
-        assert_eq!(list_fields(&history["events"], "kind"), [expected, "create_table"]);
+        assert_eq!(
+            list_fields(&history["events"], "kind"),
+            [expected, "create_table"]
+        );
     }
     cluster.run(&["branch", "delete", "shop", "main"]).await;
-    let request = cluster.build_api_request("GET", "/v1/tenants/shop/branches/child/activity?intervals=1");
+    let request = cluster.build_api_request(
+        "GET",
+        "/v1/tenants/shop/branches/child/activity?intervals=1",
+    );
     let activity: Value = request.send().await.unwrap().json().await.unwrap();
-    let sum_counts = |name| list_fields(&activity["intervals"], name).iter().map(|count| count.parse::<u64>().unwrap()).sum::<u64>();
-    assert_eq!(["inserted_row_count", "updated_row_count", "deleted_row_count"].map(sum_counts), [5000, 5000, 0]);
+    let sum_counts = |name| {
+        list_fields(&activity["intervals"], name)
+            .iter()
+            .map(|count| count.parse::<u64>().unwrap())
+            .sum::<u64>()
+    };
+    assert_eq!(
+        [
+            "inserted_row_count",
+            "updated_row_count",
+            "deleted_row_count"
+        ]
+        .map(sum_counts),
+        [5000, 5000, 0]
+    );
 }
 
 #[tokio::test]
@@ -69,15 +124,30 @@ async fn a_row_count_survives_the_loss_of_the_page_node() {
     cluster.wipe_node("page-1");
     cluster.start_node("page-1").await;
     query_rows(&client, "DELETE FROM orders WHERE id <= 2000; COMMIT").await;
-    assert_eq!(cluster.run(&["history", "shop"]).await["events"][0]["row_count"], 2000);
-    assert!(run_for_text(&cluster, &["history", "shop"]).await.contains(r#"public."\u{1b}[2J""#));
+    assert_eq!(
+        cluster.run(&["history", "shop"]).await["events"][0]["row_count"],
+        2000
+    );
+    assert!(
+        run_for_text(&cluster, &["history", "shop"])
+            .await
+            .contains(r#"public."\u{1b}[2J""#)
+    );
 
     for (arguments, expected) in [
         (&["--since", "2027-01-06 14:05"][..], "no UTC offset"),
-        (&["--since", "1 minute ago", "--until", "2 minutes ago"], "is after until"),
+        (
+            &["--since", "1 minute ago", "--until", "2 minutes ago"],
+            "is after until",
+        ),
         (&["--limit", "0"], "expected 1 to 10000"),
     ] {
-        let failure = cluster.expect_failure(&[&["history", "shop"], arguments].concat()).await;
-        assert!(failure.exit_code == Some(2) && failure.get_message().contains(expected), "{failure:?}");
+        let failure = cluster
+            .expect_failure(&[&["history", "shop"], arguments].concat())
+            .await;
+        assert!(
+            failure.exit_code == Some(2) && failure.get_message().contains(expected),
+            "{failure:?}"
+        );
     }
 }

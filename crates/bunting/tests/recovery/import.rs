@@ -15,8 +15,15 @@ pub fn start_source(setup: &str) -> (StockPostgres, String) {
         "CREATE ROLE reader LOGIN PASSWORD 'p@ss w/rd' IN ROLE pg_read_all_data BYPASSRLS;
          CREATE DATABASE source ENCODING LATIN1 TEMPLATE template0;\n\\c source\n\\encoding UTF8\n{setup}"
     ));
-    let host = server.get_socket_directory().display().to_string().replace('/', "%2F");
-    (server, format!("postgres://reader:p%40ss%20w%2Frd@{host}/source"))
+    let host = server
+        .get_socket_directory()
+        .display()
+        .to_string()
+        .replace('/', "%2F");
+    (
+        server,
+        format!("postgres://reader:p%40ss%20w%2Frd@{host}/source"),
+    )
 }
 
 #[tokio::test]
@@ -33,13 +40,26 @@ async fn copies_rows_definitions_and_privileges() {
     );
     let cluster = TestCluster::start().await;
     let mut command = cluster.build_command();
-    let output = command.args(["--json", "tenant", "import", "shop", "--from", &url]).output().await.unwrap();
-    let (stdout, stderr) = (String::from_utf8(output.stdout).unwrap(), String::from_utf8(output.stderr).unwrap());
+    let output = command
+        .args(["--json", "tenant", "import", "shop", "--from", &url])
+        .output()
+        .await
+        .unwrap();
+    let (stdout, stderr) = (
+        String::from_utf8(output.stdout).unwrap(),
+        String::from_utf8(output.stderr).unwrap(),
+    );
     assert!(output.status.success(), "{stdout}{stderr}");
-    for expected in ["Copying about 50,000 rows", "without LOGIN or a password: Web App", "pg_reload_conf"] {
+    for expected in [
+        "Copying about 50,000 rows",
+        "without LOGIN or a password: Web App",
+        "pg_reload_conf",
+    ] {
         assert!(stderr.contains(expected), "{stderr}");
     }
-    let client = Branch::from(serde_json::from_str::<Value>(&stdout).unwrap()).connect().await;
+    let client = Branch::from(serde_json::from_str::<Value>(&stdout).unwrap())
+        .connect()
+        .await;
     for query in [
         r#"SELECT md5(convert_to(string_agg(orders::text, '' ORDER BY id), 'UTF8')) FROM "Säles".orders"#,
         r#"SELECT nextval('"Säles".orders_id_seq')"#,
@@ -48,26 +68,46 @@ async fn copies_rows_definitions_and_privileges() {
         "SELECT (has_table_privilege('Web App', 'totals', 'SELECT'), has_function_privilege('Web App', 'restricted()', 'EXECUTE'))",
         "SELECT roles FROM pg_policies",
     ] {
-        assert_eq!(query_text(&client, query).await, source.run_sql(&format!("\\c source\n\\encoding UTF8\n{query}")), "{query}");
+        assert_eq!(
+            query_text(&client, query).await,
+            source.run_sql(&format!("\\c source\n\\encoding UTF8\n{query}")),
+            "{query}"
+        );
     }
 
-    let failure = cluster.expect_failure(&["tenant", "import", "shop", "--from", &url]).await;
+    let failure = cluster
+        .expect_failure(&["tenant", "import", "shop", "--from", &url])
+        .await;
     assert_eq!(failure.get_code(), "already_exists");
     assert_eq!(query_text(&client, "TABLE totals").await, "50000");
 }
 
 #[tokio::test]
 async fn a_failed_import_leaves_no_tenant() {
-    let (_source, url) = start_source("CREATE EXTENSION file_fdw; CREATE TABLE t AS SELECT generate_series(1, 500000)");
+    let (_source, url) = start_source(
+        "CREATE EXTENSION file_fdw; CREATE TABLE t AS SELECT generate_series(1, 500000)",
+    );
     let cluster = TestCluster::start().await;
     for (url, exit_code, expected) in [
         ("source".to_owned(), 2, "must be a URL"),
-        (url.replace("p%40ss", "other"), 1, "password authentication failed"),
+        (
+            url.replace("p%40ss", "other"),
+            1,
+            "password authentication failed",
+        ),
         (url.clone(), 1, "permission denied to create extension"),
     ] {
-        let failure = cluster.expect_failure(&["tenant", "import", "shop", "--from", &url]).await;
-        assert!(failure.exit_code == Some(exit_code) && failure.get_message().contains(expected), "{failure:?}");
+        let failure = cluster
+            .expect_failure(&["tenant", "import", "shop", "--from", &url])
+            .await;
+        assert!(
+            failure.exit_code == Some(exit_code) && failure.get_message().contains(expected),
+            "{failure:?}"
+        );
         assert!(!format!("{failure:?}").contains("w%2Frd"));
-        assert_eq!(list_fields(&cluster.run(&["tenant", "list"]).await["tenants"], "tenant"), [""; 0]);
+        assert_eq!(
+            list_fields(&cluster.run(&["tenant", "list"]).await["tenants"], "tenant"),
+            [""; 0]
+        );
     }
 }

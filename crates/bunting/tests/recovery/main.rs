@@ -19,19 +19,37 @@ async fn run_sql(branch: &Branch, sql: &str) {
 
 /// Runs a command without `--json`, and returns its standard output.
 async fn run_for_text(cluster: &TestCluster, arguments: &[&str]) -> String {
-    let output = cluster.build_command().args(arguments).output().await.unwrap();
-    assert!(output.status.success(), "bunting {arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
+    let output = cluster
+        .build_command()
+        .args(arguments)
+        .output()
+        .await
+        .unwrap();
+    assert!(
+        output.status.success(),
+        "bunting {arguments:?}: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
     String::from_utf8(output.stdout).unwrap()
 }
 
 /// Returns the field `name` of each object in `array`. A value that is not a string is its JSON.
 fn list_fields(array: &Value, name: &str) -> Vec<String> {
     let fields = array.as_array().unwrap().iter().map(|object| &object[name]);
-    fields.map(|field| field.as_str().map_or_else(|| field.to_string(), str::to_owned)).collect()
+    fields
+        .map(|field| {
+            field
+                .as_str()
+                .map_or_else(|| field.to_string(), str::to_owned)
+        })
+        .collect()
 }
 
 async fn create_token(cluster: &TestCluster, tenant: &str) -> String {
-    cluster.run(&["tenant", "create-token", tenant]).await["token"].as_str().unwrap().to_owned()
+    cluster.run(&["tenant", "create-token", tenant]).await["token"]
+        .as_str()
+        .unwrap()
+        .to_owned()
 }
 
 /// Returns the size in the environment variable `name`, which scales a test into a measurement.

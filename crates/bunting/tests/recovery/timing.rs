@@ -19,15 +19,24 @@ async fn time_command(cluster: &TestCluster, label: &str, arguments: &[&str]) ->
 
 #[tokio::test]
 async fn lists_the_history_of_seven_days() {
-    let (step_count, rounds_per_step) = (get_size("BUNTING_TEST_STEP_COUNT", 4), get_size("BUNTING_TEST_ROUND_COUNT", 1));
+    let (step_count, rounds_per_step) = (
+        get_size("BUNTING_TEST_STEP_COUNT", 4),
+        get_size("BUNTING_TEST_ROUND_COUNT", 1),
+    );
     let clock = TestClock::create();
     let cluster = TestCluster::builder().with_clock(&clock).start().await;
     let main = cluster.create_tenant("shop").await;
-    run_sql(&main, "CREATE TABLE orders AS SELECT generate_series(1, 2000) id, 0 total; CREATE TABLE lost ()").await;
+    run_sql(
+        &main,
+        "CREATE TABLE orders AS SELECT generate_series(1, 2000) id, 0 total; CREATE TABLE lost ()",
+    )
+    .await;
     for step in 1..=step_count {
         cluster.run(&["down"]).await;
         // The last step puts the first transaction, and only that, outside the window.
-        clock.set_offset(SignedDuration::from_mins(((WINDOW_HOURS * 60 + 10) * step / step_count) as i64));
+        clock.set_offset(SignedDuration::from_mins(
+            ((WINDOW_HOURS * 60 + 10) * step / step_count) as i64,
+        ));
         cluster.start_all_nodes().await;
         let client = main.wait_for_connection().await;
         if step == 1 {
@@ -35,7 +44,11 @@ async fn lists_the_history_of_seven_days() {
         }
         query_rows(&client, "UPDATE orders SET total = total + 1").await;
         for round in 0..rounds_per_step {
-            query_rows(&client, &format!("CREATE TABLE t_{step}_{round} (id int PRIMARY KEY, note text)")).await;
+            query_rows(
+                &client,
+                &format!("CREATE TABLE t_{step}_{round} (id int PRIMARY KEY, note text)"),
+            )
+            .await;
         }
     }
     let event_count = 1 + step_count * (1 + rounds_per_step);
@@ -51,15 +64,35 @@ async fn lists_the_history_of_seven_days() {
         cluster.start_node("page-1").await;
         for cache in ["cold", "warm"] {
             let arguments = [&["history", "shop"], options].concat();
-            let history = time_command(&cluster, &format!("history, {label}, {cache}"), &arguments).await;
-            assert_eq!(list_fields(&history["events"], "kind").len() as u64, expected);
+            let history =
+                time_command(&cluster, &format!("history, {label}, {cache}"), &arguments).await;
+            assert_eq!(
+                list_fields(&history["events"], "kind").len() as u64,
+                expected
+            );
         }
     }
     let started_at = Instant::now();
-    let response = cluster.build_api_request("GET", "/v1/tenants/shop/branches/main/activity").send().await.unwrap();
-    let counts = list_fields(&response.json::<Value>().await.unwrap()["intervals"], "updated_row_count");
-    println!("time: activity: {:.3} s", started_at.elapsed().as_secs_f64());
-    assert_eq!(counts.iter().map(|count| count.parse::<u64>().unwrap()).sum::<u64>(), 2000 * step_count);
+    let response = cluster
+        .build_api_request("GET", "/v1/tenants/shop/branches/main/activity")
+        .send()
+        .await
+        .unwrap();
+    let counts = list_fields(
+        &response.json::<Value>().await.unwrap()["intervals"],
+        "updated_row_count",
+    );
+    println!(
+        "time: activity: {:.3} s",
+        started_at.elapsed().as_secs_f64()
+    );
+    assert_eq!(
+        counts
+            .iter()
+            .map(|count| count.parse::<u64>().unwrap())
+            .sum::<u64>(),
+        2000 * step_count
+    );
 }
 
 #[tokio::test]
@@ -71,20 +104,53 @@ async fn imports_compares_and_promotes() {
          FROM generate_series(1, {row_count}) id; ALTER TABLE orders ADD PRIMARY KEY (id); VACUUM ANALYZE"
     ));
     let cluster = TestCluster::start().await;
-    let main: Branch = time_command(&cluster, "import", &["tenant", "import", "shop", "--from", &url]).await.into();
+    let main: Branch = time_command(
+        &cluster,
+        "import",
+        &["tenant", "import", "shop", "--from", &url],
+    )
+    .await
+    .into();
     run_sql(&main, "DELETE FROM orders WHERE id % 100 = 0").await;
     let history = time_command(&cluster, "history", &["history", "shop"]).await;
     assert_eq!(history["events"][0]["row_count"], row_count / 100);
     let time = history["events"][0]["restore_at"].as_str().unwrap();
-    time_command(&cluster, "restore", &["restore", "shop", "--name", "before", "--at", time]).await;
-    let diff = ["diff", "shop", "before", "main", "--table", "orders", "--sql"];
-    assert_eq!(time_command(&cluster, "diff, schema", &diff[..4]).await["summary"]["schema_difference_count"], 0);
-    for (label, arguments) in [("diff, rows, cold", &diff[..6]), ("diff, rows, warm", &diff[..6]), ("diff, script", &diff)] {
+    time_command(
+        &cluster,
+        "restore",
+        &["restore", "shop", "--name", "before", "--at", time],
+    )
+    .await;
+    let diff = [
+        "diff", "shop", "before", "main", "--table", "orders", "--sql",
+    ];
+    assert_eq!(
+        time_command(&cluster, "diff, schema", &diff[..4]).await["summary"]["schema_difference_count"],
+        0
+    );
+    for (label, arguments) in [
+        ("diff, rows, cold", &diff[..6]),
+        ("diff, rows, warm", &diff[..6]),
+        ("diff, script", &diff),
+    ] {
         let summary = time_command(&cluster, label, arguments).await["summary"].take();
         assert_eq!(summary["tables"][0]["missing_row_count"], row_count / 100);
     }
-    time_command(&cluster, "promote", &["branch", "promote", "shop", "before"]).await;
+    time_command(
+        &cluster,
+        "promote",
+        &["branch", "promote", "shop", "before"],
+    )
+    .await;
     time_command(&cluster, "delete", &["branch", "delete", "shop", "main"]).await;
-    time_command(&cluster, "undelete", &["branch", "undelete", "shop", "main"]).await;
-    assert_eq!(query_i64(&main.connect().await, "SELECT count(*) FROM orders").await as u64, row_count);
+    time_command(
+        &cluster,
+        "undelete",
+        &["branch", "undelete", "shop", "main"],
+    )
+    .await;
+    assert_eq!(
+        query_i64(&main.connect().await, "SELECT count(*) FROM orders").await as u64,
+        row_count
+    );
 }

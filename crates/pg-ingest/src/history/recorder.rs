@@ -246,8 +246,8 @@ impl Recorder {
             let block_count = directory
                 .get_block_count((relation, Fork::Main))
                 .unwrap_or(0);
-            let threshold =
-                u64::from(block_count / BLOCKS_PER_LARGE_ROW).clamp(*LARGE_ROW_COUNTS.start(), *LARGE_ROW_COUNTS.end());
+            let threshold = u64::from(block_count / BLOCKS_PER_LARGE_ROW)
+                .clamp(*LARGE_ROW_COUNTS.start(), *LARGE_ROW_COUNTS.end());
             for (operation, row_count) in [
                 (RowOperation::Delete, counts.deleted_row_count),
                 (RowOperation::Update, counts.updated_row_count),
