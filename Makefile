@@ -1,9 +1,10 @@
 # Tools that cannot be installed system-wide go here.
 TOOLS := $(CURDIR)/.cache
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
+WEED ?= $(TOOLS)/seaweedfs/bin/weed
 export PATH := $(TOOLS)/bin:$(TOOLS)/postgresql/usr/lib/postgresql/15/bin:$(PATH)
 
-.PHONY: build demo test test-cuts simulate plant-bugs test-retention-full lint postgresql nextest
+.PHONY: build demo test test-cuts test-seaweedfs simulate plant-bugs test-retention-full lint postgresql nextest
 
 build: postgresql
 	cargo build --release --locked --package bunting
@@ -17,6 +18,10 @@ test: postgresql nextest
 
 test-cuts: postgresql
 	BUNTING_TEST_CUT_COUNT=$(or $(CUT_COUNT),200) cargo test --locked --package bunting --test exactness -- --nocapture cuts
+
+test-seaweedfs: postgresql
+	test -x $(WEED) || micromamba create --yes --prefix $(TOOLS)/seaweedfs --channel conda-forge seaweedfs
+	BUNTING_TEST_WEED=$(WEED) cargo test --locked --package bunting --test main_job restores_during_load
 
 simulate:
 	cargo run --release --locked --package simulation -- --seed-count $(or $(SEED_COUNT),100000) --thread-count $$(nproc)

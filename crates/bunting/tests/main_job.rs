@@ -68,16 +68,16 @@ async fn check_restores_during_load(cluster: &TestCluster) {
         .unwrap();
 }
 
-/// With `BUNTING_TEST_S3_ENDPOINT` set, as `make test-seaweedfs` does, runs against that store.
+/// With `BUNTING_TEST_WEED` set, as `make test-seaweedfs` does, runs against SeaweedFS.
 #[tokio::test(flavor = "multi_thread")]
 async fn restores_during_load_hold_exactly_the_committed_prefix() {
-    let endpoint = std::env::var("BUNTING_TEST_S3_ENDPOINT").ok();
-    let arguments = endpoint.map(|url| format!("--s3-endpoint={url}"));
-    let cluster = TestCluster::builder()
-        .with_arguments(arguments)
-        .start()
-        .await;
+    let Some(program) = std::env::var_os("BUNTING_TEST_WEED") else {
+        return check_restores_during_load(&TestCluster::start().await).await;
+    };
+    let server = test_cluster::SeaweedFs::start(&program).await;
+    let cluster = TestCluster::builder().with_seaweedfs(&server).start().await;
     check_restores_during_load(&cluster).await;
+    cluster.run(&["verify", "ledger"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

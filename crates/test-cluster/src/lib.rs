@@ -20,6 +20,7 @@ mod clock;
 mod commands;
 mod nodes;
 mod operator;
+mod seaweedfs;
 mod sql;
 
 use std::collections::BTreeMap;
@@ -33,6 +34,7 @@ pub use clock::TestClock;
 pub use commands::{Branch, CommandFailure};
 pub use local_cluster::{NodeState, NodeStatus, ProcessId, Signal};
 pub use local_s3::{FaultRule, Method, Statistics};
+pub use seaweedfs::SeaweedFs;
 pub use sql::{connect, get_postgres_program, query_i64, query_rows, query_text, try_connect};
 pub use tokio_postgres::Client;
 
