@@ -208,6 +208,10 @@ impl Compute {
         self.stop_request.borrow().is_some()
     }
 
+    pub fn is_suspension_requested(&self) -> bool {
+        *self.stop_request.borrow() == Some(StopMode::Suspend)
+    }
+
     pub fn mark_running(&self, endpoint: Arc<Endpoint>) {
         self.usage.lock().last_release_time = Instant::now();
         self.phase.send_replace(Phase::Running(endpoint));

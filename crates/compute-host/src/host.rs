@@ -93,6 +93,21 @@ impl Host {
         }
     }
 
+    /// Like `acquire_compute`, but with no client waiting, a later suspension takes precedence.
+    pub async fn start_compute(self: &Arc<Self>, spec: ComputeSpec) -> rpc::Result<ComputeGuard> {
+        loop {
+            let compute = self.get_or_start_compute(&spec, 0)?;
+            let was_stopping = compute.is_stop_requested();
+            if let Some(guard) = compute.acquire_guard().await? {
+                return Ok(guard);
+            }
+            if !was_stopping && compute.is_suspension_requested() {
+                let message = "the compute was suspended during its start";
+                return Err(ErrorKind::NotOpen.with_message(message));
+            }
+        }
+    }
+
     /// Like `acquire_compute`, but returns `None` instead of starting a compute.
     pub async fn find_compute(&self, spec: &ComputeSpec) -> rpc::Result<Option<ComputeGuard>> {
         let compute = self.accept_spec(&mut self.registry.lock(), spec)?;

@@ -56,7 +56,13 @@ impl Server {
         let prepared = host
             .storage
             .prepare(&spec, start.end.lsn, directory.get_path(), owner);
-        let prepared = prepared.await.map_err(unavailable)?;
+        let prepared = prepared.await.map_err(|error| {
+            // A retry cannot help, so the client gets this error at once.
+            match error.downcast_ref::<rpc::Error>().map(|error| error.kind) {
+                Some(ErrorKind::Corrupt) => ErrorKind::Corrupt.with_message(error),
+                _ => unavailable(error),
+            }
+        })?;
         let preparation_time = start_time.elapsed();
 
         let storage = Arc::new(prepared.storage);

@@ -19,7 +19,7 @@ pub fn create_router(host: &Arc<Host>) -> Router {
         })
         .route(host.clone(), |host, request: StartCompute| async move {
             Ok(host
-                .acquire_compute(request.spec)
+                .start_compute(request.spec)
                 .await?
                 .get_status()
                 .clone())

@@ -65,7 +65,7 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
         figures.add("manifest_root_kb", root_bytes as f64 / 1e3);
         bunting.start_nodes(&CACHING_ROLES).await?;
     }
-    system.finish_loading(std::slice::from_ref(&source)).await?;
+    system.finish_loading().await?;
     let choose_time = || {
         choose_early_instant(
             system.get_oldest_instant(start)..end,

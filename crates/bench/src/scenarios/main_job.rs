@@ -48,7 +48,7 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
     if restore_count > 0 {
         system.enable_restores(&source).await?;
     }
-    system.finish_loading(std::slice::from_ref(&source)).await?;
+    system.finish_loading().await?;
     let clients = [crate::connect(&source.url).await?];
     eprintln!(
         "committing for {duration:?}, with {} restores",

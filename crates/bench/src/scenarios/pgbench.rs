@@ -79,7 +79,7 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
     }))
     .await?;
     figures.add("initialize_s", started_at.elapsed().as_secs_f64());
-    system.finish_loading(&databases).await?;
+    system.finish_loading().await?;
     let clients = try_join_all(
         databases
             .iter()

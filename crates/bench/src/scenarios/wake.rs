@@ -29,7 +29,7 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
     tokio::time::sleep(options.ledger.duration).await;
     load.stop().await?;
     system
-        .finish_loading(std::slice::from_ref(&database))
+        .finish_loading()
         .await?;
     let (mut connection_times, mut wake_times) = (Vec::new(), Vec::new());
     for _ in 0..options.wake_count {

@@ -93,17 +93,14 @@ impl System {
         }
     }
 
-    /// Ends the untimed preparation: Bunting gets its faults, and a peer a checkpoint.
-    pub async fn finish_loading(&self, databases: &[Database]) -> anyhow::Result<()> {
+    /// Ends the untimed preparation: Bunting gets its faults, and the loaded files reach the disk.
+    /// A peer takes no checkpoint, after which it would log a whole page for most transactions.
+    pub async fn finish_loading(&self) -> anyhow::Result<()> {
+        let directory = std::fs::File::open(self.get_directory())?;
+        tokio::task::spawn_blocking(move || rustix::fs::syncfs(directory)).await??;
         match &self.kind {
             Kind::Bunting(bunting) => bunting.inject_faults().await,
-            Kind::Postgres(_) => {
-                for database in databases {
-                    let client = crate::connect(&database.url).await?;
-                    client.batch_execute("CHECKPOINT").await?;
-                }
-                Ok(())
-            }
+            Kind::Postgres(_) => Ok(()),
         }
     }
 

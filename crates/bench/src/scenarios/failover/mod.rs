@@ -57,7 +57,7 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
     let bunting = system.get_bunting()?;
     let (database, ledger) = options.ledger.create_ledger(system).await?;
     let mut trial = Trial::prepare(bunting, database, ledger, options.ledger.duration).await?;
-    (system.finish_loading(std::slice::from_ref(&trial.database))).await?;
+    (system.finish_loading()).await?;
     let faults = match options.injected_faults.is_empty() {
         true => Fault::value_variants(),
         false => &options.injected_faults,
