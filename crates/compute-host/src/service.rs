@@ -18,11 +18,7 @@ pub fn create_router(host: &Arc<Host>) -> Router {
             ingress::cancel_query(&host, request).await
         })
         .route(host.clone(), |host, request: StartCompute| async move {
-            Ok(host
-                .start_compute(request.spec)
-                .await?
-                .get_status()
-                .clone())
+            Ok(host.start_compute(request.spec).await?.get_status().clone())
         })
         .route(host.clone(), |host, request: UpdateCompute| async move {
             host.update_compute(&request.spec).await

@@ -17,6 +17,7 @@ mod symbols;
 mod client;
 mod commit;
 mod files;
+mod polling;
 mod privileges;
 mod process;
 mod report;

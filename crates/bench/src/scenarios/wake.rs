@@ -28,9 +28,7 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
         .await?;
     tokio::time::sleep(options.ledger.duration).await;
     load.stop().await?;
-    system
-        .finish_loading()
-        .await?;
+    system.finish_loading().await?;
     let (mut connection_times, mut wake_times) = (Vec::new(), Vec::new());
     for _ in 0..options.wake_count {
         bunting.suspend_compute(&database).await?;
