@@ -3,8 +3,10 @@ TOOLS := $(CURDIR)/.cache
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 WEED ?= $(TOOLS)/seaweedfs/bin/weed
 export PATH := $(TOOLS)/bin:$(TOOLS)/postgresql/usr/lib/postgresql/15/bin:$(PATH)
+FAKETIME := usr/lib/$(shell uname -m)-linux-gnu/faketime/libfaketime.so.1
+export BUNTING_FAKETIME_LIBRARY ?= $(firstword $(wildcard /$(FAKETIME)) $(TOOLS)/faketime/$(FAKETIME))
 
-.PHONY: build demo test test-cuts test-seaweedfs simulate plant-bugs test-retention-full lint postgresql nextest
+.PHONY: build demo test test-cuts test-seaweedfs simulate plant-bugs test-retention-full lint postgresql nextest fault-test faketime
 
 build: postgresql
 	cargo build --release --locked --package bunting
@@ -12,7 +14,7 @@ build: postgresql
 demo: build
 	scripts/demo $(TARGET)/release/bunting
 
-test: postgresql nextest
+test: postgresql faketime nextest
 	cargo nextest run --workspace --locked
 	cargo test --workspace --locked --doc
 
@@ -22,6 +24,9 @@ test-cuts: postgresql
 test-seaweedfs: postgresql
 	test -x $(WEED) || micromamba create --yes --prefix $(TOOLS)/seaweedfs --channel conda-forge seaweedfs
 	BUNTING_TEST_WEED=$(WEED) cargo test --locked --package bunting --test main_job restores_during_load
+
+fault-test: build faketime
+	$(TARGET)/release/bunting fault-test --tenants 10 --rate 1000 --rounds 2 --restarts 2000
 
 simulate:
 	cargo run --release --locked --package simulation -- --seed-count $(or $(SEED_COUNT),100000) --thread-count $$(nproc)
@@ -41,6 +46,9 @@ lint: postgresql
 
 postgresql:
 	@scripts/install-postgresql $(TOOLS)/postgresql
+
+faketime:
+	@test -e $(BUNTING_FAKETIME_LIBRARY) || scripts/unpack-packages $(TOOLS)/faketime libfaketime
 
 nextest:
 	@cargo nextest --version >/dev/null 2>&1 || \

@@ -117,13 +117,13 @@ impl Injector<'_> {
         Ok(())
     }
 
-    async fn wait_for_probers_to_connect(&self) {
+    pub(super) async fn wait_for_probers_to_connect(&self) {
         self.wait_for_probers(|probed_id, current_id| probed_id == Some(current_id))
             .await;
     }
 
     /// Returns once every branch commits again, and requests to superseded computes are sent.
-    async fn wait_for_takeover(&self) -> anyhow::Result<()> {
+    pub(super) async fn wait_for_takeover(&self) -> anyhow::Result<()> {
         self.workload.wait_for_commits().await?;
         self.wait_for_probers(|probed_id, current_id| probed_id.is_none_or(|id| id == current_id))
             .await;

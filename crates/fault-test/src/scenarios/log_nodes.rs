@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::future::try_join_all;
-use local_cluster::Role;
+use local_cluster::{NodeStatus, Role};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -70,13 +70,17 @@ impl Injector<'_> {
             kill_nodes(&[&lagging_node])?;
         }
         self.workload.wait_for_commits().await?;
-        self.sleep_randomly(300..1500).await;
+        // In a partition only the object store witnesses the rollback, which takes it 0.5 s.
+        let delay_milliseconds = if has_partition { 2000..3000 } else { 0..1000 };
+        self.sleep_randomly(delay_milliseconds).await;
         let branches = &self.workload.loaded_branches;
         let computes = try_join_all(branches.iter().map(|branch| find_compute(branch))).await?;
         let paused = has_partition
             .then(|| pause_node(&cut_off_node))
             .transpose()?;
-        kill_nodes(&[&damaged_node])?;
+        let mut hosts = self.cluster.find_nodes(Role::ComputeHost).await?;
+        hosts.retain(|_| has_partition);
+        kill_nodes(&hosts.iter().chain([&damaged_node]).collect::<Vec<_>>())?;
         match fault {
             DiskFault::Empty => erase_directory(&damaged_node.data_dir)?,
             DiskFault::Old => {
@@ -89,13 +93,15 @@ impl Injector<'_> {
             }
         }
         for (host, pid) in computes {
-            if has_partition || self.rng.random() {
+            if self.rng.random() {
                 kill_postmaster(&self.cluster.find_node(&host).await?, pid)?;
             }
         }
         self.cluster.start_node(&damaged_node).await?;
         if has_partition {
-            self.cluster.start_node(&lagging_node).await?;
+            for node in [&lagging_node].into_iter().chain(&hosts) {
+                self.cluster.start_node(node).await?;
+            }
             self.sleep_randomly(3000..5000).await;
         }
         drop(paused);
@@ -130,19 +136,72 @@ impl Injector<'_> {
         let suspend = || async { Ok(idle_branch.run_command(&["compute", "suspend"]).await?) };
         retry_until_success("suspending", RECOVERY_TIMEOUT, suspend).await?;
         for node in self.shuffle_nodes::<3>(Role::LogNode).await? {
-            kill_nodes(&[&node])?;
-            erase_directory(&node.data_dir)?;
-            self.destroyed_names.insert(node.name.clone());
-            let service = &self.cluster.service;
-            let new_node = service.run_command(&["node", "add", "log-node"]).await?;
-            report_progress(&format!("  add {}", new_node["name"]));
-            let description = format!("replacing {}", node.name);
-            let attempt = || self.check_absence_of_member(&node.name);
-            retry_until_success(&description, RECOVERY_TIMEOUT, attempt).await?;
+            self.destroy_node(&node)?;
+            self.add_log_node().await?;
+            self.wait_for_replacement(&node.name).await?;
         }
         let compute = &idle_branch.fetch_details().await?["compute"];
         ensure!(compute.is_null(), "the repair started {compute}");
         idle_branch.commit_with_retries().await
+    }
+
+    /// The old log nodes keep running, so the returning writer can still reach all that it knows.
+    pub(super) async fn drain_log_nodes(&mut self) -> anyhow::Result<()> {
+        let old_nodes = self.shuffle_nodes::<3>(Role::LogNode).await?;
+        let (host, _) = self.choose_busy_host().await?;
+        self.wait_for_probers_to_connect().await;
+        let paused_host = pause_node(&host)?;
+        for _ in &old_nodes {
+            self.add_log_node().await?;
+        }
+        for node in &old_nodes {
+            report_progress(&format!("  drain {}", node.name));
+            // A controller refuses until it has discovered the new nodes.
+            let arguments = ["node", "drain", &node.name];
+            let attempt = || async { Ok(self.cluster.service.run_command(&arguments).await?) };
+            retry_until_success("a drain", RECOVERY_TIMEOUT, attempt).await?;
+        }
+        for node in &old_nodes {
+            self.wait_for_replacement(&node.name).await?;
+        }
+        self.wait_for_takeover().await?;
+        drop(paused_host);
+        self.sleep_randomly(1000..2000).await;
+        for node in &old_nodes {
+            let description = format!("draining {}", node.name);
+            let attempt = || self.check_drained(&node.name);
+            retry_until_success(&description, RECOVERY_TIMEOUT, attempt).await?;
+            self.destroy_node(node)?;
+        }
+        Ok(())
+    }
+
+    fn destroy_node(&mut self, node: &NodeStatus) -> anyhow::Result<()> {
+        self.destroyed_names.insert(node.name.clone());
+        kill_nodes(&[node])?;
+        erase_directory(&node.data_dir)
+    }
+
+    async fn add_log_node(&self) -> anyhow::Result<()> {
+        let arguments = ["node", "add", "log-node"];
+        let node = self.cluster.service.run_command(&arguments).await?;
+        report_progress(&format!("  add {}", node["name"]));
+        Ok(())
+    }
+
+    async fn check_drained(&self, name: &str) -> anyhow::Result<()> {
+        let list = self.cluster.service.run_command(&["node", "list"]).await?;
+        let mut nodes = list["nodes"].as_array().into_iter().flatten();
+        let node = nodes
+            .find(|node| node["name"] == name)
+            .context("not listed")?;
+        ensure!(node["state"] == "drained", "{node}");
+        Ok(())
+    }
+
+    async fn wait_for_replacement(&self, name: &str) -> anyhow::Result<()> {
+        let attempt = || self.check_absence_of_member(name);
+        retry_until_success(&format!("replacing {name}"), RECOVERY_TIMEOUT, attempt).await
     }
 
     async fn check_absence_of_member(&self, name: &str) -> anyhow::Result<()> {

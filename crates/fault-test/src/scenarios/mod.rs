@@ -53,6 +53,10 @@ pub enum Scenario {
     CorruptLogDiskInPartition,
     /// Destroy and replace all log nodes in turn, with branches under load and suspended
     ReplaceLogNodes,
+    /// Move every log to three new log nodes while a writer is paused, then resume it
+    DrainLogNodes,
+    /// Split a tenant's pages over two shards, and lose a page node meanwhile
+    SplitShards,
     /// Pause a page node during compaction, then during cleanup, until its successor has moved on
     PausePageNode,
     /// Pause a controller during a catalog write, then during cleanup, until the other has moved on
@@ -135,6 +139,8 @@ impl<'a> Injector<'a> {
             CorruptLogDisk => self.damage_log_disk(DiskFault::Corrupt, false).await,
             CorruptLogDiskInPartition => self.damage_log_disk(DiskFault::Corrupt, true).await,
             ReplaceLogNodes => self.replace_log_nodes().await,
+            DrainLogNodes => self.drain_log_nodes().await,
+            SplitShards => self.split_shards().await,
             PausePageNode => self.pause_page_node().await,
             PauseController => self.pause_controller().await,
             LoseControllerAndProxy => self.lose_controller_and_proxy().await,

@@ -19,7 +19,11 @@ enum ActiveFault {
 
 impl Injector<'_> {
     pub(super) async fn overlap_faults(&mut self) -> anyhow::Result<()> {
-        let arguments = ["--error-rate=0.03", "--lost-response-rate=0.03"];
+        let arguments = [
+            "--error-rate=0.03",
+            "--lost-response-rate=0.03",
+            "--delayed-write-rate=0.03",
+        ];
         self.cluster.change_store_faults(&arguments).await?;
         let deadline = Instant::now() + DURATION;
         let mut faults = Vec::new();

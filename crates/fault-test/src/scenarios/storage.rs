@@ -85,6 +85,19 @@ impl Injector<'_> {
         (self.cluster.wait_for_store_request("PUT", LAYER_PREFIX)).await
     }
 
+    pub(super) async fn split_shards(&mut self) -> anyhow::Result<()> {
+        let branch = self.choose_branch()?;
+        let arguments = ["tenant", "split", &branch.tenant, "--shards=2"];
+        self.cluster.service.run_command(&arguments).await?;
+        self.sleep_randomly(0..2000).await;
+        let node = self.choose_node(Role::PageNode).await?;
+        kill_nodes(&[&node])?;
+        erase_directory(&node.data_dir)?;
+        self.kill_computes().await?;
+        self.workload.wait_for_commits().await?;
+        self.cluster.start_node(&node).await
+    }
+
     pub(super) async fn pause_controller(&mut self) -> anyhow::Result<()> {
         let [first, second] = &self.shuffle_nodes(Role::Controller).await?;
         let retention = self.workload.context.settings.retention.unsigned_abs();
@@ -143,8 +156,14 @@ impl Injector<'_> {
     }
 
     pub(super) async fn disturb_object_store(&mut self) -> anyhow::Result<()> {
-        let faults: [&[&str]; 3] = [
+        let faults: [&[&str]; 5] = [
             &["--error-rate=0.2", "--lost-response-rate=0.2"],
+            &["--delayed-write-rate=0.4", "--write-delay-ms=8000"],
+            &[
+                "--conflict-rate=0.3",
+                "--throttle-rate=0.2",
+                "--list-page-size=2",
+            ],
             &["--latency-ms=700"],
             &["--outage"],
         ];

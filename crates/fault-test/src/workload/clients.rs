@@ -20,12 +20,13 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 /// How long the prober keeps its transaction open.
 const PROBE_TRANSACTION_DURATION: Duration = Duration::from_secs(3);
 
-const MAINTENANCE_STATEMENTS: [&str; 5] = [
+const MAINTENANCE_STATEMENTS: [&str; 6] = [
     "VACUUM entries, heads, accounts",
     "VACUUM (FREEZE) entries",
     "VACUUM FULL accounts",
     "REINDEX TABLE accounts",
     "ANALYZE entries",
+    "VACUUM FULL pg_class",
 ];
 
 #[derive(Clone, Copy)]

@@ -16,6 +16,7 @@ use super::{Branch, LastCommit};
 use crate::record::*;
 
 const ACCOUNT_COUNT: u32 = 2000;
+const REBUILT_ROW_COUNT: i64 = 1000;
 /// A transaction deletes most rows of the one this many before it in its chain.
 const DELETION_DISTANCE: u32 = 200;
 
@@ -27,7 +28,7 @@ const READ_ALL_ROWS: &str = "
         count(*),
         (SELECT count(*) FROM entries WHERE chain >= 0),
         coalesce(sum(hashtext(payload)), 0),
-        (SELECT sum(balance * id) FROM accounts)
+        (SELECT sum(balance * id) FROM accounts) + (SELECT sum(amount) FROM rebuilt)
     FROM entries";
 
 type ConnectionTask = AbortOnDropHandle<Result<(), tokio_postgres::Error>>;
@@ -85,7 +86,8 @@ impl Session {
             "CREATE TABLE heads (chain int PRIMARY KEY, sequence bigint NOT NULL DEFAULT 0,
                  transaction_id bigint NOT NULL DEFAULT 0, previous_id bigint NOT NULL DEFAULT 0);
              CREATE TABLE entries (chain int, sequence bigint, part int, payload text NOT NULL,
-                 PRIMARY KEY (chain, sequence, part));
+                 serial bigserial UNIQUE, PRIMARY KEY (chain, sequence, part));
+             CREATE TABLE rebuilt AS SELECT 0::bigint AS amount;
              CREATE TABLE accounts (id int PRIMARY KEY, balance bigint NOT NULL DEFAULT 0);
              INSERT INTO heads SELECT generate_series(0, {CHAIN_COUNT} - 1);
              INSERT INTO accounts SELECT generate_series(1, {ACCOUNT_COUNT})"
@@ -110,8 +112,12 @@ impl Session {
             weighted_balance_sum = account * amount;
             sql += &format!(
                 "SELECT FROM accounts WHERE id = 1 FOR KEY SHARE;
-                 UPDATE accounts SET balance = balance + {amount} WHERE id = {account}"
+                 UPDATE accounts SET balance = balance + {amount} WHERE id = {account};"
             );
+            if random_bool(0.01) {
+                weighted_balance_sum += REBUILT_ROW_COUNT * amount;
+                sql += &format_rebuild_statements(amount);
+            }
         }
         let started_at = get_time();
         let values = self.query_integers(&sql).await?;
@@ -259,6 +265,18 @@ fn format_entry_statements(id: TransactionId, chain_index: usize) -> String {
              WHERE chain = {chain_index} AND sequence = {sequence} - {DELETION_DISTANCE}
                  AND (part > 1 OR sequence % 8 > 0) RETURNING payload)
          SELECT count(*), coalesce(sum(hashtext(payload)), 0) FROM deleted;"
+    )
+}
+
+/// Replaces the table `rebuilt` with one whose sum is larger by `REBUILT_ROW_COUNT * amount`, as a
+/// migration would. The old table's files must outlive a transaction that does not commit.
+fn format_rebuild_statements(amount: i64) -> String {
+    format!(
+        "LOCK rebuilt;
+         CREATE TABLE replacement AS SELECT sum(amount)::bigint AS amount FROM rebuilt
+             UNION ALL SELECT {amount} FROM generate_series(1, {REBUILT_ROW_COUNT});
+         DROP TABLE rebuilt;
+         ALTER TABLE replacement RENAME TO rebuilt"
     )
 }
 
