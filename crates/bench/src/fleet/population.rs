@@ -25,7 +25,7 @@ pub(crate) struct Population {
     pub branch_count: u32,
     /// The start of the tenants' names. Give each load machine its own
     #[arg(long, default_value = "fleet")]
-    pub prefix: String,
+    pub name_prefix: String,
     /// Tenants that are being created at once
     #[arg(long, value_name = "N", default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..))]
     pub concurrency: u16,
@@ -46,7 +46,7 @@ fn generate_rows(tenant: &str) -> Vec<String> {
 
 impl Population {
     pub fn format_name(&self, index: u32) -> String {
-        format!("{}-{index}", self.prefix)
+        format!("{}-{index}", self.name_prefix)
     }
 
     fn count_branches(&self, index: u32) -> u32 {

@@ -212,7 +212,7 @@ async fn create_active_tenants(
 ) -> anyhow::Result<Vec<Arc<Tenant>>> {
     let prefix = format!(
         "{}-{:06x}",
-        options.population.prefix,
+        options.population.name_prefix,
         rand::random::<u32>() >> 8
     );
     let weight_sum: f64 = (1..=options.active_count)
