@@ -82,9 +82,9 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
     let measure = async |label| measure_quiet_tenants(&writer, &reader, options, label).await;
     figures.append(measure("alone").await?);
 
-    let mut scan_count = 0;
+    let (mut scan_count, scan_start) = (0, Instant::now());
     let scan = async {
-        loop {
+        while scan_start.elapsed() < options.duration {
             // Each start has an empty cache, so every page comes from the page node.
             fleet.control_compute(&noisy.main, "restart", true).await?;
             let client = crate::connect(&noisy.main.url).await?;
@@ -98,12 +98,13 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
             );
             scan_count += 1;
         }
+        Ok(())
     };
-    figures.append(tokio::select! { result = measure("scan") => result, result = scan => result }?);
+    figures.append(tokio::try_join!(measure("scan"), scan)?.0);
     let scanned_megabytes = f64::from(scan_count) * f64::from(options.account_count) * 4096e-6;
     figures.add(
         "scan.noisy_mb_per_s",
-        scanned_megabytes / options.duration.as_secs_f64(),
+        scanned_megabytes / scan_start.elapsed().as_secs_f64(),
     );
 
     let flood = noisy
