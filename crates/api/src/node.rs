@@ -28,6 +28,9 @@ pub enum NodeState {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct NodeList {
     pub nodes: Vec<Node>,
+    /// Whether logs may still have to be copied after a change of the log nodes. Take a log node
+    /// out of service only while this is false and the others are up.
+    pub is_repair_pending: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]

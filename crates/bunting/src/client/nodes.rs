@@ -51,7 +51,11 @@ pub async fn run_node_command(command: NodeCommand, output: Output) -> anyhow::R
     match command {
         NodeCommand::List(service) => {
             let list: api::NodeList = service.connect()?.get(&["nodes"]).await?;
-            output.print(&list, || format_nodes(&list.nodes))
+            let note = match list.is_repair_pending {
+                true => "\nRepair is in progress: keep the log nodes running",
+                false => "",
+            };
+            output.print(&list, || format_nodes(&list.nodes) + note)
         }
         NodeCommand::Drain(call) => call.run(output, drain_node).await,
         NodeCommand::Undrain(call) => delete(call, &["drain"]).await,

@@ -21,6 +21,7 @@ pub fn build_routes() -> Routes {
 async fn list_nodes(controller: State, _: Operator) -> Json<api::NodeList> {
     Json(api::NodeList {
         nodes: controller.list_nodes(),
+        is_repair_pending: controller.is_repair_pending(),
     })
 }
 
@@ -45,5 +46,5 @@ async fn remove_node(controller: State, path: NodePath) -> Result<Json<api::Node
 /// Spread logs, page shards and suspended computes evenly over the nodes
 #[utoipa::path(post, path = "/v1/rebalance", responses((status = OK, body = api::Rebalancing)))]
 async fn rebalance_nodes(controller: State, _: Operator) -> Result<Json<api::Rebalancing>> {
-    controller.repair_tenants(true).await.map(Json)
+    controller.rebalance_tenants().await.map(Json)
 }

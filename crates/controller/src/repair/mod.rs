@@ -21,9 +21,9 @@ use std::{
     collections::BTreeSet,
     convert::Infallible,
     sync::Arc,
-    time::{Duration, Instant},
+    time::Duration,
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 const CLUSTER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const TOPOLOGY_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -34,7 +34,15 @@ const RETRY_DELAY_MAX: Duration = Duration::from_secs(30);
 /// Finds what no topology change announces: an interrupted rebalancing, or a branch that a
 /// controller placed before a long pause.
 const PERIODIC_PASS_INTERVAL: Duration = Duration::from_secs(15 * 60);
+/// The listing only orders a pass, so a paused host must not delay it.
+const COMPUTE_LISTING_TIMEOUT: Duration = Duration::from_millis(200);
 const NO_REPAIRED_TOPOLOGY: u64 = 0;
+
+#[derive(Default)]
+struct PassOutcome {
+    changed_tenant_count: u64,
+    failed_tenants: Vec<String>,
+}
 
 pub async fn watch_topology(controller: Arc<Controller>) {
     tokio::spawn(poll_cluster_record(controller.clone()));
@@ -64,8 +72,7 @@ async fn poll_cluster_record(controller: Arc<Controller>) {
         if let Ok(cluster) = controller.catalog.get_cluster().await {
             controller.remember_cluster(cluster);
         }
-        let is_repaired = controller.is_repaired(controller.get_topology().compute_repair_hash());
-        metrics::gauge!("bunting_controller_repair_pending").set(u8::from(!is_repaired));
+        metrics::gauge!("bunting_controller_repair_pending").set(u8::from(controller.is_repair_pending()));
         sleep(CLUSTER_POLL_INTERVAL).await;
     }
 }
@@ -77,6 +84,10 @@ impl Controller {
         if cluster.version > known.version {
             *known = cluster;
         }
+    }
+
+    pub fn is_repair_pending(&self) -> bool {
+        !self.is_repaired(self.get_topology().compute_repair_hash())
     }
 
     pub fn is_repaired(&self, topology_hash: u64) -> bool {
@@ -93,37 +104,36 @@ impl Controller {
     /// The caller drops the future when the topology's hash is no longer `hash`.
     async fn keep_repaired(self: &Arc<Self>, hash: u64) -> Infallible {
         let propagated_at = Instant::now() + TOPOLOGY_PROPAGATION_DELAY;
-        let mut retry_delay = RETRY_DELAY_MIN;
-        let mut periodic_pass_at = Instant::now() + PERIODIC_PASS_INTERVAL;
         loop {
-            if self.is_repaired(hash) && Instant::now() < periodic_pass_at {
+            let periodic_pass_at = Instant::now() + PERIODIC_PASS_INTERVAL;
+            while self.is_repaired(hash) && Instant::now() < periodic_pass_at {
                 sleep(CLUSTER_POLL_INTERVAL).await;
-                continue;
             }
-            match self.run_pass(hash, Instant::now() >= propagated_at).await {
-                Ok(()) => {
-                    retry_delay = RETRY_DELAY_MIN;
-                    periodic_pass_at = Instant::now() + PERIODIC_PASS_INTERVAL;
-                    tokio::time::sleep_until(propagated_at.into()).await;
-                }
-                Err(error) => {
-                    tracing::warn!(%error, ?retry_delay, "repair is incomplete");
-                    sleep(retry_delay).await;
-                    retry_delay = (retry_delay * 2).min(RETRY_DELAY_MAX);
-                }
+            if let Err(error) = self.complete_repair(hash, propagated_at).await {
+                tracing::warn!(%error, "repair is incomplete");
+                sleep(CLUSTER_POLL_INTERVAL).await;
             }
         }
     }
 
-    /// Only a pass that starts once the topology `is_propagated` can complete the repair.
-    async fn run_pass(self: &Arc<Self>, hash: u64, is_propagated: bool) -> Result<()> {
-        // The stored topology may return while this pass has left a change half done.
+    async fn complete_repair(self: &Arc<Self>, hash: u64, propagated_at: Instant) -> Result<()> {
+        // The stored topology may return while a pass has left a change half done.
         self.store_repaired_topology(NO_REPAIRED_TOPOLOGY).await?;
-        match self.repair_tenants(false).await?.failed_tenant_count {
-            0 if is_propagated => self.store_repaired_topology(hash).await,
-            0 => Ok(()),
-            count => Err(Error::unavailable(format!("{count} tenants remain"))),
+        if Instant::now() < propagated_at {
+            self.run_pass(self.list_tenants_by_urgency().await?, false).await;
+            sleep_until(propagated_at).await;
         }
+        let mut names = self.list_tenants_by_urgency().await?;
+        let (mut retry_delay, started_at) = (RETRY_DELAY_MIN, Instant::now());
+        while started_at.elapsed() < PERIODIC_PASS_INTERVAL {
+            names = self.run_pass(names, false).await.failed_tenants;
+            if names.is_empty() {
+                return self.store_repaired_topology(hash).await;
+            }
+            sleep(retry_delay).await;
+            retry_delay = (retry_delay * 2).min(RETRY_DELAY_MAX);
+        }
+        Err(Error::unavailable(format!("{} tenants remain", names.len())))
     }
 
     async fn store_repaired_topology(&self, hash: u64) -> Result<()> {
@@ -132,35 +142,48 @@ impl Controller {
         Ok(())
     }
 
-    /// Visits every tenant, those with a running compute first. The order is otherwise random, so
-    /// that passes which are cancelled again and again still reach all of them.
-    pub async fn repair_tenants(self: &Arc<Self>, rebalances: bool) -> Result<api::Rebalancing> {
-        let (running, names) =
-            tokio::join!(self.list_running_computes(), self.catalog.list_tenants());
-        let active: BTreeSet<&str> =
-            (running.iter().map(|compute| &*compute.tenant_name)).collect();
+    pub async fn rebalance_tenants(self: &Arc<Self>) -> Result<api::Rebalancing> {
+        let names = self.list_tenants_by_urgency().await?;
+        let tenant_count = names.len() as u64;
+        let outcome = self.run_pass(names, true).await;
+        Ok(api::Rebalancing {
+            tenant_count,
+            changed_tenant_count: outcome.changed_tenant_count,
+            failed_tenant_count: outcome.failed_tenants.len() as u64,
+        })
+    }
+
+    /// Returns the tenants with a running compute first. The order is otherwise random, so that
+    /// passes which are cancelled again and again still reach every tenant.
+    async fn list_tenants_by_urgency(&self) -> Result<Vec<String>> {
+        let running = timeout(COMPUTE_LISTING_TIMEOUT, self.list_running_computes());
+        let (running, names) = tokio::join!(running, self.catalog.list_tenants());
+        let active: BTreeSet<String> = (running.into_iter().flatten()).map(|compute| compute.tenant_name).collect();
         let mut names = names?;
         names.shuffle(&mut rand::rng());
-        names.sort_by_key(|name| !active.contains(&**name));
+        names.sort_by_key(|name| !active.contains(name));
+        Ok(names)
+    }
+
+    async fn run_pass(self: &Arc<Self>, names: Vec<String>, rebalances: bool) -> PassOutcome {
         let repair = async |name: String| (self.repair_tenant(&name, rebalances).await, name);
         let mut results = futures::stream::iter(names)
             .map(repair)
             .buffer_unordered(self.options.repair_concurrency.get());
-        let mut summary = api::Rebalancing::default();
+        let mut outcome = PassOutcome::default();
         while let Some((result, tenant)) = results.next().await {
-            summary.tenant_count += 1;
             match result {
-                Ok(is_changed) => summary.changed_tenant_count += u64::from(is_changed),
+                Ok(is_changed) => outcome.changed_tenant_count += u64::from(is_changed),
                 Err(error) => {
                     // A cluster-wide cause fails every tenant with the same error.
-                    if summary.failed_tenant_count == 0 {
-                        tracing::info!(tenant, %error, "cannot repair a tenant yet");
+                    if outcome.failed_tenants.is_empty() {
+                        tracing::warn!(tenant, %error, "cannot repair a tenant yet");
                     }
-                    summary.failed_tenant_count += 1;
+                    outcome.failed_tenants.push(tenant);
                 }
             }
         }
-        Ok(summary)
+        outcome
     }
 
     /// Returns whether anything moved.
