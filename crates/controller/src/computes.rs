@@ -148,14 +148,29 @@ impl Controller {
     ) -> Result<api::Compute> {
         let tenant = self.get_available_tenant(name, Duration::ZERO).await?;
         let id = tenant.find_live_branch(branch_name)?.id;
-        let tenant = self.fail_over(tenant, Some(id)).await?;
-        let branch = tenant.get_live_branch(id)?;
-        self.stop_compute(&tenant, branch, mode).await?;
-        let spec = tenant.build_compute_spec(branch);
-        let status = self
-            .call_while_up(&branch.compute_host, &StartCompute { spec }, START_TIMEOUT)
-            .await?;
-        Ok(describe_compute(branch, &status))
+        let restart = |tenant: Arc<TenantRecord>| async move {
+            let branch = tenant.get_live_branch(id)?;
+            self.stop_compute(&tenant, branch, mode).await?;
+            let request = StartCompute { spec: tenant.build_compute_spec(branch) };
+            let status = self.call_while_up(&branch.compute_host, &request, START_TIMEOUT);
+            Ok(describe_compute(branch, &status.await?))
+        };
+        self.run_with_failover(tenant, Some(id), restart).await
+    }
+
+    /// If the compute's host is down, fences its writer instead.
+    pub async fn suspend_compute(&self, name: &str, branch_name: &str) -> Result<()> {
+        let tenant = self.get_available_tenant(name, Duration::ZERO).await?;
+        let branch = tenant.find_live_branch(branch_name)?;
+        let (id, writer_generation) = (branch.id, branch.writer_generation);
+        let suspend = |tenant: Arc<TenantRecord>| async move {
+            let branch = tenant.get_live_branch(id)?;
+            match branch.writer_generation == writer_generation {
+                true => self.stop_compute(&tenant, branch, StopMode::Suspend).await,
+                false => self.fence_log(&tenant, branch).await,
+            }
+        };
+        self.run_with_failover(tenant, Some(id), suspend).await
     }
 
     /// Returns the computes on the hosts that answer.

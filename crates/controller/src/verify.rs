@@ -15,9 +15,12 @@ const VERIFY_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 impl Controller {
     pub async fn verify(&self, name: &str, branch_name: Option<&str>) -> Result<api::Verification> {
-        let tenant = self
-            .fail_over(self.get_current_tenant(name).await?, None)
-            .await?;
+        let tenant = self.get_current_tenant(name).await?;
+        let verify = |tenant| self.verify_tenant(tenant, branch_name);
+        self.run_with_failover(tenant, None, verify).await
+    }
+
+    async fn verify_tenant(&self, tenant: std::sync::Arc<TenantRecord>, branch_name: Option<&str>) -> Result<api::Verification> {
         let branches: Vec<&BranchRecord> = match branch_name {
             Some(name) => tenant
                 .iter_lineage(tenant.find_live_branch(name)?)

@@ -1,4 +1,4 @@
-//! The loss of controllers and proxies.
+//! The loss of controllers and proxies, and API requests that arrive before a failure is detected.
 
 use test_cluster::{Branch, get_current_time};
 
@@ -46,4 +46,19 @@ async fn first_request_succeeds_after_a_controller_or_a_proxy_is_lost() {
     cluster.restart_node("compute-1").await;
     let client = main.connect().await;
     workload.ledger.check_and_reconcile(&client).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn api_requests_succeed_right_after_their_node_fails() {
+    let workload = Workload::start(configure_cluster("--compute-hosts 2 --page-nodes 2")).await;
+    let cluster = &workload.cluster;
+    let first_host = workload.get_compute_host().await;
+    cluster.pause_node(&first_host);
+    cluster.run(&["compute", "restart", "ledger", "main"]).await;
+    cluster.resume_node(&first_host);
+    cluster.kill_node(&workload.get_compute_host().await);
+    cluster.suspend_compute(&workload.main).await;
+    cluster.kill_node(&workload.get_page_node().await);
+    cluster.run(&["verify", "ledger"]).await;
+    workload.check_branch().await;
 }

@@ -226,16 +226,7 @@ async fn suspend_compute(
     controller: State,
     BranchPath { tenant, branch }: BranchPath,
 ) -> Result<Json<api::ComputeState>> {
-    let record = controller
-        .get_available_tenant(&tenant, Duration::ZERO)
-        .await?;
-    controller
-        .stop_compute(
-            &record,
-            record.find_live_branch(&branch)?,
-            StopMode::Suspend,
-        )
-        .await?;
+    controller.suspend_compute(&tenant, &branch).await?;
     Ok(Json(api::ComputeState {
         tenant,
         branch,

@@ -6,10 +6,15 @@ use crate::{
     placement::Topology,
     retention::map_branches,
 };
+use api::ErrorCode;
 use catalog::{BranchRecord, TenantRecord};
 use rpc::compute::StopMode;
-use std::sync::Arc;
+use std::{sync::Arc, time::{Duration, Instant}};
 use types::{BranchId, NodeAddress, PageShard};
+
+/// Covers the pings that follow a refused connection until its node counts as down.
+const DETECTION_TIMEOUT: Duration = Duration::from_secs(1);
+const DETECTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The move of a shard or a compute, which applies only if it still has `generation`.
 struct Move<T> {
@@ -68,6 +73,30 @@ impl Controller {
             .and_then(|branch| plan_compute_move(&topology, branch));
         self.apply_moves(tenant, shards, Vec::from_iter(compute))
             .await
+    }
+
+    /// Runs the idempotent `operation` after `fail_over`, and once more if it has failed on a node
+    /// that was not known to be down yet.
+    pub async fn run_with_failover<T, F: Future<Output = Result<T>>>(
+        &self,
+        tenant: Arc<TenantRecord>,
+        branch: Option<BranchId>,
+        operation: impl Fn(Arc<TenantRecord>) -> F,
+    ) -> Result<T> {
+        let tenant = self.fail_over(tenant, branch).await?;
+        let error = match operation(tenant.clone()).await {
+            Err(error) if error.0.code == ErrorCode::Unavailable => error,
+            result => return result,
+        };
+        let deadline = Instant::now() + DETECTION_TIMEOUT;
+        while Instant::now() < deadline {
+            let current = self.fail_over(tenant.clone(), branch).await?;
+            if current.version != tenant.version {
+                return operation(current).await;
+            }
+            tokio::time::sleep(DETECTION_POLL_INTERVAL).await;
+        }
+        Err(error)
     }
 
     /// Moves the tenant off draining nodes or, with `rebalances`, to its preferred ones. Returns
