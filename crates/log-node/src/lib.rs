@@ -90,6 +90,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     };
     let mut service =
         LogService::start(settings, node.client.clone(), node.objects.clone()).await?;
+    service.check_address(&node.address.address)?;
     let failure = tokio::select! {
         result = node.serve(service.build_router(), Some(service.get_disk())) => result.map(|()| None)?,
         () = publish_status(&node, service.build_monitor()) => None,

@@ -110,6 +110,17 @@ impl LogService {
         self.shared.disk
     }
 
+    /// Configurations store a member's address, so a disk is unreachable at any other.
+    pub(crate) fn check_address(&self, address: &str) -> anyhow::Result<()> {
+        match self.shared.store.lock().find_own_address() {
+            Some(expected) if expected != address => anyhow::bail!(
+                "the logs on this disk expect this node at {expected}, not at {address}: keep \
+                 that address, or join as a new member with an empty data directory"
+            ),
+            _ => Ok(()),
+        }
+    }
+
     pub(crate) fn build_monitor(&self) -> Monitor {
         Monitor(self.shared.clone())
     }

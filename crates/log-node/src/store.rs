@@ -211,6 +211,15 @@ impl Store {
         }
     }
 
+    /// Returns the address at which the logs' configurations expect this disk, if there is a log.
+    pub fn find_own_address(&self) -> Option<String> {
+        self.active.keys().chain(self.idle.keys()).find_map(|&key| {
+            let state = self.get_state(key)?;
+            let mut members = state.spec.configuration.iter_members();
+            Some(members.find(|member| member.disk == self.disk)?.node.address.clone())
+        })
+    }
+
     pub fn get_state_bytes(&self) -> u64 {
         (self.active.len() + self.idle.len()) as u64 * STATE_ENTRY_BYTES
     }

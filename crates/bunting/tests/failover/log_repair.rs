@@ -209,3 +209,28 @@ async fn repair_keeps_to_its_rate_and_survives_the_loss_of_its_controller() {
         assert_eq!(row_count, 100);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn disk_is_refused_at_another_address_and_kept() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    main.connect().await;
+    wait_for_three_log_copies(&cluster, &main).await;
+    cluster.stop_node("log-1").await;
+    let address = format!("127.0.0.1:{}", cluster.get_base_port() + 80);
+    let nodes = cluster.open_local_cluster();
+    let mut command = cluster.build_command();
+    command
+        .args(["log-node", "--name", "log-1", "--listen", &address, "--data-dir"])
+        .arg(cluster.get_node("log-1").data_dir)
+        .env("BUNTING_CLUSTER_SECRET", nodes.get_cluster_secret())
+        .env("BUNTING_S3_ENDPOINT", format!("http://{}", cluster.get_node("object-store").address))
+        .env("BUNTING_S3_ACCESS_KEY_ID", "unused")
+        .env("BUNTING_S3_SECRET_ACCESS_KEY", "unused");
+    let output = timeout(test_cluster::WAIT_TIMEOUT, command.output()).await.unwrap();
+    let message = String::from_utf8(output.unwrap().stderr).unwrap();
+    assert!(message.contains(&format!("not at {address}")), "{message}");
+    cluster.start_node("log-1").await;
+    wait_for_three_log_copies(&cluster, &main).await;
+    assert_eq!(cluster.read_metric("controller-1", CHANGE_COUNTER).await, 0.0);
+}

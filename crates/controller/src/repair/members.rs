@@ -6,7 +6,7 @@ use crate::{
     placement::Topology,
     retention::{is_purging, map_branches},
 };
-use catalog::{BranchRecord, TenantRecord};
+use catalog::{BranchRecord, BranchState, TenantRecord};
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use std::{num::NonZeroU32, sync::Arc};
 use types::{BranchId, LogConfiguration};
@@ -49,6 +49,8 @@ fn plan_joint_configuration(
     let available = (joint.members.iter()).filter(|member| topology.is_member_available(member));
     match available.count() * 2 > joint.members.len() {
         true => Ok(Some(joint)),
+        // Deleting a branch whose log is beyond repair lets passes and drains complete again.
+        false if branch.state != BranchState::Live => Ok(None),
         false => refuse("no quorum of its members is available"),
     }
 }
