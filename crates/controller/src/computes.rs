@@ -151,7 +151,9 @@ impl Controller {
         let restart = |tenant: Arc<TenantRecord>| async move {
             let branch = tenant.get_live_branch(id)?;
             self.stop_compute(&tenant, branch, mode).await?;
-            let request = StartCompute { spec: tenant.build_compute_spec(branch) };
+            let request = StartCompute {
+                spec: tenant.build_compute_spec(branch),
+            };
             let status = self.call_while_up(&branch.compute_host, &request, START_TIMEOUT);
             Ok(describe_compute(branch, &status.await?))
         };

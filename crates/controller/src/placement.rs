@@ -5,6 +5,7 @@
 
 use crate::error::{Error, Result};
 use node::{NodeRecord, Role};
+use std::time::Duration;
 use types::{BranchId, LogConfiguration, LogMember, NodeAddress, PageShard, TenantId};
 
 pub const LOG_MEMBER_COUNT: usize = 3;
@@ -14,6 +15,8 @@ pub struct NodeView {
     pub record: NodeRecord,
     /// Several pings in a row failed. A node that was never pinged is neither down nor answering.
     pub is_down: bool,
+    /// Zero unless the node is down.
+    pub down_time: Duration,
     /// Down for longer than the log repair delay.
     pub is_lost: bool,
     pub is_answering: bool,
@@ -126,14 +129,17 @@ impl Topology {
             .ok_or_else(|| Error::unavailable("no page node is registered"))
     }
 
+    /// A restore from the archive works without a log quorum, so nodes that are down can be chosen.
+    /// A draining node never is, because it may be destroyed at any moment.
     pub fn choose_log_configuration(&self, branch: BranchId) -> Result<LogConfiguration> {
-        let candidates = self.rank_nodes(Role::LogNode, branch.0);
+        let mut candidates = self.rank_nodes(Role::LogNode, branch.0);
+        candidates.retain(|node| !node.is_draining);
         let members = self
             .complete_members(Vec::new(), &candidates)
             .ok_or_else(|| {
                 let count = candidates.len();
                 Error::unavailable(format!(
-                    "{count} of {LOG_MEMBER_COUNT} log nodes are registered"
+                    "{count} of {LOG_MEMBER_COUNT} log nodes are registered and not draining"
                 ))
             })?;
         Ok(LogConfiguration {
@@ -171,8 +177,7 @@ impl Topology {
                 None => {}
             }
         }
-        // Where replacements are too few, a draining member is better than a lost one.
-        fallback.sort_by_key(|node| !node.is_answering);
+        // Where replacements are too few, current members stay.
         candidates.extend(&fallback);
         let members = self.complete_members(kept, &candidates)?;
         members
@@ -181,7 +186,8 @@ impl Topology {
             .then_some(members)
     }
 
-    /// Adds members from `candidates`, in order, preferring the zones that have the fewest.
+    /// Adds members from `candidates`, in order. Prefers nodes that accept work, then those that
+    /// were up most recently, then the zones that have the fewest members.
     fn complete_members(
         &self,
         mut members: Vec<LogMember>,
@@ -197,7 +203,13 @@ impl Topology {
             let is_member = |name: &str| members.iter().any(|member| member.node.name == name);
             let next = (candidates.iter())
                 .filter(|node| !is_member(&node.record.node.name))
-                .min_by_key(|node| (!node.accepts_work(), count_in_zone(&node.record.zone)))?;
+                .min_by_key(|node| {
+                    (
+                        !node.accepts_work(),
+                        node.down_time,
+                        count_in_zone(&node.record.zone),
+                    )
+                })?;
             members.push(next.to_member()?);
         }
         members.sort();
@@ -248,6 +260,7 @@ mod tests {
                 disk: Some(DiskId(index as u64)),
             },
             is_down: false,
+            down_time: Duration::ZERO,
             is_lost: false,
             is_answering: true,
             is_draining: false,
@@ -260,6 +273,7 @@ mod tests {
 
     fn mark_lost(node: &mut NodeView) {
         (node.is_down, node.is_lost, node.is_answering) = (true, true, false);
+        node.down_time = Duration::from_secs(60);
     }
 
     fn get_disks(members: &[LogMember]) -> Vec<u64> {
@@ -285,6 +299,20 @@ mod tests {
             log_counts.iter().all(|count| (420..580).contains(count)),
             "{log_counts:?}"
         );
+    }
+
+    #[test]
+    fn places_a_new_log_on_the_nodes_most_likely_to_return() {
+        let mut topology = create_topology(&["a", "b", "c", "a", "a", "a"]);
+        topology.nodes[0].is_draining = true;
+        topology.nodes[1..].iter_mut().for_each(mark_lost);
+        for node in &mut topology.nodes[3..] {
+            (node.is_lost, node.down_time) = (false, Duration::from_secs(2));
+        }
+        for branch in (0..100).map(BranchId) {
+            let configuration = topology.choose_log_configuration(branch).unwrap();
+            assert_eq!(get_disks(&configuration.members), [3, 4, 5]);
+        }
     }
 
     #[test]

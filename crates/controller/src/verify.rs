@@ -20,7 +20,11 @@ impl Controller {
         self.run_with_failover(tenant, None, verify).await
     }
 
-    async fn verify_tenant(&self, tenant: std::sync::Arc<TenantRecord>, branch_name: Option<&str>) -> Result<api::Verification> {
+    async fn verify_tenant(
+        &self,
+        tenant: std::sync::Arc<TenantRecord>,
+        branch_name: Option<&str>,
+    ) -> Result<api::Verification> {
         let branches: Vec<&BranchRecord> = match branch_name {
             Some(name) => tenant
                 .iter_lineage(tenant.find_live_branch(name)?)

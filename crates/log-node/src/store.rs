@@ -216,7 +216,13 @@ impl Store {
         self.active.keys().chain(self.idle.keys()).find_map(|&key| {
             let state = self.get_state(key)?;
             let mut members = state.spec.configuration.iter_members();
-            Some(members.find(|member| member.disk == self.disk)?.node.address.clone())
+            Some(
+                members
+                    .find(|member| member.disk == self.disk)?
+                    .node
+                    .address
+                    .clone(),
+            )
         })
     }
 

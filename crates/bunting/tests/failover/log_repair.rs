@@ -221,16 +221,31 @@ async fn disk_is_refused_at_another_address_and_kept() {
     let nodes = cluster.open_local_cluster();
     let mut command = cluster.build_command();
     command
-        .args(["log-node", "--name", "log-1", "--listen", &address, "--data-dir"])
+        .args([
+            "log-node",
+            "--name",
+            "log-1",
+            "--listen",
+            &address,
+            "--data-dir",
+        ])
         .arg(cluster.get_node("log-1").data_dir)
         .env("BUNTING_CLUSTER_SECRET", nodes.get_cluster_secret())
-        .env("BUNTING_S3_ENDPOINT", format!("http://{}", cluster.get_node("object-store").address))
+        .env(
+            "BUNTING_S3_ENDPOINT",
+            format!("http://{}", cluster.get_node("object-store").address),
+        )
         .env("BUNTING_S3_ACCESS_KEY_ID", "unused")
         .env("BUNTING_S3_SECRET_ACCESS_KEY", "unused");
-    let output = timeout(test_cluster::WAIT_TIMEOUT, command.output()).await.unwrap();
+    let output = timeout(test_cluster::WAIT_TIMEOUT, command.output())
+        .await
+        .unwrap();
     let message = String::from_utf8(output.unwrap().stderr).unwrap();
     assert!(message.contains(&format!("not at {address}")), "{message}");
     cluster.start_node("log-1").await;
     wait_for_three_log_copies(&cluster, &main).await;
-    assert_eq!(cluster.read_metric("controller-1", CHANGE_COUNTER).await, 0.0);
+    assert_eq!(
+        cluster.read_metric("controller-1", CHANGE_COUNTER).await,
+        0.0
+    );
 }

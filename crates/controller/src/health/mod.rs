@@ -44,18 +44,24 @@ impl Controller {
     pub fn get_topology(&self) -> Topology {
         let draining_nodes = self.cluster.lock().draining_nodes.clone();
         let nodes = self.health.nodes.lock();
-        let views = nodes.0.values().map(|node| NodeView {
-            record: node.record.clone(),
-            is_down: node.is_down(),
-            is_lost: node.is_down()
-                && node.last_healthy_at.elapsed() > self.options.log_repair_delay,
-            is_answering: !node.is_down()
-                && node
-                    .status
-                    .as_ref()
-                    .is_some_and(|status| !status.is_stopping),
-            is_draining: draining_nodes.contains(&node.record.node.name),
-            load: node.status.as_ref().map_or(0, |status| status.load),
+        let views = nodes.0.values().map(|node| {
+            let down_time = match node.is_down() {
+                true => node.last_healthy_at.elapsed(),
+                false => Duration::ZERO,
+            };
+            let is_serving = node
+                .status
+                .as_ref()
+                .is_some_and(|status| !status.is_stopping);
+            NodeView {
+                record: node.record.clone(),
+                is_down: node.is_down(),
+                down_time,
+                is_lost: down_time > self.options.log_repair_delay,
+                is_answering: is_serving && !node.is_down(),
+                is_draining: draining_nodes.contains(&node.record.node.name),
+                load: node.status.as_ref().map_or(0, |status| status.load),
+            }
         });
         Topology {
             nodes: views.collect(),

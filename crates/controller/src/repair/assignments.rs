@@ -9,7 +9,10 @@ use crate::{
 use api::ErrorCode;
 use catalog::{BranchRecord, TenantRecord};
 use rpc::compute::StopMode;
-use std::{sync::Arc, time::{Duration, Instant}};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use types::{BranchId, NodeAddress, PageShard};
 
 /// Covers the pings that follow a refused connection until its node counts as down.

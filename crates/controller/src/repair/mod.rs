@@ -17,12 +17,7 @@ use api::ErrorCode;
 use catalog::ClusterRecord;
 use futures::StreamExt;
 use rand::seq::SliceRandom;
-use std::{
-    collections::BTreeSet,
-    convert::Infallible,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 const CLUSTER_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -72,7 +67,8 @@ async fn poll_cluster_record(controller: Arc<Controller>) {
         if let Ok(cluster) = controller.catalog.get_cluster().await {
             controller.remember_cluster(cluster);
         }
-        metrics::gauge!("bunting_controller_repair_pending").set(u8::from(controller.is_repair_pending()));
+        metrics::gauge!("bunting_controller_repair_pending")
+            .set(u8::from(controller.is_repair_pending()));
         sleep(CLUSTER_POLL_INTERVAL).await;
     }
 }
@@ -120,7 +116,8 @@ impl Controller {
         // The stored topology may return while a pass has left a change half done.
         self.store_repaired_topology(NO_REPAIRED_TOPOLOGY).await?;
         if Instant::now() < propagated_at {
-            self.run_pass(self.list_tenants_by_urgency().await?, false).await;
+            self.run_pass(self.list_tenants_by_urgency().await?, false)
+                .await;
             sleep_until(propagated_at).await;
         }
         let mut names = self.list_tenants_by_urgency().await?;
@@ -133,7 +130,10 @@ impl Controller {
             sleep(retry_delay).await;
             retry_delay = (retry_delay * 2).min(RETRY_DELAY_MAX);
         }
-        Err(Error::unavailable(format!("{} tenants remain", names.len())))
+        Err(Error::unavailable(format!(
+            "{} tenants remain",
+            names.len()
+        )))
     }
 
     async fn store_repaired_topology(&self, hash: u64) -> Result<()> {
@@ -158,7 +158,9 @@ impl Controller {
     async fn list_tenants_by_urgency(&self) -> Result<Vec<String>> {
         let running = timeout(COMPUTE_LISTING_TIMEOUT, self.list_running_computes());
         let (running, names) = tokio::join!(running, self.catalog.list_tenants());
-        let active: BTreeSet<String> = (running.into_iter().flatten()).map(|compute| compute.tenant_name).collect();
+        let active: BTreeSet<String> = (running.into_iter().flatten())
+            .map(|compute| compute.tenant_name)
+            .collect();
         let mut names = names?;
         names.shuffle(&mut rand::rng());
         names.sort_by_key(|name| !active.contains(name));
