@@ -2,15 +2,17 @@
 
 use crate::Result;
 use api::{ApiError, ErrorCode};
+use bytes::BytesMut;
 use std::io;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::Mutex;
 use tokio_postgres::{Client, Config, NoTls};
-use tokio_util::codec::{LengthDelimitedCodec, LengthDelimitedCodecError};
+use tokio_util::codec::{Decoder, FramedRead};
 use tokio_util::{io::StreamReader, task::AbortOnDropHandle};
 
 /// The server decides the size of a row, so the client must bound it.
 const MESSAGE_BYTES_MAX: usize = 64 << 20;
+const READ_BUFFER_BYTES: usize = 256 << 10;
 
 /// These fix the text form of values, whatever the role or the database has configured.
 pub(crate) const FORMAT_SETTINGS: &str = "\
@@ -51,13 +53,7 @@ impl Session {
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     ) -> Result<Self> {
         let (reader, writer) = tokio::io::split(stream);
-        // A message is a type byte, a length that includes itself, and a body.
-        let messages = LengthDelimitedCodec::builder()
-            .length_field_offset(1)
-            .length_adjustment(1)
-            .num_skip(0)
-            .max_frame_length(MESSAGE_BYTES_MAX)
-            .new_read(reader);
+        let messages = FramedRead::with_capacity(reader, MessageLimit::default(), READ_BUFFER_BYTES);
         let stream = tokio::io::join(StreamReader::new(messages), writer);
         let connected = config.connect_raw(stream, NoTls).await;
         let (client, connection) = connected.map_err(|error| convert_error(branch, &error))?;
@@ -96,6 +92,36 @@ impl Session {
     }
 }
 
+/// Passes the server's bytes on in large pieces, and fails at a message that is too long.
+#[derive(Default)]
+struct MessageLimit {
+    /// The offset of the next message in the buffer.
+    message_offset: usize,
+}
+
+impl Decoder for MessageLimit {
+    type Item = BytesMut;
+    type Error = io::Error;
+
+    fn decode(&mut self, buffer: &mut BytesMut) -> io::Result<Option<BytesMut>> {
+        // A message is a type byte, a length that includes itself, and a body.
+        while let Some(&[_, a, b, c, d, ..]) = buffer.get(self.message_offset..) {
+            let length = u32::from_be_bytes([a, b, c, d]) as usize;
+            if length > MESSAGE_BYTES_MAX {
+                let message = format!("a row is longer than {} MiB as text", MESSAGE_BYTES_MAX >> 20);
+                return Err(io::Error::new(io::ErrorKind::FileTooLarge, message));
+            }
+            self.message_offset += 1 + length;
+        }
+        let checked = buffer.split_to(self.message_offset.min(buffer.len()));
+        self.message_offset -= checked.len();
+        if checked.is_empty() {
+            buffer.reserve(READ_BUFFER_BYTES / 2);
+        }
+        Ok((!checked.is_empty()).then_some(checked))
+    }
+}
+
 fn convert_error(branch: &str, error: &tokio_postgres::Error) -> ApiError {
     let cause =
         std::error::Error::source(error).and_then(|cause| cause.downcast_ref::<io::Error>());
@@ -109,19 +135,7 @@ fn convert_error(branch: &str, error: &tokio_postgres::Error) -> ApiError {
             "08" | "40" | "53" | "57" => (ErrorCode::Unavailable, error.message().to_owned()),
             _ => (ErrorCode::InvalidValue, error.message().to_owned()),
         },
-        (_, Some(cause))
-            if cause
-                .get_ref()
-                .is_some_and(|cause| cause.is::<LengthDelimitedCodecError>()) =>
-        {
-            (
-                ErrorCode::LimitExceeded,
-                format!(
-                    "a row is longer than {} MiB as text",
-                    MESSAGE_BYTES_MAX >> 20
-                ),
-            )
-        }
+        (_, Some(cause)) if cause.kind() == io::ErrorKind::FileTooLarge => (ErrorCode::LimitExceeded, cause.to_string()),
         (_, Some(cause)) => (ErrorCode::Unavailable, format!("{error}: {cause}")),
         (None, None) => (ErrorCode::Unavailable, error.to_string()),
     };

@@ -43,6 +43,10 @@ async fn lists_the_history_of_seven_days() {
             query_rows(&client, "DROP TABLE lost").await;
         }
         query_rows(&client, "UPDATE orders SET total = total + 1").await;
+        // The names of a table that is gone are the most expensive to find.
+        for sql in ["CREATE TABLE staging AS TABLE orders", "DELETE FROM staging", "DROP TABLE staging"] {
+            query_rows(&client, sql).await;
+        }
         for round in 0..rounds_per_step {
             query_rows(
                 &client,
@@ -51,7 +55,7 @@ async fn lists_the_history_of_seven_days() {
             .await;
         }
     }
-    let event_count = 1 + step_count * (1 + rounds_per_step);
+    let event_count = 1 + step_count * (4 + rounds_per_step);
     println!("time: the history has {event_count} events");
     for (label, options, expected) in [
         ("newest 100", &[][..], event_count.min(100)),

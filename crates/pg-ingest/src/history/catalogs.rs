@@ -2,7 +2,7 @@
 
 use super::catalog_rows::{Catalog, CatalogRow};
 use super::summary::RowPosition;
-use crate::databases::{Databases, GLOBAL_DATABASE};
+use crate::databases::Databases;
 use crate::slru::{self, TransactionStatus};
 use crate::{BranchReader, Result, directory, heap};
 use bytes::Bytes;
@@ -10,7 +10,7 @@ use futures::future::{BoxFuture, FutureExt, try_join_all};
 use rustc_hash::FxHashMap;
 use std::hash::Hash;
 use std::sync::{Arc, Mutex};
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, Semaphore};
 use types::{FileId, Fork, Lsn, PAGE_BYTES, RelationId, Slru};
 
 const XMAX_LOCK_ONLY: u16 = 0x0080;
@@ -20,6 +20,8 @@ const XMAX_IS_MULTIXACT: u16 = 0x1000;
 const FIRST_NORMAL_XID: u32 = 3;
 
 const PAGES_PER_READ: u32 = 1024;
+/// Bounds the memory of one query, because a scan holds a whole catalog.
+const CONCURRENT_SCAN_COUNT_MAX: usize = 16;
 
 /// Reads pages from any shard of the branch.
 pub trait PageSource: Sync {
@@ -74,6 +76,7 @@ pub(super) struct HeadCatalogs<'a> {
     snapshot: Snapshot,
     /// The block in which a row was last seen. Rows rarely move, so this spares most scans.
     block_hints: Mutex<FxHashMap<(CatalogId, RowKey), u32>>,
+    scan_permits: Semaphore,
 }
 
 /// What has been read at one position.
@@ -104,6 +107,7 @@ impl<'a> HeadCatalogs<'a> {
             pages,
             snapshot: Snapshot::new(lsn),
             block_hints: Mutex::default(),
+ scan_permits: Semaphore::new(CONCURRENT_SCAN_COUNT_MAX),
         }
     }
 
@@ -114,8 +118,7 @@ impl<'a> HeadCatalogs<'a> {
         id: CatalogId,
         oid: u32,
     ) -> Result<Option<Arc<CatalogRow>>> {
-        match self
-            .scan_catalog(&self.snapshot, id)
+        match self.scan_head(id)
             .await?
             .get(&RowKey::Oid(oid))
         {
@@ -133,33 +136,30 @@ impl<'a> HeadCatalogs<'a> {
     ) -> Result<Option<Arc<CatalogRow>>> {
         let (file, _) = tokio::try_join!(
             self.find_file(snapshot, id),
-            self.scan_catalog(&self.snapshot, id)
+            self.scan_head(id)
         )?;
         let Some(file) = file else {
             return Ok(None);
         };
-        let hint = self
-            .block_hints
-            .lock()
-            .expect("no holder panics")
-            .get(&(id, key))
-            .copied();
-        if let Some(block) = hint {
+        let read_hinted_row = async || {
+            let hint = self.block_hints.lock().expect("no holder panics").get(&(id, key)).copied();
+            let Some(block) = hint else {
+                return Result::Ok(None);
+            };
             let load = async { self.read_visible_rows(snapshot, id, file, &[block]).await };
-            if let Some((_, row)) = snapshot
-                .blocks
-                .get_or_load((id, block), load)
-                .await?
-                .get(&key)
-            {
-                return Ok(Some(row.clone()));
-            }
+            let rows = snapshot.blocks.get_or_load((id, block), load).await?;
+            Ok(rows.get(&key).map(|(_, row)| row.clone()))
+        };
+        if let Some(row) = read_hinted_row().await? {
+            return Ok(Some(row));
         }
-        Ok(self
-            .scan_catalog(snapshot, id)
-            .await?
-            .get(&key)
-            .map(|(_, row)| row.clone()))
+        let _permit = self.scan_permits.acquire().await;
+        // A scan that ended meanwhile may have found the row.
+        if let Some(row) = read_hinted_row().await? {
+            return Ok(Some(row));
+        }
+        let rows = self.scan_file(snapshot, id, file).await?;
+        Ok(rows.get(&key).map(|(_, row)| row.clone()))
     }
 
     /// Returns the row version at each of `positions`, committed or not.
@@ -223,13 +223,16 @@ impl<'a> HeadCatalogs<'a> {
         find.boxed()
     }
 
-    async fn scan_catalog(&self, snapshot: &Snapshot, id: CatalogId) -> Result<Arc<Rows>> {
-        debug_assert_eq!(id.0 == GLOBAL_DATABASE, id.1 == Catalog::Database);
+    async fn scan_head(&self, id: CatalogId) -> Result<Arc<Rows>> {
+        match self.find_file(&self.snapshot, id).await? {
+            Some(file) => self.scan_file(&self.snapshot, id, file).await,
+            None => Ok(Arc::default()),
+        }
+    }
+
+    async fn scan_file(&self, snapshot: &Snapshot, id: CatalogId, file: RelationId) -> Result<Arc<Rows>> {
         let scan = async {
             let mut rows = Rows::default();
-            let Some(file) = self.find_file(snapshot, id).await? else {
-                return Ok(rows);
-            };
             let bucket_key = directory::build_bucket_key(directory::get_bucket_index(file));
             let forks =
                 directory::decode_bucket(&self.reader.read_value(bucket_key, snapshot.lsn).await?)?;
