@@ -2,11 +2,12 @@
 TOOLS := $(CURDIR)/.cache
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 WEED ?= $(TOOLS)/seaweedfs/bin/weed
+CONSOLE := crates/controller/console
 export PATH := $(TOOLS)/bin:$(TOOLS)/postgresql/usr/lib/postgresql/15/bin:$(PATH)
 FAKETIME := usr/lib/$(shell uname -m)-linux-gnu/faketime/libfaketime.so.1
 export BUNTING_FAKETIME_LIBRARY ?= $(firstword $(wildcard /$(FAKETIME)) $(TOOLS)/faketime/$(FAKETIME))
 
-.PHONY: build demo test test-cuts test-seaweedfs simulate plant-bugs test-retention-full lint postgresql nextest fault-test faketime
+.PHONY: build demo test test-cuts test-seaweedfs simulate plant-bugs test-retention-full lint postgresql chromium console-tools nextest fault-test faketime
 
 build: postgresql
 	cargo build --release --locked --package bunting
@@ -14,7 +15,7 @@ build: postgresql
 demo: build
 	scripts/demo $(TARGET)/release/bunting
 
-test: postgresql faketime nextest
+test: postgresql faketime chromium nextest
 	cargo nextest run --workspace --locked
 	cargo test --workspace --locked --doc
 
@@ -39,16 +40,24 @@ plant-bugs:
 test-retention-full: postgresql
 	BUNTING_TEST_FULL_SIZE=1 cargo test --locked --package bunting --test retention -- --nocapture --test-threads 1 $(TEST)
 
-lint: postgresql
+lint: postgresql console-tools
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	scripts/lint-test-clients
+	npm --prefix $(CONSOLE) run --silent lint
 
 postgresql:
 	@scripts/install-postgresql $(TOOLS)/postgresql
 
 faketime:
 	@test -e $(BUNTING_FAKETIME_LIBRARY) || scripts/unpack-packages $(TOOLS)/faketime libfaketime
+
+chromium:
+	@scripts/install-chromium $(TOOLS)
+
+console-tools:
+	@command -v npm >/dev/null || { echo "Linting the console needs Node.js and npm." >&2; exit 1; }
+	@npm --prefix $(CONSOLE) ci --silent --no-audit --no-fund --ignore-scripts
 
 nextest:
 	@cargo nextest --version >/dev/null 2>&1 || \

@@ -18,8 +18,8 @@ export function renderBranchTree(branches, selectedName, buildLink) {
     const link = createElement("a", { href: buildLink(branch.branch) }, branch.branch);
     if (branch.branch === selectedName) link.setAttribute("aria-current", "page");
     const note = branch.expires_at
-      ? `expires ${formatTime(branch.expires_at)}`
-      : `created ${formatTime(branch.created_at)}`;
+      ? `expires ${formatTime(branch.expires_at).slice(0, -3)}`
+      : `created ${formatTime(branch.created_at).slice(0, -3)}`;
     link.append(createElement("small", {}, note));
     const item = createElement("li", {}, link);
     // A parent is older than its children, so a later branch of the same name is not the parent.

@@ -215,6 +215,11 @@ bindForm("tenant-form", () =>
   changeView({ tenant: tenantInput.value.trim(), branch: "", table: "" }),
 );
 bindForm("table-form", () => changeView({ table: tableInput.value.trim() }));
+// Choosing a suggested tenant is an input event that no key caused.
+tenantInput.addEventListener("input", (event) => {
+  if (!event.inputType || event.inputType === "insertReplacementText")
+    tenantInput.form?.requestSubmit();
+});
 getElement("sign-out", HTMLElement).addEventListener("click", () => {
   history.replaceState(null, "", "#");
   signOut();

@@ -42,7 +42,11 @@ export function renderTimeline(container, activity, events, actions) {
     "aria-label": "Rows written over time",
   });
   const rowCountMax = findAxisMaximum(activity);
-  const markers = new Map(events.toReversed().map((event) => [drawMarker(scale, event), event]));
+  // Of overlapping markers, the last is on top: the earliest event that removed data.
+  const isRemoval = (/** @type {HistoryEvent} */ event) =>
+    Number(classifyEvent(event) === "removal");
+  const orderedEvents = events.toSorted((left, right) => isRemoval(left) - isRemoval(right));
+  const markers = new Map(orderedEvents.map((event) => [drawMarker(scale, event), event]));
   chart.append(drawAxes(scale, rowCountMax), drawBars(scale, activity, rowCountMax));
   for (const marker of markers.keys()) chart.append(marker);
   const tooltip = createElement("div", { class: "tooltip", hidden: "" });

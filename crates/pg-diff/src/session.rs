@@ -53,7 +53,8 @@ impl Session {
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     ) -> Result<Self> {
         let (reader, writer) = tokio::io::split(stream);
-        let messages = FramedRead::with_capacity(reader, MessageLimit::default(), READ_BUFFER_BYTES);
+        let messages =
+            FramedRead::with_capacity(reader, MessageLimit::default(), READ_BUFFER_BYTES);
         let stream = tokio::io::join(StreamReader::new(messages), writer);
         let connected = config.connect_raw(stream, NoTls).await;
         let (client, connection) = connected.map_err(|error| convert_error(branch, &error))?;
@@ -108,7 +109,10 @@ impl Decoder for MessageLimit {
         while let Some(&[_, a, b, c, d, ..]) = buffer.get(self.message_offset..) {
             let length = u32::from_be_bytes([a, b, c, d]) as usize;
             if length > MESSAGE_BYTES_MAX {
-                let message = format!("a row is longer than {} MiB as text", MESSAGE_BYTES_MAX >> 20);
+                let message = format!(
+                    "a row is longer than {} MiB as text",
+                    MESSAGE_BYTES_MAX >> 20
+                );
                 return Err(io::Error::new(io::ErrorKind::FileTooLarge, message));
             }
             self.message_offset += 1 + length;
@@ -135,7 +139,9 @@ fn convert_error(branch: &str, error: &tokio_postgres::Error) -> ApiError {
             "08" | "40" | "53" | "57" => (ErrorCode::Unavailable, error.message().to_owned()),
             _ => (ErrorCode::InvalidValue, error.message().to_owned()),
         },
-        (_, Some(cause)) if cause.kind() == io::ErrorKind::FileTooLarge => (ErrorCode::LimitExceeded, cause.to_string()),
+        (_, Some(cause)) if cause.kind() == io::ErrorKind::FileTooLarge => {
+            (ErrorCode::LimitExceeded, cause.to_string())
+        }
         (_, Some(cause)) => (ErrorCode::Unavailable, format!("{error}: {cause}")),
         (None, None) => (ErrorCode::Unavailable, error.to_string()),
     };

@@ -133,6 +133,18 @@ impl Browser {
         .await;
     }
 
+    pub async fn move_mouse(&self, (x, y): (f64, f64)) {
+        let action = PointerAction::MoveTo {
+            duration: None,
+            x,
+            y,
+        };
+        self.client
+            .perform_actions(MouseActions::new("mouse".to_owned()).then(action))
+            .await
+            .unwrap();
+    }
+
     /// Presses the mouse button at `start`, and releases it at `end`.
     pub async fn drag_mouse(&self, start: (f64, f64), end: (f64, f64)) {
         let move_to = |(x, y)| PointerAction::MoveTo {

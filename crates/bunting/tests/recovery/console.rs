@@ -80,6 +80,10 @@ async fn restores_a_clicked_event_and_a_clicked_instant() {
 
     show_main().await;
     let delete = locate_element(&browser, ".marker.removal circle").await;
+    browser.move_mouse(delete).await;
+    browser
+        .wait_for_texts(".tooltip", &["delete public.orders"])
+        .await;
     browser.drag_mouse(delete, delete).await;
     browser
         .wait_for_texts(

@@ -44,7 +44,11 @@ async fn lists_the_history_of_seven_days() {
         }
         query_rows(&client, "UPDATE orders SET total = total + 1").await;
         // The names of a table that is gone are the most expensive to find.
-        for sql in ["CREATE TABLE staging AS TABLE orders", "DELETE FROM staging", "DROP TABLE staging"] {
+        for sql in [
+            "CREATE TABLE staging AS TABLE orders",
+            "DELETE FROM staging",
+            "DROP TABLE staging",
+        ] {
             query_rows(&client, sql).await;
         }
         for round in 0..rounds_per_step {

@@ -107,7 +107,7 @@ impl<'a> HeadCatalogs<'a> {
             pages,
             snapshot: Snapshot::new(lsn),
             block_hints: Mutex::default(),
- scan_permits: Semaphore::new(CONCURRENT_SCAN_COUNT_MAX),
+            scan_permits: Semaphore::new(CONCURRENT_SCAN_COUNT_MAX),
         }
     }
 
@@ -118,10 +118,7 @@ impl<'a> HeadCatalogs<'a> {
         id: CatalogId,
         oid: u32,
     ) -> Result<Option<Arc<CatalogRow>>> {
-        match self.scan_head(id)
-            .await?
-            .get(&RowKey::Oid(oid))
-        {
+        match self.scan_head(id).await?.get(&RowKey::Oid(oid)) {
             Some((_, row)) => Ok(Some(row.clone())),
             None => self.find_row(snapshot, id, RowKey::Oid(oid)).await,
         }
@@ -134,15 +131,17 @@ impl<'a> HeadCatalogs<'a> {
         id: CatalogId,
         key: RowKey,
     ) -> Result<Option<Arc<CatalogRow>>> {
-        let (file, _) = tokio::try_join!(
-            self.find_file(snapshot, id),
-            self.scan_head(id)
-        )?;
+        let (file, _) = tokio::try_join!(self.find_file(snapshot, id), self.scan_head(id))?;
         let Some(file) = file else {
             return Ok(None);
         };
         let read_hinted_row = async || {
-            let hint = self.block_hints.lock().expect("no holder panics").get(&(id, key)).copied();
+            let hint = self
+                .block_hints
+                .lock()
+                .expect("no holder panics")
+                .get(&(id, key))
+                .copied();
             let Some(block) = hint else {
                 return Result::Ok(None);
             };
@@ -230,7 +229,12 @@ impl<'a> HeadCatalogs<'a> {
         }
     }
 
-    async fn scan_file(&self, snapshot: &Snapshot, id: CatalogId, file: RelationId) -> Result<Arc<Rows>> {
+    async fn scan_file(
+        &self,
+        snapshot: &Snapshot,
+        id: CatalogId,
+        file: RelationId,
+    ) -> Result<Arc<Rows>> {
         let scan = async {
             let mut rows = Rows::default();
             let bucket_key = directory::build_bucket_key(directory::get_bucket_index(file));
