@@ -2,7 +2,7 @@
 //!
 //! An object holds the WAL of one LSN range, and both ends of the range are record boundaries.
 //! Only committed WAL is archived, so objects that overlap agree on the bytes that they share.
-//! `docs/formats/log-archive.md` describes the keys and the encoding.
+//! `docs/formats/archive.md` describes the keys and the encoding.
 
 mod format;
 mod listing;
