@@ -83,7 +83,7 @@ async fn archive_has_no_gap_after_failed_lost_and_reordered_uploads_and_killed_u
     // A node keeps an eighth of its budget after archiving it, so these budgets make it trim soon.
     let cluster = TestCluster::builder()
         .with_environment("BUNTING_LOG_DISK_BUDGET", select_size("64MiB", "1GiB"))
-        .with_environment("BUNTING_ARCHIVE_INTERVAL", select_size("200ms", "10s"))
+        .with_environment("BUNTING_ARCHIVE_INTERVAL", select_size("20ms", "10s"))
         .start()
         .await;
     let database = Database::create(&cluster, select_size(2000, 20_000), 16).await;
