@@ -103,6 +103,7 @@ impl Controller {
             let request = VerifyBranch {
                 spec: spec.clone(),
                 shard,
+                horizon_lsn: branch.horizon.cut.lsn,
             };
             let layers = self.call_while_up(node, &request, VERIFY_TIMEOUT).await?;
             report.object_count += layers.object_count;

@@ -10,7 +10,7 @@ use object_client::ObjectClient;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use crate::branch::BranchCore;
+use crate::branch::{BranchCore, FROZEN_MEMTABLES_MAX};
 use crate::cache::Cache;
 use crate::compaction::plan::{LINEAGE_BRANCHES_MAX, SUMMARY_COUNT_MAX};
 use crate::workers::Workers;
@@ -56,8 +56,9 @@ impl Store {
         std::fs::create_dir_all(directory)?;
         let thread_count = (std::thread::available_parallelism()?.get() / 2).max(2);
         let geometry = options.geometry;
-        let runs_per_branch = geometry.history_runs_max + SUMMARY_COUNT_MAX + 1;
-        metrics::gauge!("bunting_page_read_layers_per_branch_bound").set(runs_per_branch as f64);
+        // The inherited summary and the active memtable count too.
+        let layer_count = geometry.history_runs_max + SUMMARY_COUNT_MAX + FROZEN_MEMTABLES_MAX + 2;
+        metrics::gauge!("bunting_page_read_layers_per_branch_bound").set(layer_count as f64);
         metrics::gauge!("bunting_page_read_branches_bound").set(LINEAGE_BRANCHES_MAX as f64);
         metrics::gauge!("bunting_page_read_deltas_per_layer_bound")
             .set(geometry.chain_deltas_max as f64);

@@ -192,7 +192,8 @@ async fn collect_garbage(registry: Arc<Registry>, request: CollectGarbage) -> Re
 /// Damage that this finds is reported, and then repaired while the archive still covers it.
 async fn verify_branch(registry: Arc<Registry>, request: VerifyBranch) -> Result<VerifyReport> {
     let branch = registry.open_branch(&request.spec, request.shard).await?;
-    let report = branch.layers.verify().await.map_err(convert_error)?;
+    let report =
+        (branch.layers.verify_through(request.horizon_lsn).await).map_err(convert_error)?;
     tokio::spawn(async move {
         for run in report.damaged_runs {
             if let Err(error) = branch.repair_run(run).await {

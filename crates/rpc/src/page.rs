@@ -145,6 +145,8 @@ pub struct CollectGarbage {
 pub struct VerifyBranch {
     pub spec: BranchSpec,
     pub shard: ShardId,
+    /// The log below this position may be deleted, so the layers must reach it.
+    pub horizon_lsn: Lsn,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -91,7 +91,7 @@ async fn archive_has_no_gap_after_failed_lost_and_reordered_uploads_and_killed_u
         database.branch.connect().await,
         TrimProbe::new(&cluster, &database),
     );
-    let faults = "--method=PUT --prefix=log/ --error-rate=0.2 --lost-response-rate=0.1 --delayed-write-rate=0.1";
+    let faults = "--method=PUT --prefix=log/ --error-rate=0.2 --throttle-rate=0.05 --lost-response-rate=0.1 --delayed-write-rate=0.1";
     cluster
         .inject_faults(&Vec::from_iter(faults.split(' ')))
         .await;

@@ -105,7 +105,7 @@ async fn verify_names_a_gap_in_the_archive_and_each_damaged_object() {
 async fn lost_layer_from_before_the_window_is_an_error_and_never_zeros() {
     let cluster = configure_cleanup(Duration::from_secs(5)).start().await;
     let database = Database::create(&cluster, 500, 2).await;
-    database.write_log(MEGABYTE).await;
+    database.write_log(JOURNAL_RETAINED_BYTES).await;
     cluster.show_branch(&database.branch).await;
     database.wait_for_expiry(&cluster).await;
     flush_and_stop(&cluster, &database).await;
@@ -138,4 +138,13 @@ async fn lost_layer_from_before_the_window_is_an_error_and_never_zeros() {
     }
     database.check_head().await;
     cluster.run(&["verify", "ledger"]).await;
+
+    flush_and_stop(&cluster, &database).await;
+    objects.delete_prefix("manifests").await.unwrap();
+    cluster.start_all_nodes().await;
+    let problems = expect_problems(&cluster).await;
+    assert!(
+        problems.contains(&format!("manifests/{}", database.infix)),
+        "{problems}"
+    );
 }

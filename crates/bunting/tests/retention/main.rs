@@ -4,6 +4,7 @@
 //! production rates for many minutes, and print the figures of `docs/performance/space.md`.
 
 mod archive;
+mod branch_points;
 mod clock;
 mod damage;
 mod deletion;

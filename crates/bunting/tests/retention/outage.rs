@@ -33,6 +33,26 @@ async fn expect_refused_restore(cluster: &TestCluster, database: &Database) {
     assert!(nearest.parse::<jiff::Timestamp>().unwrap() < time);
 }
 
+/// The log up to `time` is archived, but the new branch cannot be recorded.
+async fn expect_unavailable_restore(
+    cluster: &TestCluster,
+    database: &Database,
+    time: jiff::Timestamp,
+) {
+    let start = Instant::now();
+    let failure = (cluster.try_restore_branch(&database.branch, time).await).unwrap_err();
+    println!(
+        "refused after {:.0?}: {}",
+        start.elapsed(),
+        failure.get_message()
+    );
+    assert_eq!(failure.get_code(), "unavailable", "{failure:?}");
+    assert!(
+        failure.get_message().contains("catalog is unavailable"),
+        "{failure:?}"
+    );
+}
+
 /// Kills the compute under `load`, and then restarts it cleanly.
 async fn restart_compute(cluster: &TestCluster, database: &Database, load: bench::ledger::Load) {
     cluster
@@ -54,6 +74,9 @@ async fn check_outage(duration: Duration, log_rate: f64) {
     let database = Database::create(&cluster, select_size(2000, 20_000), 16).await;
     let load = database.start_load(log_rate).await;
     database.wait_for_log(log_rate).await;
+    let archived_time = get_current_time();
+    database.wait_for_log(log_rate / 10.0).await;
+    cluster.show_branch(&database.branch).await;
     let start_lsn = read_flushed_lsn(&database.branch.connect().await).await;
     cluster.inject_faults(&["--outage"]).await;
     let (start, start_time) = (Instant::now(), get_current_time());
@@ -63,6 +86,7 @@ async fn check_outage(duration: Duration, log_rate: f64) {
     let load = database.start_load(log_rate).await;
     tokio::join!(
         expect_refused_restore(&cluster, &database),
+        expect_unavailable_restore(&cluster, &database, archived_time),
         sleep(duration / 2)
     );
     database.wait_for_log(log_rate).await;

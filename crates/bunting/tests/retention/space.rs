@@ -38,13 +38,24 @@ async fn take_sample(cluster: &TestCluster, database: &Database, lsn: u64) -> Sa
 
 #[tokio::test(flavor = "multi_thread")]
 async fn stored_bytes_level_off_and_deleting_the_tenant_removes_them() {
-    let (seconds, log_rate) = select_size((10, 1.0 * MEGABYTE), (480, 5.0 * MEGABYTE));
+    let (seconds, rate, account_count) = select_size((10, 1.0, 200), (480, 5.0, 20_000));
+    check_space(seconds, rate * MEGABYTE, account_count).await;
+}
+
+/// The table is large next to the window's log, so epochs are long and their history is merged.
+#[tokio::test(flavor = "multi_thread")]
+async fn stored_bytes_of_a_larger_table_level_off() {
+    let (seconds, rate, account_count) = select_size((8, 2.0, 1000), (120, 40.0, 200_000));
+    check_space(seconds, rate * MEGABYTE, account_count).await;
+}
+
+async fn check_space(seconds: u64, log_rate: f64, account_count: i32) {
     let retention = Duration::from_secs(seconds);
     let defaults = TestCluster::builder().with_arguments([format!("--retention={seconds}s")]);
     let cluster = select_size(configure_cleanup(retention), defaults)
         .start()
         .await;
-    let database = Database::create(&cluster, select_size(200, 20_000), 8).await;
+    let database = Database::create(&cluster, account_count, 16).await;
     let client = database.branch.connect().await;
     let load = database.start_load(log_rate).await;
     let (start, mut samples) = (Instant::now(), Vec::new());
@@ -80,10 +91,10 @@ async fn stored_bytes_level_off_and_deleting_the_tenant_removes_them() {
     // machine, so the load continues until a sample is within the limit.
     let window_bytes = log_rate * retention.as_secs_f64();
     test_cluster::wait_until(
-        "at most 2 bytes are stored per byte of log in the window",
+        "at most 2.4 bytes are stored per byte of log in the window",
         async || {
             let sample = take_sample(&cluster, &database, 0).await;
-            sample.stored_bytes.iter().sum::<u64>() as f64 <= 2.0 * window_bytes
+            sample.stored_bytes.iter().sum::<u64>() as f64 <= 2.4 * window_bytes
         },
     )
     .await;

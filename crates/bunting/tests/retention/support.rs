@@ -16,6 +16,8 @@ pub const LOG_NODES: [&str; 3] = ["log-1", "log-2", "log-3"];
 pub const LONG_TIMEOUT: Duration = Duration::from_secs(240);
 /// Slightly below the real figure, so that a load reaches its stated rate.
 const LOG_BYTES_PER_TRANSACTION: f64 = 2450.0;
+/// More than the archived log that a node of [`configure_cleanup`] keeps and can still serve.
+pub const JOURNAL_RETAINED_BYTES: f64 = 6.0 * MEGABYTE;
 const COMMITS_PER_SECOND: f64 = 500.0;
 const CONCURRENT_CHECK_COUNT: usize = 4;
 
@@ -31,6 +33,7 @@ pub fn configure_cleanup(retention: Duration) -> Builder {
     TestCluster::builder()
         .with_arguments([format!("--retention={}s", retention.as_secs())])
         .with_environment("BUNTING_MEMTABLE_SIZE", "256KiB")
+        .with_environment("BUNTING_LOG_DISK_BUDGET", select_size("32MiB", "256MiB"))
         .with_environment("BUNTING_ARCHIVE_INTERVAL", "300ms")
         .with_environment("BUNTING_LAYER_DELETION_GRACE", "500ms")
         .with_environment("BUNTING_SHARED_BUFFERS", "16MiB")

@@ -12,7 +12,7 @@ use crate::memtable::Memtable;
 use crate::run::Access;
 use crate::{Batch, Checkpoint, Error, Result, VersionKind};
 
-const FROZEN_MEMTABLES_MAX: usize = 3;
+pub(crate) const FROZEN_MEMTABLES_MAX: usize = 3;
 const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Bounds how long a view keeps flushed memtables alive while the object store does not answer.
 const IMAGE_TIMEOUT: Duration = Duration::from_secs(1);

@@ -33,6 +33,7 @@ use crate::run::{Generation, Run, RunId, RunReader, StagedObjects};
 use crate::store::StoreCore;
 use crate::{Checkpoint, Error, Geometry, Materializer, Result};
 
+pub(crate) use ingest::FROZEN_MEMTABLES_MAX;
 pub use repair::{Rebuild, VerifyReport};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);

@@ -93,6 +93,21 @@ impl Branch {
         Ok(report)
     }
 
+    /// Like [`Self::verify`], and also requires the runs to reach `lsn`. Without that, a manifest
+    /// that was lost or rolled back would look like that of a branch that has not flushed yet.
+    pub async fn verify_through(&self, lsn: Lsn) -> Result<VerifyReport> {
+        let mut report = self.verify().await?;
+        let durable_lsn = self.get_durable_lsn();
+        if report.problems.is_empty() && durable_lsn < lsn {
+            self.core.check_ownership().await?;
+            let key = get_manifest_key(self.core.key, self.core.shard);
+            report.problems.push(format!(
+                "object {key} is missing or outdated: its layers end at {durable_lsn}, below the horizon {lsn}"
+            ));
+        }
+        Ok(report)
+    }
+
     /// Repairs the run `id`. Returns `None` if it was recomputed from other runs or is no longer
     /// needed, a [`Rebuild`] if it needs the log, and an error if it is irreplaceable.
     pub async fn begin_rebuild(&self, id: RunId) -> Result<Option<Rebuild>> {
