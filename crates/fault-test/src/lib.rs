@@ -30,6 +30,7 @@ use workload::{Context, Workload};
 
 /// The clients run this long before the first fault, so that some restores meet no fault.
 const INITIAL_DURATION: Duration = Duration::from_secs(3);
+const CLOCK_SCENARIOS: [Scenario; 2] = [Scenario::StepClock, Scenario::StepOtherClocks];
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -145,7 +146,7 @@ async fn test_temporary_cluster(options: &Options) -> anyhow::Result<Report> {
         true => Scenario::value_variants(),
         false => &options.scenarios,
     };
-    if options.rounds > 0 && scenarios.contains(&Scenario::StepClock) {
+    if options.rounds > 0 && CLOCK_SCENARIOS.iter().any(|step| scenarios.contains(step)) {
         scenarios::find_faketime_library()?;
     }
     let binary = std::env::current_exe()?;

@@ -1,10 +1,10 @@
-//! A compute host whose wall clock steps, by means of libfaketime.
+//! Nodes whose wall clock steps, by means of libfaketime.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use futures::future::try_join_all;
-use local_cluster::Role;
+use local_cluster::{NodeStatus, Role};
 use rand::seq::IndexedRandom;
 
 use super::Injector;
@@ -14,6 +14,8 @@ use crate::record::{get_time, report_progress};
 const LIBRARY_VARIABLE: &str = "BUNTING_FAKETIME_LIBRARY";
 /// Every step is larger than the clock skew that the promises assume.
 const STEP_SECONDS: [i64; 5] = [1, 3, 30, 3600, 30 * 86_400];
+/// Longer than the test's retention, and short enough for the object store to accept requests.
+const OTHER_STEP_SECONDS: i64 = 25;
 
 pub fn find_faketime_library() -> anyhow::Result<PathBuf> {
     let multiarch_directory = format!("/usr/lib/{}-linux-gnu", std::env::consts::ARCH);
@@ -22,7 +24,9 @@ pub fn find_faketime_library() -> anyhow::Result<PathBuf> {
     let configured_path = std::env::var_os(LIBRARY_VARIABLE).map(PathBuf::from);
     let path = (configured_path.into_iter().chain(paths)).find(|path| path.exists());
     path.with_context(|| {
-        format!("step-clock needs libfaketime: install it, or set {LIBRARY_VARIABLE} to its path")
+        format!(
+            "stepping a clock needs libfaketime: install it, or set {LIBRARY_VARIABLE} to its path"
+        )
     })
 }
 
@@ -35,12 +39,15 @@ fn set_clock_offset(path: &Path, offset_seconds: i64) -> anyhow::Result<()> {
 }
 
 impl Injector<'_> {
-    pub(super) async fn step_clock(&mut self) -> anyhow::Result<()> {
+    /// Restarts `node` on a clock whose offset is in the returned file, and is zero at first.
+    async fn restart_with_adjustable_clock(&self, node: &NodeStatus) -> anyhow::Result<PathBuf> {
         let offset_path = self.cluster.get_scratch_path("clock-offset");
         set_clock_offset(&offset_path, 0)?;
         // Under root, PostgreSQL runs as another user, who may not reach the original.
         let library_path = self.cluster.get_scratch_path("libfaketime.so");
-        std::fs::copy(find_faketime_library()?, &library_path)?;
+        if !library_path.exists() {
+            std::fs::copy(find_faketime_library()?, &library_path)?;
+        }
         let service = self.cluster.service.with_variables(&[
             ("LD_PRELOAD", &library_path.to_string_lossy()),
             ("FAKETIME_TIMESTAMP_FILE", &offset_path.to_string_lossy()),
@@ -53,9 +60,39 @@ impl Injector<'_> {
                  FAKETIME_DONT_FAKE_MONOTONIC,NO_FAKE_STAT",
             ),
         ]);
+        kill_nodes(&[node])?;
+        start_node(&service, node).await?;
+        Ok(offset_path)
+    }
+
+    async fn restart_with_real_clock(&self, name: &str) -> anyhow::Result<()> {
+        let node = self.cluster.find_node(name).await?;
+        kill_nodes(&[&node])?;
+        self.cluster.start_node(&node).await
+    }
+
+    pub(super) async fn step_other_clocks(&mut self) -> anyhow::Result<()> {
+        for role in [Role::LogNode, Role::PageNode, Role::Controller] {
+            // Commands go to the first controller.
+            let nodes = self.cluster.find_nodes(role).await?;
+            let node = nodes.first().context("no node is up")?;
+            let offset_path = self.restart_with_adjustable_clock(node).await?;
+            for offset_seconds in [OTHER_STEP_SECONDS, -OTHER_STEP_SECONDS] {
+                set_clock_offset(&offset_path, offset_seconds)?;
+                self.sleep_randomly(3000..5000).await;
+                self.workload.wait_for_commits().await?;
+                // A wrong clock must not make a future instant look restorable.
+                let future_time = get_time() + 10_000_000;
+                self.choose_branch()?.check_restore(future_time).await?;
+            }
+            self.restart_with_real_clock(&node.name).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn step_clock(&mut self) -> anyhow::Result<()> {
         let host = self.choose_node(Role::ComputeHost).await?;
-        kill_nodes(&[&host])?;
-        start_node(&service, &host).await?;
+        let offset_path = self.restart_with_adjustable_clock(&host).await?;
         for direction in [1, -1] {
             self.move_computes_to_host(&host.name).await?;
             let step_seconds = STEP_SECONDS.choose(&mut self.rng).context("no steps")?;
@@ -74,8 +111,7 @@ impl Injector<'_> {
             }
         }
         self.move_computes_to_host(&host.name).await?;
-        kill_nodes(&[&self.cluster.find_node(&host.name).await?])?;
-        self.cluster.start_node(&host).await
+        self.restart_with_real_clock(&host.name).await
     }
 
     async fn move_computes_to_host(&mut self, name: &str) -> anyhow::Result<()> {

@@ -35,6 +35,8 @@ pub enum Scenario {
     DivergeLogTails,
     /// Step a compute host's clock forward, then back; needs libfaketime
     StepClock,
+    /// The same for a log node, a page node and a controller in turn
+    StepOtherClocks,
     /// Kill every node at once, and start them again
     KillAllNodes,
     /// Pause or kill all log nodes but one
@@ -130,6 +132,7 @@ impl<'a> Injector<'a> {
             PauseWriter => self.pause_writer().await,
             DivergeLogTails => self.diverge_log_tails().await,
             StepClock => self.step_clock().await,
+            StepOtherClocks => self.step_other_clocks().await,
             KillAllNodes => self.kill_all_nodes().await,
             LoseQuorum => self.lose_quorum().await,
             EmptyLogDisk => self.damage_log_disk(DiskFault::Empty, false).await,
