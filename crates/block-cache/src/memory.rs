@@ -2,7 +2,7 @@
 
 use crate::lock::Lock;
 use rustix::{
-    fs::{MemfdFlags, SealFlags},
+    fs::{MemfdFlags, OFlags, SealFlags},
     mm::{MapFlags, ProtFlags},
 };
 use std::{
@@ -131,6 +131,7 @@ impl BlockCache {
         memory.set_len(geometry.get_offsets()[4] as u64)?;
         // Without the seal, PostgreSQL could shrink the memory and the host would get SIGBUS.
         rustix::fs::fcntl_add_seals(&memory, SealFlags::SHRINK | SealFlags::GROW)?;
+        rustix::fs::fcntl_setfl(&cache_file, OFlags::NOATIME)?;
         let cache = Self::map_memory(&memory, geometry, cache_file)?;
         let header = cache.get_header();
         header.slot_count.store(geometry.slot_count, SeqCst);

@@ -19,6 +19,9 @@ const BARRIER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const CONTINUOUS_EVICTION_INTERVAL: Duration = Duration::from_millis(10);
 /// After this many slots, the sweep wakes waiting processes and yields its thread.
 const SWEEP_STEP_SLOT_COUNT: u32 = 1024;
+/// The hand visits each group of this many slots backwards. The free list is a stack, so a scan then
+/// gets ascending slots, which one write can fill.
+const REVERSED_SLOT_COUNT: u32 = 64;
 /// Objects of 2 MiB, uploaded in parallel.
 const SPILL_OBJECT_PAGE_COUNT: usize = 256;
 const EXPIRY_INTERVAL_MIN: Duration = Duration::from_secs(1);
@@ -114,11 +117,13 @@ impl<'a> Sweep<'a> {
     async fn advance_hand(&mut self, hand: &mut u32, goal_count: usize) {
         let cache = &self.checker.compute.cache;
         let last_index = cache.get_last_slot_index();
-        for step in 1..=last_index {
-            *hand = *hand % last_index + 1;
-            if !cache.clear_reference(*hand) {
+        let position_count = last_index.next_multiple_of(REVERSED_SLOT_COUNT);
+        for step in 1..=position_count {
+            let index = (*hand ^ (REVERSED_SLOT_COUNT - 1)) + 1;
+            *hand = (*hand + 1) % position_count;
+            if index <= last_index && !cache.clear_reference(index) {
                 // A slot whose lock is held is in use, so skipping it is right.
-                let _ = self.visit_slot(*hand);
+                let _ = self.visit_slot(index);
             }
             if self.dropped_count.max(self.held_slots.len()) >= goal_count {
                 break;
