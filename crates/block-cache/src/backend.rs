@@ -6,7 +6,7 @@ use crate::{
     lock::wait_for_change,
     memory::Slot,
     page::{get_logged_version, get_lsn},
-    slots::{FAILED, HAS_WAITER, LockedBlock, REFERENCED, VALID, WRITTEN},
+    slots::{FAILED, HAS_WAITER, LockedBlock, REFERENCED, VALID, WRITTEN, ZEROS},
 };
 use rustix::{
     event::{PollFd, PollFlags, Timespec},
@@ -19,7 +19,7 @@ use std::{
     sync::atomic::{AtomicU32, Ordering::*},
     time::Duration,
 };
-use types::PAGE_BYTES;
+use types::{FileId, Fork, PAGE_BYTES};
 
 /// How often a waiting process checks for cancellation and for the host's exit.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -191,9 +191,7 @@ impl Backend {
             let (block, slot, is_new) = self.lock_or_insert(key, is_cancelled)?;
             if slot.has_flag(VALID) {
                 slot.flags.fetch_or(REFERENCED, Relaxed);
-                if let Err(error) = block.load_page(slot, page) {
-                    (self.terminate)(&format!("cannot read the block cache: {error}"));
-                }
+                self.load_page(&block, slot, page);
                 return Ok(());
             }
             if slot.has_flag(FAILED) {
@@ -278,6 +276,47 @@ impl Backend {
             self.request_reclaim_if_low();
         }
         result.map_err(|error| Errno::from_io_error(&error).unwrap_or(Errno::IO))
+    }
+
+    /// Passes each written page of a logged relation's free-space map to `log_page`, once. From then
+    /// on the page can be evicted like any logged page.
+    pub fn log_free_space_pages(&self, log_page: impl Fn(FileName, u32, &Page)) {
+        for (file, name) in self.cache.iter_files() {
+            if matches!(name.file, FileId::Relation(_, Fork::FreeSpaceMap))
+                && name.transient_id.is_none()
+                && !self.retry_on_timeout(|| self.cache.is_unlogged(name))
+            {
+                for block in 0..self.cache.get_block_count(file) {
+                    let key = BlockKey::new(file, block);
+                    self.log_pinned_page(key, |page| log_page(name, block, page));
+                }
+            }
+        }
+    }
+
+    fn log_pinned_page(&self, key: BlockKey, log_page: impl Fn(&Page)) {
+        let block = self.lock_block(key);
+        let is_pinned = |slot: &&Slot| slot.has_flag(WRITTEN) && slot.get_pin() == Pin::Permanent;
+        let Some(slot) = block.get_slot().filter(is_pinned) else {
+            return;
+        };
+        let (mut page, snapshot) = ([0; PAGE_BYTES], block.take_snapshot(key, slot));
+        self.load_page(&block, slot, &mut page);
+        // Writing WAL can wait for the log nodes.
+        drop(block);
+        log_page(&page);
+        if let Some((block, slot)) = self.retry_on_timeout(|| self.cache.lock_unchanged(snapshot)) {
+            let epoch = self.cache.get_header().epoch.load(SeqCst);
+            let barrier = Barrier::Transactions;
+            let flags = slot.flags.load(Relaxed) & (WRITTEN | ZEROS);
+            block.mark_valid(slot, &page, Pin::Until { barrier, epoch }, flags);
+        }
+    }
+
+    fn load_page(&self, block: &LockedBlock, slot: &Slot, page: &mut Page) {
+        if let Err(error) = block.load_page(slot, page) {
+            (self.terminate)(&format!("cannot read the block cache: {error}"));
+        }
     }
 
     /// Accounts for the growth of a temporary file. Fails if the total would exceed its limit.

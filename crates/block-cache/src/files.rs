@@ -7,6 +7,7 @@ use crate::{
 };
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use types::{FileId, Fork};
 
 const GENERATION_MASK: u32 = (1 << (64 - FILE_INDEX_BITS - BLOCK_BITS)) - 1;
 
@@ -89,6 +90,16 @@ impl BlockCache {
     pub fn find_file(&self, name: FileName) -> Result<Option<FileHandle>, LockTimeout> {
         let _guard = self.get_header().file_table_lock.acquire()?;
         Ok(self.get_handle(self.find_file_link(name).load(SeqCst)))
+    }
+
+    /// Whether the file belongs to a relation with an init fork. PostgreSQL creates that fork last,
+    /// so the answer for a new relation is reliable only once a barrier has passed.
+    pub fn is_unlogged(&self, name: FileName) -> Result<bool, LockTimeout> {
+        let (FileId::Relation(relation, _), None) = (name.file, name.transient_id) else {
+            return Ok(false);
+        };
+        let (init_fork, _) = FileName::locate_block(FileId::Relation(relation, Fork::Init), 0);
+        Ok(self.find_file(init_fork)?.is_some())
     }
 
     /// Adds a file whose `block_count` blocks the host can produce. Returns the existing file if

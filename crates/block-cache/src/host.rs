@@ -37,7 +37,7 @@ impl SlotSnapshot {
 }
 
 impl LockedBlock<'_> {
-    fn take_snapshot(&self, key: BlockKey, slot: &Slot) -> SlotSnapshot {
+    pub fn take_snapshot(&self, key: BlockKey, slot: &Slot) -> SlotSnapshot {
         SlotSnapshot {
             key,
             index: self.get_index(),
@@ -47,7 +47,7 @@ impl LockedBlock<'_> {
 }
 
 impl BlockCache {
-    fn lock_unchanged(
+    pub(crate) fn lock_unchanged(
         &self,
         snapshot: SlotSnapshot,
     ) -> Result<Option<(LockedBlock<'_>, &Slot)>, LockTimeout> {

@@ -20,7 +20,7 @@ pub(crate) const WRITTEN: u32 = 1 << 4;
 pub(crate) const REFERENCED: u32 = 1 << 5;
 pub(crate) const HAS_WAITER: u32 = 1 << 6;
 /// The page is all zeros, and is not stored. Extending a relation therefore costs no I/O.
-const ZEROS: u32 = 1 << 7;
+pub(crate) const ZEROS: u32 = 1 << 7;
 const PIN_VIRTUAL: u32 = 1 << 8;
 const PIN_PERMANENT: u32 = 1 << 9;
 

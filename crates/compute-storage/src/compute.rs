@@ -4,16 +4,13 @@ use crate::{
     HostState, barrier::Barriers, eviction, fetch::FetchQueue, overlay::Overlay,
     page_client::PageClient,
 };
-use block_cache::{
-    BlockCache, FileName, LockTimeout, MESSAGE_BYTES_MAX, ToHost, ToWorker, encode_message,
-};
+use block_cache::{BlockCache, LockTimeout, MESSAGE_BYTES_MAX, ToHost, ToWorker, encode_message};
 use std::{io, path::PathBuf, sync::Arc, time::Duration};
 use tokio::{
     net::UnixDatagram,
     sync::{Notify, Semaphore},
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
-use types::{FileId, Fork};
 
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(5);
 
@@ -130,15 +127,5 @@ impl Compute {
                 .map(Some)
                 .map_err(io::Error::other),
         }
-    }
-
-    /// Whether the file belongs to a relation with an init fork. PostgreSQL creates that fork last,
-    /// so the answer for a new relation is reliable only once a barrier has passed.
-    pub fn is_unlogged(&self, name: FileName) -> Result<bool, LockTimeout> {
-        let (FileId::Relation(relation, _), None) = (name.file, name.transient_id) else {
-            return Ok(false);
-        };
-        let (init_fork, _) = FileName::locate_block(FileId::Relation(relation, Fork::Init), 0);
-        Ok(self.cache.find_file(init_fork)?.is_some())
     }
 }

@@ -59,7 +59,7 @@ impl<'a> PinChecker<'a> {
         }
         let is_unlogged = match self.is_unlogged_by_file.get(&file) {
             Some(is_unlogged) => *is_unlogged,
-            None => self.compute.is_unlogged(name)?,
+            None => cache.is_unlogged(name)?,
         };
         self.is_unlogged_by_file.insert(file, is_unlogged);
         Ok(if is_unlogged { PinStatus::Held } else { status })

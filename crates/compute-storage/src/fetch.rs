@@ -5,7 +5,6 @@ use crate::{
     overlay::OverlayBlock,
 };
 use block_cache::{BlockKey, FileHandle, FileName, Pin, Priority, SlotSnapshot};
-use bytes::Bytes;
 use futures::future::{join, join_all};
 use std::{ops::Range, sync::Arc, time::Instant};
 use tokio::sync::Semaphore;
@@ -87,8 +86,9 @@ fn choose_source(name: FileName, is_unlogged: bool, block: u32) -> Source {
     let block = name.get_first_block().wrapping_add(block);
     match name.file {
         _ if name.transient_id.is_some() => Source::Missing,
-        FileId::Relation(_, Fork::FreeSpaceMap) => Source::Zeros,
-        FileId::Relation(_, Fork::VisibilityMap) if is_unlogged => Source::Zeros,
+        FileId::Relation(_, Fork::FreeSpaceMap | Fork::VisibilityMap) if is_unlogged => {
+            Source::Zeros
+        }
         FileId::Relation(relation, Fork::Main) if is_unlogged => {
             Source::PageService(FileId::Relation(relation, Fork::Init), block)
         }
@@ -106,7 +106,10 @@ impl Compute {
     ) -> Vec<Claim> {
         let mut described_file = None;
         if let Some(name) = self.cache.get_file_name(file) {
-            described_file = Some((name, retry_on_timeout(|| self.is_unlogged(name)).await));
+            described_file = Some((
+                name,
+                retry_on_timeout(|| self.cache.is_unlogged(name)).await,
+            ));
         }
         let mut claims = Vec::new();
         for block in blocks.start..blocks.end.min(BlockKey::BLOCK_COUNT_MAX) {
@@ -185,16 +188,8 @@ impl Compute {
     async fn fetch_from_overlay(&self, run: &[(SlotSnapshot, OverlayBlock)]) {
         let slots = run.iter().map(|(slot, _)| *slot);
         let blocks: Vec<_> = run.iter().map(|(_, block)| block).collect();
-        let is_recomputable = slots.clone().all(|slot| {
-            let file = self
-                .cache
-                .get_file_name(slot.key.get_file())
-                .map(|name| name.file);
-            matches!(file, Some(FileId::Relation(_, Fork::FreeSpaceMap)))
-        });
-        let bytes = match self.overlay.read_blocks(&blocks, is_recomputable).await {
+        let bytes = match self.overlay.read_blocks(&blocks).await {
             Ok(bytes) => bytes,
-            Err(_) if is_recomputable => Bytes::from(ZERO_PAGE.repeat(run.len())),
             Err(error) => return self.fail_slots(slots, error).await,
         };
         for ((slot, block), page) in run.iter().zip(bytes.chunks(PAGE_BYTES)) {

@@ -18,7 +18,6 @@ use tokio::runtime::Handle;
 use types::{BranchKey, Lsn, PAGE_BYTES};
 
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(5);
-const RECOMPUTABLE_READ_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub fn format_prefix(branch: BranchKey) -> String {
     format!("compute/{branch}/")
@@ -138,22 +137,14 @@ impl Overlay {
         Ok(blocks.collect())
     }
 
-    /// Reads adjacent blocks of one object. Waits through an outage, unless `is_recomputable`.
-    pub async fn read_blocks(
-        &self,
-        blocks: &[&OverlayBlock],
-        is_recomputable: bool,
-    ) -> anyhow::Result<Bytes> {
+    /// Reads adjacent blocks of one object. Waits through an outage.
+    pub async fn read_blocks(&self, blocks: &[&OverlayBlock]) -> anyhow::Result<Bytes> {
         let key = &blocks[0].object.key;
         let start = u64::from(blocks[0].page_index) * PAGE_BYTES as u64;
         let range = start..start + (blocks.len() * PAGE_BYTES) as u64;
-        let objects = match is_recomputable {
-            true => self.objects.with_timeout(RECOMPUTABLE_READ_TIMEOUT),
-            false => self.objects.clone(),
-        };
         let bytes = loop {
-            match objects.get_range(key, range.clone()).await {
-                Err(object_client::Error::Unavailable { .. }) if !is_recomputable => {}
+            match self.objects.get_range(key, range.clone()).await {
+                Err(object_client::Error::Unavailable { .. }) => {}
                 result => break result?,
             }
         };

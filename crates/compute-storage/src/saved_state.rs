@@ -1,5 +1,5 @@
-//! What WAL omits and a clean stop keeps: unlogged relations, exact sequence values, free-space
-//! maps and cumulative statistics.
+//! What WAL omits and a clean stop keeps: unlogged relations, exact sequence values,
+//! cumulative statistics, and the last changes of free-space maps.
 
 use crate::{
     compute::{Compute, retry_on_timeout},
@@ -106,10 +106,9 @@ impl SavedState {
 /// Why a file's pages are saved, in the order of preference for being inline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Content {
-    /// Any logged main fork, of which only sequence pages have a permanent pin.
-    Sequence,
+    /// Only pages with a permanent pin: sequences, and free-space maps that are not yet logged.
+    Logged,
     Unlogged,
-    FreeSpaceMap,
 }
 
 struct StateBuilder<'a> {
@@ -126,11 +125,13 @@ impl<'a> StateBuilder<'a> {
             let (FileId::Relation(_, fork), None) = (name.file, name.transient_id) else {
                 continue;
             };
-            let content = match (fork, retry_on_timeout(|| compute.is_unlogged(name)).await) {
+            let content = match (
+                fork,
+                retry_on_timeout(|| compute.cache.is_unlogged(name)).await,
+            ) {
                 (Fork::Init, _) | (Fork::VisibilityMap, false) => continue,
-                (Fork::FreeSpaceMap, _) => Content::FreeSpaceMap,
-                (Fork::Main | Fork::VisibilityMap, true) => Content::Unlogged,
-                (Fork::Main, false) => Content::Sequence,
+                (_, true) => Content::Unlogged,
+                (_, false) => Content::Logged,
             };
             files.insert(file, (name, content));
         }
@@ -146,7 +147,7 @@ impl<'a> StateBuilder<'a> {
     fn classify_page(&self, key: BlockKey, pin: Pin) -> Option<Content> {
         let (_, content) = self.files.get(&key.get_file())?;
         let exists = !self.compute.cache.is_block_removed(key);
-        (exists && (*content != Content::Sequence || pin == Pin::Permanent)).then_some(*content)
+        (exists && (*content != Content::Logged || pin == Pin::Permanent)).then_some(*content)
     }
 
     async fn collect_pages(&mut self) -> anyhow::Result<()> {
@@ -208,7 +209,7 @@ impl<'a> StateBuilder<'a> {
             .filter_map(|(file, (name, content))| {
                 let pages = pages_by_file.remove(&file).unwrap_or_default();
                 let block_count = self.compute.cache.get_block_count(file);
-                (content != Content::Sequence || !pages.is_empty()).then_some(SavedSegment {
+                (content != Content::Logged || !pages.is_empty()).then_some(SavedSegment {
                     name,
                     block_count,
                     pages,

@@ -25,7 +25,8 @@ const FORMAT: Format = Format {
     version: 1,
 };
 const COMPRESSION_LEVEL: i32 = 1;
-const RECOMPUTABLE_LOAD_TIMEOUT: Duration = Duration::from_millis(300);
+const RECOMPUTABLE_LOAD_TIMEOUT: Duration = Duration::from_secs(1);
+const RECOMPUTABLE_STORE_TIMEOUT: Duration = Duration::from_secs(2);
 const IRREPLACEABLE_LOAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds how long a deleted branch leaves data on the host.
 const LOCAL_COPY_LIFETIME: Duration = Duration::from_secs(24 * 3600);
@@ -97,7 +98,7 @@ impl SavedStore {
         Ok(state.inspect_err(report).ok())
     }
 
-    /// Waits for the object store only if the state is irreplaceable.
+    /// Waits through an outage of the object store only if the state is irreplaceable.
     pub async fn store_state(
         &self,
         branch: BranchKey,
@@ -130,10 +131,12 @@ impl SavedStore {
             ));
             anyhow::Ok(())
         });
-        match is_irreplaceable {
-            true => upload.await?,
-            false => Ok(()),
+        if is_irreplaceable {
+            return upload.await?;
         }
+        // The upload continues after the timeout.
+        let _ = tokio::time::timeout(RECOMPUTABLE_STORE_TIMEOUT, upload).await;
+        Ok(())
     }
 
     /// Deletes, in the background, what the terms before a crash at `end_lsn` spilled or saved.

@@ -10,8 +10,8 @@ const TRANSACTIONS_PER_BLOCK: u32 = 32_768;
 const MULTIXACTS_PER_BLOCK: u32 = 2048;
 const MEMBERS_PER_BLOCK: u32 = 1636;
 
-/// Lists the files as crash recovery would leave them, but without free-space maps, which WAL does
-/// not maintain. The main fork of an unlogged relation has the size of its init fork.
+/// Lists the files as crash recovery would leave them. The main fork of an unlogged relation has
+/// the size of its init fork.
 /// Each range begins at the start of a segment, and the ranges of one file may overlap.
 pub fn list_file_extents(state: &BootState, checkpoint: &CheckPoint) -> Vec<BlockRange> {
     let forks = || state.databases.iter().flat_map(|files| &files.forks);
@@ -21,7 +21,6 @@ pub fn list_file_extents(state: &BootState, checkpoint: &CheckPoint) -> Vec<Bloc
     for size in forks() {
         let kept_forks: &[Fork] = match size.fork {
             Fork::Init => &[Fork::Init, Fork::Main],
-            Fork::FreeSpaceMap => &[],
             _ if unlogged_relations.contains(&size.relation) => &[],
             fork => &[fork],
         };

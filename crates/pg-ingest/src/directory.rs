@@ -7,7 +7,7 @@
 //! Page reads do not consult it: a range tombstone hides the blocks that a fork loses, and a block
 //! without a value is zeros.
 
-use crate::key::{self, Kind};
+use crate::key::{self, FORKS, Kind};
 use crate::{Error, Result};
 use layers::{Batch, VersionKind};
 use rustc_hash::FxHashMap;
@@ -23,9 +23,6 @@ const FORK_ID_BYTES: usize = 9;
 const REMOVAL_FLAG: u8 = 0x80;
 
 type Entry = [u8; ENTRY_BYTES];
-
-/// Free-space maps are not stored: they are hints, and the WAL does not describe them.
-const STORED_FORKS: [Fork; 3] = [Fork::Main, Fork::VisibilityMap, Fork::Init];
 
 pub(crate) type ForkId = (RelationId, Fork);
 
@@ -132,7 +129,7 @@ impl Directory {
     }
 
     pub fn create_fork(&mut self, fork: ForkId, lsn: Lsn, batch: &mut Batch) {
-        if STORED_FORKS.contains(&fork.1) && self.get_block_count(fork).is_none() {
+        if self.get_block_count(fork).is_none() {
             self.set_block_count(fork, 0, lsn, batch);
         }
     }
@@ -156,8 +153,8 @@ impl Directory {
     }
 
     pub fn remove_relation(&mut self, relation: RelationId, lsn: Lsn, batch: &mut Batch) {
-        let block_counts = STORED_FORKS.map(|fork| self.remove_entry((relation, fork), lsn, batch));
-        if block_counts != [0; STORED_FORKS.len()] {
+        let block_counts = FORKS.map(|fork| self.remove_entry((relation, fork), lsn, batch));
+        if block_counts != [0; FORKS.len()] {
             batch.delete_range(key::build_relation_range(relation, relation), lsn);
         }
     }
@@ -211,7 +208,7 @@ mod tests {
             for changes in rounds {
                 let mut deltas = Vec::new();
                 for (database, file_number, fork_index, block_count) in changes {
-                    let fork = (RelationId { database, file_number }, STORED_FORKS[fork_index]);
+                    let fork = (RelationId { database, file_number }, FORKS[fork_index]);
                     let mut entry = encode_entry(fork, block_count.unwrap_or(0));
                     match block_count {
                         Some(block_count) => expected.insert(fork, block_count),

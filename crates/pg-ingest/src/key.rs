@@ -4,7 +4,7 @@ use std::ops::{Range, RangeInclusive};
 use types::{FileId, Fork, Key, RelationId, ShardId, Slru};
 
 const KIND_SHIFT: u32 = 120;
-const FORKS: [Fork; 4] = [
+pub(crate) const FORKS: [Fork; 4] = [
     Fork::Main,
     Fork::FreeSpaceMap,
     Fork::VisibilityMap,

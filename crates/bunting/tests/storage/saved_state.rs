@@ -67,30 +67,69 @@ async fn unlogged_tables_survive_clean_stops_only() {
     assert_eq!(count_shapes(&client).await, 3000);
 }
 
+/// Leaves `items` with 4,000 inserted rows, of which 2,000 are deleted and vacuumed.
+async fn create_free_space(client: &Client) {
+    load_table(client, "", "items", 4000).await;
+    for sql in [
+        "ALTER TABLE items SET (autovacuum_enabled = off)",
+        "DELETE FROM items WHERE id % 2 = 0",
+        "VACUUM items",
+    ] {
+        execute_sql(client, sql).await;
+    }
+}
+
+async fn is_free_space_reused(client: &Client) -> bool {
+    let size_query = "SELECT pg_relation_size('items')";
+    let size = query_i64(client, size_query).await;
+    let sql = "INSERT INTO items SELECT id, make_payload(id) FROM generate_series(2, 3000, 2) id";
+    execute_sql(client, sql).await;
+    query_i64(client, size_query).await == size
+}
+
 #[tokio::test]
 async fn statistics_free_space_and_sequences_survive_a_clean_stop() {
     let cluster = TestCluster::start().await;
     let (main, client) = create_tenant(&cluster).await;
-    load_table(&client, "", "items", 4000).await;
-    for sql in [
-        "ALTER TABLE items SET (autovacuum_enabled = off); CREATE SEQUENCE numbers",
-        "DELETE FROM items WHERE id % 2 = 0",
-        "VACUUM items",
-    ] {
-        execute_sql(&client, sql).await;
-    }
+    create_free_space(&client).await;
+    execute_sql(&client, "CREATE SEQUENCE numbers").await;
     assert_eq!(query_i64(&client, "SELECT nextval('numbers')").await, 1);
-    let size_query = "SELECT pg_relation_size('items')";
-    let size = query_i64(&client, size_query).await;
     drop(client);
 
     let client = move_to_empty_host(&cluster, &main).await;
     let sql = "SELECT n_tup_ins, n_tup_del, vacuum_count FROM pg_stat_user_tables";
     assert_eq!(query_rows(&client, sql).await, [["4000", "2000", "1"]]);
     assert_eq!(query_i64(&client, "SELECT nextval('numbers')").await, 2);
-    let sql = "INSERT INTO items SELECT id, make_payload(id) FROM generate_series(2, 3000, 2) id";
-    execute_sql(&client, sql).await;
-    assert_eq!(query_i64(&client, size_query).await, size);
+    let copy = cluster.create_branch(&main, "copy").await;
+    assert!(is_free_space_reused(&client).await);
+    assert!(is_free_space_reused(&copy.connect().await).await);
+}
+
+#[tokio::test]
+async fn free_space_reaches_branches_and_survives_a_crash() {
+    let cluster = TestCluster::start().await;
+    let (main, client) = create_tenant(&cluster).await;
+    create_free_space(&client).await;
+    let mut names = (0..).map(|index| format!("copy{index}"));
+    wait_until("the free-space map is logged", async || {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        // A branch ends at its source's last commit.
+        execute_sql(&client, "SELECT pg_current_xact_id()").await;
+        let copy = cluster.create_branch(&main, &names.next().unwrap()).await;
+        is_free_space_reused(&copy.connect().await).await
+    })
+    .await;
+    assert!(is_free_space_reused(&crash_compute(&cluster, &main).await).await);
+}
+
+#[tokio::test]
+async fn unlogged_tables_survive_a_restart_of_the_cluster() {
+    let cluster = TestCluster::start().await;
+    let (main, client) = create_tenant(&cluster).await;
+    load_table(&client, "UNLOGGED", "items", 6000).await;
+    cluster.run(&["down"]).await;
+    cluster.start_all_nodes().await;
+    check_table(&main.wait_for_connection().await, "items", 6000).await;
 }
 
 /// No run lasts as long as PostgreSQL's default interval between autovacuum visits, and no run has

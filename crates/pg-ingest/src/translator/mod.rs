@@ -230,7 +230,12 @@ fn push_delta(
     lsn: Lsn,
     batch: &mut Batch,
 ) {
-    if delta.fork == Fork::FreeSpaceMap {
+    // A compute logs free-space maps in the background, possibly just after the relation's removal.
+    if delta.fork == Fork::FreeSpaceMap
+        && directory
+            .get_block_count((delta.relation, Fork::Main))
+            .is_none()
+    {
         return;
     }
     let (fork, block) = ((delta.relation, delta.fork), delta.block_number);

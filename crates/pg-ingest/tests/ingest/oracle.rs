@@ -61,7 +61,8 @@ async fn check_databases(branch: &TestBranch, state: &BootState, files: &mut Fil
             let path = match size.fork {
                 Fork::Main => main_path,
                 Fork::VisibilityMap => format!("{main_path}_vm"),
-                Fork::FreeSpaceMap => panic!("{main_path} has a free-space map"),
+                // A hint, which stock recovery changes on its own.
+                Fork::FreeSpaceMap => continue,
                 Fork::Init => {
                     // Recovery creates this from the init fork.
                     files.remove(&main_path);

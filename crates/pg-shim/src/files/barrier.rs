@@ -1,7 +1,10 @@
 //! The background worker that tells the host when the transactions running at some moment have
-//! ended, so that the pages they wrote can be evicted. It sleeps until the host asks.
+//! ended, so that the pages they wrote can be evicted. It also logs free-space maps.
 
-use super::{get_backend, terminate_process};
+use super::{
+    free_space::{FreeSpaceLogger, LOGGING_INTERVAL},
+    get_backend, terminate_process,
+};
 use block_cache::{Barrier, MESSAGE_BYTES_MAX, RunningTransactions, ToHost, ToWorker};
 use rustix::{io::Errno, net::RecvFlags};
 use std::{
@@ -71,7 +74,7 @@ postgres_functions! {
     fn GetRunningTransactionData() -> *const RunningTransactionsData;
     fn LWLockReleaseAll();
     fn GetXLogInsertRecPtr() -> u64;
-    fn XLogFlush(lsn: u64);
+    pub fn XLogFlush(lsn: u64);
 }
 
 fn pad_name(name: &[u8]) -> [u8; 96] {
@@ -124,7 +127,7 @@ struct PendingBarrier {
     running: Running,
 }
 
-fn get_insert_boundary() -> Lsn {
+pub fn get_insert_boundary() -> Lsn {
     // SAFETY: the worker is attached to shared memory.
     pg_wal::layout::get_boundary_before(Lsn(unsafe { GetXLogInsertRecPtr() }))
 }
@@ -209,6 +212,7 @@ unsafe extern "C" fn run_barrier_worker(_argument: usize) {
     unsafe {
         pqsignal(libc::SIGTERM, handle_termination);
         BackgroundWorkerUnblockSignals();
+        let mut free_space = FreeSpaceLogger::start();
         while ShutdownRequestPending().read_volatile() == 0 {
             while let Some(ToWorker::AwaitBarrier(barrier)) = receive_request() {
                 pending[barrier as usize] = Some(PendingBarrier::start(barrier));
@@ -227,11 +231,17 @@ unsafe extern "C" fn run_barrier_worker(_argument: usize) {
                     });
                 }
             }
-            let events = WAKE_LATCH_SET | WAKE_SOCKET_READABLE | EXIT_ON_POSTMASTER_DEATH;
-            let events = events | (c_int::from(pending.iter().any(Option::is_some)) * WAKE_TIMEOUT);
-            let (socket, timeout) = (backend.socket.as_raw_fd(), POLL_INTERVAL_MILLISECONDS);
+            free_space.log_pages_if_due();
+            let events =
+                WAKE_LATCH_SET | WAKE_SOCKET_READABLE | WAKE_TIMEOUT | EXIT_ON_POSTMASTER_DEATH;
+            let timeout = match pending.iter().any(Option::is_some) {
+                true => POLL_INTERVAL_MILLISECONDS,
+                false => LOGGING_INTERVAL.as_millis() as c_long,
+            };
+            let socket = backend.socket.as_raw_fd();
             WaitLatchOrSocket(*MyLatch(), events, socket, timeout, WAIT_CLASS_EXTENSION);
             ResetLatch(*MyLatch());
         }
+        free_space.log_pages();
     }
 }

@@ -8,6 +8,7 @@
 mod barrier;
 mod descriptors;
 mod directories;
+mod free_space;
 mod io;
 mod paths;
 
