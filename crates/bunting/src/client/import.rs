@@ -266,7 +266,7 @@ async fn copy_privileges(source_url: &str, target_url: &str) -> anyhow::Result<O
     );
     check_output(
         build_dump_command(source_url)
-            .args(["--schema-only", "--blobs", "--file"])
+            .args(["--section=pre-data", "--file"])
             .arg(&archive)
             .output()
             .await?,

@@ -2,7 +2,7 @@
 
 use crate::{list_fields, run_for_text, run_sql};
 use serde_json::Value;
-use test_cluster::{TestCluster, query_i64, query_rows};
+use test_cluster::{TestCluster, query_i64, query_rows, wait_until};
 
 const CREATE_ORDERS: &str =
     "CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders SELECT generate_series(1, 5000)";
@@ -149,5 +149,46 @@ async fn a_row_count_survives_the_loss_of_the_page_node() {
             failure.exit_code == Some(2) && failure.get_message().contains(expected),
             "{failure:?}"
         );
+    }
+}
+
+#[tokio::test]
+async fn events_leave_with_the_retention_window_while_cleanup_runs() {
+    let cluster = TestCluster::builder()
+        .with_arguments(["--retention", "10s"])
+        .start()
+        .await;
+    let main = cluster.create_tenant("shop").await;
+    let client = main.connect().await;
+    query_rows(&client, CREATE_ORDERS).await;
+    cluster.create_branch(&main, "child").await;
+    let first_objects = cluster.connect_object_store().list("log/").await.unwrap();
+    assert!(!first_objects.is_empty());
+    let mut index = 0;
+    wait_until("cleanup has deleted the first log objects", async || {
+        index += 1;
+        query_rows(&client, &format!("ALTER TABLE orders ADD c{index} int")).await;
+        let events = cluster
+            .run(&[
+                "history",
+                "shop",
+                "--since",
+                "1 day ago",
+                "--limit",
+                "10000",
+            ])
+            .await["events"]
+            .take();
+        assert_eq!(events[0]["detail"], format!("c{index}"));
+        first_objects
+            .iter()
+            .all(|object| !cluster.get_object_path(&object.key).exists())
+    })
+    .await;
+    for branch in ["main", "child"] {
+        let history = cluster
+            .run(&["history", "shop", "--branch", branch, "--limit", "10000"])
+            .await;
+        assert!(!list_fields(&history["events"], "kind").contains(&"create_table".to_owned()));
     }
 }

@@ -2,8 +2,9 @@
 
 use crate::list_fields;
 use serde_json::Value;
-use stock_postgres::StockPostgres;
-use test_cluster::{Branch, TestCluster, query_text};
+use std::process::Command;
+use stock_postgres::{StockPostgres, run_command};
+use test_cluster::{Branch, TestCluster, query_text, wait_until};
 
 /// Returns a server, and the URL of its database `source` for a role that needs a password.
 pub fn start_source(setup: &str) -> (StockPostgres, String) {
@@ -67,6 +68,7 @@ async fn copies_rows_definitions_and_privileges() {
         "SELECT digest(lo_get(70000), 'sha1')",
         "SELECT (has_table_privilege('Web App', 'totals', 'SELECT'), has_function_privilege('Web App', 'restricted()', 'EXECUTE'))",
         "SELECT roles FROM pg_policies",
+        "SELECT privilege_type FROM pg_largeobject_metadata, aclexplode(lomacl) WHERE grantee = 0",
     ] {
         assert_eq!(
             query_text(&client, query).await,
@@ -110,4 +112,35 @@ async fn a_failed_import_leaves_no_tenant() {
             [""; 0]
         );
     }
+}
+
+#[tokio::test]
+async fn an_interrupted_import_leaves_no_tenant() {
+    let (source, url) = start_source("CREATE TABLE t ()");
+    // The dump waits for this lock.
+    let socket_directory = source.get_socket_directory().display();
+    let locker = test_cluster::connect(&format!(
+        "host={socket_directory} user=postgres dbname=source"
+    ))
+    .await;
+    locker.batch_execute("BEGIN; LOCK t").await.unwrap();
+    let cluster = TestCluster::start().await;
+    let mut import = cluster
+        .build_command()
+        .args(["tenant", "import", "shop", "--from", &url])
+        .spawn()
+        .unwrap();
+    wait_until("the dump has begun", async || {
+        source.run_sql("SELECT count(*) FROM pg_locks WHERE NOT granted") == "1"
+    })
+    .await;
+    run_command(Command::new("sh").args(["-c", &format!("kill -INT {}", import.id().unwrap())]));
+    assert_eq!(import.wait().await.unwrap().code(), Some(1));
+    assert_eq!(
+        cluster
+            .expect_failure(&["tenant", "show", "shop"])
+            .await
+            .get_code(),
+        "not_found"
+    );
 }

@@ -51,3 +51,41 @@ pub(super) struct CatalogRowChange {
     pub position: RowPosition,
     pub is_added: bool,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::history::decode_entries;
+
+    /// A change of this encoding needs a new version of the ingest checkpoint.
+    #[test]
+    fn decodes_a_stored_summary() {
+        let stored = [
+            20, 8, 16, 5, 1, 5, 100, 1, 12, 1, 1, 5, 101, 3, 4, 1, 1, 7, 1, 9, 1,
+        ];
+        let [summary] = &decode_entries::<CommitSummary>(&stored).unwrap()[..] else {
+            panic!("expected one entry");
+        };
+        assert_eq!(
+            (summary.time, summary.start_lsn, summary.end_lsn),
+            (Timestamp(10), Lsn(8), Lsn(16))
+        );
+        let (change, row) = (summary.large_changes[0], summary.catalog_rows[0]);
+        assert_eq!(
+            (
+                change.relation.file_number,
+                change.operation,
+                change.row_count
+            ),
+            (100, RowOperation::Delete, 12)
+        );
+        assert_eq!(
+            (row.catalog, row.position.item_number, row.is_added),
+            (Catalog::Attribute, 4, true)
+        );
+        assert_eq!(
+            (summary.rewritten_relations[0], summary.altered_relations[0]),
+            (7, 9)
+        );
+    }
+}

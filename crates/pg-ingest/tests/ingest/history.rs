@@ -9,6 +9,9 @@ use std::time::Duration;
 use stock_postgres::StockPostgres;
 use types::{FileId, Lsn, Timestamp};
 
+/// Small enough that transactions span restarts of ingest.
+const RECORDS_PER_RESTART: usize = 331;
+
 impl PageSource for TestBranch {
     fn read_blocks<'a>(
         &'a self,
@@ -32,15 +35,14 @@ struct History {
 }
 
 impl History {
-    /// Ingest restarts every few hundred records, so transactions span restarts.
-    async fn record(script: &str) -> Self {
+    async fn record(script: &str, records_per_restart: usize) -> Self {
         let recording = Recording::new(StockPostgres::initialize(""), |server| {
             drop(server.run_sql(script))
         });
         let storage = Storage::new(&recording.template);
         let branch = storage.open_root(recording.start, 2);
         let mut end_lsn = recording.start.lsn;
-        for points in recording.list_points().chunks(331) {
+        for points in recording.list_points().chunks(records_per_restart) {
             let lsn = points[points.len() - 1].lsn;
             branch.ingest(recording.get_wal(end_lsn..lsn)).await;
             end_lsn = lsn;
@@ -101,7 +103,7 @@ async fn check_steps(steps: &[(&str, &[&str])]) -> History {
         .iter()
         .map(|(statement, _)| format!("{statement}\n"))
         .collect();
-    let history = History::record(&script).await;
+    let history = History::record(&script, RECORDS_PER_RESTART).await;
     let expected: Vec<&str> = steps
         .iter()
         .flat_map(|(_, events)| events.iter().copied())
@@ -198,7 +200,7 @@ async fn continues_a_list_without_gaps_or_repeats() {
     let script: String = (0..25)
         .map(|index| format!("CREATE TABLE t{index} ();"))
         .collect();
-    let history = History::record(&script).await;
+    let history = History::record(&script, RECORDS_PER_RESTART).await;
     let mut filter = EventFilter {
         event_count_max: 7,
         ..history.filter.clone()
@@ -217,4 +219,17 @@ async fn continues_a_list_without_gaps_or_repeats() {
         tables,
         Vec::from_iter((0..25).rev().map(|index| format!("public.t{index}")))
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn omits_routine_changes_but_not_a_larger_one() {
+    let routine = "UPDATE t SET id = id WHERE id <= 100;".repeat(50);
+    let script = format!(
+        "CREATE TABLE t AS SELECT generate_series(1, 500) id; {routine} UPDATE t SET id = 0"
+    );
+    let history = History::record(&script, usize::MAX).await;
+    let events = history.format_events(None).await;
+    // A new clock hour during the test admits ten more.
+    assert!((12..=22).contains(&events.len()), "{events:?}");
+    assert_eq!(events.last().unwrap(), "update public.t 500");
 }
