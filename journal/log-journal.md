@@ -63,3 +63,10 @@ An old copy of a disk is internally perfect, so the evidence has to be elsewhere
 A sector number alone is not enough: the old copy keeps writing, and soon passes the witnessed sector. A
 stamp therefore also names the start, with a random ID, and the disk keeps where each of its last 32 starts
 ended.
+
+At first any witness's answer admitted a restarted node. The fault test showed the cost: with stamp uploads
+blocked, one peer paused and the other just restarted, an old copy voted and acknowledged commits were lost.
+A peer that has restarted knows nothing, so its answer now counts only if all peers answer. That closes the
+case in which the store is still down at the restart. If the store answers with an outdated stamp, an old
+copy cannot be told from an ordinary restart. Closing that too would mean waiting for all peers after every
+restart, so that one dead node and one restart would stop all commits.

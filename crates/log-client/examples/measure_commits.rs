@@ -47,6 +47,7 @@ async fn start_node(
         disk_budget_bytes: 2 << 30,
         cache_bytes: 128 << 20,
         archive_interval: Duration::from_secs(10),
+        scrub_interval: Duration::from_secs(600),
     };
     std::fs::create_dir(&settings.data_directory).unwrap();
     let client = rpc::Client::new(credentials.clone());

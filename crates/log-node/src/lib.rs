@@ -13,6 +13,7 @@ mod maintenance;
 mod reads;
 mod reclaim;
 mod recovery;
+mod scrub;
 mod service;
 mod shared;
 mod store;
@@ -62,12 +63,16 @@ pub struct Options {
         env = "BUNTING_ARCHIVE_INTERVAL",
         default_value = "10s",
         value_name = "DURATION",
-        value_parser = parse_archive_interval
+        value_parser = parse_interval
     )]
     pub archive_interval: Duration,
+
+    /// The time between two checks of the whole journal for damage.
+    #[arg(long, env = "BUNTING_SCRUB_INTERVAL", default_value = "10m", value_name = "DURATION", value_parser = parse_interval)]
+    pub scrub_interval: Duration,
 }
 
-fn parse_archive_interval(text: &str) -> anyhow::Result<Duration> {
+fn parse_interval(text: &str) -> anyhow::Result<Duration> {
     let interval = humantime::parse_duration(text)?;
     let range = Duration::from_millis(10)..=Duration::from_secs(3600);
     anyhow::ensure!(
@@ -87,6 +92,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         disk_budget_bytes: options.log_disk_budget.as_u64(),
         cache_bytes: options.log_cache_size.as_u64(),
         archive_interval: options.archive_interval,
+        scrub_interval: options.scrub_interval,
     };
     let mut service =
         LogService::start(settings, node.client.clone(), node.objects.clone()).await?;

@@ -6,6 +6,7 @@ use crate::{
     budget::BUDGET_BYTES_MIN,
     maintenance, reads, reclaim,
     recovery::{open_disk, retire_journal},
+    scrub,
     shared::{Failure, Shared, run_blocking},
     witness::{self, Reporter, WitnessedStamps},
 };
@@ -35,6 +36,7 @@ pub struct Settings {
     pub disk_budget_bytes: u64,
     pub cache_bytes: u64,
     pub archive_interval: Duration,
+    pub scrub_interval: Duration,
 }
 
 /// A running log node. Call [`LogService::stop`] before another service opens its directory.
@@ -98,6 +100,7 @@ impl LogService {
         background_tasks.spawn(maintenance::preallocate_segments(shared.clone()));
         background_tasks.spawn(maintenance::flush_hints(shared.clone()));
         background_tasks.spawn(maintenance::sweep_logs(shared.clone()));
+        background_tasks.spawn(scrub::scrub_journal(shared.clone()));
         let append_thread = spawn_append_thread(shared.clone(), task_receiver, admission_receiver)?;
         Ok(Self {
             shared,
@@ -127,7 +130,7 @@ impl LogService {
 
     pub fn build_router(&self) -> rpc::Router {
         let shared = &self.shared;
-        let tasks = shared.tasks.clone();
+        let (tasks, stamps) = (shared.tasks.clone(), WitnessedStamps::default());
         rpc::Router::new()
             .route(shared.clone(), |shared, CallAcceptor(request)| async move {
                 (shared.run_task(|sender| Task::Call(Box::new(request), sender))).await
@@ -136,7 +139,8 @@ impl LogService {
             .route(shared.clone(), reads::read_stored)
             .route(shared.clone(), archive::archive_log)
             .route(shared.clone(), archive::exchange_archived)
-            .route(WitnessedStamps::default(), witness::record_stamp)
+            .route(stamps.clone(), witness::get_stamp)
+            .route(stamps, witness::record_stamp)
             // A full queue closes the stream, and the writer connects again.
             .route_streams(move |incoming| drop(tasks.try_send(Task::AcceptStream(incoming))))
     }

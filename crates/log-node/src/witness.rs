@@ -5,21 +5,24 @@
 //! answers no protocol request until the witnesses have had the chance to say so.
 
 use crate::shared::{Failure, Shared};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use object_client::ObjectClient;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeSet, HashMap},
+    future::pending,
     sync::Arc,
     time::Duration,
 };
 use tokio::{
-    sync::{mpsc, oneshot},
+    sync::oneshot,
     task::JoinSet,
     time::{Instant, sleep, timeout, timeout_at},
 };
 use types::{DiskId, envelope::Format};
 
-rpc::define_requests! { ReportStamp => Stamp }
+rpc::define_requests! { GetStamp => Option<Stamp>, ReportStamp => Stamp }
 
 const FORMAT: Format = Format {
     name: "disk stamp",
@@ -34,7 +37,7 @@ const STORE_INTERVAL: Duration = Duration::from_millis(500);
 const PEER_REPEAT_INTERVAL: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
-/// How long a restart waits for the other witnesses if one has answered.
+/// How long a restart waits for the other witnesses once it has enough answers.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 const PEER_DISCOVERY_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -90,6 +93,12 @@ impl StartHistory {
     }
 }
 
+/// Returns `None` if the witness has heard nothing of the disk since its own start.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetStamp {
+    disk: DiskId,
+}
+
 /// Returns the stamp that the witness holds afterwards. It keeps one that the disk lacks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportStamp {
@@ -101,6 +110,10 @@ pub struct ReportStamp {
 /// The stamps of other nodes' disks.
 #[derive(Clone, Default)]
 pub struct WitnessedStamps(Arc<Mutex<HashMap<DiskId, Stamp>>>);
+
+pub async fn get_stamp(stamps: WitnessedStamps, request: GetStamp) -> rpc::Result<Option<Stamp>> {
+    Ok(stamps.0.lock().get(&request.disk).copied())
+}
 
 pub async fn record_stamp(stamps: WitnessedStamps, report: ReportStamp) -> rpc::Result<Stamp> {
     let mut stamps = stamps.0.lock();
@@ -118,12 +131,12 @@ pub struct Reporter {
     pub starts: StartHistory,
 }
 
-type Attempts = mpsc::UnboundedSender<Attempt>;
-
-enum Attempt {
-    FirstAnswered,
-    FirstFailed,
-    RetryAnswered,
+/// A witness's answer that does not contradict the disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Testimony {
+    Store,
+    PeerWithStamp,
+    PeerWithoutStamp,
 }
 
 impl Reporter {
@@ -133,43 +146,83 @@ impl Reporter {
         is_new_disk: bool,
         admission: oneshot::Sender<()>,
     ) -> anyhow::Result<()> {
-        let (attempts, attempt_receiver) = mpsc::unbounded_channel();
-        let mut reports = JoinSet::new();
-        reports.spawn(self.clone().report_to_store(attempts.clone()));
-        let mut peers = BTreeSet::new();
-        self.add_peers(&mut peers, &mut reports, &attempts);
-        match is_new_disk {
-            true => drop(attempt_receiver),
-            false => wait_for_witnesses(attempt_receiver, reports.len()).await,
+        if !is_new_disk {
+            self.wait_for_witnesses().await;
         }
         let _ = admission.send(());
+        let mut reports = JoinSet::new();
+        reports.spawn(self.clone().report_to_store());
+        let mut peers = BTreeSet::new();
         loop {
+            let added: Vec<String> = (self.shared.store.lock().peers.difference(&peers))
+                .cloned()
+                .collect();
+            for address in added {
+                reports.spawn(self.clone().report_to_peer(address.clone()));
+                peers.insert(address);
+            }
             sleep(PEER_DISCOVERY_INTERVAL).await;
-            self.add_peers(&mut peers, &mut reports, &attempts);
         }
     }
 
-    fn add_peers(
-        &self,
-        peers: &mut BTreeSet<String>,
-        reports: &mut JoinSet<()>,
-        attempts: &Attempts,
-    ) {
-        let added: Vec<String> = self
-            .shared
-            .store
-            .lock()
-            .peers
-            .difference(peers)
-            .cloned()
-            .collect();
-        for address in added {
-            reports.spawn(
-                self.clone()
-                    .report_to_peer(address.clone(), attempts.clone()),
-            );
-            peers.insert(address);
+    /// Returns once the store, a peer with a stamp, or every peer has answered, and the other
+    /// witnesses have had `ADMISSION_TIMEOUT` to do so. Never returns for an old copy.
+    async fn wait_for_witnesses(&self) {
+        let deadline = Instant::now() + ADMISSION_TIMEOUT;
+        let peers = self.shared.store.lock().peers.clone();
+        let mut inquiries: FuturesUnordered<_> =
+            (peers.iter().map(|address| self.ask_peer(address).boxed()))
+                .chain([self.ask_store().boxed()])
+                .collect();
+        let mut uninformed_peer_count = 0;
+        while inquiries.next().await == Some(Testimony::PeerWithoutStamp) {
+            uninformed_peer_count += 1;
+            if uninformed_peer_count == peers.len() {
+                break;
+            }
         }
+        let _ = timeout_at(deadline, inquiries.count()).await;
+        if self.shared.failure.borrow().is_some() {
+            pending().await
+        }
+    }
+
+    async fn ask_peer(&self, address: &str) -> Testimony {
+        let (client, disk) = (&self.shared.client, self.shared.disk);
+        loop {
+            match client
+                .call_with_timeout(address, &GetStamp { disk }, CALL_TIMEOUT)
+                .await
+            {
+                Ok(Some(stamp)) => {
+                    self.verify_stamp(stamp, address).await;
+                    return Testimony::PeerWithStamp;
+                }
+                Ok(None) => return Testimony::PeerWithoutStamp,
+                Err(_) => sleep(RETRY_DELAY).await,
+            }
+        }
+    }
+
+    async fn ask_store(&self) -> Testimony {
+        let (objects, key) = self.locate_stored_stamp();
+        let stored = loop {
+            match objects.get(&key).await {
+                Ok(stored) => break stored,
+                Err(_) => sleep(RETRY_DELAY).await,
+            }
+        };
+        match stored.map(|object| FORMAT.decode(&object.bytes)) {
+            Some(Ok(stamp)) => self.verify_stamp(stamp, "the object store").await,
+            Some(Err(error)) => tracing::warn!(key, %error, "ignoring the stored stamp"),
+            None => {}
+        }
+        Testimony::Store
+    }
+
+    fn locate_stored_stamp(&self) -> (ObjectClient, String) {
+        let objects = self.shared.objects.with_timeout(CALL_TIMEOUT);
+        (objects, format!("stamps/{}", self.shared.disk))
     }
 
     fn build_stamp(&self) -> Stamp {
@@ -179,18 +232,16 @@ impl Reporter {
         stamp.expect("the history must include this start")
     }
 
-    /// Returns false, after stopping the node, if the disk lacks what `stamp` describes.
-    fn check_stamp(&self, stamp: Stamp, witness: &str) -> bool {
-        let is_contained = self
-            .starts
-            .contains(stamp, *self.shared.durable_sector.borrow());
-        if !is_contained {
+    /// If the disk lacks what `stamp` describes, stops the node and never returns.
+    async fn verify_stamp(&self, stamp: Stamp, witness: &str) {
+        let durable_sector = *self.shared.durable_sector.borrow();
+        if !self.starts.contains(stamp, durable_sector) {
             self.shared.report_failure(Failure::DiskInvalid(format!(
                 "the disk is an old copy: {witness} saw it at sector {} of start {}",
                 stamp.sector, stamp.start.number
             )));
+            pending().await
         }
-        is_contained
     }
 
     async fn wait_for_sector_above(&self, sector: u64) {
@@ -198,30 +249,19 @@ impl Reporter {
         let _ = durable_sector.wait_for(|durable| *durable > sector).await;
     }
 
-    async fn report_to_peer(self, address: String, attempts: Attempts) {
-        let mut is_first = true;
+    async fn report_to_peer(self, address: String) {
         loop {
             let report = ReportStamp {
                 disk: self.shared.disk,
                 starts: self.starts.clone(),
                 stamp: self.build_stamp(),
             };
-            let result = (self
-                .shared
-                .client
-                .call_with_timeout(&address, &report, CALL_TIMEOUT))
-            .await;
-            if result
-                .as_ref()
-                .is_ok_and(|held| !self.check_stamp(*held, &address))
-            {
-                return;
-            }
-            note_attempt(&attempts, &mut is_first, result.is_ok());
-            if result.is_err() {
+            let call = (self.shared.client).call_with_timeout(&address, &report, CALL_TIMEOUT);
+            let Ok(held) = call.await else {
                 sleep(RETRY_DELAY).await;
                 continue;
-            }
+            };
+            self.verify_stamp(held, &address).await;
             // A restart asks all peers, so with more of them each needs fewer reports.
             let peer_count = self.shared.store.lock().peers.len() as u32;
             sleep(PEER_INTERVAL * peer_count.div_ceil(2)).await;
@@ -233,23 +273,10 @@ impl Reporter {
         }
     }
 
-    async fn report_to_store(self, attempts: Attempts) {
-        let objects = self.shared.objects.with_timeout(CALL_TIMEOUT);
-        let key = format!("stamps/{}", self.shared.disk);
-        let mut is_first = true;
-        let stored = loop {
-            match objects.get(&key).await {
-                Ok(stored) => break stored,
-                Err(_) => note_attempt(&attempts, &mut is_first, false),
-            }
-            sleep(RETRY_DELAY).await;
-        };
-        match stored.map(|object| FORMAT.decode(&object.bytes)) {
-            Some(Ok(stamp)) if !self.check_stamp(stamp, "the object store") => return,
-            Some(Err(error)) => tracing::warn!(key, %error, "ignoring the stored stamp"),
-            Some(Ok(_)) | None => {}
-        }
-        note_attempt(&attempts, &mut is_first, true);
+    async fn report_to_store(self) {
+        // The node may have been admitted without the store, whose stamp must not be overwritten unread.
+        self.ask_store().await;
+        let (objects, key) = self.locate_stored_stamp();
         loop {
             let stamp = self.build_stamp();
             let result = objects.put(&key, FORMAT.encode(&stamp).into()).await;
@@ -258,35 +285,6 @@ impl Reporter {
                 self.wait_for_sector_above(stamp.sector).await;
             }
         }
-    }
-}
-
-fn note_attempt(attempts: &Attempts, is_first: &mut bool, is_answered: bool) {
-    let attempt = match (std::mem::take(is_first), is_answered) {
-        (true, true) => Attempt::FirstAnswered,
-        (true, false) => Attempt::FirstFailed,
-        (false, true) => Attempt::RetryAnswered,
-        (false, false) => return,
-    };
-    // The receiver is dropped at admission.
-    let _ = attempts.send(attempt);
-}
-
-/// Returns once one witness has answered, and each other one has answered, failed or timed out.
-async fn wait_for_witnesses(
-    mut attempts: mpsc::UnboundedReceiver<Attempt>,
-    mut pending_count: usize,
-) {
-    let deadline = Instant::now() + ADMISSION_TIMEOUT;
-    let mut is_answered = false;
-    while !is_answered || pending_count > 0 {
-        let attempt = match is_answered {
-            true => timeout_at(deadline, attempts.recv()).await.unwrap_or(None),
-            false => attempts.recv().await,
-        };
-        let Some(attempt) = attempt else { return };
-        is_answered |= !matches!(attempt, Attempt::FirstFailed);
-        pending_count -= usize::from(!matches!(attempt, Attempt::RetryAnswered));
     }
 }
 

@@ -56,6 +56,7 @@ impl TestCluster {
                 disk_budget_bytes: 1 << 30,
                 cache_bytes: 16 << 20,
                 archive_interval: Duration::from_secs(3600),
+                scrub_interval: Duration::from_secs(600),
             };
             let service = LogService::start(settings, client.clone(), objects.clone());
             let service = service.await.unwrap();

@@ -133,6 +133,7 @@ fn recovers_the_fixture() {
         disk_budget_bytes: 32 << 20,
         cache_bytes: 0,
         archive_interval: Duration::from_secs(10),
+        scrub_interval: Duration::from_secs(600),
     })
     .unwrap();
     assert_eq!(disk.control_file.get_control().disk, DISK);

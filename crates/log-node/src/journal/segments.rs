@@ -174,6 +174,11 @@ impl Segments {
         Ok(())
     }
 
+    /// `sectors` must be durable, with bounds that are multiples of `BLOCK_SECTORS`.
+    pub fn verify_sectors(&self, sectors: Range<u64>) -> Result<()> {
+        self.read_sectors(sectors, require_current)
+    }
+
     /// Returns the bodies at `locations`, in the same order.
     pub fn read_bodies(&self, locations: &[Location]) -> Result<Vec<Bytes>> {
         let mut order: Vec<usize> = (0..locations.len()).collect();
@@ -206,9 +211,7 @@ impl Segments {
             let overlaps = |location: &&Location| location.get_sectors().start <= number;
             let sector_position = number * SECTOR_PAYLOAD_BYTES as u64;
             while let Some(location) = locations.first().filter(overlaps) {
-                if !matches!(classify_sector(sector, number), SectorState::Current(_)) {
-                    return Err(Error::Damaged(format!("sector {number} is invalid")));
-                }
+                require_current(number, sector)?;
                 let start = location.position.saturating_sub(sector_position) as usize;
                 let end =
                     (location.position + u64::from(location.length) - sector_position) as usize;
@@ -266,6 +269,13 @@ impl Segments {
 
     fn get_path(&self, number: u64) -> PathBuf {
         self.directory.join(format!("{number:016x}"))
+    }
+}
+
+fn require_current(number: u64, sector: &[u8]) -> Result<()> {
+    match classify_sector(sector, number) {
+        SectorState::Current(_) => Ok(()),
+        _ => Err(Error::Damaged(format!("sector {number} is invalid"))),
     }
 }
 

@@ -76,6 +76,7 @@ impl LogCluster {
                 disk_budget_bytes: 64 << 20,
                 cache_bytes: 1 << 20,
                 archive_interval: Duration::from_millis(200),
+                scrub_interval: Duration::from_secs(600),
             };
             configure(&mut settings);
             TestNode {

@@ -153,9 +153,53 @@ async fn store_detects_an_old_copy_after_all_nodes_have_restarted() {
     assert_rollback_is_detected(cluster, log, "the object store").await;
 }
 
+/// The only peer that answers has restarted, so it knows nothing of the disk.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn old_copy_waits_for_the_store_if_no_peer_has_a_stamp() {
+    let (mut cluster, log) = roll_back_disk().await;
+    cluster.stop_node(1).await;
+    cluster.restart_node(2).await;
+    cluster.start_outage(None).await;
+    // The first start must not leave a stamp that would vouch for the second.
+    for _ in 0..2 {
+        cluster.start_node(0).await;
+        let query = timeout(WITNESS_DELAY, cluster.get_status(0, &log.spec));
+        assert!(query.await.is_err(), "the old copy must not answer");
+        cluster.stop_node(0).await;
+    }
+    cluster.store_admin.clear_faults().await.unwrap();
+    assert_rollback_is_detected(cluster, log, "the object store").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn all_nodes_rejoin_after_a_restart_while_the_store_is_down() {
+    let (mut cluster, mut log) = start_with_log().await;
+    cluster.start_outage(None).await;
+    for index in 0..3 {
+        cluster.stop_node(index).await;
+    }
+    for index in 0..3 {
+        cluster.start_node(index).await;
+    }
+    log.commit_frames(5, 800).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn scrub_finds_damage_that_nothing_reads() {
+    let (mut cluster, log) = start_with_log().await;
+    cluster.nodes[0].settings.scrub_interval = Duration::from_millis(100);
+    cluster.restart_node(0).await;
+    sleep(Duration::from_millis(500)).await;
+    cluster.get_status(0, &log.spec).await;
+    damage_first_frame(&cluster, &log);
+    let failure = cluster.wait_for_failure(0).await;
+    assert!(matches!(failure, Failure::DiskInvalid(_)), "{failure}");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn restart_rejoins_while_another_node_and_the_store_are_down() {
     let (mut cluster, mut log) = start_with_log().await;
+    sleep(WITNESS_DELAY).await;
     cluster.stop_node(1).await;
     cluster.start_outage(None).await;
     cluster.restart_node(0).await;

@@ -186,7 +186,9 @@ impl<'a> Trial<'a> {
         if is_wiped {
             let cluster = self.bunting.get_cluster();
             let node = cluster.get_node_status(cluster.get_node(&outage.name)?);
-            std::fs::remove_dir_all(node.data_dir)?;
+            // Deleting it would load the disk, which the other log nodes share.
+            let suffix = format!("wiped-{}", start.as_microsecond());
+            std::fs::rename(&node.data_dir, node.data_dir.with_extension(suffix))?;
             self.bunting.run(&["node", "start", &outage.name]).await?;
         }
         while self.show_branch().await?["available_log_node_count"] != 3 {
