@@ -77,7 +77,7 @@ impl Controller {
     }
 
     pub async fn show_branch(&self, name: &str, branch_name: &str) -> Result<api::BranchDetails> {
-        let now = Timestamp::now();
+        let now = self.start_request_clock().await.received_at;
         let tenant = self.get_available_tenant(name, Duration::ZERO).await?;
         let branch = tenant.find_live_branch(branch_name)?;
         let find_latest = async {
@@ -116,7 +116,7 @@ impl Controller {
         tenant: &TenantRecord,
         id: BranchId,
     ) -> Result<Arc<TenantRecord>> {
-        let now = Timestamp::now();
+        let now = self.start_request_clock().await.received_at;
         self.schedule_visit_after(&tenant.name, self.options.retention.get_cleanup_age())
             .await?;
         let update = self

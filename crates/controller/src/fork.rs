@@ -6,6 +6,7 @@
 use crate::{
     Controller,
     error::{Error, Result},
+    request_clock::RequestClock,
     tenants::RECORD_AGE_MAX,
     window::refuse_time,
 };
@@ -35,7 +36,7 @@ pub struct ForkRequest {
     pub name: Option<String>,
     pub target: Target,
     pub expires_at: Option<Timestamp>,
-    pub received_at: Timestamp,
+    pub clock: RequestClock,
 }
 
 /// Why one attempt failed.
@@ -104,7 +105,7 @@ impl Controller {
             Target::Time(time) if is_bare => {
                 self.options
                     .retention
-                    .refuse_early_time(tenant, time, Timestamp::now())
+                    .refuse_early_time(tenant, time, request.clock.get_current_time())
             }
             _ => error,
         }
@@ -180,16 +181,16 @@ impl Controller {
             return reach_head().await;
         };
         let retention = self.options.retention;
-        if time < retention.get_start(tenant, request.received_at) {
-            return Err(retention.refuse_early_time(tenant, time, Timestamp::now()));
+        if time < retention.get_start(tenant, request.clock.received_at) {
+            return Err(retention.refuse_early_time(tenant, time, request.clock.get_current_time()));
         }
-        if time > request.received_at {
+        if time > request.clock.received_at {
             let archive = async {
                 self.archive_head(&self.reach_head(tenant, source).await?)
                     .await
             };
             return Err(match archive.await {
-                Ok(()) => refuse_time(time, "is in the future", request.received_at),
+                Ok(()) => refuse_time(time, "is in the future", request.clock.received_at),
                 Err(error) => self.refuse_unarchived(tenant, source, request, error).await,
             });
         }
@@ -219,7 +220,7 @@ impl Controller {
         let earliest = self
             .options
             .retention
-            .get_suggested_start(tenant, Timestamp::now());
+            .get_suggested_start(tenant, request.clock.get_current_time());
         match request.target {
             Target::Time(time) if earliest <= latest => {
                 let reason = format!(
@@ -303,7 +304,7 @@ impl Controller {
         let default_name = || {
             let time = match request.target {
                 Target::Time(time) => time,
-                _ => request.received_at,
+                _ => request.clock.received_at,
             };
             format!("restore-{}", format_compact_time(time))
         };
@@ -311,7 +312,7 @@ impl Controller {
             id,
             operation: request.operation,
             name: request.name.clone().unwrap_or_else(default_name),
-            created_at: Timestamp::now(),
+            created_at: request.clock.get_current_time(),
             expires_at: request.expires_at,
             source: Some(source),
             parent: Some(parent),

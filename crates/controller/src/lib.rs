@@ -17,6 +17,7 @@ mod nodes;
 mod placement;
 mod purge;
 mod repair;
+mod request_clock;
 mod retention;
 mod tenants;
 mod verify;

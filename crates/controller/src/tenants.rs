@@ -107,7 +107,7 @@ impl Controller {
             id,
             name: name.to_owned(),
             version: 0,
-            created_at: Timestamp::now(),
+            created_at: self.start_request_clock().await.received_at,
             is_deleted: false,
             template: template.id,
             postgres_major_version: template.postgres_major_version,

@@ -59,7 +59,7 @@ async fn create_branch(
     idempotency: Idempotency,
     Body(body): Body<api::CreateBranch>,
 ) -> Result<Json<api::Branch>> {
-    let received_at = Timestamp::now();
+    let clock = controller.start_request_clock().await;
     let target = match &body.lsn {
         Some(lsn) => {
             require_operator(&caller).and(lsn.parse().map(Target::Lsn).map_err(Error::invalid))?
@@ -71,8 +71,8 @@ async fn create_branch(
         source: check_branch_name(body.from.as_deref())?,
         name: Some(check_name(&body.name)?),
         target,
-        expires_at: parse_optional_expiry(body.expires_at.as_deref(), received_at)?,
-        received_at,
+        expires_at: parse_optional_expiry(body.expires_at.as_deref(), clock.received_at)?,
+        clock,
     };
     run_fork(controller, path, request).await
 }
@@ -86,14 +86,14 @@ async fn restore_branch(
     idempotency: Idempotency,
     Body(body): Body<api::Restore>,
 ) -> Result<Json<api::Branch>> {
-    let received_at = Timestamp::now();
+    let clock = controller.start_request_clock().await;
     let request = ForkRequest {
         operation: idempotency.derive_operation(&body),
         source: check_branch_name(body.from.as_deref())?,
         name: body.name.as_deref().map(check_name).transpose()?,
-        target: Target::Time(parse_time(&body.at, received_at)?),
-        expires_at: parse_optional_expiry(body.expires_at.as_deref(), received_at)?,
-        received_at,
+        target: Target::Time(parse_time(&body.at, clock.received_at)?),
+        expires_at: parse_optional_expiry(body.expires_at.as_deref(), clock.received_at)?,
+        clock,
     };
     run_fork(controller, path, request).await
 }
@@ -191,7 +191,7 @@ async fn set_expiry(
     path: BranchPath,
     Body(body): Body<api::SetExpiry>,
 ) -> Result<Json<api::Branch>> {
-    let time = parse_optional_expiry(body.expires_at.as_deref(), Timestamp::now())?;
+    let time = parse_optional_expiry(body.expires_at.as_deref(), controller.start_request_clock().await.received_at)?;
     controller
         .set_expiry(&path.tenant, &path.branch, time)
         .await

@@ -43,7 +43,7 @@ impl Controller {
         since: Option<&str>,
         until: Option<&str>,
     ) -> Result<Scope> {
-        let now = Timestamp::now();
+        let now = self.start_request_clock().await.received_at;
         let parse = |text: Option<&str>| text.map(|text| parse_time(text, now)).transpose();
         let (since, until) = (parse(since)?, parse(until)?);
         if let (Some(since), Some(until)) = (since, until)
@@ -159,7 +159,7 @@ async fn get_activity(
         parameters.intervals.unwrap_or(INTERVAL_COUNT_DEFAULT),
         INTERVAL_COUNTS,
     )?;
-    let received_at = Timestamp::now();
+    let received_at = controller.start_request_clock().await.received_at;
     let scope = controller.resolve_scope(
         &path,
         parameters.since.as_deref(),

@@ -1,0 +1,69 @@
+//! The time of a request, confirmed by the log nodes.
+//!
+//! The log nodes' clocks bound every commit time. A controller whose own clock is ahead of them
+//! would take a future instant for a past one, and restore a copy that lacks commits.
+
+use crate::Controller;
+use futures::{StreamExt, stream::FuturesUnordered};
+use node::{Ping, Role};
+use std::time::Duration;
+use tokio::time::Instant;
+use types::{CLOCK_SKEW_MAX, Timestamp};
+
+const WITNESS_COUNT: usize = 3;
+const PING_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Advances with the monotonic clock, so a step of the wall clock does not affect it.
+#[derive(Clone, Copy, Debug)]
+pub struct RequestClock {
+    /// Not before the request arrived, and already in the past.
+    pub received_at: Timestamp,
+    origin: Instant,
+}
+
+impl RequestClock {
+    pub fn get_current_time(&self) -> Timestamp {
+        self.received_at + self.origin.elapsed()
+    }
+}
+
+impl Controller {
+    /// Uses this controller's clock once a log node agrees with it, and otherwise the lower median
+    /// of all clocks.
+    pub async fn start_request_clock(&self) -> RequestClock {
+        let (own_time, origin) = (Timestamp::now(), Instant::now());
+        let topology = self.get_topology();
+        let witnesses = topology.iter_role(Role::LogNode).filter(|node| node.is_answering);
+        let mut pings = FuturesUnordered::new();
+        for node in witnesses.take(WITNESS_COUNT) {
+            let address = &node.record.node.address;
+            pings.push((self.node.client).call_with_timeout(address, &Ping, PING_TIMEOUT));
+        }
+        let mut clocks = vec![RequestClock {
+            received_at: own_time,
+            origin,
+        }];
+        while let Some(response) = pings.next().await {
+            let Ok(status) = response else { continue };
+            let latest_time = clocks[0].get_current_time() + CLOCK_SKEW_MAX;
+            if (own_time - CLOCK_SKEW_MAX..=latest_time).contains(&status.clock) {
+                // Within the tolerated skew, `own_time` can still be in that node's future.
+                if status.clock < own_time {
+                    tokio::time::sleep(own_time.duration_since(status.clock)).await;
+                }
+                return clocks[0];
+            }
+            clocks.push(RequestClock {
+                received_at: status.clock,
+                origin: Instant::now(),
+            });
+        }
+        clocks.sort_by_key(|clock| clock.received_at);
+        let clock = clocks[(clocks.len() - 1) / 2];
+        if clock.received_at != own_time {
+            metrics::counter!("bunting_controller_clock_corrections_total").increment(1);
+            tracing::warn!(%own_time, log_time = %clock.received_at, "this clock differs from the log nodes' clocks");
+        }
+        clock
+    }
+}
