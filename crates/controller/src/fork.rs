@@ -102,11 +102,11 @@ impl Controller {
         let is_bare =
             error.0.code == ErrorCode::TimeOutOfRange && error.0.nearest_reachable.is_none();
         match request.target {
-            Target::Time(time) if is_bare => {
-                self.options
-                    .retention
-                    .refuse_early_time(tenant, time, request.clock.get_current_time())
-            }
+            Target::Time(time) if is_bare => self.options.retention.refuse_early_time(
+                tenant,
+                time,
+                request.clock.get_current_time(),
+            ),
             _ => error,
         }
     }
@@ -182,7 +182,11 @@ impl Controller {
         };
         let retention = self.options.retention;
         if time < retention.get_start(tenant, request.clock.received_at) {
-            return Err(retention.refuse_early_time(tenant, time, request.clock.get_current_time()));
+            return Err(retention.refuse_early_time(
+                tenant,
+                time,
+                request.clock.get_current_time(),
+            ));
         }
         if time > request.clock.received_at {
             let archive = async {
@@ -251,7 +255,7 @@ impl Controller {
                     .await
             }
             Target::Time(time) => {
-                self.find_cut(tenant, branch, time, through_lsn, timeout)
+                self.query_cut(tenant, branch, time, through_lsn, timeout, true)
                     .await
             }
             Target::Lsn(lsn) if (branch.start.lsn..=through_lsn).contains(&lsn) => {
@@ -279,6 +283,19 @@ impl Controller {
         through_lsn: Lsn,
         timeout: Duration,
     ) -> Result<LogPoint> {
+        self.query_cut(tenant, branch, time, through_lsn, timeout, false)
+            .await
+    }
+
+    async fn query_cut(
+        &self,
+        tenant: &TenantRecord,
+        branch: &BranchRecord,
+        time: Timestamp,
+        through_lsn: Lsn,
+        timeout: Duration,
+        expects_boot: bool,
+    ) -> Result<LogPoint> {
         if through_lsn == branch.start.lsn {
             return Ok(branch.start);
         }
@@ -286,6 +303,7 @@ impl Controller {
             spec: tenant.build_branch_spec(branch),
             time,
             through_lsn,
+            expects_boot,
         };
         Ok(self
             .call_while_up(&tenant.page_shards[0].node, &request, timeout)

@@ -33,7 +33,9 @@ impl Controller {
     pub async fn start_request_clock(&self) -> RequestClock {
         let (own_time, origin) = (Timestamp::now(), Instant::now());
         let topology = self.get_topology();
-        let witnesses = topology.iter_role(Role::LogNode).filter(|node| node.is_answering);
+        let witnesses = topology
+            .iter_role(Role::LogNode)
+            .filter(|node| node.is_answering);
         let mut pings = FuturesUnordered::new();
         for node in witnesses.take(WITNESS_COUNT) {
             let address = &node.record.node.address;

@@ -10,6 +10,13 @@ impl Branch {
         tokio::spawn(async move { reader.prefetch_boot_keys(lsn).await });
     }
 
+    /// Also prepares for the first query, which on a restored copy reads pages of a past state.
+    pub fn start_restore_prefetch(&self, lsn: Lsn) {
+        self.start_boot_prefetch(lsn);
+        let reader = self.reader.clone();
+        tokio::spawn(async move { reader.prefetch_index_roots(lsn).await });
+    }
+
     /// Prefetches around the SLRU pages among `ranges`. `lsn` must be readable.
     pub fn start_slru_prefetch(&self, ranges: &[BlockRange], lsn: Lsn) {
         for range in ranges {

@@ -122,6 +122,7 @@ async fn find_cut(registry: Arc<Registry>, request: FindCut) -> Result<LogPoint>
         spec,
         time,
         through_lsn,
+        expects_boot,
     } = request;
     let branch = registry.open_branch(&spec, get_first_shard(&spec)).await?;
     let start = branch.identity.start;
@@ -146,8 +147,10 @@ async fn find_cut(registry: Arc<Registry>, request: FindCut) -> Result<LogPoint>
     };
     branch.wait_until_readable(lsn).await?;
     let estimate = (branch.run_with_repair(|| branch.reader.estimate_cut(time, lsn))).await?;
-    // A boot at the cut usually follows, and reads almost the same blocks as one at the estimate.
-    branch.start_boot_prefetch(estimate);
+    if expects_boot {
+        // A boot at the cut reads almost the same blocks as one at the estimate.
+        branch.start_restore_prefetch(estimate);
+    }
     (branch.run_with_repair(|| branch.reader.refine_cut(time, estimate))).await
 }
 

@@ -109,6 +109,8 @@ pub struct FindCut {
     pub spec: BranchSpec,
     pub time: Timestamp,
     pub through_lsn: Lsn,
+    /// A compute will start at the cut, so the page node prefetches what it reads first.
+    pub expects_boot: bool,
 }
 
 /// Sent to shard 0. Returns the end of the last record that ends at or before `lsn`, which must lie

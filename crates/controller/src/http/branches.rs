@@ -191,7 +191,10 @@ async fn set_expiry(
     path: BranchPath,
     Body(body): Body<api::SetExpiry>,
 ) -> Result<Json<api::Branch>> {
-    let time = parse_optional_expiry(body.expires_at.as_deref(), controller.start_request_clock().await.received_at)?;
+    let time = parse_optional_expiry(
+        body.expires_at.as_deref(),
+        controller.start_request_clock().await.received_at,
+    )?;
     controller
         .set_expiry(&path.tenant, &path.branch, time)
         .await
