@@ -48,6 +48,8 @@ enum Scenario {
     Neighbours(WithSetup<fleet::neighbours::Options>),
     /// Many tenants' commits, wakes, restarts and restores on a running cluster, which keeps them
     Traffic(fleet::traffic::Options),
+    /// The rate at which one page node ingests one branch's log
+    Ingest(WithSetup<scenarios::ingest::Options>),
     /// pgbench's load and scripts
     Pgbench(WithSetup<scenarios::pgbench::Options>),
 }
@@ -117,6 +119,7 @@ pub async fn run(mut options: Options) -> anyhow::Result<Report> {
             report.add_system("bunting", fleet::traffic::run(options).await?);
             Ok(report)
         }
+        Some(Scenario::Ingest(options)) => measure_systems(options, scenarios::ingest::run).await,
         Some(Scenario::Wake(options)) => measure_systems(options, wake::run).await,
         Some(Scenario::Pgbench(options)) => measure_systems(options, pgbench::run).await,
     }

@@ -2,6 +2,7 @@
 
 pub(crate) mod cold;
 pub(crate) mod failover;
+pub(crate) mod ingest;
 pub(crate) mod main_job;
 pub(crate) mod pgbench;
 pub(crate) mod wake;

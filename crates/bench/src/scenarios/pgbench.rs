@@ -114,7 +114,7 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
 }
 
 /// Passes the URL's parts in the environment, because other users can read a command line.
-fn build_client_command(
+pub(super) fn build_client_command(
     system: &System,
     program: &str,
     database: &Database,
@@ -142,7 +142,7 @@ fn build_client_command(
 }
 
 /// Returns the sum of the balances, and the sum and the number of the history's changes.
-async fn read_totals(client: &Client) -> anyhow::Result<[i64; 3]> {
+pub(super) async fn read_totals(client: &Client) -> anyhow::Result<[i64; 3]> {
     let sql =
         "SELECT (SELECT sum(abalance) FROM pgbench_accounts), coalesce(sum(delta), 0), count(*)
                FROM pgbench_history";
