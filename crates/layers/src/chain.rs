@@ -71,15 +71,20 @@ pub(crate) struct Chain {
     pub bytes: Bytes,
 }
 
+/// A 64-bit and a 32-bit varint.
+pub(crate) const VERSION_HEADER_BYTES_MAX: usize = 15;
+
+#[inline]
 pub(crate) fn encode_version(output: &mut Vec<u8>, lsn_increment: u64, value: &[u8]) {
-    let mut buffer = [0; 20];
+    let mut buffer = [0; VERSION_HEADER_BYTES_MAX];
     let header = postcard::to_slice(&(lsn_increment, value.len()), &mut buffer);
-    output.extend_from_slice(header.expect("two varints must fit in 20 bytes"));
+    output.extend_from_slice(header.expect("a value must be shorter than 4 GiB"));
     output.extend_from_slice(value);
 }
 
 /// Removes one version from the front of `input`, and returns its LSN increment and value.
-fn decode_version<'a>(input: &mut &'a [u8]) -> Option<(u64, &'a [u8])> {
+#[inline]
+pub(crate) fn decode_version<'a>(input: &mut &'a [u8]) -> Option<(u64, &'a [u8])> {
     let ((lsn_increment, length), rest) = postcard::take_from_bytes::<(u64, usize)>(input).ok()?;
     let (value, rest) = rest.split_at_checked(length)?;
     *input = rest;
