@@ -23,6 +23,14 @@ pub(crate) struct BatchEntry {
 }
 
 impl Batch {
+    pub fn with_capacity(version_count: usize, value_bytes: usize) -> Self {
+        Self {
+            entries: Vec::with_capacity(version_count),
+            tombstones: Vec::new(),
+            values: Vec::with_capacity(value_bytes),
+        }
+    }
+
     /// Adds a version. Versions of one key at one LSN apply in the order in which they are added.
     pub fn push(&mut self, key: Key, lsn: Lsn, kind: VersionKind, value: &[u8]) {
         self.push_with(key, lsn, kind, |output| output.extend_from_slice(value));

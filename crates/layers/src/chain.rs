@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use types::{Key, Lsn};
+use types::{Key, Lsn, encoding::append_value};
 
 use crate::error::FormatError;
 
@@ -76,9 +76,7 @@ pub(crate) const VERSION_HEADER_BYTES_MAX: usize = 15;
 
 #[inline]
 pub(crate) fn encode_version(output: &mut Vec<u8>, lsn_increment: u64, value: &[u8]) {
-    let mut buffer = [0; VERSION_HEADER_BYTES_MAX];
-    let header = postcard::to_slice(&(lsn_increment, value.len()), &mut buffer);
-    output.extend_from_slice(header.expect("a value must be shorter than 4 GiB"));
+    append_value(output, &(lsn_increment, value.len()));
     output.extend_from_slice(value);
 }
 

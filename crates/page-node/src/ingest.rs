@@ -7,10 +7,12 @@ use futures::FutureExt;
 use log_reader::{LogReader, ReaderControl};
 use pg_ingest::Ingester;
 use rpc::ErrorKind;
-use std::{future::pending, panic::AssertUnwindSafe, sync::Arc, time::Duration};
+use std::{future::pending, iter, panic::AssertUnwindSafe, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, sleep_until};
 use types::{Lsn, Timestamp};
 
+/// Bounds how long ingest of a backlog overlooks a change of demand.
+const PIPELINED_CHUNKS_MAX: usize = 32;
 const TRANSIENT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Damage can be repaired, by a request or by an operator, so ingest tries again after that too.
 const PERMANENT_RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -222,12 +224,23 @@ async fn ingest_chunks(branch: &Arc<Branch>, log: &mut LogReader) -> rpc::Result
             ingester.expire_times(time);
             horizon_time = Some(time);
         }
-        let byte_count = chunk.wal.len() as u64;
-        let ingester = match ingester.ingest_wal(chunk.wal).await {
+        let start_lsn = ingester.get_lsn();
+        let take_arrived_chunk = || match log.read_chunk().now_or_never()? {
+            Ok(chunk) => Some(chunk.wal),
+            Err(error) => {
+                report_failure(branch, convert_log_error(error));
+                None
+            }
+        };
+        let chunks = iter::once(chunk.wal).chain(iter::from_fn(take_arrived_chunk));
+        let ingester = match ingester
+            .ingest_chunks(chunks.take(PIPELINED_CHUNKS_MAX))
+            .await
+        {
             Ok(ingester) => ingester,
             Err(error) => return branch.repair_damage(error).await,
         };
-        ingested_bytes.increment(byte_count);
+        ingested_bytes.increment(ingester.get_lsn().bytes_since(start_lsn));
         branch.record_use();
         branch
             .failure

@@ -5,7 +5,7 @@ use crate::directory::Directory;
 use crate::history::{self, OpenTransactions, Recorder};
 use crate::translator::{DatabaseCopy, Translator};
 use crate::{BranchReader, Error, Result, commit_index, key};
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use futures::{StreamExt, stream};
 use layers::{Batch, VersionKind};
 use std::sync::Arc;
@@ -21,7 +21,10 @@ const CHECKPOINT_FORMAT: Format = Format {
 };
 
 /// The WAL of one batch, which bounds memory and the time for which a thread is occupied.
-const BATCH_WAL_BYTES: u64 = 1 << 20;
+/// Somewhat more than a block of the archive, so that a block is one batch.
+const BATCH_WAL_BYTES: u64 = 3 << 19;
+/// For reserving memory: the size of a short record.
+const WAL_BYTES_PER_VERSION: usize = 56;
 /// Translating less than this is cheaper than a switch to a blocking thread.
 const INLINE_WAL_BYTES: usize = 32 << 10;
 const COPY_PAGES_PER_READ: usize = 512;
@@ -108,23 +111,32 @@ impl Ingester {
     /// Ingests `wal`, which starts at [`Self::get_lsn`] and ends on a record boundary. After
     /// `Error::InvalidRecord`, every record before the invalid one is ingested.
     pub async fn ingest_wal(self, wal: Bytes) -> Result<Self> {
-        let (reader, start_lsn) = (self.reader.clone(), self.get_lsn());
-        let result = self.ingest_batches(wal.clone()).await;
+        self.ingest_chunks(std::iter::once(wal)).await
+    }
+
+    /// Like [`Self::ingest_wal`] for consecutive ranges. Each is taken from `chunks` only when the
+    /// previous one is translated, and is translated while that one is appended.
+    pub async fn ingest_chunks(self, chunks: impl Iterator<Item = Bytes>) -> Result<Self> {
+        let reader = self.reader.clone();
+        let mut remaining = Bytes::new();
+        let result = self.ingest_batches(&mut remaining, chunks).await;
         if let Err(Error::InvalidRecord { boundary, .. }) = &result {
             let ingester = Self::open(reader).await?;
-            let get_offset = |lsn: Lsn| lsn.bytes_since(start_lsn) as usize;
-            let valid_wal = wal.slice(get_offset(ingester.get_lsn())..get_offset(*boundary));
-            ingester.ingest_batches(valid_wal).await?;
+            remaining.truncate(boundary.bytes_since(ingester.get_lsn()) as usize);
+            (ingester.ingest_batches(&mut remaining, std::iter::empty())).await?;
         }
         result
     }
 
-    /// Translates each batch while the previous one is appended.
-    async fn ingest_batches(mut self, wal: Bytes) -> Result<Self> {
-        let (reader, start_lsn) = (self.reader.clone(), self.get_lsn());
-        let mut pending = None;
+    /// After `Error::InvalidRecord`, `remaining` starts at the end of the last append.
+    async fn ingest_batches(
+        mut self,
+        remaining: &mut Bytes,
+        chunks: impl Iterator<Item = Bytes>,
+    ) -> Result<Self> {
+        let (reader, mut pending) = (self.reader.clone(), None);
+        let mut chunks = chunks.filter(|chunk| !chunk.is_empty());
         loop {
-            let remaining = wal.slice(self.get_lsn().bytes_since(start_lsn) as usize..);
             let append_pending = async {
                 match pending.take() {
                     Some(translation) => append_translation(&reader, translation).await,
@@ -132,12 +144,17 @@ impl Ingester {
                 }
             };
             if remaining.is_empty() {
-                return append_pending.await.map(|()| self);
+                match chunks.next() {
+                    Some(chunk) => *remaining = chunk,
+                    None => return append_pending.await.map(|()| self),
+                }
             }
+            let start_lsn = self.get_lsn();
             let (translated, appended) =
-                tokio::join!(self.translate_batch(remaining), append_pending);
+                tokio::join!(self.translate_batch(remaining.clone()), append_pending);
             appended?;
             let (ingester, translation) = translated?;
+            remaining.advance(translation.end.lsn.bytes_since(start_lsn) as usize);
             (self, pending) = (ingester, Some(translation));
         }
     }
@@ -145,7 +162,8 @@ impl Ingester {
     async fn translate_batch(mut self, wal: Bytes) -> Result<(Self, Translation)> {
         let is_small = wal.len() <= INLINE_WAL_BYTES;
         let translate = move || {
-            let mut batch = Batch::default();
+            let byte_count = wal.len().min(BATCH_WAL_BYTES as usize);
+            let mut batch = Batch::with_capacity(byte_count / WAL_BYTES_PER_VERSION, byte_count);
             let copy = (self.translator).translate_records(&wal, BATCH_WAL_BYTES, &mut batch)?;
             let end = self.translator.cursor.point;
             if let Some(time) = self.expired_time.take() {

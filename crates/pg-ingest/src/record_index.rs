@@ -12,15 +12,11 @@ use crate::cursor::{COUNTER_COUNT, Counters, Cursor};
 use crate::{Error, Result, commit_index, key};
 use layers::{Batch, VersionKind};
 use pg_wal::layout;
-use types::{LogPoint, Lsn};
+use types::{LogPoint, Lsn, encoding::append_value};
 
 /// Bounds the entries that one lookup replays.
 const CHUNK_WAL_BYTES: u64 = 256 << 10;
 const COMMIT_BIT: u64 = 1;
-
-fn push_value(output: &mut Vec<u8>, value: &impl serde::Serialize) {
-    postcard::to_io(value, output).expect("writing to a Vec must succeed");
-}
 
 fn take_value<T: serde::de::DeserializeOwned>(input: &mut &[u8]) -> Result<T> {
     let (value, remaining) = postcard::take_from_bytes(input)
@@ -31,7 +27,7 @@ fn take_value<T: serde::de::DeserializeOwned>(input: &mut &[u8]) -> Result<T> {
 
 pub(crate) fn encode_empty_chunk(start: &Cursor) -> Vec<u8> {
     let mut value = Vec::new();
-    push_value(&mut value, start);
+    append_value(&mut value, start);
     value
 }
 
@@ -57,7 +53,7 @@ impl ChunkWriter {
         let word_count = cursor.point.lsn.bytes_since(self.previous.point.lsn) / 8;
         let is_commit = cursor.last_commit.lsn == cursor.point.lsn;
         let has_changes = is_commit || cursor.counters != self.previous.counters;
-        push_value(&mut self.value, &(word_count << 1 | u64::from(has_changes)));
+        append_value(&mut self.value, &(word_count << 1 | u64::from(has_changes)));
         if has_changes {
             self.push_changes(cursor, is_commit);
         }
@@ -74,13 +70,13 @@ impl ChunkWriter {
         );
         let changed_indexes = (0..COUNTER_COUNT).filter(|&index| old[index] != new[index]);
         let mask: u64 = changed_indexes.clone().map(|index| 2 << index).sum();
-        push_value(&mut self.value, &(mask | u64::from(is_commit)));
+        append_value(&mut self.value, &(mask | u64::from(is_commit)));
         if is_commit {
             let increase = cursor.point.max_commit_time.0 - self.previous.point.max_commit_time.0;
-            push_value(&mut self.value, &(increase as u64));
+            append_value(&mut self.value, &(increase as u64));
         }
         for index in changed_indexes {
-            push_value(&mut self.value, &new[index].wrapping_sub(old[index]));
+            append_value(&mut self.value, &new[index].wrapping_sub(old[index]));
         }
     }
 
@@ -93,7 +89,7 @@ impl ChunkWriter {
         commit_index::push_entry(self.start.max_commit_time, self.previous.last_commit, batch);
         self.start = self.previous.point;
         self.value.clear();
-        push_value(&mut self.value, &self.previous);
+        append_value(&mut self.value, &self.previous);
     }
 }
 

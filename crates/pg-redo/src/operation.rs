@@ -221,7 +221,7 @@ impl<'a> DeltaWriter<'a> {
             operation,
             Operation::RestoreImage { .. } | Operation::Initialize { .. }
         );
-        postcard::to_io(&operation, &mut *self.buffer).expect("writing to a Vec cannot fail");
+        types::encoding::append_value(self.buffer, &operation);
     }
 
     pub fn initialize_page(&mut self, special_space: &[u8]) {

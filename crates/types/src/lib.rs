@@ -1,5 +1,6 @@
 //! Identifiers, log positions and descriptions that every role shares. No I/O.
 
+pub mod encoding;
 pub mod envelope;
 mod frame;
 mod id;

@@ -61,7 +61,10 @@ async fn measure_small_records(
     let copy = system.restore(&database, Timestamp::now()).await?;
     let actual = read_totals(&crate::connect(&copy.url).await?).await?;
     let expected = read_totals(&measurement.client).await?;
-    ensure!(actual == expected, "the copy has {actual:?}, and its source {expected:?}");
+    ensure!(
+        actual == expected,
+        "the copy has {actual:?}, and its source {expected:?}"
+    );
     system.delete_copy(copy).await?;
     system.get_bunting()?.suspend_compute(&database).await
 }
@@ -81,7 +84,10 @@ async fn measure_ledger(
     measurement.run(run_load, options.duration, figures).await?;
     let time = Timestamp::now();
     let copy = crate::connect(&system.restore(&database, time).await?.url).await?;
-    ledger.check_copy(&copy, time, Depth::Sample).await.map(drop)
+    ledger
+        .check_copy(&copy, time, Depth::Sample)
+        .await
+        .map(drop)
 }
 
 struct Measurement {
@@ -96,7 +102,10 @@ impl Measurement {
     async fn new(system: &System, database: &Database, name: &'static str) -> anyhow::Result<Self> {
         let bunting = system.get_bunting()?;
         let cluster = bunting.get_cluster();
-        ensure!(cluster.get_node("page-2").is_err(), "this scenario needs --page-nodes 1");
+        ensure!(
+            cluster.get_node("page-2").is_err(),
+            "this scenario needs --page-nodes 1"
+        );
         Ok(Self {
             name,
             client: crate::connect(&database.url).await?,
@@ -118,7 +127,12 @@ impl Measurement {
         self.flush_layers(start_lsn).await?;
         let start_cpu_time = self.wait_until_idle().await?;
         self.page_node.send_signal(Signal::STOP)?;
-        let end_lsn = async { run_load(duration).await.and(self.commit_and_get_lsn().await) }.await;
+        let end_lsn = async {
+            run_load(duration)
+                .await
+                .and(self.commit_and_get_lsn().await)
+        }
+        .await;
         self.page_node.send_signal(Signal::CONT)?;
         let (started_at, end_lsn) = (Instant::now(), end_lsn?);
         self.flush_layers(end_lsn).await?;
@@ -130,9 +144,15 @@ impl Measurement {
         for (figure, duration) in [
             ("mb_per_s", elapsed),
             ("mb_per_cpu_s", durable_cpu_time - start_cpu_time),
-            ("mb_per_cpu_s_after_compaction", final_cpu_time - start_cpu_time),
+            (
+                "mb_per_cpu_s_after_compaction",
+                final_cpu_time - start_cpu_time,
+            ),
         ] {
-            figures.add(format!("{}.{figure}", self.name), megabytes / duration.as_secs_f64());
+            figures.add(
+                format!("{}.{figure}", self.name),
+                megabytes / duration.as_secs_f64(),
+            );
         }
         Ok(())
     }
@@ -151,12 +171,19 @@ impl Measurement {
             lsn,
         };
         let address = &self.spec.page_shards[0].node.address;
-        (self.nodes.call_with_timeout(address, &request, FLUSH_TIMEOUT)).await?;
+        (self
+            .nodes
+            .call_with_timeout(address, &request, FLUSH_TIMEOUT))
+        .await?;
         Ok(())
     }
 
     fn read_cpu_time(&self) -> anyhow::Result<Duration> {
-        Ok(self.page_node.read_cpu_times().context("page-1 has exited")?.0)
+        Ok(self
+            .page_node
+            .read_cpu_times()
+            .context("page-1 has exited")?
+            .0)
     }
 
     /// Waits for the end of compaction, and returns the page node's CPU time.

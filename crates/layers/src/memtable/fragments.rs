@@ -96,7 +96,9 @@ impl Fragment {
 /// Returns an upper bound of the bytes that [`concatenate_fragments`] appends.
 pub(super) fn estimate_chain_bytes(fragments: &[Fragment]) -> usize {
     let lengths = fragments.iter().map(Fragment::get_length);
-    lengths.map(|length| length + VERSION_HEADER_BYTES_MAX).sum()
+    lengths
+        .map(|length| length + VERSION_HEADER_BYTES_MAX)
+        .sum()
 }
 
 /// Appends `fragments`, of which only the first may start with a base, to `output` as one chain.
@@ -170,7 +172,8 @@ impl FragmentList {
         if self.0.last().is_none_or(|last| last.last_lsn < lsn) {
             return self.0.push(fragment);
         }
-        let start = (fragment.kind.is_base()).then(|| self.split_above(Lsn(lsn.0 - 1), memory_bytes));
+        let start =
+            (fragment.kind.is_base()).then(|| self.split_above(Lsn(lsn.0 - 1), memory_bytes));
         let end = self.split_above(lsn, memory_bytes);
         match start.filter(|&start| start < end) {
             Some(start) => {

@@ -139,7 +139,10 @@ impl Memtable {
     /// Returns every chain of each of `keys`, which must be present.
     pub fn read_all(&self, keys: &[Key]) -> io::Result<Vec<Chain>> {
         let contents = self.contents.read();
-        let lists = Vec::from_iter(keys.iter().map(|key| contents.keys[key].fragments.as_slice()));
+        let lists = Vec::from_iter(
+            keys.iter()
+                .map(|key| contents.keys[key].fragments.as_slice()),
+        );
         let byte_count: usize = lists.iter().copied().map(estimate_chain_bytes).sum();
         let (mut output, mut spans) = (Vec::with_capacity(byte_count), Vec::new());
         for (key, list) in keys.iter().zip(lists) {
@@ -157,7 +160,10 @@ impl Memtable {
     /// Returns all keys in ascending order, in groups of about `Geometry::batch_bytes`.
     pub fn partition_keys(&self) -> Vec<Vec<Key>> {
         let get_size = |(&key, versions): (&Key, &KeyVersions)| {
-            (key, estimate_chain_bytes(versions.fragments.as_slice()) as u64)
+            (
+                key,
+                estimate_chain_bytes(versions.fragments.as_slice()) as u64,
+            )
         };
         let mut sizes: Vec<(Key, u64)> = self.contents.read().keys.iter().map(get_size).collect();
         sizes.sort_unstable_by_key(|&(key, _)| key);

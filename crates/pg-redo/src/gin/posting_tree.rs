@@ -180,7 +180,7 @@ fn encode_segment(values: &[u64], output: &mut Vec<u8>) -> Result {
     ));
     output.extend_from_slice(&[0; 2]);
     for [previous, value] in values.array_windows() {
-        postcard::to_io(&(value - previous), &mut *output).expect("writing to a Vec cannot fail");
+        types::encoding::append_value(output, &(value - previous));
     }
     let length = output.len() - start - SEGMENT_HEADER_BYTES;
     ensure(length < PAGE_BYTES, "a posting segment is too long")?;
