@@ -1,11 +1,12 @@
 //! Damage to the data directory of a node that is down.
 
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 use rand::Rng;
-use rand::seq::IteratorRandom;
+use rand::seq::IndexedRandom;
 
 use crate::record::report_progress;
 
@@ -24,26 +25,54 @@ pub async fn copy_directory(source: &Path, destination: &Path) -> anyhow::Result
     Ok(())
 }
 
-/// Flips one bit in each of up to `bit_count` blocks of each file. Skips blocks that are all zero,
-/// which are preallocated space.
-pub fn flip_bits(directory: &Path, bit_count: usize, rng: &mut impl Rng) -> anyhow::Result<()> {
+/// Flips bits in the files of `directory` that differ from those in `old_copy`. A flip in the last
+/// written blocks looks like a torn write, although the node may have acknowledged them.
+pub fn flip_bits(directory: &Path, old_copy: &Path, rng: &mut impl Rng) -> anyhow::Result<()> {
+    let mut changed_files = Vec::new();
     for entry in walkdir::WalkDir::new(directory) {
-        let entry = entry?;
-        if !entry.file_type().is_file() || rng.random_bool(0.3) {
+        let path = entry?.into_path();
+        if path.is_file() {
+            let ranges = find_changed_ranges(&path, &old_copy.join(path.strip_prefix(directory)?))?;
+            changed_files.extend((!ranges.is_empty()).then_some((path, ranges)));
+        }
+    }
+    // The file that changed most is always damaged, and each other one sometimes.
+    changed_files.sort_by_key(|(_, ranges)| std::cmp::Reverse(ranges.len()));
+    ensure!(
+        !changed_files.is_empty(),
+        "nothing changed in {directory:?}"
+    );
+    for (index, (path, ranges)) in changed_files.iter().enumerate() {
+        if index > 0 && rng.random_bool(0.7) {
             continue;
         }
-        let content = std::fs::read(entry.path())?;
-        let blocks = content.chunks(BLOCK_SIZE).enumerate();
-        let used_blocks = blocks.filter(|(_, block)| block.iter().any(|&byte| byte != 0));
-        let file = std::fs::File::options().write(true).open(entry.path())?;
-        for (block_index, block) in used_blocks.choose_multiple(rng, bit_count) {
-            let used_length = block.iter().rposition(|&byte| byte != 0).unwrap_or(0) + 1;
-            let offset = block_index * BLOCK_SIZE + rng.random_range(0..used_length);
-            let byte = content[offset] ^ (1 << rng.random_range(0..8));
-            file.write_all_at(&[byte], offset as u64)?;
-            let path = entry.path().display();
+        let candidates = match rng.random() {
+            true => &ranges[ranges.len().saturating_sub(rng.random_range(1..3))..],
+            false => ranges,
+        };
+        let file = std::fs::File::options().read(true).write(true).open(path)?;
+        let bit_count = rng.random_range(1..4);
+        for range in candidates.choose_multiple(rng, bit_count) {
+            let (offset, mut byte) = (rng.random_range(range.clone()) as u64, [0]);
+            file.read_exact_at(&mut byte, offset)?;
+            file.write_all_at(&[byte[0] ^ (1 << rng.random_range(0..8))], offset)?;
+            let path = path.display();
             report_progress(&format!("  flip a bit at offset {offset} of {path}"));
         }
     }
     Ok(())
+}
+
+/// Returns, for each block of `path` that differs from `old_path`, its bytes before trailing zeros.
+fn find_changed_ranges(path: &Path, old_path: &Path) -> anyhow::Result<Vec<Range<usize>>> {
+    let (content, old_content) = (std::fs::read(path)?, std::fs::read(old_path));
+    let old_content = old_content.unwrap_or_default();
+    let blocks = (0..).step_by(BLOCK_SIZE).zip(content.chunks(BLOCK_SIZE));
+    Ok(blocks
+        .filter(|&(start, block)| old_content.get(start..start + block.len()) != Some(block))
+        .filter_map(|(start, block)| {
+            let last_index = block.iter().rposition(|&byte| byte != 0)?;
+            Some(start..start + last_index + 1)
+        })
+        .collect())
 }

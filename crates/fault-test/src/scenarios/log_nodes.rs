@@ -6,7 +6,6 @@ use anyhow::{Context, ensure};
 use futures::future::try_join_all;
 use local_cluster::{NodeStatus, Role};
 use rand::Rng;
-use rand::seq::IndexedRandom;
 
 use super::Injector;
 use super::compute::{find_compute, kill_postmaster};
@@ -56,7 +55,7 @@ impl Injector<'_> {
         let [mut damaged_node, cut_off_node, lagging_node] =
             self.shuffle_nodes(Role::LogNode).await?;
         let old_copy_path = self.cluster.get_scratch_path("old-log-disk");
-        if fault == DiskFault::Old {
+        if fault != DiskFault::Empty {
             let paused = pause_node(&damaged_node)?;
             copy_directory(&damaged_node.data_dir, &old_copy_path).await?;
             drop(paused);
@@ -88,8 +87,8 @@ impl Injector<'_> {
                 std::fs::rename(old_copy_path, &damaged_node.data_dir)?;
             }
             DiskFault::Corrupt => {
-                let bit_count = [1, 4].choose(&mut self.rng).copied().unwrap_or(1);
-                flip_bits(&damaged_node.data_dir, bit_count, &mut self.rng)?;
+                flip_bits(&damaged_node.data_dir, &old_copy_path, &mut self.rng)?;
+                std::fs::remove_dir_all(old_copy_path)?;
             }
         }
         for (host, pid) in computes {
