@@ -93,7 +93,12 @@ fn main() -> ExitCode {
     };
     // A node holds a descriptor for each connection and cached file. The inherited limit still works.
     let _ = rlimit::increase_nofile_limit(u64::MAX);
-    let result = tokio::runtime::Runtime::new().map(|runtime| {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    // A client command makes a few requests. A thread for each core would double its CPU time.
+    if matches!(arguments.command, Command::Client(_)) {
+        builder.worker_threads(1);
+    }
+    let result = builder.enable_all().build().map(|runtime| {
         let result = runtime.block_on(run_command(arguments.command, output));
         runtime.shutdown_background();
         result
