@@ -130,9 +130,7 @@ async fn temporary_and_unlogged_tables_exceed_the_budget() {
 /// GIN, GiST and SP-GiST builds log their pages last, and concurrent builds have no transaction ID.
 #[tokio::test]
 async fn index_builds_survive_continuous_eviction() {
-    let cluster = configure_small_computes()
-        .with_environment("BUNTING_SHARED_BUFFERS", "1MiB")
-        .with_environment("BUNTING_CONTINUOUS_EVICTION", "true")
+    let cluster = configure_continuous_eviction("1MiB")
         .start()
         .await;
     let (_, client) = create_tenant(&cluster).await;
@@ -172,9 +170,7 @@ async fn index_builds_survive_continuous_eviction() {
 /// a speculative insertion.
 #[tokio::test(flavor = "multi_thread")]
 async fn upserts_and_vacuum_race_under_continuous_eviction() {
-    let cluster = configure_small_computes()
-        .with_environment("BUNTING_SHARED_BUFFERS", "1MiB")
-        .with_environment("BUNTING_CONTINUOUS_EVICTION", "true")
+    let cluster = configure_continuous_eviction("1MiB")
         .start()
         .await;
     let (main, client) = create_tenant(&cluster).await;
@@ -268,9 +264,7 @@ async fn cache_does_not_grow_while_the_disk_is_low() {
 /// Neither the copied pages nor those of an unlogged table are in the log when they are written.
 #[tokio::test]
 async fn database_copies_survive_continuous_eviction() {
-    let builder =
-        configure_small_computes().with_environment("BUNTING_CONTINUOUS_EVICTION", "true");
-    let cluster = builder.start().await;
+    let cluster = configure_continuous_eviction("4MiB").start().await;
     let (main, client) = create_tenant(&cluster).await;
     load_table(&client, "", "logged", 8000).await;
     load_table(&client, "UNLOGGED", "unlogged", 500).await;

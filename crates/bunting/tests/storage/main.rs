@@ -1,5 +1,6 @@
 //! A compute's storage: PostgreSQL's own suites, eviction, and the state that WAL omits.
 
+mod cursors;
 mod eviction;
 mod failures;
 mod saved_state;
@@ -27,6 +28,13 @@ fn configure_small_computes() -> Builder {
     TestCluster::builder()
         .with_environment("BUNTING_DISK_BUDGET", format!("{budget}MiB"))
         .with_environment("BUNTING_SHARED_BUFFERS", format!("{}MiB", budget / 2))
+}
+
+/// Configures computes that keep no page longer than they must.
+fn configure_continuous_eviction(shared_buffers: &str) -> Builder {
+    TestCluster::builder()
+        .with_environment("BUNTING_SHARED_BUFFERS", shared_buffers)
+        .with_environment("BUNTING_CONTINUOUS_EVICTION", "true")
 }
 
 async fn execute_sql(client: &Client, sql: &str) {

@@ -3,17 +3,14 @@
 use std::process::Command;
 
 use stock_postgres::Suite;
-use test_cluster::TestCluster;
 
-use crate::read_compute_metric;
+use crate::{configure_continuous_eviction, read_compute_metric};
 
 /// docs/compatibility.md gives the reason for each.
 const EXCLUDED_TESTS: &[&str] = &["create_role", "tablespace"];
 
 async fn check_suite(suite: Suite) {
-    let cluster = TestCluster::builder()
-        .with_environment("BUNTING_SHARED_BUFFERS", "4MiB")
-        .with_environment("BUNTING_CONTINUOUS_EVICTION", "true")
+    let cluster = configure_continuous_eviction("4MiB")
         .start()
         .await;
     let main = cluster.create_tenant("suite").await;

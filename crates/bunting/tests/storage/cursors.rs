@@ -1,0 +1,112 @@
+//! Random long transactions, whose cursors must keep their view while their pages are evicted.
+
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use test_cluster::query_rows;
+
+use crate::*;
+
+const SESSION_COUNT: u64 = 6;
+const TRANSACTION_COUNT: usize = 10;
+const ROWS_PER_SESSION: u64 = 30;
+/// Longer than a barrier may take before eviction looks at the content of pages.
+const IDLE_TIME: Duration = Duration::from_millis(400);
+
+struct Session {
+    client: Client,
+    index: u64,
+    random: SmallRng,
+    /// Each open cursor's name, savepoint depth and expected rows.
+    cursors: Vec<(String, usize, Vec<Vec<String>>)>,
+    savepoint_depth: usize,
+}
+
+impl Session {
+    fn choose_statement(&mut self) -> String {
+        let id = self.random.random_range(0..ROWS_PER_SESSION) * SESSION_COUNT + self.index;
+        match self.random.random_range(0..40) {
+            0..10 => format!("UPDATE items SET version = version + 1 WHERE id = {id}"),
+            10..16 => format!("DELETE FROM items WHERE id = {id}"),
+            16..26 => format!(
+                "INSERT INTO items VALUES ({id}) ON CONFLICT (id) DO UPDATE SET version = items.version + 2"
+            ),
+            26..30 => format!("SELECT FROM items WHERE id = {id} FOR KEY SHARE"),
+            30..35 => {
+                self.savepoint_depth += 1;
+                "SAVEPOINT step".to_owned()
+            }
+            35..39 if self.savepoint_depth > 0 => {
+                self.savepoint_depth -= 1;
+                (self.cursors).retain(|(_, depth, _)| *depth <= self.savepoint_depth);
+                "ROLLBACK TO step; RELEASE step".to_owned()
+            }
+            // More subtransactions than PostgreSQL lists in shared memory.
+            39 if self.index == 0 => format!(
+                "DO $$ BEGIN FOR step IN 1..70 LOOP BEGIN
+                     UPDATE items SET version = version + 1 WHERE id = {id};
+                 EXCEPTION WHEN raise_exception THEN END; END LOOP; END $$"
+            ),
+            _ => format!("SELECT FROM items WHERE id = {id} FOR UPDATE"),
+        }
+    }
+
+    async fn check_transaction(&mut self) {
+        let query = format!(
+            "SELECT id, version FROM items WHERE id % {SESSION_COUNT} = {} ORDER BY id",
+            self.index
+        );
+        let mut history = vec!["BEGIN".to_owned()];
+        execute_sql(&self.client, "BEGIN").await;
+        for step in 0..self.random.random_range(2..12) {
+            let name = format!("cursor{step}");
+            let sql = format!("DECLARE {name} CURSOR FOR {query}; {query}");
+            let expected = query_rows(&self.client, &sql).await;
+            self.cursors.push((name, self.savepoint_depth, expected));
+            history.push(self.choose_statement());
+            execute_sql(&self.client, &history[history.len() - 1]).await;
+        }
+        execute_sql(&self.client, "SELECT pg_prewarm('filler')").await;
+        tokio::time::sleep(IDLE_TIME).await;
+        for (name, _, expected) in self.cursors.drain(..) {
+            let rows = query_rows(&self.client, &format!("FETCH ALL {name}")).await;
+            assert_eq!(rows, expected, "{name} of {history:#?}");
+        }
+        self.savepoint_depth = 0;
+        let end = ["COMMIT", "ROLLBACK"][usize::from(self.random.random_bool(0.2))];
+        execute_sql(&self.client, end).await;
+    }
+}
+
+#[tokio::test]
+async fn cursors_keep_their_view_in_random_transactions() {
+    let cluster = configure_continuous_eviction("1MiB").start().await;
+    let (main, client) = create_tenant(&cluster).await;
+    let operator = cluster.connect_as_operator(&main).await;
+    // The open transaction stalls every barrier that waits for transactions.
+    let sql = "CREATE EXTENSION pg_prewarm; COMMIT; BEGIN; SELECT pg_current_xact_id()";
+    execute_sql(&operator, sql).await;
+    // With few rows on a page, no second tuple hides a wrong decision about the first.
+    let sql = format!(
+        "CREATE TABLE items (
+             id bigint PRIMARY KEY, version integer DEFAULT 0, padding text DEFAULT repeat('x', 2500)
+         );
+         ALTER TABLE items ALTER padding SET STORAGE PLAIN;
+         INSERT INTO items SELECT generate_series(0, {SESSION_COUNT} * {ROWS_PER_SESSION} - 1)"
+    );
+    execute_sql(&client, &sql).await;
+    load_table(&client, "", "filler", 2 * PAYLOAD_ROWS_PER_MEBIBYTE).await;
+    let sessions = (0..SESSION_COUNT).map(async |index| {
+        let mut session = Session {
+            client: main.connect().await,
+            index,
+            random: SmallRng::seed_from_u64(index),
+            cursors: Vec::new(),
+            savepoint_depth: 0,
+        };
+        for _ in 0..TRANSACTION_COUNT {
+            session.check_transaction().await;
+        }
+    });
+    futures::future::join_all(sessions).await;
+}
