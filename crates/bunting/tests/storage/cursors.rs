@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use test_cluster::query_rows;
+use test_cluster::{query_i64, query_rows};
 
 use crate::*;
 
@@ -78,8 +78,8 @@ impl Session {
     }
 }
 
-#[tokio::test]
-async fn cursors_keep_their_view_in_random_transactions() {
+/// Returns a branch with the tables `items` and `filler`, and a session that must stay open.
+async fn start_cluster() -> (TestCluster, Branch, Client) {
     let cluster = configure_continuous_eviction("1MiB").start().await;
     let (main, client) = create_tenant(&cluster).await;
     let operator = cluster.connect_as_operator(&main).await;
@@ -96,6 +96,12 @@ async fn cursors_keep_their_view_in_random_transactions() {
     );
     execute_sql(&client, &sql).await;
     load_table(&client, "", "filler", 2 * PAYLOAD_ROWS_PER_MEBIBYTE).await;
+    (cluster, main, operator)
+}
+
+#[tokio::test]
+async fn cursors_keep_their_view_in_random_transactions() {
+    let (_cluster, main, _operator) = start_cluster().await;
     let sessions = (0..SESSION_COUNT).map(async |index| {
         let mut session = Session {
             client: main.connect().await,
@@ -109,4 +115,34 @@ async fn cursors_keep_their_view_in_random_transactions() {
         }
     });
     futures::future::join_all(sessions).await;
+}
+
+/// The first combo command ID is stored as 0, and a multixact hides its updater's transaction ID.
+#[tokio::test]
+async fn cursors_see_rows_whose_deletion_looks_settled() {
+    let (_cluster, main, _operator) = start_cluster().await;
+    let client = main.connect().await;
+    for [first_change, deletion] in [
+        [
+            "INSERT INTO items VALUES (-1)",
+            "DELETE FROM items WHERE id = -1",
+        ],
+        [
+            "INSERT INTO items VALUES (-1); SELECT FROM items WHERE id = 7 FOR KEY SHARE",
+            "SAVEPOINT step; UPDATE items SET version = 1 WHERE id = 7",
+        ],
+    ] {
+        let sql = format!(
+            "BEGIN; {first_change}; DECLARE earlier CURSOR FOR SELECT count(*) FROM items;
+             {deletion}; SELECT pg_prewarm('filler')"
+        );
+        execute_sql(&client, &sql).await;
+        tokio::time::sleep(3 * IDLE_TIME).await;
+        let row_count = query_i64(&client, "FETCH earlier; ROLLBACK").await;
+        assert_eq!(
+            row_count as u64,
+            SESSION_COUNT * ROWS_PER_SESSION + 1,
+            "{sql}"
+        );
+    }
 }

@@ -130,9 +130,7 @@ async fn temporary_and_unlogged_tables_exceed_the_budget() {
 /// GIN, GiST and SP-GiST builds log their pages last, and concurrent builds have no transaction ID.
 #[tokio::test]
 async fn index_builds_survive_continuous_eviction() {
-    let cluster = configure_continuous_eviction("1MiB")
-        .start()
-        .await;
+    let cluster = configure_continuous_eviction("1MiB").start().await;
     let (_, client) = create_tenant(&cluster).await;
     let sql = "CREATE TABLE items AS
         SELECT id, md5(id::text) AS name, ARRAY[id, id % 97, -id] AS tags,
@@ -170,9 +168,7 @@ async fn index_builds_survive_continuous_eviction() {
 /// a speculative insertion.
 #[tokio::test(flavor = "multi_thread")]
 async fn upserts_and_vacuum_race_under_continuous_eviction() {
-    let cluster = configure_continuous_eviction("1MiB")
-        .start()
-        .await;
+    let cluster = configure_continuous_eviction("1MiB").start().await;
     let (main, client) = create_tenant(&cluster).await;
     let sql = "CREATE TABLE counters (name text PRIMARY KEY, count integer NOT NULL);
         CREATE INDEX ON counters (count, name)";

@@ -7,10 +7,12 @@ use stock_postgres::Suite;
 use crate::{configure_continuous_eviction, read_compute_metric};
 
 /// docs/compatibility.md gives the reason for each.
-const EXCLUDED_TESTS: &[&str] = &["create_role", "tablespace"];
+const EXCLUDED_TESTS: &[&str] = &["create_role", "tablespace", "tablespace-dependency-locking"];
 
 async fn check_suite(suite: Suite) {
+    // With so few buffers the suite's tables count as large, and their scans would start anywhere.
     let cluster = configure_continuous_eviction("4MiB")
+        .with_environment("BUNTING_POSTGRES_SETTINGS", "synchronize_seqscans=off")
         .start()
         .await;
     let main = cluster.create_tenant("suite").await;
@@ -24,6 +26,8 @@ async fn check_suite(suite: Suite) {
         panic!("{report}");
     }
     assert_eq!(cluster.get_postmaster_pid(&main).await, pid);
+    // Spill objects would hide a page node that had stopped ingesting.
+    cluster.create_branch(&main, "copy").await.connect().await;
     for name in ["pages_evicted_total", "pages_fetched_total"] {
         let count = read_compute_metric(&cluster, name).await;
         println!("{name}: {count}");
