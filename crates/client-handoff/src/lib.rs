@@ -1,11 +1,18 @@
-//! Moves a client's connection from the proxy into a PostgreSQL backend on the same machine.
+//! Moves a connection into a PostgreSQL backend on the same machine: a client's own from the proxy,
+//! or a relaying proxy's from the compute host.
 //!
-//! The proxy connects to the postmaster's Unix socket and sends one message: a [`Handoff`] with the
-//! client's descriptor attached. The backend continues on that descriptor, and on the client's TLS
+//! The sender connects to the postmaster's Unix socket and sends one message: a [`Handoff`] with the
+//! connection's descriptor attached. The backend continues on that descriptor, and on its TLS
 //! session if there is one. It gets the traffic secrets of that one session, never the private key.
 
+#[cfg(feature = "sender")]
+mod sender;
+#[cfg(test)]
+mod tests;
 mod tls;
 
+#[cfg(feature = "sender")]
+pub use sender::{Connection, SecretRecorder, TlsConnection};
 pub use tls::{CipherSuite, TlsSecrets, TlsSession, TrafficSecret};
 
 use rustix::net::{
@@ -16,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use std::{
     io::{self, IoSlice, IoSliceMut},
     mem::MaybeUninit,
+    net::SocketAddr,
     os::fd::{BorrowedFd, OwnedFd},
 };
 
@@ -26,6 +34,7 @@ const MESSAGE_BYTES_MAX: usize = 12 << 10;
 pub struct Handoff {
     /// What the proxy has already read from the client, in cleartext.
     pub initial_bytes: Vec<u8>,
+    pub client_address: Option<SocketAddr>,
     pub tls: Option<TlsSecrets>,
 }
 
@@ -60,6 +69,7 @@ impl Handoff {
             Some(_) => postcard::from_bytes(&bytes).map_err(io::Error::other)?,
             None => Self {
                 initial_bytes: bytes,
+                client_address: None,
                 tls: None,
             },
         };

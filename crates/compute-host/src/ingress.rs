@@ -1,9 +1,10 @@
 //! The host's side of `rpc::ingress`: admits a proxy's client to a compute.
 
 use crate::{compute::ComputeGuard, host::Host};
+use client_handoff::{Connection, SecretRecorder, TlsConnection};
 use rpc::{
     ErrorKind, IncomingStream, Stream,
-    ingress::{self, Admission, CancelQuery, ConnectClient, RELAY_MARKER},
+    ingress::{self, Admission, CancelQuery, ConnectClient},
 };
 use std::{io, sync::Arc};
 use tokio::{
@@ -12,15 +13,15 @@ use tokio::{
 };
 use tokio_util::either::Either;
 
-const RELAY_BUFFER_BYTES: usize = 32 << 10;
-
 pub async fn serve_stream(host: Arc<Host>, incoming: IncomingStream) {
     if let Err(error) = admit_client(&host, incoming).await {
         tracing::debug!(error = format!("{error:#}"), "a client stream ended");
     }
 }
 
-async fn admit_client(host: &Arc<Host>, incoming: IncomingStream) -> anyhow::Result<()> {
+async fn admit_client(host: &Arc<Host>, mut incoming: IncomingStream) -> anyhow::Result<()> {
+    let (acceptor, secrets) = SecretRecorder::create_acceptor(incoming.get_tls_acceptor().config());
+    *incoming.get_tls_acceptor() = acceptor;
     let mut stream = incoming.authenticate().await?;
     let request = ingress::read_value(&mut stream).await?;
     let guard = acquire_guard(host, request).await;
@@ -32,12 +33,24 @@ async fn admit_client(host: &Arc<Host>, incoming: IncomingStream) -> anyhow::Res
     let Ok(guard) = guard else { return Ok(()) };
     guard.record_client();
     // A proxy that connects to the postmaster itself closes the stream instead.
-    if stream.read_u8().await.ok() == Some(RELAY_MARKER) {
-        let mut server = UnixStream::connect(guard.get_socket_path()).await?;
-        let size = RELAY_BUFFER_BYTES;
-        tokio::io::copy_bidirectional_with_sizes(&mut stream, &mut server, size, size).await?;
-    }
-    Ok(())
+    let Ok((client_address, startup)) = ingress::accept_relay(&mut stream).await else {
+        return Ok(());
+    };
+    let connection = match stream {
+        Either::Left(socket) => Connection::Cleartext(socket),
+        Either::Right(tls) => match *tls {
+            tokio_rustls::TlsStream::Server(stream) => {
+                Connection::Tls(Box::new(TlsConnection { stream, secrets }))
+            }
+            tokio_rustls::TlsStream::Client(_) => {
+                unreachable!("the host must have accepted the stream")
+            }
+        },
+    };
+    let postmaster = UnixStream::connect(guard.get_socket_path()).await?;
+    Ok(connection
+        .pass_socket(&startup, client_address, postmaster)
+        .await?)
 }
 
 async fn acquire_guard(host: &Arc<Host>, request: ConnectClient) -> rpc::Result<ComputeGuard> {
@@ -49,10 +62,7 @@ async fn acquire_guard(host: &Arc<Host>, request: ConnectClient) -> rpc::Result<
 }
 
 fn is_peer_local(stream: &Stream) -> io::Result<bool> {
-    let socket = match stream {
-        Either::Left(socket) => socket,
-        Either::Right(tls) => tls.get_ref().0,
-    };
+    let socket = ingress::get_socket(stream);
     let peer_address = socket.peer_addr()?.ip().to_canonical();
     Ok(peer_address.is_loopback() || peer_address == socket.local_addr()?.ip().to_canonical())
 }

@@ -1,23 +1,17 @@
 //! One client connection, from its first packet to its data path.
 
 use crate::{
-    forward::Client,
+    forward::Session,
     refusal::Refusal,
     routing::Router,
     startup::{self, Packet},
-    tls::TlsClient,
 };
-use bytes::Bytes;
-use rpc::ingress::{Admission, CancelQuery};
-use std::{
-    io,
-    net::{IpAddr, SocketAddr},
-    sync::Arc,
-    time::Duration,
-};
+use client_handoff::{Connection, TlsConnection};
+use rpc::ingress::CancelQuery;
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::{
-    io::AsyncWriteExt,
-    net::{TcpStream, UnixStream},
+    io::{AsyncWrite, AsyncWriteExt},
+    net::TcpStream,
     sync::Semaphore,
     time::timeout,
 };
@@ -26,13 +20,6 @@ use tokio_rustls::rustls::ServerConfig;
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(10);
 const PENDING_CONNECTIONS_MAX: usize = 8192;
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(60);
-
-/// An admitted client's way to its compute, which does not suspend while `host` is open.
-struct Session {
-    startup: Bytes,
-    host: rpc::Stream,
-    admission: Admission,
-}
 
 pub struct Proxy {
     router: Router,
@@ -54,21 +41,21 @@ impl Proxy {
 
     pub async fn serve_client(self: Arc<Self>, socket: TcpStream, peer: SocketAddr) {
         metrics::counter!("bunting_proxy_connections_total").increment(1);
-        if let Err(error) = self.route_client(socket, peer.ip().to_canonical()).await {
+        if let Err(error) = self.route_client(socket, peer).await {
             tracing::debug!(%peer, %error, "connection failed");
         }
     }
 
-    async fn route_client(&self, socket: TcpStream, peer: IpAddr) -> io::Result<()> {
+    async fn route_client(&self, socket: TcpStream, peer: SocketAddr) -> io::Result<()> {
         let (client, packet) = timeout(STARTUP_TIMEOUT, self.negotiate(socket)).await??;
         let admit = async { self.handle_packet(&client, packet?, peer).await };
         match admit.await {
-            Ok(Some(session)) => self.forward_session(client, session).await,
-            Ok(None) => client.send_last_message(&[]).await,
+            Ok(Some(session)) => session.forward_client(client, self.always_relay).await,
+            Ok(None) => send_last_message(client, &[]).await,
             Err(refusal) => {
                 metrics::counter!("bunting_proxy_refusals_total").increment(1);
                 tracing::debug!(%peer, reason = refusal.message, "connection refused");
-                client.send_last_message(&refusal.encode()).await
+                send_last_message(client, &refusal.encode()).await
             }
         }
     }
@@ -77,7 +64,7 @@ impl Proxy {
     async fn negotiate(
         &self,
         mut socket: TcpStream,
-    ) -> io::Result<(Client, Result<Packet, Refusal>)> {
+    ) -> io::Result<(Connection, Result<Packet, Refusal>)> {
         socket.set_nodelay(true)?;
         let keepalive = socket2::TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME);
         socket2::SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
@@ -85,12 +72,12 @@ impl Proxy {
             match (startup::read_packet(&mut socket).await, &self.tls) {
                 (Ok(Packet::TlsRequest), Some(config)) => {
                     socket.write_all(b"S").await?;
-                    let mut client = TlsClient::accept(config, socket).await?;
+                    let mut client = TlsConnection::accept(config, socket).await?;
                     let packet = startup::read_packet(&mut client.stream).await;
-                    return Ok((Client::Tls(Box::new(client)), packet));
+                    return Ok((Connection::Tls(Box::new(client)), packet));
                 }
                 (Ok(Packet::TlsRequest | Packet::GssRequest), _) => socket.write_all(b"N").await?,
-                (packet, _) => return Ok((Client::Cleartext(socket), packet)),
+                (packet, _) => return Ok((Connection::Cleartext(socket), packet)),
             }
         }
     }
@@ -98,10 +85,11 @@ impl Proxy {
     /// Returns `None` for a cancel request, which starts no session.
     async fn handle_packet(
         &self,
-        client: &Client,
+        client: &Connection,
         packet: Packet,
-        peer: IpAddr,
+        client_address: SocketAddr,
     ) -> Result<Option<Session>, Refusal> {
+        let peer = client_address.ip().to_canonical();
         let _permit = self.pending_permits.try_acquire().map_err(|_| {
             Refusal::over_limit(format!(
                 "{PENDING_CONNECTIONS_MAX} connections are already waiting; retry later"
@@ -123,7 +111,7 @@ impl Proxy {
                 ));
             }
         };
-        if matches!(client, Client::Cleartext(_)) && !peer.is_loopback() {
+        if matches!(client, Connection::Cleartext(_)) && !peer.is_loopback() {
             return Err(Refusal::rejected(
                 "TLS is required: connect with sslmode=require",
             ));
@@ -132,24 +120,21 @@ impl Proxy {
         let (host, admission) = self.router.admit(&route, peer).await?;
         Ok(Some(Session {
             startup,
+            client_address,
             host,
             admission,
         }))
     }
+}
 
-    async fn forward_session(&self, client: Client, session: Session) -> io::Result<()> {
-        let startup = &session.startup;
-        // The path is out of reach if the compute host runs as another user or in another container.
-        let postmaster = match &session.admission.socket_path {
-            Some(path) => UnixStream::connect(path).await.ok(),
-            None => None,
-        };
-        match postmaster {
-            Some(postmaster) if client.is_passable() && !self.always_relay => {
-                client.pass_socket(startup, postmaster).await
-            }
-            Some(postmaster) => client.relay(startup, postmaster).await,
-            None => client.relay_to_host(startup, session.host).await,
-        }
+/// Sends `message` and closes the connection.
+async fn send_last_message(client: Connection, message: &[u8]) -> io::Result<()> {
+    async fn send(mut stream: impl AsyncWrite + Unpin, message: &[u8]) -> io::Result<()> {
+        stream.write_all(message).await?;
+        stream.shutdown().await
+    }
+    match client {
+        Connection::Cleartext(socket) => send(socket, message).await,
+        Connection::Tls(tls) => send(tls.stream, message).await,
     }
 }

@@ -6,7 +6,6 @@ mod forward;
 mod refusal;
 mod routing;
 mod startup;
-mod tls;
 
 use connection::Proxy;
 use node::{Node, NodeOptions, Role, TlsOptions};
@@ -26,7 +25,8 @@ pub struct Options {
     #[command(flatten)]
     pub tls: TlsOptions,
     /// Relay also for a compute on this machine, instead of passing it the client's socket.
-    /// It is slower, and keeps TLS session keys out of PostgreSQL (journal/socket-passing.md)
+    /// It is off because it costs throughput; turn it on to see every session's bytes pass
+    /// through the proxy, as in a test of the path between machines (journal/socket-passing.md)
     #[arg(long, env = "BUNTING_ALWAYS_RELAY")]
     pub always_relay: bool,
     /// How many route lookups and compute starts one client IP address may cause per second.

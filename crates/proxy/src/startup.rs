@@ -2,11 +2,9 @@
 
 use crate::refusal::Refusal;
 use bytes::Bytes;
-use rpc::compute::ROUTE_PARAMETER;
+use rpc::{compute::ROUTE_PARAMETER, ingress::STARTUP_PACKET_BYTES_MAX};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-/// PostgreSQL's own limit.
-const PACKET_BYTES_MAX: usize = 10_000;
 const CANCEL_CODE: u32 = 1234 << 16 | 5678;
 const TLS_CODE: u32 = 1234 << 16 | 5679;
 const GSS_CODE: u32 = 1234 << 16 | 5680;
@@ -28,9 +26,9 @@ pub enum Packet {
 /// Reads exactly one packet, so no cleartext that follows it can enter a later TLS session.
 pub async fn read_packet(input: &mut (impl AsyncRead + Unpin)) -> Result<Packet, Refusal> {
     let length = input.read_u32().await?;
-    if !(8..=PACKET_BYTES_MAX).contains(&(length as usize)) {
+    if !(8..=STARTUP_PACKET_BYTES_MAX).contains(&(length as usize)) {
         return Err(Refusal::protocol_violation(format!(
-            "startup packet length {length} is not between 8 and {PACKET_BYTES_MAX}"
+            "startup packet length {length} is not between 8 and {STARTUP_PACKET_BYTES_MAX}"
         )));
     }
     let mut bytes = vec![0; length as usize];

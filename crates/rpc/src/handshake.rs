@@ -58,6 +58,11 @@ impl IncomingStream {
         Ok((kind, incoming))
     }
 
+    /// Lets the handler change the TLS configuration of this one connection.
+    pub fn get_tls_acceptor(&mut self) -> &mut tokio_rustls::TlsAcceptor {
+        &mut self.credentials.acceptor
+    }
+
     /// Completes the handshake on the current runtime.
     pub async fn authenticate(self) -> io::Result<Stream> {
         let handshake = async {

@@ -1,17 +1,23 @@
 //! How a proxy hands a PostgreSQL client to a compute host.
 //!
 //! The proxy opens a stream, sends [`ConnectClient`] and receives a `Result<Admission>`. It then
-//! either sends [`RELAY_MARKER`] and relays the client's bytes, or passes the client's socket to
-//! the postmaster and closes the stream. The compute does not suspend while the stream is open.
+//! either passes the client's socket to the postmaster and closes the stream, or calls
+//! [`start_relay`] and relays the client's bytes, in which case the host passes the stream to the
+//! postmaster. The compute does not suspend while the host holds the stream.
 
 use crate::{ErrorKind, Result, Stream, wire};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::path::PathBuf;
-use tokio::io::AsyncWriteExt;
+use std::{io, net::SocketAddr, path::PathBuf};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+use tokio_util::either::Either;
 use types::ComputeSpec;
 
-pub const RELAY_MARKER: u8 = b'R';
+/// PostgreSQL's own limit.
+pub const STARTUP_PACKET_BYTES_MAX: usize = 10_000;
 
 crate::define_requests! { CancelQuery => () }
 
@@ -28,12 +34,48 @@ pub struct Admission {
     pub socket_path: Option<PathBuf>,
 }
 
+/// The client's startup packet follows, and nothing else until PostgreSQL has answered it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct RelaySession {
+    client_address: SocketAddr,
+}
+
 /// A cancel request names no branch, so it goes to every compute host. The host that runs the
 /// process forwards the packet to its postmaster, which checks the secret key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CancelQuery {
     pub backend_pid: u32,
     pub packet: Bytes,
+}
+
+/// From here on, the stream carries PostgreSQL's protocol.
+pub async fn start_relay(stream: &mut Stream, client_address: SocketAddr) -> Result<()> {
+    allow_backpressure(stream).map_err(|error| ErrorKind::Unavailable.with_message(error))?;
+    write_value(stream, &RelaySession { client_address }).await
+}
+
+/// The host's side of [`start_relay`]. Returns the client's address and its startup packet.
+pub async fn accept_relay(stream: &mut Stream) -> io::Result<(SocketAddr, Vec<u8>)> {
+    let session: RelaySession = read_value(stream).await.map_err(io::Error::other)?;
+    allow_backpressure(stream)?;
+    let length = stream.read_u32().await?;
+    let mut packet = length.to_be_bytes().to_vec();
+    packet.resize((length as usize).clamp(4, STARTUP_PACKET_BYTES_MAX), 0);
+    stream.read_exact(&mut packet[4..]).await?;
+    Ok((session.client_address, packet))
+}
+
+pub fn get_socket(stream: &Stream) -> &TcpStream {
+    match stream {
+        Either::Left(socket) => socket,
+        Either::Right(tls) => tls.get_ref().0,
+    }
+}
+
+/// A client or a backend may stop reading for any time, and the kernel would count that against
+/// the stream's timeout. Keepalive probes still find a dead peer.
+fn allow_backpressure(stream: &Stream) -> io::Result<()> {
+    socket2::SockRef::from(get_socket(stream)).set_tcp_user_timeout(None)
 }
 
 pub async fn write_value(stream: &mut Stream, value: &impl Serialize) -> Result<()> {

@@ -1,7 +1,8 @@
 //! Both data paths of the proxy, with and without TLS, as libpq uses them.
 
-use std::process::Output;
+use std::{process::Output, time::Duration};
 
+use futures::TryStreamExt;
 use test_cluster::{TestCluster, get_postgres_program, query_i64, wait_until};
 use tokio::process::Command;
 use tokio_postgres::{NoTls, error::SqlState};
@@ -52,26 +53,44 @@ async fn each_data_path_carries_large_transfers_with_and_without_tls() {
         &format!("\\copy hashes (hash) FROM '{rows}'"),
         "SELECT count(*), inet_client_addr() FROM hashes WHERE hash = md5(i::text)",
     ];
-    // A backend sees the client's address only on a passed socket.
-    let (passed, relayed) = ("300000|127.0.0.1", "300000|");
-    for (always_relay, expected) in [("false", [passed, passed, relayed]), ("true", [relayed; 3])] {
+    // With encryption between the nodes, a relayed session's backend continues the proxy's TLS.
+    for (always_relay, encrypts_relay, passed_count) in
+        [("false", "false", 2.0), ("true", "true", 0.0)]
+    {
         cluster.stop_node("proxy-1").await;
         let environment = [
             ("BUNTING_TLS_CERTIFICATE", certificate.as_str()),
             ("BUNTING_TLS_KEY", &key),
             ("BUNTING_ALWAYS_RELAY", always_relay),
+            ("BUNTING_ENCRYPT_LOOPBACK", encrypts_relay),
         ];
         cluster
             .start_node_with_environment("proxy-1", &environment)
             .await;
-        for (parameters, expected) in ["sslmode=disable", &tls, &tls_1_2]
-            .into_iter()
-            .zip(expected)
-        {
+        for parameters in ["sslmode=disable", &tls, &tls_1_2] {
             let url = format!("{}&{parameters}", main.url);
-            assert_eq!(run_psql(&url, &transfer).await, expected, "{parameters}");
+            assert_eq!(
+                run_psql(&url, &transfer).await,
+                "300000|127.0.0.1",
+                "{parameters}"
+            );
         }
+        let metric = "bunting_proxy_passed_sessions_total";
+        assert_eq!(cluster.read_metric("proxy-1", metric).await, passed_count);
     }
+}
+
+/// The timeout of other connections between nodes is 15 seconds.
+#[tokio::test(flavor = "multi_thread")]
+async fn relayed_client_may_stop_reading_for_a_long_time() {
+    let builder = TestCluster::builder().with_environment("BUNTING_ALWAYS_RELAY", true);
+    let cluster = builder.start().await;
+    let client = cluster.create_tenant("shop").await.connect().await;
+    let sql = "COPY (SELECT repeat('x', 999) FROM generate_series(1, 100000)) TO STDOUT";
+    let output = client.copy_out(sql).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(20)).await;
+    let byte_count = output.try_fold(0, async |count, bytes| Ok(count + bytes.len()));
+    assert_eq!(byte_count.await.unwrap(), 100_000_000);
 }
 
 #[tokio::test(flavor = "multi_thread")]

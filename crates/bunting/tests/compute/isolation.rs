@@ -84,7 +84,6 @@ async fn tenant_cannot_gain_superuser_read_files_or_run_programs() {
     }
     assert_eq!(fs::read_to_string(&path).unwrap(), "unchanged");
 
-    // A relayed connection arrives on a Unix socket, as the operator's does.
     for always_relay in ["false", "true"] {
         cluster.stop_node("proxy-1").await;
         let environment = [("BUNTING_ALWAYS_RELAY", always_relay)];

@@ -21,10 +21,9 @@ use parking_lot::Mutex;
 use pg_diff::{Comparison, Output, Session};
 use rpc::{
     compute::{DEFAULT_DATABASE, OWNER_ROLE},
-    ingress::{self, Admission, ConnectClient, RELAY_MARKER},
+    ingress::{self, Admission, ConnectClient},
 };
 use std::{convert::Infallible, sync::Arc, time::Duration};
-use tokio::io::AsyncWriteExt;
 use types::TenantId;
 use utoipa_axum::routes;
 
@@ -86,10 +85,8 @@ impl Controller {
         )
         .await?;
         ingress::read_value::<rpc::Result<Admission>>(&mut stream).await??;
-        stream
-            .write_u8(RELAY_MARKER)
-            .await
-            .map_err(Error::unavailable)?;
+        let address = ingress::get_socket(&stream).local_addr();
+        ingress::start_relay(&mut stream, address.map_err(Error::unavailable)?).await?;
         let mut config = pg_diff::Config::new();
         config
             .user(OWNER_ROLE)

@@ -4,7 +4,7 @@
 use client_handoff::{Handoff, TlsSession};
 use rustix::{
     event::{PollFd, PollFlags, Timespec},
-    net::{RecvFlags, SendFlags},
+    net::{RecvFlags, SendFlags, addr::SocketAddrArg},
 };
 use std::{
     collections::VecDeque,
@@ -35,14 +35,10 @@ struct SocketAddress {
     length: libc::socklen_t,
 }
 
-type AddressGetter =
-    unsafe extern "C" fn(c_int, *mut libc::sockaddr, *mut libc::socklen_t) -> c_int;
-
 impl SocketAddress {
-    fn load_address(&mut self, socket: c_int, get_address: AddressGetter) {
-        self.length = size_of_val(&self.storage) as libc::socklen_t;
-        // SAFETY: `length` is the size of `storage`. It fails only if the client has disconnected.
-        unsafe { get_address(socket, (&raw mut self.storage).cast(), &mut self.length) };
+    fn set_address(&mut self, address: impl SocketAddrArg) {
+        // SAFETY: `storage` has the size and alignment of any socket address.
+        self.length = unsafe { address.write_sockaddr((&raw mut self.storage).cast()) };
     }
 }
 
@@ -95,8 +91,10 @@ impl Connection {
             if unsafe { libc::dup2(client.as_raw_fd(), port.socket) } < 0 {
                 return Err(io::Error::last_os_error());
             }
-            (port.local_address).load_address(port.socket, libc::getsockname);
-            (port.remote_address).load_address(port.socket, libc::getpeername);
+            (port.local_address).set_address(rustix::net::getsockname(client)?);
+        }
+        if let Some(address) = handoff.client_address {
+            port.remote_address.set_address(address);
         }
         self.initial_bytes = handoff.initial_bytes.into();
         self.tls = handoff.tls.map(TlsSession::new);

@@ -1,12 +1,15 @@
 //! An exported session against rustls as the client.
 
-use super::*;
-use client_handoff::TlsSession;
+use crate::{TlsConnection, TlsSession};
 use rand::RngCore;
-use std::io::{Read, Write};
+use std::{
+    io::{self, Read, Write},
+    sync::Arc,
+};
 use tokio::{io::AsyncReadExt, net::TcpListener};
 use tokio_rustls::rustls::{
-    self, ClientConfig, ClientConnection, StreamOwned, SupportedCipherSuite, crypto::aws_lc_rs,
+    self, ClientConfig, ClientConnection, ServerConfig, StreamOwned, SupportedCipherSuite,
+    crypto::aws_lc_rs,
 };
 
 type ClientStream = StreamOwned<ClientConnection, std::net::TcpStream>;
@@ -55,7 +58,10 @@ fn retry_while_blocked<T>(mut operation: impl FnMut() -> io::Result<T>) -> io::R
 }
 
 /// Returns both ends once the server has read the client's first byte.
-async fn connect_pair(suite: SupportedCipherSuite, updates_key: bool) -> (ClientStream, TlsClient) {
+async fn connect_pair(
+    suite: SupportedCipherSuite,
+    updates_key: bool,
+) -> (ClientStream, TlsConnection) {
     let certified = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
     let mut provider = aws_lc_rs::default_provider();
     provider.cipher_suites = vec![suite];
@@ -88,13 +94,13 @@ async fn connect_pair(suite: SupportedCipherSuite, updates_key: bool) -> (Client
         stream
     });
     let (socket, _) = listener.accept().await.unwrap();
-    let mut server = TlsClient::accept(&server_config, socket).await.unwrap();
+    let mut server = TlsConnection::accept(&server_config, socket).await.unwrap();
     server.stream.read_u8().await.unwrap();
     (client.join().unwrap(), server)
 }
 
 /// Echoes the client's data until the end of the stream or an error.
-fn start_echo(server: TlsClient) -> std::thread::JoinHandle<io::Result<()>> {
+fn start_echo(server: TlsConnection) -> std::thread::JoinHandle<io::Result<()>> {
     let (socket, secrets) = server.export_session().unwrap();
     let socket = socket.into_std().unwrap();
     socket.set_nonblocking(false).unwrap();
@@ -122,7 +128,6 @@ async fn exported_session_carries_data_across_key_updates_with_every_cipher_suit
         .filter(|suite| suite.tls13().is_some())
     {
         let (mut client, server) = connect_pair(*suite, false).await;
-        assert!(server.is_exportable());
         let echo = start_echo(server);
         for length in [1, 100, 16_383, 16_384, 16_385, 50_000, 7] {
             let mut expected = vec![0; length];
