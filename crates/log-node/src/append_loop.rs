@@ -149,18 +149,8 @@ impl AppendLoop {
     /// Blocks in journal writes, so it needs a thread and a single-threaded runtime of its own.
     pub async fn run(mut self) -> Result<(), Failure> {
         let mut writer = Writer::new(self.shared.segments.clone());
-        let polling_time =
-            std::env::var("BUNTING_POLL_NODE").map_or(0, |text| text.parse().unwrap_or(0));
         while !self.is_stopping {
-            let deadline = Instant::now() + std::time::Duration::from_micros(polling_time);
-            poll_fn(|context| {
-                let poll = self.poll_input(context);
-                if poll.is_pending() && Instant::now() < deadline {
-                    let _ = std::pin::pin!(tokio::task::yield_now()).poll(context);
-                }
-                poll
-            })
-            .await;
+            poll_fn(|context| self.poll_input(context)).await;
             writer = self.run_round(writer).await?;
             // Refreshes the readiness of all sockets, so that a busy one starves no other.
             tokio::task::yield_now().await;

@@ -17,7 +17,6 @@ mod symbols;
 mod client;
 mod commit;
 mod files;
-mod polling;
 mod privileges;
 mod process;
 mod report;

@@ -50,9 +50,6 @@ impl Shipper {
         let wakeup = register_descriptor(channel.get_wakeup_descriptor().try_clone_to_owned()?)?;
         let byte_counter = metrics::counter!("bunting_compute_log_bytes_total");
         let mut is_armed = false;
-        let polling_time =
-            std::env::var("BUNTING_POLL_HOST").map_or(0, |text| text.parse().unwrap_or(0));
-        let mut polling_deadline = Instant::now();
         loop {
             if channel.is_lease_requested() {
                 self.step_detector.check_clock()?;
@@ -61,18 +58,12 @@ impl Shipper {
             let pause = match self.get_allowance() {
                 Ok(byte_count_max) => {
                     byte_counter.increment(self.ship_wal(byte_count_max)? as u64);
-                    polling_deadline =
-                        Instant::now() + std::time::Duration::from_micros(polling_time);
                     // Acknowledgements come first, and commits that arrive meanwhile share a frame.
                     tokio::task::yield_now().await;
                     continue;
                 }
                 Err(pause) => pause,
             };
-            if Instant::now() < polling_deadline {
-                tokio::task::yield_now().await;
-                continue;
-            }
             if !is_armed {
                 // Look once more, for an event that came before the wake-up was armed.
                 channel.arm_wakeup();

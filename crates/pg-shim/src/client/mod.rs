@@ -65,11 +65,7 @@ unsafe extern "C" fn recv(
         let Some(connection) = get_connection().as_mut().filter(|it| it.has_socket(socket)) else {
             return call_next!(recv(socket: c_int, buffer: *mut c_void, length: usize, flags: c_int) -> isize);
         };
-        let mut result = Ok(0);
-        crate::polling::poll_until(*crate::polling::CLIENT_TIME, || {
-            result = connection.read(slice::from_raw_parts_mut(buffer.cast(), length));
-            result.is_ok()
-        });
+        let result = connection.read(slice::from_raw_parts_mut(buffer.cast(), length));
         if matches!(result, Ok(1..)) && !crate::commit::wait_for_lease(socket) {
             return convert_result(Err(io::ErrorKind::ConnectionReset.into()));
         }

@@ -117,9 +117,6 @@ fn wait_for_quorum(lsn: u64) {
     unsafe {
         // Leaving PostgreSQL's queue before the sleep spares a woken group a convoy on its lock.
         SyncRepCleanupAtProcExit();
-        crate::polling::poll_until(*crate::polling::COMMIT_TIME, || {
-            channel.get_durable_lsn() >= lsn
-        });
         early_release::wait_for_commit(channel, GetTopTransactionIdIfAny(), lsn);
         (**MyProc()).sync_rep_state = SYNC_REP_WAIT_COMPLETE;
     }
