@@ -8,7 +8,8 @@ use clap::Parser;
 #[command(about = None, long_about = None)]
 #[group(skip)]
 pub struct StoreOptions {
-    /// Memory for versions that are not uploaded yet, over all branches
+    /// Memory for versions that are not uploaded yet, over all branches. Compaction uses up to as
+    /// much again
     #[arg(long, env = "BUNTING_WRITE_BUFFER_SIZE", default_value = "1GiB")]
     pub write_buffer_size: ByteSize,
     /// Size at which one branch's memtable is flushed

@@ -16,7 +16,11 @@ use crate::compaction::plan::{LINEAGE_BRANCHES_MAX, SUMMARY_COUNT_MAX};
 use crate::workers::Workers;
 use crate::{Branch, BranchOptions, StoreOptions};
 
-const COMPACTION_JOBS_MAX: usize = 8;
+/// What one compaction job holds in batches and in objects that await upload.
+const COMPACTION_JOB_BYTES: u64 = 128 << 20;
+/// One job can take hours, so another must be able to run beside it.
+const COMPACTION_JOBS_MIN: u64 = 2;
+const COMPACTION_JOBS_MAX: u64 = 8;
 /// The kernel gives these threads a third and a ninth of the weight of a thread that serves reads.
 const FLUSH_NICE_INCREMENT: i32 = 5;
 const COMPACTION_NICE_INCREMENT: i32 = 10;
@@ -55,6 +59,8 @@ impl Store {
         *epoch_bytes_min = options.memtable_size.as_u64().min(*epoch_bytes_min);
         std::fs::create_dir_all(directory)?;
         let thread_count = (std::thread::available_parallelism()?.get() / 2).max(2);
+        let job_count = (options.write_buffer_size.as_u64() / COMPACTION_JOB_BYTES)
+            .clamp(COMPACTION_JOBS_MIN, COMPACTION_JOBS_MAX);
         let geometry = options.geometry;
         // The inherited summary and the active memtable count too.
         let layer_count = geometry.history_runs_max + SUMMARY_COUNT_MAX + FROZEN_MEMTABLES_MAX + 2;
@@ -71,7 +77,7 @@ impl Store {
             spill_usage: Usage::new("bunting_page_spilled_layer_bytes"),
             flush_workers: Workers::new("flush", thread_count, FLUSH_NICE_INCREMENT),
             compaction_workers: Workers::new("compaction", thread_count, COMPACTION_NICE_INCREMENT),
-            job_permits: Semaphore::new(COMPACTION_JOBS_MAX),
+            job_permits: Semaphore::new(job_count as usize),
             readahead_permits: Arc::new(Semaphore::new(READAHEAD_TASKS_MAX)),
             branches: Mutex::default(),
         });

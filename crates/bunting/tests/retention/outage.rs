@@ -11,11 +11,11 @@ use crate::support::*;
 const MEBIBYTE: u64 = 1 << 20;
 /// Each node's limit on its peak resident memory, given the buffer sizes that the test sets.
 const MEMORY_LIMITS: [(&str, u64); 6] = [
-    ("log-1", 768 * MEBIBYTE),
-    ("log-2", 768 * MEBIBYTE),
-    ("log-3", 768 * MEBIBYTE),
-    ("page-1", 1024 * MEBIBYTE),
-    ("compute-1", 512 * MEBIBYTE),
+    ("log-1", 512 * MEBIBYTE),
+    ("log-2", 512 * MEBIBYTE),
+    ("log-3", 512 * MEBIBYTE),
+    ("page-1", 896 * MEBIBYTE),
+    ("compute-1", 256 * MEBIBYTE),
     ("controller-1", 128 * MEBIBYTE),
 ];
 
@@ -68,6 +68,8 @@ async fn check_outage(duration: Duration, log_rate: f64) {
         .with_environment("BUNTING_WRITE_BUFFER_SIZE", select_size("16MiB", "256MiB"))
         .with_environment("BUNTING_MEMTABLE_SIZE", select_size("4MiB", "64MiB"))
         .with_environment("BUNTING_MEMORY_CACHE_SIZE", "128MiB")
+        // Resident memory would otherwise include all that was freed in the last second.
+        .with_environment("MIMALLOC_PURGE_DELAY", 0)
         .with_environment("BUNTING_INGEST_LAG_MAX", select_size("16MiB", "256MiB"))
         .start()
         .await;
@@ -91,6 +93,11 @@ async fn check_outage(duration: Duration, log_rate: f64) {
     );
     database.wait_for_log(log_rate).await;
     let client = database.branch.connect().await;
+    // No load ran during the restarts, so the outage lasts until that log is made up for.
+    let expected_lsn = start_lsn + (log_rate * duration.as_secs_f64()) as u64;
+    while read_flushed_lsn(&client).await < expected_lsn {
+        database.wait_for_log(log_rate / 4.0).await;
+    }
     let (end_lsn, outage_duration) = (read_flushed_lsn(&client).await, start.elapsed());
     let (end_time, recovery_start) = (get_current_time(), Instant::now());
     cluster.clear_faults().await;

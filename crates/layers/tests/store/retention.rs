@@ -47,8 +47,12 @@ async fn stored_bytes_level_off_after_one_window() {
         wait_until_garbage_is_deleted(&bucket, &[&branch]).await;
         sizes.push(bucket.sum_layer_bytes().await);
     }
-    // The first rounds write no summary, so the rate is taken from the second half of the window.
-    let window_bytes = 2 * (sizes[WINDOW_ROUNDS - 1] - sizes[WINDOW_ROUNDS / 2 - 1]);
+    // The first rounds write no summary, and timing can defer a later one to the next round, so the
+    // rate is the median over the second half of the window.
+    let second_half = sizes[WINDOW_ROUNDS / 2 - 1..WINDOW_ROUNDS].windows(2);
+    let mut increases: Vec<u64> = second_half.map(|pair| pair[1] - pair[0]).collect();
+    increases.sort_unstable();
+    let window_bytes = increases[increases.len() / 2] * WINDOW_ROUNDS as u64;
     let limit = window_bytes * 13 / 10;
     assert!(sizes.iter().all(|&size| size <= limit), "{sizes:?}");
     log.check_history(&branch, 0..KEY_COUNT, lsns[4 * WINDOW_ROUNDS], 499)
