@@ -220,6 +220,10 @@ impl Race {
 
     async fn create_branches(&self, branch_count: usize, concurrency: usize) {
         let create_branch = async |index| {
+            if index == branch_count / 2 {
+                self.run_with_retries(&["tenant", "split", "ledger", "--shards=2"])
+                    .await;
+            }
             for attempt in 0.. {
                 if self.request_branch(format!("copy-{index}-{attempt}")).await {
                     break;
@@ -246,6 +250,7 @@ async fn branches_at_the_edge_of_the_window_stay_exact_while_cleanup_runs_and_is
     let cluster = configure_cleanup(retention)
         .with_arguments(["--page-nodes=2", "--controllers=2"])
         .with_environment("BUNTING_IDLE_TIMEOUT", "2s")
+        .with_environment("BUNTING_LOG_DISK_BUDGET", select_size("32MiB", "256MiB"))
         .start()
         .await;
     let (sources, loads) = create_sources(&cluster).await;
@@ -260,6 +265,9 @@ async fn branches_at_the_edge_of_the_window_stay_exact_while_cleanup_runs_and_is
     let cluster = &race.cluster;
     let create_branches = async {
         sleep(retention * 4 / 3).await;
+        cluster
+            .inject_faults(&["--lost-response-rate=0.02", "--delayed-write-rate=0.02"])
+            .await;
         race.create_branches(branch_count, concurrency).await;
     };
     let recorders = race
@@ -276,6 +284,7 @@ async fn branches_at_the_edge_of_the_window_stay_exact_while_cleanup_runs_and_is
             cluster.resume_node(&node.name);
         }
     }
+    cluster.clear_faults().await;
     cluster.start_all_nodes().await;
     for load in loads {
         load.stop().await.unwrap();

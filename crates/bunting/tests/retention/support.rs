@@ -33,7 +33,7 @@ pub fn configure_cleanup(retention: Duration) -> Builder {
     TestCluster::builder()
         .with_arguments([format!("--retention={}s", retention.as_secs())])
         .with_environment("BUNTING_MEMTABLE_SIZE", "256KiB")
-        .with_environment("BUNTING_LOG_DISK_BUDGET", select_size("32MiB", "256MiB"))
+        .with_environment("BUNTING_LOG_DISK_BUDGET", "32MiB")
         .with_environment("BUNTING_ARCHIVE_INTERVAL", "300ms")
         .with_environment("BUNTING_LAYER_DELETION_GRACE", "500ms")
         .with_environment("BUNTING_SHARED_BUFFERS", "16MiB")

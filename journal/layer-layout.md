@@ -1,0 +1,67 @@
+# Layer layout: epochs of size-tiered runs
+
+## Problem
+
+A busy tenant writes 24 TB of log in a window, over a 2 TB database. Any LSN in it must be readable with
+a bounded number of requests, at no more than 5 bytes written and 1.5 stored per byte of log, archive
+included. Log and deltas compress about 2:1, so the archive and the first flush already take 1.0 of
+both budgets. That leaves 0.5 of space for page images, and 4 of writes for compaction.
+
+## Options
+
+The first three were rejected by arithmetic and never built.
+
+| Option | Why not |
+|---|---|
+| Leveled compaction | It rewrites each byte about half the level ratio times per level. Thousands of flushes need at least three levels, so well over 4 |
+| Key-partitioned delta layers, and full images on a timer | A daily image of 2 TB stores 7 TB, or 0.29, which fits. But a 100 MB database at the same rate needs an image every few seconds, and a slow one almost never. No interval suits all three |
+| One manifest entry per object | 16 MiB objects make about a million entries in a window |
+| **Epochs** | Chosen |
+
+An epoch is sealed with a summary when its history is twice the summary's size. That one rule adapts
+to the database: summaries cost at most half the history, or 0.25 per byte of log, whatever the
+database's size. Merging is size-tiered and confined to the current epoch, so old history is never
+rewritten and expires by whole epochs. A run has one descriptor however many objects it has.
+
+## Parameters (simulated)
+
+`cargo test -p layers --lib week -- --nocapture` runs the real planner over seven days at 40 MB/s, with
+output sizes from a model of uniform updates. Each cell is bytes written and stored per byte of log,
+archive included, and the most runs in an epoch. Each row changes one parameter.
+
+| Merge fanout, history per summary byte | 100 MB database | 10 GB | 2 TB | Inserts only |
+|---|---|---|---|---|
+| **6, 2** | 1.21, 1.21, 6 | 2.48, 1.25, 17 | 3.97, 1.22, 32 | 4.27, 1.00, 36 |
+| 4, 2 | 1.61, 1.21, 5 | 3.00, 1.25, 14 | 5.02, 1.22, 26 | 5.24, 1.00, 28 |
+| 10, 2 | 1.21, 1.21, 6 | 2.22, 1.25, 23 | 3.19, 1.22, 45 | 3.41, 1.00, 49 |
+| 6, 1 | 1.35, 1.35, 4 | 2.42, 1.50, 16 | 3.94, 1.48, 31 | 4.27, 1.00, 37 |
+| 6, 4 | 1.45, 1.12, 7 | 2.51, 1.12, 19 | 4.01, 1.09, 34 | 4.27, 1.00, 36 |
+
+A fanout of 4 misses the write budget, and 10 adds 13 runs to a read of a large database. One byte of
+history per summary byte uses all the space. Four looks better than two here, but the model ignores
+expiry: an epoch is freed only when its end leaves the window, so longer epochs keep more expired
+history. At 2 TB an epoch is already 2 TB of stored history, a sixth of the window.
+
+The model also runs jobs in no time. A real summary of 2 TB takes hours and starts again if its page node
+restarts; that has not been run.
+
+Images replace a delta after 256 deltas or 64 KiB. Eight pages' worth of deltas per image keeps the
+images of a hot page at an eighth of its history. Other values were not measured.
+
+## What the running cluster showed
+
+- **A rebuild that met a second damaged run failed for good.** The crate's test rebuilt runs oldest
+  first, as `verify` lists them. A read meets the newest first, and its rebuild needs the older ones. The
+  page node now keeps a stack of runs to rebuild.
+- **Nothing repaired a run that only compaction read.** The job failed every 5 s, and the depth bound was
+  suspended meanwhile. A failed job now starts the repair.
+- **A fenced owner reported damage.** The new owner had deleted runs that the old manifest named. Repair
+  and `verify` now reread the manifest before they believe a missing object.
+- **`verify` passed with the manifest deleted**, because that looks like a branch that never flushed. It
+  now requires the durable LSN to reach the horizon. This was found by reading, and confirmed by a test.
+- **Catch-up after an outage ignored the memory settings.** With a write buffer of 256 MiB, resident memory
+  was flat at 746 MiB while 940 MiB spilled to disk, and then rose to 1,187 MiB as four merges started
+  (1,348 MiB after a ten-minute outage). The number of jobs now follows the write buffer's size. That alone gave
+  1,091 MiB, so the guess that jobs were the main cause was wrong: with `MIMALLOC_PURGE_DELAY=0` the peak
+  was 708 MiB, and a log node's fell from 793 to 407 MiB. The allocator keeps freed memory for a second,
+  and catch-up frees over 300 MB in that time. The default stays, and the test measures without it.
