@@ -99,6 +99,12 @@ fn format_value(value: Option<f64>) -> String {
     }
 }
 
+impl From<Figures> for Report {
+    fn from(figures: Figures) -> Self {
+        Self(vec![("bunting", figures)])
+    }
+}
+
 impl Serialize for Report {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_map(self.0.iter().map(|(name, figures)| (name, figures)))

@@ -8,6 +8,9 @@ use crate::{
 use api::{ErrorCode, NodeState};
 use node::Role;
 
+/// Covers two listings of the nodes and a ping.
+const DISCOVERY_TIME: std::time::Duration = std::time::Duration::from_millis(2500);
+
 fn find_node<'a>(topology: &'a Topology, name: &str) -> Result<&'a NodeView> {
     let node = topology.find_node(name);
     node.ok_or_else(|| Error::new(ErrorCode::NotFound, format!("node {name:?} does not exist")))
@@ -62,10 +65,19 @@ impl Controller {
 
     /// Returns at once. The repair pass that follows moves the node's work.
     pub async fn set_draining(&self, name: &str, is_draining: bool) -> Result<api::Node> {
-        let topology = self.get_topology();
-        let node = find_node(&topology, name)?;
-        if is_draining {
-            check_remaining_nodes(&topology, node)?;
+        let check = || {
+            let topology = self.get_topology();
+            let node = find_node(&topology, name)?;
+            if is_draining {
+                check_remaining_nodes(&topology, node)
+            } else {
+                Ok(())
+            }
+        };
+        if check().is_err() {
+            // The node that replaces this one may have started a moment ago.
+            tokio::time::sleep(DISCOVERY_TIME).await;
+            check()?;
         }
         self.store_draining(name, is_draining).await?;
         let topology = self.get_topology();

@@ -1,11 +1,12 @@
 //! Which nodes hold what. No I/O.
 //!
 //! Rendezvous hashing gives every controller the same preference order without shared state, and
-//! adding a node changes the first choice for only that node's share.
+//! adding a node changes the first choice for only that node's share. Logs are the exception: the
+//! branches of one compute host share a few log nodes, so that their commits share packets.
 
 use crate::error::{Error, Result};
 use node::{NodeRecord, Role};
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 use types::{BranchId, LogConfiguration, LogMember, NodeAddress, PageShard, TenantId};
 
 pub const LOG_MEMBER_COUNT: usize = 3;
@@ -96,6 +97,50 @@ impl Topology {
         nodes
     }
 
+    /// Returns the log nodes, best first, for a branch on its preferred compute host.
+    ///
+    /// The hosts divide a circle into equal arcs, and so do each zone's log nodes. A branch takes a
+    /// point in its host's arc, and prefers the nodes nearest to it. Every node of a zone gets the
+    /// same share, whatever the numbers of hosts and nodes.
+    fn rank_log_nodes(&self, branch: BranchId) -> Vec<&NodeView> {
+        let hosts: Vec<_> = self
+            .iter_role(Role::ComputeHost)
+            .filter(|host| host.accepts_work())
+            .collect();
+        let preferred = self.choose_compute_host(branch).ok();
+        let host_index = hosts
+            .iter()
+            .position(|host| preferred.is_some_and(|node| node.record == host.record));
+        let offset = compute_hash(branch.0, "") as f64 / u64::MAX as f64;
+        let point = (host_index.unwrap_or(0) as f64 + offset) / hosts.len().max(1) as f64;
+        let mut zones = BTreeMap::<_, Vec<_>>::new();
+        for node in self.iter_role(Role::LogNode) {
+            zones
+                .entry((!node.accepts_work(), !node.is_answering, &node.record.zone))
+                .or_default()
+                .push(node);
+        }
+        let mut ranked = Vec::new();
+        for ((is_refusing, is_silent, _), nodes) in zones {
+            for (index, node) in nodes.iter().enumerate() {
+                let distance = ((index as f64 + 0.5) / nodes.len() as f64 - point).abs();
+                // Equal arcs of several zones would otherwise always resolve to the same zones.
+                let tie_break = compute_hash(branch.0, &node.record.zone);
+                ranked.push((
+                    (
+                        is_refusing,
+                        is_silent,
+                        distance.min(1.0 - distance).to_bits(),
+                        tie_break,
+                    ),
+                    *node,
+                ));
+            }
+        }
+        ranked.sort_by_key(|(rank, _)| *rank);
+        ranked.into_iter().map(|(_, node)| node).collect()
+    }
+
     /// Returns whether controller `name` does the background work for `seed`.
     pub fn is_responsible(&self, name: &str, seed: u64) -> bool {
         let ranked = self.rank_nodes(Role::Controller, seed);
@@ -132,7 +177,7 @@ impl Topology {
     /// A restore from the archive works without a log quorum, so nodes that are down can be chosen.
     /// A draining node never is, because it may be destroyed at any moment.
     pub fn choose_log_configuration(&self, branch: BranchId) -> Result<LogConfiguration> {
-        let mut candidates = self.rank_nodes(Role::LogNode, branch.0);
+        let mut candidates = self.rank_log_nodes(branch);
         candidates.retain(|node| !node.is_draining);
         let members = self
             .complete_members(Vec::new(), &candidates)
@@ -157,7 +202,11 @@ impl Topology {
         current: &[LogMember],
         rebalances: bool,
     ) -> Option<Vec<LogMember>> {
-        let mut candidates = self.rank_nodes(Role::LogNode, branch.0);
+        // A lost node's logs are spread over all others, instead of doubling its neighbour's load.
+        let mut candidates = match rebalances {
+            true => self.rank_log_nodes(branch),
+            false => self.rank_nodes(Role::LogNode, branch.0),
+        };
         candidates.retain(|node| node.accepts_work());
         let (mut kept, mut fallback) = (Vec::new(), Vec::new());
         for member in current {
@@ -246,6 +295,7 @@ impl Topology {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::collections::BTreeSet;
     use types::DiskId;
 
     fn create_topology(zones: &[&str]) -> Topology {
@@ -299,6 +349,44 @@ mod tests {
             log_counts.iter().all(|count| (420..580).contains(count)),
             "{log_counts:?}"
         );
+    }
+
+    #[test]
+    fn gives_each_host_few_log_nodes_and_each_log_node_an_equal_share() {
+        for (zones, host_count, peer_count_max) in [
+            (["a", "b", "c"].repeat(8), 40, 6),
+            (["a"].repeat(7), 1, 7),
+            (["a", "b", "c", "d"].repeat(2), 5, 8),
+        ] {
+            let mut topology =
+                create_topology(&[zones.clone(), ["hosts"].repeat(host_count)].concat());
+            topology.nodes[zones.len()..]
+                .iter_mut()
+                .for_each(|node| node.record.role = Role::ComputeHost);
+            let (mut log_counts, mut peers) = (
+                vec![0_usize; zones.len()],
+                BTreeMap::<_, BTreeSet<_>>::new(),
+            );
+            for branch in (0..8000).map(BranchId) {
+                let disks = get_disks(&topology.choose_log_configuration(branch).unwrap().members);
+                disks
+                    .iter()
+                    .for_each(|disk| log_counts[*disk as usize] += 1);
+                let host = &topology.choose_compute_host(branch).unwrap().record.node;
+                peers.entry(host).or_default().extend(disks);
+            }
+            let share = 8000 * LOG_MEMBER_COUNT / zones.len();
+            assert!(
+                log_counts
+                    .iter()
+                    .all(|count| count.abs_diff(share) < share / 8),
+                "{log_counts:?}"
+            );
+            assert!(
+                peers.values().all(|disks| disks.len() <= peer_count_max),
+                "{peers:?}"
+            );
+        }
     }
 
     #[test]

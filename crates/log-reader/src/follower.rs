@@ -15,6 +15,10 @@ use types::{BranchKey, LogConfiguration, Lsn};
 
 /// The interval between two polls of a busy log for which no caller waits.
 const BATCH_INTERVAL: Duration = Duration::from_millis(10);
+/// Replaces `BATCH_INTERVAL` after a chunk below `BUSY_CHUNK_BYTES_MIN`. Thousands of slow logs would
+/// otherwise cost a round trip for each commit (journal/fleet-scale.md).
+const SLOW_BATCH_INTERVAL: Duration = Duration::from_millis(150);
+const BUSY_CHUNK_BYTES_MIN: usize = 64 << 10;
 /// How long the preferred member may be silent before the others are polled too.
 const HEDGE_DELAY: Duration = Duration::from_millis(200);
 /// Replaces `HEDGE_DELAY` while a caller waits, unless a large response is expected.
@@ -92,9 +96,13 @@ impl Follower {
                     has_more,
                 } => {
                     (self.preferred_index, self.has_backlog) = (member_index, has_more);
+                    let interval = match chunk.wal.len() {
+                        BUSY_CHUNK_BYTES_MIN.. => BATCH_INTERVAL,
+                        _ => SLOW_BATCH_INTERVAL,
+                    };
                     self.send_chunk(chunk, "log-node").await;
                     if !has_more {
-                        self.wait_for_request(poll_time + BATCH_INTERVAL).await;
+                        self.wait_for_request(poll_time + interval).await;
                     }
                 }
                 PollOutcome::Archived => {

@@ -50,7 +50,11 @@ impl Proxy {
         let (client, packet) = timeout(STARTUP_TIMEOUT, self.negotiate(socket)).await??;
         let admit = async { self.handle_packet(&client, packet?, peer).await };
         match admit.await {
-            Ok(Some(session)) => session.forward_client(client, self.always_relay).await,
+            Ok(Some(session)) => {
+                session
+                    .forward_client(client, &self.router, self.always_relay)
+                    .await
+            }
             Ok(None) => send_last_message(client, &[]).await,
             Err(refusal) => {
                 metrics::counter!("bunting_proxy_refusals_total").increment(1);
@@ -117,12 +121,12 @@ impl Proxy {
             ));
         }
         let route = startup::parse_route(&startup)?;
-        let (host, admission) = self.router.admit(&route, peer).await?;
+        let admitted = self.router.admit(&route, peer).await?;
         Ok(Some(Session {
             startup,
             client_address,
-            host,
-            admission,
+            route,
+            admitted,
         }))
     }
 }

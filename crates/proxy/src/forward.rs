@@ -2,9 +2,13 @@
 //!
 //! Once either has begun, the proxy must not send the client a message of its own.
 
+use crate::{
+    routing::{Admitted, Router},
+    startup::Route,
+};
 use bytes::Bytes;
 use client_handoff::Connection;
-use rpc::ingress::{self, Admission};
+use rpc::ingress;
 use std::{io, net::SocketAddr};
 use tokio::{
     io::{AsyncWriteExt, copy_bidirectional_with_sizes},
@@ -13,20 +17,25 @@ use tokio::{
 
 const RELAY_BUFFER_BYTES: usize = 32 << 10;
 
-/// An admitted client's way to its compute, which does not suspend while `host` is open.
+/// An admitted client's way to its compute, which does not suspend while `admitted` lives.
 pub struct Session {
     pub startup: Bytes,
     pub client_address: SocketAddr,
-    pub host: rpc::Stream,
-    pub admission: Admission,
+    pub route: Route,
+    pub admitted: Admitted,
 }
 
 impl Session {
-    pub async fn forward_client(self, client: Connection, always_relay: bool) -> io::Result<()> {
+    pub async fn forward_client(
+        self,
+        client: Connection,
+        router: &Router,
+        always_relay: bool,
+    ) -> io::Result<()> {
         // The path is out of reach if the compute host runs as another user or in another container.
         if !always_relay
             && client.is_passable()
-            && let Some(path) = &self.admission.socket_path
+            && let Some(path) = &self.admitted.admission.socket_path
             && let Ok(postmaster) = UnixStream::connect(path).await
         {
             metrics::counter!("bunting_proxy_passed_sessions_total").increment(1);
@@ -35,12 +44,16 @@ impl Session {
                 .await;
         }
         metrics::counter!("bunting_proxy_relayed_sessions_total").increment(1);
-        self.relay_client(client).await
+        let (route, spec) = (self.route.clone(), self.admitted.spec.clone());
+        tokio::select! {
+            result = self.relay_client(client) => result,
+            () = router.wait_until_abandoned(&route, &spec) => Ok(()),
+        }
     }
 
     /// Copies in both directions until both have ended.
     async fn relay_client(mut self, client: Connection) -> io::Result<()> {
-        let (host, size) = (&mut self.host, RELAY_BUFFER_BYTES);
+        let (host, size) = (&mut self.admitted.host, RELAY_BUFFER_BYTES);
         (ingress::start_relay(host, self.client_address).await).map_err(io::Error::other)?;
         host.write_all(&self.startup).await?;
         host.flush().await?;

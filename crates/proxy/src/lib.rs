@@ -3,6 +3,7 @@
 
 mod connection;
 mod forward;
+mod liveness;
 mod refusal;
 mod routing;
 mod startup;

@@ -4,7 +4,7 @@
 //! Moving, renaming or deleting a branch increments that generation, so an outdated route fails
 //! instead of reaching the wrong branch. A start uses a controller's spec whenever one answers.
 
-use crate::{refusal::Refusal, startup::Route};
+use crate::{liveness::HostWatcher, refusal::Refusal, startup::Route};
 use governor::{DefaultKeyedRateLimiter, Quota};
 use node::{Node, Role};
 use quick_cache::sync::Cache;
@@ -25,8 +25,16 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 const MOVE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A connection to a compute host, and the spec with which the host admitted the client.
+pub struct Admitted {
+    pub host: Stream,
+    pub admission: Admission,
+    pub spec: Arc<ComputeSpec>,
+}
+
 pub struct Router {
     node: Node,
+    hosts: HostWatcher,
     specs: Cache<Route, Arc<ComputeSpec>>,
     wake_limiter: DefaultKeyedRateLimiter<IpAddr>,
 }
@@ -35,6 +43,7 @@ impl Router {
     pub fn new(node: Node, wakes_per_second: NonZeroU32) -> Self {
         let burst = wakes_per_second.saturating_mul(const { NonZeroU32::new(10).unwrap() });
         Self {
+            hosts: HostWatcher::new(node.client.clone()),
             node,
             specs: Cache::new(CACHED_ROUTES_MAX),
             wake_limiter: governor::RateLimiter::keyed(
@@ -43,7 +52,7 @@ impl Router {
         }
     }
 
-    pub async fn admit(&self, route: &Route, peer: IpAddr) -> Result<(Stream, Admission), Refusal> {
+    pub async fn admit(&self, route: &Route, peer: IpAddr) -> Result<Admitted, Refusal> {
         let mut failed_version = None;
         if let Some(spec) = self.specs.get(route) {
             match self.connect_unless_moved(route, &spec, false).await {
@@ -72,6 +81,29 @@ impl Router {
                 return Err(error.into());
             }
             sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Returns once the host of `spec` is silent and the branch has another writer. A session with
+    /// the old one can then neither commit nor read.
+    pub async fn wait_until_abandoned(&self, route: &Route, spec: &ComputeSpec) {
+        let mut silence = self.hosts.watch_silence(&spec.host.address);
+        loop {
+            drop(silence.wait_for(|is_silent| *is_silent).await);
+            // Another session of this branch may have asked already.
+            let cached = self
+                .specs
+                .get(route)
+                .filter(|cached| !is_same_writer(cached, spec));
+            if cached.is_some()
+                || self
+                    .get_spec(route, None)
+                    .await
+                    .is_ok_and(|current| !is_same_writer(&current, spec))
+            {
+                return;
+            }
+            sleep(MOVE_POLL_INTERVAL).await;
         }
     }
 
@@ -132,15 +164,14 @@ impl Router {
     async fn connect_unless_moved(
         &self,
         route: &Route,
-        spec: &ComputeSpec,
+        spec: &Arc<ComputeSpec>,
         may_start: bool,
-    ) -> rpc::Result<(Stream, Admission)> {
-        let identify = |spec: &ComputeSpec| (spec.branch.log.key, spec.writer_generation);
+    ) -> rpc::Result<Admitted> {
         let wait_for_move = async {
             loop {
                 sleep(MOVE_POLL_INTERVAL).await;
                 match self.get_spec(route, None).await {
-                    Ok(current) if identify(&current) == identify(spec) => {}
+                    Ok(current) if is_same_writer(&current, spec) => {}
                     Ok(_) => return ErrorKind::Superseded.with_message("the branch has moved"),
                     Err(error) => return error,
                 }
@@ -148,10 +179,17 @@ impl Router {
         };
         let connect = async {
             let mut stream = self.node.client.open_stream(&spec.host.address).await?;
-            let spec = spec.clone();
-            ingress::write_value(&mut stream, &ConnectClient { spec, may_start }).await?;
+            let request = ConnectClient {
+                spec: ComputeSpec::clone(spec),
+                may_start,
+            };
+            ingress::write_value(&mut stream, &request).await?;
             let admission = ingress::read_value::<rpc::Result<Admission>>(&mut stream).await??;
-            Ok((stream, admission))
+            Ok(Admitted {
+                host: stream,
+                admission,
+                spec: spec.clone(),
+            })
         };
         tokio::select! {
             result = timeout(ADMISSION_TIMEOUT, connect) => {
@@ -160,4 +198,8 @@ impl Router {
             error = wait_for_move => Err(error),
         }
     }
+}
+
+fn is_same_writer(left: &ComputeSpec, right: &ComputeSpec) -> bool {
+    left.branch.log.key == right.branch.log.key && left.writer_generation == right.writer_generation
 }

@@ -3,6 +3,7 @@
 pub(crate) mod idle;
 pub(crate) mod neighbours;
 mod population;
+pub(crate) mod shards;
 pub(crate) mod traffic;
 
 use std::time::{Duration, Instant};
@@ -13,7 +14,7 @@ use jiff::Timestamp;
 use crate::ledger::{Depth, Ledger};
 
 /// Lets a client leave a proxy whose machine is gone, for another address of the same name.
-const CONNECTION_PARAMETERS: &str = "&connect_timeout=1&tcp_user_timeout=3&keepalives_idle=2&keepalives_interval=1&load_balance_hosts=random";
+const REMOTE_PARAMETERS: &str = "&connect_timeout=1&tcp_user_timeout=3&keepalives_idle=2&keepalives_interval=1&load_balance_hosts=random";
 
 /// The REST calls that the scenarios use.
 struct Fleet {
@@ -31,7 +32,10 @@ impl From<api::Branch> for Branch {
         Self {
             tenant: branch.tenant,
             name: branch.branch,
-            url: branch.url + CONNECTION_PARAMETERS,
+            url: match branch.url.contains("sslmode=require") {
+                true => branch.url + REMOTE_PARAMETERS,
+                false => branch.url,
+            },
         }
     }
 }

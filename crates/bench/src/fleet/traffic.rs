@@ -22,7 +22,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(180);
 const ACCOUNT_ZIPF_EXPONENT: f64 = 0.8;
 /// A tenant has as many connections as keep each below this many transactions per second.
-const WRITER_RATE_MAX: f64 = 150.0;
+const WRITER_RATE_MAX: f64 = 50.0;
+const WRITER_COUNT_MAX: usize = 200;
 const BUSY_SHARED_BUFFERS_BYTES: u64 = 1 << 30;
 
 #[derive(clap::Args)]
@@ -61,6 +62,9 @@ pub(crate) struct Options {
     /// How long the load runs
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     duration: Duration,
+    /// How far a compute host's clock may differ from this machine's, when a restore is checked
+    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    clock_tolerance: Duration,
     /// Also report each of this many equal parts of the run
     #[arg(long = "parts", value_name = "N", default_value_t = 0)]
     part_count: u32,
@@ -117,6 +121,7 @@ impl Tenant {
         name: String,
         rate: Option<f64>,
         is_busy: bool,
+        clock_tolerance: Duration,
     ) -> anyhow::Result<Arc<Self>> {
         let main = fleet.create_tenant(&name).await?;
         if is_busy {
@@ -126,7 +131,9 @@ impl Tenant {
             };
             fleet.change_settings(&name, &settings).await?;
         }
-        let writer_count = rate.map_or(1, |rate| (rate / WRITER_RATE_MAX).ceil() as usize);
+        let writer_count = rate
+            .map_or(1, |rate| (rate / WRITER_RATE_MAX).ceil() as usize)
+            .min(WRITER_COUNT_MAX);
         let account_count = if is_busy {
             100_000
         } else {
@@ -134,7 +141,8 @@ impl Tenant {
         };
         let ledger = Ledger::create(&main.url, account_count, writer_count)
             .await
-            .context(name)?;
+            .context(name)?
+            .with_clock_tolerance(clock_tolerance);
         let load = LoadOptions {
             zipf_exponent: ACCOUNT_ZIPF_EXPONENT,
             rate,
@@ -226,7 +234,13 @@ async fn create_active_tenants(
                 .rate
                 .map(|rate| f64::from(rate) / f64::from(rank) / weight_sum),
         };
-        Tenant::create(fleet, format!("{prefix}-{rank}"), rate, is_busy)
+        Tenant::create(
+            fleet,
+            format!("{prefix}-{rank}"),
+            rate,
+            is_busy,
+            options.clock_tolerance,
+        )
     });
     stream::iter(creations)
         .buffered(options.population.concurrency.into())

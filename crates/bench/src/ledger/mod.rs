@@ -56,6 +56,8 @@ pub struct Commit {
 pub struct Ledger {
     seed: u64,
     account_count: i32,
+    /// How far the clock that stamps commits may differ from this machine's, in microseconds.
+    clock_tolerance: i64,
     /// Indexed by writer, then by sequence.
     commits: Arc<[Mutex<Vec<Commit>>]>,
 }
@@ -70,6 +72,7 @@ impl Ledger {
         let ledger = Self {
             seed: rand::random(),
             account_count,
+            clock_tolerance: 0,
             commits: (0..writer_count).map(|_| Mutex::default()).collect(),
         };
         let client = crate::connect(url).await?;
@@ -103,6 +106,15 @@ impl Ledger {
         }
         rows.finish().await?;
         Ok(())
+    }
+
+    /// For a database on another machine. A copy may then hold or lack the transactions that were
+    /// sent or acknowledged within `tolerance` of its instant.
+    pub(crate) fn with_clock_tolerance(self, tolerance: std::time::Duration) -> Self {
+        Self {
+            clock_tolerance: tolerance.as_micros() as i64,
+            ..self
+        }
     }
 
     /// Returns a copy of the history that holds each writer's first `prefixes[writer]`
@@ -151,8 +163,8 @@ impl Ledger {
         let time = time.as_microsecond();
         let get_writer_bounds = |commits: &Mutex<Vec<Commit>>| {
             let commits = commits.lock();
-            commits.partition_point(|commit| commit.acknowledged_at <= time)
-                ..=commits.partition_point(|commit| commit.sent_at <= time)
+            commits.partition_point(|commit| commit.acknowledged_at <= time - self.clock_tolerance)
+                ..=commits.partition_point(|commit| commit.sent_at <= time + self.clock_tolerance)
         };
         self.commits.iter().map(get_writer_bounds).collect()
     }

@@ -1,0 +1,104 @@
+//! Placement, rebalancing, and sessions that outlive their nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::join_all;
+use test_cluster::{Branch, TestCluster, WAIT_TIMEOUT, query_i64, wait_until};
+
+async fn create_tenant(cluster: &TestCluster, number: i64) -> Branch {
+    let main = cluster.create_tenant(&format!("tenant-{number}")).await;
+    let sql = format!("CREATE TABLE numbers AS SELECT {number} AS number");
+    main.connect().await.batch_execute(&sql).await.unwrap();
+    main
+}
+
+async fn get_node_names(cluster: &TestCluster, branch: &Branch, field: &str) -> Vec<String> {
+    serde_json::from_value(cluster.show_branch(branch).await[field].take()).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn added_nodes_get_their_share_and_each_log_stays_in_three_zones() {
+    let cluster = TestCluster::builder()
+        .with_arguments(["--zones", "3"])
+        .start()
+        .await;
+    let tenants = join_all((0..30).map(|number| create_tenant(&cluster, number))).await;
+    join_all(
+        tenants[1..]
+            .iter()
+            .map(|main| cluster.suspend_compute(main)),
+    )
+    .await;
+    let session = tenants[0].connect().await;
+    for role in [
+        "log-node",
+        "log-node",
+        "log-node",
+        "page-node",
+        "compute-host",
+    ] {
+        cluster.add_node(role).await;
+    }
+    let list_zones = async || -> BTreeMap<String, String> {
+        let list: api::NodeList =
+            serde_json::from_value(cluster.run(&["node", "list"]).await).unwrap();
+        list.nodes
+            .into_iter()
+            .map(|node| (node.name, node.zone))
+            .collect()
+    };
+    wait_until("the nodes are listed", async || {
+        list_zones().await.len() == 12
+    })
+    .await;
+    cluster.run(&["node", "rebalance"]).await;
+    session
+        .batch_execute("UPDATE numbers SET number = number")
+        .await
+        .unwrap();
+    let (zones, mut used) = (list_zones().await, BTreeSet::new());
+    for (number, main) in (0..).zip(&tenants) {
+        assert_eq!(
+            query_i64(&main.connect().await, "TABLE numbers").await,
+            number
+        );
+        let log_nodes = get_node_names(&cluster, main, "log_nodes").await;
+        assert_eq!(
+            log_nodes
+                .iter()
+                .map(|name| &zones[name])
+                .collect::<BTreeSet<_>>()
+                .len(),
+            3
+        );
+        used.extend(log_nodes);
+        used.extend(get_node_names(&cluster, main, "page_nodes").await);
+        used.insert(
+            cluster.show_branch(main).await["compute"]["host"]
+                .as_str()
+                .unwrap()
+                .to_owned(),
+        );
+    }
+    assert_eq!(used.len(), 10, "{used:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn relayed_session_ends_once_its_paused_host_is_replaced() {
+    let builder = TestCluster::builder().with_arguments(["--compute-hosts", "2"]);
+    let cluster = builder
+        .with_environment("BUNTING_ALWAYS_RELAY", "true")
+        .start()
+        .await;
+    let main = create_tenant(&cluster, 7).await;
+    let session = main.connect().await;
+    let host = cluster.show_branch(&main).await["compute"]["host"]
+        .as_str()
+        .unwrap()
+        .to_owned();
+    cluster.pause_node(&host);
+    let result = tokio::time::timeout(WAIT_TIMEOUT, session.batch_execute("TABLE numbers")).await;
+    assert!(result.unwrap().unwrap_err().is_closed());
+    assert_eq!(query_i64(&main.connect().await, "TABLE numbers").await, 7);
+    cluster.resume_node(&host);
+}
