@@ -20,7 +20,7 @@ test: postgresql faketime chromium nextest
 	cargo test --workspace --locked --doc
 
 test-cuts: postgresql
-	BUNTING_TEST_CUT_COUNT=$(or $(CUT_COUNT),200) cargo test --locked --package bunting --test exactness -- --nocapture cuts
+	BUNTING_TEST_CUT_COUNT=$(or $(CUT_COUNT),200) cargo test --locked --package bunting --test exactness -- --nocapture any_cut
 
 test-seaweedfs: postgresql
 	test -x $(WEED) || micromamba create --yes --prefix $(TOOLS)/seaweedfs --channel conda-forge seaweedfs

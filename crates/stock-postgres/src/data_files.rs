@@ -1,6 +1,6 @@
-//! Starting from another installation's data files.
+//! Reading, replacing and editing the data files of a stopped server.
 
-use crate::{StockPostgres, run_command};
+use crate::{StockPostgres, run_command, workloads::FREEZE_ALL_DATABASES};
 use pg_wal::{Encoder, NewRecord, layout, xlog_info};
 use std::{fs, os::unix::fs::FileExt, path::Path, process::Command};
 use types::Lsn;
@@ -8,8 +8,9 @@ use types::Lsn;
 impl StockPostgres {
     /// Returns a stopped server with `files`, by relative path, of a server that stopped cleanly.
     /// They must include `global` and `base`. The WAL is recreated from `pg_control`.
-    pub fn from_data_files(files: &[(String, impl AsRef<[u8]>)]) -> Self {
-        let server = Self::initialize("");
+    pub fn from_data_files(files: &[(String, impl AsRef<[u8]>)], superuser: &'static str) -> Self {
+        let mut server = Self::initialize("");
+        server.superuser = superuser;
         let root = server.get_data_directory();
         for directory in ["base", "global"] {
             fs::remove_dir_all(root.join(directory)).unwrap();
@@ -26,6 +27,55 @@ impl StockPostgres {
             run_command(Command::new("chown").args(["-R", &owner]).arg(root));
         }
         server
+    }
+
+    /// Returns the relation, SLRU and control files by relative path.
+    pub fn read_data_files<T: From<Vec<u8>>>(&self) -> Vec<(String, T)> {
+        let (root, mut files) = (self.get_data_directory(), Vec::new());
+        let mut directories =
+            Vec::from(["global", "base", "pg_xact", "pg_multixact"].map(String::from));
+        while let Some(directory) = directories.pop() {
+            for entry in fs::read_dir(root.join(&directory))
+                .unwrap()
+                .map(Result::unwrap)
+            {
+                let path = format!("{directory}/{}", entry.file_name().display());
+                match entry.file_type().unwrap().is_dir() {
+                    true => directories.push(path),
+                    false => files.push((path, fs::read(entry.path()).unwrap().into())),
+                }
+            }
+        }
+        files
+    }
+
+    /// Makes transaction IDs, multixacts and member offsets start a few thousand below 2^32.
+    pub fn move_near_wraparound(&self) {
+        self.start();
+        self.run_sql("ALTER DATABASE template0 ALLOW_CONNECTIONS true");
+        self.run_sql(FREEZE_ALL_DATABASES);
+        self.stop();
+        let [xid, multixact, offset] = [6000, 3000, 9000].map(|distance| u32::MAX - distance);
+        run_command(self.build_command("pg_resetwal").args([
+            format!("--next-transaction-id={xid}"),
+            format!("--oldest-transaction-id={xid}"),
+            format!("--multixact-ids={multixact},{multixact}"),
+            format!("--multixact-offset={offset}"),
+            format!("--pgdata={}", self.get_data_directory().display()),
+        ]));
+        for (directory, name, page_count) in [
+            ("pg_xact", "0FFF", 32),
+            ("pg_multixact/offsets", "FFFF", 31),
+            ("pg_multixact/members", "14078", 1),
+        ] {
+            let directory = self.get_data_directory().join(directory);
+            fs::rename(directory.join("0000"), directory.join(name)).unwrap();
+            let file = fs::File::create(directory.join(name)).unwrap();
+            file.set_len(page_count * 8192).unwrap();
+        }
+        self.start();
+        self.run_sql(FREEZE_ALL_DATABASES);
+        self.stop();
     }
 
     /// The checkpoint record must not span two segments.

@@ -58,6 +58,7 @@ pub fn run_command(command: &mut Command) -> String {
 pub struct StockPostgres {
     directory: TempDir,
     user_id: Option<u32>,
+    superuser: &'static str,
 }
 
 impl StockPostgres {
@@ -66,7 +67,11 @@ impl StockPostgres {
         let is_root = directory.path().metadata().unwrap().uid() == 0;
         let user_id = is_root.then_some(UNPRIVILEGED_ID);
         std::os::unix::fs::chown(&directory, user_id, user_id).unwrap();
-        Self { directory, user_id }
+        Self {
+            directory,
+            user_id,
+            superuser: "postgres",
+        }
     }
 
     /// Runs `initdb`. `settings` are lines of `postgresql.conf`. The server is not started.
@@ -92,7 +97,8 @@ impl StockPostgres {
 
     /// Copies the data directory of a stopped server.
     pub fn copy(&self) -> Self {
-        let copy = Self::create_empty();
+        let mut copy = Self::create_empty();
+        copy.superuser = self.superuser;
         let paths = [self.get_data_directory(), copy.get_data_directory()];
         run_command(Command::new("cp").arg("-a").args(paths));
         copy
@@ -113,7 +119,7 @@ impl StockPostgres {
         let mut command = Command::new(PROGRAM_DIRECTORY.join(program));
         (command.env_clear().current_dir(&self.directory))
             .envs(std::env::vars_os().filter(|(name, _)| name == "PATH"))
-            .envs([("PGUSER", "postgres"), ("PGDATABASE", "postgres")])
+            .envs([("PGUSER", self.superuser), ("PGDATABASE", "postgres")])
             .env("PGHOST", self.get_socket_directory())
             .env("PGDATA", self.get_data_directory());
         if let Some(user_id) = self.user_id {

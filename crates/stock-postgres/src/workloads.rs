@@ -11,3 +11,25 @@ pub const ACCESS_METHODS: [&str; 8] = [
     include_str!("../workloads/brin.sql"),
     include_str!("../workloads/generic.sql"),
 ];
+
+/// `CALL create_multixacts(N)` uses three transaction IDs and about two multixacts for each of N.
+pub const CREATE_MULTIXACT_PROCEDURE: &str = "
+    CREATE TABLE t AS SELECT i AS id, 0 AS value FROM generate_series(0, 9) i;
+    CREATE PROCEDURE create_multixacts(count int) LANGUAGE plpgsql AS $$ BEGIN
+        FOR i IN 1..count LOOP
+            PERFORM FROM t WHERE id = i % 10 FOR KEY SHARE;
+            BEGIN
+                PERFORM FROM t WHERE id = i % 10 FOR SHARE;
+                BEGIN
+                    UPDATE t SET value = i WHERE id = i % 10;
+                    PERFORM 1 / (i % 7);
+                EXCEPTION WHEN division_by_zero THEN END;
+            EXCEPTION WHEN division_by_zero THEN END;
+            IF i % 11 = 0 THEN ROLLBACK; ELSE COMMIT; END IF;
+        END LOOP;
+    END $$";
+
+/// `template0` must allow connections.
+pub const FREEZE_ALL_DATABASES: &str = r"
+    \! psql -XAtc 'SELECT datname FROM pg_database' | xargs -n1 psql -Xqc 'VACUUM FREEZE'
+";

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use pg_wal::layout::{SEGMENT_BYTES, WAL_PAGE_BYTES};
+use pg_wal::layout::{SEGMENT_BYTES, WAL_PAGE_BYTES, get_boundary_before};
 use pg_wal::{Decoder, Record, ResourceManager};
 use rand::{rngs::StdRng, seq::IndexedRandom};
 use types::Lsn;
@@ -81,6 +81,34 @@ pub fn select_cuts(
         );
     }
     cuts
+}
+
+/// Returns the cuts just before the last record that starts a page of each SLRU, where the next
+/// entry has no page yet, and on both sides of each SLRU truncation.
+pub fn select_slru_cuts(log: &StockLog) -> Vec<Cut> {
+    let (mut decoder, mut lsns) = (Decoder::new(log.start_lsn, &log.wal), BTreeMap::new());
+    while let Some(record) = decoder.decode_next().unwrap() {
+        let (name, is_truncation) = match (record.resource_manager, record.info) {
+            (ResourceManager::Clog, 0x00) if record.main_data == [0; 4] => ("wraparound", false),
+            (ResourceManager::Clog, 0x00) => ("a new pg_xact page", false),
+            (ResourceManager::Clog, 0x10) => ("a pg_xact truncation", true),
+            (ResourceManager::Multixact, 0x00) => ("a new multixact offset page", false),
+            (ResourceManager::Multixact, 0x10) => ("a new multixact member page", false),
+            (ResourceManager::Multixact, 0x30) => ("a multixact truncation", true),
+            _ => continue,
+        };
+        lsns.insert(
+            format!("before {name}"),
+            get_boundary_before(record.start_lsn),
+        );
+        lsns.extend(is_truncation.then(|| (format!("after {name}"), record.end_lsn)));
+    }
+    let build_cut = |(kind, lsn)| Cut {
+        lsn,
+        oracle_lsn: lsn,
+        kind,
+    };
+    lsns.into_iter().map(build_cut).collect()
 }
 
 fn classify_position(record: &Record) -> Option<&'static str> {

@@ -5,18 +5,21 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use rand::{SeedableRng, rngs::StdRng};
-use stock_postgres::{Suite, workloads};
+use stock_postgres::Suite;
+use stock_postgres::workloads::{self, CREATE_MULTIXACT_PROCEDURE, FREEZE_ALL_DATABASES};
 use test_cluster::{Branch, TestCluster};
 use types::Lsn;
 
-use crate::cut_selection::{Cut, select_cuts};
+use crate::cut_selection::{Cut, select_cuts, select_slru_cuts};
 use crate::psql::OperatorSocket;
-use crate::stock_log::StockLog;
+use crate::stock_log::{StockLog, move_template_near_wraparound};
 
 const PARALLEL_CUT_COUNT: usize = 4;
+const AMCHECK_FOUND_PROBLEMS: i32 = 2;
 /// Five kinds of position, five inside indexes, seven inside statements, four after
 /// non-transactional changes, and the random cuts.
 const KIND_COUNT_MIN: usize = 22;
@@ -43,6 +46,14 @@ const STATEMENTS: [(&str, &str); 7] = [
         "DELETE FROM rewritten WHERE id > 100; VACUUM rewritten",
     ),
 ];
+
+/// What stock crash recovery makes of the log up to one cut.
+struct StockState {
+    digests: BTreeSet<String>,
+    /// Usually empty. pg_amcheck objects to a half-dead B-tree page, which is a valid state that the
+    /// next VACUUM ends, and cannot evaluate one expression index of the regression suite.
+    findings: BTreeSet<String>,
+}
 
 async fn connect_operator(cluster: &TestCluster, branch: &Branch) -> OperatorSocket {
     OperatorSocket::for_postmaster(cluster.get_postmaster_pid(branch).await)
@@ -108,7 +119,8 @@ fn compare_digests(actual: &BTreeSet<String>, expected: &BTreeSet<String>) -> Re
     }
 }
 
-async fn check_structures(server: &OperatorSocket) -> Result<(), String> {
+/// Returns one finding for each relation that pg_amcheck objects to.
+async fn run_amcheck(server: &OperatorSocket) -> Result<BTreeSet<String>, String> {
     let mut amcheck = server.build_command("pg_amcheck");
     amcheck.args([
         "--all",
@@ -117,9 +129,24 @@ async fn check_structures(server: &OperatorSocket) -> Result<(), String> {
         "--parent-check",
     ]);
     let output = amcheck.output().await.unwrap();
-    if !output.status.success() {
-        let report = [output.stdout, output.stderr].concat();
-        return Err(format!("pg_amcheck: {}", String::from_utf8_lossy(&report)));
+    let report = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    match (output.status.code(), report.is_empty()) {
+        (Some(0), true) | (Some(AMCHECK_FOUND_PROBLEMS), false) => Ok(report
+            .replace("\n ", " ")
+            .lines()
+            .map(String::from)
+            .collect()),
+        _ => Err(format!("pg_amcheck: {}: {report}", output.status)),
+    }
+}
+
+async fn check_structures(server: &OperatorSocket, stock: &StockState) -> Result<(), String> {
+    let findings = run_amcheck(server).await?;
+    if !findings.is_subset(&stock.findings) {
+        return Err(format!(
+            "pg_amcheck reports {findings:?}, and {:?} on stock",
+            stock.findings
+        ));
     }
     for database in list_databases(server).await? {
         let problems = (server.run_script(&database, include_str!("sql/check_maps.sql"))).await?;
@@ -134,11 +161,11 @@ async fn check_structures(server: &OperatorSocket) -> Result<(), String> {
 async fn check_branch(
     cluster: &TestCluster,
     branch: &Branch,
-    expected: &BTreeSet<String>,
+    stock: &StockState,
 ) -> Result<(), String> {
     let server = connect_operator(cluster, branch).await;
-    compare_digests(&compute_digests(&server).await?, expected)?;
-    check_structures(&server).await?;
+    compare_digests(&compute_digests(&server).await?, &stock.digests)?;
+    check_structures(&server, stock).await?;
     for database in list_databases(&server).await? {
         (server.run_script(&database, include_str!("sql/write.sql"))).await?;
     }
@@ -152,63 +179,50 @@ async fn check_branch(
     let server = connect_operator(cluster, branch).await;
     let after_restart = |error| format!("after writes and a restart: {error}");
     compare_digests(&compute_digests(&server).await?, &written).map_err(after_restart)?;
-    check_structures(&server).await.map_err(after_restart)
+    check_structures(&server, stock)
+        .await
+        .map_err(after_restart)
+}
+
+async fn inspect_stock_recovery(log: Arc<StockLog>, lsn: Lsn) -> Result<StockState, String> {
+    let recovery = tokio::task::spawn_blocking(move || log.recover_server(lsn));
+    let server = recovery.await.unwrap();
+    let socket = OperatorSocket(server.get_socket_directory().display().to_string());
+    Ok(StockState {
+        digests: compute_digests(&socket).await?,
+        findings: run_amcheck(&socket).await?,
+    })
 }
 
 async fn check_cut(
     cluster: &TestCluster,
-    log: &StockLog,
+    log: &Arc<StockLog>,
     index: usize,
     cut: &Cut,
 ) -> Result<(), String> {
-    let expected = {
-        let stock = tokio::task::block_in_place(|| log.recover_server(cut.oracle_lsn));
-        let socket = OperatorSocket(stock.get_socket_directory().display().to_string());
-        compute_digests(&socket)
-            .await
-            .map_err(|error| format!("stock server: {error}"))?
-    };
+    let stock = (inspect_stock_recovery(log.clone(), cut.oracle_lsn).await)
+        .map_err(|error| format!("stock server: {error}"))?;
+    if !stock.findings.is_empty() {
+        println!(
+            "{}: pg_amcheck on stock recovery: {:?}",
+            cut.lsn, stock.findings
+        );
+    }
     let (name, lsn) = (format!("cut-{index}"), cut.lsn.to_string());
     let arguments = ["branch", "create", "source", &name, "--lsn", &lsn];
     let branch = Branch::from(cluster.run(&arguments).await);
     assert_eq!(branch.json["lsn"], lsn);
-    let result = check_branch(cluster, &branch, &expected).await;
+    let result = check_branch(cluster, &branch, &stock).await;
     cluster.run(&["branch", "delete", "source", &name]).await;
     result
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn branch_at_any_cut_equals_stock_recovery_and_accepts_writes() {
-    let read_variable = |name| Some(std::env::var(name).ok()?.parse::<usize>().unwrap());
-    let random_count = read_variable("BUNTING_TEST_CUT_COUNT");
-    let seed = read_variable("BUNTING_TEST_SEED").unwrap_or(1);
-    // Autovacuum would change the statistics catalogs of a branch before they are compared.
-    let builder =
-        TestCluster::builder().with_environment("BUNTING_POSTGRES_SETTINGS", "autovacuum=off");
-    let cluster = builder.start().await;
-    let main = cluster.create_tenant("source").await;
-    let _session_against_suspension = main.connect().await;
-    let server = connect_operator(&cluster, &main).await;
-    let statements = write_log(&server).await;
-    if random_count.is_some() {
-        run_suites(&cluster, &server).await;
-    }
-    let log = StockLog::download(&cluster, &main).await;
-    let counts = random_count.map_or((3, 1), |count| (count, count.div_ceil(50)));
-    let cuts = select_cuts(
-        &log,
-        &statements,
-        counts,
-        &mut StdRng::seed_from_u64(seed as u64),
-    );
-    let kinds = BTreeSet::from_iter(cuts.iter().map(|cut| &cut.kind));
-    assert!(kinds.len() >= KIND_COUNT_MIN, "only {kinds:#?}");
+async fn check_cuts(cluster: &TestCluster, log: &Arc<StockLog>, cuts: &[Cut]) {
     println!(
         "{} cuts in {} MB of WAL",
         cuts.len(),
         log.wal.len() / 1_000_000
     );
-    let (cluster, log) = (&cluster, &log);
     let checks = stream::iter(cuts.iter().enumerate()).map(|(index, cut)| async move {
         let result = check_cut(cluster, log, index, cut).await;
         println!("{} ({}): {result:?}", cut.lsn, cut.kind);
@@ -220,4 +234,67 @@ async fn branch_at_any_cut_equals_stock_recovery_and_accepts_writes() {
         0,
         "failed cuts"
     );
+}
+
+async fn start_cluster() -> TestCluster {
+    // Autovacuum would change the statistics catalogs of a branch before they are compared.
+    let builder =
+        TestCluster::builder().with_environment("BUNTING_POSTGRES_SETTINGS", "autovacuum=off");
+    builder.start().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn branch_at_any_cut_equals_stock_recovery_and_accepts_writes() {
+    let read_variable = |name| Some(std::env::var(name).ok()?.parse::<usize>().unwrap());
+    let random_count = read_variable("BUNTING_TEST_CUT_COUNT");
+    let seed = read_variable("BUNTING_TEST_SEED").unwrap_or(1);
+    let cluster = start_cluster().await;
+    let main = cluster.create_tenant("source").await;
+    let _session_against_suspension = main.connect().await;
+    let server = connect_operator(&cluster, &main).await;
+    let statements = write_log(&server).await;
+    if random_count.is_some() {
+        run_suites(&cluster, &server).await;
+    }
+    let log = Arc::new(StockLog::download(&cluster, &main).await);
+    let counts = random_count.map_or((3, 1), |count| (count, count.div_ceil(50)));
+    let cuts = select_cuts(
+        &log,
+        &statements,
+        counts,
+        &mut StdRng::seed_from_u64(seed as u64),
+    );
+    let kinds = BTreeSet::from_iter(cuts.iter().map(|cut| &cut.kind));
+    assert!(kinds.len() >= KIND_COUNT_MIN, "only {kinds:#?}");
+    check_cuts(&cluster, &log, &cuts).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn branches_across_wraparound_and_at_slru_boundaries_equal_stock_recovery() {
+    let cluster = start_cluster().await;
+    // The first tenant makes the cluster build its template.
+    cluster.create_tenant("first").await;
+    move_template_near_wraparound(&cluster).await;
+    let main = cluster.create_tenant("source").await;
+    let use_transaction_ids = "
+        CREATE TABLE filler (id int);
+        DO $$ BEGIN FOR i IN 1..25000 LOOP
+            BEGIN INSERT INTO filler VALUES (i); EXCEPTION WHEN division_by_zero THEN END;
+        END LOOP; END $$";
+    for script in [
+        &format!("{CREATE_MULTIXACT_PROCEDURE}; CALL create_multixacts(1400)"),
+        "CALL create_multixacts(3500)",
+        use_transaction_ids,
+        &format!("{FREEZE_ALL_DATABASES} CHECKPOINT; CALL create_multixacts(100)"),
+    ] {
+        cluster
+            .run(&["compute", "restart", "source", "main", "--kill"])
+            .await;
+        let server = connect_operator(&cluster, &main).await;
+        server.run_script("app", script).await.unwrap();
+    }
+    let log = Arc::new(StockLog::download(&cluster, &main).await);
+    let cuts = select_slru_cuts(&log);
+    assert_eq!(cuts.len(), 8, "{cuts:#?}");
+    check_cuts(&cluster, &log, &cuts).await;
 }

@@ -5,6 +5,8 @@ use std::process::Stdio;
 use test_cluster::get_postgres_program;
 use tokio::{io::AsyncWriteExt, process::Command};
 
+pub const SUPERUSER: &str = "bunting_admin";
+
 /// A server's socket directory, in which the superuser needs no password.
 #[derive(Clone)]
 pub struct OperatorSocket(pub String);
@@ -17,7 +19,7 @@ impl OperatorSocket {
     pub fn build_command(&self, program: &str) -> Command {
         let mut command = Command::new(get_postgres_program(program));
         command.envs([("PGHOST", &*self.0), ("PGPORT", "5432")]);
-        command.envs([("PGUSER", "bunting_admin"), ("PGDATABASE", "app")]);
+        command.envs([("PGUSER", SUPERUSER), ("PGDATABASE", "app")]);
         command.kill_on_drop(true);
         command
     }

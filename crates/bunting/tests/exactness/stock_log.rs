@@ -2,10 +2,47 @@
 
 use futures::TryStreamExt;
 use log_archive::Archive;
+use object_client::ObjectClient;
+use pg_boot::ControlFile;
 use rpc::compute::{TEMPLATE_FORMAT, Template};
 use stock_postgres::StockPostgres;
 use test_cluster::{Branch, TestCluster};
-use types::{BranchKey, Lsn};
+use types::{BranchKey, Lsn, PAGE_BYTES};
+
+use crate::psql::SUPERUSER;
+
+async fn download_template(objects: &ObjectClient) -> Template {
+    let key = &objects.list("templates/").await.unwrap()[0].key;
+    let object = objects.get(key).await.unwrap().unwrap();
+    let envelope = zstd::decode_all(&object.bytes[..]).unwrap();
+    TEMPLATE_FORMAT.decode(&envelope).unwrap()
+}
+
+/// Replaces the cluster's template with one whose counters are about to wrap around.
+pub async fn move_template_near_wraparound(cluster: &TestCluster) {
+    let objects = cluster.connect_object_store();
+    let Template { info, files } = download_template(&objects).await;
+    let server = StockPostgres::from_data_files(&files, SUPERUSER);
+    server.move_near_wraparound();
+    // The catalog holds the template's end LSN, so the files must not refer to a later position.
+    let mut files = Vec::new();
+    for (path, mut bytes) in server.read_data_files::<Vec<u8>>() {
+        if path == ControlFile::PATH {
+            let mut control_file = ControlFile::decode(&bytes).unwrap();
+            let mut checkpoint = control_file.get_checkpoint();
+            checkpoint.redo_lsn = info.end.last_record_lsn;
+            control_file.set_shutdown_checkpoint(&checkpoint);
+            bytes = control_file.encode();
+        } else if !path.starts_with("pg_") && !path.contains("/pg_") {
+            (bytes.chunks_exact_mut(PAGE_BYTES)).for_each(|page| page[..8].fill(0));
+        }
+        files.extend((!path.ends_with("pg_internal.init")).then(|| (path, bytes.into())));
+    }
+    let envelope = TEMPLATE_FORMAT.encode(&Template { info, files });
+    let object = zstd::encode_all(&envelope[..], 1).unwrap();
+    (objects.put(&info.id.get_object_key(), object.into()).await).unwrap();
+    cluster.restart_node("page-1").await;
+}
 
 pub struct StockLog {
     template: StockPostgres,
@@ -14,7 +51,7 @@ pub struct StockLog {
 }
 
 impl StockLog {
-    /// `branch` must be the root of the cluster's only tenant.
+    /// `branch` must be the root of its tenant.
     pub async fn download(cluster: &TestCluster, branch: &Branch) -> Self {
         // A restore waits until the log is archived.
         (cluster.restore_branch(branch, test_cluster::get_current_time())).await;
@@ -22,10 +59,7 @@ impl StockLog {
             cluster.connect_object_store(),
             cluster.show_branch(branch).await,
         );
-        let template_key = &objects.list("templates/").await.unwrap()[0].key;
-        let object = objects.get(template_key).await.unwrap().unwrap();
-        let envelope = zstd::decode_all(&object.bytes[..]).unwrap();
-        let Template { info, files } = TEMPLATE_FORMAT.decode(&envelope).unwrap();
+        let Template { info, files } = download_template(&objects).await;
         let key = BranchKey {
             tenant: shown["tenant_id"].as_str().unwrap().parse().unwrap(),
             branch: shown["branch_id"].as_str().unwrap().parse().unwrap(),
@@ -36,7 +70,7 @@ impl StockLog {
             wal.extend_from_slice(&chunk.wal);
         }
         Self {
-            template: StockPostgres::from_data_files(&files),
+            template: StockPostgres::from_data_files(&files, SUPERUSER),
             start_lsn: info.end.lsn,
             wal,
         }

@@ -6,7 +6,7 @@ use object_client::ObjectClient;
 use pg_ingest::{BranchReader, Ingester, PostgresMaterializer, TemplateState};
 use pg_wal::{Decoder, Encoder, NewRecord, ResourceManager};
 use rpc::compute::{Template, TemplateInfo};
-use std::{fs, path::Path, sync::Arc};
+use std::sync::Arc;
 use stock_postgres::StockPostgres;
 use tempfile::TempDir;
 use types::{
@@ -14,35 +14,14 @@ use types::{
     Timestamp,
 };
 
-/// Returns the files below `directory`, by path relative to `root`.
-pub fn read_files(root: &Path, directory: &str) -> Vec<(String, Bytes)> {
-    let mut files = Vec::new();
-    for entry in fs::read_dir(root.join(directory))
-        .unwrap()
-        .map(Result::unwrap)
-    {
-        let path = format!("{directory}/{}", entry.file_name().to_str().unwrap());
-        match entry.file_type().unwrap().is_dir() {
-            true => files.extend(read_files(root, &path)),
-            false => files.push((path, fs::read(entry.path()).unwrap().into())),
-        }
-    }
-    files
-}
-
 pub fn load_template(server: &StockPostgres) -> Arc<TemplateState> {
-    let root = server.get_data_directory();
-    let directories = ["global", "base", "pg_xact", "pg_multixact"];
     let template = Template {
         info: TemplateInfo {
             id: TemplateId(1),
             postgres_major_version: 15,
             end: server.read_log_end(),
         },
-        files: directories
-            .iter()
-            .flat_map(|name| read_files(&root, name))
-            .collect(),
+        files: server.read_data_files(),
     };
     Arc::new(TemplateState::new(template).unwrap())
 }

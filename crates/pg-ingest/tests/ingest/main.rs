@@ -5,5 +5,6 @@ mod deferred_effects;
 mod harness;
 mod history;
 mod invalid_records;
+mod many_relations;
 mod oracle;
 mod stock_recovery;

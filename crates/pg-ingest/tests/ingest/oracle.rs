@@ -1,6 +1,6 @@
 //! Compares a branch with the data directory that stock crash recovery makes of the same log.
 
-use crate::harness::{Recording, TestBranch, read_files};
+use crate::harness::{Recording, TestBranch};
 use bytes::Bytes;
 use pg_wal::CheckPoint;
 use rpc::page::{BootState, ForkSize};
@@ -12,12 +12,7 @@ type Files = BTreeMap<String, Bytes>;
 pub async fn check_against_recovery(recording: &Recording, branch: &TestBranch, point: LogPoint) {
     let lsn = point.lsn;
     let recovered = (recording.template).recover_copy(&recording.get_wal(recording.start.lsn..lsn));
-    let root = recovered.get_data_directory();
-    let directories = ["global", "base", "pg_xact", "pg_multixact"];
-    let mut files: Files = directories
-        .iter()
-        .flat_map(|name| read_files(&root, name))
-        .collect();
+    let mut files = Files::from_iter(recovered.read_data_files());
     let state = branch.get_reader().read_boot_state(lsn).await.unwrap();
     assert_eq!(state.last_record_lsn, point.last_record_lsn);
     let actual = CheckPoint::decode(&state.checkpoint).unwrap();

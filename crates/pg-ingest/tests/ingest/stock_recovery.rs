@@ -3,8 +3,8 @@
 use crate::harness::{Recording, Storage};
 use crate::oracle::check_against_recovery;
 use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use std::fs::File;
-use stock_postgres::{StockPostgres, run_command};
+use stock_postgres::StockPostgres;
+use stock_postgres::workloads::{self, CREATE_MULTIXACT_PROCEDURE, FREEZE_ALL_DATABASES};
 use types::{LogPoint, Lsn};
 
 /// Runs `scripts` and compares after each, and at `random_cut_count` other boundaries. Ingest
@@ -68,6 +68,13 @@ async fn follows_extension_truncation_and_drops() {
     check_scripts(StockPostgres::initialize(""), &scripts, 8, 2).await;
 }
 
+/// Unlike an after-image, stock recovery also fixes page LSNs, GiST split state and page flags.
+#[tokio::test(flavor = "multi_thread")]
+async fn follows_every_access_method() {
+    let scripts = workloads::ACCESS_METHODS;
+    check_scripts(StockPostgres::initialize(""), &scripts, 8, 1).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn follows_visibility_map_changes() {
     let scripts = [
@@ -81,6 +88,19 @@ async fn follows_visibility_map_changes() {
         "BEGIN; TRUNCATE t; COPY t FROM PROGRAM 'seq -f %g,x 5000' (FORMAT csv, FREEZE); COMMIT",
     ];
     check_scripts(StockPostgres::initialize(""), &scripts, 6, 1).await;
+}
+
+/// One page of a visibility map covers 32,672 blocks.
+#[tokio::test(flavor = "multi_thread")]
+async fn follows_a_visibility_map_across_its_page_boundary() {
+    let scripts = [
+        "CREATE TABLE t (id int, body text) WITH (fillfactor = 10);
+         INSERT INTO t SELECT i, repeat('x', 420) FROM generate_series(0, 32700) i; VACUUM FREEZE t;
+         UPDATE t SET body = repeat('y', 1900) WHERE id IN (32671, 32672);
+         DELETE FROM t WHERE id > 32680; VACUUM t",
+        "DELETE FROM t WHERE id > 9; VACUUM t; INSERT INTO t SELECT * FROM t",
+    ];
+    check_scripts(StockPostgres::initialize(""), &scripts, 0, 2).await;
 }
 
 /// The second `copy` reuses the first one's OID, so old versions of its keys must stay hidden.
@@ -102,63 +122,10 @@ async fn follows_database_creation_removal_and_relation_maps() {
     check_scripts(StockPostgres::initialize(""), &scripts, 0, 4).await;
 }
 
-const CREATE_MULTIXACT_PROCEDURE: &str = "
-    CREATE TABLE t AS SELECT i AS id, 0 AS value FROM generate_series(0, 9) i;
-    CREATE PROCEDURE create_multixacts(count int) LANGUAGE plpgsql AS $$ BEGIN
-        FOR i IN 1..count LOOP
-            PERFORM FROM t WHERE id = i % 10 FOR KEY SHARE;
-            BEGIN
-                PERFORM FROM t WHERE id = i % 10 FOR SHARE;
-                BEGIN
-                    UPDATE t SET value = i WHERE id = i % 10;
-                    PERFORM 1 / (i % 7);
-                EXCEPTION WHEN division_by_zero THEN END;
-            EXCEPTION WHEN division_by_zero THEN END;
-            IF i % 11 = 0 THEN ROLLBACK; ELSE COMMIT; END IF;
-        END LOOP;
-    END $$";
-
-const FREEZE_ALL_DATABASES: &str =
-    "\\c template0\nVACUUM FREEZE;\n\\c template1\nVACUUM FREEZE;\n\\c postgres\nVACUUM FREEZE;";
-
 #[tokio::test(flavor = "multi_thread")]
 async fn follows_transaction_status_and_multixacts() {
     let scripts = [CREATE_MULTIXACT_PROCEDURE, "CALL create_multixacts(12000)"];
     check_scripts(StockPostgres::initialize(""), &scripts, 10, 1).await;
-}
-
-/// Transaction IDs, multixacts and member offsets all start a few thousand below 2^32.
-fn initialize_near_wraparound() -> StockPostgres {
-    let template = StockPostgres::initialize("");
-    template.start();
-    template.run_sql(&format!(
-        "ALTER DATABASE template0 ALLOW_CONNECTIONS true;\n{FREEZE_ALL_DATABASES}"
-    ));
-    template.stop();
-    let [xid, multixact, offset] = [6000, 3000, 9000].map(|distance| u32::MAX - distance);
-    run_command(template.build_command("pg_resetwal").args([
-        format!("--next-transaction-id={xid}"),
-        format!("--oldest-transaction-id={xid}"),
-        format!("--multixact-ids={multixact},{multixact}"),
-        format!("--multixact-offset={offset}"),
-        format!("--pgdata={}", template.get_data_directory().display()),
-    ]));
-    for (directory, name, page_count) in [
-        ("pg_xact", "0FFF", 32),
-        ("pg_multixact/offsets", "FFFF", 31),
-        ("pg_multixact/members", "14078", 1),
-    ] {
-        let directory = template.get_data_directory().join(directory);
-        std::fs::rename(directory.join("0000"), directory.join(name)).unwrap();
-        File::create(directory.join(name))
-            .unwrap()
-            .set_len(page_count * 8192)
-            .unwrap();
-    }
-    template.start();
-    template.run_sql(FREEZE_ALL_DATABASES);
-    template.stop();
-    template
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -175,5 +142,7 @@ async fn follows_wraparound_and_truncation_across_it() {
              ASSERT ARRAY(SELECT pg_ls_dir('pg_multixact/offsets')) = '{0000}';
              ASSERT ARRAY(SELECT pg_ls_dir('pg_multixact/members')) = '{0000}'; END $$",
     ];
-    check_scripts(initialize_near_wraparound(), &scripts, 0, 1).await;
+    let template = StockPostgres::initialize("");
+    template.move_near_wraparound();
+    check_scripts(template, &scripts, 0, 1).await;
 }
