@@ -7,7 +7,7 @@ export PATH := $(TOOLS)/bin:$(TOOLS)/postgresql/usr/lib/postgresql/15/bin:$(PATH
 FAKETIME := usr/lib/$(shell uname -m)-linux-gnu/faketime/libfaketime.so.1
 export BUNTING_FAKETIME_LIBRARY ?= $(firstword $(wildcard /$(FAKETIME)) $(TOOLS)/faketime/$(FAKETIME))
 
-.PHONY: build demo test test-cuts test-seaweedfs simulate plant-bugs test-retention-full lint postgresql chromium console-tools nextest fault-test faketime
+.PHONY: build demo test test-cuts test-seaweedfs fixture simulate plant-bugs test-retention-full lint postgresql chromium console-tools nextest fault-test faketime
 
 build: postgresql
 	cargo build --release --locked --package bunting
@@ -28,6 +28,10 @@ test-seaweedfs: postgresql
 
 fault-test: build faketime
 	$(TARGET)/release/bunting fault-test --tenants 10 --rate 1000 --rounds 2 --restarts 2000
+
+# Stores a stopped cluster as the fixture of a new format version: make fixture VERSION=2
+fixture: postgresql
+	BUNTING_TEST_NEW_FIXTURE=$(VERSION) cargo test --locked --package bunting --test service fixture
 
 simulate:
 	cargo run --release --locked --package simulation -- --seed-count $(or $(SEED_COUNT),100000) --thread-count $$(nproc)

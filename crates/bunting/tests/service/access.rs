@@ -323,3 +323,40 @@ async fn cleartext_is_refused_outside_loopback() {
         );
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn proxy_refuses_bad_startup_messages_and_too_many_wakes() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let cluster = TestCluster::builder()
+        .with_environment("BUNTING_WAKES_PER_SECOND", 1)
+        .start()
+        .await;
+    let main = cluster.create_tenant("shop").await;
+    let _session = main.connect().await;
+    for (message, cause) in [
+        (&b"\x7f\xff\xff\xff\0\x03\0\0"[..], "10000"),
+        (b"GET / HTTP/1.1\r\n\r\n", "10000"),
+        (b"\0\0\0\x0c\0\x03\0\0user", "names no branch"),
+    ] {
+        let mut socket = tokio::net::TcpStream::connect(cluster.get_node("proxy-1").address)
+            .await
+            .unwrap();
+        socket.write_all(message).await.unwrap();
+        let mut reply = vec![0; 1000];
+        let length = socket.read(&mut reply).await.unwrap();
+        let reply = String::from_utf8_lossy(&reply[..length]);
+        assert!(reply.starts_with('E') && reply.contains(cause), "{reply}");
+    }
+    let url = main.url.replace("shop.main", "shop.missing");
+    let is_limited = async || {
+        let error = try_connect(&url).await.unwrap_err();
+        error
+            .as_db_error()
+            .unwrap()
+            .message()
+            .contains("too many connections")
+    };
+    test_cluster::wait_until("wakes are refused", is_limited).await;
+    // A branch that runs needs no wake.
+    main.connect().await;
+}
