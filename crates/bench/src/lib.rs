@@ -91,6 +91,9 @@ struct Setup {
     /// Offer TLS to clients on every system. pgbench then uses it
     #[arg(long)]
     tls: bool,
+    /// Request restores through the REST API, which starts no client process on this machine
+    #[arg(long = "api")]
+    uses_api: bool,
     /// Kill this node of the cluster after the data is loaded, such as log-3; may be repeated
     #[arg(long = "kill-node", value_name = "NAME")]
     killed_nodes: Vec<String>,

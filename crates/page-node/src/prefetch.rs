@@ -3,6 +3,9 @@
 use crate::branch::Branch;
 use types::{BlockRange, FileId, Lsn};
 
+/// The restores of a burst share most blocks, and prefetching for all at once would occupy every core.
+pub(crate) const RESTORE_PREFETCHES_MAX: usize = 4;
+
 impl Branch {
     /// `lsn` must be readable.
     pub fn start_boot_prefetch(&self, lsn: Lsn) {
@@ -12,9 +15,22 @@ impl Branch {
 
     /// Also prepares for the first query, which on a restored copy reads pages of a past state.
     pub fn start_restore_prefetch(&self, lsn: Lsn) {
-        self.start_boot_prefetch(lsn);
+        let Ok(permit) = self
+            .registry
+            .restore_prefetch_permits
+            .clone()
+            .try_acquire_owned()
+        else {
+            return;
+        };
         let reader = self.reader.clone();
-        tokio::spawn(async move { reader.prefetch_index_roots(lsn).await });
+        tokio::spawn(async move {
+            let _ = tokio::join!(
+                reader.prefetch_boot_keys(lsn),
+                reader.prefetch_index_roots(lsn)
+            );
+            drop(permit);
+        });
     }
 
     /// Prefetches around the SLRU pages among `ranges`. `lsn` must be readable.

@@ -2,6 +2,7 @@
 
 use crate::admission::Admission;
 use crate::branch::{Branch, BranchIdentity, BranchLease};
+use crate::prefetch::RESTORE_PREFETCHES_MAX;
 use crate::{BranchTimeouts, templates::Templates};
 use futures::future::join_all;
 use node::Node;
@@ -12,6 +13,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
+use tokio::sync::Semaphore;
 use types::{BranchId, BranchKey, BranchSpec, ShardId, TenantId};
 
 /// A request that is delayed past this many later deletions could recreate a manifest.
@@ -25,6 +27,7 @@ pub(crate) struct Registry {
     pub timeouts: BranchTimeouts,
     pub templates: Templates,
     pub admission: Admission,
+    pub restore_prefetch_permits: Arc<Semaphore>,
     tenants: Mutex<HashMap<TenantId, BTreeMap<ShardId, TenantShard>>>,
     /// The branches, and with `None` the tenants, whose objects are being deleted.
     tombstones: quick_cache::sync::Cache<(TenantId, Option<BranchId>), ()>,
@@ -61,6 +64,7 @@ impl Registry {
         Arc::new(Self {
             templates: Templates::new(node.objects.clone()),
             admission: Admission::default(),
+            restore_prefetch_permits: Arc::new(Semaphore::new(RESTORE_PREFETCHES_MAX)),
             node,
             store,
             timeouts,

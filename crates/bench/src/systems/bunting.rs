@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use api_client::{Method, Service};
 use jiff::Timestamp;
 use local_cluster::{
     ClusterOptions, Launcher, LocalCluster, NodeConfiguration, PortBlock, ProcessId, Role, Signal,
@@ -27,6 +28,8 @@ pub(crate) struct Bunting {
     cluster: LocalCluster,
     faults: FaultRule,
     killed_nodes: Vec<String>,
+    /// `None` if restores use the command line.
+    service: Option<Service>,
     _ports: PortBlock,
 }
 
@@ -50,8 +53,11 @@ impl Bunting {
             );
         }
         configure_network(&mut launcher, directory, setup)?;
+        let cluster = launcher.start_cluster(directory, &options).await?;
+        let connect = || Service::new(&cluster.get_api_urls(), cluster.get_api_token(), None);
         Ok(Self {
-            cluster: launcher.start_cluster(directory, &options).await?,
+            service: setup.uses_api.then(connect).transpose()?,
+            cluster,
             launcher,
             faults: setup.faults.clone(),
             killed_nodes: setup.killed_nodes.clone(),
@@ -95,8 +101,22 @@ impl Bunting {
         time: Timestamp,
     ) -> anyhow::Result<Database> {
         let time = format!("{time:.6}");
-        self.create_branch(&["restore", &source.source, "--at", &time, "--name", name])
-            .await
+        let Some(service) = &self.service else {
+            let arguments = ["restore", &source.source, "--at", &time, "--name", name];
+            return self.create_branch(&arguments).await;
+        };
+        let body = api::Restore {
+            at: time,
+            name: Some(name.to_owned()),
+            ..Default::default()
+        };
+        let path = ["tenants", &source.source, "restores"];
+        let branch: api::Branch = service.call(Method::POST, &path, &body).await?;
+        Ok(Database {
+            source: branch.tenant,
+            name: branch.branch,
+            url: branch.url,
+        })
     }
 
     pub async fn suspend_compute(&self, database: &Database) -> anyhow::Result<()> {
