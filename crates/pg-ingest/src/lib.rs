@@ -10,6 +10,8 @@ mod cursor;
 mod databases;
 mod directory;
 mod error;
+#[cfg(test)]
+mod format_tests;
 mod heap;
 mod history;
 mod ingester;

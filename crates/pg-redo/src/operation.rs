@@ -293,3 +293,20 @@ impl<'a> DeltaWriter<'a> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each line of the fixture is one stored operation in hexadecimal, and what it decodes to.
+    #[test]
+    fn decodes_stored_operations_of_version_1() {
+        for line in include_str!("../tests/fixtures/operations-v1.txt").lines() {
+            let (digits, expected) = line.split_once(' ').unwrap();
+            let parse_byte = |index| u8::from_str_radix(&digits[index..index + 2], 16).unwrap();
+            let stored = Vec::from_iter((0..digits.len()).step_by(2).map(parse_byte));
+            let operation: Operation = postcard::from_bytes(&stored).unwrap();
+            assert_eq!(format!("{operation:?}"), expected);
+        }
+    }
+}

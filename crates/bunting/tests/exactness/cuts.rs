@@ -18,7 +18,6 @@ use crate::cut_selection::{Cut, select_cuts, select_slru_cuts};
 use crate::psql::OperatorSocket;
 use crate::stock_log::{StockLog, move_template_near_wraparound};
 
-const PARALLEL_CUT_COUNT: usize = 4;
 const AMCHECK_FOUND_PROBLEMS: i32 = 2;
 /// Five kinds of position, five inside indexes, seven inside statements, four after
 /// non-transactional changes, and the random cuts.
@@ -128,6 +127,7 @@ async fn run_amcheck(server: &OperatorSocket) -> Result<BTreeSet<String>, String
         "--heapallindexed",
         "--parent-check",
     ]);
+    amcheck.env("PGOPTIONS", "-c client_min_messages=warning");
     let output = amcheck.output().await.unwrap();
     let report = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
     match (output.status.code(), report.is_empty()) {
@@ -228,7 +228,8 @@ async fn check_cuts(cluster: &TestCluster, log: &Arc<StockLog>, cuts: &[Cut]) {
         println!("{} ({}): {result:?}", cut.lsn, cut.kind);
         result.is_err()
     });
-    let results: Vec<bool> = checks.buffer_unordered(PARALLEL_CUT_COUNT).collect().await;
+    let parallel_count = (cuts.len() / 30).clamp(4, 8);
+    let results: Vec<bool> = checks.buffer_unordered(parallel_count).collect().await;
     assert_eq!(
         results.iter().filter(|is_failure| **is_failure).count(),
         0,

@@ -1,0 +1,22 @@
+# Known failures of page services
+
+Tests are in `crates/layers/tests/store` (layers), `crates/pg-ingest/tests/ingest` (ingest),
+`crates/pg-redo/tests/after_images` (redo) and `crates/bunting/tests/exactness` (cluster).
+
+| Failure | Why not here | Test |
+|---|---|---|
+| The durable position advances after a failed flush | It is a field of the manifest that names the flushed run | layers: `ingest_and_reads_continue_in_an_outage_and_nothing_counts_as_durable` |
+| A delayed DELETE removes a newer layer with the same key | A key has a generation and a random nonce, and is never reused | layers: `reads_match_the_oracle_through_crashes_takeovers_splits_and_store_faults` |
+| A compaction that reruns after a crash overwrites layers | Its output has new keys, and one manifest swap publishes it | The same, with crashes |
+| Two owners write one shard's metadata | The manifest changes by compare-and-swap, and a higher generation fences | layers: `owner_that_resumes_a_compaction_after_a_takeover_changes_nothing`, `lower_assignment_generation_never_displaces_a_higher_one` |
+| Deltas are applied across a newer image | A read stops at a key's newest base | ingest: every `follows_*` test compares pages read through empty caches with stock recovery. `holds_the_versions_of_a_sorted_list` covers the memtable |
+| A lock record's cleared visibility-map bit is missed | Heap flags yield deltas of the map | ingest: `follows_visibility_map_changes`; cluster: `pg_visibility` at every cut |
+| Truncation zeroes a whole visibility-map page | Only the removed blocks' bits are cleared | ingest: `follows_extension_truncation_and_drops`, `follows_a_visibility_map_across_its_page_boundary` |
+| Multixact members are zero, and the test compares two wrong copies | The oracle is stock recovery | ingest: `follows_transaction_status_and_multixacts` |
+| The next multixact is wrong after wraparound | Comparisons are modulo 2^32 | ingest: `follows_wraparound_and_truncation_across_it`; cluster: `branches_across_wraparound_and_at_slru_boundaries_equal_stock_recovery` |
+| `pg_xact` truncation is wrong across wraparound | The range is split at the wraparound | The same two, with cuts on both sides of the truncation |
+| A compute cannot start because `pg_xact` is too short | A boot lists each SLRU through the page of its next entry | The cluster test above cuts just before a new page of each SLRU |
+| A commit record's optional sections are misparsed | The parser must consume the main data exactly, or ingest stops | cluster: `make test-cuts` ingests both suites and compares visible rows; ingest: `ingests_everything_before_an_invalid_record` |
+| Extension breaks after a drop, a truncation or skipped blocks | Sizes are versioned, and a tombstone hides lost blocks | ingest: `follows_extension_truncation_and_drops` (hash indexes extend sparsely), `follows_database_creation_removal_and_relation_maps` (a reused OID) |
+| Each drop rewrites the relation directory | A change is one 13-byte delta | ingest: `aborts_100_000_creations_with_a_constant_cost_for_each` |
+| One tenant's reads use up the node | Reading tenants share the pages in flight, and each can have a rate limit | `crates/page-node/src/admission.rs`: `divides_the_pages_in_flight_between_the_reading_tenants`, `delays_reads_past_the_rate_and_refuses_a_long_queue` |
