@@ -8,6 +8,7 @@ use crate::{BranchReader, Result, directory, heap};
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, try_join_all};
 use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
 use std::hash::Hash;
 use std::sync::{Arc, Mutex};
 use tokio::sync::{OnceCell, Semaphore};
@@ -34,7 +35,7 @@ pub trait PageSource: Sync {
     ) -> BoxFuture<'a, Result<Vec<Bytes>>>;
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum RowKey {
     Oid(u32),
     /// Only in `pg_class`.
@@ -74,8 +75,9 @@ pub(super) struct HeadCatalogs<'a> {
     reader: &'a BranchReader,
     pages: &'a dyn PageSource,
     snapshot: Snapshot,
-    /// The block in which a row was last seen. Rows rarely move, so this spares most scans.
-    block_hints: Mutex<FxHashMap<(CatalogId, RowKey), u32>>,
+    /// The block that held a row at a position. The next hint after a lookup's position is right
+    /// unless the row has moved in between, so this spares most scans.
+    block_hints: Mutex<BTreeMap<(CatalogId, RowKey, Lsn), u32>>,
     scan_permits: Semaphore,
 }
 
@@ -136,12 +138,7 @@ impl<'a> HeadCatalogs<'a> {
             return Ok(None);
         };
         let read_hinted_row = async || {
-            let hint = self
-                .block_hints
-                .lock()
-                .expect("no holder panics")
-                .get(&(id, key))
-                .copied();
+            let hint = self.find_hint(id, key, snapshot.lsn);
             let Some(block) = hint else {
                 return Result::Ok(None);
             };
@@ -159,6 +156,28 @@ impl<'a> HeadCatalogs<'a> {
         }
         let rows = self.scan_file(snapshot, id, file).await?;
         Ok(rows.get(&key).map(|(_, row)| row.clone()))
+    }
+
+    fn find_hint(&self, id: CatalogId, key: RowKey, lsn: Lsn) -> Option<u32> {
+        let hints = self.block_hints.lock().expect("no holder panics");
+        hints
+            .range((id, key, lsn)..=(id, key, Lsn::MAX))
+            .next()
+            .map(|(_, block)| *block)
+    }
+
+    /// Notes that `position` held this row of `pg_class` until the commit that starts at `lsn`.
+    pub fn add_removed_relation(&self, position: RowPosition, row: &CatalogRow, lsn: Lsn) {
+        let id = (position.relation.database, Catalog::Class);
+        let keys = [
+            RowKey::Oid(row.get_oid()),
+            RowKey::FileNumber(row.get_file_number()),
+        ];
+        let hints = keys.map(|key| ((id, key, lsn), position.block_number));
+        self.block_hints
+            .lock()
+            .expect("no holder panics")
+            .extend(hints);
     }
 
     /// Returns the row version at each of `positions`, committed or not.
@@ -248,7 +267,9 @@ impl<'a> HeadCatalogs<'a> {
                 let blocks: Vec<u32> = (first..block_count.min(first + PAGES_PER_READ)).collect();
                 rows.extend(self.read_visible_rows(snapshot, id, file, &blocks).await?);
             }
-            let hints = rows.iter().map(|(key, (block, _))| ((id, *key), *block));
+            let hints = rows
+                .iter()
+                .map(|(key, (block, _))| ((id, *key, snapshot.lsn), *block));
             self.block_hints
                 .lock()
                 .expect("no holder panics")

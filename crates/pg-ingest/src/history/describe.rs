@@ -3,8 +3,8 @@
 use super::catalog_rows::{Catalog, CatalogRow, FIRST_USER_OID};
 use super::catalogs::{HeadCatalogs, RowKey, Snapshot};
 use super::summary::{CommitSummary, RowOperation};
-use crate::Result;
 use crate::databases::GLOBAL_DATABASE;
+use crate::{Error, Result};
 use rpc::history::Event;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,11 +22,12 @@ struct RowChange {
     new: Option<Arc<CatalogRow>>,
 }
 
-struct Describer<'a> {
+pub(super) struct Describer<'a> {
     catalogs: &'a HeadCatalogs<'a>,
     summary: &'a CommitSummary,
     before: Snapshot,
     after: Snapshot,
+    database: String,
     /// By catalog, OID and column number.
     changes: BTreeMap<(Catalog, u32, i16), RowChange>,
     creates_or_drops_table: bool,
@@ -55,63 +56,74 @@ impl Finding {
     }
 }
 
-pub(super) async fn describe_commit(
-    catalogs: &HeadCatalogs<'_>,
-    summary: &CommitSummary,
-) -> Result<Vec<DescribedEvent>> {
-    let mut describer = Describer {
-        catalogs,
-        summary,
-        before: Snapshot::new(summary.start_lsn),
-        after: Snapshot::new(summary.end_lsn),
-        changes: BTreeMap::new(),
-        creates_or_drops_table: false,
-    };
-    let positions: Vec<_> = summary
-        .catalog_rows
-        .iter()
-        .map(|row| row.position)
-        .collect();
-    let (versions, database) = tokio::try_join!(
-        catalogs.read_versions(&positions, summary.start_lsn),
-        catalogs.find_latest_row(
-            &describer.before,
-            (GLOBAL_DATABASE, Catalog::Database),
-            summary.database
-        ),
-    )?;
-    for (stored, version) in summary.catalog_rows.iter().zip(versions) {
-        let Some(version) = version.filter(|version| version.get_oid() >= FIRST_USER_OID) else {
-            continue;
-        };
-        let column_number = match stored.catalog {
-            Catalog::Attribute => version.get_column_number(),
-            _ => 0,
-        };
-        let change = describer
-            .changes
-            .entry((stored.catalog, version.get_oid(), column_number))
-            .or_default();
-        *(if stored.is_added {
-            &mut change.new
-        } else {
-            &mut change.old
-        }) = Some(Arc::new(version));
+impl<'a> Describer<'a> {
+    /// Reads the catalog rows that the commit changed. That also tells `catalogs` where older
+    /// commits will find the relations that this one changed or dropped.
+    pub async fn load(catalogs: &'a HeadCatalogs<'a>, summary: &'a CommitSummary) -> Result<Self> {
+        let before = Snapshot::new(summary.start_lsn);
+        let positions: Vec<_> = summary
+            .catalog_rows
+            .iter()
+            .map(|row| row.position)
+            .collect();
+        let (versions, database) = tokio::try_join!(
+            catalogs.read_versions(&positions, summary.start_lsn),
+            catalogs.find_latest_row(
+                &before,
+                (GLOBAL_DATABASE, Catalog::Database),
+                summary.database
+            ),
+        )?;
+        let mut changes = BTreeMap::<_, RowChange>::new();
+        for (stored, version) in summary.catalog_rows.iter().zip(versions) {
+            let version = version.ok_or_else(|| {
+                Error::for_value(
+                    "history",
+                    format!("{:?} is empty at {}", stored.position, summary.start_lsn),
+                )
+            })?;
+            if version.get_oid() < FIRST_USER_OID {
+                continue;
+            }
+            if stored.catalog == Catalog::Class && !stored.is_added {
+                catalogs.add_removed_relation(stored.position, &version, summary.start_lsn);
+            }
+            let column_number = match stored.catalog {
+                Catalog::Attribute => version.get_column_number(),
+                _ => 0,
+            };
+            let change = changes
+                .entry((stored.catalog, version.get_oid(), column_number))
+                .or_default();
+            match stored.is_added {
+                true => change.new = Some(Arc::new(version)),
+                false => change.old = Some(Arc::new(version)),
+            }
+        }
+        let creates_or_drops_table = changes.iter().any(|((catalog, ..), change)| {
+            let sole_version = change.old.as_ref().xor(change.new.as_ref());
+            *catalog == Catalog::Class
+                && sole_version.is_some_and(|row| row.get_relation_type() == Some("table"))
+        });
+        Ok(Self {
+            catalogs,
+            summary,
+            before,
+            after: Snapshot::new(summary.end_lsn),
+            database: database.map(|row| row.get_name()).unwrap_or_default(),
+            changes,
+            creates_or_drops_table,
+        })
     }
-    describer.creates_or_drops_table = describer.changes.iter().any(|((catalog, ..), change)| {
-        let sole_version = change.old.as_ref().xor(change.new.as_ref());
-        *catalog == Catalog::Class
-            && sole_version.is_some_and(|row| row.get_relation_type() == Some("table"))
-    });
-    let database = database.map(|row| row.get_name()).unwrap_or_default();
-    let mut events = Vec::new();
-    for finding in describer.list_findings().await? {
-        events.push(describer.build_event(finding, &database).await?);
-    }
-    Ok(events)
-}
 
-impl Describer<'_> {
+    pub async fn list_events(self) -> Result<Vec<DescribedEvent>> {
+        let mut events = Vec::new();
+        for finding in self.list_findings().await? {
+            events.push(self.build_event(finding).await?);
+        }
+        Ok(events)
+    }
+
     async fn list_findings(&self) -> Result<Vec<Finding>> {
         let mut findings = Vec::new();
         for (&(catalog, oid, column_number), change) in &self.changes {
@@ -325,7 +337,7 @@ impl Describer<'_> {
         ))
     }
 
-    async fn build_event(&self, finding: Finding, database: &str) -> Result<DescribedEvent> {
+    async fn build_event(&self, finding: Finding) -> Result<DescribedEvent> {
         let mut tables = Vec::new();
         if let Some(relation) = &finding.relation {
             tables.push(self.get_qualified_name(relation).await?);
@@ -338,7 +350,7 @@ impl Describer<'_> {
         let event = Event {
             commit_time: self.summary.time,
             lsn: self.summary.end_lsn,
-            database: database.to_owned(),
+            database: self.database.clone(),
             kind: finding.kind,
             table: tables
                 .first()
