@@ -17,16 +17,11 @@ mod storage;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use anyhow::Context;
-use tokio::net::TcpSocket;
-
 pub use admin::AdminClient;
 pub use faults::{FaultRule, Method};
 pub use server::Server;
 pub use statistics::{RequestCounter, Statistics};
 pub use storage::get_object_path;
-
-const LISTEN_BACKLOG: u32 = 4096;
 
 #[derive(Clone, clap::Args)]
 #[group(skip)]
@@ -59,17 +54,4 @@ pub struct Options {
 /// Serves until the process ends. Every acknowledged write is durable, so no drain is needed.
 pub async fn run(options: Options) -> anyhow::Result<()> {
     Server::bind(options)?.serve().await
-}
-
-fn bind_listener(address: SocketAddr) -> anyhow::Result<tokio::net::TcpListener> {
-    let bind = || {
-        let socket = match address {
-            SocketAddr::V4(_) => TcpSocket::new_v4()?,
-            SocketAddr::V6(_) => TcpSocket::new_v6()?,
-        };
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(LISTEN_BACKLOG)
-    };
-    bind().with_context(|| format!("cannot listen on {address}"))
 }

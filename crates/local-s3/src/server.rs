@@ -41,7 +41,7 @@ pub(crate) struct State {
 
 impl Server {
     pub fn bind(options: Options) -> anyhow::Result<Self> {
-        let listener = crate::bind_listener(options.listen)?;
+        let listener = node::bind_listener(options.listen)?;
         let directory = &options.data_directory;
         let storage = Storage::open(directory)
             .with_context(|| format!("cannot use data directory {}", directory.display()))?;
