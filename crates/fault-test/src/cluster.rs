@@ -23,7 +23,7 @@ const NODE_COUNT_ARGUMENTS: [&str; 4] = [
 
 /// Makes flushes, compaction, cleanup and repair happen within a short run, and makes computes
 /// small enough to evict pages. A variable of the same name in the environment takes precedence.
-const NODE_SETTINGS: [(&str, &str); 7] = [
+const NODE_SETTINGS: [(&str, &str); 8] = [
     ("BUNTING_PAGE_FLUSH_INTERVAL", "3s"),
     ("BUNTING_MEMTABLE_SIZE", "2MiB"),
     ("BUNTING_MEMORY_CACHE_SIZE", "32MiB"),
@@ -31,6 +31,7 @@ const NODE_SETTINGS: [(&str, &str); 7] = [
     ("BUNTING_LOG_REPAIR_DELAY", "5s"),
     ("BUNTING_LOG_CACHE_SIZE", "16MiB"),
     ("BUNTING_SHARED_BUFFERS", "4MiB"),
+    ("BUNTING_DISK_BUDGET", "16MiB"),
 ];
 
 pub struct Cluster {

@@ -33,6 +33,7 @@ fn promises_hold_while_computes_fail() {
         "pause-writer",
         "diverge-log-tails",
         "step-clock",
+        "step-other-clocks",
         "--restarts=10",
     ]);
     assert!(get_count(&report, "compute_restart") >= 10, "{report}");
