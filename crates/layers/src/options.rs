@@ -28,7 +28,7 @@ pub struct StoreOptions {
     #[arg(
         long,
         env = "BUNTING_LAYER_DELETION_GRACE",
-        default_value = "20s",
+        default_value = "5s",
         value_parser = humantime::parse_duration
     )]
     pub layer_deletion_grace: Duration,
