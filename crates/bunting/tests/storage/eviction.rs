@@ -4,7 +4,10 @@ use std::os::unix::fs::MetadataExt;
 
 use bench::ledger::{Ledger, LoadOptions};
 use futures::StreamExt;
-use test_cluster::{Branch, TestCluster, connect, query_i64, query_rows, query_text, wait_until};
+use test_cluster::{
+    Branch, TestCluster, WAIT_TIMEOUT, connect, query_i64, query_rows, query_text, wait_for_value,
+    wait_until,
+};
 use tokio_postgres::AsyncMessage;
 
 use crate::*;
@@ -45,8 +48,9 @@ async fn zipfian_load_on_ten_times_the_budget_is_exact() {
         is_interactive: false,
     };
     let load = ledger.start_load(&main.url, options).await.unwrap();
-    wait_until("the load has run", async || {
-        ledger.count_acknowledged() >= account_count as usize / 2
+    let timeout = WAIT_TIMEOUT * get_budget_mebibytes() as u32 / 4;
+    wait_for_value("the load has run", timeout, async || {
+        (ledger.count_acknowledged() >= account_count as usize / 2).then_some(())
     })
     .await;
     load.stop().await.unwrap();
