@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
-use local_cluster::{Launcher, Role, kill_processes};
+use local_cluster::{Launcher, ProcessId, kill_processes};
 use tokio::time::sleep;
 
 use super::population::Population;
@@ -47,6 +47,7 @@ pub(crate) struct Options {
 pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Figures> {
     let (bunting, fleet) = (system.get_bunting()?, &Fleet::connect_local(system)?);
     let (population, mut figures) = (&options.population, Figures::default());
+    let fresh_memory_bytes = measure_memory(bunting, "fresh", &mut figures);
     measure_latencies(fleet, options, "alone", &mut figures).await?;
     let empty = measure_idle_cost(bunting, options, "alone", &mut figures).await?;
     population.create_tenants(fleet, &mut figures).await?;
@@ -62,6 +63,12 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
     }
     measure_latencies(fleet, options, "fleet", &mut figures).await?;
     measure_restarts(bunting, fleet, population, &mut figures).await?;
+    // Caches and the allocator keep memory after activity. What remains now, the tenants need.
+    let memory_bytes = measure_memory(bunting, "restarted", &mut figures) - fresh_memory_bytes;
+    figures.add(
+        "restarted.memory_kb_per_tenant",
+        memory_bytes / 1e3 / f64::from(population.tenant_count),
+    );
     measure_many_branches(fleet, options.tenant_branches, &mut figures).await?;
     let count = options.check_count.min(population.tenant_count);
     eprintln!("checking {count} tenants");
@@ -114,6 +121,21 @@ async fn measure_latencies(
     fleet.suspend_compute(&main).await
 }
 
+fn list_nodes(bunting: &Bunting) -> Vec<(String, ProcessId)> {
+    let mut processes = bunting.list_processes();
+    processes.retain(|(name, _)| !name.starts_with("object-store"));
+    processes
+}
+
+fn measure_memory(bunting: &Bunting, label: &str, figures: &mut Figures) -> f64 {
+    let measure = |(name, process): (String, ProcessId)| {
+        let byte_count = process.read_private_memory_bytes().unwrap_or_default() as f64;
+        figures.add(format!("{label}.memory_mb.{name}"), byte_count / 1e6);
+        byte_count
+    };
+    list_nodes(bunting).into_iter().map(measure).sum()
+}
+
 /// Returns the bytes of all nodes' private memory, and the bytes in the object store.
 async fn measure_idle_cost(
     bunting: &Bunting,
@@ -126,8 +148,7 @@ async fn measure_idle_cost(
         options.settle_time + options.duration
     );
     sleep(options.settle_time).await;
-    let mut processes = bunting.list_processes();
-    processes.retain(|(name, _)| !name.starts_with("object-store"));
+    let processes = list_nodes(bunting);
     let sample = async || {
         let times = processes
             .iter()
@@ -148,12 +169,7 @@ async fn measure_idle_cost(
         format!("{label}.idle_requests_per_s"),
         (after.1 - before.1) as f64 / seconds,
     );
-    let mut memory_bytes = 0.0;
-    for (name, process) in &processes {
-        let byte_count = process.read_private_memory_bytes().unwrap_or_default() as f64;
-        figures.add(format!("{label}.memory_mb.{name}"), byte_count / 1e6);
-        memory_bytes += byte_count;
-    }
+    let memory_bytes = measure_memory(bunting, label, figures);
     let objects = bunting
         .connect_object_store()?
         .with_timeout(Duration::from_secs(600))
@@ -166,7 +182,7 @@ async fn measure_idle_cost(
     ])
 }
 
-/// Times each role's first node, from its start after SIGKILL until it serves and a tenant answers.
+/// Times each node, from its start after SIGKILL until it serves and a tenant answers.
 async fn measure_restarts(
     bunting: &Bunting,
     fleet: &Fleet,
@@ -174,20 +190,8 @@ async fn measure_restarts(
     figures: &mut Figures,
 ) -> anyhow::Result<()> {
     let (cluster, launcher) = (bunting.get_cluster(), Launcher::from_current_process()?);
-    for role in [
-        Role::Proxy,
-        Role::Controller,
-        Role::LogNode,
-        Role::PageNode,
-        Role::ComputeHost,
-    ] {
-        let name = &cluster
-            .get_nodes()
-            .iter()
-            .find(|node| node.role == role)
-            .expect("every role has a node")
-            .name;
-        kill_processes(cluster.find_process(name).as_slice())?;
+    for (name, process) in &list_nodes(bunting) {
+        kill_processes(&[*process])?;
         let started_at = Instant::now();
         launcher.start_node(cluster, name).await?;
         let start_time = started_at.elapsed();
