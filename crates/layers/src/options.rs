@@ -34,6 +34,10 @@ pub struct StoreOptions {
     pub layer_deletion_grace: Duration,
     #[arg(skip)]
     pub geometry: Geometry,
+    /// Runs flush and compaction on the caller's runtime, where they delay reads. Only a simulation
+    /// sets it, because it cannot schedule other threads. See `journal/simulation.md`.
+    #[arg(skip)]
+    pub has_inline_workers: bool,
 }
 
 impl Default for StoreOptions {

@@ -61,7 +61,8 @@ impl Store {
         let thread_count = (std::thread::available_parallelism()?.get() / 2).max(2);
         let job_count = (options.write_buffer_size.as_u64() / COMPACTION_JOB_BYTES)
             .clamp(COMPACTION_JOBS_MIN, COMPACTION_JOBS_MAX);
-        let geometry = options.geometry;
+        let (geometry, is_inline) = (options.geometry, options.has_inline_workers);
+        let create_workers = |name, nice| Workers::new(name, thread_count, nice, is_inline);
         // The inherited summary and the active memtable count too.
         let layer_count = geometry.history_runs_max + SUMMARY_COUNT_MAX + FROZEN_MEMTABLES_MAX + 2;
         metrics::gauge!("bunting_page_read_layers_per_branch_bound").set(layer_count as f64);
@@ -75,8 +76,8 @@ impl Store {
             memtable_usage: Usage::new("bunting_page_memtable_bytes"),
             staged_memory_usage: Usage::new("bunting_page_staged_layer_bytes"),
             spill_usage: Usage::new("bunting_page_spilled_layer_bytes"),
-            flush_workers: Workers::new("flush", thread_count, FLUSH_NICE_INCREMENT),
-            compaction_workers: Workers::new("compaction", thread_count, COMPACTION_NICE_INCREMENT),
+            flush_workers: create_workers("flush", FLUSH_NICE_INCREMENT),
+            compaction_workers: create_workers("compaction", COMPACTION_NICE_INCREMENT),
             job_permits: Semaphore::new(job_count as usize),
             readahead_permits: Arc::new(Semaphore::new(READAHEAD_TASKS_MAX)),
             branches: Mutex::default(),

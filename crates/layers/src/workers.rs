@@ -12,14 +12,21 @@ pub(crate) struct Workers {
     thread_name: &'static str,
     permits: Arc<Semaphore>,
     nice_increment: i32,
+    is_inline: bool,
 }
 
 impl Workers {
-    pub fn new(thread_name: &'static str, thread_count: usize, nice_increment: i32) -> Self {
+    pub fn new(
+        thread_name: &'static str,
+        thread_count: usize,
+        nice_increment: i32,
+        is_inline: bool,
+    ) -> Self {
         Self {
             thread_name,
             permits: Arc::new(Semaphore::new(thread_count)),
             nice_increment,
+            is_inline,
         }
     }
 
@@ -31,6 +38,9 @@ impl Workers {
         task: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
         let permit = self.permits.acquire_owned().await;
+        if self.is_inline {
+            return task.await;
+        }
         let (runtime, (sender, receiver)) = (Handle::current(), oneshot::channel());
         let run_thread = move || {
             // On Linux the nice value belongs to the thread. A failure costs only the priority.

@@ -238,6 +238,7 @@ impl Log {
 
 pub fn create_small_options() -> StoreOptions {
     StoreOptions {
+        has_inline_workers: false,
         write_buffer_size: ByteSize::kib(256),
         memtable_size: ByteSize::kib(16),
         memory_cache_size: ByteSize::kib(512),

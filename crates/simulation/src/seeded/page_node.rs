@@ -33,6 +33,7 @@ static STORE_OPTIONS: LazyLock<StoreOptions> = LazyLock::new(|| StoreOptions {
     memory_cache_size: ByteSize::mib(1),
     disk_cache_size: ByteSize::b(0),
     layer_deletion_grace: Duration::from_millis(10),
+    has_inline_workers: true,
     geometry: Geometry {
         block_bytes: 256,
         chain_deltas_max: 8,
