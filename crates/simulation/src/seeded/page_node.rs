@@ -154,6 +154,8 @@ impl PageNode {
         let ingested_lsn = layers.get_ingested_lsn();
         let distance = world.draw_choice(&[0, 1, 4, 16, 64]) * RECORD_BYTES as u64;
         let lsn = Lsn(ingested_lsn.0.saturating_sub(distance)).max(branch.start.lsn);
+        // The outcome is not recorded: it can depend on the order of a successor's deletions.
+        world.record_event("page read", (branch.id, lsn));
         if let Ok(values) = self.controller.store.run(layers.read(&KEYS, lsn)).await {
             self.check_values(record, branch, lsn, &values)?;
         }
@@ -296,7 +298,7 @@ impl PageNode {
             let value = &mut expected[get_key_index(wal_record)];
             *value = Some(fold_record(value.as_deref(), wal_record));
         }
-        self.world.record_event("page read", (branch.id, lsn));
+
         require!(
             values == expected,
             "branch {} has wrong values at {lsn}",
