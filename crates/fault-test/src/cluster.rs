@@ -144,6 +144,21 @@ pub fn find_process(node: &NodeStatus) -> Vec<ProcessId> {
     node.pid.and_then(ProcessId::find).into_iter().collect()
 }
 
+/// Sends SIGTERM to `node`, and waits until it has exited.
+pub async fn stop_node(node: &NodeStatus) -> anyhow::Result<()> {
+    report_progress(&format!("  stop {}", node.name));
+    for process in find_process(node) {
+        process.send_signal(Signal::TERM)?;
+        let description = format!("stopping {}", node.name);
+        retry_until_success(&description, RECOVERY_TIMEOUT, || async {
+            anyhow::ensure!(!process.is_alive(), "process {} still runs", process.pid);
+            Ok(())
+        })
+        .await?;
+    }
+    Ok(())
+}
+
 /// Sends SIGKILL to `nodes` and their PostgreSQL processes. All stop before the first one dies.
 pub fn kill_nodes(nodes: &[&NodeStatus]) -> anyhow::Result<()> {
     let names: Vec<_> = nodes.iter().map(|node| &*node.name).collect();

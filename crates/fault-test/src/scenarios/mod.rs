@@ -39,6 +39,8 @@ pub enum Scenario {
     StepOtherClocks,
     /// Kill every node at once, and start them again
     KillAllNodes,
+    /// Stop each node with SIGTERM and start it again, one at a time
+    RestartEachNode,
     /// Pause or kill all log nodes but one
     LoseQuorum,
     /// Restart a log node with an empty disk
@@ -134,6 +136,7 @@ impl<'a> Injector<'a> {
             StepClock => self.step_clock().await,
             StepOtherClocks => self.step_other_clocks().await,
             KillAllNodes => self.kill_all_nodes().await,
+            RestartEachNode => self.restart_each_node().await,
             LoseQuorum => self.lose_quorum().await,
             EmptyLogDisk => self.damage_log_disk(DiskFault::Empty, false).await,
             EmptyLogDiskInPartition => self.damage_log_disk(DiskFault::Empty, true).await,

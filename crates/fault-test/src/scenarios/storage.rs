@@ -9,7 +9,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::Injector;
-use crate::cluster::{Paused, kill_nodes, pause_node};
+use crate::cluster::{Paused, kill_nodes, pause_node, stop_node};
 use crate::disk::erase_directory;
 use crate::record::ReadKind;
 use crate::wait::{RECOVERY_TIMEOUT, retry_until_success};
@@ -27,6 +27,19 @@ impl Injector<'_> {
         nodes.sort_by_key(|node| node.role != Role::ObjectStore);
         for node in &nodes {
             self.cluster.start_node(node).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn restart_each_node(&mut self) -> anyhow::Result<()> {
+        let mut nodes = self.cluster.list_nodes().await?;
+        nodes.retain(|node| node.state == NodeState::Up);
+        nodes.shuffle(&mut self.rng);
+        for node in &nodes {
+            stop_node(node).await?;
+            self.sleep_randomly(0..1000).await;
+            self.cluster.start_node(node).await?;
+            self.workload.wait_for_commits().await?;
         }
         Ok(())
     }
