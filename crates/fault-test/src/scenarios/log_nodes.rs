@@ -144,6 +144,14 @@ impl Injector<'_> {
         idle_branch.commit_with_retries().await
     }
 
+    pub(super) async fn replace_log_node_during_faults(&mut self) -> anyhow::Result<()> {
+        let node = self.choose_node(Role::LogNode).await?;
+        self.destroy_node(&node)?;
+        self.add_log_node().await?;
+        self.overlap_faults().await?;
+        self.wait_for_replacement(&node.name).await
+    }
+
     /// The old log nodes keep running, so the returning writer can still reach all that it knows.
     pub(super) async fn drain_log_nodes(&mut self) -> anyhow::Result<()> {
         let old_nodes = self.shuffle_nodes::<3>(Role::LogNode).await?;

@@ -73,6 +73,8 @@ pub enum Scenario {
     DisturbObjectStore,
     /// Kill, pause, start and resume random nodes, several at a time, for 20 seconds
     OverlapFaults,
+    /// The same, while a destroyed log node is being replaced
+    OverlapFaultsInRepair,
 }
 
 impl Scenario {
@@ -152,6 +154,7 @@ impl<'a> Injector<'a> {
             LoseControllerAndProxy => self.lose_controller_and_proxy().await,
             LoseDisksWithoutArchive => self.lose_disks_without_archive().await,
             DisturbObjectStore => self.disturb_object_store().await,
+            OverlapFaultsInRepair => self.replace_log_node_during_faults().await,
             OverlapFaults => self.overlap_faults().await,
         }
     }
