@@ -7,11 +7,13 @@ mod liveness;
 mod refusal;
 mod routing;
 mod startup;
+mod threads;
 
 use connection::Proxy;
 use node::{Node, NodeOptions, Role, TlsOptions};
 use std::{net::SocketAddr, num::NonZeroU32, sync::Arc, time::Duration};
-use tokio::net::TcpListener;
+use threads::ConnectionThreads;
+use tokio::net::{TcpListener, TcpStream};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -44,15 +46,21 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let proxy = Arc::new(Proxy::new(router, tls, options.always_relay));
     tokio::select! {
         result = node.serve(rpc::Router::new(), None) => result,
-        () = accept_clients(listener, proxy) => Ok(()),
+        () = accept_clients(listener, proxy, ConnectionThreads::start()?) => Ok(()),
     }
 }
 
-async fn accept_clients(listener: TcpListener, proxy: Arc<Proxy>) {
+async fn accept_clients(listener: TcpListener, proxy: Arc<Proxy>, threads: ConnectionThreads) {
     loop {
-        match listener.accept().await {
+        let accepted = listener.accept().await;
+        match accepted.and_then(|(socket, peer)| Ok((socket.into_std()?, peer))) {
             Ok((socket, peer)) => {
-                tokio::spawn(proxy.clone().serve_client(socket, peer));
+                let proxy = proxy.clone();
+                threads.spawn_task(async move {
+                    if let Ok(socket) = TcpStream::from_std(socket) {
+                        proxy.serve_client(socket, peer).await;
+                    }
+                });
             }
             Err(error) => {
                 tracing::warn!(%error, "accept failed");
