@@ -1,0 +1,73 @@
+# The fault test
+
+## Problem
+
+Each crate's tests were written by that crate's author, with that author's idea of what can go wrong. The
+fault test was written by a model that wrote none of the service, from the promises and the user
+documents. It has to notice one lost, partial or stale transaction among hundreds of thousands, across
+hundreds of branches, without trusting the service for anything.
+
+## Design
+
+| Option | Verdict |
+|---|---|
+| Each read returns every transaction ID | Not built. The record would grow with the square of the run's length |
+| A bank whose total is constant | Not built. It finds partial transactions, but no lost or stale whole one |
+| A general linearizability search | Not built. Its cost is exponential in the unacknowledged commits, and one run had 4,556 |
+| **Chains and a linear digest** | Chosen. A transaction records the head that it replaced and its change to a sum over rows. Six heads and four sums then determine a whole database, the check is linear, and an unacknowledged commit needs no guess: the next transaction names it or does not |
+
+A stale writer is only caught by a request that reaches it after its successor has committed. Ordinary
+clients have left it by then. So a prober holds connections and an open transaction, and sends on them when
+it sees another compute's acknowledgement. It needs no signal from the fault injector, so it works on
+separate machines too.
+
+The end of a repair is tested by behaviour: pause another log node, and commit on every branch. Taking
+the service's word for it would test nothing.
+
+## Does it detect anything?
+
+The checker has unit tests with a planted violation of each rule. As a control on the real cluster,
+`old-log-disk-in-partition` ran with uploads of disk stamps failing
+(`object-store fault --outage --method PUT --prefix stamps/`), which removes the last witness of a rollback.
+The test reported 2,042 violations of `Durability`, 1,391 of `FreshReads` and 87 of `ExactCopies`, and the
+branch did not commit again. That is the residual window in `docs/guarantees.md`: it is real, and it lasts
+as long as those uploads fail, not just the 0.5 s that the documents first stated.
+
+There is no such control for stale reads from a superseded writer, because no public setting turns the
+lease off. The simulation's planted bugs cover that.
+
+## Findings
+
+| Found | By | Cause | Outcome |
+|---|---|---|---|
+| A restore to 10 s in the future was accepted and silently cut at the head; the copy lacked 369 commits acknowledged by that time | `step-other-clocks` | The controller trusted its own clock, which was 25 s ahead | Fixed: the log nodes confirm each request's time |
+| A restore succeeded, and the copy never opened | `drain-log-nodes` or `replace-log-nodes`, then any partition | With fewer than three log nodes up, placement chose drained or long-dead nodes, even two for one log | Fixed: never a draining node, and the most recently seen among those that are down |
+| No commit for 31 s after a page node was paused | `pause-page-node` | A compute start waited out a 30 s request to the old owner, although the shard had moved after 0.8 s | Fixed; the gap is 2 to 3 s |
+| `verify` reported missing layers, in 2 of the first 4 runs | The final check | It raced with the purge of deleted branches | Fixed |
+| No failover for the whole 12 s in which a compute host was cut off from the log nodes but not from the controllers | Separate machines | Only the controllers' own pings counted | Fixed: hosts report what they can reach |
+| An unlogged table was empty after its compute host had stopped cleanly, twice | A check of the documents, outside the test | The first start afterwards was fenced by a reassignment | Open |
+
+The first run of 19 scenarios, one fault at a time, found no wrong answer. The two serious findings came
+from a fault in a role that nobody had listed (the controller's clock), and from one scenario running on the
+state that another had left behind (dead nodes that the cluster still knew). That is why all scenarios
+share one cluster.
+
+## Weaknesses that the test itself had
+
+- Bits flipped at random could hit the retired journal, old log or no file at all. The test now
+  compares the disk with an earlier copy, and half the time flips the last written blocks, where damage
+  looks like a torn write.
+- Killing PostgreSQL alone left the compute host alive as a possible witness of a rolled-back disk. The
+  partition scenarios now kill every host, and in return wait 2 s, which is outside the stated window.
+- "Pause a page node during an upload" could as well hit a flush as a compaction. It now waits for the
+  node's count of compaction output to rise while uploads are delayed.
+
+## Results
+
+Development builds on a shared, loaded 32-core virtual machine, and on 11 virtual machines of 1 to 4 cores.
+
+| Run | Acknowledged commits | Reads | Copies | Compute restarts | Violations |
+|---|---|---|---|---|---|
+| `cb94439`, one machine: 22 scenarios, then `--restarts 2000` | 321,726 | 259,796 | 907 | 2,402 | None |
+| An early build, 11 machines, 7 minutes: power loss, partitions, clock steps, a destroyed log node | 95,245 | 58,396 | 367 | 41 | The `verify` race |
+| The same build, 5 minutes: 7 power losses on all servers, with slow log disks and 1% packet loss | 70,852 | 59,698 | 334 | 74 | The `verify` race |
