@@ -62,3 +62,43 @@ async fn commits_continue_while_the_page_node_is_paused() {
         24_000
     );
 }
+
+/// Slow uploads hold the page node to a few megabytes a second, which one writer easily exceeds.
+#[tokio::test]
+async fn backpressure_bounds_the_lag_of_a_slow_page_node() {
+    const LAG_BYTES_MAX: f64 = 4e6;
+    let cluster = TestCluster::builder()
+        .with_environment("BUNTING_INGEST_LAG_MAX", LAG_BYTES_MAX)
+        .with_environment("BUNTING_MEMTABLE_SIZE", "1MiB")
+        .start()
+        .await;
+    let main = cluster.create_tenant("shop").await;
+    let client = main.connect().await;
+    let faults = ["--latency-ms=1500", "--method=PUT", "--prefix=layers/"];
+    cluster.inject_faults(&faults).await;
+    let write = async {
+        let sql = "CREATE TABLE notes AS
+                   SELECT repeat(md5(id::text), 30) FROM generate_series(1, 80000) id";
+        client.batch_execute(sql).await.unwrap();
+    };
+    let mut lag_max: f64 = 0.0;
+    let sample_lag = async {
+        loop {
+            let written =
+                (cluster.read_metric("compute-1", "bunting_compute_log_bytes_total")).await;
+            let ingested =
+                (cluster.read_metric("page-1", "bunting_page_ingested_bytes_total")).await;
+            lag_max = lag_max.max(written - ingested);
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::select! {
+        () = write => {}
+        () = sample_lag => {}
+    }
+    // The limit is reached, and exceeded only by what passes before the rate has fallen.
+    assert!(
+        (LAG_BYTES_MAX / 2.0..LAG_BYTES_MAX * 8.0).contains(&lag_max),
+        "the lag reached {lag_max} bytes"
+    );
+}
