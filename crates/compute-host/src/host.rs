@@ -4,7 +4,7 @@ use crate::{
     compute::{Compute, ComputeGuard},
     copy_starts::CopyStarts,
     lifecycle,
-    log::LogThreads,
+    log::{LogThreads, start_log_threads},
     options::ComputeOptions,
     postgres::{Accounts, Command, DataDirectory, Installation, Launcher},
 };
@@ -68,7 +68,7 @@ impl Host {
             accounts: Accounts::detect(options.first_user_id, &computes_directory)?,
             launcher: Launcher::start()?,
             copy_starts: CopyStarts::new(options.concurrent_copy_starts),
-            log_threads: LogThreads::start(&node.client, options.log_threads)?,
+            log_threads: start_log_threads(&node.client, options.log_threads)?,
             storage: StorageHost::new(
                 storage,
                 node.client.clone(),

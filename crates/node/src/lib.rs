@@ -4,12 +4,14 @@ mod directory;
 mod options;
 mod record;
 mod telemetry;
+mod threads;
 mod tls;
 
 pub use directory::Directory;
 pub use options::{NodeOptions, Secret, parse_name};
 pub use record::{Condition, NodeRecord, NodeStatus, Ping, Role};
 pub use telemetry::{LogFormat, init_logging};
+pub use threads::{RuntimeThread, RuntimeThreads, get_thread_count};
 pub use tls::TlsOptions;
 
 use anyhow::Context;

@@ -7,14 +7,18 @@ mod liveness;
 mod refusal;
 mod routing;
 mod startup;
-mod threads;
 
 use connection::Proxy;
-use node::{Node, NodeOptions, Role, TlsOptions};
-use std::{net::SocketAddr, num::NonZeroU32, sync::Arc, time::Duration};
-use threads::ConnectionThreads;
+use node::{Node, NodeOptions, Role, RuntimeThreads, TlsOptions};
+use std::{
+    net::SocketAddr,
+    num::{NonZeroU32, NonZeroUsize},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::net::{TcpListener, TcpStream};
 
+const CORES_PER_THREAD: NonZeroUsize = NonZeroUsize::new(2).unwrap();
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, clap::Args)]
@@ -44,22 +48,25 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let listener = node::bind_listener(options.postgres_listen)?;
     let router = routing::Router::new(node.clone(), options.wakes_per_second);
     let proxy = Arc::new(Proxy::new(router, tls, options.always_relay));
+    let threads =
+        RuntimeThreads::start("clients", node::get_thread_count(CORES_PER_THREAD), || ())?;
     tokio::select! {
         result = node.serve(rpc::Router::new(), None) => result,
-        () = accept_clients(listener, proxy, ConnectionThreads::start()?) => Ok(()),
+        () = accept_clients(listener, proxy, threads) => Ok(()),
     }
 }
 
-async fn accept_clients(listener: TcpListener, proxy: Arc<Proxy>, threads: ConnectionThreads) {
+async fn accept_clients(listener: TcpListener, proxy: Arc<Proxy>, threads: RuntimeThreads<()>) {
     loop {
         let accepted = listener.accept().await;
         match accepted.and_then(|(socket, peer)| Ok((socket.into_std()?, peer))) {
             Ok((socket, peer)) => {
-                let proxy = proxy.clone();
-                threads.spawn_task(async move {
+                let (proxy, thread) = (proxy.clone(), threads.choose_thread());
+                thread.runtime.clone().spawn(async move {
                     if let Ok(socket) = TcpStream::from_std(socket) {
                         proxy.serve_client(socket, peer).await;
                     }
+                    drop(thread);
                 });
             }
             Err(error) => {

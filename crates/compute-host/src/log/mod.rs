@@ -13,4 +13,4 @@ mod shipping;
 mod threads;
 
 pub use sender::LogSender;
-pub use threads::LogThreads;
+pub use threads::{LogThreads, start_log_threads};
