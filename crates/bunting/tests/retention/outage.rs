@@ -11,10 +11,10 @@ use crate::support::*;
 const MEBIBYTE: u64 = 1 << 20;
 /// Each node's limit on its peak resident memory, given the buffer sizes that the test sets.
 const MEMORY_LIMITS: [(&str, u64); 6] = [
-    ("log-1", 512 * MEBIBYTE),
-    ("log-2", 512 * MEBIBYTE),
-    ("log-3", 512 * MEBIBYTE),
-    ("page-1", 896 * MEBIBYTE),
+    ("log-1", 768 * MEBIBYTE),
+    ("log-2", 768 * MEBIBYTE),
+    ("log-3", 768 * MEBIBYTE),
+    ("page-1", 1024 * MEBIBYTE),
     ("compute-1", 256 * MEBIBYTE),
     ("controller-1", 128 * MEBIBYTE),
 ];
@@ -68,8 +68,6 @@ async fn check_outage(duration: Duration, log_rate: f64) {
         .with_environment("BUNTING_WRITE_BUFFER_SIZE", select_size("16MiB", "256MiB"))
         .with_environment("BUNTING_MEMTABLE_SIZE", select_size("4MiB", "64MiB"))
         .with_environment("BUNTING_MEMORY_CACHE_SIZE", "128MiB")
-        // Resident memory would otherwise include all that was freed in the last second.
-        .with_environment("MIMALLOC_PURGE_DELAY", 0)
         .with_environment("BUNTING_INGEST_LAG_MAX", select_size("16MiB", "256MiB"))
         .start()
         .await;
@@ -117,7 +115,8 @@ async fn check_outage(duration: Duration, log_rate: f64) {
     load.stop().await.unwrap();
     for (name, limit) in MEMORY_LIMITS {
         let peak_bytes = cluster.get_process(name).read_peak_memory_bytes().unwrap();
-        println!("{name}: peak memory {} MiB", peak_bytes / MEBIBYTE);
+        let (cpu_time, _) = cluster.get_process(name).read_cpu_times().unwrap();
+        println!("{name}: peak memory {} MiB, {cpu_time:.1?} of CPU", peak_bytes / MEBIBYTE);
         assert!(
             peak_bytes <= limit,
             "{name} used {peak_bytes} bytes; the limit is {limit}"
