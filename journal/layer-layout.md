@@ -59,9 +59,22 @@ images of a hot page at an eighth of its history. Other values were not measured
   and `verify` now reread the manifest before they believe a missing object.
 - **`verify` passed with the manifest deleted**, because that looks like a branch that never flushed. It
   now requires the durable LSN to reach the horizon. This was found by reading, and confirmed by a test.
-- **Catch-up after an outage ignored the memory settings.** With a write buffer of 256 MiB, resident memory
-  was flat at 746 MiB while 940 MiB spilled to disk, and then rose to 1,187 MiB as four merges started
-  (1,348 MiB after a ten-minute outage). The number of jobs now follows the write buffer's size. That alone gave
-  1,091 MiB, so the guess that jobs were the main cause was wrong: with `MIMALLOC_PURGE_DELAY=0` the peak
-  was 708 MiB, and a log node's fell from 793 to 407 MiB. The allocator keeps freed memory for a second,
-  and catch-up frees over 300 MB in that time. The default stays, and the test measures without it.
+- **Catch-up after an outage ignored the memory settings.** See below.
+
+## Memory while catching up
+
+The outage test (60 s at 40 MB/s, a write buffer of 256 MiB, a memory cache of 128 MiB) allows a page node
+1,024 MiB resident and a log node 768 MiB. The page node stayed at 746 MiB while 940 MiB spilled to disk,
+and broke its limit once the outage had ended. Each row is one run on a shared, loaded 32-core machine.
+
+| Change | Page node, MiB | Largest log node, MiB | Verdict |
+|---|---|---|---|
+| None | 1,187 | 737 | Four merges start at once |
+| The number of jobs follows the write buffer's size | 1,091 | 793 | Kept, but jobs were not the main cause, as first guessed |
+| That, and `MIMALLOC_PURGE_DELAY=0` | 708, 679 | 417, 417 | Rejected: in concurrent runs it took about 60% more CPU than a delay of 25 ms |
+| That, with a delay of 25 or 100 ms instead | 977, 990 | 732, 693 | Rejected: little gain |
+| The job limit, half the parallel layer uploads, and at most 40 MiB of uncompressed log | 876 | 554 | Kept. Catch-up was no slower: 497 MB/s |
+
+The allocator holds about 350 MiB of large buffers that were freed, so the cure was to have fewer of them
+alive at once. Setting the delay to zero in the test alone was tried and reverted: it measured a
+configuration that nobody runs.

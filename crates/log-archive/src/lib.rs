@@ -50,6 +50,12 @@ impl WalChunk {
     }
 }
 
+/// An object that is ready for upload.
+pub struct EncodedObject {
+    object: ArchivedObject,
+    encoded: Bytes,
+}
+
 /// The archive of one branch's own log. Cheap to create and to clone.
 #[derive(Clone, Debug)]
 pub struct Archive {
@@ -62,12 +68,25 @@ impl Archive {
         Self { objects, key }
     }
 
-    /// Stores `frames` as one object. `Ok` means that the store holds their WAL.
+    /// Compresses `frames` into one object, and frees them.
     ///
     /// # Panics
     /// If `frames` hold no WAL or more than [`OBJECT_WAL_BYTES_MAX`], or are not contiguous.
-    pub async fn upload(&self, frames: Vec<Frame>) -> Result<ArchivedObject> {
+    pub async fn encode_frames(&self, frames: Vec<Frame>) -> EncodedObject {
         let (object, encoded) = format::encode_object(self.key, frames).await;
+        EncodedObject { object, encoded }
+    }
+
+    /// Stores `frames` as one object, with the result and the panics of the two steps.
+    pub async fn upload(&self, frames: Vec<Frame>) -> Result<ArchivedObject> {
+        self.upload_encoded(self.encode_frames(frames).await).await
+    }
+
+    /// `Ok` means that the store holds the object's WAL.
+    pub async fn upload_encoded(
+        &self,
+        EncodedObject { object, encoded }: EncodedObject,
+    ) -> Result<ArchivedObject> {
         let object_key = object.get_key(self.key);
         match (self.objects.put_immutable(&object_key, encoded.clone())).await {
             // The existing object is damaged or another encoding of the same WAL, so any version
@@ -82,14 +101,13 @@ impl Archive {
         Ok(object)
     }
 
-    /// Like [`Archive::upload`], but sends `request_count` identical requests and returns when the
+    /// Like [`Archive::upload_encoded`], but sends `request_count` identical requests and returns when the
     /// first succeeds, which cuts the tail of the store's latency. Panics if `request_count` is 0.
     pub async fn upload_redundantly(
         &self,
-        frames: Vec<Frame>,
+        EncodedObject { object, encoded }: EncodedObject,
         request_count: usize,
     ) -> Result<ArchivedObject> {
-        let (object, encoded) = format::encode_object(self.key, frames).await;
         // Every version of a key holds the same WAL, so these writes need no precondition. The
         // slower ones run to completion, which keeps their connections usable.
         let requests = (0..request_count).map(|_| {

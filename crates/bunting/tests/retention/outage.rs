@@ -116,7 +116,10 @@ async fn check_outage(duration: Duration, log_rate: f64) {
     for (name, limit) in MEMORY_LIMITS {
         let peak_bytes = cluster.get_process(name).read_peak_memory_bytes().unwrap();
         let (cpu_time, _) = cluster.get_process(name).read_cpu_times().unwrap();
-        println!("{name}: peak memory {} MiB, {cpu_time:.1?} of CPU", peak_bytes / MEBIBYTE);
+        println!(
+            "{name}: peak memory {} MiB, {cpu_time:.1?} of CPU",
+            peak_bytes / MEBIBYTE
+        );
         assert!(
             peak_bytes <= limit,
             "{name} used {peak_bytes} bytes; the limit is {limit}"

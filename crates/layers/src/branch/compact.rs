@@ -19,7 +19,7 @@ use crate::tombstones::Tombstone;
 use crate::view::{Source, View};
 use crate::{Error, Result};
 
-const PARALLEL_UPLOADS_MAX: usize = 3;
+const PARALLEL_UPLOADS_MAX: usize = 2;
 /// A failed job keeps its claims for this long, so other runs are compacted meanwhile.
 const JOB_RETRY_DELAY: Duration = Duration::from_secs(5);
 

@@ -16,7 +16,7 @@ use crate::{Error, Result};
 /// Further runs wait, unless the upload is stalled, in which case they are spilled.
 const STAGED_RUNS_MAX: usize = 8;
 const UPLOAD_STALL_DURATION: Duration = Duration::from_secs(3);
-const PARALLEL_UPLOADS_MAX: usize = 8;
+const PARALLEL_UPLOADS_MAX: usize = 4;
 
 impl Branch {
     /// Returns once published runs hold all that was appended. Waits through an outage.

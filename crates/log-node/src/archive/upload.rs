@@ -13,6 +13,9 @@ use types::{BranchKey, Lsn};
 
 /// The WAL that all uploads of one priority hold at once.
 const MEMORY_WAL_BYTES_MAX: u64 = 192 << 20;
+/// The part of that which background uploads hold uncompressed, at over twice the memory. A
+/// backlog would otherwise read all its objects at once.
+const UNCOMPRESSED_WAL_BYTES_MAX: u32 = 40 << 20;
 /// Limits the number of small uploads.
 const MEMORY_WAL_BYTES_MIN: u64 = 1 << 20;
 /// Covers the object client's retries. Memory then goes to the next upload in the queue.
@@ -29,13 +32,17 @@ pub enum Priority {
 }
 
 /// Separate limits, so that a backlog never delays a requested upload.
-pub struct UploadMemory([Semaphore; 2]);
+pub struct UploadMemory {
+    by_priority: [Semaphore; 2],
+    uncompressed: Semaphore,
+}
 
 impl UploadMemory {
     pub fn new() -> Self {
-        Self(std::array::from_fn(|_| {
-            Semaphore::new(MEMORY_WAL_BYTES_MAX as usize)
-        }))
+        Self {
+            by_priority: std::array::from_fn(|_| Semaphore::new(MEMORY_WAL_BYTES_MAX as usize)),
+            uncompressed: Semaphore::new(UNCOMPRESSED_WAL_BYTES_MAX as usize),
+        }
     }
 }
 
@@ -82,7 +89,18 @@ impl Upload {
         let (key, end_lsn) = (self.key, self.range.end);
         let length = end_lsn.bytes_since(self.range.start);
         let permit_count = length.clamp(MEMORY_WAL_BYTES_MIN, MEMORY_WAL_BYTES_MAX) as u32;
-        let _permit = (self.memory.0[self.priority as usize].acquire_many(permit_count)).await?;
+        let _permit =
+            (self.memory.by_priority[self.priority as usize].acquire_many(permit_count)).await?;
+        let uncompressed_count = permit_count.min(UNCOMPRESSED_WAL_BYTES_MAX);
+        let uncompressed_permit = match self.priority {
+            Priority::Background => Some(
+                self.memory
+                    .uncompressed
+                    .acquire_many(uncompressed_count)
+                    .await?,
+            ),
+            Priority::Requested => None,
+        };
         let progress = self.shared.store.lock().get_progress(key);
         let start_lsn = progress.archived.max(self.range.start);
         // The commit position moves back only when the log is discarded.
@@ -96,14 +114,16 @@ impl Upload {
             anyhow::bail!("this node no longer has all frames from {start_lsn} to {end_lsn}");
         };
         let archive = Archive::new(self.shared.objects.with_timeout(ATTEMPT_TIMEOUT), key);
+        let encoded = archive.encode_frames(frames).await;
+        drop(uncompressed_permit);
         let running_uploads = metrics::gauge!("bunting_log_node_running_uploads");
         running_uploads.increment(1);
         let _running = scopeguard::guard(running_uploads, |gauge| gauge.decrement(1));
         let object = match self.priority {
-            Priority::Background => archive.upload(frames).await?,
+            Priority::Background => archive.upload_encoded(encoded).await?,
             Priority::Requested => {
                 archive
-                    .upload_redundantly(frames, REQUESTED_COPY_COUNT)
+                    .upload_redundantly(encoded, REQUESTED_COPY_COUNT)
                     .await?
             }
         };
