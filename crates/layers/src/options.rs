@@ -74,6 +74,14 @@ pub struct Geometry {
     pub segment_run_count: usize,
 }
 
+impl Geometry {
+    /// Returns the assumed stored size of an image that no run holds yet. `chain_bytes_max` is the
+    /// size of eight images, and they compress 2:1.
+    pub(crate) fn estimate_image_bytes(&self) -> u32 {
+        (self.chain_bytes_max / 16) as u32
+    }
+}
+
 impl Default for Geometry {
     fn default() -> Self {
         Self {

@@ -63,7 +63,12 @@ impl BranchCore {
         let tombstones = TombstoneSet::new(view.load_tombstones().await?);
         drop(manifest);
         let planned = self.update_state(|state| {
-            let job = plan_expiry(&state.manifest, &state.claims, &tombstones)?;
+            let job = plan_expiry(
+                &state.manifest,
+                &state.claims,
+                &tombstones,
+                self.get_geometry(),
+            )?;
             state.claims.add(&job);
             Some((job, state.manifest.clone()))
         });

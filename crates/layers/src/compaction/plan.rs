@@ -87,7 +87,8 @@ pub(crate) fn plan_summary(
         return None;
     }
     let no_tombstones = TombstoneSet::default();
-    let (kept_count, summary_bytes) = choose_summaries(epoch, history, &no_tombstones).next()?;
+    let (kept_count, summary_bytes) =
+        choose_summaries(epoch, history, &no_tombstones, geometry).next()?;
     let cost = summary_bytes + manifest.summary_debt_bytes;
     let lsn = history.last()?.lsns.ceiling;
     (cost <= history_bytes / HISTORY_BYTES_PER_SUMMARY_BYTE)
@@ -106,6 +107,7 @@ pub(crate) fn plan_expiry(
     manifest: &Manifest,
     claims: &Claims,
     tombstones: &TombstoneSet,
+    geometry: &Geometry,
 ) -> Option<Job> {
     let (epoch, horizon) = (&manifest.current, manifest.horizon);
     let history = &epoch.history[..epoch
@@ -124,8 +126,9 @@ pub(crate) fn plan_expiry(
         let freed_bytes = input_bytes.saturating_sub(summary_bytes + unexpired_bytes);
         (freed_bytes * EXPIRY_BYTES_PER_FREED_BYTE >= input_bytes).then_some(kept_count)
     };
-    let kept_count =
-        (choose_summaries(epoch, history, tombstones).filter_map(count_freed_bytes)).last()?;
+    let kept_count = (choose_summaries(epoch, history, tombstones, geometry)
+        .filter_map(count_freed_bytes))
+    .last()?;
     Some(build_summary_job(epoch, kept_count, history, horizon))
 }
 
@@ -135,11 +138,15 @@ fn choose_summaries(
     epoch: &Epoch,
     history: &[Arc<Run>],
     tombstones: &TombstoneSet,
+    geometry: &Geometry,
 ) -> impl Iterator<Item = (usize, u64)> {
     let estimate = move |kept_count: usize| {
         let runs = epoch.summaries[kept_count..].iter().chain(history);
         let runs: Vec<&Run> = runs.map(Arc::as_ref).collect();
-        (kept_count, estimate_summary_bytes(&runs, tombstones))
+        (
+            kept_count,
+            estimate_summary_bytes(&runs, tombstones, geometry),
+        )
     };
     let must_absorb = |&(kept_count, byte_count): &(usize, u64)| {
         let newest_kept = epoch.summaries[..kept_count].last();

@@ -28,7 +28,12 @@ fn create_run(lsns: LsnRange, page_count: Option<u64>, is_summary: bool) -> Arc<
             Some(count) => (Key(index.into()), summary_bytes / count),
             None => (Key((lsns.floor.0 + index).into()), IMAGE_BYTES),
         };
-        sample.add(key, VersionKind::Delta, byte_count as u32);
+        sample.add(
+            key,
+            VersionKind::Delta,
+            byte_count as u32,
+            &Geometry::default(),
+        );
     }
     sample.set_total_bytes(summary_bytes);
     Arc::new(Run {

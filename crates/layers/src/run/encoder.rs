@@ -156,7 +156,7 @@ impl BatchEncoder {
             };
             if Some(last.position.0) != next_key {
                 let byte_count = (length as f32 * compression_ratio) as u32;
-                (self.output.sample).add(last.position.0, last.kind, byte_count);
+                (self.output.sample).add(last.position.0, last.kind, byte_count, &self.geometry);
             }
         }
     }

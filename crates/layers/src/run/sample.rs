@@ -9,13 +9,11 @@ use serde::{Deserialize, Serialize};
 use types::Key;
 
 use super::Run;
-use crate::VersionKind;
 use crate::chain::hash_key;
 use crate::tombstones::TombstoneSet;
+use crate::{Geometry, VersionKind};
 
 const SAMPLE_SIZE: usize = 64;
-/// The assumed stored size of an image that no run holds yet: a page, compressed 2:1.
-const IMAGE_BYTES: u32 = 4096;
 const INDEX_ENTRY_BYTES: u32 = 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,10 +35,10 @@ struct SampledKey {
 
 impl KeySample {
     /// `byte_count` is the stored size of the chain's image, or of the whole chain if it has none.
-    pub fn add(&mut self, key: Key, kind: VersionKind, byte_count: u32) {
+    pub fn add(&mut self, key: Key, kind: VersionKind, byte_count: u32, geometry: &Geometry) {
         let byte_count = match kind {
             VersionKind::Image => byte_count + INDEX_ENTRY_BYTES,
-            _ => (byte_count + INDEX_ENTRY_BYTES).min(IMAGE_BYTES),
+            _ => (byte_count + INDEX_ENTRY_BYTES).min(geometry.estimate_image_bytes()),
         };
         self.total_bytes += u64::from(byte_count);
         self.insert(SampledKey {
@@ -81,7 +79,11 @@ impl KeySample {
 
 /// Estimates the stored size of one summary of `runs`, oldest first. A key counts as deleted from
 /// a run if one of `tombstones` covers it anywhere above the run's floor.
-pub(crate) fn estimate_summary_bytes(runs: &[&Run], tombstones: &TombstoneSet) -> u64 {
+pub(crate) fn estimate_summary_bytes(
+    runs: &[&Run],
+    tombstones: &TombstoneSet,
+    geometry: &Geometry,
+) -> u64 {
     let hash_limit = runs.iter().map(|run| run.sample.get_hash_limit()).min();
     let mut summary: BTreeMap<Key, SampledKey> = BTreeMap::new();
     let mut sampled_bytes = 0;
@@ -97,7 +99,8 @@ pub(crate) fn estimate_summary_bytes(runs: &[&Run], tombstones: &TombstoneSet) -
                 _ if is_deleted => {}
                 Some(older) if entry.kind == VersionKind::Delta => {
                     if older.kind != VersionKind::Image {
-                        older.byte_count = (older.byte_count + entry.byte_count).min(IMAGE_BYTES);
+                        older.byte_count = (older.byte_count + entry.byte_count)
+                            .min(geometry.estimate_image_bytes());
                     }
                 }
                 _ => _ = summary.insert(entry.key, entry),
