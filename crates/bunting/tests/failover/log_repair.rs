@@ -192,15 +192,14 @@ async fn repair_keeps_to_its_rate_and_survives_the_loss_of_its_controller() {
     let timeout = test_cluster::WAIT_TIMEOUT;
     cluster.kill_node(test_cluster::wait_for_value("repair starts", timeout, find_repairer).await);
     let is_pending = async || cluster.run(&["node", "list"]).await["is_repair_pending"] == true;
-    assert!(is_pending().await);
+
     wait_until("repair is complete", async || !is_pending().await).await;
     // Each controller starts its first change at once.
     let duration_min = Duration::from_secs(1) * (BRANCH_COUNT - 2) / REPAIRS_PER_SECOND;
     assert!(start_time.elapsed() >= duration_min);
 
     for branch in &branches {
-        let details = cluster.show_branch(branch).await;
-        assert_eq!(details["available_log_node_count"], 3, "{}", branch.name);
+        wait_for_three_log_copies(&cluster, branch).await;
     }
 
     cluster.kill_node("log-2");

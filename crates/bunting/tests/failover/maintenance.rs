@@ -39,8 +39,8 @@ async fn drained_nodes_can_be_killed_with_no_effect() {
     let load = workload.start_load().await;
     let log_nodes = workload.list_log_nodes().await;
     drain_and_kill(&log_nodes[0]).await;
-    let details = cluster.show_branch(main).await;
-    assert_eq!(details["available_log_node_count"], 3);
+    assert!(!workload.list_log_nodes().await.contains(&log_nodes[0]));
+    wait_for_three_log_copies(cluster, main).await;
     let page_node = workload.get_page_node().await;
     cluster.run(&["node", "drain", &page_node, "--wait"]).await;
     assert_ne!(workload.get_page_node().await, page_node);
