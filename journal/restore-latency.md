@@ -1,0 +1,76 @@
+# Restore latency and cold reads
+
+## Problem
+
+The target is a first correct result within 250 ms of a restore request (2 s with empty caches), and
+a scan of the copy at 400 MB/s. An object-store request takes 20 ms at the median and 100 ms at p99,
+so the budget is counted in sequential requests. `docs/performance/restore.md` has the roofline.
+
+The first measurement of the whole path already met the restore targets at a small size: 149 ms warm
+and 776 ms cold. The scan ran at 114 MB/s. Later runs showed three more gaps: index scans of a cold
+copy, the source's commits during a burst, and the ratio between small and large databases.
+
+Figures marked (shared) come from a 32-core virtual machine at a load average of 50 to 100, with a
+410 MB table and 12 restores per variant, each variant differing from the others by one switch.
+Times that depend on the object store repeat well there; those that depend on the CPU vary by 2×.
+Figures marked (quiet) come from an otherwise idle machine of the same size, one run each.
+
+## Attempts, each with its own gain
+
+| Change | Without | With | Kept |
+|---|---|---|---|
+| Fetch a start's 230 catalog pages in one request | 47 serial misses before the server was ready; connecting to a warm copy took 115 ms (shared) | 68 ms (shared) | Yes |
+| Write adjacent pages to the compute's cache file together | 3.6 s of compute-host CPU time per GB scanned (shared) | 1.2 s (shared) | Yes |
+| Prefetch the roots of the 32 largest relations once the cut is estimated | First query on a cold copy 170 ms, restore p50 597 ms (shared) | 58 ms and 490 ms (shared) | Yes |
+| Download a whole object at its third recent miss | Index scan of a cold copy at 138 rows/s (shared) | 1,354 to 2,125 rows/s (shared) | Yes |
+| Prefetch the boot state and the catalogs once the cut is estimated | Cold restore p50 513 ms (shared) | 490 ms (shared), which is within the noise | Yes: it runs during the catalog write, and at worst repeats the compute's own reads |
+| Start at most four new copies at once | Commit p99 in a burst of 50: 205 ms; restore p99 462 ms (quiet) | 11.6 ms; 789 ms (quiet) | Yes |
+| Start at most two | See the row above | Commit p99 9.4 to 15.7 ms; restore p99 1.6 to 3.5 s (quiet) | No: no better for commits |
+| One worker thread for client commands | 20 ms of CPU time per command (shared) | 9 ms (shared) | Yes |
+| Keep a scan's blocks out of the memory cache | Zeroing new memory was 10% of the page node's CPU time in a scan | Not measured separately | Yes |
+| At most four restore prefetches at once; compaction at nice +10; fair shares | | Not measured separately | Yes |
+
+The whole-object download has a cost: a cold restore makes 77 requests instead of 41 and is no
+faster for it (490 ms against 465 ms, shared). A miss costs 25 ms, in which parallel requests
+transfer more than the 16 MiB of an object, so the third miss is about the break-even point.
+
+## Wrong guesses
+
+- **The scan waits for the object store.** It waited for the inode lock of the compute's cache file.
+  Eight host threads wrote one page per call, and PostgreSQL's processes wrote hint bits to the same
+  file; spinning on that lock was 18% of all samples.
+- **The catalogs cost many round trips when cold.** Unchanged catalog pages come from the template in
+  the page node's memory, and the changed ones are adjacent in key order, so they share one or two
+  chunks per run. What they cost was 47 local round trips.
+- **Fewer concurrent starts protect the commits further.** Going from four to two changed nothing.
+  What remained was a stall of 15 to 25 ms, and it went away when the benchmark stopped starting 50
+  client processes on the server's machine at once: through the API, commit p99 in a burst was
+  7.1 ms against 5.7 ms without restores (quiet). The bound on restore prefetches arrived in the same
+  commit, so the two are not separated.
+- **A point read pays for needless thread switches.** It makes two in the compute host and one in the
+  page node, which is the minimum for this structure.
+
+## Not done
+
+- **Point reads.** A query on a cached page takes 0.16 ms on the quiet machine and 0.05 ms on the
+  loaded one, where no core sleeps. Waking an idle virtual CPU thus costs about 0.055 ms, and a miss
+  adds four such wakes. Spinning in the backend would remove one and take CPU time from commits.
+  Letting backends call the page node directly would remove two, and would put a network client and
+  the cluster's credentials into the tenant's process.
+- **Prepared directories and postmasters.** A wake takes 74 ms, inside its target. On ext4 without a
+  journal, creating a file scans recently deleted inodes, which was about 10% of the samples of a
+  wake after many deletions. That may explain one burst in which starts took 140 ms instead of 65 ms.
+
+## Other decisions
+
+- **Fair shares count pages in flight, not CPU time.** A global queue with a fixed number of slots
+  would let one tenant's reads, stalled on the object store, block another's cached reads. Scaling
+  each read's cost by the number of reading tenants needs no shared slots.
+- **The read limit is enforced by the page node.** It was first in the compute host, per compute, so
+  ten branches got ten times the limit.
+- **A request's time comes from the log nodes.** The fault test showed a controller with a clock 25 s
+  ahead restoring an instant 10 s in the future. One ping per request now confirms the clock.
+- **The 2 TB database is made from generated WAL.** PostgreSQL would have to write 268 million pages
+  through its buffers. The benchmark instead becomes the branch's log writer and appends one insert
+  record per page, which passes through the log nodes, the archive, ingest and compaction in about
+  three minutes.
