@@ -112,6 +112,7 @@ impl Checker {
             };
             let is_repaired = error.repair_checksum(self.boundary, &mut wal);
             assert!(is_repaired, "{error}");
+            println!("repaired the checksum of the record at {}", error.lsn);
             torn_record_lsn = Some(error.lsn);
         }
     }
