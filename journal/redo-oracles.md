@@ -50,6 +50,10 @@ after items. That mask first applied to all pages; it now applies to heap pages 
 On the cluster, `pg_amcheck --parent-check` failed at three cuts, all directly after a
 `MARK_PAGE_HALFDEAD` record. The test now runs it on the stock server too and accepts only identical findings.
 
+With that, `make test-cuts` passed 200 random and 71 special cuts of 680 MB of WAL, in 29 minutes on a shared,
+loaded machine. Stock recovery had a finding at three of them: one half-dead page, and twice an expression
+index of the regression suite whose function `pg_amcheck` cannot resolve.
+
 Three faults were in the system, none of them in redo:
 
 | Fault | Fix |

@@ -6,6 +6,7 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.postgresql.PGConnection;
@@ -61,17 +62,25 @@ public final class CheckJdbc {
     assertEqual(notifications[0].getParameter(), "loaded");
   }
 
-  /** The driver enforces a query timeout with the protocol's cancel request. */
-  private static void checkCancel(Connection connection) throws SQLException {
-    Statement statement = connection.createStatement();
-    statement.setQueryTimeout(1);
-    String state = "no error";
+  private static String getErrorState(Statement statement, String query) {
     try {
-      statement.execute("SELECT pg_sleep(60)");
+      statement.execute(query);
+      return "no error";
     } catch (SQLException error) {
-      state = error.getSQLState();
+      return error.getSQLState();
     }
-    assertEqual(state, QUERY_CANCELED);
+  }
+
+  private static void checkCancel(Connection connection, Connection observer) throws Exception {
+    Statement statement = connection.createStatement();
+    CompletableFuture<String> state =
+        CompletableFuture.supplyAsync(() -> getErrorState(statement, "SELECT pg_sleep(60)"));
+    String query = "SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    while (!state.isDone() && !observer.createStatement().executeQuery(query).next()) {
+      Thread.sleep(10);
+    }
+    statement.cancel();
+    assertEqual(state.get(), QUERY_CANCELED);
   }
 
   public static void main(String[] arguments) throws Exception {
@@ -80,7 +89,7 @@ public final class CheckJdbc {
       checkCopy(connection);
       checkBatch(connection);
       checkNotification(connection, otherConnection);
-      checkCancel(connection);
+      checkCancel(connection, otherConnection);
     }
   }
 }
