@@ -40,6 +40,13 @@ impl From<api::Branch> for Branch {
     }
 }
 
+impl Branch {
+    /// Without the timeouts, which a load that waits for backpressure would exceed.
+    fn get_bulk_url(&self) -> &str {
+        self.url.trim_end_matches(REMOTE_PARAMETERS)
+    }
+}
+
 async fn measure_time<T>(
     operation: impl Future<Output = anyhow::Result<T>>,
 ) -> anyhow::Result<(T, Duration)> {

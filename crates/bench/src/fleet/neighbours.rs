@@ -80,6 +80,8 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
         .await?;
     let mut figures = Figures::default();
     let measure = async |label| measure_quiet_tenants(&writer, &reader, options, label).await;
+    // The set-up's own flushes and compaction end during this first, unreported phase.
+    measure("warm-up").await?;
     figures.append(measure("alone").await?);
 
     let (mut scan_count, scan_start) = (0, Instant::now());

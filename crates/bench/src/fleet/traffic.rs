@@ -139,7 +139,7 @@ impl Tenant {
         } else {
             200 * writer_count as i32
         };
-        let ledger = Ledger::create(&main.url, account_count, writer_count)
+        let ledger = Ledger::create(main.get_bulk_url(), account_count, writer_count)
             .await
             .context(name)?
             .with_clock_tolerance(clock_tolerance);

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures::future::{join_all, try_join_all};
+use futures::{TryStreamExt, stream::FuturesUnordered};
 use jiff::Timestamp;
 use rand_distr::{Distribution, Zipf};
 use tokio::sync::oneshot;
@@ -103,9 +104,9 @@ impl Ledger {
                 .run(1, is_stopping.clone())
                 .await
         };
-        try_join_all((0..self.commits.len().try_into()?).map(run))
-            .await
-            .map(drop)
+        // `try_join_all` of many futures reports an error only after those before it have ended.
+        let writers: FuturesUnordered<_> = (0..self.commits.len().try_into()?).map(run).collect();
+        writers.try_collect().await
     }
 }
 
