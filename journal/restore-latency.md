@@ -42,7 +42,7 @@ transfer more than the 16 MiB of an object, so the third miss is about the break
 - **The catalogs cost many round trips when cold.** Unchanged catalog pages come from the template in
   the page node's memory, and the changed ones are adjacent in key order, so they share one or two
   chunks per run. What they cost was 47 local round trips.
-- **Fewer concurrent starts protect the commits further.** Going from four to two changed nothing.
+- **Fewer concurrent starts protect the commits further.** Going from four to two made no consistent difference.
   What remained was a stall of 15 to 25 ms, and it went away when the benchmark stopped starting 50
   client processes on the server's machine at once: through the API, commit p99 in a burst was
   7.1 ms against 5.7 ms without restores (quiet). The bound on restore prefetches arrived in the same

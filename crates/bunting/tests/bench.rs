@@ -57,6 +57,17 @@ async fn cold_scenario_reports_restores_and_reads() {
 }
 
 #[tokio::test]
+async fn cold_scenario_checks_generated_shapes() {
+    let shape = "--relations=200 --sparse-size=2GB --transaction-ids=50000000";
+    let options = "--restores=1 --only-restores --api";
+    let report = run_bench(&format!("cold {SMALL_LEDGER} {shape} {options}")).await;
+    assert_positive(
+        &report["bunting"],
+        &["warm_restore_p50_ms", "cold_restore_p50_ms"],
+    );
+}
+
+#[tokio::test]
 async fn wake_scenario_reports_wakes() {
     let report = run_bench(&format!("wake {SMALL_LEDGER} --wakes=3")).await;
     assert_positive(&report["bunting"], &["wake_p50_ms"]);

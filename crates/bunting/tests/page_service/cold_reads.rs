@@ -7,8 +7,11 @@ use crate::{create_table, empty_caches};
 const ROW_COUNT: u32 = 64_000;
 
 #[tokio::test]
-async fn a_cold_copy_downloads_only_what_it_reads_and_batches_its_misses() {
-    let cluster = TestCluster::start().await;
+async fn a_cold_copy_fetches_few_pages_and_batches_its_misses() {
+    // An autovacuum worker would add misses of its own.
+    let builder =
+        TestCluster::builder().with_environment("BUNTING_POSTGRES_SETTINGS", "autovacuum=off");
+    let cluster = builder.start().await;
     let main = cluster.create_tenant("shop").await;
     create_table(&main, ROW_COUNT).await;
     let time = get_current_time();

@@ -38,6 +38,8 @@ async fn the_read_limit_covers_all_branches_of_a_tenant() {
 async fn commits_continue_while_the_page_node_is_paused() {
     let cluster = TestCluster::builder()
         .with_environment("BUNTING_INGEST_LAG_MAX", "1MiB")
+        // An autovacuum worker could wait for a page while it holds a lock that the inserts need.
+        .with_environment("BUNTING_POSTGRES_SETTINGS", "autovacuum=off")
         .start()
         .await;
     let main = cluster.create_tenant("shop").await;
