@@ -54,4 +54,5 @@ Found by reading the first version, before it had run:
 ## Wrong guess
 
 Recovery was expected to need tuning, but the first run of `bunting bench failover` met every target. Its
-worst figure was a gap of 28 ms, with a p99 of 119 ms, while a wiped log node was repaired.
+worst figure was a gap of 28 ms, with a p99 of 119 ms, while a wiped log node was repaired. The benchmark
+deleted the wiped journal from the disk that all log nodes share, and now renames it instead.

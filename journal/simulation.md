@@ -52,7 +52,8 @@ of a run's digest.
 ## 100,000 seeds
 
 Seeds 0 to 99,999 passed at commit 7741940, in 62 minutes on six threads of a shared, loaded machine
-(136 minutes of CPU time, development profile).
+(136 minutes of CPU time, development profile). After the layer store had changed, seeds 100,000 to
+114,999 passed at commit d606c23. The counts are those of the first run.
 
 | Event | Count | Event | Count |
 |---|---|---|---|
