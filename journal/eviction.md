@@ -57,3 +57,7 @@ one command ID, so the host could keep that number instead of the page, and patc
   ingesting, without any error. The suites now end by opening a branch.
 - *A budget per compute protects the disk.* Budgets are overcommitted, so there is also a reserve for
   the whole host.
+- *Saved state is valid only directly after its checkpoint.* A start that was fenced before it served had
+  already appended its own checkpoint, and the next start emptied the unlogged tables. Accepting any
+  run of checkpoints would be wrong too, because a client can change an unlogged table without a
+  durable record. So such a start now commits before it serves.

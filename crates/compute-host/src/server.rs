@@ -100,7 +100,7 @@ impl Server {
         let endpoint = Arc::new(Endpoint::new(status, Arc::new(directory)));
         // The self-test is a real commit. The shim aborts if one passes without the quorum.
         endpoint
-            .apply_owner_verifier(compute, build.needs_self_test)
+            .apply_owner_verifier(compute, build.needs_self_test || prepared.must_commit)
             .await?;
         host.installation.record_self_test(build);
         let total_time = start_time.elapsed();

@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use block_cache::{
     BlockCache, CACHE_FILE_VARIABLE, FileName, Geometry, MEMORY_VARIABLE, SOCKET_VARIABLE,
 };
-use pg_boot::{BootCheckpoint, DataDirectory, Owner};
+use pg_boot::{BootCheckpoint, DataDirectory, Owner, ends_with_checkpoint};
 use rpc::page::BootState;
 use std::{collections::HashMap, os::fd::OwnedFd, path::PathBuf, sync::Arc};
 use tokio::net::UnixDatagram;
@@ -16,6 +16,9 @@ use types::{BlockRange, ComputeSpec, Fork, Lsn, PAGE_BYTES, Timestamp};
 
 /// Twice the saved state that is loaded at start.
 const DISK_BUDGET_BYTES_MIN: u64 = 8 << 20;
+
+/// After more failed starts in a row, the last clean stop counts as a crash.
+const FAILED_START_COUNT_MAX: usize = 5000;
 
 pub fn check_disk_budget(byte_count: u64) -> anyhow::Result<()> {
     ensure!(
@@ -43,11 +46,13 @@ impl BootRequest {
         };
         let pages = PageClient::new(self.host.client.clone(), self.spec.clone(), self.end_lsn);
         let create_skeleton = async { tokio::task::block_in_place(|| directory.create_skeleton()) };
-        let (state, created) = tokio::join!(biased; pages.get_boot_state(), create_skeleton);
+        let (state, created) =
+            tokio::join!(biased; pages.get_boot_state(self.end_lsn), create_skeleton);
         created?;
         let state = state.context("cannot get the boot state")?;
         let mut checkpoint = BootCheckpoint::build(&state, self.end_lsn, Timestamp::now())?;
-        let saved = self.load_saved_state(&state, &checkpoint).await?;
+        let saved = self.load_saved_state(&pages, &state).await?;
+        let must_commit = has_unlogged_relations(&state) && ends_with_checkpoint(&state)?;
 
         let counters = checkpoint.control_file.get_checkpoint();
         let mut files = split_into_segments(pg_boot::list_file_extents(&state, &counters));
@@ -68,28 +73,64 @@ impl BootRequest {
             storage,
             checkpoint_wal: checkpoint.wal,
             descriptors,
+            must_commit,
         })
     }
 
-    /// State exists only where this branch's own log ends with the checkpoint of a clean stop.
+    /// State exists only where this branch's own log ends with the checkpoint of a clean stop. With
+    /// unlogged relations, the checkpoints of failed starts may follow: see `Prepared::must_commit`.
     async fn load_saved_state(
         &self,
+        pages: &PageClient,
         state: &BootState,
-        checkpoint: &BootCheckpoint,
     ) -> anyhow::Result<Option<SavedState>> {
-        let log = &self.spec.branch.log;
+        let (log, store) = (&self.spec.branch.log, &self.host.saved_store);
         if self.end_lsn == log.start.lsn {
             return Ok(None);
         }
-        if !checkpoint.follows_checkpoint {
-            self.host.saved_store.discard_objects(log.key, self.end_lsn);
+        if !ends_with_checkpoint(state)? {
+            store.discard_objects(log.key, self.end_lsn);
             return Ok(None);
         }
-        let mut forks = state.databases.iter().flat_map(|files| &files.forks);
-        let is_irreplaceable = forks.any(|size| size.fork == Fork::Init);
-        (self.host.saved_store)
+        let is_irreplaceable = has_unlogged_relations(state);
+        let saved = store
             .load_state(log.key, state.last_record_lsn, is_irreplaceable)
-            .await
+            .await?;
+        if saved.is_some() || !is_irreplaceable {
+            return Ok(saved);
+        }
+        // A clean stop's checkpoint follows other log, or the checkpoint of a start after a crash.
+        let earlier_lsns = self
+            .list_earlier_checkpoints(pages, state.last_record_lsn)
+            .await?;
+        for lsn in earlier_lsns.into_iter().rev().take(2) {
+            if let Some(saved) = store.load_state(log.key, lsn, true).await? {
+                return Ok(Some(saved));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Lists the consecutive checkpoints that directly precede the record at `lsn`, newest first.
+    async fn list_earlier_checkpoints(
+        &self,
+        pages: &PageClient,
+        mut lsn: Lsn,
+    ) -> anyhow::Result<Vec<Lsn>> {
+        let mut lsns = Vec::new();
+        while lsns.len() < FAILED_START_COUNT_MAX {
+            let previous_end = pg_wal::layout::get_boundary_before(lsn);
+            if previous_end <= self.spec.branch.log.start.lsn {
+                break;
+            }
+            let state = pages.get_boot_state(previous_end).await?;
+            if !ends_with_checkpoint(&state)? {
+                break;
+            }
+            lsn = state.last_record_lsn;
+            lsns.push(lsn);
+        }
+        Ok(lsns)
     }
 
     fn create_compute(
@@ -134,6 +175,11 @@ impl BootRequest {
         ];
         Ok((Arc::new(compute), descriptors))
     }
+}
+
+fn has_unlogged_relations(state: &BootState) -> bool {
+    let mut forks = state.databases.iter().flat_map(|files| &files.forks);
+    forks.any(|size| size.fork == Fork::Init)
 }
 
 /// Returns each segment's block count. An empty fork has one empty segment.

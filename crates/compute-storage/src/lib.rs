@@ -108,6 +108,9 @@ pub struct Prepared {
     pub checkpoint_wal: Bytes,
     /// Descriptors for PostgreSQL to inherit, each with the variable that must hold its number.
     pub descriptors: Vec<(&'static str, OwnedFd)>,
+    /// Whether a commit must be durable before the first client is served. A change of an unlogged
+    /// relation needs no log, so only that commit tells a crash from a start that served nobody.
+    pub must_commit: bool,
 }
 
 impl StorageHost {

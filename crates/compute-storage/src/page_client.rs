@@ -182,13 +182,13 @@ impl PageClient {
     }
 
     /// Gives up soon, because the caller can get a newer spec.
-    pub async fn get_boot_state(&self) -> rpc::Result<BootState> {
+    pub async fn get_boot_state(&self, lsn: Lsn) -> rpc::Result<BootState> {
         let spec = self.spec.borrow().clone();
         let shard = (list_shards(&spec).next())
             .ok_or_else(|| ErrorKind::InvalidRequest.with_message("the spec has no page shard"))?;
         let request = GetBootState {
             spec: spec.branch.clone(),
-            lsn: Lsn(self.read_lsn.load(SeqCst)),
+            lsn,
         };
         let deadline = Instant::now() + BOOT_RETRY_TIMEOUT;
         loop {

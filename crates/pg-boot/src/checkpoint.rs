@@ -12,8 +12,11 @@ pub struct BootCheckpoint {
     /// The log from `start_lsn` to the checkpoint's end, page headers included.
     pub wal: Bytes,
     pub control_file: ControlFile,
-    /// Whether the log's previous record could be the checkpoint of a clean stop.
-    pub follows_checkpoint: bool,
+}
+
+/// Returns whether the log's last record could be the checkpoint of a clean stop or of a start.
+pub fn ends_with_checkpoint(state: &BootState) -> anyhow::Result<bool> {
+    Ok(CheckPoint::decode(&state.checkpoint)?.redo_lsn == state.last_record_lsn)
 }
 
 impl BootCheckpoint {
@@ -48,7 +51,6 @@ impl BootCheckpoint {
             start_lsn: end_lsn,
             wal: wal.into(),
             control_file,
-            follows_checkpoint: previous.redo_lsn == state.last_record_lsn,
         })
     }
 

@@ -6,7 +6,7 @@ mod control;
 mod directory;
 mod forks;
 
-pub use checkpoint::BootCheckpoint;
+pub use checkpoint::{BootCheckpoint, ends_with_checkpoint};
 pub use control::ControlFile;
 pub use directory::{DataDirectory, Owner};
 pub use forks::{list_current_slru_blocks, list_file_extents};

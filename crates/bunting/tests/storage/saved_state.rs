@@ -132,6 +132,28 @@ async fn unlogged_tables_survive_a_restart_of_the_cluster() {
     check_table(&main.wait_for_connection().await, "items", 6000).await;
 }
 
+/// Each failed start has appended its checkpoint to the log before PostgreSQL rejects the setting.
+#[tokio::test]
+async fn unlogged_tables_survive_starts_that_serve_nobody() {
+    let cluster = TestCluster::start().await;
+    let (main, client) = create_tenant(&cluster).await;
+    load_table(&client, "UNLOGGED", "items", 1000).await;
+    cluster.stop_node("compute-1").await;
+    let environment = [("BUNTING_POSTGRES_SETTINGS", "work_mem=invalid")];
+    cluster
+        .start_node_with_environment("compute-1", &environment)
+        .await;
+    let url = main.url.clone();
+    let connection = tokio::spawn(async move { test_cluster::try_connect(&url).await });
+    wait_until("three starts have failed", async || {
+        read_compute_metric(&cluster, "start_failures_total").await >= 3.0
+    })
+    .await;
+    connection.abort();
+    cluster.restart_node("compute-1").await;
+    check_table(&main.wait_for_connection().await, "items", 1000).await;
+}
+
 /// No run lasts as long as PostgreSQL's default interval between autovacuum visits, and no run has
 /// enough dead rows of its own.
 #[tokio::test]
