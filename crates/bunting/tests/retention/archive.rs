@@ -121,7 +121,12 @@ async fn archive_has_no_gap_after_failed_lost_and_reordered_uploads_and_killed_u
         () = probe.check_continuously(&cluster, &database) => unreachable!(),
     };
     let end_time = get_current_time();
-    assert_eq!(probe.count_nodes_that_trimmed(start_lsn).await, 3);
+    let is_trimmed = async || probe.count_nodes_that_trimmed(start_lsn).await == 3;
+    wait_until(
+        "every log node has trimmed the start of the load",
+        is_trimmed,
+    )
+    .await;
     let statistics = cluster.get_object_store_statistics().await;
     let fault_count = statistics.sum_by(None, Some("log"), |counter| counter.fault_count);
     assert!(fault_count > 0);

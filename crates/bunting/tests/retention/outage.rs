@@ -160,8 +160,8 @@ async fn full_log_disk_stalls_the_writer_and_loses_nothing() {
         .await;
     let database = Database::create(&cluster, 1000, 4).await;
     let start_time = get_current_time();
-    let start_lsn = read_flushed_lsn(&database.branch.connect().await).await;
     cluster.inject_faults(&["--outage", "--method=PUT"]).await;
+    let start_lsn = read_flushed_lsn(&database.branch.connect().await).await;
     let load = database.start_load(20.0 * MEGABYTE).await;
     database.wait_for_log(BUDGET_BYTES as f64 / 3.0).await;
     wait_for_value("commits stall", LONG_TIMEOUT, async || {

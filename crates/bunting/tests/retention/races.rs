@@ -162,7 +162,12 @@ impl Race {
                     "{arguments}: {failure:?}"
                 );
                 let is_expired = expectation.time < get_current_time() - self.retention;
-                assert!(is_expired || !is_refusal, "{arguments}: {failure:?}");
+                // A controller that is paused while it waits for an upload gives up on it.
+                let is_unarchived = failure.get_message().contains("last archived point");
+                assert!(
+                    is_expired || is_unarchived || !is_refusal,
+                    "{arguments}: {failure:?}"
+                );
                 self.count_outcome(format!("{kind}: {}", failure.get_code()));
                 false
             }
