@@ -17,6 +17,10 @@ const SCHEMA: &str = "
     CREATE VIEW counter_view AS SELECT * FROM counters;
     CREATE FUNCTION read_counter() RETURNS integer STABLE LANGUAGE plpgsql
         AS 'BEGIN RETURN (SELECT value FROM counters WHERE id = 1); END';
+    CREATE TABLE labels AS SELECT 1 AS id, 'old' AS label;
+    CREATE FUNCTION get_label(labels) RETURNS text IMMUTABLE LANGUAGE plpgsql
+        AS 'BEGIN RETURN $1.label; END';
+    CREATE INDEX ON labels (get_label(labels));
     CREATE TABLE events (id integer PRIMARY KEY);
     CREATE UNLOGGED TABLE copies (value integer);
     CREATE TABLE unrelated AS SELECT 7 AS value";
@@ -207,6 +211,15 @@ async fn readers_of_a_table_wait_for_a_pending_removal() {
         check_pending_commit(&cluster, &tenant, write, &dependent, &independent).await;
     });
     futures::future::join_all(checks).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn any_update_changes_the_key_of_an_index_on_the_whole_row() {
+    let write = "UPDATE counters SET value = 5 WHERE id = 1; UPDATE labels SET label = 'new'";
+    let read =
+        "SET enable_seqscan = off; SELECT count(id) FROM labels WHERE get_label(labels) = 'old'";
+    let cluster = TestCluster::start().await;
+    check_pending_commit(&cluster, "shop", write, &[(read, "0")], &[]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -12,6 +12,8 @@ use std::ffi::{CStr, c_char, c_int, c_void};
 /// Lower OIDs belong to the system catalogs, which PostgreSQL also changes outside the executor.
 const FIRST_USER_OID: u32 = 16_384;
 const ALL_INDEXED_COLUMNS: c_int = 0;
+/// Column 0, the whole row, in a set whose members are offset by the system columns.
+const WHOLE_ROW_MEMBER: c_int = 7;
 const VOLATILE: c_char = b'v' as c_char;
 
 /// `nextval`, `random`, `clock_timestamp` and `gen_random_uuid` are volatile, but see no commit.
@@ -53,6 +55,7 @@ postgres_functions! {
     fn RelationGetIndexAttrBitmap(relation: *const RelationData, kind: c_int) -> Pointer;
     fn RelationIdGetRelation(relation_id: u32) -> *const RelationData;
     fn bms_free(set: Pointer);
+    fn bms_is_member(member: c_int, set: *const c_void) -> bool;
     fn bms_overlap(first: *const c_void, second: *const c_void) -> bool;
     fn func_volatile(function_id: u32) -> c_char;
     fn planstate_tree_walker(state: *mut PlanState, walker: PlanWalker, context: *mut bool) -> bool;
@@ -201,6 +204,7 @@ unsafe fn may_remove_rows(entry: &RangeTblEntry) -> bool {
         let indexed_columns = RelationGetIndexAttrBitmap(relation, ALL_INDEXED_COLUMNS);
         let (triggers, constraints) = ((*relation).triggers, (*relation).descriptor.constraints);
         let may_change_key = bms_overlap(indexed_columns, entry.updated_columns)
+            || bms_is_member(WHOLE_ROW_MEMBER, indexed_columns)
             || triggers.is_some_and(|triggers| triggers.has_before_update_row)
             || constraints.is_some_and(|constraints| constraints.has_generated_columns);
         bms_free(indexed_columns);
