@@ -92,10 +92,17 @@ impl ObjectStoreOptions {
                 "--s3-endpoint {endpoint:?} is not a loopback address: use https://, or set --s3-allow-cleartext"
             )));
         }
-        let client_options = ClientOptions::new()
+        let mut client_options = ClientOptions::new()
             .with_allow_http(is_plain_http)
             .with_no_system_certificates(is_plain_http)
             .with_timeout_disabled();
+        if is_loopback(endpoint) {
+            // The HTTP client obeys `HTTP_PROXY` even for loopback. `object_store` can only turn
+            // that off with an explicit proxy, from which every loopback host is excluded.
+            client_options = client_options
+                .with_proxy_url(endpoint)
+                .with_proxy_excludes("localhost,127.0.0.0/8,::1");
+        }
         // Retries happen in this crate, which must see the outcome of every attempt: a hidden
         // retry would turn a successful conditional write into a conflict.
         let no_retries = RetryConfig {
@@ -121,13 +128,14 @@ impl ObjectStoreOptions {
 
 /// Returns whether `url` is an `http://` URL of a host other than this machine's loopback.
 pub fn is_cleartext_outside_loopback(url: &str) -> bool {
-    let url = url::Url::parse(url)
-        .ok()
-        .filter(|url| url.scheme() == "http");
-    url.is_some_and(|url| match url.host() {
-        Some(url::Host::Ipv4(address)) => !address.is_loopback(),
-        Some(url::Host::Ipv6(address)) => !address.is_loopback(),
-        host => host != Some(url::Host::Domain("localhost")),
+    url::Url::parse(url).is_ok_and(|parsed| parsed.scheme() == "http") && !is_loopback(url)
+}
+
+fn is_loopback(url: &str) -> bool {
+    url::Url::parse(url).is_ok_and(|url| match url.host() {
+        Some(url::Host::Ipv4(address)) => address.is_loopback(),
+        Some(url::Host::Ipv6(address)) => address.is_loopback(),
+        host => host == Some(url::Host::Domain("localhost")),
     })
 }
 
