@@ -60,7 +60,7 @@ chromium:
 	@scripts/install-chromium $(TOOLS)
 
 console-tools:
-	@command -v npm >/dev/null || { echo "Linting the console needs Node.js and npm." >&2; exit 1; }
+	@scripts/install-test-clients node >/dev/null
 	@npm --prefix $(CONSOLE) ci --silent --no-audit --no-fund --ignore-scripts
 
 nextest:
