@@ -3,12 +3,13 @@
 //! Each change checks before it modifies, so a refused one leaves the record as it was. Each is
 //! also idempotent, because it is applied again after a write whose outcome is unknown.
 
-use crate::{BranchRecord, BranchState, Horizon, OperationId, TenantRecord};
+use crate::{BranchRecord, BranchState, Horizon, OperationId, TenantRecord, TokenHash};
 use std::sync::Arc;
 use types::{BranchId, LogConfiguration, LogPoint, NodeAddress, Timestamp};
 
 /// Bounds the size of a record. Deleted branches count until they are purged.
-pub const BRANCH_COUNT_MAX: usize = 50_000;
+const BRANCH_COUNT_MAX: usize = 50_000;
+const TOKEN_COUNT_MAX: usize = 100;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
@@ -24,6 +25,10 @@ pub enum Refusal {
     DuplicateBranch { tenant: String, branch: String },
     #[error("tenant {tenant:?} has reached the limit of {BRANCH_COUNT_MAX} branches")]
     TooManyBranches { tenant: String },
+    #[error("tenant {tenant:?} has reached the limit of {TOKEN_COUNT_MAX} tokens")]
+    TooManyTokens { tenant: String },
+    #[error("the API token is revoked")]
+    RevokedToken,
     #[error("the branch point is below the cleanup horizon")]
     BelowHorizon,
     #[error("the catalog record changed during the operation")]
@@ -229,6 +234,36 @@ impl TenantRecord {
         self.get_live_branch(id)?;
         self.get_branch_mut(id)?.expires_at = time;
         Ok(())
+    }
+
+    /// Adds a token that was derived in token generation `generation`. A caller whose own token
+    /// (`caller_hash`) has been revoked since its authentication cannot obtain a successor.
+    pub fn add_token(
+        &mut self,
+        hash: TokenHash,
+        generation: u32,
+        caller_hash: Option<TokenHash>,
+    ) -> Result<(), Refusal> {
+        if caller_hash.is_some_and(|hash| !self.token_hashes.contains(&hash)) {
+            return Err(Refusal::RevokedToken);
+        }
+        if generation != self.token_generation {
+            return Err(Refusal::Outdated);
+        }
+        if self.token_hashes.contains(&hash) {
+            return Ok(());
+        }
+        if self.token_hashes.len() >= TOKEN_COUNT_MAX {
+            let tenant = self.name.clone();
+            return Err(Refusal::TooManyTokens { tenant });
+        }
+        self.token_hashes.push(hash);
+        Ok(())
+    }
+
+    pub fn revoke_tokens(&mut self) {
+        self.token_generation += u32::from(!self.token_hashes.is_empty());
+        self.token_hashes.clear();
     }
 
     pub fn check_name_is_free(&self, name: &str) -> Result<(), Refusal> {

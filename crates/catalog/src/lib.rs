@@ -9,10 +9,11 @@ mod store;
 mod stored;
 mod update;
 
-pub use changes::{BRANCH_COUNT_MAX, NewBranch, Refusal};
+pub use changes::{NewBranch, Refusal};
 pub use cluster::{ClusterRecord, TemplateRecord};
 pub use record::{
-    BranchRecord, BranchState, Horizon, LineageSegment, OperationId, OwnerCredentials, TenantRecord,
+    BranchRecord, BranchState, Horizon, LineageSegment, OperationId, OwnerCredentials,
+    TenantRecord, TokenHash,
 };
 pub use schedule::Visit;
 pub use store::{Catalog, DeletedTenant, Error};

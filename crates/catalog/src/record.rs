@@ -29,7 +29,7 @@ pub struct TenantRecord {
     pub postgres_major_version: u32,
     pub owner: OwnerCredentials,
     /// Hashes of the API tokens that reach only this tenant.
-    pub token_hashes: Vec<[u8; 32]>,
+    pub token_hashes: Vec<TokenHash>,
     /// Incremented by a revocation, so that no request derives a revoked token again.
     pub token_generation: u32,
     pub settings: ComputeSettings,
@@ -38,6 +38,8 @@ pub struct TenantRecord {
     pub horizon_time: Timestamp,
     pub branches: BTreeMap<BranchId, Arc<BranchRecord>>,
 }
+
+pub type TokenHash = [u8; 32];
 
 /// Identifies one client request across its retries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

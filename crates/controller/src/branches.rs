@@ -9,8 +9,9 @@ use crate::{
     retention::map_branches,
 };
 use catalog::{BranchRecord, BranchState, OperationId, Refusal, TenantRecord};
+use futures::TryFutureExt;
 use rpc::compute::{DEFAULT_DATABASE, OWNER_ROLE, ROUTE_PARAMETER, StopMode};
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
 use types::{BranchId, Timestamp};
 
 /// Leaves room in a name for the suffix that a promotion adds.
@@ -18,7 +19,8 @@ const REPLACED_NAME_PREFIX_BYTES_MAX: usize = 32;
 
 /// After this, a branch's details report the archived position instead of the head.
 const LATEST_INSTANT_TIMEOUT: Duration = Duration::from_secs(2);
-const PROMOTION_VISIT_DELAY: Duration = Duration::from_secs(10);
+/// A visit this long after a promotion or a deletion repeats its fences.
+const FENCE_VISIT_DELAY: Duration = Duration::from_secs(10);
 
 impl Controller {
     pub fn describe_branch(&self, tenant: &TenantRecord, branch: &BranchRecord) -> api::Branch {
@@ -117,14 +119,16 @@ impl Controller {
         id: BranchId,
     ) -> Result<Arc<TenantRecord>> {
         let now = self.start_request_clock().await.received_at;
-        self.schedule_visit_after(&tenant.name, self.options.retention.get_cleanup_age())
-            .await?;
+        tokio::try_join!(
+            self.schedule_visit_after(&tenant.name, FENCE_VISIT_DELAY),
+            self.schedule_visit_after(&tenant.name, self.options.retention.get_cleanup_age()),
+        )?;
         let update = self
             .catalog
             .update_tenant(tenant, move |record| record.delete_branch(id, now));
         let tenant = update.await?;
         if let Err(error) = self.revoke_writer(&tenant, id).await {
-            tracing::warn!(branch = %id, %error, "cannot fence a deleted branch");
+            tracing::warn!(branch = %id, %error, "a deleted branch will be fenced later");
         }
         Ok(tenant)
     }
@@ -158,13 +162,10 @@ impl Controller {
     ) -> Result<api::Branch> {
         let tenant = self.get_current_tenant(name).await?;
         let id = tenant.find_live_branch(branch_name)?.id;
-        if let Some(time) = time {
-            self.schedule_visit(name, time).await?;
-        }
-        let tenant = self
+        let update = self
             .catalog
-            .update_tenant(&tenant, move |record| record.set_expiry(id, time))
-            .await?;
+            .update_tenant(&tenant, move |record| record.set_expiry(id, time));
+        let tenant = self.change_expiry(name, time, update.err_into()).await?;
         Ok(self.describe_branch(&tenant, tenant.get_branch(id)?))
     }
 
@@ -191,7 +192,7 @@ impl Controller {
             tokio::try_join!(
                 self.reach_head(&tenant, promoted),
                 self.reach_head(&tenant, replaced),
-                self.schedule_visit_after(name, PROMOTION_VISIT_DELAY),
+                self.schedule_visit_after(name, FENCE_VISIT_DELAY),
             )?;
         }
         let prefix = &replaced_name[..replaced_name.len().min(REPLACED_NAME_PREFIX_BYTES_MAX)];
@@ -228,21 +229,22 @@ impl Controller {
         })
     }
 
-    /// Repeats the fences of past promotions, in case their controller failed before it set them.
-    pub async fn complete_promotions(&self, tenant: &TenantRecord) -> Result<()> {
-        let ids = tenant
+    /// Repeats the fences of past promotions and deletions, in case their first attempt failed.
+    pub async fn repeat_fences(&self, tenant: &TenantRecord) -> Result<()> {
+        let promoted: BTreeSet<BranchId> = tenant
             .iter_branches()
-            .filter_map(|branch| Some([branch.id, branch.promotion?.1]));
-        let branches: Vec<_> = ids
+            .filter_map(|branch| Some([branch.id, branch.promotion?.1]))
             .flatten()
-            .filter_map(|id| tenant.get_live_branch(id).ok())
             .collect();
-        map_branches(branches.into_iter(), |branch| {
-            self.fence_log(tenant, branch)
-        })
-        .await
-        .into_iter()
-        .collect()
+        let branches = tenant.iter_branches().filter(|branch| match branch.state {
+            BranchState::Live => promoted.contains(&branch.id),
+            BranchState::Deleted { .. } => true,
+            BranchState::Purging { .. } => false,
+        });
+        map_branches(branches, |branch| self.fence_log(tenant, branch))
+            .await
+            .into_iter()
+            .collect()
     }
 
     /// Returns once no compute of an earlier writer generation can commit or answer a read.

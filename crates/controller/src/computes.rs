@@ -5,8 +5,11 @@ use crate::{
     error::{Error, Result},
     tenants::RECORD_AGE_MAX,
 };
-use catalog::{BranchRecord, TenantRecord};
-use futures::future::{join_all, try_join_all};
+use catalog::{BranchRecord, BranchState, TenantRecord};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{join_all, try_join_all},
+};
 use node::Role;
 use rpc::{
     compute::{
@@ -15,11 +18,12 @@ use rpc::{
     controller::{BranchSelector, GetComputeSpec},
 };
 use std::{sync::Arc, time::Duration};
-use types::{ComputeSpec, NodeAddress};
+use types::{BranchId, ComputeSpec, NodeAddress};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const STOP_TIMEOUT: Duration = Duration::from_secs(120);
+const CONCURRENT_UPDATES_MAX: usize = 64;
 const DOWN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub async fn get_compute_spec(
@@ -163,16 +167,47 @@ impl Controller {
     /// If the compute's host is down, fences its writer instead.
     pub async fn suspend_compute(&self, name: &str, branch_name: &str) -> Result<()> {
         let tenant = self.get_available_tenant(name, Duration::ZERO).await?;
-        let branch = tenant.find_live_branch(branch_name)?;
-        let (id, writer_generation) = (branch.id, branch.writer_generation);
+        let id = tenant.find_live_branch(branch_name)?.id;
         let suspend = |tenant: Arc<TenantRecord>| async move {
-            let branch = tenant.get_live_branch(id)?;
+            self.stop_compute(&tenant, tenant.get_live_branch(id)?, StopMode::Suspend)
+                .await
+        };
+        self.run_or_fence(tenant, id, suspend).await
+    }
+
+    /// Returns once each compute of `tenant`, running or starting, has its spec or is fenced.
+    pub async fn update_or_fence_computes(&self, tenant: &Arc<TenantRecord>) -> Result<()> {
+        let ids: Vec<BranchId> = (tenant.iter_branches())
+            .filter(|branch| branch.state == BranchState::Live)
+            .map(|branch| branch.id)
+            .collect();
+        let update_branch = |id| {
+            self.run_or_fence(tenant.clone(), id, move |tenant| async move {
+                self.update_compute(&tenant, tenant.get_branch(id)?).await
+            })
+        };
+        futures::stream::iter(ids)
+            .map(Ok)
+            .try_for_each_concurrent(CONCURRENT_UPDATES_MAX, update_branch)
+            .await
+    }
+
+    /// Runs `operation` on the compute of branch `id` or, if its host is down, fences its writer.
+    async fn run_or_fence<F: Future<Output = Result<()>>>(
+        &self,
+        tenant: Arc<TenantRecord>,
+        id: BranchId,
+        operation: impl Fn(Arc<TenantRecord>) -> F,
+    ) -> Result<()> {
+        let (writer_generation, operation) = (tenant.get_branch(id)?.writer_generation, &operation);
+        let attempt = |tenant: Arc<TenantRecord>| async move {
+            let branch = tenant.get_branch(id)?;
             match branch.writer_generation == writer_generation {
-                true => self.stop_compute(&tenant, branch, StopMode::Suspend).await,
+                true => operation(tenant).await,
                 false => self.fence_log(&tenant, branch).await,
             }
         };
-        self.run_with_failover(tenant, Some(id), suspend).await
+        self.run_with_failover(tenant, Some(id), attempt).await
     }
 
     /// Returns the computes on the hosts that answer.
@@ -191,7 +226,7 @@ impl Controller {
             .collect()
     }
 
-    /// Gives each running compute of `tenant` its current spec.
+    /// Gives each running compute of `tenant` its current spec, if its host answers.
     pub async fn update_running_computes(&self, tenant: &TenantRecord) -> Result<()> {
         let running = self.list_running_computes().await;
         let branches = (running.iter())

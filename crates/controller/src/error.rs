@@ -43,7 +43,10 @@ impl From<Refusal> for Error {
             Refusal::DuplicateTenant { .. } | Refusal::DuplicateBranch { .. } => {
                 ErrorCode::AlreadyExists
             }
-            Refusal::TooManyBranches { .. } => ErrorCode::LimitExceeded,
+            Refusal::TooManyBranches { .. } | Refusal::TooManyTokens { .. } => {
+                ErrorCode::LimitExceeded
+            }
+            Refusal::RevokedToken => ErrorCode::Unauthorized,
             Refusal::BelowHorizon => ErrorCode::TimeOutOfRange,
             Refusal::Outdated => ErrorCode::Unavailable,
         };

@@ -68,14 +68,20 @@ impl Controller {
         name: &str,
         request: &ForkRequest,
     ) -> Result<Arc<TenantRecord>> {
+        let fork = self.retry_fork(name, request);
+        self.change_expiry(name, request.expires_at, fork).await
+    }
+
+    async fn retry_fork(
+        self: &Arc<Self>,
+        name: &str,
+        request: &ForkRequest,
+    ) -> Result<Arc<TenantRecord>> {
         let deadline = Instant::now() + FORK_TIMEOUT;
         let mut tenant = self.catalog.get_tenant(name, Duration::MAX).await?;
         // Rereading meanwhile spares the compare-and-swap a conflict after another controller's write.
         let (catalog, tenant_name) = (self.catalog.clone(), name.to_owned());
         tokio::spawn(async move { catalog.get_tenant(&tenant_name, RECORD_AGE_MAX).await });
-        if let Some(expires_at) = request.expires_at {
-            self.schedule_visit(name, expires_at).await?;
-        }
         loop {
             let failure = match self.try_fork(&tenant, request, deadline).await {
                 Ok(tenant) => return Ok(tenant),

@@ -20,6 +20,7 @@ mod repair;
 mod request_clock;
 mod retention;
 mod tenants;
+mod tokens;
 mod verify;
 mod window;
 

@@ -66,14 +66,14 @@ async fn schedule_active_tenants(controller: Arc<Controller>) {
 impl Controller {
     /// Makes sure that a visit follows once what the tenant writes now has left the window.
     pub async fn schedule_cleanup(&self, name: &str) {
-        if self
-            .scheduled_visits
-            .get(name)
-            .is_some_and(|due_at| due_at > self.get_schedule_time())
-        {
+        let (retention, now) = (self.options.retention, self.get_schedule_time());
+        let delay = retention.get_cleanup_age();
+        // The visit for a distant expiry comes too late to serve for cleanup.
+        let latest = now + delay + retention.get_cleanup_interval();
+        let scheduled = self.scheduled_visits.get(name);
+        if scheduled.is_some_and(|due_at| now < due_at && due_at <= latest) {
             return;
         }
-        let delay = self.options.retention.get_cleanup_age();
         if let Err(error) = self.schedule_visit_after(name, delay).await {
             tracing::debug!(tenant = name, %error, "cannot schedule cleanup yet");
         }
@@ -102,6 +102,25 @@ impl Controller {
             Timestamp(earliest + (phase - earliest).rem_euclid(step)),
         )
         .await
+    }
+
+    /// Runs `change`, which gives a branch the expiry `expires_at`, and schedules a visit for it.
+    pub async fn change_expiry<T>(
+        &self,
+        name: &str,
+        expires_at: Option<Timestamp>,
+        change: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let Some(expires_at) = expires_at else {
+            return change.await;
+        };
+        self.schedule_visit(name, expires_at).await?;
+        let value = change.await?;
+        // That visit may already have read the record without the expiry.
+        if expires_at <= self.get_schedule_time() + POLL_INTERVAL_MAX {
+            self.schedule_visit_after(name, POLL_INTERVAL_MAX).await?;
+        }
+        Ok(value)
     }
 
     pub async fn schedule_visit(&self, name: &str, due_at: Timestamp) -> Result<()> {

@@ -14,8 +14,6 @@ use types::{BranchId, ComputeSettings, PageShard, TenantId, Timestamp};
 /// How outdated a record may be where a compare-and-swap or a fence catches the consequences.
 pub const RECORD_AGE_MAX: Duration = Duration::from_secs(1);
 const SECRET_CHARACTER_COUNT: usize = 28;
-const TOKEN_SECRET_BYTES: usize = 20;
-const TOKENS_PER_TENANT_MAX: usize = 100;
 const SHARD_COUNT_MAX: u8 = 64;
 const TEMPLATE_BUILD_TIMEOUT: Duration = Duration::from_secs(120);
 const TEMPLATE_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -28,10 +26,6 @@ pub async fn ensure_template(controller: Arc<Controller>) {
         }
         tokio::time::sleep(TEMPLATE_RETRY_DELAY).await;
     }
-}
-
-pub fn hash_token(token: &str) -> blake3::Hash {
-    blake3::hash(token.as_bytes())
 }
 
 fn generate_secret() -> String {
@@ -155,6 +149,10 @@ impl Controller {
         if let Err(error) = self.stop_tenant(&tenant).await {
             tracing::warn!(tenant = name, %error, "a deleted tenant will be stopped later");
         }
+        if !tenant.token_hashes.is_empty() {
+            // Until then, another controller would accept these tokens for a new tenant of this name.
+            tokio::time::sleep(RECORD_AGE_MAX).await;
+        }
         Ok(())
     }
 
@@ -205,50 +203,12 @@ impl Controller {
         let tenant = update.await?;
         // Until then, another controller may start a compute from its cached record.
         tokio::time::sleep(RECORD_AGE_MAX * 2).await;
-        self.update_running_computes(&tenant).await?;
+        self.update_or_fence_computes(&tenant).await.map_err(|error| {
+            Error::unavailable(format!(
+                "the password is replaced, but a compute may still accept the previous one; repeat the rotation: {error}"
+            ))
+        })?;
         Ok(tenant)
-    }
-
-    /// The secret is derived from `operation`, so a repeated request returns the same token.
-    pub async fn create_token(&self, name: &str, operation: OperationId) -> Result<String> {
-        let tenant = self.get_current_tenant(name).await?;
-        if tenant.token_hashes.len() >= TOKENS_PER_TENANT_MAX {
-            let message = format!("tenant {name:?} already has {TOKENS_PER_TENANT_MAX} tokens");
-            return Err(Error::new(api::ErrorCode::LimitExceeded, message));
-        }
-        let token = {
-            let key = blake3::derive_key(
-                "bunting tenant token",
-                self.options.node.cluster_secret.expose().as_bytes(),
-            );
-            let input = format!("{:?}", (tenant.id, tenant.token_generation, operation));
-            format!(
-                "{name}.{}",
-                &blake3::keyed_hash(&key, input.as_bytes()).to_hex()[..2 * TOKEN_SECRET_BYTES]
-            )
-        };
-        let hash = *hash_token(&token).as_bytes();
-        let update = self.catalog.update_tenant(&tenant, move |record| {
-            if !record.token_hashes.contains(&hash) {
-                record.token_hashes.push(hash);
-            }
-            Ok(())
-        });
-        update.await?;
-        Ok(token)
-    }
-
-    /// Returns once no controller accepts any of the tenant's tokens.
-    pub async fn revoke_tokens(&self, name: &str) -> Result<()> {
-        let tenant = self.get_current_tenant(name).await?;
-        let update = self.catalog.update_tenant(&tenant, |record| {
-            record.token_generation += u32::from(!record.token_hashes.is_empty());
-            record.token_hashes.clear();
-            Ok(())
-        });
-        update.await?;
-        tokio::time::sleep(RECORD_AGE_MAX).await;
-        Ok(())
     }
 
     fn get_template(&self) -> Result<TemplateRecord> {

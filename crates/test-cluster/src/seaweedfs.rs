@@ -26,22 +26,52 @@ impl SeaweedFs {
         let (directory, ports) = (TempDir::new().unwrap(), PortBlock::reserve().unwrap());
         let credentials = [json!({ "accessKey": ACCESS_KEY_ID, "secretKey": SECRET_ACCESS_KEY })];
         let identity = json!({ "name": "bunting", "credentials": credentials, "actions": ["Admin", "Read", "Write", "List"] });
-        std::fs::write(directory.path().join("s3.json"), json!({ "identities": [identity] }).to_string()).unwrap();
+        std::fs::write(
+            directory.path().join("s3.json"),
+            json!({ "identities": [identity] }).to_string(),
+        )
+        .unwrap();
         let mut command = Command::new(program);
-        command.args(["server", "-dir=.", "-ip=127.0.0.1", "-master.telemetry=false", "-volume.max=30"]);
-        command.args(["-master.volumeSizeLimitMB=256", "-s3", "-s3.config=s3.json", "-s3.port.iceberg=0"]);
-        for (service, port) in ["s3", "master", "volume", "filer"].into_iter().zip((ports.base_port..).step_by(2)) {
-            command.args([format!("-{service}.port={port}"), format!("-{service}.port.grpc={}", port + 1)]);
+        command.args([
+            "server",
+            "-dir=.",
+            "-ip=127.0.0.1",
+            "-master.telemetry=false",
+            "-volume.max=30",
+        ]);
+        command.args([
+            "-master.volumeSizeLimitMB=256",
+            "-s3",
+            "-s3.config=s3.json",
+            "-s3.port.iceberg=0",
+        ]);
+        for (service, port) in ["s3", "master", "volume", "filer"]
+            .into_iter()
+            .zip((ports.base_port..).step_by(2))
+        {
+            command.args([
+                format!("-{service}.port={port}"),
+                format!("-{service}.port.grpc={}", port + 1),
+            ]);
         }
         let log = File::create(directory.path().join("log")).unwrap();
-        command.current_dir(directory.path()).stdout(log.try_clone().unwrap()).stderr(log);
+        command
+            .current_dir(directory.path())
+            .stdout(log.try_clone().unwrap())
+            .stderr(log);
         let server = Self {
             _process: command.kill_on_drop(true).spawn().unwrap(),
             _directory: directory,
             ports,
         };
-        let options = ObjectStoreOptions::new(vec![server.format_endpoint()], ACCESS_KEY_ID, SECRET_ACCESS_KEY);
-        let objects = ObjectClient::new(&options).unwrap().with_timeout(WAIT_TIMEOUT);
+        let options = ObjectStoreOptions::new(
+            vec![server.format_endpoint()],
+            ACCESS_KEY_ID,
+            SECRET_ACCESS_KEY,
+        );
+        let objects = ObjectClient::new(&options)
+            .unwrap()
+            .with_timeout(WAIT_TIMEOUT);
         objects.put("started", "yes".into()).await.unwrap();
         server
     }

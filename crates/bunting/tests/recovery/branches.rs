@@ -177,11 +177,9 @@ async fn a_cached_route_cannot_reach_the_previous_branch_without_a_controller() 
     );
 }
 
-#[tokio::test]
-async fn a_promotion_is_fenced_after_its_controller_has_died() {
-    let cluster = TestCluster::start().await;
-    let (main, _) = create_branches(&cluster).await;
-    let client = main.connect().await;
+/// Kills the controller between the catalog write of `command` and its fence of `branch`.
+async fn check_interrupted_fence(cluster: &TestCluster, branch: &Branch, command: &[&str]) {
+    let client = branch.connect().await;
     let record_key = "catalog/tenants/shop";
     let read_record = || std::fs::read(cluster.get_object_path(record_key)).unwrap();
     let record = read_record();
@@ -203,10 +201,7 @@ async fn a_promotion_is_fenced_after_its_controller_has_died() {
         wait_until("the record has changed", async || read_record() != record).await;
         cluster.kill_node("controller-1");
     };
-    tokio::join!(
-        cluster.expect_failure(&["branch", "promote", "shop", "repaired"]),
-        kill_controller
-    );
+    tokio::join!(cluster.expect_failure(command), kill_controller);
     client
         .batch_execute("INSERT INTO writes VALUES (1)")
         .await
@@ -220,7 +215,27 @@ async fn a_promotion_is_fenced_after_its_controller_has_died() {
             .is_err()
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_promotion_is_fenced_after_its_controller_has_died() {
+    let cluster = TestCluster::start().await;
+    let (main, _) = create_branches(&cluster).await;
+    check_interrupted_fence(&cluster, &main, &["branch", "promote", "shop", "repaired"]).await;
     assert_eq!(read_label(&main).await, "repaired");
+}
+
+#[tokio::test]
+async fn a_deletion_is_fenced_after_its_controller_has_died() {
+    let cluster = TestCluster::start().await;
+    let (_, repaired) = create_branches(&cluster).await;
+    check_interrupted_fence(
+        &cluster,
+        &repaired,
+        &["branch", "delete", "shop", "repaired"],
+    )
+    .await;
+    assert_eq!(list_branches(&cluster, &[]).await, ["main"]);
 }
 
 #[tokio::test]

@@ -2,7 +2,13 @@
 
 use futures::{StreamExt, stream};
 use serde_json::Value;
-use test_cluster::{Branch, TestCluster, get_current_time, try_connect};
+use std::{
+    io::Write,
+    net::{TcpListener, TcpStream},
+    time::Duration,
+};
+use test_cluster::{Branch, TestCluster, get_current_time, try_connect, wait_until};
+use tokio_postgres::error::SqlState;
 
 use crate::rest_api::send;
 
@@ -106,6 +112,117 @@ async fn every_operation_checks_the_token_and_its_tenant() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn token_cannot_create_a_successor_during_its_revocation() {
+    let cluster = TestCluster::builder()
+        .with_arguments(["--controllers", "2"])
+        .start()
+        .await;
+    cluster.create_tenant("shop").await;
+    let local = cluster.open_local_cluster();
+    let (client, _) = cluster.build_api_request("GET", "/").build_split();
+    let urls: Vec<_> = (local.get_api_urls().iter())
+        .map(|url| format!("{url}/v1/tenants/shop/tokens"))
+        .collect();
+    let mut token = create_token(&cluster, "shop").await;
+    // The slow catalog keeps a creation in flight whenever the revocation is written.
+    cluster
+        .inject_faults(&[
+            "--prefix",
+            "catalog/tenants/",
+            "--method",
+            "GET",
+            "--latency-ms",
+            "200",
+        ])
+        .await;
+    let revocation = tokio::spawn(send(
+        client.delete(&urls[0]).bearer_auth(local.get_api_token()),
+    ));
+    while !revocation.is_finished() {
+        let (_, response) = send(client.post(&urls[1]).bearer_auth(&token)).await;
+        if let Some(successor) = response["token"].as_str() {
+            token = successor.to_owned();
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(revocation.await.unwrap().0, 200);
+    assert_eq!(send(client.post(&urls[1]).bearer_auth(&token)).await.0, 401);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn request_whose_body_arrives_after_the_revocation_is_refused() {
+    let cluster = TestCluster::start().await;
+    cluster.create_tenant("shop").await;
+    let token = create_token(&cluster, "shop").await;
+    let url = cluster.open_local_cluster().get_api_urls().remove(0);
+    let mut stream = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+    let body = r#"{"name":"copy"}"#;
+    let header = format!(
+        "POST /v1/tenants/shop/branches HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\
+         Authorization: Bearer {token}\r\nContent-Length: {}\r\n\r\n",
+        body.len()
+    );
+    stream.write_all(header.as_bytes()).unwrap();
+    cluster.run(&["tenant", "revoke-tokens", "shop"]).await;
+    stream.write_all(body.as_bytes()).unwrap();
+    let response = std::io::read_to_string(stream).unwrap();
+    assert!(response.starts_with("HTTP/1.1 401"), "{response}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rotation_fails_while_a_compute_may_keep_the_previous_password() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let _session = main.connect().await;
+    let command = ["tenant", "rotate-password", "shop"];
+    cluster.pause_node("compute-1");
+    let failure = cluster.expect_failure(&command).await;
+    assert!(failure.get_message().contains("previous one"));
+    cluster.resume_node("compute-1");
+    let rotate = async || cluster.try_run(&command).await.is_ok();
+    wait_until("the rotation succeeds", rotate).await;
+    let error = try_connect(&main.url).await.unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::INVALID_PASSWORD));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rotation_fences_the_compute_of_a_paused_host() {
+    let cluster = TestCluster::builder()
+        .with_arguments(["--compute-hosts", "2"])
+        .start()
+        .await;
+    let main = cluster.create_tenant("shop").await;
+    let _session = main.connect().await;
+    let details = cluster.show_branch(&main).await;
+    let host = details["compute"]["host"].as_str().unwrap();
+    cluster.pause_node(host);
+    cluster.run(&["tenant", "rotate-password", "shop"]).await;
+    cluster.resume_node(host);
+    let is_refused = async || {
+        let error = try_connect(&main.url).await.unwrap_err();
+        error.code() == Some(&SqlState::INVALID_PASSWORD)
+    };
+    wait_until("the previous password is refused", is_refused).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn loopback_traffic_ignores_a_proxy_in_the_environment() {
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    proxy.set_nonblocking(true).unwrap();
+    let cluster = TestCluster::builder()
+        .with_environment(
+            "HTTP_PROXY",
+            format!("http://{}", proxy.local_addr().unwrap()),
+        )
+        .with_environment("NO_PROXY", "")
+        .with_environment("no_proxy", "")
+        .start()
+        .await;
+    cluster.create_tenant("shop").await.connect().await;
+    assert!(proxy.accept().is_err(), "the proxy received a connection");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn too_frequent_requests_are_refused_for_that_caller_only() {
     let cluster = TestCluster::start().await;
     let mut tokens = Vec::new();
@@ -168,7 +285,7 @@ async fn rotated_password_comes_back_on_no_branch_and_in_no_log() {
             .unwrap_err();
         assert_eq!(
             error.code(),
-            Some(&tokio_postgres::error::SqlState::INVALID_PASSWORD),
+            Some(&SqlState::INVALID_PASSWORD),
             "{}",
             branch.name
         );

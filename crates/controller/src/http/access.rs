@@ -1,10 +1,11 @@
 //! Who calls, and how often they may.
 
-use super::State;
+use super::{State, extract::receive_body};
 use crate::{
     Controller,
     error::{Error, Result},
-    tenants::{RECORD_AGE_MAX, hash_token},
+    tenants::RECORD_AGE_MAX,
+    tokens::hash_token,
 };
 use api::ErrorCode;
 use axum::{
@@ -29,7 +30,10 @@ const BURST_REQUEST_COUNT: NonZeroU32 = NonZeroU32::new(500).unwrap();
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Caller {
     Operator,
-    Tenant(String),
+    Tenant {
+        name: String,
+        token_hash: catalog::TokenHash,
+    },
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -64,7 +68,7 @@ impl RateLimits {
 pub async fn authenticate(
     axum::extract::State(controller): State,
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
-    mut request: Request,
+    request: Request,
     next: Next,
 ) -> Result<Response> {
     let header = request
@@ -78,6 +82,8 @@ pub async fn authenticate(
             return Err(Error::new(ErrorCode::Unauthorized, message));
         }
     };
+    // Otherwise a slow body would let a request begin after the revocation of its token.
+    let mut request = receive_body(request).await?;
     let caller = identify_caller(&controller, &token, peer.ip()).await?;
     request.extensions_mut().insert(caller);
     Ok(next.run(request).await)
@@ -104,7 +110,10 @@ async fn identify_caller(controller: &Controller, token: &str, address: IpAddr) 
     };
     controller.rate_limits.count_request(key)?;
     match controller.catalog.get_tenant(&name, age_max).await {
-        Ok(tenant) if accepts(&tenant) => Ok(Caller::Tenant(name)),
+        Ok(tenant) if accepts(&tenant) => Ok(Caller::Tenant {
+            name,
+            token_hash: *hash.as_bytes(),
+        }),
         Ok(_) | Err(catalog::Error::Refused(_)) => Err(refusal()),
         Err(error) => Err(error.into()),
     }

@@ -16,6 +16,7 @@ use serde::{Deserialize, de::DeserializeOwned};
 use std::time::Duration;
 use utoipa::IntoParams;
 
+const BODY_BYTES_MAX: usize = 64 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn check_name(name: &str) -> Result<String> {
@@ -29,7 +30,7 @@ pub fn check_branch_name(name: Option<&str>) -> Result<String> {
 pub fn require_operator(caller: &Caller) -> Result<()> {
     match caller {
         Caller::Operator => Ok(()),
-        Caller::Tenant(_) => Err(Error::new(
+        Caller::Tenant { .. } => Err(Error::new(
             ErrorCode::Forbidden,
             "this needs the operator's API token",
         )),
@@ -70,7 +71,7 @@ impl<S: Sync> FromRequestParts<S> for TenantPath {
         let path: Self = parse_path(parts).await?;
         check_name(&path.tenant)?;
         match get_caller(parts) {
-            Caller::Tenant(name) if *name != path.tenant => {
+            Caller::Tenant { name, .. } if *name != path.tenant => {
                 let message = format!("this API token reaches only tenant {name:?}");
                 Err(Error::new(ErrorCode::Forbidden, message))
             }
@@ -156,6 +157,24 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Parameters<T> {
     }
 }
 
+/// Returns `request` with its whole body in memory.
+pub async fn receive_body(request: Request) -> Result<Request> {
+    let (parts, body) = request.into_parts();
+    let read = tokio::time::timeout(BODY_TIMEOUT, axum::body::to_bytes(body, BODY_BYTES_MAX));
+    let bytes = (read.await)
+        .map_err(|_| {
+            Error::invalid(format!(
+                "the request body took longer than {BODY_TIMEOUT:?}"
+            ))
+        })?
+        .map_err(|error| {
+            Error::invalid(format!(
+                "cannot read the request body: {error}; a body has at most {BODY_BYTES_MAX} bytes"
+            ))
+        })?;
+    Ok(Request::from_parts(parts, bytes.into()))
+}
+
 /// A JSON body, whatever the content type says. An empty body is an empty object.
 pub struct Body<T>(pub T);
 
@@ -163,20 +182,8 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
     type Rejection = Error;
 
     async fn from_request(request: Request, state: &S) -> Result<Self> {
-        let read = tokio::time::timeout(BODY_TIMEOUT, Bytes::from_request(request, state)).await;
-        let bytes = read
-            .map_err(|_| {
-                Error::invalid(format!(
-                    "the request body took longer than {BODY_TIMEOUT:?}"
-                ))
-            })?
-            .map_err(|rejection| {
-                let limit = super::BODY_BYTES_MAX;
-                Error::invalid(format!(
-                    "{}; a body has at most {limit} bytes",
-                    rejection.body_text()
-                ))
-            })?;
+        let bytes = Bytes::from_request(request, state).await;
+        let bytes = bytes.map_err(|rejection| Error::invalid(rejection.body_text()))?;
         let json = match bytes
             .strip_prefix("\u{feff}".as_bytes())
             .unwrap_or(&bytes)

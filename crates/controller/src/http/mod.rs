@@ -16,7 +16,7 @@ use crate::{
 use api::{ErrorBody, ErrorCode};
 use axum::{
     Json,
-    extract::{DefaultBodyLimit, MatchedPath, Request},
+    extract::{MatchedPath, Request},
     http::{Method, StatusCode, Uri},
     middleware::{self, Next},
     response::{IntoResponse, Response},
@@ -36,7 +36,6 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 pub use access::RateLimits;
 
-const BODY_BYTES_MAX: usize = 64 << 10;
 const HEADER_BYTES_MAX: usize = 32 << 10;
 const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -111,7 +110,6 @@ fn build_router(controller: Arc<Controller>) -> axum::Router {
         .merge(console::build_routes())
         .fallback(refuse_unknown_route)
         .method_not_allowed_fallback(refuse_unknown_route)
-        .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .layer(middleware::from_fn(run_to_completion))
         .with_state(controller)
 }

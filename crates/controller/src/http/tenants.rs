@@ -80,7 +80,7 @@ async fn list_tenants(
 ) -> Result<Json<api::TenantList>> {
     let names = match caller {
         Caller::Operator => controller.catalog.list_tenants().await?,
-        Caller::Tenant(name) => vec![name],
+        Caller::Tenant { name, .. } => vec![name],
     };
     let tenants = names
         .into_iter()
@@ -147,10 +147,15 @@ async fn split_shards(
 async fn create_token(
     controller: State,
     path: TenantPath,
+    Extension(caller): Extension<Caller>,
     idempotency: Idempotency,
 ) -> Result<Json<api::TenantToken>> {
+    let caller_hash = match caller {
+        Caller::Operator => None,
+        Caller::Tenant { token_hash, .. } => Some(token_hash),
+    };
     let token = controller
-        .create_token(&path.tenant, idempotency.derive_operation(&()))
+        .create_token(&path.tenant, idempotency.derive_operation(&()), caller_hash)
         .await?;
     Ok(Json(api::TenantToken {
         tenant: path.tenant,
