@@ -117,8 +117,23 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         tokio::spawn(maintenance::run(controller.clone()));
         node.serve(router, None).await
     };
-    tokio::try_join!(background, http::serve(controller.clone(), listener, tls))?;
+    let api = async {
+        wait_for_discovery(&controller).await;
+        http::serve(controller.clone(), listener, tls).await
+    };
+    tokio::try_join!(background, api)?;
     Ok(())
+}
+
+/// Leaves the first requests in the listener's backlog, so that none is refused only because this
+/// controller has not found the other nodes yet.
+async fn wait_for_discovery(controller: &Controller) {
+    const TIMEOUT: Duration = Duration::from_secs(3);
+    const POLL_INTERVAL: Duration = Duration::from_millis(10);
+    let started_at = std::time::Instant::now();
+    while controller.check_readiness().is_err() && started_at.elapsed() < TIMEOUT {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Waits through an outage, and refuses a store whose conditional writes do not work.

@@ -28,6 +28,15 @@ async fn idle_cluster_exports_every_metric_that_an_alert_uses() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn restarted_controller_serves_its_first_request() {
+    let cluster = TestCluster::start().await;
+    for index in 0..3 {
+        cluster.restart_node("controller-1").await;
+        cluster.create_tenant(&format!("tenant-{index}")).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn every_role_logs_json_and_stops_on_sigterm() {
     let cluster = TestCluster::builder()
         .with_environment("BUNTING_LOG_FORMAT", "json")
