@@ -336,3 +336,57 @@ async fn an_expired_branch_is_deleted_and_can_be_recovered() {
     );
     assert_eq!(read_label(&main).await, "original");
 }
+
+#[tokio::test]
+async fn an_expiry_that_passes_before_its_catalog_write_takes_effect() {
+    let cluster = TestCluster::start().await;
+    cluster.create_tenant("shop").await;
+    // The branch is published only after the visit for its expiry has run.
+    cluster
+        .inject_faults(&[
+            "--prefix",
+            "catalog/tenants/",
+            "--method",
+            "PUT",
+            "--latency-ms",
+            "4500",
+        ])
+        .await;
+    cluster
+        .run(&[
+            "branch",
+            "create",
+            "shop",
+            "brief",
+            "--expires-at",
+            "1 second",
+        ])
+        .await;
+    cluster.clear_faults().await;
+    wait_until("the branch has expired", async || {
+        list_branches(&cluster, &["--deleted"]).await == ["brief"]
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_distant_expiry_does_not_postpone_cleanup() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    cluster
+        .run(&[
+            "branch",
+            "create",
+            "shop",
+            "kept",
+            "--expires-at",
+            "300 days",
+        ])
+        .await;
+    main.connect().await;
+    let objects = cluster.connect_object_store();
+    wait_until("a cleanup is scheduled beside the expiry", async || {
+        objects.list("catalog/due").await.unwrap().len() >= 2
+    })
+    .await;
+}
