@@ -10,7 +10,7 @@ const EXAMPLES: &str = "2027-01-06T13:05:09Z, \"2027-01-06 14:05:09.12+01\" or \
 pub fn parse_time(text: &str, now: Timestamp) -> Result<Timestamp, ApiError> {
     match parse_expression(text)? {
         Expression::Instant(time) => Ok(time),
-        Expression::Offset(span) if span.is_positive() => Err(refuse(
+        Expression::Offset(span) if span.is_positive() => Err(refuse_text(
             text,
             &format!(
                 "a relative time ends in \"ago\", as in \"{} ago\"",
@@ -29,7 +29,7 @@ pub fn parse_expiry(text: &str, now: Timestamp) -> Result<Timestamp, ApiError> {
     };
     match time > now {
         true => Ok(time),
-        false => Err(refuse(text, "an expiry time must be in the future")),
+        false => Err(refuse_text(text, "an expiry time must be in the future")),
     }
 }
 
@@ -53,13 +53,13 @@ fn parse_expression(text: &str) -> Result<Expression, ApiError> {
         return Ok(Expression::Instant(truncate_to_microseconds(time)));
     }
     if instant.parse::<civil::DateTime>().is_ok() {
-        return Err(refuse(
+        return Err(refuse_text(
             text,
             "it is ambiguous, because it has no UTC offset; append Z for UTC, or an offset like +01",
         ));
     }
     lowercase.parse().map(Expression::Offset).map_err(|_| {
-        refuse(
+        refuse_text(
             text,
             &format!("expected a date and time with an offset, or a relative time: {EXAMPLES}"),
         )
@@ -70,7 +70,7 @@ fn add_span(text: &str, now: Timestamp, span: Span) -> Result<Timestamp, ApiErro
     jiff::Timestamp::from_microsecond(now.0)
         .and_then(|now| now.to_zoned_datetime(TimeZone::UTC).checked_add(span))
         .map(|time| truncate_to_microseconds(time.timestamp()))
-        .map_err(|error| refuse(text, &error.to_string()))
+        .map_err(|error| refuse_text(text, &error.to_string()))
 }
 
 /// Commit timestamps are whole microseconds, so truncation selects the same commits.
@@ -78,7 +78,7 @@ fn truncate_to_microseconds(time: jiff::Timestamp) -> Timestamp {
     Timestamp(time.as_microsecond())
 }
 
-fn refuse(text: &str, reason: &str) -> ApiError {
+fn refuse_text(text: &str, reason: &str) -> ApiError {
     let text: String = text.chars().take(100).collect();
     ErrorCode::InvalidValue.with_message(format!("invalid time {text:?}: {reason}"))
 }

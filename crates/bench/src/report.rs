@@ -30,7 +30,7 @@ impl Figures {
         }
     }
 
-    fn find(&self, name: &str) -> Option<f64> {
+    fn find_figure(&self, name: &str) -> Option<f64> {
         self.0
             .iter()
             .find(|figure| figure.0 == name)
@@ -77,10 +77,10 @@ impl Report {
     }
 
     fn format_values(&self, name: &str) -> String {
-        let first = self.0[0].1.find(name);
+        let first = self.0[0].1.find_figure(name);
         let mut line = String::new();
         for (index, (_, figures)) in self.0.iter().enumerate() {
-            let value = figures.find(name);
+            let value = figures.find_figure(name);
             line += &format!(" {:>9}", format_value(value));
             if index > 0 {
                 let ratio = first.zip(value).map(|(first, value)| first / value);
@@ -121,9 +121,9 @@ mod tests {
         figures.add_latencies("few", (1..=50).map(Duration::from_millis).collect());
         figures.add_latencies("many", (1..=1000).map(Duration::from_secs).collect());
         figures.add_latencies("none", Vec::new());
-        assert_eq!(figures.find("few_p50_ms"), Some(25.0));
-        assert_eq!(figures.find("few_p99_ms"), Some(50.0));
-        assert_eq!(figures.find("many_p99_ms"), Some(990_000.0));
-        assert_eq!(figures.find("none_p50_ms"), None);
+        assert_eq!(figures.find_figure("few_p50_ms"), Some(25.0));
+        assert_eq!(figures.find_figure("few_p99_ms"), Some(50.0));
+        assert_eq!(figures.find_figure("many_p99_ms"), Some(990_000.0));
+        assert_eq!(figures.find_figure("none_p50_ms"), None);
     }
 }

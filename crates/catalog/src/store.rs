@@ -173,7 +173,7 @@ impl Catalog {
                     record.version = snapshot.get_version() + 1;
                     let record = Arc::new(record.clone());
                     if self
-                        .write(&name, &snapshot, Entry::Tenant(record.clone()))
+                        .write_entry(&name, &snapshot, Entry::Tenant(record.clone()))
                         .await?
                     {
                         return Ok(record);
@@ -204,7 +204,7 @@ impl Catalog {
                 .await?;
             let version = record.version + 1;
             if self
-                .write(name, &snapshot, Entry::Tombstone { version })
+                .write_entry(name, &snapshot, Entry::Tombstone { version })
                 .await?
             {
                 return Ok(());
@@ -253,7 +253,7 @@ impl Catalog {
     }
 
     /// Returns whether `entry` is known to have replaced `expected`.
-    pub(crate) async fn write(
+    pub(crate) async fn write_entry(
         &self,
         name: &str,
         expected: &Snapshot,

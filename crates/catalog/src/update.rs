@@ -103,7 +103,7 @@ impl Catalog {
                 record.version += 1;
                 let record = Arc::new(record);
                 if self
-                    .write(name, &snapshot, Entry::Tenant(record.clone()))
+                    .write_entry(name, &snapshot, Entry::Tenant(record.clone()))
                     .await?
                 {
                     return Ok((record, results));

@@ -181,7 +181,7 @@ impl PageClient {
         }
     }
 
-    /// Gives up soon, because the caller can get a newer spec.
+    /// Times out soon, because the caller can get a newer spec.
     pub async fn get_boot_state(&self, lsn: Lsn) -> rpc::Result<BootState> {
         let spec = self.spec.borrow().clone();
         let shard = (list_shards(&spec).next())

@@ -87,7 +87,7 @@ impl Controller {
         })
     }
 
-    /// Sends `request` to `node`, and gives up as soon as that node is found to be down.
+    /// Sends `request` to `node`, and fails as soon as that node is found to be down.
     pub async fn call_while_up<R: rpc::Request>(
         &self,
         node: &NodeAddress,

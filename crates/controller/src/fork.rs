@@ -63,7 +63,7 @@ pub struct Reach<'a> {
 
 impl Controller {
     /// Returns a published record that holds the branch created by `request.operation`.
-    pub async fn fork(
+    pub async fn fork_branch(
         self: &Arc<Self>,
         name: &str,
         request: &ForkRequest,
@@ -160,7 +160,7 @@ impl Controller {
             Ok::<_, Failure>(new)
         };
         let outcome = match tokio::try_join!(prepare, archive) {
-            Ok((new, ())) => self.publish(&tenant, source, request, new).await,
+            Ok((new, ())) => self.publish_branch(&tenant, source, request, new).await,
             Err(failure) => Err(failure),
         };
         if let Some(early_start) = early_start {
@@ -346,7 +346,7 @@ impl Controller {
         })
     }
 
-    async fn publish(
+    async fn publish_branch(
         &self,
         tenant: &TenantRecord,
         source: &BranchRecord,

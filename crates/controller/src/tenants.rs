@@ -161,7 +161,7 @@ impl Controller {
         name: &str,
         new: api::TenantSettings,
     ) -> Result<Arc<TenantRecord>> {
-        fn assign<T: Default + PartialEq>(setting: &mut Option<T>, value: Option<T>) {
+        fn assign_setting<T: Default + PartialEq>(setting: &mut Option<T>, value: Option<T>) {
             if let Some(value) = value {
                 *setting = (value != T::default()).then_some(value);
             }
@@ -170,17 +170,17 @@ impl Controller {
         let tenant = self.get_current_tenant(name).await?;
         let update = self.catalog.update_tenant(&tenant, move |record| {
             let settings = &mut record.settings;
-            assign(&mut settings.shared_buffers_bytes, new.shared_buffers_bytes);
-            assign(&mut settings.disk_budget_bytes, new.disk_budget_bytes);
-            assign(&mut settings.memory_limit_bytes, new.memory_limit_bytes);
-            assign(&mut settings.cpu_limit_millicores, new.cpu_limit_millicores);
-            assign(&mut settings.max_connections, new.max_connections);
-            assign(&mut settings.log_bytes_per_second, new.log_bytes_per_second);
-            assign(
+            assign_setting(&mut settings.shared_buffers_bytes, new.shared_buffers_bytes);
+            assign_setting(&mut settings.disk_budget_bytes, new.disk_budget_bytes);
+            assign_setting(&mut settings.memory_limit_bytes, new.memory_limit_bytes);
+            assign_setting(&mut settings.cpu_limit_millicores, new.cpu_limit_millicores);
+            assign_setting(&mut settings.max_connections, new.max_connections);
+            assign_setting(&mut settings.log_bytes_per_second, new.log_bytes_per_second);
+            assign_setting(
                 &mut settings.page_reads_per_second,
                 new.page_reads_per_second,
             );
-            assign(
+            assign_setting(
                 &mut settings.idle_timeout,
                 new.idle_timeout_seconds.map(Duration::from_secs),
             );

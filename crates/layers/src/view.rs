@@ -96,7 +96,7 @@ impl Lookup {
 
     /// Drops what newer sources have superseded, and removes from `pending` the keys that need no
     /// older source.
-    fn resolve(&mut self, pending: &mut KeySet, lsns: LsnRange) {
+    fn resolve_keys(&mut self, pending: &mut KeySet, lsns: LsnRange) {
         self.locations
             .retain(|location| pending.contains(location.key));
         self.chains.retain(|chain| pending.contains(chain.key));
@@ -151,7 +151,7 @@ impl View {
                 break;
             };
             let mut lookup = lookup?;
-            lookup.resolve(&mut pending, source.lsns);
+            lookup.resolve_keys(&mut pending, source.lsns);
             lookups.push(lookup);
         }
         let (rest, keys) = (&self.sources[lookups.len()..], pending.clone());
@@ -163,7 +163,7 @@ impl View {
             && let Some(lookup) = results.next().await
         {
             let mut lookup = lookup?;
-            lookup.resolve(&mut pending, self.sources[lookups.len()].lsns);
+            lookup.resolve_keys(&mut pending, self.sources[lookups.len()].lsns);
             lookups.push(lookup);
         }
         Ok((lookups, pending))

@@ -45,7 +45,8 @@ impl<'a> Waiter<'a> {
         is_whole_cluster: bool,
     ) -> anyhow::Result<()> {
         let health_url = format!("http://{}/health", node.get_metrics_address());
-        self.poll(&[node], || self.probe_url(&health_url)).await?;
+        self.poll_nodes(&[node], || self.probe_url(&health_url))
+            .await?;
         if !is_whole_cluster || node.role == Role::ObjectStore {
             return Ok(());
         }
@@ -56,14 +57,14 @@ impl<'a> Waiter<'a> {
                 .iter()
                 .filter(|other| other.name != node.name);
             let nodes: Vec<_> = [node].into_iter().chain(others).collect();
-            return self.poll(&nodes, || self.probe_url(&url)).await;
+            return self.poll_nodes(&nodes, || self.probe_url(&url)).await;
         }
         let key = format!("nodes/{}", node.name);
         let probe_registration = || async {
             let record = self.objects.with_timeout(PROBE_TIMEOUT).head(&key).await?;
             record.map(drop).context("it has not registered")
         };
-        self.poll(&[node], probe_registration).await
+        self.poll_nodes(&[node], probe_registration).await
     }
 
     async fn probe_url(&self, url: &str) -> anyhow::Result<()> {
@@ -78,7 +79,7 @@ impl<'a> Waiter<'a> {
     }
 
     /// `nodes` starts with the node that `probe` asks, followed by those it depends on.
-    async fn poll<F>(
+    async fn poll_nodes<F>(
         &self,
         nodes: &[&NodeConfiguration],
         probe: impl Fn() -> F,

@@ -79,31 +79,33 @@ impl AdminClient {
     /// Returns the rules now in force.
     pub async fn inject_faults(&self, rule: &FaultRule) -> anyhow::Result<Vec<FaultRule>> {
         let mut responses = self
-            .call(reqwest::Method::POST, FAULTS_PATH, Some(rule))
+            .call_endpoints(reqwest::Method::POST, FAULTS_PATH, Some(rule))
             .await?;
         Ok(responses.pop().unwrap_or_default())
     }
 
     pub async fn clear_faults(&self) -> anyhow::Result<()> {
-        self.call::<Vec<FaultRule>>(reqwest::Method::DELETE, FAULTS_PATH, None)
+        self.call_endpoints::<Vec<FaultRule>>(reqwest::Method::DELETE, FAULTS_PATH, None)
             .await?;
         Ok(())
     }
 
     pub async fn get_faults(&self) -> anyhow::Result<Vec<FaultRule>> {
-        let mut responses = self.call(reqwest::Method::GET, FAULTS_PATH, None).await?;
+        let mut responses = self
+            .call_endpoints(reqwest::Method::GET, FAULTS_PATH, None)
+            .await?;
         Ok(responses.pop().unwrap_or_default())
     }
 
     pub async fn get_statistics(&self) -> anyhow::Result<Statistics> {
         let parts: Vec<Statistics> = self
-            .call(reqwest::Method::GET, STATISTICS_PATH, None)
+            .call_endpoints(reqwest::Method::GET, STATISTICS_PATH, None)
             .await?;
         let counters = parts.into_iter().flat_map(|part| part.counters).collect();
         Ok(Statistics { counters })
     }
 
-    async fn call<T: DeserializeOwned>(
+    async fn call_endpoints<T: DeserializeOwned>(
         &self,
         method: reqwest::Method,
         path: &str,

@@ -132,18 +132,18 @@ async fn run_operation(
     };
     let refuse = |status, code| Some(Err(S3Error::new(status, code, "injected fault")));
     let result = match injection.fault {
-        None => Some(execution.execute(operation).await),
+        None => Some(execution.execute_operation(operation).await),
         Some(Fault::Outage) => refuse(503, "ServiceUnavailable"),
         Some(Fault::Throttle) => refuse(503, "SlowDown"),
         Some(Fault::Error) => refuse(500, "InternalError"),
         Some(Fault::Conflict) => refuse(409, "ConditionalRequestConflict"),
         Some(Fault::LostResponse) => {
-            let _ = execution.execute(operation).await;
+            let _ = execution.execute_operation(operation).await;
             None
         }
         Some(Fault::DelayedWrite(delay)) => {
             execution.apply_at = respond_at + delay;
-            tokio::spawn(execution.execute(operation));
+            tokio::spawn(execution.execute_operation(operation));
             None
         }
     };
@@ -161,7 +161,7 @@ struct Execution {
 }
 
 impl Execution {
-    async fn execute(self, operation: Operation) -> Result<Response, S3Error> {
+    async fn execute_operation(self, operation: Operation) -> Result<Response, S3Error> {
         match operation {
             Operation::Put {
                 key,
@@ -175,14 +175,14 @@ impl Execution {
             } => self.get_object(key, range, is_head).await,
             Operation::List(mut query) => {
                 query.key_count_max = query.key_count_max.min(self.injection.list_page_size);
-                self.apply(move |storage| {
+                self.apply_to_storage(move |storage| {
                     let listing = listing::list_objects(storage, &query)?;
                     Ok(response::build_list_response(&query, &listing))
                 })
                 .await
             }
             Operation::Delete { keys, is_batch } => {
-                self.apply(move |storage| {
+                self.apply_to_storage(move |storage| {
                     storage.delete_objects(&keys)?;
                     Ok(match is_batch {
                         true => response::build_delete_response(&keys),
@@ -205,7 +205,8 @@ impl Execution {
         }
         let staged = self.run_blocking(move |storage| Ok(storage.stage_object(&chunks)?));
         let staged = staged.await?;
-        let etag = self.apply(move |storage| storage.publish_object(&key, &staged, &precondition));
+        let etag = self
+            .apply_to_storage(move |storage| storage.publish_object(&key, &staged, &precondition));
         Ok([("etag", etag.await?)].into_response())
     }
 
@@ -216,7 +217,7 @@ impl Execution {
         is_head: bool,
     ) -> Result<Response, S3Error> {
         let opened_key = key.clone();
-        let object = self.apply(move |storage| Ok(storage.open_object(&opened_key)?));
+        let object = self.apply_to_storage(move |storage| Ok(storage.open_object(&opened_key)?));
         let object = object.await?.ok_or_else(S3Error::no_such_key)?;
         let size = object.metadata.len();
         let range = range.map(|header| response::resolve_range(&header, size));
@@ -233,7 +234,7 @@ impl Execution {
         ))
     }
 
-    async fn apply<T: Send + 'static>(
+    async fn apply_to_storage<T: Send + 'static>(
         &self,
         action: impl FnOnce(&Storage) -> Result<T, S3Error> + Send + 'static,
     ) -> Result<T, S3Error> {

@@ -210,7 +210,7 @@ impl Driver {
         });
     }
 
-    /// Keeps the link connected. Gives up after a failure if no session uses the link.
+    /// Keeps the link connected. Stops after a failure if no session uses the link.
     async fn run_link(self: Arc<Self>, link_index: usize, address: String) {
         loop {
             if let Ok(stream) = self.client.open_stream(&address).await {

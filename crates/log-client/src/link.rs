@@ -62,7 +62,7 @@ impl Connection {
         if self.needs_flush
             && let Poll::Ready(Err(error)) = self.poll_write()
         {
-            self.fail(error);
+            self.record_failure(error);
         }
     }
 
@@ -119,12 +119,12 @@ impl Connection {
         if self.is_reply_expected
             && now >= *self.unresponsive_since.get_or_insert(now) + RESPONSE_TIMEOUT
         {
-            self.fail(io::ErrorKind::TimedOut.into());
+            self.record_failure(io::ErrorKind::TimedOut.into());
         }
         self.is_reply_expected
     }
 
-    fn fail(&mut self, error: io::Error) {
+    fn record_failure(&mut self, error: io::Error) {
         self.failure = Some(error);
         self.waker.wake_by_ref();
     }

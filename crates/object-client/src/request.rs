@@ -70,7 +70,7 @@ impl Request<'_> {
     {
         let started_at = Instant::now();
         let mut last_error = "no response".to_owned();
-        let result = timeout_at(self.deadline, self.retry(&attempt, &mut last_error)).await;
+        let result = timeout_at(self.deadline, self.retry_attempt(&attempt, &mut last_error)).await;
         metrics::histogram!("bunting_object_store_request_seconds", &self.get_labels())
             .record(started_at.elapsed());
         result.unwrap_or_else(|_| {
@@ -83,7 +83,11 @@ impl Request<'_> {
         })
     }
 
-    async fn retry<T, F>(self, attempt: &impl Fn() -> F, last_error: &mut String) -> Result<T>
+    async fn retry_attempt<T, F>(
+        self,
+        attempt: &impl Fn() -> F,
+        last_error: &mut String,
+    ) -> Result<T>
     where
         F: Future<Output = object_store::Result<T>>,
     {
@@ -96,7 +100,7 @@ impl Request<'_> {
             ATTEMPT_TIMEOUT + self.get_transfer_time(SLOWEST_BYTES_PER_SECOND);
         loop {
             let permit = permits.acquire().await;
-            *last_error = match timeout(attempt_timeout, self.hedge(attempt)).await {
+            *last_error = match timeout(attempt_timeout, self.hedge_attempt(attempt)).await {
                 Ok(Ok(value)) => return Ok(value),
                 Ok(Err(error)) if is_permanent(&error) => {
                     return Err(Error::Rejected {
@@ -119,7 +123,7 @@ impl Request<'_> {
     }
 
     /// Starts a second attempt if the first is slow, and returns the first success.
-    async fn hedge<T, F>(self, attempt: &impl Fn() -> F) -> object_store::Result<T>
+    async fn hedge_attempt<T, F>(self, attempt: &impl Fn() -> F) -> object_store::Result<T>
     where
         F: Future<Output = object_store::Result<T>>,
     {

@@ -44,7 +44,7 @@ pub(crate) struct Branch {
     pub layers: layers::Branch,
     pub reader: Arc<BranchReader>,
     pub demand: watch::Sender<Demand>,
-    /// Why ingest makes no progress. Waiters give up at once unless the kind is `Unavailable`.
+    /// Why ingest makes no progress. Waiters fail at once unless the kind is `Unavailable`.
     pub failure: watch::Sender<Option<rpc::Error>>,
     pub closed: CancellationToken,
     pub repair_lock: tokio::sync::Mutex<()>,

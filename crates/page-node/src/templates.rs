@@ -22,7 +22,9 @@ impl Templates {
     /// Concurrent calls share one download. A failure is not cached.
     pub async fn load(&self, id: TemplateId) -> rpc::Result<Arc<TemplateState>> {
         let cell = self.states.lock().entry(id).or_default().clone();
-        cell.get_or_try_init(|| self.download(id)).await.cloned()
+        cell.get_or_try_init(|| self.download_template(id))
+            .await
+            .cloned()
     }
 
     /// Loads the newest template, which keeps its download off the first request after a start.
@@ -36,7 +38,7 @@ impl Templates {
         }
     }
 
-    async fn download(&self, id: TemplateId) -> rpc::Result<Arc<TemplateState>> {
+    async fn download_template(&self, id: TemplateId) -> rpc::Result<Arc<TemplateState>> {
         let key = id.get_object_key();
         let object = (self.objects.get(&key).await)
             .map_err(|error| ErrorKind::Unavailable.with_message(error))?

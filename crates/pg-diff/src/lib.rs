@@ -39,10 +39,10 @@ impl Comparison {
         writes_sql: bool,
     ) -> Result<Self> {
         if writes_sql && table_names.is_empty() {
-            return Err(refuse("a script needs at least one table"));
+            return Err(refuse_request("a script needs at least one table"));
         }
         if table_names.len() > TABLE_COUNT_MAX {
-            return Err(refuse(format!(
+            return Err(refuse_request(format!(
                 "a comparison has at most {TABLE_COUNT_MAX} tables"
             )));
         }
@@ -68,7 +68,7 @@ impl Comparison {
 
     /// Sends every entry to `output`, and ends with a summary or an error.
     pub async fn run(self, mut output: Output) {
-        let last_entry = match self.compare(&mut output).await {
+        let last_entry = match self.compare_branches(&mut output).await {
             Ok(summary) => DiffEntry::Summary(summary),
             Err(error) => DiffEntry::Error(error),
         };
@@ -76,7 +76,7 @@ impl Comparison {
         let _ = output.finish(&last_entry).await;
     }
 
-    async fn compare(&self, output: &mut Output) -> Result<DiffSummary> {
+    async fn compare_branches(&self, output: &mut Output) -> Result<DiffSummary> {
         let mut summary = DiffSummary::default();
         if self.writes_sql {
             summary.tables =
@@ -94,6 +94,6 @@ impl Comparison {
     }
 }
 
-fn refuse(message: impl std::fmt::Display) -> ApiError {
+fn refuse_request(message: impl std::fmt::Display) -> ApiError {
     ErrorCode::InvalidValue.with_message(message)
 }

@@ -1,6 +1,6 @@
 //! Merges two query results that are sorted by their leading columns.
 
-use crate::{Result, Session, refuse};
+use crate::{Result, Session, refuse_request};
 use api::Change;
 use bytes::Bytes;
 use futures::StreamExt;
@@ -122,7 +122,7 @@ impl<'a> Side<'a> {
     }
 
     /// Returns the current row. A merge of rows that are not strictly ascending would be wrong.
-    async fn advance(&mut self, orders: &[KeyOrder], subject: &str) -> Result<Row> {
+    async fn take_row(&mut self, orders: &[KeyOrder], subject: &str) -> Result<Row> {
         let next = self.read_row(0).await?;
         let row = std::mem::replace(&mut self.row, next).expect("the caller has seen a row");
         if self
@@ -132,7 +132,7 @@ impl<'a> Side<'a> {
         {
             let (branch, key) = (&self.session.branch, &row.list_values()[..orders.len()]);
             let key: Vec<&str> = key.iter().map(|value| value.unwrap_or("NULL")).collect();
-            return Err(refuse(format!(
+            return Err(refuse_request(format!(
                 "in branch {branch:?}, the key of {subject} is not unique or not sorted at {key:?}"
             )));
         }
@@ -176,11 +176,11 @@ impl<'a> Merge<'a> {
                 (Some(old), Some(new)) => old.compare_keys(new, orders),
             };
             return Ok(Some(match ordering {
-                Ordering::Less => Pair::Missing(self.old.advance(orders, subject).await?),
-                Ordering::Greater => Pair::Added(self.new.advance(orders, subject).await?),
+                Ordering::Less => Pair::Missing(self.old.take_row(orders, subject).await?),
+                Ordering::Greater => Pair::Added(self.new.take_row(orders, subject).await?),
                 Ordering::Equal => {
-                    let old = self.old.advance(orders, subject).await?;
-                    let new = self.new.advance(orders, subject).await?;
+                    let old = self.old.take_row(orders, subject).await?;
+                    let new = self.new.take_row(orders, subject).await?;
                     if old == new {
                         self.equal_row_count += 1;
                         continue;

@@ -1,7 +1,7 @@
 //! A table's columns in both branches, and the queries that read its rows in key order.
 
 use crate::merge::{KeyOrder, Merge};
-use crate::{Result, Session, refuse};
+use crate::{Result, Session, refuse_request};
 use api::ErrorCode;
 
 /// An exact name wins. Otherwise the text is an SQL name, found through the search path.
@@ -78,7 +78,7 @@ pub(crate) async fn resolve_name(session: &Session, name: &str) -> Result<String
     match &names[..] {
         [name] => Ok(name.clone()),
         [] => Err(report_missing_table(session, name)),
-        _ => Err(refuse(format!(
+        _ => Err(refuse_request(format!(
             "table {name:?} is ambiguous; name one of {}",
             names.join(", ")
         ))),
@@ -144,7 +144,7 @@ impl TablePair {
                 .map_or(Some(column), |new| new.find_column(&column.name));
             let new_column = new_column.ok_or_else(|| {
                 let (branch, column) = (&new_session.branch, &column.quoted_name);
-                refuse(format!(
+                refuse_request(format!(
                     "in branch {branch:?}, {name} lacks the primary key column {column}"
                 ))
             })?;
@@ -156,7 +156,7 @@ impl TablePair {
             });
         }
         if key_orders.is_empty() {
-            return Err(refuse(format!(
+            return Err(refuse_request(format!(
                 "{name} has no primary key, so its rows cannot be matched"
             )));
         }

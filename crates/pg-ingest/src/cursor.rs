@@ -36,7 +36,7 @@ pub(crate) struct Counters {
 pub(crate) const COUNTER_COUNT: usize = 10;
 
 /// Compares 32-bit counters that wrap around.
-fn precedes(left: u32, right: u32) -> bool {
+fn is_earlier_id(left: u32, right: u32) -> bool {
     (left.wrapping_sub(right) as i32) < 0
 }
 
@@ -75,7 +75,7 @@ impl Counters {
     #[inline]
     pub fn advance_past_xid(&mut self, xid: u32) {
         let next_xid = self.next_full_xid as u32;
-        if xid >= FIRST_NORMAL_XID && !precedes(xid, next_xid) {
+        if xid >= FIRST_NORMAL_XID && !is_earlier_id(xid, next_xid) {
             let distance = u64::from(xid.wrapping_sub(next_xid)) + 1;
             let skipped_count = u32::from(xid == u32::MAX) * FIRST_NORMAL_XID;
             self.next_full_xid =
@@ -86,22 +86,22 @@ impl Counters {
     /// Records of concurrently created multixacts are not in the order of their IDs.
     pub fn advance_multixact(&mut self, next_multixact: u32, next_member_offset: u32) {
         let next_multixact = next_multixact.max(FIRST_MULTIXACT);
-        if precedes(self.next_multixact, next_multixact) {
+        if is_earlier_id(self.next_multixact, next_multixact) {
             self.next_multixact = next_multixact;
         }
-        if precedes(self.next_member_offset, next_member_offset) {
+        if is_earlier_id(self.next_member_offset, next_member_offset) {
             self.next_member_offset = next_member_offset;
         }
     }
 
     pub fn advance_oldest_xid(&mut self, xid: u32, database: u32) {
-        if precedes(self.oldest_xid, xid) {
+        if is_earlier_id(self.oldest_xid, xid) {
             (self.oldest_xid, self.oldest_xid_database) = (xid, database);
         }
     }
 
     pub fn advance_oldest_multixact(&mut self, multixact: u32, database: u32) {
-        if precedes(self.oldest_multixact, multixact) {
+        if is_earlier_id(self.oldest_multixact, multixact) {
             (self.oldest_multixact, self.oldest_multixact_database) = (multixact, database);
         }
     }

@@ -30,14 +30,8 @@ pub mod xlog_info {
     pub const NOOP: u8 = 0x20;
     pub const NEXT_OID: u8 = 0x30;
     pub const SWITCH: u8 = 0x40;
-    pub const BACKUP_END: u8 = 0x50;
-    pub const PARAMETER_CHANGE: u8 = 0x60;
-    pub const RESTORE_POINT: u8 = 0x70;
-    pub const FULL_PAGE_WRITES_CHANGE: u8 = 0x80;
-    pub const END_OF_RECOVERY: u8 = 0x90;
     pub const PAGE_IMAGE_FOR_HINT: u8 = 0xA0;
     pub const PAGE_IMAGE: u8 = 0xB0;
-    pub const OVERWRITE_CONTINUATION: u8 = 0xD0;
 }
 
 macro_rules! define_resource_managers {

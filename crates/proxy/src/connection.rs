@@ -47,7 +47,7 @@ impl Proxy {
     }
 
     async fn route_client(&self, socket: TcpStream, peer: SocketAddr) -> io::Result<()> {
-        let (client, packet) = timeout(STARTUP_TIMEOUT, self.negotiate(socket)).await??;
+        let (client, packet) = timeout(STARTUP_TIMEOUT, self.negotiate_startup(socket)).await??;
         let admit = async { self.handle_packet(&client, packet?, peer).await };
         match admit.await {
             Ok(Some(session)) => {
@@ -65,7 +65,7 @@ impl Proxy {
     }
 
     /// Answers encryption requests, and returns the client with the first packet after them.
-    async fn negotiate(
+    async fn negotiate_startup(
         &self,
         mut socket: TcpStream,
     ) -> io::Result<(Connection, Result<Packet, Refusal>)> {
@@ -133,12 +133,12 @@ impl Proxy {
 
 /// Sends `message` and closes the connection.
 async fn send_last_message(client: Connection, message: &[u8]) -> io::Result<()> {
-    async fn send(mut stream: impl AsyncWrite + Unpin, message: &[u8]) -> io::Result<()> {
+    async fn write_message(mut stream: impl AsyncWrite + Unpin, message: &[u8]) -> io::Result<()> {
         stream.write_all(message).await?;
         stream.shutdown().await
     }
     match client {
-        Connection::Cleartext(socket) => send(socket, message).await,
-        Connection::Tls(tls) => send(tls.stream, message).await,
+        Connection::Cleartext(socket) => write_message(socket, message).await,
+        Connection::Tls(tls) => write_message(tls.stream, message).await,
     }
 }

@@ -92,7 +92,7 @@ impl Client {
         let message = wire::encode_message(call_id, &(R::METHOD, request))?;
         let body = self
             .get_connection(address)
-            .exchange(call_id, message, timeout)
+            .exchange_messages(call_id, message, timeout)
             .await
             .map_err(|reason| build_unavailable_error(R::METHOD, address, &reason))?;
         wire::decode_value::<Result<R::Response>>(&body)?.0
@@ -151,7 +151,7 @@ impl Connection {
         calls.failure.is_none() && !calls.is_unresponsive && !self.queue.is_closed()
     }
 
-    async fn exchange(
+    async fn exchange_messages(
         &self,
         call_id: u64,
         message: Vec<u8>,

@@ -120,9 +120,9 @@ async fn exchange_proofs(
         blake3::keyed_hash(&credentials.challenge_key, &input)
     };
     let own_nonce: [u8; 32] = rand::random();
-    let peer_nonce = exchange(stream, &own_nonce).await?;
+    let peer_nonce = exchange_values(stream, &own_nonce).await?;
     let own_proof = compute_proof(own_role, &own_nonce, &peer_nonce);
-    let peer_proof = exchange(stream, own_proof.as_bytes()).await?;
+    let peer_proof = exchange_values(stream, own_proof.as_bytes()).await?;
     // `blake3::Hash` compares in constant time.
     match compute_proof(peer_role, &peer_nonce, &own_nonce) == peer_proof {
         true => Ok(()),
@@ -141,7 +141,7 @@ fn export_channel_binding(stream: &Stream) -> Result<[u8; 32], rustls::Error> {
     }
 }
 
-async fn exchange(stream: &mut Stream, output: &[u8; 32]) -> io::Result<[u8; 32]> {
+async fn exchange_values(stream: &mut Stream, output: &[u8; 32]) -> io::Result<[u8; 32]> {
     stream.write_all(output).await?;
     stream.flush().await?;
     let mut input = [0; 32];

@@ -125,7 +125,7 @@ impl Router {
             loop {
                 let permit = permits.clone().acquire_owned().await;
                 let (call_id, body) = wire::read_message(&mut input).await?;
-                let call = self.dispatch(call_id, body);
+                let call = self.dispatch_call(call_id, body);
                 let responses = responses.clone();
                 tokio::spawn(async move {
                     let response = run_call(call)
@@ -145,7 +145,11 @@ impl Router {
         }
     }
 
-    fn dispatch(&self, call_id: u64, body: Bytes) -> Result<BoxFuture<'static, Result<Vec<u8>>>> {
+    fn dispatch_call(
+        &self,
+        call_id: u64,
+        body: Bytes,
+    ) -> Result<BoxFuture<'static, Result<Vec<u8>>>> {
         let (method, request) = wire::decode_value::<&str>(&body)?;
         let handler = self.handlers.get(method).ok_or_else(|| {
             ErrorKind::InvalidRequest.with_message(format!("this node does not serve {method}"))

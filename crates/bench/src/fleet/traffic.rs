@@ -174,13 +174,13 @@ impl Tenant {
                 .ledger
                 .find_first_unanswered()
                 .unwrap_or_else(Timestamp::now);
-            let reconciled = retry_operation(|| self.reconcile(Depth::Sample)).await;
+            let reconciled = retry_operation(|| self.reconcile_ledger(Depth::Sample)).await;
             reconciled.context(self.main.tenant.clone())?;
             interruptions.push((start, Timestamp::now().duration_since(start).unsigned_abs()));
         }
     }
 
-    async fn reconcile(&self, depth: Depth) -> anyhow::Result<()> {
+    async fn reconcile_ledger(&self, depth: Depth) -> anyhow::Result<()> {
         let client = crate::connect(&self.main.url).await?;
         // A backend whose proxy was lost may still be committing.
         let terminate = "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity
@@ -349,7 +349,7 @@ pub(crate) async fn run(options: &Options) -> anyhow::Result<Figures> {
             retry_operation(async || {
                 fleet.control_compute(&tenant.main, "restart", true).await?;
                 tenant
-                    .reconcile(Depth::Full)
+                    .reconcile_ledger(Depth::Full)
                     .await
                     .context(tenant.main.tenant.clone())?;
                 fleet.suspend_compute(&tenant.main).await

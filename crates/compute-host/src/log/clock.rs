@@ -39,7 +39,7 @@ struct Offset {
 }
 
 impl Offset {
-    fn measure() -> Self {
+    fn measure_offset() -> Self {
         let get_boot_time = || (commit_channel::get_boot_time_nanoseconds() / 1000) as i64;
         let (before, wall_time, after) = (get_boot_time(), Timestamp::now().0, get_boot_time());
         Self {
@@ -52,12 +52,12 @@ impl Offset {
 impl StepDetector {
     pub fn new() -> Self {
         Self {
-            initial_offset: Offset::measure(),
+            initial_offset: Offset::measure_offset(),
         }
     }
 
     pub fn check_clock(&self) -> anyhow::Result<()> {
-        self.check_offset(Offset::measure())
+        self.check_offset(Offset::measure_offset())
     }
 
     fn check_offset(&self, offset: Offset) -> anyhow::Result<()> {

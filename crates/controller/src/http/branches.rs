@@ -42,7 +42,7 @@ async fn run_fork(
     path: TenantPath,
     request: ForkRequest,
 ) -> Result<Json<api::Branch>> {
-    let tenant = controller.fork(&path.tenant, &request).await?;
+    let tenant = controller.fork_branch(&path.tenant, &request).await?;
     let branch = tenant
         .find_created_branch(request.operation)
         .ok_or(Refusal::Outdated)?;

@@ -26,7 +26,7 @@ pub(super) type EpochChanges = HashMap<Lsn, Option<Epoch>>;
 
 impl Branch {
     /// Publishes `horizon`, below which only `pins` stay readable, frees what only other LSNs need,
-    /// and schedules its deletion. An LSN that one call gives up stays unreadable.
+    /// and schedules its deletion. An LSN that one call discards stays unreadable.
     pub async fn collect_garbage(&self, horizon: Lsn, pins: &[Lsn]) -> Result<()> {
         let (core, mut pins) = (self.core.clone(), pins.to_vec());
         pins.sort_unstable();

@@ -69,7 +69,7 @@ impl DiskCache {
     }
 
     pub fn insert(&self, chunk: ChunkId, bytes: &[u8]) {
-        let Some(index) = self.table.lock().allocate(self.slot_count_max) else {
+        let Some(index) = self.table.lock().allocate_slot(self.slot_count_max) else {
             return;
         };
         let result = (self.file).write_all_at(bytes, index as u64 * CHUNK_BYTES_MAX);
@@ -78,7 +78,7 @@ impl DiskCache {
             metrics::counter!("bunting_page_disk_cache_write_errors_total").increment(1);
             // On a full disk, the next insertion must overwrite a slot that has its blocks.
             table.free_indexes.push(index);
-            let evicted_index = table.evict();
+            let evicted_index = table.evict_slot();
             table.free_indexes.extend(evicted_index);
         } else if table.indexes.contains_key(&chunk) {
             table.free_indexes.push(index);
@@ -98,21 +98,21 @@ impl DiskCache {
 }
 
 impl SlotTable {
-    fn allocate(&mut self, slot_count_max: usize) -> Option<usize> {
+    fn allocate_slot(&mut self, slot_count_max: usize) -> Option<usize> {
         let index = match self.free_indexes.pop() {
             Some(index) => index,
             None if self.slots.len() < slot_count_max => {
                 self.slots.push(Slot::default());
                 self.slots.len() - 1
             }
-            None => self.evict()?,
+            None => self.evict_slot()?,
         };
         self.slots[index].is_referenced = false;
         self.slots[index].allocation_count += 1;
         Some(index)
     }
 
-    fn evict(&mut self) -> Option<usize> {
+    fn evict_slot(&mut self) -> Option<usize> {
         for _ in 0..2 * self.slots.len() {
             self.clock_index = (self.clock_index + 1) % self.slots.len();
             let slot = &mut self.slots[self.clock_index];

@@ -52,7 +52,7 @@ struct ChainLength {
 }
 
 impl ChainLength {
-    fn add(&mut self, versions: &[Version<'_>]) {
+    fn add_versions(&mut self, versions: &[Version<'_>]) {
         for version in versions {
             if version.kind.is_base() {
                 *self = Self::default();
@@ -64,7 +64,7 @@ impl ChainLength {
         }
     }
 
-    fn reaches(&self, delta_count: usize, byte_count: usize) -> bool {
+    fn reaches_limit(&self, delta_count: usize, byte_count: usize) -> bool {
         self.delta_count > 0 && (self.delta_count >= delta_count || self.byte_count >= byte_count)
     }
 }
@@ -111,8 +111,9 @@ impl<'a> ImagePlan<'a> {
         let mut length = ChainLength::default();
         for group in versions.chunk_by(|left, right| left.lsn == right.lsn) {
             let group = skip_superseded(group);
-            length.add(group);
-            let is_replaced = length.reaches(geometry.chain_deltas_max, geometry.chain_bytes_max);
+            length.add_versions(group);
+            let is_replaced =
+                length.reaches_limit(geometry.chain_deltas_max, geometry.chain_bytes_max);
             self.add_group(group, is_replaced, &mut length);
         }
     }
@@ -133,13 +134,12 @@ impl<'a> ImagePlan<'a> {
             (group, versions) = versions.split_at(versions.partition_point(|it| it.lsn <= lsn));
             if !is_deleted_between(deletion_lsns, group[group.len() - 1].lsn, lsn) {
                 let group = skip_superseded(group);
-                length.add(group);
+                length.add_versions(group);
                 // A short chain without a base is smaller than its image.
                 let is_replaced = match group[0].kind.is_base() {
                     true => length.delta_count > 0,
-                    false => {
-                        length.reaches(geometry.chain_deltas_max / 4, geometry.chain_bytes_max / 8)
-                    }
+                    false => length
+                        .reaches_limit(geometry.chain_deltas_max / 4, geometry.chain_bytes_max / 8),
                 };
                 self.add_group(group, is_replaced, &mut length);
             }

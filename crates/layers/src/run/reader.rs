@@ -136,7 +136,10 @@ impl RunReader {
         };
         let decode =
             |_, stored: &[u8]| Ok(Arc::new(TombstoneSet::new(extent.deserialize(stored)?)));
-        Ok(self.load(&[extent], access, true, decode).await?.pop())
+        Ok(self
+            .load_extents(&[extent], access, true, decode)
+            .await?
+            .pop())
     }
 
     /// Returns the chains at `locations`. Each must pass through [`Self::clip`] before it is used.
@@ -150,7 +153,9 @@ impl RunReader {
         let decode =
             |index: usize, stored: &[u8]| extents[index].decompress(stored).map(Bytes::from);
         let is_retained = access == Access::Foreground;
-        let blocks = self.load(&extents, access, is_retained, decode).await?;
+        let blocks = self
+            .load_extents(&extents, access, is_retained, decode)
+            .await?;
         let mut chains = Vec::with_capacity(locations.len());
         for (group, block) in groups().zip(blocks) {
             chains.extend(group.iter().map(|location| Chain {
@@ -185,11 +190,11 @@ impl RunReader {
         let decode = |index: usize, stored: &[u8]| {
             Node::decode(&references[index], is_leaf, stored).map(Arc::new)
         };
-        self.load(&extents, access, true, decode).await
+        self.load_extents(&extents, access, true, decode).await
     }
 
     /// Returns the decoded contents of `extents`, and caches them if `is_retained`.
-    async fn load<T: CacheItem>(
+    async fn load_extents<T: CacheItem>(
         &self,
         extents: &[Extent],
         access: Access,

@@ -48,7 +48,7 @@ impl RunWriter {
             !batch.starts_with_delta || first_key > self.last_key,
             "every chain of a key but the first must start with a base"
         );
-        let blocks_offset = self.write(&batch.blocks);
+        let blocks_offset = self.write_bytes(&batch.blocks);
         for mut reference in batch.references {
             self.last_key = Some(reference.last_key);
             reference.blocks_offset += blocks_offset;
@@ -93,7 +93,7 @@ impl RunWriter {
 
     fn write_leaves(&mut self) {
         let leaves = std::mem::take(&mut self.held_leaves);
-        let offset = self.write(&leaves);
+        let offset = self.write_bytes(&leaves);
         for mut reference in std::mem::take(&mut self.held_references) {
             reference.extent.offset += offset;
             self.add_reference(0, reference);
@@ -125,12 +125,12 @@ impl RunWriter {
     fn write_value(&mut self, value: &impl serde::Serialize) -> Extent {
         let mut stored = Vec::new();
         let extent = Extent::serialize(value, &mut stored);
-        let offset = self.write(&stored);
+        let offset = self.write_bytes(&stored);
         Extent { offset, ..extent }
     }
 
     /// Returns the offset of `bytes` in the run.
-    fn write(&mut self, mut bytes: &[u8]) -> u64 {
+    fn write_bytes(&mut self, mut bytes: &[u8]) -> u64 {
         let offset = self.byte_count;
         self.byte_count += bytes.len() as u64;
         let object_bytes = self.geometry.object_bytes as usize;

@@ -90,7 +90,7 @@ impl Operation<'_> {
 
 impl NewItem<'_> {
     /// Returns the TID to store in the new tuple. If its own TID belongs in the preceding posting
-    /// list, that list takes it and gives up its greatest TID, so the list's length is unchanged.
+    /// list, that list takes it and loses its greatest TID, so the list's length is unchanged.
     fn exchange_tid(&self, page: &mut SlottedPage) -> Result<Tid> {
         let mut tid = page::read_array(self.tuple, 0)?;
         if self.posting_index != 0 {

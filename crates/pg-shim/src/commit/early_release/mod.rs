@@ -1,4 +1,4 @@
-//! Early lock release: a committing transaction that another one waits for gives up its locks
+//! Early lock release: a committing transaction that another one waits for releases its locks
 //! before the quorum has its commit record. Writers of a hot row then share a round trip.
 //!
 //! Such a commit is *pending* until it is durable. Its own `COMMIT` returns only then, and no client
