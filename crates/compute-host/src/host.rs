@@ -23,7 +23,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use types::{BranchKey, ComputeSpec};
+use types::{BranchKey, ComputeSpec, TenantId};
 
 /// Computes that have not stopped cleanly by then are killed.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(8);
@@ -50,6 +50,8 @@ struct Registry {
     computes: HashMap<BranchKey, Arc<Compute>>,
     /// The highest value seen in any spec.
     writer_generations: HashMap<BranchKey, u32>,
+    /// The latest verifier that a controller has pushed, with its catalog version.
+    owner_verifiers: HashMap<TenantId, (u64, String)>,
 }
 
 impl Host {
@@ -135,7 +137,7 @@ impl Host {
 
     /// Returns once a running compute uses `spec`, or has exited if `spec` revokes its assignment.
     pub async fn update_compute(&self, spec: &ComputeSpec) -> rpc::Result<()> {
-        self.registry.lock().record_writer_generation(spec);
+        self.registry.lock().record_update(spec);
         let Some(compute) = self.get_compute(spec.branch.log.key) else {
             return Ok(());
         };
@@ -197,7 +199,7 @@ impl Host {
         if self.node.shutdown.is_cancelled() {
             return Err(ErrorKind::Unavailable.with_message("the compute host is stopping"));
         }
-        let compute = Arc::new(Compute::new(spec.clone()));
+        let compute = Arc::new(Compute::new(registry.copy_with_latest_verifier(spec)));
         registry
             .computes
             .insert(spec.branch.log.key, compute.clone());
@@ -256,6 +258,28 @@ impl Host {
 }
 
 impl Registry {
+    fn record_update(&mut self, spec: &ComputeSpec) {
+        self.record_writer_generation(spec);
+        let latest = (self.owner_verifiers.entry(spec.branch.log.key.tenant)).or_default();
+        if spec.branch.catalog_version > latest.0 {
+            *latest = (
+                spec.branch.catalog_version,
+                spec.owner_scram_verifier.clone(),
+            );
+        }
+    }
+
+    /// While the control plane is down, a start uses a cached spec, which can predate a rotation.
+    fn copy_with_latest_verifier(&self, spec: &ComputeSpec) -> ComputeSpec {
+        let mut spec = spec.clone();
+        if let Some((version, verifier)) = self.owner_verifiers.get(&spec.branch.log.key.tenant)
+            && *version > spec.branch.catalog_version
+        {
+            spec.owner_scram_verifier.clone_from(verifier);
+        }
+        spec
+    }
+
     /// Returns the highest writer generation seen for the branch.
     fn record_writer_generation(&mut self, spec: &ComputeSpec) -> u32 {
         let highest = self

@@ -7,7 +7,7 @@ use std::{
     net::{TcpListener, TcpStream},
     time::Duration,
 };
-use test_cluster::{Branch, TestCluster, get_current_time, try_connect, wait_until};
+use test_cluster::{Branch, TestCluster, get_current_time, try_connect};
 use tokio_postgres::error::SqlState;
 
 use crate::rest_api::send;
@@ -167,42 +167,6 @@ async fn request_whose_body_arrives_after_the_revocation_is_refused() {
     stream.write_all(body.as_bytes()).unwrap();
     let response = std::io::read_to_string(stream).unwrap();
     assert!(response.starts_with("HTTP/1.1 401"), "{response}");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn rotation_fails_while_a_compute_may_keep_the_previous_password() {
-    let cluster = TestCluster::start().await;
-    let main = cluster.create_tenant("shop").await;
-    let _session = main.connect().await;
-    let command = ["tenant", "rotate-password", "shop"];
-    cluster.pause_node("compute-1");
-    let failure = cluster.expect_failure(&command).await;
-    assert!(failure.get_message().contains("previous one"));
-    cluster.resume_node("compute-1");
-    let rotate = async || cluster.try_run(&command).await.is_ok();
-    wait_until("the rotation succeeds", rotate).await;
-    let error = try_connect(&main.url).await.unwrap_err();
-    assert_eq!(error.code(), Some(&SqlState::INVALID_PASSWORD));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn rotation_fences_the_compute_of_a_paused_host() {
-    let cluster = TestCluster::builder()
-        .with_arguments(["--compute-hosts", "2"])
-        .start()
-        .await;
-    let main = cluster.create_tenant("shop").await;
-    let _session = main.connect().await;
-    let details = cluster.show_branch(&main).await;
-    let host = details["compute"]["host"].as_str().unwrap();
-    cluster.pause_node(host);
-    cluster.run(&["tenant", "rotate-password", "shop"]).await;
-    cluster.resume_node(host);
-    let is_refused = async || {
-        let error = try_connect(&main.url).await.unwrap_err();
-        error.code() == Some(&SqlState::INVALID_PASSWORD)
-    };
-    wait_until("the previous password is refused", is_refused).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -7,3 +7,4 @@ mod invalid_input;
 mod operations;
 mod refusals;
 mod rest_api;
+mod rotation;

@@ -1,0 +1,55 @@
+//! Password rotation while nodes fail.
+
+use test_cluster::{Branch, TestCluster, try_connect, wait_until};
+use tokio_postgres::error::SqlState;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rotation_fails_while_a_compute_may_keep_the_previous_password() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let _session = main.connect().await;
+    let command = ["tenant", "rotate-password", "shop"];
+    cluster.pause_node("compute-1");
+    let failure = cluster.expect_failure(&command).await;
+    assert!(failure.get_message().contains("previous one"));
+    cluster.resume_node("compute-1");
+    let rotate = async || cluster.try_run(&command).await.is_ok();
+    wait_until("the rotation succeeds", rotate).await;
+    let error = try_connect(&main.url).await.unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::INVALID_PASSWORD));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rotation_fences_the_compute_of_a_paused_host() {
+    let cluster = TestCluster::builder()
+        .with_arguments(["--compute-hosts", "2"])
+        .start()
+        .await;
+    let main = cluster.create_tenant("shop").await;
+    let _session = main.connect().await;
+    let details = cluster.show_branch(&main).await;
+    let host = details["compute"]["host"].as_str().unwrap();
+    cluster.pause_node(host);
+    cluster.run(&["tenant", "rotate-password", "shop"]).await;
+    cluster.resume_node(host);
+    let is_refused = async || {
+        let error = try_connect(&main.url).await.unwrap_err();
+        error.code() == Some(&SqlState::INVALID_PASSWORD)
+    };
+    wait_until("the previous password is refused", is_refused).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cached_route_does_not_bring_the_previous_password_back() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    main.connect().await;
+    cluster.suspend_compute(&main).await;
+    let rotation = cluster.run(&["tenant", "rotate-password", "shop"]).await;
+    cluster.kill_node("controller-1");
+    let error = try_connect(&main.url).await.unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::INVALID_PASSWORD));
+    Branch::from(rotation["branches"][0].clone())
+        .connect()
+        .await;
+}
