@@ -1,0 +1,52 @@
+# Release review
+
+A model that wrote none of the product read it against the source of what it relies on: `object_store`
+0.14.3, PostgreSQL 15.20, and the kernel's rules for `fsync` and `rename`. S3's behaviour was taken
+from its documentation as `object_store` quotes it; nothing ran against Amazon S3.
+
+## Faults found
+
+Each test fails without its fix and passes with it.
+
+| Fault | Fix | Test |
+|---|---|---|
+| Early lock release showed a commit that was not durable. An index on a whole-row expression lists column 0, which no update lists, so the update did not count as a key change. A scan for the old key then found nothing and did not wait | Such an index makes every update a removal | `any_update_changes_the_key_of_an_index_on_the_whole_row` |
+| With `HTTP_PROXY` set, requests to a loopback object store went to the proxy, and `bunting up` failed. Every other HTTP client had been exempted; the one inside `object_store` had not | An explicit proxy that excludes loopback, the only switch that the crate offers | `loopback_traffic_ignores_a_proxy_in_the_environment` |
+| A tenant's token could create a successor during its revocation, through a controller with a cached record | The compare-and-swap checks the caller's token, and also the limit of 100 | `token_cannot_create_a_successor_during_its_revocation` |
+| A request was authenticated before its body arrived, so it could run up to 10 s after a revocation | The body is received first | `request_whose_body_arrives_after_the_revocation_is_refused` |
+| A password rotation succeeded while a silent host kept the previous password. It updated only the computes that hosts listed | Every live branch is updated or fenced, or the rotation fails | `rotation_fails_while_…`, `rotation_fences_…` |
+| With no controller, a proxy's cached route started a suspended compute with the previous password | The host remembers the latest verifier | `cached_route_does_not_bring_the_previous_password_back` |
+| The fence of a deleted branch was never retried | A visit 10 s later repeats it, as for a promotion | `a_deletion_is_fenced_after_its_controller_has_died` |
+| A distant expiry counted as the tenant's next cleanup, and postponed it | Only a visit within the window counts | `a_distant_expiry_does_not_postpone_cleanup` |
+| An expiry that passed before its catalog write was missed | A second visit after the write | `an_expiry_that_passes_before_its_catalog_write_takes_effect` |
+
+One more has no test, because its window is a second: another controller accepted a deleted tenant's
+tokens for a new tenant of the same name. The deletion now waits until cached records have expired.
+
+Most of these have one cause: a decision made on a cached record, or on a list from which silent
+nodes were left out, and then treated as final.
+
+## Read without a finding
+
+| Area | Checked |
+|---|---|
+| Conditional writes | The crate's own retries are off. It maps 409 to `AlreadyExists`, which the client tells from 412 and retries. A 404 on `If-Match` becomes a false precondition. A hedged or repeated write never reports a definite conflict |
+| Listing and deletion | Continuation, at most 1,000 keys per `DeleteObjects`, and errors for single keys inside a 200 response |
+| Log journal | Direct synchronous writes into zero-filled files, directory flushes after each rename, no retry after a failed write, erasure of a torn batch, and the control file's update before a segment is recycled |
+| Local object store | File flush, rename and directory flush under the key's lock |
+| Catalog | Changes are idempotent, a refusal rests on a fresh read, and no body repeats |
+| Early lock release | Cursors, subtransactions, partitions, inheritance, triggers, function calls, parallel workers, notifications and unlogged tables |
+| Privileges | What CREATEROLE can grant in PostgreSQL 15, and the superuser's session in a database that the tenant configures |
+
+A wrong guess: a `LIMIT` that ends a scan between a row's old and new version looked like a leak. The
+rows that it returns are a valid answer both before and after the pending commit.
+
+## Left as it is
+
+- The S3 client uses path-style addresses and static keys. It has no session tokens, and no multipart
+  upload, because layers and the archive are cut into objects far below the limit of one PUT.
+- The status 409 is recognized by the text of `object_store`'s error. A test of the local store covers it.
+- A compute host that restarts forgets the latest verifier. `docs/security.md` states the limit.
+- Each change of an expiry leaves an empty object until its due time, bounded only by the request rate.
+- Each deletion of a branch now causes a maintenance visit of its tenant, at most one per 10 s.
+- Many public methods are one verb whose noun is their type, as in `Cache::insert`. Private ones were renamed in part.
