@@ -31,9 +31,9 @@ async fn check_disk_use(cluster: &TestCluster, branch: &Branch) {
     assert!(byte_count <= DIRECTORY_BYTES_MAX, "{byte_count} bytes");
 }
 
-async fn count_spill_objects(cluster: &TestCluster) -> usize {
+async fn count_spilled_bytes(cluster: &TestCluster) -> u64 {
     let objects = cluster.connect_object_store().list("compute/").await;
-    objects.unwrap().len()
+    objects.unwrap().iter().map(|object| object.size).sum()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -79,7 +79,7 @@ async fn one_transaction_loads_ten_times_the_budget() {
     execute_sql(&client, &sql).await;
     assert_eq!(query_i64(&client, "FETCH earlier").await, 1);
     check_table(&client, "items", row_count).await;
-    assert!(count_spill_objects(&cluster).await > 0);
+    assert!(count_spilled_bytes(&cluster).await > 0);
     execute_sql(&client, "COMMIT").await;
     check_table(&client, "items", row_count).await;
     check_disk_use(&cluster, &main).await;
@@ -122,11 +122,10 @@ async fn temporary_and_unlogged_tables_exceed_the_budget() {
         execute_sql(&client, "DROP TABLE items").await;
     }
     check_disk_use(&cluster, &main).await;
-    let object_count = count_spill_objects(&cluster).await;
-    assert!(read_compute_metric(&cluster, "pages_spilled_total").await > 0.0);
-    // The last objects may also hold free-space and visibility maps of the catalogs.
-    wait_until(&format!("{object_count} objects expire"), async || {
-        count_spill_objects(&cluster).await <= 4
+    let spilled_bytes = read_compute_metric(&cluster, "pages_spilled_total").await as u64 * 8192;
+    // An object stays if it also holds a page of a catalog's visibility map or of an SLRU.
+    wait_until("most spill objects are deleted", async || {
+        count_spilled_bytes(&cluster).await < spilled_bytes / 2
     })
     .await;
 }

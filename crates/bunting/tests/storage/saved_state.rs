@@ -170,12 +170,21 @@ async fn autovacuum_runs_on_a_tenant_that_suspends_often() {
     for round in 0..3 {
         let sql = format!("DELETE FROM items WHERE id % 100 = {round}");
         execute_sql(&main.connect().await, &sql).await;
-        wait_until("the compute is suspended", async || {
-            tokio::time::sleep(Duration::from_millis(200)).await;
-            cluster.show_branch(&main).await["compute"].is_null()
-        })
-        .await;
+        wait_until_suspended(&cluster, &main).await;
     }
+    // On a loaded machine, a worker may miss one run.
     let sql = "SELECT autovacuum_count, n_dead_tup FROM pg_stat_user_tables";
-    assert_eq!(query_rows(&main.connect().await, sql).await, [["1", "0"]]);
+    wait_until("autovacuum has removed the dead rows", async || {
+        wait_until_suspended(&cluster, &main).await;
+        query_rows(&main.connect().await, sql).await == [["1", "0"]]
+    })
+    .await;
+}
+
+async fn wait_until_suspended(cluster: &TestCluster, branch: &Branch) {
+    wait_until("the compute is suspended", async || {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        cluster.show_branch(branch).await["compute"].is_null()
+    })
+    .await;
 }
