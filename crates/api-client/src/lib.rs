@@ -82,9 +82,9 @@ impl Service {
             .collect::<anyhow::Result<_>>()?;
         let mut http = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT);
         if let Some(path) = authorities {
-            let pem =
-                std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-            http = http.tls_certs_only(Certificate::from_pem_bundle(&pem)?);
+            let certificates = node::read_certificates(path)?;
+            let certificates = certificates.iter().map(|der| Certificate::from_der(der));
+            http = http.tls_certs_only(certificates.collect::<Result<Vec<_>, _>>()?);
         } else if urls.iter().all(|url| url.scheme() == "http") {
             // Loading the system's certificates takes longer than most requests.
             http = http.tls_certs_only([]).no_proxy();

@@ -12,7 +12,7 @@ pub use options::{NodeOptions, Secret, parse_name};
 pub use record::{Condition, NodeRecord, NodeStatus, Ping, Role};
 pub use telemetry::{LogFormat, init_logging};
 pub use threads::{RuntimeThread, RuntimeThreads, get_thread_count};
-pub use tls::TlsOptions;
+pub use tls::{TlsOptions, read_certificates};
 
 use anyhow::Context;
 use object_client::ObjectClient;

@@ -2,7 +2,8 @@
 
 use anyhow::Context;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
-use std::{net::SocketAddr, path::PathBuf, sync::Arc};
+use std::path::{Path, PathBuf};
+use std::{net::SocketAddr, sync::Arc};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct TlsOptions {
@@ -28,11 +29,9 @@ impl TlsOptions {
             );
             return Ok(None);
         };
-        let chain = CertificateDer::pem_file_iter(certificate)
-            .and_then(Iterator::collect)
-            .with_context(|| format!("cannot read certificate {}", certificate.display()))?;
-        let key = PrivateKeyDer::from_pem_file(key)
-            .with_context(|| format!("cannot read private key {}", key.display()))?;
+        let chain = read_certificates(certificate)?;
+        let key = PrivateKeyDer::from_pem_slice(&read_pem_file(key)?)
+            .with_context(|| format!("{} is not an unencrypted private key in UTF-8 PEM", key.display()))?;
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         let config = rustls::ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
@@ -40,5 +39,67 @@ impl TlsOptions {
             .with_single_cert(chain, key)
             .with_context(|| format!("cannot use certificate {}", certificate.display()))?;
         Ok(Some(Arc::new(config)))
+    }
+}
+
+/// Removes every byte-order mark, because a bundle is often a concatenation of files. The PEM
+/// parser silently skips a section whose first line starts with one.
+fn read_pem_file(path: &Path) -> anyhow::Result<Vec<u8>> {
+    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(String::from_utf8_lossy(&bytes).replace('\u{feff}', "").into_bytes())
+}
+
+/// Returns the certificates of a PEM file, which must have at least one.
+pub fn read_certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+    let certificates: Vec<_> = CertificateDer::pem_slice_iter(&read_pem_file(path)?)
+        .collect::<Result<_, _>>()
+        .with_context(|| format!("{} is not a valid PEM file", path.display()))?;
+    anyhow::ensure!(
+        !certificates.is_empty(),
+        "{} has no certificate: expected UTF-8 text with a -----BEGIN CERTIFICATE----- line",
+        path.display()
+    );
+    Ok(certificates)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn write_file(contents: impl AsRef<[u8]>) -> tempfile::NamedTempFile {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, contents).unwrap();
+        file
+    }
+
+    fn add_mark_and_crlf(pem: &str) -> String {
+        format!("\u{feff}{}", pem.replace('\n', "\r\n"))
+    }
+
+    #[test]
+    fn reads_concatenated_files_with_byte_order_marks_and_crlf() {
+        let [leaf, issuer] = ["leaf", "issuer"]
+            .map(|name| rcgen::generate_simple_self_signed([name.to_owned()]).unwrap());
+        let chain = write_file([&leaf, &issuer].map(|it| add_mark_and_crlf(&it.cert.pem())).concat());
+        let key = write_file(add_mark_and_crlf(&leaf.signing_key.serialize_pem()));
+        let expected = [leaf.cert.der().clone(), issuer.cert.der().clone()];
+        assert_eq!(read_certificates(chain.path()).unwrap(), expected);
+        let options = TlsOptions {
+            tls_certificate: Some(chain.path().into()),
+            tls_key: Some(key.path().into()),
+        };
+        let config = options.load_server_config("127.0.0.1:0".parse().unwrap());
+        assert!(config.unwrap().is_some());
+    }
+
+    #[test]
+    fn refuses_a_file_without_a_pem_certificate() {
+        let generated = rcgen::generate_simple_self_signed(["leaf".to_owned()]).unwrap();
+        let utf16 = Vec::from_iter(generated.cert.pem().encode_utf16().flat_map(u16::to_le_bytes));
+        let key = generated.signing_key.serialize_pem().into_bytes();
+        for contents in [Vec::new(), generated.cert.der().to_vec(), utf16, key] {
+            let error = read_certificates(write_file(contents).path()).unwrap_err();
+            assert!(error.to_string().contains("has no certificate"), "{error}");
+        }
     }
 }
