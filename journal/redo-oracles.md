@@ -54,6 +54,10 @@ With that, `make test-cuts` passed 200 random and 71 special cuts of 680 MB of W
 loaded machine. Stock recovery had a finding at three of them: one half-dead page, and twice an expression
 index of the regression suite whose function `pg_amcheck` cannot resolve.
 
+A second look found that rule too weak. Stock recovery replays the compute's own log, so damage that the
+compute logged would appear on both sides and pass. A finding also ends the check of its index, and was
+accepted even after VACUUM. A finding must now also be absent without `--parent-check`, and after VACUUM.
+
 Three faults were in the system, none of them in redo:
 
 | Fault | Fix |

@@ -19,6 +19,7 @@ use crate::psql::OperatorSocket;
 use crate::stock_log::{StockLog, move_template_near_wraparound};
 
 const AMCHECK_FOUND_PROBLEMS: i32 = 2;
+const PARENT_CHECK: &str = "--parent-check";
 /// Five kinds of position, five inside indexes, seven inside statements, four after
 /// non-transactional changes, and the random cuts.
 const KIND_COUNT_MIN: usize = 22;
@@ -49,8 +50,7 @@ const STATEMENTS: [(&str, &str); 7] = [
 /// What stock crash recovery makes of the log up to one cut.
 struct StockState {
     digests: BTreeSet<String>,
-    /// Usually empty. pg_amcheck objects to a half-dead B-tree page, which is a valid state that the
-    /// next VACUUM ends, and cannot evaluate one expression index of the regression suite.
+    /// The findings of `pg_amcheck --parent-check`. Usually empty.
     findings: BTreeSet<String>,
 }
 
@@ -119,14 +119,10 @@ fn compare_digests(actual: &BTreeSet<String>, expected: &BTreeSet<String>) -> Re
 }
 
 /// Returns one finding for each relation that pg_amcheck objects to.
-async fn run_amcheck(server: &OperatorSocket) -> Result<BTreeSet<String>, String> {
+async fn run_amcheck(server: &OperatorSocket, options: &[&str]) -> Result<BTreeSet<String>, String> {
     let mut amcheck = server.build_command("pg_amcheck");
-    amcheck.args([
-        "--all",
-        "--install-missing",
-        "--heapallindexed",
-        "--parent-check",
-    ]);
+    amcheck.args(["--all", "--install-missing", "--heapallindexed"]);
+    amcheck.args(options);
     amcheck.env("PGOPTIONS", "-c client_min_messages=warning");
     let output = amcheck.output().await.unwrap();
     let report = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
@@ -140,13 +136,34 @@ async fn run_amcheck(server: &OperatorSocket) -> Result<BTreeSet<String>, String
     }
 }
 
-async fn check_structures(server: &OperatorSocket, stock: &StockState) -> Result<(), String> {
-    let findings = run_amcheck(server).await?;
+/// pg_amcheck runs with an empty `search_path`, so it cannot evaluate an index expression that
+/// calls a function by its unqualified name. That is no statement about the index's pages.
+fn is_unresolved_function(finding: &str) -> bool {
+    finding.split_once("ERROR:  function ").is_some_and(|(_, rest)| rest.contains(") does not exist"))
+}
+
+/// Stock recovery replays the compute's own log, so damage that the compute logged appears on both
+/// sides, and equal findings alone prove nothing. The only accepted structural finding is that of a
+/// half-dead B-tree page: it needs `--parent-check` to appear, and VACUUM ends it.
+async fn check_structures(
+    server: &OperatorSocket,
+    stock: &StockState,
+    is_vacuumed: bool,
+) -> Result<(), String> {
+    let mut findings = run_amcheck(server, &[PARENT_CHECK]).await?;
     if !findings.is_subset(&stock.findings) {
         return Err(format!(
             "pg_amcheck reports {findings:?}, and {:?} on stock",
             stock.findings
         ));
+    }
+    if !findings.is_empty() && !is_vacuumed {
+        // A finding also ends the check of its index, which this run completes.
+        findings = run_amcheck(server, &[]).await?;
+    }
+    findings.retain(|finding| !(is_unresolved_function(finding) && stock.findings.contains(finding)));
+    if !findings.is_empty() {
+        return Err(format!("pg_amcheck reports {findings:?}"));
     }
     for database in list_databases(server).await? {
         let problems = (server.run_script(&database, include_str!("sql/check_maps.sql"))).await?;
@@ -165,7 +182,7 @@ async fn check_branch(
 ) -> Result<(), String> {
     let server = connect_operator(cluster, branch).await;
     compare_digests(&compute_digests(&server).await?, &stock.digests)?;
-    check_structures(&server, stock).await?;
+    check_structures(&server, stock, false).await?;
     for database in list_databases(&server).await? {
         (server.run_script(&database, include_str!("sql/write.sql"))).await?;
     }
@@ -179,7 +196,7 @@ async fn check_branch(
     let server = connect_operator(cluster, branch).await;
     let after_restart = |error| format!("after writes and a restart: {error}");
     compare_digests(&compute_digests(&server).await?, &written).map_err(after_restart)?;
-    check_structures(&server, stock)
+    check_structures(&server, stock, true)
         .await
         .map_err(after_restart)
 }
@@ -190,7 +207,7 @@ async fn inspect_stock_recovery(log: Arc<StockLog>, lsn: Lsn) -> Result<StockSta
     let socket = OperatorSocket(server.get_socket_directory().display().to_string());
     Ok(StockState {
         digests: compute_digests(&socket).await?,
-        findings: run_amcheck(&socket).await?,
+        findings: run_amcheck(&socket, &[PARENT_CHECK]).await?,
     })
 }
 

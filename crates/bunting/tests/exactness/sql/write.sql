@@ -15,4 +15,5 @@ DO $$ DECLARE name regclass; row_step bigint; BEGIN
         COMMIT;
     END LOOP;
 END $$;
-VACUUM;
+-- Completes interrupted page deletions, even in the indexes of a table with few dead rows.
+VACUUM (INDEX_CLEANUP ON);
