@@ -157,10 +157,10 @@ impl StockPostgres {
         run_command(self.build_command("psql").args(arguments).stdin(file))
     }
 
-    /// Runs `suite` without `excluded_tests`. Every other test must pass.
-    pub fn run_suite(&self, suite: Suite, excluded_tests: &[&str]) {
-        let suite = suite.install(self.directory.path(), excluded_tests);
-        let result = suite.run(&mut self.build_command(suite.get_program()));
+    /// Runs `suite`, with `driver_arguments` for its driver. Every test must pass.
+    pub fn run_suite(&self, suite: Suite, driver_arguments: &[&str]) {
+        let suite = suite.install(self.directory.path(), &[]);
+        let result = suite.run(self.build_command(suite.get_program()).args(driver_arguments));
         result.unwrap_or_else(|report| panic!("{report}"));
     }
 

@@ -5,11 +5,12 @@ use pg_redo::Page;
 use pg_wal::{BlockReference, Decoder, FieldReader, Record, ResourceManager, layout};
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::{fs, time::Duration};
+use std::{fs, path::PathBuf, time::Duration};
 use stock_postgres::StockPostgres;
 use types::{Fork, Lsn, PAGE_BYTES, RelationId};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const BACKLOG_BYTES_MAX: u64 = 16 * layout::SEGMENT_BYTES;
 const STORAGE_TRUNCATE: u8 = 0x20;
 const REPORTED_DIFFERENCES_MAX: usize = 20;
 
@@ -60,15 +61,22 @@ impl Checker {
         checker
     }
 
-    /// Checks each completed segment and deletes it, until `is_finished` is set.
+    /// Checks each completed segment and deletes it, until `is_finished` is set. Holds the backlog
+    /// lock while more than [`BACKLOG_BYTES_MAX`] are unchecked.
     pub fn follow_wal(&mut self, server: &StockPostgres, is_finished: &AtomicBool) {
+        let backlog_lock = fs::File::create(get_backlog_lock_path(server)).unwrap();
+        let is_segment_complete = |lsn| {
+            let name = format!("archive_status/{}.ready", layout::format_segment_name(lsn));
+            server.get_segment_path(lsn).with_file_name(name).exists()
+        };
         loop {
             let read_lsn = self.get_read_lsn();
-            let (path, name) = (
-                server.get_segment_path(read_lsn),
-                layout::format_segment_name(read_lsn),
-            );
-            if (path.with_file_name(format!("archive_status/{name}.ready"))).exists() {
+            match is_segment_complete(read_lsn + BACKLOG_BYTES_MAX) {
+                true => backlog_lock.lock().unwrap(),
+                false => backlog_lock.unlock().unwrap(),
+            }
+            if is_segment_complete(read_lsn) {
+                let path = server.get_segment_path(read_lsn);
                 let segment = fs::read(&path).unwrap();
                 fs::remove_file(path).unwrap();
                 self.check_wal(&segment[(read_lsn.0 % layout::SEGMENT_BYTES) as usize..]);
@@ -189,6 +197,17 @@ impl Checker {
         }
         true
     }
+}
+
+fn get_backlog_lock_path(server: &StockPostgres) -> PathBuf {
+    server.get_socket_directory().join("backlog.lock")
+}
+
+/// Returns the option that makes a suite's driver wait for the backlog lock before each test.
+/// A pause inside a test would trigger its timeouts.
+pub fn format_launcher_option(server: &StockPostgres) -> String {
+    let path = get_backlog_lock_path(server);
+    format!(r#"--launcher=sh -c 'flock --shared "$0" true && exec "$@"' '{}'"#, path.display())
 }
 
 /// A hash record that deletes or moves tuples names the bucket's first page without changing or

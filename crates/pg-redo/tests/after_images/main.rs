@@ -4,7 +4,7 @@
 mod checker;
 mod mask;
 
-use checker::{Checker, Counts, Coverage};
+use checker::{Checker, Counts, Coverage, format_launcher_option};
 use pg_wal::ResourceManager;
 use std::sync::atomic::{AtomicBool, Ordering};
 use stock_postgres::{StockPostgres, Suite, run_command, workloads::ACCESS_METHODS};
@@ -81,7 +81,7 @@ fn count_compared_pages(coverage: Coverage) -> u64 {
 #[test]
 fn reproduces_the_after_images_of_the_regression_suite() {
     let coverage = check_workload("autovacuum = on", |server| {
-        server.run_suite(Suite::Regression, &[]);
+        server.run_suite(Suite::Regression, &[&format_launcher_option(server)]);
     });
     assert!(count_compared_pages(coverage) > 1_000_000);
 }
@@ -89,7 +89,7 @@ fn reproduces_the_after_images_of_the_regression_suite() {
 #[test]
 fn reproduces_the_after_images_of_the_isolation_suite() {
     let coverage = check_workload("autovacuum = on", |server| {
-        server.run_suite(Suite::Isolation, &[]);
+        server.run_suite(Suite::Isolation, &[&format_launcher_option(server)]);
     });
     assert!(count_compared_pages(coverage) > 1_000_000);
 }
