@@ -30,8 +30,12 @@ impl TlsOptions {
             return Ok(None);
         };
         let chain = read_certificates(certificate)?;
-        let key = PrivateKeyDer::from_pem_slice(&read_pem_file(key)?)
-            .with_context(|| format!("{} is not an unencrypted private key in UTF-8 PEM", key.display()))?;
+        let key = PrivateKeyDer::from_pem_slice(&read_pem_file(key)?).with_context(|| {
+            format!(
+                "{} is not an unencrypted private key in UTF-8 PEM",
+                key.display()
+            )
+        })?;
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         let config = rustls::ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
@@ -46,7 +50,9 @@ impl TlsOptions {
 /// parser silently skips a section whose first line starts with one.
 fn read_pem_file(path: &Path) -> anyhow::Result<Vec<u8>> {
     let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(String::from_utf8_lossy(&bytes).replace('\u{feff}', "").into_bytes())
+    Ok(String::from_utf8_lossy(&bytes)
+        .replace('\u{feff}', "")
+        .into_bytes())
 }
 
 /// Returns the certificates of a PEM file, which must have at least one.
@@ -80,7 +86,11 @@ mod tests {
     fn reads_concatenated_files_with_byte_order_marks_and_crlf() {
         let [leaf, issuer] = ["leaf", "issuer"]
             .map(|name| rcgen::generate_simple_self_signed([name.to_owned()]).unwrap());
-        let chain = write_file([&leaf, &issuer].map(|it| add_mark_and_crlf(&it.cert.pem())).concat());
+        let chain = write_file(
+            [&leaf, &issuer]
+                .map(|it| add_mark_and_crlf(&it.cert.pem()))
+                .concat(),
+        );
         let key = write_file(add_mark_and_crlf(&leaf.signing_key.serialize_pem()));
         let expected = [leaf.cert.der().clone(), issuer.cert.der().clone()];
         assert_eq!(read_certificates(chain.path()).unwrap(), expected);
@@ -95,7 +105,13 @@ mod tests {
     #[test]
     fn refuses_a_file_without_a_pem_certificate() {
         let generated = rcgen::generate_simple_self_signed(["leaf".to_owned()]).unwrap();
-        let utf16 = Vec::from_iter(generated.cert.pem().encode_utf16().flat_map(u16::to_le_bytes));
+        let utf16 = Vec::from_iter(
+            generated
+                .cert
+                .pem()
+                .encode_utf16()
+                .flat_map(u16::to_le_bytes),
+        );
         let key = generated.signing_key.serialize_pem().into_bytes();
         for contents in [Vec::new(), generated.cert.der().to_vec(), utf16, key] {
             let error = read_certificates(write_file(contents).path()).unwrap_err();

@@ -160,7 +160,10 @@ impl StockPostgres {
     /// Runs `suite`, with `driver_arguments` for its driver. Every test must pass.
     pub fn run_suite(&self, suite: Suite, driver_arguments: &[&str]) {
         let suite = suite.install(self.directory.path(), &[]);
-        let result = suite.run(self.build_command(suite.get_program()).args(driver_arguments));
+        let result = suite.run(
+            self.build_command(suite.get_program())
+                .args(driver_arguments),
+        );
         result.unwrap_or_else(|report| panic!("{report}"));
     }
 

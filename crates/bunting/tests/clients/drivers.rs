@@ -58,10 +58,9 @@ async fn node_postgres_copies_cancels_and_listens() {
 
 #[tokio::test]
 async fn jdbc_copies_cancels_and_listens() {
-    let mut command = Command::new("java");
-    let archive = install_driver("java")
-        .await
-        .join("usr/share/java/postgresql.jar");
+    let directory = install_driver("java").await;
+    let mut command = Command::new(directory.join("bin/java"));
+    let archive = directory.join("usr/share/java/postgresql.jar");
     command.arg("--class-path").arg(archive);
     command.arg(get_source_path("java/CheckJdbc.java"));
     check_program(&mut command, "items", 10_100).await;

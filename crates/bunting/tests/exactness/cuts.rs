@@ -119,7 +119,10 @@ fn compare_digests(actual: &BTreeSet<String>, expected: &BTreeSet<String>) -> Re
 }
 
 /// Returns one finding for each relation that pg_amcheck objects to.
-async fn run_amcheck(server: &OperatorSocket, options: &[&str]) -> Result<BTreeSet<String>, String> {
+async fn run_amcheck(
+    server: &OperatorSocket,
+    options: &[&str],
+) -> Result<BTreeSet<String>, String> {
     let mut amcheck = server.build_command("pg_amcheck");
     amcheck.args(["--all", "--install-missing", "--heapallindexed"]);
     amcheck.args(options);
@@ -139,7 +142,9 @@ async fn run_amcheck(server: &OperatorSocket, options: &[&str]) -> Result<BTreeS
 /// pg_amcheck runs with an empty `search_path`, so it cannot evaluate an index expression that
 /// calls a function by its unqualified name. That is no statement about the index's pages.
 fn is_unresolved_function(finding: &str) -> bool {
-    finding.split_once("ERROR:  function ").is_some_and(|(_, rest)| rest.contains(") does not exist"))
+    finding
+        .split_once("ERROR:  function ")
+        .is_some_and(|(_, rest)| rest.contains(") does not exist"))
 }
 
 /// Stock recovery replays the compute's own log, so damage that the compute logged appears on both
@@ -161,7 +166,8 @@ async fn check_structures(
         // A finding also ends the check of its index, which this run completes.
         findings = run_amcheck(server, &[]).await?;
     }
-    findings.retain(|finding| !(is_unresolved_function(finding) && stock.findings.contains(finding)));
+    findings
+        .retain(|finding| !(is_unresolved_function(finding) && stock.findings.contains(finding)));
     if !findings.is_empty() {
         return Err(format!("pg_amcheck reports {findings:?}"));
     }

@@ -207,7 +207,10 @@ fn get_backlog_lock_path(server: &StockPostgres) -> PathBuf {
 /// A pause inside a test would trigger its timeouts.
 pub fn format_launcher_option(server: &StockPostgres) -> String {
     let path = get_backlog_lock_path(server);
-    format!(r#"--launcher=sh -c 'flock --shared "$0" true && exec "$@"' '{}'"#, path.display())
+    format!(
+        r#"--launcher=sh -c 'flock --shared "$0" true && exec "$@"' '{}'"#,
+        path.display()
+    )
 }
 
 /// A hash record that deletes or moves tuples names the bucket's first page without changing or
