@@ -2,6 +2,7 @@
 
 mod access;
 mod cut_rule;
+mod fixture;
 mod fleet;
 mod invalid_input;
 mod operations;

@@ -1,0 +1,134 @@
+//! A cluster that an earlier release stored still opens, verifies and restores.
+
+use std::fs::{self, File};
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use jiff::SignedDuration;
+use test_cluster::{Branch, TestClock, TestCluster, query_text, wait_for_value};
+
+/// The catalog stores addresses, so a fixture keeps its ports. Whoever holds the last may use them.
+const BASE_PORT: u16 = 19_900;
+const LOCK_PORT: u16 = 19_999;
+const SUMMARY: &str = "SELECT count(*) || ' ' || sum(total) FROM orders";
+const TIME_FILE: &str = "before-delete";
+const STORED_PATHS: [&str; 6] = [
+    "cluster.json",
+    TIME_FILE,
+    "object-store",
+    "log-1",
+    "log-2",
+    "log-3",
+];
+
+fn get_fixture_directory() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
+}
+
+/// Leaves layers, manifests, archived log, saved state, and commits that are only in the journals.
+async fn write_fixture(path: &Path) {
+    // A writer refuses a log from the future, so the fixture is older than any test machine's clock.
+    let clock = TestClock::create();
+    clock.set_offset(SignedDuration::from_hours(-5 * 365 * 24));
+    let cluster = TestCluster::builder().with_clock(&clock).prepare();
+    cluster
+        .run(&[
+            "up",
+            "--detach",
+            "--base-port",
+            &BASE_PORT.to_string(),
+            "--retention",
+            "40years",
+        ])
+        .await;
+    let main = cluster.create_tenant("shop").await;
+    let client = main.connect().await;
+    let sql = "CREATE TABLE orders (id integer PRIMARY KEY, total integer);
+               INSERT INTO orders SELECT id, id FROM generate_series(1, 1000) id";
+    client.batch_execute(sql).await.unwrap();
+    let time = query_text(&client, "SELECT now()").await;
+    client
+        .batch_execute("DELETE FROM orders WHERE id > 100")
+        .await
+        .unwrap();
+    let child = cluster.create_branch(&main, "child").await;
+    let sql = "UPDATE orders SET total = 1; CREATE UNLOGGED TABLE carts AS SELECT 'saved'::text";
+    child.connect().await.batch_execute(sql).await.unwrap();
+    cluster.suspend_compute(&child).await;
+    cluster.stop_node("page-1").await;
+    cluster.start_node("page-1").await;
+    client
+        .batch_execute("BEGIN; INSERT INTO orders VALUES (1001, 7)")
+        .await
+        .unwrap();
+    cluster.kill_node("object-store");
+    client.batch_execute("COMMIT").await.unwrap();
+    cluster.run(&["down", "--kill"]).await;
+
+    let directory = cluster.get_data_directory();
+    fs::write(directory.join(TIME_FILE), time).unwrap();
+    let configuration_path = directory.join("cluster.json");
+    let mut configuration: serde_json::Value =
+        serde_json::from_slice(&fs::read(&configuration_path).unwrap()).unwrap();
+    configuration["environment"] = serde_json::json!({});
+    fs::write(configuration_path, configuration.to_string()).unwrap();
+    let mut archive = tar::Builder::new(
+        zstd::Encoder::new(File::create_new(path).unwrap(), 19)
+            .unwrap()
+            .auto_finish(),
+    );
+    for name in STORED_PATHS {
+        match directory.join(name) {
+            source if source.is_dir() => archive.append_dir_all(name, source).unwrap(),
+            source => archive.append_path_with_name(source, name).unwrap(),
+        }
+    }
+}
+
+async fn check_fixture(path: &Path) {
+    let cluster = TestCluster::builder().prepare();
+    let directory = cluster.get_data_directory();
+    tar::Archive::new(zstd::Decoder::new(File::open(path).unwrap()).unwrap())
+        .unpack(&directory)
+        .unwrap();
+    cluster.start_all_nodes().await;
+    let get_branch =
+        async |name| Branch::from(cluster.run(&["branch", "show", "shop", name]).await);
+    let read = async |branch: &Branch, sql| query_text(&branch.connect().await, sql).await;
+    let (main, child) = (get_branch("main").await, get_branch("child").await);
+    assert_eq!(read(&main, SUMMARY).await, "101 5057");
+    assert_eq!(read(&child, SUMMARY).await, "100 100");
+    assert_eq!(read(&child, "TABLE carts").await, "saved");
+    let copy = cluster
+        .restore_branch(
+            &main,
+            fs::read_to_string(directory.join(TIME_FILE)).unwrap(),
+        )
+        .await;
+    assert_eq!(read(&copy, SUMMARY).await, "1000 500500");
+    cluster.run(&["verify", "shop"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stored_cluster_of_each_format_version_opens_and_restores() {
+    let lock = async || TcpListener::bind(("127.0.0.1", LOCK_PORT)).ok();
+    let _lock = wait_for_value(
+        "the fixture's ports are free",
+        Duration::from_secs(300),
+        lock,
+    )
+    .await;
+    if let Ok(version) = std::env::var("BUNTING_TEST_NEW_FIXTURE") {
+        write_fixture(&get_fixture_directory().join(format!("cluster-v{version}.tar.zst"))).await;
+    }
+    let paths: Vec<_> = get_fixture_directory()
+        .read_dir()
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .collect();
+    assert!(!paths.is_empty());
+    for path in paths {
+        check_fixture(&path).await;
+    }
+}
