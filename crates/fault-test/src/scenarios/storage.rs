@@ -15,6 +15,7 @@ use crate::record::ReadKind;
 use crate::wait::{RECOVERY_TIMEOUT, retry_until_success};
 
 const LAYER_PREFIX: &str = "layers";
+const OUTAGE_COMMIT_COUNT: usize = 10;
 const PAUSE_DURATION_MAX: Duration = Duration::from_secs(60);
 
 impl Injector<'_> {
@@ -169,7 +170,7 @@ impl Injector<'_> {
     }
 
     pub(super) async fn disturb_object_store(&mut self) -> anyhow::Result<()> {
-        let faults: [&[&str]; 5] = [
+        let faults: [&[&str]; 4] = [
             &["--error-rate=0.2", "--lost-response-rate=0.2"],
             &["--delayed-write-rate=0.4", "--write-delay-ms=8000"],
             &[
@@ -178,12 +179,10 @@ impl Injector<'_> {
                 "--list-page-size=2",
             ],
             &["--latency-ms=700"],
-            &["--outage"],
         ];
         for arguments in faults {
             self.cluster.change_store_faults(arguments).await?;
             self.sleep_randomly(3000..6000).await;
-            // Commits of active branches do not depend on the object store.
             self.workload.wait_for_commits().await?;
             let killed_node = match self.rng.random() {
                 true => self.choose_node(Role::LogNode).await?,
@@ -193,7 +192,26 @@ impl Injector<'_> {
             self.cluster.change_store_faults(&["--clear"]).await?;
             self.cluster.start_node(&killed_node).await?;
         }
-        Ok(())
+        self.interrupt_object_store().await
+    }
+
+    /// A commit needs no object store. A page that no cache holds does, so the branches under load
+    /// may stall after a page node's restart, and the check uses a transaction on cached pages.
+    async fn interrupt_object_store(&mut self) -> anyhow::Result<()> {
+        let session = self.workload.idle_branch.connect_with_retries().await?;
+        session.commit_on_cached_pages().await?;
+        self.cluster.change_store_faults(&["--outage"]).await?;
+        let killed_node = self.choose_node(Role::LogNode).await?;
+        for index in 0..OUTAGE_COMMIT_COUNT {
+            if index == OUTAGE_COMMIT_COUNT / 2 {
+                kill_nodes(&[&killed_node])?;
+            }
+            self.sleep_randomly(300..700).await;
+            let result = session.commit_on_cached_pages().await;
+            result.context("a commit during an object-store outage")?;
+        }
+        self.cluster.change_store_faults(&["--clear"]).await?;
+        self.cluster.start_node(&killed_node).await
     }
 }
 

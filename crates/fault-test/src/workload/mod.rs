@@ -153,6 +153,13 @@ impl Branch {
         (result.unwrap_or_else(|elapsed| Err(elapsed.into()))).context(self.id.clone())
     }
 
+    pub async fn connect_with_retries(self: &Arc<Self>) -> anyhow::Result<Session> {
+        let attempt = || async {
+            tokio::time::timeout(ATTEMPT_TIMEOUT, Session::connect(self.clone())).await?
+        };
+        retry_until_success("a connection", RECOVERY_TIMEOUT, attempt).await
+    }
+
     pub async fn commit_with_retries(self: &Arc<Self>) -> anyhow::Result<()> {
         retry_until_success("a commit", RECOVERY_TIMEOUT, || self.try_commit()).await
     }

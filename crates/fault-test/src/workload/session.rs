@@ -181,6 +181,12 @@ impl Session {
         self.commit_transaction(transaction).await
     }
 
+    /// Commits a new version of one row, with the same content. A repetition reads no other page.
+    pub async fn commit_on_cached_pages(&self) -> anyhow::Result<()> {
+        let update = self.execute("UPDATE heads SET sequence = sequence WHERE chain = 0");
+        tokio::time::timeout(crate::wait::RECOVERY_TIMEOUT, update).await?
+    }
+
     pub async fn read_heads(&self) -> anyhow::Result<()> {
         let start = get_time();
         let heads = self.query_integers(READ_HEADS).await?;
