@@ -78,3 +78,16 @@ and broke its limit once the outage had ended. Each row is one run on a shared, 
 The allocator holds about 350 MiB of large buffers that were freed, so the cure was to have fewer of them
 alive at once. Setting the delay to zero in the test alone was tried and reverted: it measured a
 configuration that nobody runs.
+
+## Stored bytes at short windows
+
+At a two-minute window and 40 MB/s, the mean was 1.62 bytes per byte of log and the peak 1.78 (quiet
+machine). Replaced layers waited 20 s for deletion. That wait only spares a stale reader a retry, so it is
+now 5 s, which gave 1.46 and 1.62 (loaded machine). At an eight-minute window the same change took the mean
+from 1.36 to 1.32, and the peak from 1.48 to 1.42.
+
+A crate test then overshot its space limit by 2%. The planner assumed 4 KiB images for the test's 64-byte
+values, so the first epoch covered six tenths of the window, and stayed whole until its end expired. The
+assumed size now follows the geometry. The overshoot itself is real: a database that rewrites itself about
+twice per window stores up to two windows of history. Splitting a sealed epoch at the horizon would cap
+that, at the price of one more summary. It is not built.

@@ -44,7 +44,7 @@ count, repeats a collection once, and then skips it for four windows.
 
 ## Planted bugs
 
-`scripts/plant-retention-bugs` has twelve. The first version of the tests missed two:
+`scripts/plant-retention-bugs` has twelve, and each is caught. The first version of the tests missed two:
 
 | Missed bug | Why | Change |
 |---|---|---|
