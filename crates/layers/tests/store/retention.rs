@@ -116,8 +116,11 @@ async fn read_in_progress_keeps_the_layers_that_cleanup_drops() {
     let branch = node.open_root();
     branch.get_checkpoint().await.unwrap();
     // The read has its view and waits for the root of an index when it is last polled.
+    // Without the pause, other threads can complete every fetch during that poll.
+    node.connection.faults.lock().paused_prefix = Some("GET layers/");
     let mut read = Box::pin(log.check_read(&branch, 0..100, Lsn(log.get_end_lsn().0 - 8)));
     assert!(futures::poll!(&mut read).is_pending());
+    node.connection.faults.lock().paused_prefix = None;
     let mut later_log = log.clone();
     write_updates(&[&branch], &mut later_log, 5000).await;
     branch
