@@ -195,9 +195,11 @@ impl Injector<'_> {
         self.interrupt_object_store().await
     }
 
-    /// A commit needs no object store. A page that no cache holds does, so the branches under load
-    /// may stall after a page node's restart, and the check uses a transaction on cached pages.
+    /// A commit needs no object store. A page that no cache holds does, so every table is
+    /// read first, in case a page node has just restarted.
     async fn interrupt_object_store(&mut self) -> anyhow::Result<()> {
+        let branches = self.workload.loaded_branches.iter();
+        try_join_all(branches.map(|branch| branch.read_with_retries(ReadKind::Ordinary))).await?;
         let session = self.workload.idle_branch.connect_with_retries().await?;
         session.commit_on_cached_pages().await?;
         self.cluster.change_store_faults(&["--outage"]).await?;
@@ -210,6 +212,7 @@ impl Injector<'_> {
             let result = session.commit_on_cached_pages().await;
             result.context("a commit during an object-store outage")?;
         }
+        self.workload.wait_for_commits().await?;
         self.cluster.change_store_faults(&["--clear"]).await?;
         self.cluster.start_node(&killed_node).await
     }
