@@ -44,8 +44,11 @@ lease off. The simulation's planted bugs cover that.
 | A restore succeeded, and the copy never opened | `drain-log-nodes` or `replace-log-nodes`, then any partition | With fewer than three log nodes up, placement chose drained or long-dead nodes, even two for one log | Fixed: never a draining node, and the most recently seen among those that are down |
 | No commit for 31 s after a page node was paused | `pause-page-node` | A compute start waited out a 30 s request to the old owner, although the shard had moved after 0.8 s | Fixed; the gap is 2 to 3 s |
 | `verify` reported missing layers, in 2 of the first 4 runs | The final check | It raced with the purge of deleted branches | Fixed |
-| No failover for the whole 12 s in which a compute host was cut off from the log nodes but not from the controllers | Separate machines | Only the controllers' own pings counted | Fixed: hosts report what they can reach |
-| An unlogged table was empty after its compute host had stopped cleanly, twice | A check of the documents, outside the test | The first start afterwards was fenced by a reassignment | Open |
+| No failover for the whole 12 s in which a compute host was cut off from the log nodes but not from the controllers | Separate machines | Only the controllers' own pings counted | Fixed: hosts report what they can reach; the gap is 3.5 to 4.3 s |
+| An unlogged table was empty after its compute host had stopped cleanly | A check of the documents, outside the test | The first start afterwards was fenced by a reassignment | Fixed for a start that is fenced before it is ready |
+| A refusal named a future instant as the nearest reachable one | `step-other-clocks` | A controller answered before it had discovered the log nodes, so it trusted its own clock | Fixed at start-up. It still does so when no log node answers |
+| Five of ten loaded branches stopped committing during an object-store outage that began 0.1 s after a page node's restart | `disturb-object-store` | Inferred: a restarted page node has no manifest and no cache | A stated limit; nothing was lost. The scenario now reads every table before the outage, as a second model's review proposed |
+| A partition that put each compute host, with a controller, on another side stalled two of four branches for all its 12 s | Separate machines, early build | Not diagnosed | Not seen when repeated at `4c0014e` |
 
 The first run of 19 scenarios, one fault at a time, found no wrong answer. The two serious findings came
 from a fault in a role that nobody had listed (the controller's clock), and from one scenario running on the
@@ -71,3 +74,7 @@ Development builds on a shared, loaded 32-core virtual machine, and on 11 virtua
 | `cb94439`, one machine: 22 scenarios, then `--restarts 2000` | 321,726 | 259,796 | 907 | 2,402 | None |
 | An early build, 11 machines, 7 minutes: power loss, partitions, clock steps, a destroyed log node | 95,245 | 58,396 | 367 | 41 | The `verify` race |
 | The same build, 5 minutes: 7 power losses on all servers, with slow log disks and 1% packet loss | 70,852 | 59,698 | 334 | 74 | The `verify` race |
+| `4c0014e`, 11 machines, 8 minutes: 5 power losses on all servers, partitions, clock steps, and 2 log nodes, 2 compute hosts and a page node destroyed | 183,554 | 104,297 | 470 | 118 | None |
+| `4c0014e`, one machine: stopped in the 23rd of 25 scenarios | 207,508 | 163,387 | 482 | 357 | The wrong nearest instant, and the stall in an outage |
+| `05df426`, one machine: `--restarts 2000` alone | 127,443 | 143,870 | 666 | 2,075 | None |
+| `20979cf`, one machine: all 25 scenarios | 110,246 | 68,899 | 449 | 242 | None |
