@@ -78,3 +78,4 @@ Development builds on a shared, loaded 32-core virtual machine, and on 11 virtua
 | `4c0014e`, one machine: stopped in the 23rd of 25 scenarios | 207,508 | 163,387 | 482 | 357 | The wrong nearest instant, and the stall in an outage |
 | `05df426`, one machine: `--restarts 2000` alone | 127,443 | 143,870 | 666 | 2,075 | None |
 | `20979cf`, one machine: all 25 scenarios | 110,246 | 68,899 | 449 | 242 | None |
+| `ec5c185`, one machine, five clusters: all 25 scenarios, and `--restarts 1000` twice | 205,460 | 183,244 | 1,154 | 2,227 | None |
