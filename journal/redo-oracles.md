@@ -65,6 +65,7 @@ Three faults were in the system, none of them in redo:
 | After a record had stopped ingest, a restore to just before it failed. The search waited for the next commit to learn that it was later | The page node reads that commit's time from the record headers of the remaining log |
 | The operator's superuser could create an in-place tablespace, which stopped ingest for good | The preload library refuses it |
 | The operator could set `wal_compression` for all computes, with the same result | The setting is fixed |
+| The operator's superuser could still `SET wal_compression` in a session. No tenant role could | The preload library makes the setting read-only. Decoding pglz, LZ4 and zstd images was not built: without `full_page_writes`, only bulk operations log images |
 
 ## Fuzzing
 

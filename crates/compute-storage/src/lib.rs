@@ -41,8 +41,7 @@ pub const POSTGRES_SETTINGS: &[(&str, &str)] = &[
     // At `minimal`, new relations would bypass WAL.
     ("wal_level", "replica"),
     ("full_page_writes", "off"),
-    // Ingest decodes no compressed image, and stores neither hint bits nor commit timestamps.
-    ("wal_compression", "off"),
+    // Ingest stores neither hint bits nor commit timestamps.
     ("wal_log_hints", "off"),
     ("track_commit_timestamp", "off"),
     ("wal_init_zero", "off"),

@@ -20,6 +20,7 @@ mod files;
 mod privileges;
 mod process;
 mod report;
+mod settings;
 
 use std::ffi::c_int;
 
@@ -45,6 +46,7 @@ extern "C" fn _PG_init() {
     files::install_hooks();
     commit::install_hooks();
     privileges::install_hooks();
+    settings::lock_settings();
 }
 
 /// PostgreSQL's `Pg_magic_struct`. The server refuses a library whose values differ from its own.

@@ -26,11 +26,7 @@ async fn tenant_cannot_write_a_record_that_ingest_refuses() {
             "permission denied",
         ),
         ("SET allow_in_place_tablespaces = on", "permission denied"),
-        ("SET wal_compression = pglz", "permission denied"),
-        (
-            "ALTER DATABASE app SET wal_compression = pglz",
-            "permission denied",
-        ),
+        ("SET wal_compression = pglz", "cannot be changed"),
         (
             "SELECT pg_logical_emit_message(false, 'p', 'm')",
             "permission denied",
@@ -45,14 +41,27 @@ async fn tenant_cannot_write_a_record_that_ingest_refuses() {
         .batch_execute("SET allow_in_place_tablespaces = on")
         .await)
         .unwrap();
-    let result = operator
-        .batch_execute("CREATE TABLESPACE extra LOCATION ''")
-        .await;
-    let error = result.unwrap_err();
-    assert_eq!(
-        error.as_db_error().unwrap().message(),
-        "tablespaces are not supported"
-    );
+    let read_only = r#"parameter "wal_compression" cannot be changed"#;
+    for (statement, expected) in [
+        (
+            "CREATE TABLESPACE extra LOCATION ''",
+            "tablespaces are not supported",
+        ),
+        ("SET wal_compression = pglz", read_only),
+        (
+            "SELECT set_config('wal_compression', 'lz4', true)",
+            read_only,
+        ),
+        ("ALTER SYSTEM SET wal_compression = zstd", read_only),
+        ("ALTER DATABASE app SET wal_compression = on", read_only),
+        (
+            "CREATE FUNCTION f() RETURNS int SET wal_compression = on RETURN 1",
+            read_only,
+        ),
+    ] {
+        let error = operator.batch_execute(statement).await.unwrap_err();
+        assert_eq!(error.as_db_error().unwrap().message(), expected);
+    }
     // Catalog rewrites and both ways to copy a database are open to the owner.
     for statement in [
         "VACUUM FULL",
@@ -69,7 +78,7 @@ async fn tenant_cannot_write_a_record_that_ingest_refuses() {
     assert!(!errors.contains("ingest has stopped"), "{errors}");
 }
 
-/// The superuser can still turn on `wal_compression` in a session, which ingest does not decode.
+/// A superuser who edits `pg_tablespace` can still cause a tablespace record, which ingest refuses.
 #[tokio::test]
 async fn undecodable_record_stops_only_its_own_branch() {
     let cluster = TestCluster::start().await;
@@ -91,9 +100,13 @@ async fn undecodable_record_stops_only_its_own_branch() {
         get_current_time(),
     );
     let operator = cluster.connect_as_operator(&main).await;
-    let statements = "SET wal_compression = pglz; CREATE INDEX ON items (id)";
-    operator.batch_execute(statements).await.unwrap();
-    let reason = "has a compressed image; wal_compression must be off";
+    for statement in [
+        "INSERT INTO pg_tablespace VALUES (99999, 'extra', 10)",
+        "DROP TABLESPACE extra",
+    ] {
+        operator.batch_execute(statement).await.unwrap();
+    }
+    let reason = "tablespaces are not supported";
     wait_until("the page node reports the record", async || {
         cluster.read_log("page-1").contains(reason)
     })

@@ -69,13 +69,14 @@ const FIXED_SETTINGS: &[(&str, &str)] = &[
     ("logging_collector", "off"),
 ];
 
-/// The host computes these for each compute.
-const COMPUTED_SETTING_NAMES: [&str; 5] = [
+/// The host computes these for each compute, except `wal_compression`, which the shim makes read-only.
+const RESERVED_SETTING_NAMES: [&str; 6] = [
     "max_connections",
     "shared_buffers",
     "shared_preload_libraries",
     "superuser_reserved_connections",
     "unix_socket_directories",
+    "wal_compression",
 ];
 
 fn iter_fixed_settings() -> impl Iterator<Item = &'static (&'static str, &'static str)> {
@@ -101,7 +102,7 @@ impl FromStr for Setting {
         if name.is_empty() || !name.bytes().all(is_name_byte) || name.starts_with("include") {
             return Err(format!("{name:?} is not the name of a PostgreSQL setting"));
         }
-        if COMPUTED_SETTING_NAMES.contains(&name.as_str())
+        if RESERVED_SETTING_NAMES.contains(&name.as_str())
             || iter_fixed_settings().any(|(fixed_name, _)| *fixed_name == name)
         {
             return Err(format!(
