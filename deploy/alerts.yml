@@ -25,6 +25,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.node }} is down. Its logs have two copies until they are repaired."
+      - alert: BuntingLogUnconfirmed
+        expr: increase(bunting_controller_missing_confirmations_total[2m]) > 0
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: Branches wait for a log node that is down, because another one has restarted. Start it or, if its disk is destroyed, remove it.
       - alert: BuntingRepairIncomplete
         expr: min(bunting_controller_repair_pending) == 1
         for: 30m

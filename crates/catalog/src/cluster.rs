@@ -4,7 +4,7 @@ use crate::{Catalog, Error, store::STORE_TIMEOUT};
 use object_client::{CasOutcome, Version};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, time::Instant};
-use types::{LogPoint, TemplateId, envelope::Format};
+use types::{DiskId, Incarnation, LogPoint, TemplateId, envelope::Format};
 
 const KEY: &str = "catalog/cluster";
 const FORMAT: Format = Format {
@@ -21,6 +21,10 @@ pub struct ClusterRecord {
     pub draining_nodes: BTreeSet<String>,
     /// A hash of the nodes' states for which a repair of every tenant has completed.
     pub repaired_topology: u64,
+    /// The log nodes' incarnations that the last completed repair found confirmed for every log.
+    pub confirmed_incarnations: BTreeSet<Incarnation>,
+    /// The disks of the log nodes that an operator has removed.
+    pub destroyed_disks: BTreeSet<DiskId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

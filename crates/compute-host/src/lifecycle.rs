@@ -219,7 +219,10 @@ impl Run<'_> {
                 let page_failure = server.map(|server| server.storage.wait_for_page_failure());
                 tokio::select! {
                     Some(()) = futures::future::OptionFuture::from(page_failure) => {}
-                    () = self.log.wait_for_stall() => {}
+                    () = self.log.wait_for_stall() => {
+                        let spec = self.compute.get_spec();
+                        self.log.confirm_members(&self.host.node.directory, &spec).await;
+                    }
                 }
                 if self.refresh_spec().await == Err(ErrorKind::NotFound) {
                     self.compute.request_stop(StopMode::Kill);

@@ -108,7 +108,9 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         purges: Default::default(),
         node: node.clone(),
     });
-    let router = rpc::Router::new().route(controller.clone(), computes::get_compute_spec);
+    let router = rpc::Router::new()
+        .route(controller.clone(), computes::get_compute_spec)
+        .route(controller.clone(), logs::read_current_log);
     let background = async {
         check_object_store(&node).await?;
         tokio::spawn(health::watch_nodes(controller.clone()));

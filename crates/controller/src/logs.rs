@@ -3,12 +3,14 @@
 use crate::{
     Controller,
     error::{Error, Result},
+    placement::Topology,
 };
 use catalog::{BranchRecord, TenantRecord};
 use log_archive::Archive;
-use log_client::{Head, LogPosition};
-use std::time::Duration;
-use types::{LogConfiguration, Lsn, Timestamp};
+use log_client::{CatalogLog, Head, LogPosition, MaintenanceError, MemberState};
+use rpc::controller::ReadCurrentLog;
+use std::{sync::Arc, time::Duration};
+use types::{DiskId, LogConfiguration, LogMember, LogSpec, Lsn, Timestamp};
 
 /// Covers an election that has to wait for a lost writer's lease.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
@@ -17,22 +19,70 @@ const ARCHIVED_POSITION_TIMEOUT: Duration = Duration::from_secs(1);
 const SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_secs(60);
 const NO_QUORUM: &str = "fewer than two of its log nodes answered";
 
-async fn run_with_timeout<T>(
+async fn run_with_timeout<T, E: Into<Error>>(
     timeout: Duration,
     failure: &str,
-    operation: impl Future<Output = rpc::Result<T>>,
+    operation: impl Future<Output = std::result::Result<T, E>>,
 ) -> Result<T> {
     match tokio::time::timeout(timeout, operation).await {
-        Ok(result) => Ok(result?),
+        Ok(result) => result.map_err(Into::into),
         Err(_) => Err(Error::unavailable(format!("{failure} within {timeout:?}"))),
     }
 }
 
+pub async fn read_current_log(
+    controller: Arc<Controller>,
+    request: ReadCurrentLog,
+) -> rpc::Result<(LogSpec, u32)> {
+    let tenant = controller.get_current_tenant(&request.tenant_name).await?;
+    let branch = tenant
+        .get_live_branch(request.branch)
+        .map_err(Error::from)?;
+    Ok((tenant.build_log_spec(branch), branch.writer_generation))
+}
+
 impl Controller {
+    /// A removed node that has registered again with its disk is not destroyed.
+    fn is_disk_destroyed(&self, disk: DiskId) -> bool {
+        let is_declared = self.cluster.lock().destroyed_disks.contains(&disk);
+        is_declared && (self.get_topology().nodes.iter()).all(|node| node.record.disk != Some(disk))
+    }
+
+    /// Runs `operation`, and starts a new writer generation whenever it requires one.
+    async fn maintain_log<T, F: Future<Output = std::result::Result<T, MaintenanceError>>>(
+        &self,
+        tenant: &TenantRecord,
+        branch: &BranchRecord,
+        operation: impl Fn(CatalogLog) -> F,
+    ) -> Result<T> {
+        let mut log = CatalogLog::new(tenant.build_log_spec(branch), branch.writer_generation);
+        log.destroyed_disks = branch
+            .log_configuration
+            .iter_members()
+            .map(|member| member.disk)
+            .filter(|disk| self.is_disk_destroyed(*disk))
+            .collect();
+        loop {
+            let generation = match operation(log.clone()).await {
+                Ok(value) => return Ok(value),
+                Err(MaintenanceError::Failed(error)) => return Err(error.into()),
+                Err(MaintenanceError::ElectionAbandoned { term }) => term.get_writer_generation(),
+            };
+            let id = branch.id;
+            let update = self.catalog.update_tenant(tenant, move |record| {
+                let host = record.get_branch(id)?.compute_host.clone();
+                record.move_compute(id, generation, &host)
+            });
+            log.writer_generation = update.await?.get_branch(id)?.writer_generation;
+        }
+    }
+
     /// Returns a committed position at or above every commit acknowledged before the call.
     pub async fn reach_head(&self, tenant: &TenantRecord, branch: &BranchRecord) -> Result<Head> {
-        let spec = tenant.build_log_spec(branch);
-        run_with_timeout(QUORUM_TIMEOUT, NO_QUORUM, self.logs.reach_head(&spec)).await
+        let head = self.maintain_log(tenant, branch, |log| async move {
+            self.logs.reach_head(&log).await
+        });
+        run_with_timeout(QUORUM_TIMEOUT, NO_QUORUM, head).await
     }
 
     pub async fn archive_head(&self, head: &Head) -> Result<()> {
@@ -87,8 +137,9 @@ impl Controller {
 
     /// Returns once no writer of an earlier generation than the record's can commit or serve a read.
     pub async fn fence_log(&self, tenant: &TenantRecord, branch: &BranchRecord) -> Result<()> {
-        let spec = tenant.build_log_spec(branch);
-        let fence = self.logs.fence_writers(&spec, branch.writer_generation);
+        let fence = self.maintain_log(tenant, branch, |log| async move {
+            self.logs.fence_writers(&log).await
+        });
         run_with_timeout(QUORUM_TIMEOUT, NO_QUORUM, fence).await
     }
 
@@ -112,14 +163,23 @@ impl Controller {
         tenant: &TenantRecord,
         branch: &BranchRecord,
     ) -> Result<()> {
-        let spec = tenant.build_log_spec(branch);
         let failure = "the new members did not catch up";
-        run_with_timeout(
-            SYNCHRONIZATION_TIMEOUT,
-            failure,
-            self.logs.synchronize_members(&spec),
-        )
-        .await
+        let synchronization = self.maintain_log(tenant, branch, |log| async move {
+            self.logs.synchronize_members(&log).await
+        });
+        run_with_timeout(SYNCHRONIZATION_TIMEOUT, failure, synchronization).await
+    }
+
+    pub async fn confirm_members(
+        &self,
+        tenant: &TenantRecord,
+        branch: &BranchRecord,
+    ) -> Result<()> {
+        let failure = "the restarted members were not confirmed";
+        let confirmation = self.maintain_log(tenant, branch, |log| async move {
+            self.logs.confirm_members(&log).await
+        });
+        run_with_timeout(QUORUM_TIMEOUT, failure, confirmation).await
     }
 
     /// Lets the members that `joint` removes discard their copies. Safety does not depend on it.
@@ -140,21 +200,36 @@ impl Controller {
         });
     }
 
-    /// Counts the members that answer under their disk identity. A node that a membership change
-    /// adds counts once the change is complete.
+    pub async fn probe_members(
+        &self,
+        topology: &Topology,
+        spec: &LogSpec,
+        members: &[LogMember],
+    ) -> Vec<MemberState> {
+        let probes = members.iter().map(|member| async move {
+            match topology.is_down(&member.node) {
+                true if self.is_disk_destroyed(member.disk) => MemberState::Absent,
+                true => MemberState::Unreachable,
+                false => self.logs.probe_member(spec, member).await,
+            }
+        });
+        futures::future::join_all(probes).await
+    }
+
+    /// Counts the members that answer and are confirmed. A node that a membership change adds
+    /// counts once the change is complete.
     pub async fn count_available_members(
         &self,
         tenant: &TenantRecord,
         branch: &BranchRecord,
     ) -> usize {
         let (topology, spec) = (self.get_topology(), tenant.build_log_spec(branch));
-        let members = spec.configuration.members.iter();
-        let probes = (members.filter(|member| !topology.is_down(&member.node)))
-            .map(|member| self.logs.is_member_answering(&spec, member));
-        let answers = futures::future::join_all(probes).await;
-        answers
+        let states = self
+            .probe_members(&topology, &spec, &spec.configuration.members)
+            .await;
+        states
             .into_iter()
-            .filter(|is_answering| *is_answering)
+            .filter(|state| *state == MemberState::Confirmed)
             .count()
     }
 }

@@ -84,7 +84,8 @@ impl Controller {
         Ok(self.describe_node(&topology, find_node(&topology, name)?))
     }
 
-    /// Forgets a stopped node. Whatever it still held is repaired from the other nodes.
+    /// Forgets a stopped node and declares its disk destroyed. Whatever it still held is repaired
+    /// from the other nodes, which are then trusted even if they have restarted.
     pub async fn remove_node(&self, name: &str) -> Result<api::Node> {
         let topology = self.get_topology();
         let node = find_node(&topology, name)?;
@@ -94,19 +95,22 @@ impl Controller {
             )));
         }
         check_remaining_nodes(&topology, node)?;
+        if let Some(disk) = node.record.disk {
+            self.update_cluster(|cluster| cluster.destroyed_disks.extend([disk]))
+                .await?;
+        }
         self.node.directory.remove(name).await?;
         self.store_draining(name, false).await?;
         Ok(self.describe_node(&topology, node))
     }
 
     async fn store_draining(&self, name: &str, is_draining: bool) -> Result<()> {
-        let update = self.catalog.update_cluster(|cluster| {
+        let update = self.update_cluster(|cluster| {
             match is_draining {
                 true => cluster.draining_nodes.insert(name.to_owned()),
                 false => cluster.draining_nodes.remove(name),
             };
         });
-        self.remember_cluster(update.await?);
-        Ok(())
+        update.await
     }
 }

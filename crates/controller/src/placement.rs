@@ -7,7 +7,7 @@
 use crate::error::{Error, Result};
 use node::{NodeRecord, Role};
 use std::{collections::BTreeMap, time::Duration};
-use types::{BranchId, LogConfiguration, LogMember, NodeAddress, PageShard, TenantId};
+use types::{BranchId, Incarnation, LogConfiguration, LogMember, NodeAddress, PageShard, TenantId};
 
 pub const LOG_MEMBER_COUNT: usize = 3;
 
@@ -22,6 +22,8 @@ pub struct NodeView {
     pub is_lost: bool,
     pub is_answering: bool,
     pub is_draining: bool,
+    /// Present on a log node that has answered a ping.
+    pub incarnation: Option<Incarnation>,
     pub load: u64,
 }
 
@@ -85,6 +87,13 @@ impl Topology {
     pub fn is_member_available(&self, member: &LogMember) -> bool {
         let node = self.find_node(&member.node.name);
         node.is_some_and(|node| node.is_answering && node.record.disk == Some(member.disk))
+    }
+
+    /// Returns the incarnation of an available member, unless it is the first.
+    pub fn get_incarnation(&self, member: &LogMember) -> Option<Incarnation> {
+        let incarnation = self.find_node(&member.node.name)?.incarnation?;
+        (incarnation != Incarnation::FIRST && self.is_member_available(member))
+            .then_some(incarnation)
     }
 
     /// Returns the nodes of `role`, best first: those that accept work, then those that answer.
@@ -189,6 +198,10 @@ impl Topology {
             })?;
         Ok(LogConfiguration {
             generation: 1,
+            initial_incarnations: members
+                .iter()
+                .filter_map(|member| self.get_incarnation(member))
+                .collect(),
             members,
             next_members: None,
         })
@@ -277,6 +290,7 @@ impl Topology {
                 &node.record,
                 node.is_answering,
                 node.is_lost,
+                node.incarnation,
                 node.is_draining,
             );
             compute_hash(hash, &format!("{state:?}"))
@@ -314,6 +328,7 @@ mod tests {
             is_lost: false,
             is_answering: true,
             is_draining: false,
+            incarnation: None,
             load: 0,
         });
         Topology {

@@ -95,6 +95,7 @@ async fn measure_commits(
             generation: 1,
             members: members.to_vec(),
             next_members: None,
+            initial_incarnations: Vec::new(),
         },
     };
     // Four random bits per byte compress about 2:1.

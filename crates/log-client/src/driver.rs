@@ -6,7 +6,7 @@ use crate::{
     session::{CHANNEL_INDEX_BITS, Channel, Event, Events, Session},
     timer::{Timer, TimerQueue, get_monotonic_time, get_now},
 };
-use log_protocol::{Output, Proposer, Read, Reply, Request};
+use log_protocol::{MissingConfirmation, Output, Proposer, Read, Reply, Request};
 use parking_lot::Mutex;
 use rpc::log::ReadStoredFrames;
 use std::{collections::BTreeMap, future::poll_fn, io, sync::Arc, time::Duration};
@@ -15,6 +15,8 @@ use tokio_util::sync::CancellationToken;
 use types::DiskId;
 
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// Covers nodes that start a few seconds apart, as after a power loss.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(4);
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 const READ_BYTES: u32 = 2 << 20;
 /// Allows for one frame of the largest size.
@@ -63,6 +65,20 @@ impl SessionHandle {
                 return value;
             }
             changed.await;
+        }
+    }
+
+    /// Returns when unconfirmed members have denied the proposer a quorum for `CONFIRMATION_TIMEOUT`.
+    pub async fn wait_for_missing_confirmation(&self) -> MissingConfirmation {
+        let mut blocked_duration = Duration::ZERO;
+        loop {
+            tokio::time::sleep(HEALTH_CHECK_INTERVAL).await;
+            blocked_duration += HEALTH_CHECK_INTERVAL;
+            match self.inspect_proposer(Proposer::find_missing_confirmation) {
+                Some(error) if blocked_duration >= CONFIRMATION_TIMEOUT => return error,
+                Some(_) => {}
+                None => blocked_duration = Duration::ZERO,
+            }
         }
     }
 }

@@ -11,8 +11,8 @@ mod session;
 mod timer;
 mod writer;
 
-pub use log_protocol::{LEASE_DURATION, LogPosition, StopReason, WriterStart};
-pub use maintenance::Head;
+pub use log_protocol::{LEASE_DURATION, LogPosition, MissingConfirmation, StopReason, WriterStart};
+pub use maintenance::{CatalogLog, Head, MaintenanceError, MemberState};
 pub use timer::get_monotonic_time;
 pub use writer::{LogWriter, WriterObserver};
 

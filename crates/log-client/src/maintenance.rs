@@ -1,5 +1,6 @@
 //! A controller's operations on a log. Each is idempotent, is safe to drop, and is safe beside a
-//! live writer or another controller. Those that need a quorum wait for it without a timeout.
+//! live writer or another controller. Those that need a quorum wait for it without a timeout,
+//! unless only a confirmation is missing.
 
 use crate::{LogClient, session::Session};
 use futures::future::{join_all, select_ok};
@@ -11,7 +12,7 @@ use rpc::{
     log::{ArchiveLog, CallAcceptor},
 };
 use std::time::Duration;
-use types::{BranchKey, LogMember, LogSpec};
+use types::{BranchKey, DiskId, LogMember, LogSpec, Term};
 
 /// How long an upload may take before the next member is asked as well.
 const ARCHIVE_HEDGE_DELAY: Duration = Duration::from_millis(300);
@@ -30,16 +31,69 @@ pub struct Head {
     addresses: Vec<String>,
 }
 
+/// What the catalog has published about one log.
+#[derive(Clone, Debug)]
+pub struct CatalogLog {
+    pub spec: LogSpec,
+    pub writer_generation: u32,
+    pub destroyed_disks: Vec<DiskId>,
+}
+
+impl CatalogLog {
+    pub fn new(spec: LogSpec, writer_generation: u32) -> Self {
+        Self {
+            spec,
+            writer_generation,
+            destroyed_disks: Vec::new(),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum MaintenanceError {
+    /// The caller must publish a writer generation above that of `term`, and try again.
+    ElectionAbandoned {
+        term: Term,
+    },
+    Failed(rpc::Error),
+}
+
+impl From<MaintenanceError> for rpc::Error {
+    fn from(error: MaintenanceError) -> Self {
+        match error {
+            MaintenanceError::ElectionAbandoned { term } => {
+                ErrorKind::Unavailable.with_message(StopReason::ElectionAbandoned { term })
+            }
+            MaintenanceError::Failed(error) => error,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MemberState {
+    Confirmed,
+    /// It has restarted, and may have been rolled back.
+    Unconfirmed,
+    /// Its node has another disk, or no longer holds the log.
+    Absent,
+    Unreachable,
+}
+
 impl LogClient {
     /// Returns the highest archived position that a quorum knows.
     pub async fn get_archived(&self, spec: &LogSpec) -> rpc::Result<LogPosition> {
-        let (completion, _) = self.run_proposer(spec, Goal::GetArchived).await?;
+        let (completion, _) = self.run_proposer(spec, &[], Goal::GetArchived).await?;
         Ok(completion.archived)
     }
 
     /// Commits the log's head if it is undecided.
-    pub async fn reach_head(&self, spec: &LogSpec) -> rpc::Result<Head> {
-        let (completion, spec) = self.run_proposer(spec, Goal::ReachHead).await?;
+    pub async fn reach_head(&self, log: &CatalogLog) -> Result<Head, MaintenanceError> {
+        let goal = Goal::ReachHead {
+            writer_generation: log.writer_generation,
+        };
+        let (completion, spec) = self
+            .run_proposer(&log.spec, &log.destroyed_disks, goal)
+            .await?;
         let mut members: Vec<_> = spec.configuration.iter_members().collect();
         members.sort_by_key(|member| !completion.holders.contains(&member.disk));
         Ok(Head {
@@ -75,17 +129,35 @@ impl LogClient {
         Ok(select_ok(attempts).await?.0)
     }
 
-    /// Returns once no writer of a generation below `writer_generation` can commit or serve a read.
-    pub async fn fence_writers(&self, spec: &LogSpec, writer_generation: u32) -> rpc::Result<()> {
-        let goal = Goal::Fence { writer_generation };
-        self.run_proposer(spec, goal).await.map(drop)
+    /// Returns once no writer of a generation below `log.writer_generation` can commit or serve a read.
+    pub async fn fence_writers(&self, log: &CatalogLog) -> Result<(), MaintenanceError> {
+        let goal = Goal::Fence {
+            writer_generation: log.writer_generation,
+        };
+        self.run_proposer(&log.spec, &log.destroyed_disks, goal)
+            .await
+            .map(drop)
     }
 
     /// Copies the log to the members that a joint configuration adds. After it succeeds, the
     /// catalog may replace that configuration by its `next_members`.
-    pub async fn synchronize_members(&self, spec: &LogSpec) -> rpc::Result<()> {
-        let goal = Goal::SynchronizeMembers;
-        self.run_proposer(spec, goal).await.map(drop)
+    pub async fn synchronize_members(&self, log: &CatalogLog) -> Result<(), MaintenanceError> {
+        let goal = Goal::SynchronizeMembers {
+            writer_generation: log.writer_generation,
+        };
+        self.run_proposer(&log.spec, &log.destroyed_disks, goal)
+            .await
+            .map(drop)
+    }
+
+    /// Returns once every member that has its disk is confirmed, which needs all of them.
+    pub async fn confirm_members(&self, log: &CatalogLog) -> Result<(), MaintenanceError> {
+        let goal = Goal::ConfirmMembers {
+            writer_generation: log.writer_generation,
+        };
+        self.run_proposer(&log.spec, &log.destroyed_disks, goal)
+            .await
+            .map(drop)
     }
 
     /// Announces the final configuration of a membership change, upon which the `removed` members
@@ -101,18 +173,23 @@ impl LogClient {
         self.notify_members(spec, members, Command::Delete).await
     }
 
-    /// Returns whether `member` answers within half a second, with the disk that `spec` names.
-    pub async fn is_member_answering(&self, spec: &LogSpec, member: &LogMember) -> bool {
+    /// Waits for at most `PROBE_TIMEOUT`.
+    pub async fn probe_member(&self, spec: &LogSpec, member: &LogMember) -> MemberState {
         let request = CallAcceptor(Request::new(spec, member.disk, Command::Query));
         let (client, address) = (&self.driver.client, &member.node.address);
         let reply = client.call_with_timeout(address, &request, PROBE_TIMEOUT);
-        matches!(
-            reply.await,
+        match reply.await {
             Ok(Reply::Answered {
+                status,
                 answer: Answer::History(_),
                 ..
-            })
-        )
+            }) => match status.is_confirmed {
+                true => MemberState::Confirmed,
+                false => MemberState::Unconfirmed,
+            },
+            Ok(_) => MemberState::Absent,
+            Err(_) => MemberState::Unreachable,
+        }
     }
 
     async fn notify_members(
@@ -131,19 +208,36 @@ impl LogClient {
     }
 
     /// Also returns the newest spec that the proposer learned.
-    async fn run_proposer(&self, spec: &LogSpec, goal: Goal) -> rpc::Result<(Completion, LogSpec)> {
-        let proposer = Proposer::start(spec.clone(), goal);
+    async fn run_proposer(
+        &self,
+        spec: &LogSpec,
+        destroyed_disks: &[DiskId],
+        goal: Goal,
+    ) -> Result<(Completion, LogSpec), MaintenanceError> {
+        let mut proposer = Proposer::start(spec.clone(), goal);
+        destroyed_disks
+            .iter()
+            .for_each(|disk| proposer.handle_lost_disk(*disk));
         let session = self.driver.add_session(Session::new(proposer, None));
         let check = |proposer: &Proposer| match proposer.get_completion() {
             Some(completion) => Some(Ok((completion.clone(), proposer.get_spec().clone()))),
             None => proposer.get_stop_reason().map(Err),
         };
-        session.wait_until(check).await.map_err(|reason| {
-            let kind = match reason {
-                StopReason::Deleted => ErrorKind::NotFound,
-                _ => ErrorKind::Superseded,
-            };
-            kind.with_message(format!("log {}: {reason}", spec.key))
-        })
+        let (kind, reason) = tokio::select! {
+            result = session.wait_until(check) => match result {
+                Ok(outcome) => return Ok(outcome),
+                Err(StopReason::ElectionAbandoned { term }) => {
+                    return Err(MaintenanceError::ElectionAbandoned { term });
+                }
+                Err(reason @ StopReason::Deleted) => (ErrorKind::NotFound, reason.to_string()),
+                Err(reason) => (ErrorKind::Superseded, reason.to_string()),
+            },
+            error = session.wait_for_missing_confirmation() => {
+                (ErrorKind::Unavailable, error.to_string())
+            }
+        };
+        Err(MaintenanceError::Failed(
+            kind.with_message(format!("log {}: {reason}", spec.key)),
+        ))
     }
 }

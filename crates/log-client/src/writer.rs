@@ -2,7 +2,7 @@
 
 use crate::{LogClient, driver::SessionHandle, session::Session, timer::get_now};
 use bytes::Bytes;
-use log_protocol::{Goal, LEASE_DURATION, Proposer, StopReason, WriterStart};
+use log_protocol::{Goal, LEASE_DURATION, MissingConfirmation, Proposer, StopReason, WriterStart};
 use std::{sync::Arc, time::Duration};
 use types::{LogSpec, Lsn, Timestamp};
 
@@ -15,8 +15,8 @@ pub trait WriterObserver: Send + Sync {
     fn on_lease(&self, expiry: Duration);
     /// The writer will neither commit nor renew its lease again.
     fn on_stop(&self, reason: StopReason);
-    /// An election, a commit or a lease has made no progress for 0.5 s; repeats until it does.
-    /// The log may have moved to other nodes: see [`LogWriter::update_spec`].
+    /// An election, a commit, a lease or an inquiry has made no progress for 0.5 s; repeats until
+    /// it does. See [`LogWriter::update_spec`] and [`LogWriter::confirm_members`].
     fn on_stall(&self);
 }
 
@@ -53,6 +53,32 @@ impl LogWriter {
             None => proposer.get_writer_start().map(Ok),
         };
         self.session.wait_until(check).await
+    }
+
+    /// Returns only if the log lacks a quorum for seconds, because of members that have restarted.
+    pub async fn wait_for_missing_confirmation(&self) -> MissingConfirmation {
+        self.session.wait_for_missing_confirmation().await
+    }
+
+    /// Confirms the restarted members whose peers are unreachable, if there are any. `read_catalog`
+    /// must bypass every cache, and return the branch's log and its writer generation.
+    pub async fn confirm_members(
+        &self,
+        read_catalog: impl AsyncFnOnce() -> Option<(LogSpec, u32)>,
+    ) {
+        let incarnations = self
+            .session
+            .inspect_proposer(Proposer::list_unconfirmed_incarnations);
+        if !incarnations.is_empty()
+            && let Some((spec, writer_generation)) = read_catalog().await
+        {
+            let generation = spec.configuration.generation;
+            self.session.update_session(|session| {
+                session
+                    .proposer
+                    .confirm_from_catalog(&incarnations, writer_generation, generation);
+            });
+        }
     }
 
     /// Sends one frame, and returns its end LSN, or `Lsn::ZERO` if the writer is not running.

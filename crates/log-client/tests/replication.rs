@@ -3,7 +3,7 @@
 mod support;
 
 use bytes::Bytes;
-use log_client::{StopReason, get_monotonic_time};
+use log_client::{CatalogLog, StopReason, get_monotonic_time};
 use rpc::ErrorKind;
 use std::time::Duration;
 use support::{START_LSN, TestCluster, Traffic};
@@ -82,7 +82,11 @@ async fn starts_a_successor_only_after_the_lease_and_fences_its_holder() {
     let observed = second
         .wait_until(|observed| !observed.lease_expiry.is_zero())
         .await;
-    cluster.client.fence_writers(&spec, 3).await.unwrap();
+    cluster
+        .client
+        .fence_writers(&CatalogLog::new(spec.clone(), 3))
+        .await
+        .unwrap();
     assert!(get_monotonic_time() > observed.lease_expiry);
     second.writer.request_lease();
     second
@@ -118,19 +122,16 @@ async fn replaces_every_member_without_fencing_an_idle_or_busy_writer() {
         let next_members = members.map(|index| index + 1);
         let joint = cluster.build_spec(generation + 1, &members, Some(&next_members));
         let is_busy = index == 1;
+        let log = CatalogLog::new(joint.clone(), 1);
         let (result, ()) = tokio::join!(
-            cluster.client.synchronize_members(&joint),
+            cluster.client.synchronize_members(&log),
             writer.commit_frames(if is_busy { 500 } else { 0 }, 10_000),
         );
         result.unwrap();
         spec = cluster.build_spec(generation + 2, &next_members, None);
         cluster.client.retire_members(&spec, &[]).await.unwrap();
-        let error = cluster
-            .client
-            .synchronize_members(&joint)
-            .await
-            .unwrap_err();
-        assert_eq!(error.kind, ErrorKind::Superseded);
+        let error = cluster.client.synchronize_members(&log).await.unwrap_err();
+        assert_eq!(rpc::Error::from(error).kind, ErrorKind::Superseded);
     }
     writer.commit_frames(1, 100).await;
     cluster.set_traffic(3, Traffic::Cut);
@@ -162,6 +163,10 @@ async fn keeps_a_deleted_log_deleted() {
         .wait_until(|observed| observed.stop_reason.is_some())
         .await;
     assert_eq!(observed.stop_reason, Some(StopReason::Deleted));
-    let error = cluster.client.reach_head(&spec).await.unwrap_err();
-    assert_eq!(error.kind, ErrorKind::NotFound);
+    let error = cluster
+        .client
+        .reach_head(&CatalogLog::new(spec, 1))
+        .await
+        .unwrap_err();
+    assert_eq!(rpc::Error::from(error).kind, ErrorKind::NotFound);
 }

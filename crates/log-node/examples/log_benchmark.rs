@@ -139,7 +139,10 @@ async fn measure_requested_archiving(cluster: &LogCluster) {
         let mut samples = Vec::new();
         while samples.len() < 60 {
             tokio::time::sleep(Duration::from_millis(rand::random_range(400..800))).await;
-            let head = client.reach_head(&spec).await.unwrap();
+            let head = client
+                .reach_head(&log_client::CatalogLog::new(spec.clone(), 1))
+                .await
+                .unwrap();
             let start = Instant::now();
             client.archive_head(&head).await.unwrap();
             samples.push(start.elapsed());
@@ -181,7 +184,12 @@ async fn measure_reads(cluster: &LogCluster) {
             cluster.store_admin.clear_faults().await.unwrap();
             let start = Instant::now();
             log.client
-                .archive_head(&log.client.reach_head(&log.spec).await.unwrap())
+                .archive_head(
+                    &log.client
+                        .reach_head(&log_client::CatalogLog::new(log.spec.clone(), 1))
+                        .await
+                        .unwrap(),
+                )
                 .await
                 .unwrap();
             println!("archiving a backlog: {:.0} MB/s", get_rate(start));

@@ -7,7 +7,6 @@
 use crate::{
     journal::Writer,
     shared::{Failure, Shared},
-    store::DiskRolledBack,
 };
 use bytes::BytesMut;
 use log_protocol::{Answer, Rejection, Reply, Request};
@@ -213,7 +212,7 @@ impl AppendLoop {
             // A lease counts from a time after its request arrived.
             let now = self.shared.get_now();
             for (origin, request) in self.requests.drain(..) {
-                let reply = (store.handle_request(request, now)).map_err(describe_rollback)?;
+                let reply = store.handle_request(request, now);
                 self.replies.push((origin, reply));
             }
             let tail = &mut store.appender.tail;
@@ -277,10 +276,4 @@ impl AppendLoop {
         })
         .await
     }
-}
-
-fn describe_rollback(DiskRolledBack(key): DiskRolledBack) -> Failure {
-    Failure::DiskInvalid(format!(
-        "the writer of log {key} holds an acknowledgement that this disk lacks"
-    ))
 }

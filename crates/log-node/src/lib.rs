@@ -18,7 +18,6 @@ mod service;
 mod shared;
 mod store;
 mod waiters;
-mod witness;
 
 pub use service::{LogService, Settings};
 pub use shared::Failure;
@@ -97,6 +96,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let mut service =
         LogService::start(settings, node.client.clone(), node.objects.clone()).await?;
     service.check_address(&node.address.address)?;
+    node.update_condition(|condition| condition.incarnation = Some(service.get_incarnation()));
     let failure = tokio::select! {
         result = node.serve(service.build_router(), Some(service.get_disk())) => result.map(|()| None)?,
         () = publish_status(&node, service.build_monitor()) => None,

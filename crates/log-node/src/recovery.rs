@@ -10,11 +10,10 @@ use crate::{
         scan_journal, sync_directory,
     },
     store::{ActiveLog, Store},
-    witness::StartHistory,
 };
-use log_protocol::{Acceptor, AcceptorState};
+use log_protocol::{Acceptor, AcceptorState, Confirmation};
 use std::{collections::HashMap, fs, io, path::Path, time::Duration};
-use types::{BranchKey, DiskId, Lsn};
+use types::{BranchKey, DiskId, Incarnation, Lsn};
 
 const JOURNAL_DIRECTORY: &str = "journal";
 /// The last journal that lost its identity. Never read; kept for an operator to examine or delete.
@@ -24,14 +23,12 @@ pub struct Disk {
     pub store: Store,
     pub segments: Segments,
     pub control_file: ControlFile,
-    /// Whether the identity was created by this start, so that no witness can contradict it.
-    pub is_new: bool,
 }
 
 pub fn open_disk(settings: &Settings) -> Result<Disk> {
     let directory = settings.data_directory.join(JOURNAL_DIRECTORY);
     if directory.try_exists()? {
-        match recover_journal(&directory, settings) {
+        match recover_journal(&directory, settings, Incarnation::generate()) {
             Err(error @ Error::Damaged(_)) => {
                 tracing::error!("{error}; continuing with a new disk identity");
                 retire_journal(&settings.data_directory)?;
@@ -40,11 +37,7 @@ pub fn open_disk(settings: &Settings) -> Result<Disk> {
         }
     }
     create_journal(&directory, settings)?;
-    let disk = recover_journal(&directory, settings)?;
-    Ok(Disk {
-        is_new: true,
-        ..disk
-    })
+    recover_journal(&directory, settings, Incarnation::FIRST)
 }
 
 /// Ends the disk's identity: the next start finds no journal.
@@ -72,7 +65,6 @@ fn create_journal(directory: &Path, settings: &Settings) -> Result<()> {
         segment_sectors: select_segment_sectors(settings.disk_budget_bytes),
         start_sector: 0,
         durable_sector: 0,
-        starts: StartHistory::default(),
     };
     Segments::open(&temporary_directory, control.segment_sectors, 0)?.add_segment(0)?;
     ControlFile::create(&temporary_directory, control)?;
@@ -82,7 +74,11 @@ fn create_journal(directory: &Path, settings: &Settings) -> Result<()> {
     Ok(())
 }
 
-fn recover_journal(directory: &Path, settings: &Settings) -> Result<Disk> {
+fn recover_journal(
+    directory: &Path,
+    settings: &Settings,
+    incarnation: Incarnation,
+) -> Result<Disk> {
     let mut control_file = ControlFile::open(directory)?;
     let control = control_file.get_control().clone();
     if control.node_name != settings.node_name {
@@ -109,19 +105,15 @@ fn recover_journal(directory: &Path, settings: &Settings) -> Result<Disk> {
         start_sector,
     };
     let budget = Budget::new(settings.disk_budget_bytes, segment_sectors);
-    let mut store = Store::new(control.disk, appender, budget);
+    let mut store = Store::new(control.disk, incarnation, appender, budget);
     for (key, log) in replay.logs {
-        store.add_recovered_log(key, log.into_active_log(key)?);
+        store.add_recovered_log(key, log.into_active_log(key, incarnation)?);
     }
-    control_file.update(|control| {
-        control.durable_sector = end_sector;
-        control.starts.add_start(end_sector);
-    })?;
+    control_file.update(|control| control.durable_sector = end_sector)?;
     Ok(Disk {
         store,
         segments,
         control_file,
-        is_new: false,
     })
 }
 
@@ -134,7 +126,7 @@ struct ReplayedLog {
 }
 
 impl ReplayedLog {
-    fn into_active_log(mut self, key: BranchKey) -> Result<ActiveLog> {
+    fn into_active_log(mut self, key: BranchKey, incarnation: Incarnation) -> Result<ActiveLog> {
         let state =
             (self.state).ok_or_else(|| Error::Damaged(format!("log {key} has no state")))?;
         let (archived_lsn, end_lsn) = (state.get_archived().lsn, state.end.lsn);
@@ -144,7 +136,7 @@ impl ReplayedLog {
                 "log {key} lacks frames between {archived_lsn} and {start_lsn}"
             )));
         }
-        let acceptor = Acceptor::recover(*state, Duration::ZERO);
+        let acceptor = Acceptor::recover(*state, Confirmation::new(incarnation), Duration::ZERO);
         Ok(ActiveLog::new(acceptor, self.index, self.state_sector))
     }
 }

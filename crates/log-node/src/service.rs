@@ -8,7 +8,6 @@ use crate::{
     recovery::{open_disk, retire_journal},
     scrub,
     shared::{Failure, Shared, run_blocking},
-    witness::{self, Reporter, WitnessedStamps},
 };
 use anyhow::Context;
 use object_client::ObjectClient;
@@ -21,10 +20,10 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::{
-    sync::{mpsc, oneshot, watch},
+    sync::{mpsc, watch},
     task::JoinSet,
 };
-use types::DiskId;
+use types::{DiskId, Incarnation};
 
 const TASK_QUEUE_LENGTH: usize = 4096;
 
@@ -63,7 +62,7 @@ impl LogService {
         let control = disk.control_file.get_control().clone();
         tracing::info!(
             disk = %control.disk,
-            is_new = disk.is_new,
+            incarnation = %disk.store.incarnation,
             log_count = disk.store.active.len() + disk.store.idle.len(),
             journal_bytes = disk.store.appender.get_journal_bytes(),
             duration = ?recovery_start.elapsed(),
@@ -88,20 +87,14 @@ impl LogService {
         });
         // Hands over the recovered logs that need an archiver.
         shared.update_store(|_| {});
-        let (admission, admission_receiver) = oneshot::channel();
-        let reporter = Reporter {
-            shared: shared.clone(),
-            starts: control.starts,
-        };
         let mut background_tasks = JoinSet::new();
-        background_tasks.spawn(reporter.run(disk.is_new, admission));
         background_tasks.spawn(archive::run_archivers(shared.clone(), unarchived_receiver));
         background_tasks.spawn(reclaim::reclaim_segments(shared.clone(), disk.control_file));
         background_tasks.spawn(maintenance::preallocate_segments(shared.clone()));
         background_tasks.spawn(maintenance::flush_hints(shared.clone()));
         background_tasks.spawn(maintenance::sweep_logs(shared.clone()));
         background_tasks.spawn(scrub::scrub_journal(shared.clone()));
-        let append_thread = spawn_append_thread(shared.clone(), task_receiver, admission_receiver)?;
+        let append_thread = spawn_append_thread(shared.clone(), task_receiver)?;
         Ok(Self {
             shared,
             background_tasks,
@@ -111,6 +104,10 @@ impl LogService {
 
     pub fn get_disk(&self) -> DiskId {
         self.shared.disk
+    }
+
+    pub fn get_incarnation(&self) -> Incarnation {
+        self.shared.store.lock().incarnation
     }
 
     /// Configurations store a member's address, so a disk is unreachable at any other.
@@ -130,7 +127,7 @@ impl LogService {
 
     pub fn build_router(&self) -> rpc::Router {
         let shared = &self.shared;
-        let (tasks, stamps) = (shared.tasks.clone(), WitnessedStamps::default());
+        let tasks = shared.tasks.clone();
         rpc::Router::new()
             .route(shared.clone(), |shared, CallAcceptor(request)| async move {
                 (shared.run_task(|sender| Task::Call(Box::new(request), sender))).await
@@ -139,8 +136,6 @@ impl LogService {
             .route(shared.clone(), reads::read_stored)
             .route(shared.clone(), archive::archive_log)
             .route(shared.clone(), archive::exchange_archived)
-            .route(stamps.clone(), witness::get_stamp)
-            .route(stamps, witness::record_stamp)
             // A full queue closes the stream, and the writer connects again.
             .route_streams(move |incoming| drop(tasks.try_send(Task::AcceptStream(incoming))))
     }
@@ -206,14 +201,10 @@ impl Drop for LogService {
 fn spawn_append_thread(
     shared: Arc<Shared>,
     tasks: mpsc::Receiver<Task>,
-    admission: oneshot::Receiver<()>,
 ) -> std::io::Result<JoinHandle<()>> {
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let thread = std::thread::Builder::new().name("log-append".into());
     thread.spawn(move || {
-        if admission.blocking_recv().is_err() {
-            return;
-        }
         let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
             let runtime = builder.enable_all().build();
             let runtime = runtime.map_err(|error| Failure::Fatal(error.to_string()))?;

@@ -7,15 +7,16 @@ use crate::{
     waiters::{Progress, Threshold, Waiters},
 };
 use log_protocol::{
-    Acceptor, AcceptorState, Command, Context, LogPosition, Now, Record, Reply, Request,
+    Acceptor, AcceptorState, Command, Confirmation, Context, LogPosition, Now, Record, Reply,
+    Request,
 };
 use std::{
     borrow::Cow,
-    collections::{BTreeMap, BTreeSet, HashMap, hash_map::Entry},
+    collections::{BTreeMap, HashMap, hash_map::Entry},
     time::Duration,
 };
 use tokio::sync::oneshot;
-use types::{BranchKey, DiskId, Lsn};
+use types::{BranchKey, DiskId, Incarnation, Lsn};
 
 /// Exceeds the lease duration, because an idle log does not remember its lease.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -71,6 +72,7 @@ impl ActiveLog {
 /// A completely archived log, reduced to its encoded state.
 pub struct IdleLog {
     pub encoded_state: Box<[u8]>,
+    confirmation: Confirmation,
     pub state_sector: u64,
 }
 
@@ -94,53 +96,54 @@ pub struct Notifications {
     pub unarchived_logs: Vec<BranchKey>,
 }
 
-/// A writer proved that this disk has lost data that it acknowledged.
-#[derive(Debug)]
-pub struct DiskRolledBack(pub BranchKey);
-
 /// Monotonic times count from the start of the node.
 pub struct Store {
     disk: DiskId,
+    pub incarnation: Incarnation,
     pub active: HashMap<BranchKey, ActiveLog>,
     pub idle: BTreeMap<BranchKey, IdleLog>,
     pub appender: Appender,
     pub budget: Budget,
     pub waiters: Waiters,
     pub notifications: Notifications,
-    /// The addresses of the nodes that share a log with this one.
-    pub peers: BTreeSet<String>,
 }
 
 impl Store {
-    pub fn new(disk: DiskId, appender: Appender, budget: Budget) -> Self {
+    pub fn new(disk: DiskId, incarnation: Incarnation, appender: Appender, budget: Budget) -> Self {
         Self {
             disk,
+            incarnation,
             active: HashMap::new(),
             idle: BTreeMap::new(),
             appender,
             budget,
             waiters: Waiters::default(),
             notifications: Notifications::default(),
-            peers: BTreeSet::new(),
         }
     }
 
     pub fn add_recovered_log(&mut self, key: BranchKey, log: ActiveLog) {
-        note_peers(&mut self.peers, log.acceptor.get_state(), self.disk);
         self.active.insert(key, log);
         self.publish_progress(key);
         self.deactivate_log(key);
     }
 
     /// The reply must not be sent until the journal has written all that it requires.
-    pub fn handle_request(&mut self, request: Request, now: Now) -> Result<Reply, DiskRolledBack> {
+    pub fn handle_request(&mut self, request: Request, now: Now) -> Reply {
         let key = request.key;
+        let mut context = Context {
+            disk: self.disk,
+            incarnation: self.incarnation,
+            started_at: Duration::ZERO,
+            now,
+            has_space: true,
+        };
         self.activate_log(key);
         let log = match self.active.entry(key) {
             Entry::Occupied(log) => log.into_mut(),
-            Entry::Vacant(vacant) => match Acceptor::create(&request, self.disk) {
+            Entry::Vacant(vacant) => match Acceptor::create(&request, &context) {
                 Ok(acceptor) => vacant.insert(ActiveLog::new(acceptor, FrameIndex::default(), 0)),
-                Err(reply) => return Ok(reply),
+                Err(reply) => return reply,
             },
         };
         log.used_at = now.monotonic;
@@ -151,27 +154,22 @@ impl Store {
         };
         let journal_bytes = self.appender.get_journal_bytes();
         let pause = (self.budget).admit_frames(journal_bytes, &usage, get_frame_bytes(&request));
-        let context = Context {
-            disk: self.disk,
-            now,
-            has_space: pause.is_some() && now.monotonic >= log.paused_until,
-        };
+        context.has_space = pause.is_some() && now.monotonic >= log.paused_until;
         let outcome = log.acceptor.handle_request(request, &context);
-        if outcome.is_disk_rolled_back {
-            return Err(DiskRolledBack(key));
-        }
         for record in outcome.records {
-            match &record {
-                Record::State(state) => note_peers(&mut self.peers, state, self.disk),
-                Record::Frames(_) => log.paused_until = now.monotonic + pause.unwrap_or_default(),
-                Record::Commit(_) => {}
+            if let Record::Frames(_) = record {
+                log.paused_until = now.monotonic + pause.unwrap_or_default();
             }
             log.apply_record(key, record, &mut self.appender);
         }
-        if log.get_progress() != before {
+        let after = log.get_progress();
+        if after.end < before.end && after.commit >= before.commit {
+            metrics::counter!("bunting_log_node_truncations_total").increment(1);
+        }
+        if after != before {
             self.publish_progress(key);
         }
-        Ok(outcome.reply)
+        outcome.reply
     }
 
     /// Notes that the archive holds the whole log up to `archived`.
@@ -257,6 +255,7 @@ impl Store {
             let log = log.remove();
             let idle_log = IdleLog {
                 encoded_state: encode_state(log.acceptor.get_state()),
+                confirmation: log.acceptor.get_confirmation(),
                 state_sector: log.state_sector,
             };
             self.idle.insert(key, idle_log);
@@ -267,7 +266,7 @@ impl Store {
         if let Entry::Vacant(vacant) = self.active.entry(key)
             && let Some(log) = self.idle.remove(&key)
         {
-            let acceptor = Acceptor::recover(log.decode_state(), Duration::ZERO);
+            let acceptor = Acceptor::recover(log.decode_state(), log.confirmation, Duration::ZERO);
             vacant.insert(ActiveLog::new(
                 acceptor,
                 FrameIndex::default(),
@@ -286,14 +285,6 @@ impl Store {
         // A discarded log is complete without reaching a threshold, and its archiver must stop.
         let is_ready = |threshold: &Threshold| is_complete || threshold.is_reached(&progress);
         (self.waiters).take_waiters(key, is_ready, &mut self.notifications.waiters);
-    }
-}
-
-fn note_peers(peers: &mut BTreeSet<String>, state: &AcceptorState, own_disk: DiskId) {
-    for member in state.spec.configuration.iter_members() {
-        if member.disk != own_disk && !peers.contains(&member.node.address) {
-            peers.insert(member.node.address.clone());
-        }
     }
 }
 

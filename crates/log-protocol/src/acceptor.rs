@@ -1,16 +1,19 @@
 //! A log node's side of the protocol, for one log.
 
 use crate::{
-    AcceptorState, Answer, Command, LogPosition, Now, Record, Rejection, Reply, Request, Status,
-    TermHistory, lease::GrantedLease,
+    AcceptorState, Answer, Command, Confirmation, LogPosition, Now, Record, Rejection, Reply,
+    Request, Status, TermHistory, lease::GrantedLease,
 };
 use std::time::Duration;
-use types::{CLOCK_SKEW_MAX, DiskId, Frame, LogSpec, Lsn, Term};
+use types::{CLOCK_SKEW_MAX, DiskId, Frame, Incarnation, LogSpec, Lsn, Term};
 
 /// What an acceptor needs to know about its node.
 #[derive(Clone, Copy, Debug)]
 pub struct Context {
     pub disk: DiskId,
+    pub incarnation: Incarnation,
+    /// The monotonic time at which `incarnation` began.
+    pub started_at: Duration,
     pub now: Now,
     /// False refuses frames. Other records are small and must still be accepted.
     pub has_space: bool,
@@ -25,9 +28,6 @@ pub struct Outcome {
     /// To be sent only once every `State` and `Frames` record that this acceptor has produced so
     /// far is durable, those of earlier requests included.
     pub reply: Reply,
-    /// The sender proved that this disk has lost acknowledged data. The node must stop answering
-    /// under its disk identity, for all logs.
-    pub is_disk_rolled_back: bool,
 }
 
 /// Its state runs ahead of the disk: it changes when a record is produced, not when it is durable.
@@ -38,28 +38,38 @@ pub struct Acceptor {
     /// Whether `state` has changes that no record describes yet.
     is_dirty: bool,
     lease: GrantedLease,
+    confirmation: Confirmation,
 }
 
 impl Acceptor {
     /// Creates the acceptor that handles `request`, on a node that has no state for its log.
     #[expect(clippy::result_large_err, reason = "the error is sent as it is")]
-    pub fn create(request: &Request, disk: DiskId) -> Result<Self, Reply> {
-        if request.disk != disk {
+    pub fn create(request: &Request, context: &Context) -> Result<Self, Reply> {
+        if request.disk != context.disk {
             return Err(Reply::WrongDisk);
         }
         let spec = request.spec.as_deref().ok_or(Reply::SpecRequired)?;
+        let confirmation =
+            Confirmation::from_configuration(context.incarnation, &spec.configuration);
         Ok(Self {
             state: AcceptorState::new(spec.clone()),
             is_dirty: true,
-            lease: GrantedLease::default(),
+            lease: match confirmation.is_confirmed() {
+                true => GrantedLease::default(),
+                // The disk may be a copy from before the log's creation.
+                false => GrantedLease::assume_after_restart(Term::ZERO, context.started_at),
+            },
+            confirmation,
         })
     }
 
-    /// Resumes from the durable `state`. `started_at` is the monotonic time of the node's start.
-    pub fn recover(state: AcceptorState, started_at: Duration) -> Self {
+    /// Resumes from the durable `state`. `started_at` is the monotonic time of the node's start,
+    /// and `confirmation` must belong to the incarnation that began then.
+    pub fn recover(state: AcceptorState, confirmation: Confirmation, started_at: Duration) -> Self {
         Self {
             lease: GrantedLease::assume_after_restart(state.term, started_at),
             state,
+            confirmation,
             is_dirty: false,
         }
     }
@@ -70,19 +80,18 @@ impl Acceptor {
         &self.state
     }
 
+    pub fn get_confirmation(&self) -> Confirmation {
+        self.confirmation
+    }
+
     pub fn handle_request(&mut self, request: Request, context: &Context) -> Outcome {
-        let is_disk_rolled_back = request.disk == context.disk && self.is_rolled_back(&request);
         let mut records = Vec::new();
-        let reply = match request.disk != context.disk || is_disk_rolled_back {
-            true => Reply::WrongDisk,
-            false => self.build_reply(request, context, &mut records),
+        let reply = match request.disk == context.disk {
+            true => self.build_reply(request, context, &mut records),
+            false => Reply::WrongDisk,
         };
         records.extend(self.take_state_record());
-        Outcome {
-            records,
-            reply,
-            is_disk_rolled_back,
-        }
+        Outcome { records, reply }
     }
 
     /// Notes that the archive holds the whole log up to `archived`, whoever uploaded it. A log
@@ -99,9 +108,11 @@ impl Acceptor {
         let state = &self.state;
         Status {
             generation: state.spec.configuration.generation,
+            epoch: self.confirmation.epoch,
+            is_confirmed: self.confirmation.is_confirmed(),
             term: state.term,
             is_synchronized: state.is_synchronized(),
-            last_log_term: state.history.get_term_at(state.end.lsn),
+            last_log_term: state.get_last_log_term(),
             end: state.end,
             commit: state.commit,
             archived: state.get_archived(),
@@ -112,25 +123,6 @@ impl Acceptor {
 
     fn take_state_record(&mut self) -> Option<Record> {
         std::mem::take(&mut self.is_dirty).then(|| Record::State(Box::new(self.state.clone())))
-    }
-
-    fn is_rolled_back(&self, request: &Request) -> bool {
-        let Command::Synchronize {
-            history,
-            acknowledged_lsn: Some(acknowledged_lsn),
-        } = &request.command
-        else {
-            return false;
-        };
-        let state = &self.state;
-        let generation = state.spec.configuration.generation;
-        let acknowledged = (history.get_writer_term(), *acknowledged_lsn);
-        // An out-of-band archived position can replace the history, and lower the end with it.
-        let has_lost_frames = (Some(state.term), state.end.lsn) < acknowledged
-            && (state.first_lsn < state.end.lsn
-                || state.is_synchronized()
-                || Some(state.term) < acknowledged.0);
-        !state.is_deleted && generation <= request.generation && has_lost_frames
     }
 
     fn build_reply(
@@ -153,15 +145,18 @@ impl Acceptor {
                 None => return Reply::SpecRequired,
             }
         }
+        let is_outdated = request.generation < self.state.spec.configuration.generation;
         let result = match self.is_member(context.disk) {
-            true => self.execute_command(request.command, context, records),
+            true => self.execute_command(request.command, is_outdated, context, records),
             false => Err(Rejection::NotMember),
         };
+        let rank = (self.state.get_last_log_term(), self.state.end.lsn);
+        self.confirmation.confirm_if_reached(rank);
         let configuration = &self.state.spec.configuration;
         Reply::Answered {
+            round: request.round,
             status: self.get_status(context.now.monotonic),
-            configuration: (configuration.generation > request.generation)
-                .then(|| Box::new(configuration.clone())),
+            configuration: is_outdated.then(|| Box::new(configuration.clone())),
             answer: result.unwrap_or_else(Answer::Rejected),
         }
     }
@@ -173,6 +168,7 @@ impl Acceptor {
 
     /// A removed member keeps the configuration, so that it can redirect outdated writers.
     fn install_spec(&mut self, spec: LogSpec, disk: DiskId) {
+        self.confirmation.confirm_if_initial(&spec.configuration);
         self.state.spec = spec;
         self.lease.note_configuration_change();
         self.is_dirty = true;
@@ -184,6 +180,7 @@ impl Acceptor {
     fn execute_command(
         &mut self,
         command: Command,
+        is_outdated: bool,
         context: &Context,
         records: &mut Vec<Record>,
     ) -> Result<Answer, Rejection> {
@@ -218,8 +215,30 @@ impl Acceptor {
                 })
             }
             Command::ReleaseLease { term } => {
-                self.lease.release(term);
+                // An unconfirmed member may have forgotten a lease of a higher term.
+                if self.confirmation.is_confirmed() {
+                    self.lease.release(term);
+                }
                 Ok(Answer::LeaseReleased)
+            }
+            Command::Inquire { incarnation } => {
+                self.confirmation.record_inquiry(incarnation);
+                Ok(Answer::Inquired(incarnation))
+            }
+            Command::Confirm {
+                incarnation,
+                term,
+                rank,
+            } => {
+                if incarnation == context.incarnation
+                    && !is_outdated
+                    && !self.confirmation.is_confirmed()
+                {
+                    self.raise_term(term);
+                    self.lease.raise_holder_term(term);
+                    self.confirmation.require_rank(rank);
+                }
+                Ok(Answer::ConfirmationReceived)
             }
             Command::Delete => unreachable!("build_reply handles Delete"),
         }

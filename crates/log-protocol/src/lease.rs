@@ -48,6 +48,14 @@ impl GrantedLease {
         self.expiry = now + GRANTED_LEASE_DURATION;
     }
 
+    /// After a rollback, the lease may be held by a forgotten writer with a term up to `term`.
+    pub fn raise_holder_term(&mut self, term: Term) {
+        if term > self.term {
+            self.term = term;
+            self.is_holder_unknown = true;
+        }
+    }
+
     pub fn release(&mut self, term: Term) {
         if self.term <= term {
             *self = Self::default();

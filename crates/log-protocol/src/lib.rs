@@ -5,7 +5,9 @@
 //! `docs/internals/log-protocol.md` gives the safety arguments.
 
 mod acceptor;
+mod confirmation;
 mod history;
+mod inquiry;
 mod lease;
 mod message;
 mod output;
@@ -16,9 +18,11 @@ mod replicator;
 mod state;
 
 pub use acceptor::{Acceptor, Context, Outcome};
+pub use confirmation::{Confirmation, Epoch};
 pub use history::{LogPosition, TermHistory};
+pub use inquiry::MissingConfirmation;
 pub use lease::{GRANTED_LEASE_DURATION, LEASE_DURATION, Now};
-pub use message::{Answer, Command, Rejection, Reply, Request, Status};
+pub use message::{Answer, Command, Rank, Rejection, Reply, Request, Status};
 pub use output::{Output, Read};
 pub use proposer::{Completion, Goal, Proposer, StopReason, WriterStart};
 pub use state::{AcceptorState, Record};

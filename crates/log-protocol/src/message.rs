@@ -1,9 +1,14 @@
 //! Messages to and from an acceptor. Each request has one reply.
 
-use crate::{LogPosition, TermHistory};
+use crate::{Epoch, LogPosition, TermHistory};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use types::{BranchKey, DiskId, Frame, LogConfiguration, LogSpec, Lsn, Term, Timestamp};
+use types::{
+    BranchKey, DiskId, Frame, Incarnation, LogConfiguration, LogSpec, Lsn, Term, Timestamp,
+};
+
+/// A log's last term and its end.
+pub type Rank = (Term, Lsn);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Request {
@@ -12,6 +17,8 @@ pub struct Request {
     pub disk: DiskId,
     /// The generation of the sender's configuration.
     pub generation: u32,
+    /// The reply repeats it.
+    pub round: u32,
     /// Creates the log or installs a newer configuration. Omitted on the commit path.
     pub spec: Option<Box<LogSpec>>,
     pub command: Command,
@@ -24,6 +31,7 @@ impl Request {
             key: spec.key,
             disk,
             generation: spec.configuration.generation,
+            round: 0,
             spec: Some(Box::new(spec.clone())),
             command,
         }
@@ -37,11 +45,7 @@ pub enum Command {
     /// Granted only if `term` exceeds the acceptor's, so each term has at most one winner.
     Vote { term: Term },
     /// Adopts the history of an elected writer, and truncates the log where it differs.
-    Synchronize {
-        history: TermHistory,
-        /// The end that this member has acknowledged under the same term and generation.
-        acknowledged_lsn: Option<Lsn>,
-    },
+    Synchronize { history: TermHistory },
     /// Appends consecutive frames, if any, and advances the two positions.
     Append {
         term: Term,
@@ -53,13 +57,26 @@ pub enum Command {
     RenewLease { term: Term, requested_at: Duration },
     /// The writer of `term` will never serve a read again.
     ReleaseLease { term: Term },
+    /// Returns the status on behalf of a restarted member. Any other member changes its epoch.
+    Inquire { incarnation: Incarnation },
+    /// No vote or acknowledgement from before `incarnation` counts above `term` and `rank`.
+    Confirm {
+        incarnation: Incarnation,
+        term: Term,
+        rank: Rank,
+    },
     /// Discards the log and leaves a tombstone.
     Delete,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "nearly every reply is the large one"
+)]
 pub enum Reply {
     Answered {
+        round: u32,
         status: Status,
         /// The acceptor's configuration, if its generation exceeds the request's.
         configuration: Option<Box<LogConfiguration>>,
@@ -72,10 +89,13 @@ pub enum Reply {
     Deleted,
 }
 
-/// An acceptor's state after a request. All but `commit` and the leases is durable.
+/// An acceptor's state after a request. Its term and its log, up to `end`, are durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Status {
     pub generation: u32,
+    pub epoch: Epoch,
+    /// False if the acceptor may have forgotten a vote or a frame.
+    pub is_confirmed: bool,
     /// The acceptor accepts no frames from a lower term.
     pub term: Term,
     /// Whether the log is a prefix of the log of `term`'s writer.
@@ -92,7 +112,7 @@ pub struct Status {
 
 impl Status {
     /// The log with the highest rank in a quorum contains every committed frame.
-    pub fn get_rank(&self) -> (Term, Lsn) {
+    pub fn get_rank(&self) -> Rank {
         (self.last_log_term, self.end.lsn)
     }
 }
@@ -109,6 +129,9 @@ pub enum Answer {
         granted_at: Timestamp,
     },
     LeaseReleased,
+    Inquired(Incarnation),
+    /// Answers `Confirm`. The status says whether the log has reached the rank.
+    ConfirmationReceived,
     Rejected(Rejection),
 }
 

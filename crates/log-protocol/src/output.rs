@@ -1,6 +1,6 @@
 //! The I/O that a proposer asks its driver to perform.
 
-use crate::{Command, Request};
+use crate::{Command, Request, quorum::Trust};
 use std::collections::VecDeque;
 use types::{DiskId, LogSpec, Lsn};
 
@@ -20,20 +20,30 @@ pub struct Read {
     pub start_lsn: Lsn,
 }
 
-/// A proposer's configuration, and the outputs addressed with it.
+/// A proposer's view of the members, and the outputs addressed with it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Outbox {
     pub spec: LogSpec,
+    pub trust: Trust,
+    /// Replies to the requests of earlier rounds count toward no quorum.
+    pub round: u32,
     pub queue: VecDeque<Output>,
 }
 
 impl Outbox {
+    pub fn has_trusted_quorum(&self, predicate: impl Fn(DiskId) -> bool) -> bool {
+        let configuration = &self.spec.configuration;
+        let mut lists = std::iter::once(&configuration.members).chain(&configuration.next_members);
+        lists.all(|members| self.trust.has_majority(members, &predicate))
+    }
+
     pub fn send_command(&mut self, disk: DiskId, command: Command) {
         let needs_spec = !matches!(command, Command::Append { .. } | Command::RenewLease { .. });
         self.queue.push_back(Output::Send(Request {
             key: self.spec.key,
             disk,
             generation: self.spec.configuration.generation,
+            round: self.round,
             spec: needs_spec.then(|| Box::new(self.spec.clone())),
             command,
         }));

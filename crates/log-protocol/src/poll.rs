@@ -48,14 +48,13 @@ impl Poll {
         self.responses.insert(disk, (status, history));
     }
 
-    pub fn has_quorum(
-        &self,
-        configuration: &LogConfiguration,
-        predicate: impl Fn(&Status) -> bool,
-    ) -> bool {
-        has_quorum(configuration, |disk| {
-            self.get_status(disk).is_some_and(&predicate)
-        })
+    pub fn has_trusted_quorum(&self, outbox: &Outbox, predicate: impl Fn(&Status) -> bool) -> bool {
+        outbox.has_trusted_quorum(|disk| self.get_status(disk).is_some_and(&predicate))
+    }
+
+    /// Counts unconfirmed members too.
+    pub fn has_quorum(&self, configuration: &LogConfiguration) -> bool {
+        has_quorum(configuration, |disk| self.responses.contains_key(&disk))
     }
 
     pub fn can_reach_quorum(&self, configuration: &LogConfiguration) -> bool {
@@ -73,9 +72,9 @@ impl Poll {
         responses.map(|(disk, (status, _))| (*disk, status))
     }
 
-    /// Returns the log with the highest rank, once a quorum has reported its history.
-    pub fn find_best_log(&self, configuration: &LogConfiguration) -> Option<(Status, TermHistory)> {
-        if !self.has_quorum(configuration, |_| true) {
+    /// Returns the log with the highest rank, once a trusted quorum has reported its history.
+    pub fn find_best_log(&self, outbox: &Outbox) -> Option<(Status, TermHistory)> {
+        if !self.has_trusted_quorum(outbox, |_| true) {
             return None;
         }
         let responses = self.responses.values();

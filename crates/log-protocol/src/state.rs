@@ -67,6 +67,10 @@ impl AcceptorState {
         }
     }
 
+    pub(crate) fn get_last_log_term(&self) -> Term {
+        self.history.get_term_at(self.end.lsn)
+    }
+
     pub(crate) fn is_synchronized(&self) -> bool {
         self.history.get_writer_term() == Some(self.term)
     }

@@ -2,17 +2,20 @@
 
 use bytes::Bytes;
 use log_protocol::{
-    Acceptor, Answer, Command, Context, Goal, Now, Output, Proposer, Rejection, Reply, Request,
+    Acceptor, Answer, Command, Confirmation, Context, Goal, Now, Output, Proposer, Rejection,
+    Reply, Request,
 };
 use std::time::Duration;
 use types::{
-    BranchId, BranchKey, DiskId, LogConfiguration, LogMember, LogPoint, LogSpec, Lsn, NodeAddress,
-    TenantId, Timestamp,
+    BranchId, BranchKey, DiskId, Incarnation, LogConfiguration, LogMember, LogPoint, LogSpec, Lsn,
+    NodeAddress, TenantId, Timestamp,
 };
 
 const DISK: DiskId = DiskId(7);
 const CONTEXT: Context = Context {
     disk: DISK,
+    incarnation: Incarnation::FIRST,
+    started_at: Duration::ZERO,
     now: Now {
         monotonic: Duration::ZERO,
         wall: Timestamp::ZERO,
@@ -39,6 +42,7 @@ fn build_spec() -> LogSpec {
             generation: 1,
             members: vec![LogMember { node, disk: DISK }],
             next_members: None,
+            initial_incarnations: Vec::new(),
         },
     }
 }
@@ -57,42 +61,26 @@ fn exchange_messages(writer: &mut Proposer, acceptor: &mut Acceptor) {
     }
 }
 
-/// Returns a writer that has committed one frame, and its acceptor before the election, before the
-/// frame and after it.
-fn commit_one_frame() -> (Proposer, [Acceptor; 3]) {
+/// Returns a writer that has committed one frame, and its acceptor.
+fn commit_one_frame() -> (Proposer, Acceptor) {
     let query = Request::new(&build_spec(), DISK, Command::Query);
-    let mut acceptor = Acceptor::create(&query, DISK).unwrap();
+    let mut acceptor = Acceptor::create(&query, &CONTEXT).unwrap();
     let mut writer = Proposer::start(
         build_spec(),
         Goal::Write {
             writer_generation: 1,
         },
     );
-    let before_election = acceptor.clone();
     exchange_messages(&mut writer, &mut acceptor);
-    let before_frame = acceptor.clone();
     let end = writer.append_frame(Bytes::from_static(b"record"), Timestamp::ZERO);
     exchange_messages(&mut writer, &mut acceptor);
     assert_eq!(writer.get_commit(), end);
-    (writer, [before_election, before_frame, acceptor])
-}
-
-#[test]
-fn a_reconnecting_writer_exposes_a_rolled_back_disk() {
-    let (mut writer, copies) = commit_one_frame();
-    writer.handle_connect(DISK);
-    let request = take_request(&mut writer).unwrap();
-    let outcomes = copies.map(|mut copy| copy.handle_request(request.clone(), &CONTEXT));
-    assert_eq!(
-        outcomes.each_ref().map(|it| it.is_disk_rolled_back),
-        [true, true, false]
-    );
-    assert_eq!(outcomes[1].reply, Reply::WrongDisk);
+    (writer, acceptor)
 }
 
 #[test]
 fn a_node_with_another_disk_does_not_vote() {
-    let (_, [.., mut acceptor]) = commit_one_frame();
+    let (_, mut acceptor) = commit_one_frame();
     let mut candidate = Proposer::start(
         build_spec(),
         Goal::Write {
@@ -100,9 +88,12 @@ fn a_node_with_another_disk_does_not_vote() {
         },
     );
     let vote = take_request(&mut candidate).unwrap();
-    let disk = DiskId(8);
-    assert_eq!(Acceptor::create(&vote, disk), Err(Reply::WrongDisk));
-    let outcome = acceptor.handle_request(vote, &Context { disk, ..CONTEXT });
+    let context = Context {
+        disk: DiskId(8),
+        ..CONTEXT
+    };
+    assert_eq!(Acceptor::create(&vote, &context), Err(Reply::WrongDisk));
+    let outcome = acceptor.handle_request(vote, &context);
     assert_eq!(
         (outcome.reply, outcome.records),
         (Reply::WrongDisk, Vec::new())
@@ -111,7 +102,7 @@ fn a_node_with_another_disk_does_not_vote() {
 
 #[test]
 fn a_full_disk_refuses_frames_but_learns_the_commit_position() {
-    let (mut writer, [.., mut acceptor]) = commit_one_frame();
+    let (mut writer, mut acceptor) = commit_one_frame();
     writer.append_frame(Bytes::from_static(b"record"), Timestamp::ZERO);
     let context = Context {
         has_space: false,
@@ -132,13 +123,17 @@ fn a_full_disk_refuses_frames_but_learns_the_commit_position() {
 
 #[test]
 fn a_tombstone_outlasts_a_restart_and_a_delayed_copy() {
-    let (mut writer, [.., mut acceptor]) = commit_one_frame();
+    let (mut writer, mut acceptor) = commit_one_frame();
     let delete = Request::new(&build_spec(), DISK, Command::Delete);
     let mut state = acceptor.get_state().clone();
     for record in acceptor.handle_request(delete, &CONTEXT).records {
         state.apply_record(&record);
     }
-    let mut acceptor = Acceptor::recover(state, Duration::ZERO);
+    let mut acceptor = Acceptor::recover(
+        state,
+        Confirmation::new(CONTEXT.incarnation),
+        Duration::ZERO,
+    );
     writer.handle_connect(DISK);
     let outcome = acceptor.handle_request(take_request(&mut writer).unwrap(), &CONTEXT);
     assert_eq!(
@@ -153,7 +148,7 @@ fn a_tombstone_outlasts_a_restart_and_a_delayed_copy() {
 
 #[test]
 fn an_idle_writer_has_no_timer() {
-    let (mut writer, [.., mut acceptor]) = commit_one_frame();
+    let (mut writer, mut acceptor) = commit_one_frame();
     let monotonic = writer
         .get_deadline()
         .expect("the commit position is unannounced");

@@ -1,7 +1,7 @@
 //! What a node says about itself, in the object store and in reply to a ping.
 
 use serde::{Deserialize, Serialize};
-use types::{DiskId, NodeAddress, Timestamp};
+use types::{DiskId, Incarnation, NodeAddress, Timestamp};
 
 rpc::define_requests! { Ping => NodeStatus }
 
@@ -52,9 +52,11 @@ pub struct NodeStatus {
     pub condition: Condition,
 }
 
-/// Faults that a node finds by itself, and that do not keep it from answering pings.
+/// What a role reports about itself, such as faults that do not keep it from answering pings.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Condition {
+    /// Set by a log node.
+    pub incarnation: Option<Incarnation>,
     /// Set by a log node whose journal accepts no write.
     pub is_disk_stalled: bool,
     /// The names of the log and page nodes that do not answer this compute host.

@@ -53,6 +53,7 @@ fn get_alert_counters(role: Role) -> &'static [&'static str] {
         ],
         Role::Controller => &[
             "bunting_controller_maintenance_failures_total",
+            "bunting_controller_missing_confirmations_total",
             "bunting_controller_verification_problems_total",
         ],
         Role::ComputeHost | Role::Proxy => &[],

@@ -63,6 +63,7 @@ impl Router {
         }
         self.check_rate(peer)?;
         let deadline = Instant::now() + ADMISSION_TIMEOUT;
+        let mut last_error = None;
         loop {
             let attempt = async {
                 let spec = self.get_spec(route, failed_version).await?;
@@ -72,14 +73,16 @@ impl Router {
             let error = match tokio::time::timeout_at(deadline, attempt).await {
                 Ok(Ok(admitted)) => return Ok(admitted),
                 Ok(Err(error)) => error,
-                Err(_) => ErrorKind::Unavailable.with_message(format!(
-                    "its compute did not start in {ADMISSION_TIMEOUT:?}"
-                )),
+                Err(_) => last_error.take().unwrap_or_else(|| {
+                    let message = format!("its compute did not start in {ADMISSION_TIMEOUT:?}");
+                    ErrorKind::Unavailable.with_message(message)
+                }),
             };
             let is_transient = matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Superseded);
             if !is_transient || Instant::now() + RETRY_DELAY * 2 >= deadline {
                 return Err(error.into());
             }
+            last_error = Some(error);
             sleep(RETRY_DELAY).await;
         }
     }

@@ -1,10 +1,11 @@
 //! Requests that a controller serves to other nodes.
 
 use serde::{Deserialize, Serialize};
-use types::{BranchId, ComputeSpec};
+use types::{BranchId, ComputeSpec, LogSpec};
 
 crate::define_requests! {
     GetComputeSpec => ComputeSpec,
+    ReadCurrentLog => (LogSpec, u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -20,4 +21,11 @@ pub struct GetComputeSpec {
     pub branch: BranchSelector,
     /// The catalog version of a spec that did not work. The controller then rereads the catalog.
     pub failed_version: Option<u64>,
+}
+
+/// Returns a live branch's log and writer generation from the object store, never from a cache.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadCurrentLog {
+    pub tenant_name: String,
+    pub branch: BranchId,
 }

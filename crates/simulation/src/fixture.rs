@@ -44,6 +44,7 @@ pub fn build_configuration(
         generation,
         members: build_members(disks),
         next_members: next_disks.map(build_members),
+        initial_incarnations: Vec::new(),
     }
 }
 

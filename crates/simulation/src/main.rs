@@ -2,7 +2,10 @@
 
 use clap::Parser;
 use parking_lot::Mutex;
-use simulation::seeded::run_seed;
+use simulation::{
+    Violation,
+    seeded::{Report, run_seed},
+};
 use std::{
     collections::BTreeMap,
     process::ExitCode,
@@ -21,9 +24,20 @@ struct Options {
     /// Print each event
     #[arg(long)]
     trace: bool,
+    /// Run each seed twice, and fail if the two runs differ
+    #[arg(long)]
+    check_replay: bool,
     /// Run the remaining seeds after a failure
     #[arg(long)]
     keep_going: bool,
+}
+
+fn check_seed(seed: u64, options: &Options) -> Result<Report, Violation> {
+    let report = run_seed(seed, options.trace)?;
+    if options.check_replay && run_seed(seed, false)? != report {
+        return Err(format!("seed {seed} differs between two runs"));
+    }
+    Ok(report)
 }
 
 fn main() -> ExitCode {
@@ -35,7 +49,7 @@ fn main() -> ExitCode {
             && index < options.seed_count
             && (options.keep_going || !totals.lock().contains_key("failed seeds"))
         {
-            let counters = match run_seed(options.first_seed + index, options.trace) {
+            let counters = match check_seed(options.first_seed + index, &options) {
                 Ok(report) => report
                     .counters
                     .into_iter()

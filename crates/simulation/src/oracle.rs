@@ -133,7 +133,7 @@ impl LogOracle {
     }
 
     /// Whichever quorum an election hears from, its best log must contain every commit.
-    /// `get_replica` returns `None` for a lost disk, which is in no quorum.
+    /// `get_replica` returns `None` for a disk that is lost, or rolled back and not confirmed.
     pub fn check_durability<'a>(
         &self,
         configuration: &LogConfiguration,

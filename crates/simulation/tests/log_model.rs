@@ -10,6 +10,14 @@ use simulation::{
 };
 use types::LogConfiguration;
 
+/// Their generation exceeds that of every writer beside them, so they may run elections.
+const REACH_HEAD: Goal = Goal::ReachHead {
+    writer_generation: 3,
+};
+const SYNCHRONIZE_MEMBERS: Goal = Goal::SynchronizeMembers {
+    writer_generation: 3,
+};
+
 fn build_writer(writer_generation: u32, frame_count: u8) -> Actor {
     Actor {
         goal: Goal::Write { writer_generation },
@@ -105,7 +113,7 @@ fn skips_to_the_archived_position() {
 fn reaches_a_head_with_every_acknowledged_commit() {
     let actors = [
         build_writer(1, 1),
-        build_controller(Goal::ReachHead, 1),
+        build_controller(REACH_HEAD, 1),
         build_writer(2, 0),
     ];
     run_model(build_model(
@@ -165,10 +173,7 @@ fn survives_lost_messages() {
 /// The writer reaches a quorum of the old members that overlaps the controller's in one node.
 #[test]
 fn replaces_one_of_three_members_under_a_running_writer() {
-    let actors = [
-        build_writer(1, 1),
-        build_controller(Goal::SynchronizeMembers, 2),
-    ];
+    let actors = [build_writer(1, 1), build_controller(SYNCHRONIZE_MEMBERS, 2)];
     let events = [Event::Success { actor: 0 }, Event::Success { actor: 1 }];
     run_model(LogModel {
         configurations: build_configurations(&[&[0, 1, 2], &[0, 1, 3]]),
@@ -180,7 +185,7 @@ fn replaces_one_of_three_members_under_a_running_writer() {
 /// With one member per list, the old and the new quorum are disjoint.
 #[test]
 fn replaces_all_members_during_an_election() {
-    let controller = build_controller(Goal::SynchronizeMembers, 2);
+    let controller = build_controller(SYNCHRONIZE_MEMBERS, 2);
     let actors = [build_writer(1, 1), controller, build_writer(2, 1)];
     let events = [Event::Success { actor: 1 }, Event::Success { actor: 2 }];
     run_model(LogModel {
@@ -192,7 +197,7 @@ fn replaces_all_members_during_an_election() {
 #[test]
 fn adds_a_removed_member_again() {
     let [first, second] =
-        [2, 4].map(|generation| build_controller(Goal::SynchronizeMembers, generation));
+        [2, 4].map(|generation| build_controller(SYNCHRONIZE_MEMBERS, generation));
     let actors = [build_writer(1, 1), first, second];
     run_model(LogModel {
         configurations: build_configurations(&[&[0], &[1], &[0]]),
@@ -208,7 +213,7 @@ fn ends_old_leases_before_a_membership_change_completes() {
     };
     let actors = [
         build_writer(1, 0),
-        build_controller(Goal::SynchronizeMembers, 2),
+        build_controller(SYNCHRONIZE_MEMBERS, 2),
         successor,
     ];
     let budget = Budget {
@@ -228,7 +233,7 @@ fn reaches_the_head_after_an_abandoned_election() {
     let actors = [
         build_writer(1, 1),
         build_writer(2, 0),
-        build_controller(Goal::ReachHead, 1),
+        build_controller(REACH_HEAD, 1),
     ];
     let budget = Budget {
         tick_count: 1,
@@ -241,5 +246,64 @@ fn reaches_the_head_after_an_abandoned_election() {
             budget,
             &[Event::Success { actor: 2 }, Event::Fenced { actor: 0 }],
         )
+    });
+}
+
+fn build_confirmer() -> Actor {
+    build_controller(
+        Goal::ConfirmMembers {
+            writer_generation: 1,
+        },
+        1,
+    )
+}
+
+/// The first writer never reaches node 2, so node 1 holds one of the two copies of each commit.
+fn build_rollback_model(actors: &[Actor]) -> LogModel {
+    let budget = Budget {
+        rollback_count: 1,
+        ..Budget::default()
+    };
+    let successes = (0..actors.len()).map(|actor| Event::Success { actor });
+    let events: Vec<_> = successes.chain([Event::Confirmation]).collect();
+    LogModel {
+        partitions: vec![(0, 2)],
+        ..build_model(actors, budget, &events)
+    }
+}
+
+#[test]
+fn keeps_commits_while_a_controller_confirms_a_rolled_back_member() {
+    run_model(build_rollback_model(&[
+        build_writer(1, 1),
+        build_confirmer(),
+    ]));
+}
+
+#[test]
+fn keeps_commits_while_the_writer_confirms_a_rolled_back_member() {
+    run_model(LogModel {
+        partitions: Vec::new(),
+        ..build_rollback_model(&[build_writer(1, 1)])
+    });
+}
+
+/// The two writers' quorums overlap only in the node that is rolled back.
+#[test]
+fn keeps_one_writer_when_a_vote_is_rolled_back() {
+    let actors = [build_writer(1, 1), build_writer(2, 1)];
+    run_model(LogModel {
+        partitions: vec![(0, 2), (1, 0)],
+        ..build_rollback_model(&actors)
+    });
+}
+
+#[test]
+fn discards_a_rolled_back_vote_after_a_confirmation() {
+    let actors = [build_writer(1, 1), build_writer(2, 0), build_confirmer()];
+    run_model(LogModel {
+        partitions: vec![(0, 2), (1, 0)],
+        undelayed_actor: Some(2),
+        ..build_rollback_model(&actors)
     });
 }

@@ -4,11 +4,15 @@ use simulation::seeded::run_seed;
 use std::{collections::BTreeSet, ops::Range};
 
 /// Each range of seeds must reach all of these, or the simulation has stopped testing them.
-const EXPECTED_EVENTS: [&str; 10] = [
+const EXPECTED_EVENTS: [&str; 14] = [
+    "abandoned election",
     "branch",
+    "catalog check",
     "catch-up read",
     "cleanup",
+    "confirmation",
     "disk loss",
+    "disk rollback",
     "failover",
     "membership change",
     "power loss",

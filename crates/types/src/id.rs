@@ -44,9 +44,18 @@ define_id!(
     TemplateId
 );
 define_id!(
-    /// The identity of a log node's disk. An empty, damaged or rolled-back disk gets a new one.
+    /// The identity of a log node's disk. An empty or damaged disk gets a new one.
     DiskId
 );
+define_id!(
+    /// One run of a log node's process. Its disk cannot be rolled back within one incarnation.
+    Incarnation
+);
+
+impl Incarnation {
+    /// The run that created the disk identity. Every later run has a random value.
+    pub const FIRST: Self = Self(0);
+}
 
 impl TemplateId {
     pub fn get_object_key(self) -> String {

@@ -10,7 +10,7 @@ mod spec;
 mod time;
 
 pub use frame::{FRAME_HEADER_BYTES, FRAME_PAYLOAD_BYTES_MAX, Frame, FrameError};
-pub use id::{BranchId, BranchKey, DiskId, NodeAddress, TemplateId, TenantId};
+pub use id::{BranchId, BranchKey, DiskId, Incarnation, NodeAddress, TemplateId, TenantId};
 pub use log::{LogConfiguration, LogMember, LogPoint, LogSpec, Lsn, Term};
 pub use page::{BlockRange, FileId, Fork, Key, PAGE_BYTES, RelationId, ShardId, Slru};
 pub use spec::{Ancestor, BranchSpec, ComputeSettings, ComputeSpec, PageShard};

@@ -1,6 +1,6 @@
 //! Positions in a branch's log, and the nodes that hold it.
 
-use crate::{BranchKey, DiskId, NodeAddress, Timestamp};
+use crate::{BranchKey, DiskId, Incarnation, NodeAddress, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -99,6 +99,9 @@ pub struct LogConfiguration {
     pub members: Vec<LogMember>,
     /// Present during a membership change, when a quorum is a majority of each list.
     pub next_members: Option<Vec<LogMember>>,
+    /// The incarnations that were running before their nodes became members, and so need no
+    /// confirmation.
+    pub initial_incarnations: Vec<Incarnation>,
 }
 
 impl LogConfiguration {

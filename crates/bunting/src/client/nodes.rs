@@ -18,7 +18,7 @@ pub enum NodeCommand {
     Drain(Call<DrainOptions>),
     /// Let a drained node take work again
     Undrain(Call<NodeName>),
-    /// Forget a node that is stopped for good
+    /// Forget a node that is stopped for good, and declare its disk destroyed
     Remove(Call<NodeName>),
     /// Spread logs, page shards and suspended computes evenly, such as after adding nodes
     Rebalance(ServiceOptions),

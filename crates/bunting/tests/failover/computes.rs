@@ -6,7 +6,7 @@ use jiff::SignedDuration;
 use test_cluster::{ProcessId, Signal, TestClock, get_current_time, query_i64, wait_until};
 use tokio::time::sleep;
 
-use crate::workload::{Workload, configure_cluster};
+use crate::workload::{Workload, configure_cluster, wait_for_three_log_copies};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn compute_moves_off_a_killed_host_and_off_a_stopped_one() {
@@ -49,18 +49,21 @@ async fn returning_writer_with_a_diverged_tail_neither_commits_nor_reads() {
     diverged.batch_execute(sql).await.unwrap();
     let load = workload.start_load().await;
 
-    cluster.kill_node("log-2");
-    cluster.kill_node("log-3");
+    // The commit stays in the host's memory until the host resumes.
+    cluster
+        .get_process(&old_host)
+        .send_signal(Signal::STOP)
+        .unwrap();
     let diverged_commit = tokio::spawn(async move { diverged.batch_execute("COMMIT").await });
     sleep(Duration::from_millis(200)).await;
     cluster.pause_node(&old_host);
-    cluster.pause_node("log-1");
-    cluster.start_node("log-2").await;
-    cluster.start_node("log-3").await;
+    cluster.kill_node("log-1");
     let successor = main.connect().await;
     let sql = "INSERT INTO markers VALUES ('successor')";
     successor.batch_execute(sql).await.unwrap();
-    assert_ne!(workload.get_compute_host().await, old_host);
+    let new_host = workload.get_compute_host().await;
+    assert_ne!(new_host, old_host);
+    let informed_nodes = [&new_host, "log-2", "log-3", "controller-1"];
 
     // PostgreSQL resumes before its host, which would otherwise kill it at once.
     let resume = async {
@@ -68,8 +71,15 @@ async fn returning_writer_with_a_diverged_tail_neither_commits_nor_reads() {
             process.send_signal(Signal::CONT).unwrap();
         }
         sleep(Duration::from_millis(500)).await;
-        cluster.resume_node("log-1");
+        informed_nodes
+            .iter()
+            .for_each(|name| cluster.pause_node(name));
+        cluster.start_node("log-1").await;
         cluster.resume_node(&old_host);
+        sleep(Duration::from_millis(300)).await;
+        informed_nodes
+            .iter()
+            .for_each(|name| cluster.resume_node(name));
     };
     let (read, write, ()) = tokio::join!(
         reader.simple_query("SELECT * FROM markers"),
@@ -81,6 +91,7 @@ async fn returning_writer_with_a_diverged_tail_neither_commits_nor_reads() {
     assert!(diverged_commit.await.unwrap().is_err());
     assert!(load.stop().await.is_err());
 
+    wait_for_three_log_copies(cluster, main).await;
     // log-1 is now part of every quorum, so it must have replaced its tail.
     cluster.kill_node("log-2");
     cluster

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use test_cluster::{TestCluster, get_current_time, query_i64, try_connect, wait_until};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::workload::{Workload, configure_cluster, wait_for_three_log_copies};
 
@@ -76,7 +76,8 @@ async fn wiped_corrupt_and_rolled_back_nodes_are_repaired_in_turn_with_no_failed
     cluster.kill_node("log-3");
     replace_directory(&old_journal, &get_journal_directory(cluster, "log-3"));
     cluster.start_node("log-3").await;
-    wait_for_changes(cluster, 3).await;
+    wait_for_three_log_copies(cluster, &workload.main).await;
+    cluster.kill_node("log-1");
 
     workload.wait_for_commits().await;
     load.stop().await.unwrap();
@@ -143,8 +144,6 @@ async fn rolled_back_node_does_not_vote_while_another_is_cut_off() {
     cluster.kill_node("log-3");
     let old_journal = copy_journal(cluster, "log-1");
     workload.start_load().await.stop().await.unwrap();
-    // The object store is the only witness that will be left.
-    sleep(Duration::from_secs(2)).await;
     cluster.pause_node("log-2");
     cluster.kill_node("log-1");
     workload.discard_caches().await;
@@ -157,6 +156,66 @@ async fn rolled_back_node_does_not_vote_while_another_is_cut_off() {
         "a compute started with one intact member"
     );
     cluster.resume_node("log-2");
+    workload.check_branch().await;
+    wait_for_three_log_copies(cluster, main).await;
+}
+
+/// The controller must confirm the restarted node, because the branch has no writer.
+#[tokio::test(flavor = "multi_thread")]
+async fn suspended_branch_survives_a_rollback_and_the_later_loss_of_another_node() {
+    let workload = Workload::start(configure_cluster("")).await;
+    let (cluster, main) = (&workload.cluster, &workload.main);
+    workload.block_archiving().await;
+    let old_journal = copy_journal(cluster, "log-1");
+    workload.start_load().await.stop().await.unwrap();
+    cluster.suspend_compute(main).await;
+    cluster.kill_node("log-1");
+    replace_directory(&old_journal, &get_journal_directory(cluster, "log-1"));
+    cluster.start_node("log-1").await;
+    wait_for_three_log_copies(cluster, main).await;
+    assert!(cluster.show_branch(main).await["compute"].is_null());
+    cluster.kill_node("log-2");
+    workload.discard_caches().await;
+    workload.check_branch().await;
+    // A copy's log is younger than the restart, so it needs no confirmation.
+    cluster.clear_faults().await;
+    workload.check_new_commits().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn writer_continues_with_a_node_that_restarts_while_another_is_down() {
+    let workload = Workload::start(configure_cluster("")).await;
+    let load = workload.start_load().await;
+    workload.cluster.kill_node("log-3");
+    workload.cluster.restart_node("log-1").await;
+    workload.wait_for_commits().await;
+    load.stop().await.unwrap();
+    workload.discard_caches().await;
+    workload.check_branch().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removing_a_destroyed_node_releases_a_branch_that_waits_for_it() {
+    let workload = Workload::start(configure_cluster("--log-nodes 4")).await;
+    let (cluster, main) = (&workload.cluster, &workload.main);
+    workload.block_archiving().await;
+    workload.start_load().await.stop().await.unwrap();
+    let members = workload.list_log_nodes().await;
+    workload.discard_caches().await;
+    cluster.kill_node(&members[0]);
+    cluster.restart_node(&members[1]).await;
+    let failure = cluster
+        .expect_failure(&["compute", "restart", "ledger", "main"])
+        .await;
+    let expected = format!("waits for {}, because {} restarted", members[0], members[1]);
+    assert!(failure.get_message().contains(&expected), "{failure:?}");
+    let counter = "bunting_controller_missing_confirmations_total";
+    wait_until("the alert's counter rises", async || {
+        cluster.read_metric("controller-1", counter).await > 0.0
+    })
+    .await;
+
+    cluster.run(&["node", "remove", &members[0]]).await;
     workload.check_branch().await;
     wait_for_three_log_copies(cluster, main).await;
 }

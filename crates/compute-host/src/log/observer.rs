@@ -57,7 +57,9 @@ pub fn convert_stop_reason(reason: StopReason) -> rpc::Error {
             ErrorKind::Superseded
         }
         StopReason::Deleted => ErrorKind::NotFound,
-        StopReason::ClockSkew | StopReason::Closed => ErrorKind::Unavailable,
+        StopReason::ClockSkew | StopReason::ElectionAbandoned { .. } | StopReason::Closed => {
+            ErrorKind::Unavailable
+        }
     };
     kind.with_message(reason)
 }

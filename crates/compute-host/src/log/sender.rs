@@ -11,7 +11,7 @@ use bytes::Bytes;
 use commit_channel::HostEnd;
 use compute_storage::ComputeStorage;
 use log_client::{LogWriter, WriterStart};
-use rpc::ErrorKind;
+use rpc::{ErrorKind, controller::ReadCurrentLog};
 use std::{
     io,
     sync::{
@@ -62,11 +62,12 @@ impl LogSender {
     /// Returns once the recovered tail is committed, no earlier writer holds a lease, and the wall
     /// clock has passed the log's last commit time.
     pub async fn wait_until_elected(&self) -> rpc::Result<WriterStart> {
-        let start = self
-            .writer
-            .wait_until_started()
-            .await
-            .map_err(convert_stop_reason)?;
+        let start = tokio::select! {
+            result = self.writer.wait_until_started() => result.map_err(convert_stop_reason)?,
+            error = self.writer.wait_for_missing_confirmation() => {
+                return Err(ErrorKind::Unavailable.with_message(error));
+            }
+        };
         let result = wait_for_commit_time(start.end.max_commit_time).await;
         result.map_err(|error| ErrorKind::Unavailable.with_message(error))?;
         Ok(start)
@@ -119,6 +120,16 @@ impl LogSender {
     /// Returns when the log makes no progress for a while.
     pub async fn wait_for_stall(&self) {
         self.observer.stalled.notified().await;
+    }
+
+    /// Lets a restarted log node count toward quorums while another one is unreachable.
+    pub async fn confirm_members(&self, directory: &node::Directory, spec: &ComputeSpec) {
+        let request = ReadCurrentLog {
+            tenant_name: spec.tenant_name.clone(),
+            branch: spec.branch.log.key.branch,
+        };
+        let read_catalog = async || directory.call_controller(&request).await.ok();
+        self.writer.confirm_members(read_catalog).await;
     }
 
     /// Returns when the writer has stopped for good. PostgreSQL serves nothing by then.

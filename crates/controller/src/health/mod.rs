@@ -59,6 +59,10 @@ impl Controller {
                 down_time,
                 is_lost: down_time > self.options.log_repair_delay,
                 is_answering: is_serving && !node.is_down(),
+                incarnation: node
+                    .status
+                    .as_ref()
+                    .and_then(|status| status.condition.incarnation),
                 is_draining: draining_nodes.contains(&node.record.node.name),
                 load: node.status.as_ref().map_or(0, |status| status.load),
             }

@@ -37,7 +37,7 @@ async fn undrain_node(controller: State, path: NodePath) -> Result<Json<api::Nod
     controller.set_draining(&path.node, false).await.map(Json)
 }
 
-/// Forget a stopped node
+/// Forget a stopped node, and declare its disk destroyed
 #[utoipa::path(delete, path = "/v1/nodes/{node}", params(NodePath), responses((status = OK, body = api::Node)))]
 async fn remove_node(controller: State, path: NodePath) -> Result<Json<api::Node>> {
     controller.remove_node(&path.node).await.map(Json)

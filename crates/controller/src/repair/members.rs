@@ -9,7 +9,7 @@ use crate::{
 use catalog::{BranchRecord, BranchState, TenantRecord};
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use std::{num::NonZeroU32, sync::Arc};
-use types::{BranchId, LogConfiguration};
+use types::{BranchId, LogConfiguration, LogMember};
 
 /// Spaces the starts of membership changes evenly.
 pub struct RepairRate(DefaultDirectRateLimiter);
@@ -31,6 +31,19 @@ fn plan_joint_configuration(
     // A target that has become faulty itself is replaced, so a change cannot get stuck.
     let target = joint.next_members.as_ref().unwrap_or(&joint.members);
     if let Some(members) = topology.choose_next_members(branch.id, target, rebalances) {
+        let is_added = |member: &&LogMember| joint.iter_members().all(|other| other != *member);
+        let added = members.iter().filter(is_added);
+        let incarnations: Vec<_> = added
+            .filter_map(|member| topology.get_incarnation(member))
+            .collect();
+        joint.initial_incarnations.retain(|initial| {
+            topology
+                .nodes
+                .iter()
+                .any(|node| node.incarnation == Some(*initial))
+                && !incarnations.contains(initial)
+        });
+        joint.initial_incarnations.extend(incarnations);
         joint.generation += 1;
         joint.next_members = Some(members);
     }
@@ -65,11 +78,14 @@ impl Controller {
         let topology = self.get_topology();
         let branches = tenant.iter_branches().filter(|branch| !is_purging(branch));
         let results = map_branches(branches, async |branch| {
+            let confirmation = self.confirm_log(&topology, tenant, branch).await;
             let Some(joint) = plan_joint_configuration(&topology, branch, rebalances)? else {
-                return Ok(false);
+                return confirmation.map(|()| false);
             };
             self.repair_rate.0.until_ready().await;
-            self.change_members(tenant, branch.id, joint).await?;
+            let tenant = self.change_members(tenant, branch.id, joint).await?;
+            self.confirm_log(&topology, &tenant, tenant.get_branch(branch.id)?)
+                .await?;
             Ok(true)
         });
         let changes: Result<Vec<bool>> = results.await.into_iter().collect();
@@ -81,7 +97,7 @@ impl Controller {
         tenant: &TenantRecord,
         id: BranchId,
         joint: LogConfiguration,
-    ) -> Result<()> {
+    ) -> Result<Arc<TenantRecord>> {
         let tenant = self
             .publish_configuration(tenant, id, joint.clone())
             .await?;
@@ -91,6 +107,7 @@ impl Controller {
             generation: joint.generation + 1,
             members: (joint.next_members.clone()).expect("the configuration must be joint"),
             next_members: None,
+            initial_incarnations: joint.initial_incarnations.clone(),
         };
         let tenant = self.publish_configuration(&tenant, id, last).await?;
         let branch = tenant.get_branch(id)?;
@@ -102,7 +119,7 @@ impl Controller {
             "changed the log's members"
         );
         self.announce_configuration(&tenant, branch, &joint);
-        Ok(())
+        Ok(tenant)
     }
 
     async fn publish_configuration(

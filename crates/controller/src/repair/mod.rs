@@ -1,10 +1,12 @@
-//! Passes over all tenants, which move logs off faulty nodes and all work off draining ones.
+//! Passes over all tenants, which confirm restarted log nodes, and move logs off faulty nodes and
+//! all work off draining ones.
 //!
 //! The cluster record holds the hash of the topology for which a pass has completed. One
 //! controller runs passes until that hash is the current one. Computes and page shards leave a
 //! failed node on demand instead, in `Controller::fail_over`.
 
 mod assignments;
+mod confirmation;
 mod members;
 
 pub use members::RepairRate;
@@ -114,7 +116,11 @@ impl Controller {
 
     async fn complete_repair(self: &Arc<Self>, hash: u64, propagated_at: Instant) -> Result<()> {
         // The stored topology may return while a pass has left a change half done.
-        self.store_repaired_topology(NO_REPAIRED_TOPOLOGY).await?;
+        self.update_cluster(|cluster| cluster.repaired_topology = NO_REPAIRED_TOPOLOGY)
+            .await?;
+        let incarnations: BTreeSet<_> = (self.get_topology().nodes.iter())
+            .filter_map(|node| node.incarnation.filter(|_| node.is_answering))
+            .collect();
         if Instant::now() < propagated_at {
             self.run_pass(self.list_tenants_by_urgency().await?, false)
                 .await;
@@ -125,7 +131,11 @@ impl Controller {
         while started_at.elapsed() < PERIODIC_PASS_INTERVAL {
             names = self.run_pass(names, false).await.failed_tenants;
             if names.is_empty() {
-                return self.store_repaired_topology(hash).await;
+                let update = self.update_cluster(|cluster| {
+                    cluster.repaired_topology = hash;
+                    cluster.confirmed_incarnations = incarnations.clone();
+                });
+                return update.await;
             }
             sleep(retry_delay).await;
             retry_delay = (retry_delay * 2).min(RETRY_DELAY_MAX);
@@ -136,9 +146,8 @@ impl Controller {
         )))
     }
 
-    async fn store_repaired_topology(&self, hash: u64) -> Result<()> {
-        let update = (self.catalog).update_cluster(|cluster| cluster.repaired_topology = hash);
-        self.remember_cluster(update.await?);
+    pub async fn update_cluster(&self, change: impl Fn(&mut ClusterRecord)) -> Result<()> {
+        self.remember_cluster(self.catalog.update_cluster(change).await?);
         Ok(())
     }
 

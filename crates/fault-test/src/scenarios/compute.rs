@@ -97,23 +97,31 @@ impl Injector<'_> {
         self.wait_for_takeover().await
     }
 
+    /// The returning writer sends its last commits to the one log node that has missed the
+    /// election of its successor.
     pub(super) async fn diverge_log_tails(&mut self) -> anyhow::Result<()> {
         let (host, _) = self.choose_busy_host().await?;
-        let survivor = self.choose_node(Role::LogNode).await?;
-        let log_nodes = self.cluster.find_nodes(Role::LogNode).await?;
-        let others = log_nodes.iter().filter(|node| node.name != survivor.name);
-        let others: Vec<_> = others.collect();
+        let outdated_node = self.choose_node(Role::LogNode).await?;
+        let mut informed_nodes = self.cluster.find_nodes(Role::LogNode).await?;
+        informed_nodes.extend(self.cluster.find_nodes(Role::ComputeHost).await?);
+        informed_nodes.extend(self.cluster.find_nodes(Role::Controller).await?);
+        informed_nodes.retain(|node| node.name != outdated_node.name && node.name != host.name);
+        self.wait_for_three_log_copies().await?;
         self.wait_for_probers_to_connect().await;
-        // A paused node would receive the tail from its socket buffer when it resumes.
-        kill_nodes(&others)?;
+        // PostgreSQL keeps writing commits, which its host sends only when it resumes.
+        let name = format!("{} but not its PostgreSQL", host.name);
+        let paused_sender = Paused::stop_processes(&name, find_process(&host))?;
         self.sleep_randomly(50..400).await;
         let paused_host = pause_node(&host)?;
-        let paused_survivor = pause_node(&survivor)?;
-        try_join_all(others.iter().map(|node| self.cluster.start_node(node))).await?;
+        kill_nodes(&[&outdated_node])?;
         self.wait_for_takeover().await?;
-        let mut paused_nodes = vec![paused_host, paused_survivor];
-        drop(paused_nodes.remove(self.rng.random_range(0..2)));
-        self.sleep_randomly(0..300).await;
+        let _paused_nodes: Vec<_> = informed_nodes
+            .iter()
+            .map(pause_node)
+            .collect::<Result<_, _>>()?;
+        self.cluster.start_node(&outdated_node).await?;
+        drop((paused_host, paused_sender));
+        self.sleep_randomly(0..400).await;
         Ok(())
     }
 

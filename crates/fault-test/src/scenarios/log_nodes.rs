@@ -69,9 +69,8 @@ impl Injector<'_> {
             kill_nodes(&[&lagging_node])?;
         }
         self.workload.wait_for_commits().await?;
-        // In a partition only the object store witnesses the rollback, which takes it 0.5 s.
-        let delay_milliseconds = if has_partition { 2000..3000 } else { 0..1000 };
-        self.sleep_randomly(delay_milliseconds).await;
+        self.sleep_randomly(0..if has_partition { 50 } else { 1000 })
+            .await;
         let branches = &self.workload.loaded_branches;
         let computes = try_join_all(branches.iter().map(|branch| find_compute(branch))).await?;
         let paused = has_partition
@@ -105,6 +104,18 @@ impl Injector<'_> {
         }
         drop(paused);
         self.wait_for_redundancy(&damaged_node.name).await
+    }
+
+    /// A log node that an earlier scenario restarted counts only once the service has confirmed it.
+    pub(super) async fn wait_for_three_log_copies(&self) -> anyhow::Result<()> {
+        let waits = self.workload.loaded_branches.iter().map(|branch| {
+            retry_until_success(&branch.id, RECOVERY_TIMEOUT, || async {
+                let count = &branch.fetch_details().await?["available_log_node_count"];
+                ensure!(*count == 3, "available_log_node_count is {count}");
+                Ok(())
+            })
+        });
+        try_join_all(waits).await.map(drop)
     }
 
     /// Waits until every branch commits on the log node `name` and one other, while the third is
@@ -147,8 +158,20 @@ impl Injector<'_> {
     pub(super) async fn replace_log_node_during_faults(&mut self) -> anyhow::Result<()> {
         let node = self.choose_node(Role::LogNode).await?;
         self.destroy_node(&node)?;
+        let survivors = self.cluster.find_nodes(Role::LogNode).await?;
         self.add_log_node().await?;
         self.overlap_faults().await?;
+        // Only an operator can tell a restart beside a destroyed disk from a rollback in a partition.
+        let running = self.cluster.find_nodes(Role::LogNode).await?;
+        if survivors
+            .iter()
+            .any(|old| running.iter().all(|new| new.pid != old.pid))
+        {
+            report_progress(&format!("  remove {}", node.name));
+            let arguments = ["node", "remove", &node.name];
+            let attempt = || async { Ok(self.cluster.service.run_command(&arguments).await?) };
+            retry_until_success("a removal", RECOVERY_TIMEOUT, attempt).await?;
+        }
         self.wait_for_replacement(&node.name).await
     }
 

@@ -31,7 +31,7 @@ pub enum Scenario {
     LoseComputeHost,
     /// Pause a compute host until its successors commit, then resume it
     PauseWriter,
-    /// Pause a writer whose log tail reached only one log node, and elect its successor without it
+    /// Let a superseded writer send its log tail to the one log node that missed the election
     DivergeLogTails,
     /// Step a compute host's clock forward, then back; needs libfaketime
     StepClock,

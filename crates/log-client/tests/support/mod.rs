@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures::TryStreamExt;
 use log_archive::Archive;
-use log_client::{LogClient, LogWriter, StopReason, WriterObserver, WriterStart};
+use log_client::{CatalogLog, LogClient, LogWriter, StopReason, WriterObserver, WriterStart};
 use log_node::{LogService, Settings};
 use object_client::ObjectClient;
 use std::{sync::Arc, time::Duration};
@@ -113,6 +113,7 @@ impl TestCluster {
                 generation,
                 members: list_members(indexes),
                 next_members: next.map(list_members),
+                initial_incarnations: Vec::new(),
             },
         }
     }
@@ -133,7 +134,11 @@ impl TestCluster {
 
     /// Archives the log through its head, and checks that it holds exactly the bytes to `end_lsn`.
     pub async fn check_log(&self, spec: &LogSpec, end_lsn: Lsn) {
-        let head = self.client.reach_head(spec).await.unwrap();
+        let head = self
+            .client
+            .reach_head(&CatalogLog::new(spec.clone(), 1))
+            .await
+            .unwrap();
         assert_eq!(head.position.lsn, end_lsn);
         assert_eq!(self.client.archive_head(&head).await.unwrap().lsn, end_lsn);
         let archive = Archive::new(self.objects.clone(), spec.key);

@@ -4,7 +4,6 @@
 //! and neither a torn update nor one damaged copy loses it.
 
 use super::{Error, Result, sync_directory};
-use crate::witness::StartHistory;
 use serde::{Deserialize, Serialize};
 use std::{
     fs::{self, File, OpenOptions},
@@ -35,7 +34,6 @@ pub struct Control {
     pub start_sector: u64,
     /// The journal was durable up to this sector when the file was written.
     pub durable_sector: u64,
-    pub starts: StartHistory,
 }
 
 pub struct ControlFile {

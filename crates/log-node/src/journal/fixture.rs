@@ -8,14 +8,13 @@ use crate::{
     index::FrameIndex,
     recovery::open_disk,
     store::encode_state,
-    witness::StartHistory,
 };
 use log_protocol::{Acceptor, AcceptorState, Command, Context, LogPosition, Now, Record, Request};
 use std::{fs, path::Path, sync::Arc, time::Duration};
 use tempfile::TempDir;
 use types::{
-    BranchId, BranchKey, DiskId, Frame, LogConfiguration, LogMember, LogPoint, LogSpec, Lsn,
-    NodeAddress, TenantId, Term, Timestamp,
+    BranchId, BranchKey, DiskId, Frame, Incarnation, LogConfiguration, LogMember, LogPoint,
+    LogSpec, Lsn, NodeAddress, TenantId, Term, Timestamp,
 };
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/journal-v1");
@@ -46,15 +45,18 @@ fn build_state() -> AcceptorState {
             generation: 1,
             members: vec![LogMember { node, disk: DISK }],
             next_members: None,
+            initial_incarnations: Vec::new(),
         },
     };
-    let mut acceptor = Acceptor::recover(AcceptorState::new(spec.clone()), Duration::ZERO);
     let context = Context {
         disk: DISK,
+        incarnation: Incarnation::FIRST,
+        started_at: Duration::ZERO,
         now: Now::default(),
         has_space: true,
     };
     let vote = Request::new(&spec, DISK, Command::Vote { term: TERM });
+    let mut acceptor = Acceptor::create(&vote, &context).unwrap();
     match acceptor.handle_request(vote, &context).records.pop() {
         Some(Record::State(state)) => *state,
         record => panic!("a vote must produce a state record, not {record:?}"),
@@ -78,7 +80,6 @@ fn write_journal(directory: &Path) {
         segment_sectors: SEGMENT_SECTORS,
         start_sector: 0,
         durable_sector: 8,
-        starts: StartHistory::default(),
     };
     ControlFile::create(directory, control).unwrap();
     let segments = Segments::open(directory, SEGMENT_SECTORS, 0).unwrap();

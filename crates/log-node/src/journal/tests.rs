@@ -2,7 +2,7 @@
 //! sectors of the last write.
 
 use super::{sector::SECTOR_PAYLOAD_BYTES, *};
-use crate::{recovery::Replay, witness::StartHistory};
+use crate::recovery::Replay;
 use bytes::BufMut;
 use proptest::prelude::*;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -261,15 +261,13 @@ fn segments_are_written_synchronously() {
 #[test]
 fn control_file_survives_damage_to_either_copy_but_not_both() {
     let directory = TempDir::new().unwrap();
-    let mut control = Control {
+    let control = Control {
         disk: DiskId(u64::MAX),
         node_name: "n".repeat(255),
         segment_sectors: SEGMENT_SECTORS,
         start_sector: 8,
         durable_sector: 16,
-        starts: StartHistory::default(),
     };
-    (0..1000).for_each(|_| control.starts.add_start(u64::MAX));
     ControlFile::create(directory.path(), control.clone()).unwrap();
     let path = directory.path().join("control");
     let intact = fs::read(&path).unwrap();

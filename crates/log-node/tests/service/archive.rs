@@ -24,7 +24,11 @@ async fn one_member_uploads_full_objects_and_a_request_archives_the_rest() {
     let is_two_objects =
         |status: log_protocol::Status| status.archived.lsn >= START_LSN + (31 << 20);
     cluster.wait_for_status(1, &log.spec, is_two_objects).await;
-    let head = log.client.reach_head(&log.spec).await.unwrap();
+    let head = log
+        .client
+        .reach_head(&log_client::CatalogLog::new(log.spec.clone(), 1))
+        .await
+        .unwrap();
     assert!(head.archived.lsn < log.end_lsn);
     assert_eq!(
         log.client.archive_head(&head).await.unwrap().lsn,
@@ -52,9 +56,7 @@ async fn uncommitted_tail_is_neither_archived_nor_read() {
     let mut log = TestLog::start(&cluster, 0).await;
     log.commit_frames(3, 800).await;
     let commit_lsn = log.end_lsn;
-    cluster.stop_node(1).await;
-    cluster.stop_node(2).await;
-    log.append_frame(8000);
+    log.append_uncommitted_frame(&cluster, 0, 8000).await;
     (cluster.wait_for_status(0, &log.spec, |status| {
         (status.archived.lsn, status.end.lsn) == (commit_lsn, log.end_lsn)
     }))
@@ -83,10 +85,7 @@ async fn uncommitted_tail_is_neither_archived_nor_read() {
     );
 
     // The other two members elect a writer that replaces the tail, also across a restart.
-    log.abandon_writer();
     cluster.stop_node(0).await;
-    cluster.start_node(1).await;
-    cluster.start_node(2).await;
     log.elect_writer().await;
     cluster.start_outage(Some("log/".into())).await;
     log.commit_frames(20, 800).await;
@@ -184,6 +183,7 @@ async fn reader_follows_the_log_through_the_loss_of_each_member_and_then_of_all(
         log.check_reader(&mut reader, std::mem::replace(&mut lsn, log.end_lsn))
             .await;
         cluster.start_node(index).await;
+        log.wait_for_confirmation(&cluster, index).await;
     }
     log.wait_until_archived(&cluster, 0).await;
     for index in 0..3 {

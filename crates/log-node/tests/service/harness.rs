@@ -168,6 +168,7 @@ impl LogCluster {
                 generation: 1,
                 members: members.collect(),
                 next_members: None,
+                initial_incarnations: Vec::new(),
             },
         }
     }

@@ -4,15 +4,16 @@ use crate::{
     harness::{LogCluster, START_LSN, copy_directory},
     workload::TestLog,
 };
+use log_client::CatalogLog;
 use log_node::{Failure, LogService};
 use log_protocol::{Command, Reply};
 use log_reader::ReadCommitted;
-use std::{fs, os::unix::fs::FileExt, path::PathBuf, time::Duration};
+use std::{fs, os::unix::fs::FileExt, path::PathBuf, pin::pin, time::Duration};
 use tokio::time::{sleep, timeout};
 use types::{LogSpec, Term};
 
-/// Several times the interval at which a node reports to its witnesses.
-const WITNESS_DELAY: Duration = Duration::from_secs(3);
+/// Exceeds the lease that a restarted node assumes, after which an election could complete.
+const STALL_DURATION: Duration = Duration::from_secs(2);
 
 async fn start_with_log() -> (LogCluster, TestLog) {
     let cluster = LogCluster::start(|settings| {
@@ -58,32 +59,22 @@ async fn assert_not_a_member(cluster: &LogCluster, spec: &LogSpec) {
     assert_eq!(reply, Ok(Reply::WrongDisk));
 }
 
-/// Leaves node 0 stopped, with a disk that lacks its latest acknowledgements.
+/// Leaves nodes 0 and 2 running without the latest commits, and node 1, which has them, stopped.
 async fn roll_back_disk() -> (LogCluster, TestLog) {
     let (mut cluster, mut log) = start_with_log().await;
     let journal_directory = cluster.get_journal_directory(0);
     let copy = journal_directory.with_extension("copy");
     copy_directory(&journal_directory, &copy);
+    cluster.stop_node(2).await;
     log.commit_frames(5, 800).await;
     (cluster.wait_for_status(0, &log.spec, |status| status.end.lsn == log.end_lsn)).await;
-    log.close_writer().await;
-    sleep(WITNESS_DELAY).await;
+    log.abandon_writer();
     cluster.stop_node(0).await;
     copy_directory(&copy, &journal_directory);
+    cluster.stop_node(1).await;
+    cluster.start_node(0).await;
+    cluster.start_node(2).await;
     (cluster, log)
-}
-
-async fn assert_rollback_is_detected(mut cluster: LogCluster, log: TestLog, witness: &str) {
-    cluster.start_node(0).await;
-    let query = timeout(WITNESS_DELAY, cluster.get_status(0, &log.spec));
-    assert!(query.await.is_err(), "the old copy must not answer");
-    let failure = cluster.wait_for_failure(0).await;
-    assert!(
-        matches!(&failure, Failure::DiskInvalid(reason) if reason.contains(witness)),
-        "{failure}"
-    );
-    cluster.start_node(0).await;
-    assert_not_a_member(&cluster, &log.spec).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -137,38 +128,41 @@ async fn damage_that_a_read_finds_is_not_served_and_ends_the_identity() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn one_peer_detects_an_old_copy_while_the_other_and_the_store_are_down() {
-    let (mut cluster, log) = roll_back_disk().await;
-    cluster.stop_node(1).await;
-    cluster.start_outage(None).await;
-    let witness = cluster.nodes[2].address.clone();
-    assert_rollback_is_detected(cluster, log, &witness).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn store_detects_an_old_copy_after_all_nodes_have_restarted() {
-    let (mut cluster, log) = roll_back_disk().await;
-    cluster.stop_node(1).await;
-    cluster.restart_node(2).await;
-    assert_rollback_is_detected(cluster, log, "the object store").await;
-}
-
-/// The only peer that answers has restarted, so it knows nothing of the disk.
-#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn old_copy_waits_for_the_store_if_no_peer_has_a_stamp() {
-    let (mut cluster, log) = roll_back_disk().await;
-    cluster.stop_node(1).await;
-    cluster.restart_node(2).await;
-    cluster.start_outage(None).await;
-    // The first start must not leave a stamp that would vouch for the second.
-    for _ in 0..2 {
-        cluster.start_node(0).await;
-        let query = timeout(WITNESS_DELAY, cluster.get_status(0, &log.spec));
-        assert!(query.await.is_err(), "the old copy must not answer");
-        cluster.stop_node(0).await;
+async fn election_with_an_old_copy_waits_for_the_third_node() {
+    let (mut cluster, mut log) = roll_back_disk().await;
+    let catalog_log = CatalogLog::new(log.spec.clone(), 1);
+    let error = rpc::Error::from(log.client.reach_head(&catalog_log).await.unwrap_err());
+    assert!(
+        error
+            .to_string()
+            .contains("waits for log-1, because log-0 and log-2 restarted"),
+        "{error}"
+    );
+    {
+        let mut election = pin!(log.elect_writer());
+        assert!(timeout(STALL_DURATION, &mut election).await.is_err());
+        cluster.start_node(1).await;
+        election.await;
     }
-    cluster.store_admin.clear_faults().await.unwrap();
-    assert_rollback_is_detected(cluster, log, "the object store").await;
+    for index in [0, 2] {
+        log.wait_for_confirmation(&cluster, index).await;
+    }
+    cluster.stop_node(1).await;
+    log.elect_writer().await;
+    log.check_log(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn restarted_nodes_suffice_if_the_third_has_an_empty_disk() {
+    let (mut cluster, mut log) = start_with_log().await;
+    log.abandon_writer();
+    cluster.stop_node(0).await;
+    fs::remove_dir_all(&cluster.nodes[0].settings.data_directory).unwrap();
+    cluster.restart_node(1).await;
+    cluster.restart_node(2).await;
+    cluster.start_node(0).await;
+    log.elect_writer().await;
+    log.check_log(&cluster).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -197,12 +191,12 @@ async fn scrub_finds_damage_that_nothing_reads() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn restart_rejoins_while_another_node_and_the_store_are_down() {
+async fn writer_confirms_a_restarted_node_while_the_store_is_down() {
     let (mut cluster, mut log) = start_with_log().await;
-    sleep(WITNESS_DELAY).await;
-    cluster.stop_node(1).await;
     cluster.start_outage(None).await;
     cluster.restart_node(0).await;
+    log.wait_for_confirmation(&cluster, 0).await;
+    cluster.stop_node(1).await;
     log.commit_frames(5, 800).await;
     log.elect_writer().await;
     log.check_log(&cluster).await;

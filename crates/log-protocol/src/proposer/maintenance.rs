@@ -1,15 +1,16 @@
 //! A controller's goals. Each starts with a query. An undecided tail is then relayed under its own
 //! term, which does not disturb a live writer; only an abandoned election requires a new term.
 
-use super::{Completion, Goal, Phase, Proposer};
+use super::{Completion, Goal, Phase, Proposer, StopReason};
 use crate::{
-    Now, Status, TermHistory,
+    LogPosition, Now, Status, TermHistory,
+    output::Outbox,
     poll::Poll,
-    quorum::{has_all_added_members, has_majority},
+    quorum::has_all_added_members,
     replicator::{RETRY_DELAY, Replicator},
 };
 use std::time::Duration;
-use types::{LogConfiguration, Term};
+use types::Term;
 
 /// How long another candidate has to finish its election before a controller starts one.
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(500);
@@ -20,21 +21,36 @@ impl Proposer {
             return;
         };
         let configuration = &self.outbox.spec.configuration;
-        let Some((best, history)) = poll.find_best_log(configuration) else {
+        // Every member's archived position is valid, even one from an old copy of its disk.
+        if self.goal == Goal::GetArchived && poll.has_quorum(configuration) {
+            return self.enter_phase(Phase::Completed(summarize_poll(poll)));
+        }
+        let Some((best, history)) = poll.find_best_log(&self.outbox) else {
             return;
         };
-        let completion = summarize_poll(poll, &best);
+        let completion = summarize_poll(poll);
         let is_complete = match self.goal {
-            Goal::GetArchived => true,
-            Goal::ReachHead => completion.commit.lsn >= best.end.lsn,
+            Goal::ConfirmMembers { .. } => {
+                let is_lagging = |(_, status): (_, &Status)| {
+                    !status.is_confirmed && status.get_rank() < best.get_rank()
+                };
+                let is_complete = has_only_confirmed_members(poll, &self.outbox);
+                if !is_complete && !poll.iter_statuses().any(is_lagging) {
+                    // The inquiries suffice.
+                    return;
+                }
+                is_complete
+            }
+            Goal::ReachHead { .. } => completion.commit.lsn >= best.end.lsn,
             // A quorum that has never voted proves that there is neither a frame nor a lease.
-            Goal::SynchronizeMembers => {
+            Goal::SynchronizeMembers { .. } => {
                 self.highest_term == Term::ZERO
                     && has_all_added_members(configuration, |disk| poll.get_status(disk).is_some())
             }
-            Goal::Fence { writer_generation } => poll.has_quorum(configuration, |status| {
+            Goal::Fence { writer_generation } => poll.has_trusted_quorum(&self.outbox, |status| {
                 status.term >= Term::new(writer_generation, 0) && status.prior_term_lease.is_zero()
             }),
+            Goal::GetArchived => unreachable!("a trusted quorum is a quorum"),
             Goal::Write { .. } => unreachable!("a writer sends no query"),
         };
         if is_complete {
@@ -57,9 +73,17 @@ impl Proposer {
             .unfinished_election
             .get_or_insert((term, now.monotonic));
         match now.monotonic >= first_seen_at + ELECTION_TIMEOUT {
-            true => self.start_election(Term::ZERO),
+            true if self.can_campaign() => self.start_election(Term::ZERO),
+            true => self.enter_phase(Phase::Stopped(StopReason::ElectionAbandoned { term })),
             false => self.back_off(now),
         }
+    }
+
+    /// `confirm_from_catalog` requires that a writer of the catalog's generation has no successor,
+    /// so a controller's term must not exceed the lowest one that such a writer can have.
+    fn can_campaign(&self) -> bool {
+        let generation = self.goal.get_writer_generation();
+        generation.is_some_and(|generation| self.highest_term < Term::new(generation, 1))
     }
 
     pub(super) fn check_maintenance(&mut self) {
@@ -69,9 +93,9 @@ impl Proposer {
         let completion = summarize_replicator(replicator);
         let is_committed = replicator.commit.lsn >= replicator.end.lsn;
         let is_complete = match self.goal {
-            Goal::SynchronizeMembers => {
-                is_membership_synchronized(replicator, &self.outbox.spec.configuration)
-            }
+            Goal::SynchronizeMembers { .. } => is_membership_synchronized(replicator, &self.outbox),
+            // A member that becomes confirmed changes its epoch, which repeats the query.
+            Goal::ConfirmMembers { .. } => false,
             _ => true,
         };
         if is_committed {
@@ -85,23 +109,38 @@ impl Proposer {
 
 /// A joint quorum holds the log under one term, so a quorum of the next members holds every commit
 /// and knows the highest elected term; and no lease that only the old members granted is left.
-fn is_membership_synchronized(replicator: &Replicator, configuration: &LogConfiguration) -> bool {
+fn is_membership_synchronized(replicator: &Replicator, outbox: &Outbox) -> bool {
+    let configuration = &outbox.spec.configuration;
     let has_log =
         |disk| replicator.check_peer(disk, |peer| peer.has_acknowledged(replicator.end.lsn));
     replicator.is_established
-        && replicator.is_tail_copied(configuration)
+        && replicator.is_tail_copied(outbox)
         && has_all_added_members(configuration, has_log)
-        && has_majority(&configuration.members, |disk| {
+        && outbox.trust.has_majority(&configuration.members, |disk| {
             replicator.check_peer(disk, |peer| peer.has_no_prior_configuration_lease)
         })
 }
 
-fn summarize_poll(poll: &Poll, best: &Status) -> Completion {
-    let (mut commit, mut archived) = (best.commit, best.archived);
-    for (_, status) in poll.iter_statuses() {
-        commit.advance_to(status.commit);
-        archived.advance_to(status.archived);
-    }
+fn has_only_confirmed_members(poll: &Poll, outbox: &Outbox) -> bool {
+    outbox.list_disks().into_iter().all(|disk| {
+        outbox.trust.lost_disks.contains(&disk)
+            || poll
+                .get_status(disk)
+                .is_some_and(|status| status.is_confirmed)
+    })
+}
+
+fn summarize_poll(poll: &Poll) -> Completion {
+    let find_highest = |get_position: fn(&Status) -> LogPosition| {
+        let positions = poll.iter_statuses().map(|(_, status)| get_position(status));
+        positions
+            .max_by_key(|position| position.lsn)
+            .expect("a quorum must have answered")
+    };
+    let (commit, archived) = (
+        find_highest(|status| status.commit),
+        find_highest(|status| status.archived),
+    );
     let statuses = poll.iter_statuses();
     let holders = statuses.filter(|(_, status)| status.commit == commit);
     Completion {

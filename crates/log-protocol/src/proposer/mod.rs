@@ -1,21 +1,28 @@
 //! The active side of the protocol: a compute's writer, or one operation of a controller.
 
 mod maintenance;
+mod restarts;
 mod writer;
 
 use crate::{
-    Answer, Command, LogPosition, Now, Output, Read, Rejection, Reply, Status, TermHistory,
+    Answer, Command, Epoch, LogPosition, Now, Output, Read, Rejection, Reply, Status, TermHistory,
+    inquiry::Inquiries,
     output::Outbox,
     poll::Poll,
+    quorum::Trust,
     replicator::{RETRY_DELAY, Replicator},
 };
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 use types::{CLOCK_SKEW_MAX, DiskId, Frame, LogConfiguration, LogSpec, Term};
 
 /// The timeout doubles each time it expires, so that even the largest frame is copied in the end.
 const TRANSFER_TIMEOUT_MIN: Duration = Duration::from_millis(500);
 const TRANSFER_TIMEOUT_MAX: Duration = Duration::from_secs(8);
 
+/// Each `writer_generation` must be one that the catalog has published.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Goal {
     /// Wins a term of this generation, commits the recovered tail, and then appends.
@@ -23,11 +30,26 @@ pub enum Goal {
     /// Finds the highest archived position in a quorum.
     GetArchived,
     /// Finds a committed position at or above every commit acknowledged before the start.
-    ReachHead,
+    ReachHead { writer_generation: u32 },
     /// Makes it safe to replace the joint configuration by its `next_members`.
-    SynchronizeMembers,
+    SynchronizeMembers { writer_generation: u32 },
+    /// Confirms every member whose disk is not lost.
+    ConfirmMembers { writer_generation: u32 },
     /// Ensures that no writer of a lower generation commits or holds a lease any more.
     Fence { writer_generation: u32 },
+}
+
+impl Goal {
+    pub fn get_writer_generation(self) -> Option<u32> {
+        match self {
+            Self::Write { writer_generation }
+            | Self::ReachHead { writer_generation }
+            | Self::SynchronizeMembers { writer_generation }
+            | Self::ConfirmMembers { writer_generation }
+            | Self::Fence { writer_generation } => Some(writer_generation),
+            Self::GetArchived => None,
+        }
+    }
 }
 
 /// An elected writer's term, and the committed end of the log that it continues.
@@ -57,6 +79,8 @@ pub enum StopReason {
     ClockSkew,
     #[error("log configuration {generation} has superseded the requested one")]
     ConfigurationSuperseded { generation: u32 },
+    #[error("the election of term {term} was abandoned, and only a new writer generation ends it")]
+    ElectionAbandoned { term: Term },
     #[error("the writer is closed")]
     Closed,
 }
@@ -87,6 +111,11 @@ pub struct Proposer {
     writer_start: Option<WriterStart>,
     /// A term whose election was unfinished at the last query, and when that was first seen.
     unfinished_election: Option<(Term, Duration)>,
+    inquiries: Inquiries,
+    /// When to poll the unconfirmed members.
+    inquiry_timer: Option<Duration>,
+    /// Each was seen before the current round began.
+    known_epochs: BTreeSet<(DiskId, Epoch)>,
 }
 
 impl Proposer {
@@ -95,6 +124,8 @@ impl Proposer {
             goal,
             outbox: Outbox {
                 spec,
+                trust: Trust::default(),
+                round: 0,
                 queue: VecDeque::new(),
             },
             phase: Phase::BackingOff,
@@ -103,6 +134,9 @@ impl Proposer {
             transfer_timeout: TRANSFER_TIMEOUT_MIN,
             writer_start: None,
             unfinished_election: None,
+            inquiries: Inquiries::default(),
+            inquiry_timer: None,
+            known_epochs: BTreeSet::new(),
         };
         proposer.restart_poll();
         proposer
@@ -133,13 +167,18 @@ impl Proposer {
     /// Returns the monotonic time at which to call `handle_timeout`.
     pub fn get_deadline(&self) -> Option<Duration> {
         let replicator_deadline = self.get_replicator().and_then(Replicator::get_deadline);
-        self.timer.into_iter().chain(replicator_deadline).min()
+        let inquiry_deadline = self.inquiry_timer.filter(|_| self.is_waiting());
+        [self.timer, replicator_deadline, inquiry_deadline]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn handle_timeout(&mut self, now: Now) {
         if let Phase::Replicating(replicator) = &mut self.phase {
             replicator.handle_timeout(now, &mut self.outbox);
         }
+        self.handle_inquiry_timeout(now);
         if self.timer.take_if(|time| *time <= now.monotonic).is_some() {
             self.handle_phase_timeout(now);
         }
@@ -147,8 +186,7 @@ impl Proposer {
 
     fn handle_phase_timeout(&mut self, now: Now) {
         if let Phase::Replicating(replicator) = &self.phase {
-            let configuration = &self.outbox.spec.configuration;
-            if matches!(self.goal, Goal::Write { .. }) && replicator.is_tail_copied(configuration) {
+            if matches!(self.goal, Goal::Write { .. }) && replicator.is_tail_copied(&self.outbox) {
                 // Only an earlier writer's lease is left to wait for.
                 self.timer = Some(now.monotonic + self.transfer_timeout);
                 return;
@@ -160,6 +198,9 @@ impl Proposer {
 
     /// Requests sent to this member before now may have been lost.
     pub fn handle_connect(&mut self, disk: DiskId) {
+        if !self.is_finished() {
+            self.inquiries.resend_commands(disk, &mut self.outbox);
+        }
         match &mut self.phase {
             Phase::Polling(poll) | Phase::Releasing(poll) => {
                 if self.outbox.list_disks().contains(&disk) {
@@ -190,12 +231,20 @@ impl Proposer {
             return;
         }
         self.outbox.spec.configuration = configuration;
-        match (self.goal, &mut self.phase) {
-            (Goal::SynchronizeMembers, _) => {
+        self.inquiries = Inquiries::default();
+        match self.goal {
+            Goal::SynchronizeMembers { .. } => {
                 self.enter_phase(Phase::Stopped(StopReason::ConfigurationSuperseded {
                     generation,
                 }));
             }
+            _ => self.discard_replies(),
+        }
+    }
+
+    /// Forgets every reply that has not completed a quorum yet, and sends the requests again.
+    fn discard_replies(&mut self) {
+        match (self.goal, &mut self.phase) {
             (Goal::Write { .. }, Phase::Replicating(replicator)) => {
                 replicator.reset_peers(&mut self.outbox);
             }
@@ -213,6 +262,7 @@ impl Proposer {
         }
         match reply {
             Reply::Answered {
+                round,
                 status,
                 configuration,
                 answer,
@@ -222,11 +272,14 @@ impl Proposer {
                     self.update_configuration(*configuration);
                 }
                 // Votes, acknowledgements and leases count only in the configuration they name.
-                if status.generation == self.outbox.spec.configuration.generation {
+                if status.generation == self.outbox.spec.configuration.generation
+                    && !self.is_finished()
+                    && self.admit_reply(disk, round, &status, &answer, now)
+                {
                     self.handle_answer(disk, status, answer, now);
                 }
             }
-            Reply::WrongDisk => self.handle_disconnect(disk),
+            Reply::WrongDisk => self.handle_lost_disk(disk),
             Reply::SpecRequired => self.handle_connect(disk),
             Reply::Deleted => self.enter_phase(Phase::Stopped(StopReason::Deleted)),
         }
@@ -252,7 +305,7 @@ impl Proposer {
             }
             Phase::Releasing(poll) => {
                 poll.record_answer(disk, status, answer);
-                if poll.has_quorum(&self.outbox.spec.configuration, |_| true) {
+                if poll.has_quorum(&self.outbox.spec.configuration) {
                     self.enter_phase(Phase::Stopped(StopReason::Closed));
                 }
             }
@@ -267,7 +320,7 @@ impl Proposer {
         let configuration = &self.outbox.spec.configuration;
         if self.highest_term > term || !poll.can_reach_quorum(configuration) {
             self.handle_preemption(now);
-        } else if let Some((best, mut history)) = poll.find_best_log(configuration) {
+        } else if let Some((best, mut history)) = poll.find_best_log(&self.outbox) {
             history.start_term(term, best.end);
             self.start_replication(history, &best, now);
         } else if !poll.refusals.is_empty() {

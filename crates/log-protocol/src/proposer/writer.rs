@@ -31,10 +31,14 @@ impl Proposer {
         })
     }
 
-    /// Returns whether an election, a commit or a lease is outstanding.
+    /// Returns whether an election, a commit, a lease or an inquiry is outstanding.
     pub fn is_waiting(&self) -> bool {
         match self.get_running_writer() {
-            Some(writer) => writer.commit.lsn < writer.end.lsn || writer.is_lease_requested(),
+            Some(writer) => {
+                writer.commit.lsn < writer.end.lsn
+                    || writer.is_lease_requested()
+                    || self.inquiries.iter_unanswered().next().is_some()
+            }
             None => !self.is_finished(),
         }
     }
@@ -105,7 +109,7 @@ impl Proposer {
         }
     }
 
-    fn get_running_writer(&self) -> Option<&Replicator> {
+    pub(super) fn get_running_writer(&self) -> Option<&Replicator> {
         self.writer_start.and(self.get_replicator())
     }
 }

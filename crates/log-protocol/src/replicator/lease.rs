@@ -68,7 +68,7 @@ impl Replicator {
         }
         let expiries = self.peers.iter().map(|peer| peer.lease_expiry);
         let quorum_expiry = expiries.filter(|&expiry| {
-            has_quorum(&outbox.spec.configuration, |disk| {
+            outbox.has_trusted_quorum(|disk| {
                 self.check_peer(disk, |peer| peer.lease_expiry >= expiry)
             })
         });

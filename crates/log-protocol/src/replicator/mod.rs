@@ -6,12 +6,9 @@
 mod lease;
 mod transfer;
 
-use crate::{
-    Answer, Command, LogPosition, Now, Rejection, Status, TermHistory, output::Outbox,
-    quorum::has_quorum,
-};
+use crate::{Answer, Command, LogPosition, Now, Rejection, Status, TermHistory, output::Outbox};
 use std::{collections::VecDeque, time::Duration};
-use types::{DiskId, Frame, LogConfiguration, Lsn, Term};
+use types::{DiskId, Frame, Lsn, Term};
 
 /// The delay before a refused or failed step is tried again.
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -115,7 +112,8 @@ impl Replicator {
     }
 
     /// Forgets all acknowledgements: those of an earlier configuration may come from a member
-    /// that has since been removed, has discarded its log, and has been added again.
+    /// that has since been removed, has discarded its log, and has been added again. Those of an
+    /// earlier round may come from a member that has since been rolled back.
     pub fn reset_peers(&mut self, outbox: &mut Outbox) {
         self.peers = outbox.list_disks().into_iter().map(Peer::new).collect();
         (0..self.peers.len()).for_each(|index| self.synchronize_peer(index, outbox));
@@ -131,8 +129,8 @@ impl Replicator {
     }
 
     /// Returns whether a quorum holds the whole log under this term.
-    pub fn is_tail_copied(&self, configuration: &LogConfiguration) -> bool {
-        has_quorum(configuration, |disk| {
+    pub fn is_tail_copied(&self, outbox: &Outbox) -> bool {
+        outbox.has_trusted_quorum(|disk| {
             self.check_peer(disk, |peer| peer.has_acknowledged(self.end.lsn))
         })
     }
@@ -147,7 +145,6 @@ impl Replicator {
         peer.timer = None;
         let command = Command::Synchronize {
             history: self.history.clone(),
-            acknowledged_lsn: peer.acknowledged.map(|end| end.lsn),
         };
         outbox.send_command(peer.disk, command);
     }
@@ -263,7 +260,7 @@ impl Replicator {
     }
 
     fn advance_commit(&mut self, now: Now, outbox: &mut Outbox) {
-        let Some(position) = self.find_quorum_position(&outbox.spec.configuration) else {
+        let Some(position) = self.find_quorum_position(outbox) else {
             return;
         };
         let has_advanced = self.commit.advance_to(position);
@@ -278,16 +275,14 @@ impl Replicator {
     }
 
     /// Returns the highest position that a quorum holds under this term.
-    fn find_quorum_position(&self, configuration: &LogConfiguration) -> Option<LogPosition> {
+    fn find_quorum_position(&self, outbox: &Outbox) -> Option<LogPosition> {
         let holds = |peer: &Peer, lsn| {
             peer.has_acknowledged(lsn) && (self.is_established || peer.has_no_prior_term_lease)
         };
         let ends = self.peers.iter().filter_map(|peer| peer.acknowledged);
         ends.map(|end| std::cmp::min_by_key(end, self.end, |position| position.lsn))
             .filter(|end| {
-                has_quorum(configuration, |disk| {
-                    self.check_peer(disk, |peer| holds(peer, end.lsn))
-                })
+                outbox.has_trusted_quorum(|disk| self.check_peer(disk, |peer| holds(peer, end.lsn)))
             })
             .max_by_key(|end| end.lsn)
     }

@@ -9,6 +9,9 @@ use log_protocol::Goal;
 use stateright::{Model, Property};
 use types::LogConfiguration;
 
+/// The one node whose disk is faulty.
+pub const ROLLBACK_NODE: usize = 1;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Actor {
     pub goal: Goal,
@@ -24,7 +27,9 @@ pub struct Budget {
     /// Each advances the clock by half a lease.
     pub tick_count: u8,
     pub reconnect_count: u8,
+    /// These restarts keep the disk intact and the node confirmed.
     pub restart_count: u8,
+    pub rollback_count: u8,
     pub archive_count: u8,
     pub close_count: u8,
 }
@@ -38,6 +43,8 @@ pub struct LogModel {
     pub budget: Budget,
     /// Pairs of an actor and a node that it never reaches, which make a large model tractable.
     pub partitions: Vec<(usize, usize)>,
+    /// An actor whose messages arrive at once, which also makes a large model tractable.
+    pub undelayed_actor: Option<usize>,
     /// False drops all lease requests.
     pub has_leases: bool,
     /// False delivers a reply in the same step as its request.
@@ -81,6 +88,13 @@ pub enum Action {
     },
     Restart {
         node: usize,
+    },
+    /// Restarts `ROLLBACK_NODE` with the content that its disk had `age` writes ago.
+    RollBack {
+        age: usize,
+    },
+    ConfirmFromCatalog {
+        actor: usize,
     },
     /// `source` archives its committed frames, and `node` learns of that outside the protocol.
     Archive {

@@ -1,6 +1,6 @@
 //! The states and transitions of [`LogModel`]. Node `n` has disk `n`.
 
-use super::log::{Action, Budget, LogModel};
+use super::log::{Action, Budget, LogModel, ROLLBACK_NODE};
 use crate::{
     Violation,
     fixture::{LOG_START, build_log_spec},
@@ -10,13 +10,14 @@ use crate::{
 };
 use bytes::Bytes;
 use log_protocol::{
-    Acceptor, Command, Context, GRANTED_LEASE_DURATION, Goal, LogPosition, Now, Output, Proposer,
-    Read, Record, Reply, Request, StopReason,
+    Acceptor, Command, Confirmation, Context, GRANTED_LEASE_DURATION, Goal, LogPosition, Now,
+    Output, Proposer, Read, Record, Reply, Request, StopReason,
 };
 use std::{collections::VecDeque, sync::Arc, time::Duration};
-use types::{DiskId, Frame, LogConfiguration, Lsn, Term, Timestamp};
+use types::{DiskId, Frame, Incarnation, LogConfiguration, Lsn, Term, Timestamp};
 
 /// Two candidates of one generation can outbid each other for ever, so later votes are dropped.
+/// A model with a rollback has no such candidates, and needs an election for each round.
 const ELECTION_COUNT_MAX: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +26,8 @@ pub enum Event {
     Truncation,
     /// A node jumps to an archived position.
     Skip,
+    /// A node that has lost writes in a rollback is confirmed.
+    Confirmation,
     /// The actor completes its goal, or commits all its frames.
     Success {
         actor: usize,
@@ -41,6 +44,34 @@ pub enum Event {
 struct Node {
     acceptor: Option<Acceptor>,
     replica: Replica,
+    /// The disk's earlier contents, oldest first, while a rollback is still possible.
+    copies: Vec<Replica>,
+    incarnation_number: u64,
+    started_at: Duration,
+    has_lost_writes: bool,
+}
+
+impl Node {
+    fn get_confirmation(&self) -> Confirmation {
+        let initial = Confirmation::new(Incarnation(self.incarnation_number));
+        self.acceptor
+            .as_ref()
+            .map_or(initial, Acceptor::get_confirmation)
+    }
+
+    fn recover_acceptor(&mut self, confirmation: Confirmation, now: Duration) {
+        let state = self.replica.state.clone();
+        self.acceptor = state.map(|state| Acceptor::recover(state, confirmation, now));
+    }
+
+    fn roll_back_disk(&mut self, age: usize, now: Duration) {
+        if let Some(copy) = self.copies.drain(self.copies.len() - age..).next() {
+            (self.replica, self.has_lost_writes) = (copy, true);
+        }
+        self.incarnation_number += 1;
+        self.started_at = now;
+        self.recover_acceptor(Confirmation::new(Incarnation(self.incarnation_number)), now);
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -108,6 +139,10 @@ impl LogState {
         };
         match event {
             Event::Truncation => self.has_truncated,
+            Event::Confirmation => self
+                .nodes
+                .iter()
+                .any(|node| node.has_lost_writes && node.get_confirmation().is_confirmed()),
             Event::Skip => self.nodes.iter().any(|node| {
                 let state = node.replica.state.as_ref();
                 state.is_some_and(|state| state.first_lsn > LOG_START.lsn)
@@ -143,11 +178,21 @@ impl LogState {
         if self.violation.is_some() {
             return;
         }
+        if let Some(action) = model
+            .undelayed_actor
+            .and_then(|actor| self.find_delivery(actor))
+        {
+            return actions.push(action);
+        }
         for actor in 0..self.processes.len() {
             self.list_actor_actions(model, actor, actions);
         }
         for node in 0..self.nodes.len() {
             self.list_node_actions(model, node, actions);
+        }
+        if self.budget.rollback_count > 0 {
+            let ages = 0..=self.nodes[ROLLBACK_NODE].copies.len();
+            actions.extend(ages.map(|age| Action::RollBack { age }));
         }
         actions.extend((self.budget.tick_count > 0).then_some(Action::Tick));
         actions.extend(
@@ -156,12 +201,26 @@ impl LogState {
         );
     }
 
+    fn find_delivery(&self, actor: usize) -> Option<Action> {
+        let process = self.processes[actor].as_ref()?;
+        match process
+            .connections
+            .iter()
+            .position(|connection| !connection.requests.is_empty())
+        {
+            Some(node) => Some(Action::DeliverRequest { actor, node }),
+            None => (!process.reads.is_empty()).then_some(Action::CompleteRead { actor }),
+        }
+    }
+
     fn list_actor_actions(&self, model: &LogModel, actor: usize, actions: &mut Vec<Action>) {
         let generation = self.get_configuration(model).generation;
         let mut add = |is_enabled: bool, action| actions.extend(is_enabled.then_some(action));
         let Some(process) = &self.processes[actor] else {
+            let is_premature = matches!(model.actors[actor].goal, Goal::ConfirmMembers { .. })
+                && self.budget.rollback_count > 0;
             return add(
-                generation >= model.actors[actor].generation,
+                generation >= model.actors[actor].generation && !is_premature,
                 Action::Start { actor },
             );
         };
@@ -176,6 +235,10 @@ impl LogState {
         add(
             is_running && is_outdated,
             Action::UpdateConfiguration { actor },
+        );
+        add(
+            !process.proposer.list_unconfirmed_incarnations().is_empty(),
+            Action::ConfirmFromCatalog { actor },
         );
         add(!process.reads.is_empty(), Action::CompleteRead { actor });
         for (node, connection) in process.connections.iter().enumerate() {
@@ -225,7 +288,7 @@ impl LogState {
         let mut processes = model.actors.iter().zip(&self.processes);
         next.members == current.members
             || processes.any(|(actor, process)| {
-                actor.goal == Goal::SynchronizeMembers
+                matches!(actor.goal, Goal::SynchronizeMembers { .. })
                     && process.as_ref().is_some_and(|process| {
                         process.proposer.get_completion().is_some()
                             && process.proposer.get_spec().configuration == *current
@@ -280,9 +343,15 @@ impl LogState {
             Action::Restart { node } => {
                 self.budget.restart_count -= 1;
                 let node = Arc::make_mut(&mut self.nodes[node]);
-                let state = node.replica.state.clone();
-                node.acceptor = state.map(|state| Acceptor::recover(state, now.monotonic));
+                node.recover_acceptor(node.get_confirmation(), now.monotonic);
             }
+            Action::RollBack { age } => {
+                self.budget.rollback_count -= 1;
+                let node = Arc::make_mut(&mut self.nodes[ROLLBACK_NODE]);
+                node.roll_back_disk(age, now.monotonic);
+                node.copies.retain(|_| self.budget.rollback_count > 0);
+            }
+            Action::ConfirmFromCatalog { actor } => self.confirm_from_catalog(model, actor),
             Action::Archive { source, node } => self.archive_frames(source, node)?,
             Action::PublishConfiguration => self.configuration_index += 1,
             Action::Retire { node } => {
@@ -320,10 +389,23 @@ impl LogState {
             end: None,
             appended_count: 0,
             acknowledged_before_start: match goal {
-                Goal::ReachHead => self.oracle.acknowledged_lsn,
+                Goal::ReachHead { .. } => self.oracle.acknowledged_lsn,
                 _ => Lsn::ZERO,
             },
         }));
+    }
+
+    /// The catalog publishes a writer generation just before the actor that uses it starts.
+    fn confirm_from_catalog(&mut self, model: &LogModel, actor: usize) {
+        let actors = model.actors.iter().zip(&self.processes);
+        let generations = actors.filter_map(|(actor, process)| {
+            process.as_ref().and(actor.goal.get_writer_generation())
+        });
+        let writer_generation = generations.max().expect("a writer is running");
+        let generation = self.get_configuration(model).generation;
+        let writer = &mut self.get_process(actor).proposer;
+        let incarnations = writer.list_unconfirmed_incarnations();
+        writer.confirm_from_catalog(&incarnations, writer_generation, generation);
     }
 
     fn append_frame(&mut self, actor: usize) {
@@ -366,13 +448,15 @@ impl LogState {
     fn handle_request(&mut self, node: usize, request: Request) -> Result<Reply, Violation> {
         let context = Context {
             disk: DiskId(node as u64),
+            incarnation: Incarnation(self.nodes[node].incarnation_number),
+            started_at: self.nodes[node].started_at,
             now: self.get_now(),
             has_space: true,
         };
         let acceptor = &mut Arc::make_mut(&mut self.nodes[node]).acceptor;
         let acceptor = match acceptor {
             Some(acceptor) => acceptor,
-            None => match Acceptor::create(&request, context.disk) {
+            None => match Acceptor::create(&request, &context) {
                 Ok(created) => acceptor.insert(created),
                 Err(reply) => return Ok(reply),
             },
@@ -381,10 +465,6 @@ impl LogState {
         let is_synchronize = matches!(request.command, Command::Synchronize { .. });
         let outcome = acceptor.handle_request(request, &context);
         self.has_truncated |= is_synchronize && acceptor.get_state().end.lsn < previous_end_lsn;
-        require!(
-            !outcome.is_disk_rolled_back,
-            "node {node} reports a rollback of an intact disk"
-        );
         self.store_records(node, &outcome.records)?;
         Ok(outcome.reply)
     }
@@ -403,7 +483,11 @@ impl LogState {
     }
 
     fn store_records(&mut self, node: usize, records: &[Record]) -> Result<(), Violation> {
+        let keeps_copies = node == ROLLBACK_NODE && self.budget.rollback_count > 0;
         let node = Arc::make_mut(&mut self.nodes[node]);
+        if keeps_copies && !records.is_empty() {
+            node.copies.push(node.replica.clone());
+        }
         records
             .iter()
             .for_each(|record| node.replica.apply_record(record));
@@ -426,12 +510,18 @@ impl LogState {
                     let node = request.disk.0 as usize;
                     let is_explored = match request.command {
                         Command::RenewLease { .. } => model.has_leases,
-                        Command::Vote { term } => term.0 as u32 <= ELECTION_COUNT_MAX,
+                        Command::Vote { term } => {
+                            term.0 as u32 <= ELECTION_COUNT_MAX || model.budget.rollback_count > 0
+                        }
                         _ => true,
                     };
                     if is_explored && !model.partitions.contains(&(actor, node)) {
-                        let connection = &mut process.connections[node];
-                        Arc::make_mut(connection).requests.push_back(request);
+                        let requests = &mut Arc::make_mut(&mut process.connections[node]).requests;
+                        // A query changes no log, and its reply counts only in its own round.
+                        requests.retain(|queued| {
+                            queued.command != Command::Query || queued.round == request.round
+                        });
+                        requests.push_back(request);
                     }
                 }
                 Output::Read(read) => process.reads.push_back(read),
@@ -464,7 +554,10 @@ impl LogState {
         }
         self.oracle
             .check_durability(self.get_configuration(model), |disk| {
-                Some(&self.nodes[disk.0 as usize].replica)
+                let node = &self.nodes[disk.0 as usize];
+                node.get_confirmation()
+                    .is_confirmed()
+                    .then_some(&node.replica)
             })
     }
 }

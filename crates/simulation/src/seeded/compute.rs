@@ -15,7 +15,7 @@ use types::{BranchId, Frame};
 pub const RECORD_BYTES: usize = 8;
 
 pub async fn run_computes(world: Rc<World>, branch: BranchId) {
-    let controller = Controller::new(&world);
+    let controller = Rc::new(Controller::new(&world));
     let mut host = world.draw_index(LOG_NODE_COUNT..HOST_COUNT);
     let mut abandoned_writers: Vec<Task> = Vec::new();
     loop {
@@ -24,6 +24,11 @@ pub async fn run_computes(world: Rc<World>, branch: BranchId) {
         let writer = world
             .scheduler
             .spawn_task(run_writer(world.clone(), session.clone()));
+        let confirmer = world.scheduler.spawn_task(confirm_from_catalog(
+            controller.clone(),
+            world.clone(),
+            session.clone(),
+        ));
         let lifetime = world.draw_duration(0..world.profile.writer_lifetime_milliseconds * 2);
         let end = world.get_time() + lifetime;
         while (world.get_time() < end || !world.is_fault_phase())
@@ -39,7 +44,7 @@ pub async fn run_computes(world: Rc<World>, branch: BranchId) {
             0 => world.record_event("writer crash", branch),
             1 if world.is_fault_phase() => {
                 world.record_event("failover", branch);
-                abandoned_writers.push(writer);
+                abandoned_writers.extend([writer, confirmer]);
                 controller.move_compute(branch).await;
                 host = world.draw_index(LOG_NODE_COUNT..HOST_COUNT);
             }
@@ -48,6 +53,22 @@ pub async fn run_computes(world: Rc<World>, branch: BranchId) {
                 session.update_proposer(|writer| writer.close());
                 session.wait_until_finished(LEASE_DURATION).await;
             }
+        }
+    }
+}
+
+async fn confirm_from_catalog(controller: Rc<Controller>, world: Rc<World>, session: Rc<Session>) {
+    let branch = session.proposer.borrow().get_spec().key.branch;
+    while session.proposer.borrow().get_stop_reason().is_none() {
+        world.sleep_on_host(session.host, 0..300).await;
+        let incarnations = session.proposer.borrow().list_unconfirmed_incarnations();
+        if !incarnations.is_empty() {
+            let (spec, writer_generation) = controller.get_writer_spec(branch).await;
+            world.record_event("catalog check", (branch, writer_generation));
+            let generation = spec.configuration.generation;
+            session.update_proposer(|writer| {
+                writer.confirm_from_catalog(&incarnations, writer_generation, generation)
+            });
         }
     }
 }

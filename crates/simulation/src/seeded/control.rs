@@ -2,7 +2,7 @@
 
 use super::{
     compute::run_computes,
-    faults::restart_node,
+    disk_faults::destroy_disk,
     log_node::{LogNode, handle_request, upload_committed},
     session::Session,
     store::StoreClient,
@@ -14,9 +14,9 @@ use crate::{
     require,
 };
 use catalog::{BranchRecord, Catalog, Refusal, TenantRecord};
-use log_protocol::{Command, Goal, LogPosition, Request};
+use log_protocol::{Command, Completion, Goal, LogPosition, Request, StopReason};
 use std::{rc::Rc, sync::Arc, time::Duration};
-use types::{BranchId, LogConfiguration, LogMember, LogPoint, LogSpec};
+use types::{BranchId, Incarnation, LogConfiguration, LogMember, LogPoint, LogSpec};
 
 const BRANCH_COUNT_MAX: usize = 4;
 const GOAL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -76,8 +76,27 @@ impl Controller {
         self.update_record(&record, change).await
     }
 
-    async fn run_goal(&self, spec: &LogSpec, goal: Goal) -> Option<log_protocol::Completion> {
-        Session::run_goal(&self.world, self.host, spec, goal, GOAL_TIMEOUT).await
+    /// Starts a new writer generation if the goal requires one.
+    async fn run_goal(&self, spec: &LogSpec, build_goal: fn(u32) -> Goal) -> Option<Completion> {
+        loop {
+            let (_, writer_generation) = self.get_writer_spec(spec.key.branch).await;
+            let goal = build_goal(writer_generation);
+            match Session::run_goal(&self.world, self.host, spec, goal, GOAL_TIMEOUT).await {
+                Err(Some(StopReason::ElectionAbandoned { term })) => {
+                    self.world
+                        .record_event("abandoned election", (spec.key.branch, term));
+                    self.move_compute(spec.key.branch).await?;
+                }
+                result => return result.ok(),
+            }
+        }
+    }
+
+    pub async fn confirm_members(&self, spec: &LogSpec) -> Option<Completion> {
+        self.run_goal(spec, |writer_generation| Goal::ConfirmMembers {
+            writer_generation,
+        })
+        .await
     }
 
     /// Performs random operations until the faults end.
@@ -92,14 +111,18 @@ impl Controller {
             }
             let record = self.get_record().await;
             let branch = world.draw_choice(&record.iter_branches().collect::<Vec<_>>());
-            match world.draw_number(0..12) {
+            match world.draw_number(0..13) {
                 0..5 => {
                     if let Some(id) = self.restore_branch(&record, branch).await {
                         computes.push(world.scheduler.spawn_task(run_computes(world.clone(), id)));
                     }
                 }
                 5 => drop(self.fence_writers(branch.id).await),
-                6 => self.destroy_disk(&record),
+                6 if world.draw_fault(0.5) => {
+                    let end = world.get_time() + world.draw_duration(0..1000);
+                    destroy_disk(world, end.min(FAULT_PHASE_END));
+                }
+                6 | 7 => drop(self.confirm_members(&record.build_log_spec(branch)).await),
                 _ => drop(self.change_members(&record, branch).await),
             }
         }
@@ -109,7 +132,12 @@ impl Controller {
     pub async fn archive_head(&self, spec: &LogSpec) -> Result<Option<LogPosition>, Violation> {
         let world = &self.world;
         let acknowledged_lsn = world.update_oracle(spec, |oracle| oracle.log.acknowledged_lsn);
-        let Some(head) = self.run_goal(spec, Goal::ReachHead).await else {
+        let Some(head) = self
+            .run_goal(spec, |writer_generation| Goal::ReachHead {
+                writer_generation,
+            })
+            .await
+        else {
             return Ok(None);
         };
         require!(
@@ -151,6 +179,10 @@ impl Controller {
         let hosts = (first_host..first_host + 3).map(|host| host % LOG_NODE_COUNT);
         let configuration = LogConfiguration {
             generation: 1,
+            initial_incarnations: hosts
+                .clone()
+                .filter_map(|host| self.get_incarnation(host))
+                .collect(),
             members: hosts.map(|host| self.get_member(host)).collect(),
             next_members: None,
         };
@@ -173,10 +205,9 @@ impl Controller {
         let record = self.move_compute(id).await?;
         let branch = &record.branches[&id];
         let writer_generation = branch.writer_generation;
-        self.run_goal(
-            &record.build_log_spec(branch),
-            Goal::Fence { writer_generation },
-        )
+        self.run_goal(&record.build_log_spec(branch), |writer_generation| {
+            Goal::Fence { writer_generation }
+        })
         .await?;
         self.world.record_event("fence", (id, writer_generation));
         Some(())
@@ -186,19 +217,9 @@ impl Controller {
         build_members(&[self.world.log_nodes[host].borrow().disk.0]).remove(0)
     }
 
-    /// The design tolerates the loss of one disk per log. A run loses at most one, at any moment.
-    fn destroy_disk(&self, record: &TenantRecord) {
-        let world = &self.world;
-        let has_lost_disk =
-            (world.log_nodes.iter()).any(|node| node.borrow().disk.0 >= LOG_NODE_COUNT as u64);
-        if has_lost_disk || !world.is_fault_phase() {
-            return;
-        }
-        let host = world.draw_index(0..LOG_NODE_COUNT);
-        world.record_event("disk loss", (host, record.version));
-        let end = world.get_time() + world.draw_duration(0..1000);
-        restart_node(world, host, end.min(FAULT_PHASE_END));
-        world.log_nodes[host].borrow_mut().replace_disk();
+    fn get_incarnation(&self, host: usize) -> Option<Incarnation> {
+        let node = self.world.log_nodes[host].borrow();
+        node.is_running().then(|| node.get_incarnation())
     }
 
     /// Starts, redirects or finishes a membership change.
@@ -208,11 +229,20 @@ impl Controller {
         let mut next_members = spec.configuration.next_members.iter().flatten();
         let is_blocked = next_members.any(|member| world.is_disk_lost(member.disk));
         if spec.configuration.next_members.is_none() || is_blocked || world.draw_fault(0.1) {
-            spec.configuration.next_members =
-                Some(self.choose_members(&spec.configuration.members));
+            let configuration = &mut spec.configuration;
+            let members = self.choose_members(&configuration.members);
+            let incarnations: Vec<_> = (members.iter())
+                .filter(|member| configuration.iter_members().all(|other| other != *member))
+                .filter_map(|member| self.get_incarnation(LogNode::get_host(member.disk)))
+                .collect();
+            configuration.initial_incarnations.extend(incarnations);
+            configuration.next_members = Some(members);
             self.publish_configuration(record, &mut spec).await?;
         }
-        self.run_goal(&spec, Goal::SynchronizeMembers).await?;
+        self.run_goal(&spec, |writer_generation| Goal::SynchronizeMembers {
+            writer_generation,
+        })
+        .await?;
         let joint = spec.configuration.clone();
         spec.configuration.members = spec.configuration.next_members.take()?;
         self.publish_configuration(record, &mut spec).await?;

@@ -1,6 +1,7 @@
 //! The faults of hosts, disks, clocks, the network and the object store. Each ends by itself.
 
 use super::{
+    disk_faults::roll_back_disk,
     log_node::{crash_node, start_node},
     session::break_connections,
     world::{FAULT_PHASE_END, HOST_COUNT, LOG_NODE_COUNT, World},
@@ -19,7 +20,7 @@ pub async fn inject_faults(world: Rc<World>) {
         let longest = world.draw_choice(&[50, 500, 2500]);
         let end = (world.get_time() + world.draw_duration(0..longest)).min(FAULT_PHASE_END);
         let node_host = world.draw_index(0..LOG_NODE_COUNT);
-        match world.draw_number(0..20) {
+        match world.draw_number(0..24) {
             0..4 => restart_node(&world, node_host, end),
             4 => {
                 world.record_event("power loss", end);
@@ -32,6 +33,7 @@ pub async fn inject_faults(world: Rc<World>) {
                 world.record_event("store outage", end);
                 world.outage_end.set(end);
             }
+            18..22 => roll_back_disk(&world, end),
             _ => jump_clock(&world, end),
         }
     }

@@ -7,12 +7,13 @@ use super::{
 };
 use crate::{Violation, fixture::LOG_KEY, replica::Replica, require};
 use log_archive::Archive;
-use log_protocol::{Acceptor, Context, LogPosition, Record, Reply, Request};
+use log_protocol::{Acceptor, Confirmation, Context, LogPosition, Record, Reply, Request};
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     rc::Rc,
+    time::Duration,
 };
-use types::{BranchId, BranchKey, DiskId, Frame, Lsn};
+use types::{BranchId, BranchKey, DiskId, Frame, Incarnation, Lsn};
 
 pub type ReplyHandler = Box<dyn FnOnce(&Rc<World>, Reply)>;
 
@@ -36,8 +37,14 @@ pub struct LogNode {
     pub disk: DiskId,
     pub is_disk_full: bool,
     pub durable: BTreeMap<BranchId, Replica>,
+    /// Every record in `durable`, in order. A prefix is an old copy of the disk.
+    journal: Vec<(BranchId, Record)>,
+    pub was_rolled_back: bool,
     /// Incremented by a crash, which also closes the node's connections.
     pub incarnation: u64,
+    /// The value of `incarnation` at the disk's first start.
+    first_incarnation: u64,
+    started_at: Duration,
     memory: Option<Memory>,
 }
 
@@ -47,7 +54,11 @@ impl LogNode {
             disk: DiskId(host as u64),
             is_disk_full: false,
             durable: BTreeMap::new(),
+            journal: Vec::new(),
+            was_rolled_back: false,
             incarnation: 0,
+            first_incarnation: 0,
+            started_at: Duration::ZERO,
             memory: None,
         }
     }
@@ -64,6 +75,46 @@ impl LogNode {
         assert!(!self.is_running(), "the node must be down");
         self.disk.0 += LOG_NODE_COUNT as u64;
         self.durable.clear();
+        self.journal.clear();
+        self.first_incarnation = self.incarnation;
+    }
+
+    /// Removes up to `record_count` of the latest durable records.
+    pub fn roll_back_disk(&mut self, record_count: usize) {
+        assert!(!self.is_running(), "the node must be down");
+        self.journal
+            .truncate(self.journal.len().saturating_sub(record_count));
+        self.durable.clear();
+        for (branch, record) in &self.journal {
+            self.durable
+                .entry(*branch)
+                .or_default()
+                .apply_record(record);
+        }
+        self.was_rolled_back = true;
+    }
+
+    /// Unique among all nodes, except for the first.
+    pub fn get_incarnation(&self) -> Incarnation {
+        match self.incarnation == self.first_incarnation {
+            true => Incarnation::FIRST,
+            false => Incarnation(self.incarnation << 32 | self.disk.0),
+        }
+    }
+
+    pub fn is_confirmed(&self, branch: BranchId) -> bool {
+        let log = self
+            .memory
+            .as_ref()
+            .and_then(|memory| memory.logs.get(&branch));
+        log.is_some_and(|log| log.acceptor.get_confirmation().is_confirmed())
+    }
+
+    /// Returns whether the node is running, and its disk holds all that its memory does.
+    pub fn is_synced(&self) -> bool {
+        self.memory
+            .as_ref()
+            .is_some_and(|memory| memory.unsynced_records.is_empty())
     }
 
     pub fn get_replica(&self, branch: BranchId) -> Option<&Replica> {
@@ -92,8 +143,10 @@ pub fn start_node(world: &Rc<World>, host: usize) {
         return;
     }
     let started_at = world.read_clocks(host).monotonic;
+    node.started_at = started_at;
+    let confirmation = Confirmation::new(node.get_incarnation());
     let logs = node.durable.iter().filter_map(|(branch, replica)| {
-        let acceptor = Acceptor::recover(replica.state.clone()?, started_at);
+        let acceptor = Acceptor::recover(replica.state.clone()?, confirmation, started_at);
         let replica = replica.clone();
         Some((*branch, OpenLog { acceptor, replica }))
     });
@@ -126,6 +179,8 @@ pub fn handle_request(world: &Rc<World>, host: usize, request: Request, handler:
     let mut node = world.log_nodes[host].borrow_mut();
     let context = Context {
         disk: node.disk,
+        incarnation: node.get_incarnation(),
+        started_at: node.started_at,
         now: world.read_clocks(host),
         has_space: !node.is_disk_full,
     };
@@ -135,7 +190,7 @@ pub fn handle_request(world: &Rc<World>, host: usize, request: Request, handler:
     let branch = request.key.branch;
     let log = match memory.logs.entry(branch) {
         Entry::Occupied(log) => Ok(log.into_mut()),
-        Entry::Vacant(vacant) => Acceptor::create(&request, context.disk).map(|acceptor| {
+        Entry::Vacant(vacant) => Acceptor::create(&request, &context).map(|acceptor| {
             let replica = Replica::default();
             vacant.insert(OpenLog { acceptor, replica })
         }),
@@ -143,14 +198,13 @@ pub fn handle_request(world: &Rc<World>, host: usize, request: Request, handler:
     let (records, reply) = match log {
         Ok(log) => {
             let previous_end = log.acceptor.get_state().end;
+            let was_confirmed = log.acceptor.get_confirmation().is_confirmed();
             let outcome = log.acceptor.handle_request(request, &context);
+            if log.acceptor.get_confirmation().is_confirmed() && !was_confirmed {
+                world.record_event("confirmation", (host, branch));
+            }
             if log.acceptor.get_state().end.lsn < previous_end.lsn {
                 world.record_event("truncation", (host, branch));
-            }
-            if outcome.is_disk_rolled_back {
-                world.check_result(Err(format!(
-                    "node {host} reports a rollback of an intact disk"
-                )));
             }
             (outcome.records, outcome.reply)
         }
@@ -219,16 +273,19 @@ fn sync_journal(world: &Rc<World>, host: usize, incarnation: u64) {
 }
 
 fn persist_records(world: &World, host: usize, records: Vec<(BranchId, Record)>) {
+    let mut node = world.log_nodes[host].borrow_mut();
+    let mut changed_branches = BTreeSet::new();
     for (branch, record) in records {
-        let mut node = world.log_nodes[host].borrow_mut();
         node.durable
             .entry(branch)
             .or_default()
             .apply_record(&record);
-        drop(node);
-        if let Record::State(_) = record {
-            world.check_result(check_disks(world, host, branch));
-        }
+        changed_branches.extend(matches!(record, Record::State(_)).then_some(branch));
+        node.journal.push((branch, record));
+    }
+    drop(node);
+    for branch in changed_branches {
+        world.check_result(check_disks(world, host, branch));
     }
 }
 
@@ -242,7 +299,8 @@ fn check_disks(world: &World, host: usize, branch: BranchId) -> Result<(), Viola
     let empty = Replica::default();
     oracle.log.check_durability(&oracle.configuration, |disk| {
         let node = &nodes[LogNode::get_host(disk)];
-        (node.disk == disk).then(|| node.durable.get(&branch).unwrap_or(&empty))
+        let is_trusted = !node.was_rolled_back || (node.is_confirmed(branch) && node.is_synced());
+        (node.disk == disk && is_trusted).then(|| node.durable.get(&branch).unwrap_or(&empty))
     })
 }
 

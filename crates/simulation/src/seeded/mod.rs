@@ -5,6 +5,7 @@
 
 mod compute;
 mod control;
+mod disk_faults;
 mod faults;
 mod log_node;
 mod page_node;

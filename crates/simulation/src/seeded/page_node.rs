@@ -154,9 +154,9 @@ impl PageNode {
         let ingested_lsn = layers.get_ingested_lsn();
         let distance = world.draw_choice(&[0, 1, 4, 16, 64]) * RECORD_BYTES as u64;
         let lsn = Lsn(ingested_lsn.0.saturating_sub(distance)).max(branch.start.lsn);
-        // The outcome is not recorded: it can depend on the order of a successor's deletions.
-        world.record_event("page read", (branch.id, lsn));
-        if let Ok(values) = self.controller.store.run(layers.read(&KEYS, lsn)).await {
+        let result = self.controller.store.run(layers.read(&KEYS, lsn)).await;
+        world.record_event("page read", (branch.id, lsn, result.is_ok()));
+        if let Ok(values) = result {
             self.check_values(record, branch, lsn, &values)?;
         }
         let flush = async { layers.flush().await.and(layers.wait_for_compaction().await) };

@@ -9,12 +9,13 @@ use std::{rc::Rc, time::Duration};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Every log gets three intact members, commits again, and has an exact archive. A page node with
+/// Every log gets three confirmed members, commits again, and has an exact archive. A page node with
 /// an empty cache then reads every retained position exactly.
 pub async fn check_recovery(world: &Rc<World>, controller: &Controller) -> Result<(), Violation> {
     let record = repair_logs(world, controller).await;
     for branch in record.iter_branches() {
         let spec = record.build_log_spec(branch);
+        while controller.confirm_members(&spec).await.is_none() {}
         let get_acknowledged = || world.update_oracle(&spec, |oracle| oracle.log.acknowledged_lsn);
         let acknowledged_lsn = get_acknowledged();
         while get_acknowledged() == acknowledged_lsn {

@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{Violation, require};
 use futures::{channel::oneshot, future::select};
-use log_protocol::{Completion, Goal, Output, Proposer, Read, Reply, Request};
+use log_protocol::{Completion, Goal, Output, Proposer, Read, Reply, Request, StopReason};
 use std::{
     cell::{Cell, RefCell},
     collections::BTreeMap,
@@ -58,17 +58,23 @@ impl Session {
         session
     }
 
-    /// Returns `None` if the goal stops or takes longer than `timeout`.
+    /// Fails with the stop reason, or with `None` if the goal takes longer than `timeout`.
     pub async fn run_goal(
         world: &Rc<World>,
         host: usize,
         spec: &LogSpec,
         goal: Goal,
         timeout: Duration,
-    ) -> Option<Completion> {
+    ) -> Result<Completion, Option<StopReason>> {
         let session = Self::start(world, host, spec.clone(), goal);
         session.wait_until_finished(timeout).await;
-        let completion = session.proposer.borrow().get_completion().cloned()?;
+        let stop_reason = session.proposer.borrow().get_stop_reason();
+        let completion = session
+            .proposer
+            .borrow()
+            .get_completion()
+            .cloned()
+            .ok_or(stop_reason)?;
         world.check_result(world.update_oracle(spec, |oracle| {
             if let Goal::Fence { writer_generation } = goal {
                 oracle.log.record_fence(Term::new(writer_generation, 0));
@@ -76,7 +82,7 @@ impl Session {
             oracle.log.record_commit(completion.commit)
         }));
         world.check_result(session.check_leases());
-        Some(completion)
+        Ok(completion)
     }
 
     pub async fn wait_until_finished(&self, timeout: Duration) {

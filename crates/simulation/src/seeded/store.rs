@@ -20,7 +20,7 @@ use tokio::{runtime::Runtime, sync::oneshot};
 const ROUND_DURATION: Duration = Duration::from_millis(20);
 const ROUND_COUNT_MAX: u32 = 10_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum WriteOutcome {
     Success,
     Error,
@@ -90,6 +90,7 @@ impl StoreClient {
             } else {
                 WriteOutcome::Success
             };
+            world.record_event("store writes", (waiters.len(), outcome));
             waiters
                 .into_iter()
                 .for_each(|waiter| _ = waiter.send(outcome));

@@ -50,6 +50,8 @@ pub struct Host {
 pub struct BranchOracle {
     pub log: LogOracle,
     pub configuration: LogConfiguration,
+    /// The members of all configurations so far.
+    pub member_disks: BTreeSet<DiskId>,
     pub sessions: Vec<Weak<Session>>,
 }
 
@@ -58,6 +60,8 @@ pub struct World {
     pub profile: Profile,
     pub hosts: Vec<Host>,
     pub log_nodes: Vec<RefCell<LogNode>>,
+    /// The log node whose disk was last lost or rolled back.
+    pub faulty_disk_host: Cell<Option<usize>>,
     /// Messages from the first host to the second are lost.
     pub partitions: RefCell<BTreeSet<(usize, usize)>>,
     pub object_store: Arc<InMemory>,
@@ -96,6 +100,7 @@ impl World {
             log_nodes: (0..LOG_NODE_COUNT)
                 .map(|host| LogNode::new(host).into())
                 .collect(),
+            faulty_disk_host: Cell::default(),
             partitions: RefCell::default(),
             object_store: Arc::default(),
             outage_end: Cell::default(),
@@ -216,11 +221,15 @@ impl World {
             .or_insert_with(|| BranchOracle {
                 log: LogOracle::new(&spec.start),
                 configuration: spec.configuration.clone(),
+                member_disks: BTreeSet::new(),
                 sessions: Vec::new(),
             });
         if spec.configuration.generation > oracle.configuration.generation {
             oracle.configuration = spec.configuration.clone();
         }
+        oracle
+            .member_disks
+            .extend(spec.configuration.iter_members().map(|member| member.disk));
         update(oracle)
     }
 
