@@ -12,6 +12,10 @@ use types::{Fork, Lsn, PAGE_BYTES, RelationId};
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const BACKLOG_BYTES_MAX: u64 = 16 * layout::SEGMENT_BYTES;
 const STORAGE_TRUNCATE: u8 = 0x20;
+const TRANSACTION_TYPE_BITS: u8 = 0x70;
+const PREPARE: u8 = 0x10;
+const COMMIT_PREPARED: u8 = 0x30;
+const ABORT_PREPARED: u8 = 0x40;
 const REPORTED_DIFFERENCES_MAX: usize = 20;
 
 #[derive(Clone, Copy, Default)]
@@ -30,6 +34,7 @@ pub struct Checker {
     buffer: Vec<u8>,
     boundary: Lsn,
     partial_record: Vec<u8>,
+    prepared_transaction_count: u32,
     pub coverage: Coverage,
     pub differences: Vec<String>,
     pub wal_byte_count: u64,
@@ -63,12 +68,16 @@ impl Checker {
 
     /// Checks each completed segment and deletes it, until `is_finished` is set. Holds the backlog
     /// lock while more than [`BACKLOG_BYTES_MAX`] are unchecked.
+    ///
+    /// `COMMIT PREPARED` reads its `PREPARE` record back from the WAL. A segment therefore stays
+    /// while any transaction is prepared, or while it holds part of an undecoded record.
     pub fn follow_wal(&mut self, server: &StockPostgres, is_finished: &AtomicBool) {
         let backlog_lock = fs::File::create(get_backlog_lock_path(server)).unwrap();
         let is_segment_complete = |lsn| {
             let name = format!("archive_status/{}.ready", layout::format_segment_name(lsn));
             server.get_segment_path(lsn).with_file_name(name).exists()
         };
+        let mut retained_lsn = Lsn(self.boundary.0 - self.boundary.0 % layout::SEGMENT_BYTES);
         loop {
             let read_lsn = self.get_read_lsn();
             match is_segment_complete(read_lsn + BACKLOG_BYTES_MAX) {
@@ -76,10 +85,14 @@ impl Checker {
                 false => backlog_lock.unlock().unwrap(),
             }
             if is_segment_complete(read_lsn) {
-                let path = server.get_segment_path(read_lsn);
-                let segment = fs::read(&path).unwrap();
-                fs::remove_file(path).unwrap();
+                let segment = fs::read(server.get_segment_path(read_lsn)).unwrap();
                 self.check_wal(&segment[(read_lsn.0 % layout::SEGMENT_BYTES) as usize..]);
+                while self.prepared_transaction_count == 0
+                    && retained_lsn + layout::SEGMENT_BYTES <= self.boundary
+                {
+                    fs::remove_file(server.get_segment_path(retained_lsn)).unwrap();
+                    retained_lsn = retained_lsn + layout::SEGMENT_BYTES;
+                }
             } else if is_finished.load(Ordering::Acquire) {
                 return;
             } else {
@@ -157,6 +170,13 @@ impl Checker {
         result.unwrap();
         if (record.resource_manager, record.info) == (ResourceManager::Storage, STORAGE_TRUNCATE) {
             self.truncate_visibility_map(record);
+        }
+        if record.resource_manager == ResourceManager::Transaction {
+            match record.info & TRANSACTION_TYPE_BITS {
+                PREPARE => self.prepared_transaction_count += 1,
+                COMMIT_PREPARED | ABORT_PREPARED => self.prepared_transaction_count -= 1,
+                _ => {}
+            }
         }
         let mut compared_page_count = 0;
         for block in &record.blocks {

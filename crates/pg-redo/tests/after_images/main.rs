@@ -7,6 +7,7 @@ mod mask;
 use checker::{Checker, Counts, Coverage, format_launcher_option};
 use pg_wal::ResourceManager;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 use stock_postgres::{StockPostgres, Suite, run_command, workloads::ACCESS_METHODS};
 
 /// With an empty `archive_command`, the server marks each completed segment and keeps it.
@@ -118,6 +119,16 @@ fn reproduces_the_after_images_of_every_record_type() {
     );
     let names = Vec::from_iter(uncovered.into_iter().map(|(name, _)| name));
     assert_eq!(names, [""; 0], "record types without coverage");
+}
+
+#[test]
+fn checker_retains_the_segment_of_a_prepared_transaction() {
+    check_workload("", |server| {
+        server.run_sql("BEGIN; CREATE TABLE item AS SELECT 7; PREPARE TRANSACTION 'first'");
+        server.run_sql("SELECT pg_switch_wal(); CREATE TABLE other (); SELECT pg_switch_wal()");
+        std::thread::sleep(Duration::from_secs(1));
+        assert_eq!(server.run_sql("COMMIT PREPARED 'first'; TABLE item"), "7");
+    });
 }
 
 /// `BUNTING_TEST_TRANSACTION_COUNT` sets the transactions of each client.
