@@ -33,7 +33,7 @@ Line coverage of `pg-redo` over these workloads left three paths that are not er
 | A freed hash overflow page with a successor | Never reached: VACUUM frees a chain from its end |
 | An SP-GiST placeholder during a build | Never reached: a build logs only page images |
 
-Two failures appeared only on a loaded machine. Both were the test's:
+Three failures appeared only in some runs. All were the test's:
 
 - **Stock PostgreSQL wrote a record with a wrong checksum.** A hash record that deletes or moves tuples
   names the bucket's first page without locking it. With `wal_consistency_checking` that page gets an
@@ -41,6 +41,15 @@ Two failures appeared only on a loaded machine. Both were the test's:
   record and of no other. Without that setting the block has no image.
 - **An all-frozen bit was set in our map and not in the primary's.** The test did not apply truncations,
   which have no block reference.
+- **The regression suite hung,** in two of about ten runs. I suspected the lock with which the checker
+  pauses the suite. `pg_stat_activity` of a hung run showed a query behind a prepared transaction
+  instead: `COMMIT PREPARED` reads its record back from the WAL, and the checker had deleted the segment.
+  It now keeps segments while a transaction is prepared.
+
+All of that ran on PostgreSQL 15.20. On 15.18, GiST pages differed in one bit after VACUUM: that version
+still sets `F_TUPLES_DELETED`. No code in either version reads it, contrib included. Matching both would
+need the writer's minor version in the log, for no observable effect, so the oracles mask the bit. The
+lesson is to run the suite on more than one minor version; `BUNTING_PG_CONFIG` selects it.
 
 ## What stock recovery showed
 

@@ -111,3 +111,12 @@ impl StockPostgres {
         write_at(boundary, &wal);
     }
 }
+
+/// Clears `F_TUPLES_DELETED` if `page` is a GiST page. PostgreSQL 15.18 sets that flag, 15.20 does
+/// not, and neither reads it. WAL does not name its minor version, so redo never sets it.
+pub fn mask_obsolete_gist_flag(page: &mut [u8]) {
+    let (special_offset, page_id) = (&page[16..18], &page[8190..]);
+    if special_offset == 8176u16.to_le_bytes() && page_id == 0xFF81u16.to_le_bytes() {
+        page[8188] &= !0x04;
+    }
+}

@@ -5,6 +5,7 @@ mod data_files;
 mod suites;
 pub mod workloads;
 
+pub use data_files::mask_obsolete_gist_flag;
 pub use suites::{InstalledSuite, Suite, prepare_test_sources};
 
 use pg_wal::{CheckPoint, layout};

@@ -105,6 +105,7 @@ fn mask_page(size: &ForkSize, page: &[u8]) -> Vec<u8> {
                 mask_tuple_padding(&mut page, free_space.start);
             }
             page[free_space].fill(0);
+            stock_postgres::mask_obsolete_gist_flag(&mut page);
         }
     }
     // The LSN of a deferred invalid mark is that of its commit.

@@ -1,5 +1,6 @@
 //! Erases the fields that the primary changes without WAL. Each is also masked by PostgreSQL's own
-//! consistency check, which masks more: every tuple's lock bits, and whole deleted pages.
+//! consistency check, which masks more: every tuple's lock bits, and whole deleted pages. The exception
+//! is one GiST flag that depends on the minor version.
 
 use pg_redo::Page;
 use pg_wal::ResourceManager;
@@ -59,6 +60,7 @@ pub fn mask_page(page: &mut Page, resource_manager: ResourceManager, block_numbe
             // The primary sets the split LSN and the follow-right flag after it takes the image.
             page[8176..8184].fill(0);
             clear_bits(page, INDEX_FLAGS, 0x18);
+            stock_postgres::mask_obsolete_gist_flag(page);
         }
         // A deleted GIN page keeps stale contents on the primary.
         ResourceManager::Gin if read_u16(page, 8190) & 0x04 != 0 => page[12..8190].fill(0),
