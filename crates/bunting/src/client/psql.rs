@@ -13,18 +13,24 @@ use crate::output::Output;
 #[derive(clap::Args)]
 pub struct PsqlOptions {
     tenant: String,
-    #[arg(default_value = api::DEFAULT_BRANCH)]
+    #[arg(default_value = api::DEFAULT_BRANCH, allow_hyphen_values = true)]
     branch: String,
-    /// Run this command and exit
-    #[arg(short = 'c', long = "command", value_name = "SQL")]
-    commands: Vec<OsString>,
-    /// Further arguments for psql
-    #[arg(last = true)]
+    /// Arguments for psql, such as -c SQL. They come after this command's own options
+    #[arg(allow_hyphen_values = true)]
     arguments: Vec<OsString>,
 }
 
 /// Replaces this process by psql.
-pub async fn open_psql(service: &Service, options: PsqlOptions, _: Output) -> anyhow::Result<()> {
+pub async fn open_psql(
+    service: &Service,
+    mut options: PsqlOptions,
+    _: Output,
+) -> anyhow::Result<()> {
+    // No branch name starts with a hyphen, so this is psql's first option.
+    if options.branch.starts_with('-') {
+        let argument = std::mem::replace(&mut options.branch, api::DEFAULT_BRANCH.to_owned());
+        options.arguments.insert(0, argument.into());
+    }
     let path = [
         "tenants",
         &options.tenant,
@@ -33,9 +39,6 @@ pub async fn open_psql(service: &Service, options: PsqlOptions, _: Output) -> an
         "url",
     ];
     let mut command = build_client_command("psql", &service.get::<api::Branch>(&path).await?.url);
-    for sql in &options.commands {
-        command.arg("-c").arg(sql);
-    }
     Err(command.args(&options.arguments).exec())
         .with_context(|| format!("cannot run {}", command.get_program().display()))
 }

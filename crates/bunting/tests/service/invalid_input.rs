@@ -154,3 +154,30 @@ async fn every_spelling_of_a_time_restores_the_same_instant() {
         );
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn psql_takes_its_own_options_with_or_without_a_branch() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let copy = cluster.create_branch(&main, "copy").await;
+    for (branch, value) in [(&main, 1), (&copy, 2)] {
+        let sql = format!("CREATE TABLE items AS SELECT {value}");
+        branch.connect().await.batch_execute(&sql).await.unwrap();
+    }
+    for (arguments, expected) in [
+        ("shop|-XAtc|TABLE items", "1\n"),
+        ("shop|copy|-XAtc|TABLE items", "2\n"),
+        ("shop|-c|TABLE items|-XAt|--command|SELECT 3", "1\n3\n"),
+        ("shop|--|-XAt|-c|TABLE items", "1\n"),
+        ("shop|copy|--|-XAt|-c|TABLE items", "2\n"),
+    ] {
+        let mut command = cluster.build_command();
+        let output = command.arg("psql").args(arguments.split('|')).output();
+        let output = output.await.unwrap();
+        assert_eq!(
+            output.stdout,
+            expected.as_bytes(),
+            "{arguments}: {output:?}"
+        );
+    }
+}
