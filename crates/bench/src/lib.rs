@@ -116,6 +116,9 @@ pub async fn run(mut options: Options) -> anyhow::Result<Report> {
             measure_systems(options, scenarios::failover::run).await
         }
         Some(Scenario::Fleet(options)) => measure_systems(options, fleet::idle::run).await,
+        Some(Scenario::Neighbours(options)) if options.scenario.uses_running_cluster => {
+            (fleet::neighbours::run_on_service(&options.scenario).await).map(Report::from)
+        }
         Some(Scenario::Neighbours(options)) => {
             measure_systems(options, fleet::neighbours::run).await
         }

@@ -4,6 +4,12 @@ use std::time::Duration;
 
 use serde::{Serialize, Serializer};
 
+/// Uses the nearest-rank method.
+pub(crate) fn find_percentile(sorted_samples: &[Duration], percent: usize) -> Option<Duration> {
+    let rank = (sorted_samples.len() * percent).div_ceil(100);
+    Some(sorted_samples[rank.checked_sub(1)?])
+}
+
 /// One system's figures, in the order of measurement.
 #[derive(Default)]
 pub(crate) struct Figures(Vec<(String, f64)>);
@@ -13,19 +19,12 @@ impl Figures {
         self.0.push((name.into(), value));
     }
 
-    pub fn append(&mut self, other: Self) {
-        self.0.extend(other.0);
-    }
-
-    /// Adds `NAME_p50_ms`, `NAME_p99_ms` and `NAME_max_ms`, by the nearest-rank method.
+    /// Adds `NAME_p50_ms`, `NAME_p99_ms` and `NAME_max_ms`.
     pub fn add_latencies(&mut self, name: &str, mut samples: Vec<Duration>) {
         samples.sort_unstable();
         for (label, percent) in [("p50", 50), ("p99", 99), ("max", 100)] {
-            if let Some(index) = (samples.len() * percent).div_ceil(100).checked_sub(1) {
-                self.add(
-                    format!("{name}_{label}_ms"),
-                    samples[index].as_secs_f64() * 1e3,
-                );
+            if let Some(latency) = find_percentile(&samples, percent) {
+                self.add(format!("{name}_{label}_ms"), latency.as_secs_f64() * 1e3);
             }
         }
     }

@@ -78,6 +78,15 @@ impl Fleet {
             .into())
     }
 
+    async fn delete_tenant(&self, name: &str) -> anyhow::Result<()> {
+        let path = ["tenants", name];
+        (self
+            .service
+            .call_without_body::<serde_json::Value>(Method::DELETE, &path)
+            .await)
+            .map(drop)
+    }
+
     async fn get_branch(&self, tenant: &str, name: &str) -> anyhow::Result<Branch> {
         Ok(self
             .service

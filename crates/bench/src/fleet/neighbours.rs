@@ -7,7 +7,7 @@ use jiff::Timestamp;
 
 use super::{Branch, Fleet, measure_time};
 use crate::ledger::{Depth, Ledger, LoadOptions};
-use crate::report::Figures;
+use crate::report::{Figures, find_percentile};
 use crate::scenarios::main_job::get_latency;
 use crate::systems::System;
 
@@ -22,6 +22,9 @@ const FLOOD_LOAD: LoadOptions = LoadOptions {
 };
 const FLOOD_BATCH_SIZE: usize = 200;
 const READ_INTERVAL: Duration = Duration::from_millis(5);
+/// Before the scan. One more follows it, and the lowest p99 of all is the reference.
+const IDLE_PHASE_COUNT: usize = 3;
+const OPERATION_NAMES: [&str; 2] = ["commit", "read"];
 const SMALL_CACHE_BYTES: u64 = 16 << 20;
 
 #[derive(clap::Args)]
@@ -39,6 +42,11 @@ pub(crate) struct Options {
     /// The noisy tenant's limit on page reads per second [default: none]
     #[arg(long, value_name = "N")]
     page_read_rate: Option<u64>,
+    /// Use the running cluster. The tenants share nodes only if it has one compute host and page node
+    #[arg(long = "running")]
+    pub uses_running_cluster: bool,
+    #[command(flatten)]
+    service: api_client::ServiceOptions,
 }
 
 struct Tenant {
@@ -52,7 +60,9 @@ async fn create_tenant(
     account_count: i32,
     settings: api::TenantSettings,
 ) -> anyhow::Result<Tenant> {
-    let main = fleet.create_tenant(name).await?;
+    let name = &format!("{name}-{:08x}", rand::random::<u32>());
+    let mut main = fleet.create_tenant(name).await?;
+    main.url = main.get_bulk_url().to_owned();
     let ledger = Ledger::create(&main.url, account_count, 8).await?;
     fleet.change_settings(name, &settings).await?;
     fleet.control_compute(&main, "restart", false).await?;
@@ -60,7 +70,15 @@ async fn create_tenant(
 }
 
 pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Figures> {
-    let fleet = &Fleet::connect_local(system)?;
+    measure_phases(&Fleet::connect_local(system)?, options).await
+}
+
+pub(crate) async fn run_on_service(options: &Options) -> anyhow::Result<Figures> {
+    let service = options.service.connect()?;
+    measure_phases(&Fleet { service }, options).await
+}
+
+async fn measure_phases(fleet: &Fleet, options: &Options) -> anyhow::Result<Figures> {
     let writer = create_tenant(fleet, "writer", 5000, Default::default()).await?;
     let small_cache = api::TenantSettings {
         shared_buffers_bytes: Some(SMALL_CACHE_BYTES),
@@ -78,48 +96,41 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
         .ledger
         .check_and_reconcile(&crate::connect(&writer.main.url).await?)
         .await?;
-    let mut figures = Figures::default();
     let measure = async |label| measure_quiet_tenants(&writer, &reader, options, label).await;
-    // The set-up's own flushes and compaction end during this first, unreported phase.
-    measure("warm-up").await?;
-    figures.append(measure("alone").await?);
+    let mut figures = Figures::default();
 
-    let (mut scan_count, scan_start) = (0, Instant::now());
-    let scan = async {
-        while scan_start.elapsed() < options.duration {
-            // Each start has an empty cache, so every page comes from the page node.
-            fleet.control_compute(&noisy.main, "restart", true).await?;
-            let client = crate::connect(&noisy.main.url).await?;
-            let count: i64 = client
-                .query_one("SELECT count(balance) FROM accounts", &[])
-                .await?
-                .get(0);
-            anyhow::ensure!(
-                count == i64::from(options.account_count),
-                "the scan found {count} rows"
-            );
-            scan_count += 1;
-        }
-        Ok(())
-    };
-    figures.append(tokio::try_join!(measure("scan"), scan)?.0);
-    let scanned_megabytes = f64::from(scan_count) * f64::from(options.account_count) * 4096e-6;
-    figures.add(
-        "scan.noisy_mb_per_s",
-        scanned_megabytes / scan_start.elapsed().as_secs_f64(),
-    );
+    // The set-up's flushes and compaction would raise the reference, and so hide interference.
+    let mut alone = measure("alone").await?;
+    for _ in 1..IDLE_PHASE_COUNT {
+        alone.keep_lower(measure("alone").await?);
+    }
+    let (scan, scan_rate) =
+        tokio::try_join!(measure("scan"), repeat_cold_scan(fleet, &noisy, options))?;
+    figures.add("scan.noisy_mb_per_s", scan_rate / 1e6);
+    alone.keep_lower(measure("alone").await?);
 
-    let flood = noisy
+    let load = noisy
         .ledger
         .start_batched_load(&noisy.main.url, FLOOD_LOAD, FLOOD_BATCH_SIZE)
         .await?;
-    figures.append(measure("flood").await?);
-    let count = noisy.ledger.count_acknowledged();
-    flood.stop().await?;
+    let flood = measure("flood").await?;
+    let transaction_count = noisy.ledger.count_acknowledged();
+    load.stop().await?;
     figures.add(
         "flood.noisy_tps",
-        count as f64 / options.duration.as_secs_f64(),
+        transaction_count as f64 / options.duration.as_secs_f64(),
     );
+
+    for (index, operation) in OPERATION_NAMES.into_iter().enumerate() {
+        figures.add_latencies(&format!("alone.{operation}"), alone.0[index].clone());
+        for (label, latencies) in [("scan", &scan), ("flood", &flood)] {
+            figures.add_latencies(&format!("{label}.{operation}"), latencies.0[index].clone());
+            let ratio = latencies
+                .get_p99(index)
+                .div_duration_f64(alone.get_p99(index));
+            figures.add(format!("{label}.{operation}_p99_ratio"), ratio);
+        }
+    }
     for tenant in [&writer, &noisy] {
         let client = crate::connect(&tenant.main.url).await?;
         tenant
@@ -127,7 +138,49 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
             .check_copy(&client, Timestamp::MAX, Depth::Full)
             .await?;
     }
+    for tenant in [writer, reader, noisy] {
+        fleet.delete_tenant(&tenant.main.tenant).await?;
+    }
     Ok(figures)
+}
+
+/// Returns the bytes per second, over the time of the scans and of the restarts between them.
+async fn repeat_cold_scan(fleet: &Fleet, noisy: &Tenant, options: &Options) -> anyhow::Result<f64> {
+    let (mut scan_count, started_at) = (0, Instant::now());
+    while started_at.elapsed() < options.duration {
+        // Each start has an empty cache, so every page comes from the page node.
+        fleet.control_compute(&noisy.main, "restart", true).await?;
+        let client = crate::connect(&noisy.main.url).await?;
+        let row_count: i64 = client
+            .query_one("SELECT count(balance) FROM accounts", &[])
+            .await?
+            .get(0);
+        anyhow::ensure!(
+            row_count == i64::from(options.account_count),
+            "the scan found {row_count} rows"
+        );
+        scan_count += 1;
+    }
+    let byte_count = f64::from(scan_count) * f64::from(options.account_count) * 4096.0;
+    Ok(byte_count / started_at.elapsed().as_secs_f64())
+}
+
+/// The sorted samples of each of `OPERATION_NAMES` in one phase.
+struct Latencies([Vec<Duration>; 2]);
+
+impl Latencies {
+    fn get_p99(&self, index: usize) -> Duration {
+        find_percentile(&self.0[index], 99).unwrap_or(Duration::MAX)
+    }
+
+    /// Keeps, for each operation, the phase with the lower p99.
+    fn keep_lower(&mut self, mut other: Self) {
+        for index in 0..OPERATION_NAMES.len() {
+            if other.get_p99(index) < self.get_p99(index) {
+                self.0[index] = std::mem::take(&mut other.0[index]);
+            }
+        }
+    }
 }
 
 /// Measures one tenant's commits, and another's point reads, most of which miss its cache.
@@ -136,7 +189,7 @@ async fn measure_quiet_tenants(
     reader: &Tenant,
     options: &Options,
     label: &str,
-) -> anyhow::Result<Figures> {
+) -> anyhow::Result<Latencies> {
     eprintln!("measuring the quiet tenants ({label})");
     let client = crate::connect(&reader.main.url).await?;
     let load = writer
@@ -155,11 +208,10 @@ async fn measure_quiet_tenants(
     }
     load.stop().await?;
     let commits = writer.ledger.find_commits(start, Timestamp::now());
-    let mut figures = Figures::default();
-    figures.add_latencies(
-        &format!("{label}.commit"),
-        commits.iter().map(get_latency).collect(),
-    );
-    figures.add_latencies(&format!("{label}.read"), reads);
-    Ok(figures)
+    let mut latencies = Latencies([commits.iter().map(get_latency).collect(), reads]);
+    latencies
+        .0
+        .iter_mut()
+        .for_each(|samples| samples.sort_unstable());
+    Ok(latencies)
 }

@@ -47,6 +47,9 @@ pub(crate) struct Options {
     /// Transactions per second of each busy tenant
     #[arg(long, value_name = "TPS", default_value_t = 15_000, value_parser = clap::value_parser!(u32).range(1..))]
     busy_rate: u32,
+    /// Start the busy tenants this much earlier, and keep the active ones suspended until then
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    busy_lead_time: Option<Duration>,
     /// Kills of a random active tenant's PostgreSQL
     #[arg(long, value_name = "N", default_value_t = 20_000)]
     restarts_per_hour: u32,
@@ -151,7 +154,7 @@ impl Tenant {
         Ok(Arc::new(Self { main, ledger, load }))
     }
 
-    /// Returns each interruption: from the failed commit's start until the tenant served again.
+    /// Returns each interruption: from the failed commit's start until a query was answered again.
     async fn run_writers(
         self: Arc<Self>,
         is_stopping: Arc<AtomicBool>,
@@ -175,18 +178,21 @@ impl Tenant {
                 .find_first_unanswered()
                 .unwrap_or_else(Timestamp::now);
             let reconciled = retry_operation(|| self.reconcile_ledger(Depth::Sample)).await;
-            reconciled.context(self.main.tenant.clone())?;
-            interruptions.push((start, Timestamp::now().duration_since(start).unsigned_abs()));
+            let (answered_at, _) = reconciled.context(self.main.tenant.clone())?;
+            interruptions.push((start, answered_at.duration_since(start).unsigned_abs()));
         }
     }
 
-    async fn reconcile_ledger(&self, depth: Depth) -> anyhow::Result<()> {
+    /// Returns when the first query was answered, which precedes the check of the rows.
+    async fn reconcile_ledger(&self, depth: Depth) -> anyhow::Result<Timestamp> {
         let client = crate::connect(&self.main.url).await?;
         // A backend whose proxy was lost may still be committing.
         let terminate = "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity
                          WHERE usename = current_user AND pid <> pg_backend_pid()";
         client.batch_execute(terminate).await?;
-        self.ledger.reconcile(&client, depth).await
+        let answered_at = Timestamp::now();
+        self.ledger.reconcile(&client, depth).await?;
+        Ok(answered_at)
     }
 }
 
@@ -260,19 +266,34 @@ pub(crate) async fn run(options: &Options) -> anyhow::Result<Figures> {
         return Ok(figures);
     }
     let tenants = &create_active_tenants(fleet, options).await?;
-    if let Some(time) = options.start_at {
-        let delay = time.duration_since(Timestamp::now()).try_into();
-        sleep(delay.context("the set-up ended after --start-at")?).await;
+    let (active, busy) = tenants.split_at(options.active_count as usize);
+    if options.busy_lead_time.is_some() {
+        (stream::iter(active).map(Ok))
+            .try_for_each_concurrent(usize::from(population.concurrency), |tenant| {
+                fleet.suspend_compute(&tenant.main)
+            })
+            .await?;
     }
+    let lead_time = options.busy_lead_time.unwrap_or_default();
+    if let Some(time) = options.start_at {
+        let delay = (time - lead_time)
+            .duration_since(Timestamp::now())
+            .try_into();
+        let delay = delay.context("the set-up ended after --start-at")?;
+        eprintln!("waiting {delay:.0?} for --start-at");
+        sleep(delay).await;
+    }
+    let is_stopping = Arc::new(AtomicBool::new(false));
+    let start_writers =
+        |tenant: &Arc<Tenant>| tokio::spawn(tenant.clone().run_writers(is_stopping.clone()));
+    let busy_writers: Vec<_> = busy.iter().map(start_writers).collect();
+    sleep(lead_time).await;
     let (start, duration) = (Timestamp::now(), options.duration);
     eprintln!(
         "{} tenants commit from {start} for {duration:?}",
         tenants.len()
     );
-    let is_stopping = Arc::new(AtomicBool::new(false));
-    let writers = tenants
-        .iter()
-        .map(|tenant| tokio::spawn(tenant.clone().run_writers(is_stopping.clone())));
+    let writers = active.iter().map(start_writers).chain(busy_writers);
     let writers = try_join_all(writers.map(async |writer| writer.await?));
     let restarts = repeat_operation(options.restarts_per_hour, duration, async |choice| {
         let tenant = &tenants[(choice % options.active_count) as usize];
@@ -303,12 +324,12 @@ pub(crate) async fn run(options: &Options) -> anyhow::Result<Figures> {
     let (interruptions, restarts, restores, wakes, ()) =
         tokio::try_join!(writers, restarts, restores, wakes, stop)?;
     let samples = [
-        ("interruption", interruptions.concat()),
+        ("interruption", interruptions[..active.len()].concat()),
+        ("busy_interruption", interruptions[active.len()..].concat()),
         ("restart", restarts),
         ("restore", restores),
         ("wake", wakes),
     ];
-    let (active, busy) = tenants.split_at(options.active_count as usize);
     let parts = (0..options.part_count).map(|index| {
         let length = duration / options.part_count;
         (
