@@ -92,6 +92,16 @@ impl Store {
     pub fn open_branch(&self, options: BranchOptions) -> Branch {
         Branch::open(self.shared.clone(), options)
     }
+
+    /// Removes the items of tenants without an open branch from the memory cache.
+    pub fn evict_idle_tenants(&self) {
+        let branches: Vec<_> = (self.shared.branches.lock().values().cloned()).collect();
+        let tenants = branches
+            .iter()
+            .filter_map(Weak::upgrade)
+            .map(|branch| branch.key.tenant);
+        self.shared.cache.retain_items(&tenants.collect());
+    }
 }
 
 impl StoreCore {

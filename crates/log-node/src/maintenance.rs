@@ -2,13 +2,15 @@
 
 use crate::{budget::SPARE_SEGMENTS_MAX, shared::Shared};
 use metrics::gauge;
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 use tokio::time::sleep;
 
 const PREALLOCATION_INTERVAL: Duration = Duration::from_millis(25);
 const DEVICE_FULL_RETRY_DELAY: Duration = Duration::from_millis(250);
 const HINT_FLUSH_DELAY: Duration = Duration::from_millis(200);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// A batch leaves memory after this many sweeps. Page nodes and uploads have read it by then.
+const CACHE_SWEEP_COUNT: usize = 30;
 
 /// Keeps segments ready ahead of the append thread. A full file system lowers the budget.
 pub async fn preallocate_segments(shared: Arc<Shared>) -> anyhow::Result<()> {
@@ -75,8 +77,17 @@ pub async fn flush_hints(shared: Arc<Shared>) -> anyhow::Result<()> {
 }
 
 pub async fn sweep_logs(shared: Arc<Shared>) -> anyhow::Result<()> {
+    let mut durable_sectors = VecDeque::from([0; CACHE_SWEEP_COUNT]);
     loop {
         sleep(SWEEP_INTERVAL).await;
+        durable_sectors.push_back(*shared.durable_sector.borrow());
+        let expired_sector = durable_sectors.pop_front().unwrap_or_default();
+        shared
+            .store
+            .lock()
+            .appender
+            .tail
+            .evict_batches(expired_sector);
         let now = shared.started_at.elapsed();
         let unused_logs = shared.store.lock().list_unused_logs(now);
         for key in unused_logs {

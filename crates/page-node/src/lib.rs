@@ -21,6 +21,7 @@ use std::time::Duration;
 
 /// A flush at shutdown only shortens the next start, because the archive holds the log.
 const SHUTDOWN_FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
+const IDLE_EVICTION_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -48,6 +49,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let directory = node.data_directory.join("layers");
     let store = layers::Store::new(node.objects.clone(), &directory, options.store)
         .with_context(|| format!("cannot use {}", directory.display()))?;
+    tokio::spawn(evict_idle_tenants(store.clone()));
     let registry = Registry::new(node.clone(), store, options.branches);
     let preloading_registry = registry.clone();
     tokio::spawn(async move { preloading_registry.templates.preload().await });
@@ -56,4 +58,11 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         tracing::warn!("stopping with unflushed versions, which the next owner ingests again");
     }
     Ok(())
+}
+
+async fn evict_idle_tenants(store: layers::Store) {
+    loop {
+        tokio::time::sleep(IDLE_EVICTION_INTERVAL).await;
+        tokio::task::block_in_place(|| store.evict_idle_tenants());
+    }
 }

@@ -68,7 +68,7 @@ pub struct BranchStatistics {
 pub(crate) struct BranchCore {
     pub store: Arc<StoreCore>,
     pub materializer: Arc<dyn Materializer>,
-    key: BranchKey,
+    pub key: BranchKey,
     shard: ShardId,
     start_lsn: Lsn,
     parent: Option<Branch>,

@@ -245,7 +245,10 @@ impl BranchCore {
         reference: &SegmentReference,
         access: Access,
     ) -> Result<Arc<Segment>> {
-        let (cache, cache_key) = (&self.store.cache, (reference.id.nonce, 0, 0));
+        let (cache, cache_key) = (
+            &self.store.cache,
+            (self.key.tenant, reference.id.nonce, 0, 0),
+        );
         if let Some(segment) = cache.get(cache_key).filter(|_| access != Access::Uncached) {
             return Ok(segment);
         }

@@ -13,13 +13,14 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use futures::FutureExt;
 use futures::future::Shared;
 use object_client::ObjectClient;
 use parking_lot::Mutex;
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter, sync::DefaultLifecycle};
 use tokio::sync::{Semaphore, oneshot};
+use types::TenantId;
 
 use crate::manifest::Segment;
 use crate::run::{Access, Node, Run, RunReader, split_range};
@@ -41,8 +42,8 @@ const ITEM_OVERHEAD_BYTES: usize = 128;
 
 /// A run's nonce and a chunk's index in the run.
 type ChunkId = (u64, u64);
-/// A run's nonce, and an extent's offset and checksum.
-type ItemKey = (u64, u64, u32);
+/// A tenant, a run's nonce, and an extent's offset and checksum.
+type ItemKey = (TenantId, u64, u64, u32);
 
 pub(crate) struct Cache {
     pub objects: ObjectClient,
@@ -152,6 +153,12 @@ impl Cache {
 
     pub fn insert(&self, key: ItemKey, value: impl CacheItem) {
         self.memory.insert(key, value.into_item());
+    }
+
+    /// The disk cache keeps the chunks of the other tenants.
+    pub fn retain_items(&self, tenants: &HashSet<TenantId>) {
+        self.memory
+            .retain(|(tenant, ..), _| tenants.contains(tenant));
     }
 
     /// Reads ranges of a run from the disk cache or the object store, without verifying them.

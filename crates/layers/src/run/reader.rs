@@ -202,7 +202,14 @@ impl RunReader {
         decode: impl Fn(usize, &[u8]) -> Result<T, FormatError>,
     ) -> Result<Vec<T>> {
         let is_cached = access != Access::Uncached;
-        let get_key = |extent: &Extent| (self.run.id.nonce, extent.offset, extent.checksum);
+        let get_key = |extent: &Extent| {
+            (
+                self.branch.tenant,
+                self.run.id.nonce,
+                extent.offset,
+                extent.checksum,
+            )
+        };
         let get_cached = |extent| is_cached.then(|| self.cache.get(get_key(extent))).flatten();
         let mut items: Vec<Option<T>> = extents.iter().map(get_cached).collect();
         let missing: Vec<usize> = (0..items.len())

@@ -104,6 +104,16 @@ impl Tail {
         Some(batch)
     }
 
+    /// Forgets the batches that end at or before `durable_sector`.
+    pub fn evict_batches(&mut self, durable_sector: u64) {
+        while let Some(evicted) = self
+            .cache
+            .pop_front_if(|batch| batch.get_sectors().end <= durable_sector)
+        {
+            self.cache_bytes -= evicted.get_memory_bytes();
+        }
+    }
+
     /// Returns `None` only if the body is on the disk.
     pub fn get_cached_body(&self, location: Location) -> Option<Bytes> {
         let sector = location.get_sectors().start;
