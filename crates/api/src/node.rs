@@ -12,6 +12,8 @@ pub struct Node {
     pub state: NodeState,
     /// The number of active branches.
     pub load: u64,
+    /// On a compute host, the share of its cores that PostgreSQL has used in the last seconds.
+    pub compute_cpu_percent: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

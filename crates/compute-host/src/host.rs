@@ -7,12 +7,17 @@ use crate::{
     log::{LogThreads, start_log_threads},
     options::ComputeOptions,
     postgres::{Accounts, Command, DataDirectory, Installation, Launcher},
+    releases::Releases,
+    sharing::{Sample, UsageTable},
 };
 use anyhow::Context;
 use compute_storage::{StorageHost, StorageOptions};
 use node::Node;
 use parking_lot::Mutex;
-use rpc::{ErrorKind, compute::StopMode};
+use rpc::{
+    ErrorKind,
+    compute::{ReleaseCompute, StopMode},
+};
 use rustix::fs::{MemfdFlags, SealFlags};
 use std::{
     collections::HashMap,
@@ -21,7 +26,7 @@ use std::{
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 use types::{BranchKey, ComputeSpec, TenantId};
 
@@ -41,6 +46,7 @@ pub struct Host {
     pub shim_file: File,
     /// The parent of every data directory. Only the host's user can enter it.
     pub computes_directory: PathBuf,
+    capacity_millicores: u32,
     registry: Mutex<Registry>,
 }
 
@@ -52,6 +58,8 @@ struct Registry {
     writer_generations: HashMap<BranchKey, u32>,
     /// The latest verifier that a controller has pushed, with its catalog version.
     owner_verifiers: HashMap<TenantId, (u64, String)>,
+    usage: UsageTable,
+    releases: Releases,
 }
 
 impl Host {
@@ -64,6 +72,7 @@ impl Host {
         let computes_directory = node.data_directory.join("computes");
         reset_directory(&computes_directory)
             .with_context(|| format!("cannot reset {}", computes_directory.display()))?;
+        let core_count = std::thread::available_parallelism()?.get() as u32;
         let cache_directory = node.data_directory.join("cache");
         Ok(Arc::new(Self {
             installation,
@@ -79,6 +88,9 @@ impl Host {
             )?,
             shim_file: create_shim_file().context("cannot load the preload library")?,
             computes_directory,
+            capacity_millicores: options
+                .cpu_capacity_millicores
+                .map_or(core_count * 1000, u32::from),
             registry: Mutex::default(),
             options,
             node,
@@ -199,6 +211,14 @@ impl Host {
         if self.node.shutdown.is_cancelled() {
             return Err(ErrorKind::Unavailable.with_message("the compute host is stopping"));
         }
+        if (registry.releases).is_held(
+            (spec.branch.log.key, spec.writer_generation),
+            Instant::now(),
+        ) {
+            return Err(
+                ErrorKind::Unavailable.with_message("the compute is moving to another host")
+            );
+        }
         let compute = Arc::new(Compute::new(registry.copy_with_latest_verifier(spec)));
         registry
             .computes
@@ -215,7 +235,28 @@ impl Host {
     pub fn remove_compute(&self, key: BranchKey) {
         let mut registry = self.registry.lock();
         registry.computes.remove(&key);
+        registry.usage.remove_compute(key);
         self.report_load(&registry);
+    }
+
+    pub fn release_compute(&self, request: &ReleaseCompute) -> bool {
+        let (assignment, now) = ((request.key, request.writer_generation), Instant::now());
+        let mut registry = self.registry.lock();
+        registry.releases.is_held(assignment, now)
+            || (!registry.computes.contains_key(&request.key)
+                && registry.usage.get_cpu_percent(self.capacity_millicores)
+                    >= request.cpu_percent_min
+                && registry.releases.hold_starts(assignment, now))
+    }
+
+    pub fn record_usage(&self, key: BranchKey, sample: Sample) {
+        let mut registry = self.registry.lock();
+        registry.usage.record_sample(key, sample);
+        self.report_load(&registry);
+    }
+
+    pub fn has_neighbour(&self, tenant: TenantId) -> bool {
+        self.registry.lock().usage.has_neighbour(tenant)
     }
 
     /// Checks that `spec` assigns its branch to this host, and passes it to the branch's compute.
@@ -242,6 +283,9 @@ impl Host {
 
     fn report_load(&self, registry: &Registry) {
         self.node.set_load(registry.computes.len() as u64);
+        let cpu_percent = registry.usage.get_cpu_percent(self.capacity_millicores);
+        (self.node).update_condition(|condition| condition.compute_cpu_percent = cpu_percent);
+        metrics::gauge!("bunting_compute_cpu_percent").set(cpu_percent);
         metrics::gauge!("bunting_compute_active").set(registry.computes.len() as f64);
     }
 

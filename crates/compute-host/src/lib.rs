@@ -14,8 +14,10 @@ mod options;
 mod postgres;
 mod reachability;
 mod readiness;
+mod releases;
 mod server;
 mod service;
+mod sharing;
 mod template;
 
 pub use options::{ComputeOptions, Options};

@@ -1,6 +1,12 @@
 //! The task that owns one compute, from its election to the exit of its last process.
 
-use crate::{compute::Compute, host::Host, log::LogSender, server::Server};
+use crate::{
+    compute::Compute,
+    host::Host,
+    log::LogSender,
+    server::Server,
+    sharing::{CpuMonitor, SAMPLE_INTERVAL, Sample},
+};
 use rpc::{
     ErrorKind,
     compute::StopMode,
@@ -156,6 +162,7 @@ impl Run<'_> {
                 Outcome::Crashed
             }
             never = self.watch_idleness() => match never {},
+            never = self.share_host(server) => match never {},
             never = self.track_spec(Some(server)) => match never {},
         }
     }
@@ -197,16 +204,47 @@ impl Run<'_> {
         }
     }
 
+    async fn share_host(&self, server: &Server) -> Infallible {
+        let key = self.compute.get_spec().branch.log.key;
+        let mut monitor = CpuMonitor::new(server);
+        loop {
+            sleep(SAMPLE_INTERVAL).await;
+            let activity = self.log.get_channel().get_activity();
+            let has_clients =
+                activity.client_count > 0 || activity.time_since_disconnect < SAMPLE_INTERVAL;
+            let sample = Sample {
+                millicores: monitor.measure_millicores().await,
+                has_clients,
+            };
+            self.host.record_usage(key, sample);
+            let has_neighbour = self.host.has_neighbour(key.tenant);
+            self.apply_rates(server, has_neighbour);
+            monitor
+                .set_idle_priority(has_neighbour && sample.is_busy())
+                .await;
+        }
+    }
+
+    /// A limit of the tenant or of the host replaces the shared rate, even if it is higher.
+    fn apply_rates(&self, server: &Server, has_neighbour: bool) {
+        let (options, settings) = (&self.host.options, &self.compute.get_spec().settings);
+        let log_limit = options.get_limits(settings).log_bytes_per_second;
+        let shared_log_rate = has_neighbour.then_some(options.shared_log_rate.as_u64());
+        self.log.set_rate(log_limit.or(shared_log_rate));
+        let is_paced = has_neighbour && settings.page_reads_per_second.is_none();
+        (server.storage).set_readahead_rate(is_paced.then_some(options.shared_scan_rate.as_u64()));
+    }
+
     /// Applies each new spec, and asks for one while the log or a page node fails.
     async fn track_spec(&self, server: Option<&Server>) -> Infallible {
         let apply = async {
             let mut specs = self.compute.watch_spec();
             loop {
                 let spec = specs.borrow_and_update().clone();
-                let limits = self.host.options.get_limits(&spec.settings);
-                self.log.update_spec(&spec, limits.log_bytes_per_second);
+                self.log.update_spec(&spec);
                 if let Some(server) = server {
                     server.storage.update_spec(&spec);
+                    self.apply_rates(server, self.host.has_neighbour(spec.branch.log.key.tenant));
                 }
                 specs
                     .changed()

@@ -46,6 +46,12 @@ pub struct ComputeOptions {
     /// The default limit on the log that a compute writes per second [default: none]
     #[arg(long, env = "BUNTING_LOG_RATE_LIMIT")]
     pub log_rate_limit: Option<ByteSize>,
+    /// The log per second of a compute without a limit, while another tenant uses the host
+    #[arg(long, env = "BUNTING_SHARED_LOG_RATE", default_value = "160MB")]
+    pub shared_log_rate: ByteSize,
+    /// The readahead per second of a compute without a read limit, while another tenant uses the host
+    #[arg(long, env = "BUNTING_SHARED_SCAN_RATE", default_value = "520MB")]
+    pub shared_scan_rate: ByteSize,
     /// The default limit on a compute's CPU time, in thousandths of a core [default: none]
     #[arg(long, env = "BUNTING_CPU_LIMIT_MILLICORES")]
     pub cpu_limit_millicores: Option<u32>,
@@ -64,6 +70,9 @@ pub struct ComputeOptions {
     /// How many new branches and restored copies may start at once [default: one per eight cores]
     #[arg(long, env = "BUNTING_CONCURRENT_COPY_STARTS")]
     pub concurrent_copy_starts: Option<std::num::NonZeroUsize>,
+    /// The CPU time, in thousandths of a core, that placement counts as a load of 100% [default: all cores]
+    #[arg(long, env = "BUNTING_CPU_CAPACITY_MILLICORES")]
+    pub cpu_capacity_millicores: Option<std::num::NonZeroU32>,
     /// The threads that ship all computes' WAL [default: one per eight cores]
     #[arg(long, env = "BUNTING_LOG_THREADS")]
     pub log_threads: Option<std::num::NonZeroUsize>,

@@ -32,7 +32,7 @@ pub struct Server {
     pub storage: Arc<ComputeStorage>,
     pub endpoint: Arc<Endpoint>,
     output: ServerLog,
-    _control_groups: ControlGroups,
+    pub control_groups: Arc<ControlGroups>,
 }
 
 impl Server {
@@ -110,7 +110,7 @@ impl Server {
             storage,
             endpoint,
             output,
-            _control_groups: control_groups,
+            control_groups: Arc::new(control_groups),
         })
     }
 

@@ -3,7 +3,10 @@
 use crate::{host::Host, ingress, template::build_template};
 use rpc::{
     ErrorKind, Router,
-    compute::{BuildTemplate, GetCompute, ListComputes, StartCompute, StopCompute, UpdateCompute},
+    compute::{
+        BuildTemplate, GetCompute, ListComputes, ReleaseCompute, StartCompute, StopCompute,
+        UpdateCompute,
+    },
     ingress::CancelQuery,
 };
 use std::sync::Arc;
@@ -26,6 +29,9 @@ pub fn create_router(host: &Arc<Host>) -> Router {
         .route(host.clone(), |host, request: StopCompute| async move {
             host.stop_compute(request.key, request.mode).await;
             Ok(())
+        })
+        .route(host.clone(), |host, request: ReleaseCompute| async move {
+            Ok(host.release_compute(&request))
         })
         .route(host.clone(), |host, request: GetCompute| async move {
             Ok(host

@@ -44,7 +44,7 @@ impl BootRequest {
             path: &self.data_directory,
             owner: self.owner,
         };
-        let pages = PageClient::new(self.host.client.clone(), self.spec.clone(), self.end_lsn);
+        let pages = PageClient::new(self.host.clients.clone(), self.spec.clone(), self.end_lsn);
         let create_skeleton = async { tokio::task::block_in_place(|| directory.create_skeleton()) };
         let (state, created) =
             tokio::join!(biased; pages.get_boot_state(self.end_lsn), create_skeleton);
@@ -164,6 +164,7 @@ impl BootRequest {
             barriers: Default::default(),
             reclaim_request: Default::default(),
             spill_notice: Default::default(),
+            readahead_pacer: Default::default(),
             fetch_permits: create_fetch_permits(),
             cancellation: Default::default(),
             tasks: Default::default(),

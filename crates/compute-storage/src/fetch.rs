@@ -3,6 +3,7 @@
 use crate::{
     compute::{Compute, retry_on_timeout},
     overlay::OverlayBlock,
+    page_client::SMALL_READ_BLOCKS_MAX,
 };
 use block_cache::{BlockKey, FileHandle, FileName, Pin, Priority, SlotSnapshot};
 use futures::future::{join, join_all};
@@ -137,11 +138,27 @@ impl Compute {
         self.spawn_task(|compute| async move {
             let _permit = compute.fetch_permits[priority as usize].acquire().await;
             let start = Instant::now();
+            if priority == Priority::Prefetch {
+                compute.pace_prefetch(&claims).await;
+            }
             compute.fetch_batch(claims).await;
             if priority == Priority::Demand {
                 metrics::histogram!("bunting_compute_page_miss_seconds").record(start.elapsed());
             }
         });
+    }
+
+    async fn pace_prefetch(&self, claims: &[Claim]) {
+        let is_remote = |claim: &&Claim| matches!(claim.source, Source::PageService(..));
+        let block_count = claims.iter().filter(is_remote).count();
+        if block_count <= SMALL_READ_BLOCKS_MAX {
+            return;
+        }
+        let start_time = (self.readahead_pacer.lock())
+            .schedule_request(block_count * PAGE_BYTES, Instant::now());
+        if let Some(time) = start_time {
+            tokio::time::sleep_until(time.into()).await;
+        }
     }
 
     async fn fetch_batch(&self, claims: Vec<Claim>) {

@@ -10,6 +10,7 @@ mod disk_space;
 mod eviction;
 mod fetch;
 mod overlay;
+mod pacer;
 mod page_client;
 mod saved_state;
 mod saved_store;
@@ -84,7 +85,7 @@ pub struct StorageHost {
 
 struct HostState {
     options: StorageOptions,
-    client: rpc::Client,
+    clients: page_client::Clients,
     objects: ObjectClient,
     cache_directory: PathBuf,
     saved_store: SavedStore,
@@ -129,6 +130,7 @@ impl StorageHost {
             .enable_all()
             .build()?;
         runtime.spawn(saved_store.clone().expire_local_copies());
+        runtime.spawn(node::release_freed_memory());
         let is_disk_low = watch::Sender::new(false);
         let (directory, reserve_bytes) = (cache_directory.clone(), options.disk_reserve.as_u64());
         runtime.spawn(disk_space::monitor_disk(
@@ -138,7 +140,7 @@ impl StorageHost {
         ));
         let shared = Arc::new(HostState {
             options,
-            client,
+            clients: page_client::Clients::new(&client),
             objects,
             cache_directory,
             saved_store,
@@ -185,10 +187,18 @@ impl ComputeStorage {
         self.compute.pages.track_committed_lsn(get_committed_lsn);
     }
 
-    /// Returns the lowest ingested position of the shards, or `None` while one does not answer.
-    /// Each call causes a refresh within 100 ms.
-    pub fn get_ingested_lsn(&self) -> Option<Lsn> {
-        self.compute.pages.get_ingested_lsn()
+    /// Returns how many bytes the slowest shard was behind `lsn` at its last report, or 0 while one
+    /// does not answer, so that commits go on. A large lag causes a refresh within 100 ms.
+    pub fn get_ingest_lag(&self, lsn: Lsn) -> u64 {
+        self.compute.pages.get_ingest_lag(lsn)
+    }
+
+    /// Spaces large prefetches evenly at `bytes_per_second`. `None` sends them at once.
+    pub fn set_readahead_rate(&self, bytes_per_second: Option<u64>) {
+        self.compute
+            .readahead_pacer
+            .lock()
+            .set_rate(bytes_per_second);
     }
 
     /// Returns when a page node keeps failing, so that the caller asks for a newer spec.

@@ -33,16 +33,37 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const STATUS_INTERVAL_MIN: Duration = Duration::from_millis(100);
 /// Keeps the branch open on its page nodes.
 const STATUS_INTERVAL_MAX: Duration = Duration::from_secs(10);
+/// A compute that writes less than `STATUS_LAG_BYTES_MIN` in this time asks only once in it.
+const SLOW_STATUS_INTERVAL: Duration = Duration::from_secs(1);
+const STATUS_LAG_BYTES_MIN: u64 = 256 << 10;
+pub const SMALL_READ_BLOCKS_MAX: usize = 16;
+
+/// Large reads have their own connections, so that no small response waits behind a scan's.
+#[derive(Clone)]
+pub struct Clients {
+    small: rpc::Client,
+    bulk: rpc::Client,
+}
+
+impl Clients {
+    pub fn new(client: &rpc::Client) -> Self {
+        Self {
+            small: client.create_separate_pool(),
+            bulk: client.create_separate_pool(),
+        }
+    }
+}
 
 pub struct PageClient {
     pub key: BranchKey,
-    client: rpc::Client,
+    clients: Clients,
     spec: watch::Sender<Arc<ComputeSpec>>,
     /// Every block that is in neither the cache nor the overlay is unchanged since this position,
     /// and stays so at any later one. It never decreases.
     read_lsn: AtomicU64,
     get_committed_lsn: OnceLock<Arc<dyn Fn() -> Lsn + Send + Sync>>,
-    ingested_lsn: Mutex<Option<Lsn>>,
+    /// The lowest position of the shards, and when they reported it.
+    ingested_lsn: Mutex<Option<(Lsn, Instant)>>,
     status_request: Notify,
     failure: Notify,
 }
@@ -76,10 +97,10 @@ fn is_transient(kind: ErrorKind) -> bool {
 }
 
 impl PageClient {
-    pub fn new(client: rpc::Client, spec: ComputeSpec, boot_lsn: Lsn) -> Self {
+    pub fn new(clients: Clients, spec: ComputeSpec, boot_lsn: Lsn) -> Self {
         Self {
             key: spec.branch.log.key,
-            client,
+            clients,
             spec: watch::Sender::new(Arc::new(spec)),
             read_lsn: AtomicU64::new(boot_lsn.0),
             get_committed_lsn: OnceLock::new(),
@@ -115,11 +136,12 @@ impl PageClient {
     /// Sends `request` once, or twice if the page node must open the branch first.
     async fn call_shard<R: rpc::Request>(
         &self,
+        client: &rpc::Client,
         spec: &ComputeSpec,
         shard: ShardId,
         request: &R,
     ) -> rpc::Result<R::Response> {
-        let (client, address) = (&self.client, get_address(spec, shard));
+        let address = get_address(spec, shard);
         match client
             .call_with_timeout(address, request, CALL_TIMEOUT)
             .await
@@ -192,7 +214,10 @@ impl PageClient {
         };
         let deadline = Instant::now() + BOOT_RETRY_TIMEOUT;
         loop {
-            match self.call_shard(&spec, shard, &request).await {
+            match self
+                .call_shard(&self.clients.small, &spec, shard, &request)
+                .await
+            {
                 Err(error) if error.kind == ErrorKind::Unavailable && Instant::now() < deadline => {
                     sleep(RETRY_DELAY_MAX / 4).await;
                 }
@@ -243,7 +268,11 @@ impl PageClient {
             ranges,
             pages_per_second_max: get_node_read_rate(spec),
         };
-        let response = self.call_shard(spec, shard, &request).await?;
+        let client = match block_count as usize <= SMALL_READ_BLOCKS_MAX {
+            true => &self.clients.small,
+            false => &self.clients.bulk,
+        };
+        let response = self.call_shard(client, spec, shard, &request).await?;
         if response.len() != block_count as usize * PAGE_BYTES {
             let message = format!("got {} bytes for {block_count} blocks", response.len());
             return Err(ErrorKind::Corrupt.with_message(message));
@@ -256,7 +285,8 @@ impl PageClient {
         let key = self.key;
         let queries = list_shards(spec).map(|shard| async move {
             let request = WaitForIngest { key, shard, lsn };
-            self.call_shard(spec, shard, &request).await
+            self.call_shard(&self.clients.small, spec, shard, &request)
+                .await
         });
         let statuses = try_join_all(queries).await?;
         let positions = statuses.iter().map(|status| status.ingested_lsn);
@@ -269,7 +299,10 @@ impl PageClient {
                 spec: spec.branch.clone(),
                 shard,
             };
-            self.client.call(get_address(spec, shard), &request).await
+            self.clients
+                .small
+                .call(get_address(spec, shard), &request)
+                .await
         });
         try_join_all(calls).await.map(drop)
     }
@@ -288,9 +321,15 @@ impl PageClient {
         }
     }
 
-    pub fn get_ingested_lsn(&self) -> Option<Lsn> {
-        self.status_request.notify_one();
-        *self.ingested_lsn.lock()
+    pub fn get_ingest_lag(&self, lsn: Lsn) -> u64 {
+        let report = *self.ingested_lsn.lock();
+        let lag = report.map_or(0, |(ingested_lsn, _)| lsn.bytes_since(ingested_lsn));
+        if lag >= STATUS_LAG_BYTES_MIN
+            || report.is_none_or(|(_, time)| time.elapsed() >= SLOW_STATUS_INTERVAL)
+        {
+            self.status_request.notify_one();
+        }
+        lag
     }
 
     pub async fn monitor_ingest(&self) {
@@ -309,7 +348,7 @@ impl PageClient {
             };
             let result = timeout(STATUS_TIMEOUT, query).await;
             let ingested_lsn = result.ok().and_then(Result::ok);
-            *self.ingested_lsn.lock() = ingested_lsn;
+            *self.ingested_lsn.lock() = ingested_lsn.map(|lsn| (lsn, Instant::now()));
             if ingested_lsn.is_none() {
                 self.failure.notify_one();
                 sleep(FAILURE_REPORT_INTERVAL).await;

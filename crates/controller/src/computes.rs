@@ -59,15 +59,17 @@ impl Controller {
         // The compute starts while the record is reread. If the record was outdated, the log
         // refuses the start or the newer spec replaces it before any client is admitted.
         if let Some(tenant) = cached.as_ref().filter(|_| is_wake) {
-            self.start_in_background(
-                tenant.build_compute_spec(select_branch(tenant, &request.branch)?),
-            );
+            let spec = tenant.build_compute_spec(select_branch(tenant, &request.branch)?);
+            if !self.get_topology().is_overloaded(&spec.host) {
+                self.start_in_background(spec);
+            }
         }
         let age_max = cached.map_or(Duration::ZERO, |_| RECORD_AGE_MAX);
         let tenant = self.get_available_tenant(name, age_max).await?;
         let id = select_branch(&tenant, &request.branch)?.id;
-        let tenant = self.fail_over(tenant, Some(id)).await?;
+        let mut tenant = self.fail_over(tenant, Some(id)).await?;
         if is_wake {
+            tenant = self.leave_overloaded_host(tenant, id).await;
             let (controller, name) = (self.clone(), name.clone());
             tokio::spawn(async move { controller.schedule_cleanup(&name).await });
         }
@@ -153,8 +155,10 @@ impl Controller {
         let tenant = self.get_available_tenant(name, Duration::ZERO).await?;
         let id = tenant.find_live_branch(branch_name)?.id;
         let restart = |tenant: Arc<TenantRecord>| async move {
+            self.stop_compute(&tenant, tenant.get_live_branch(id)?, mode)
+                .await?;
+            let tenant = self.leave_overloaded_host(tenant, id).await;
             let branch = tenant.get_live_branch(id)?;
-            self.stop_compute(&tenant, branch, mode).await?;
             let request = StartCompute {
                 spec: tenant.build_compute_spec(branch),
             };

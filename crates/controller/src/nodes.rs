@@ -60,6 +60,8 @@ impl Controller {
                 _ => NodeState::Up,
             },
             load: node.load,
+            compute_cpu_percent: (node.record.role == Role::ComputeHost)
+                .then_some(node.compute_cpu_percent),
         }
     }
 

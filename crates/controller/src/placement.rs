@@ -2,7 +2,8 @@
 //!
 //! Rendezvous hashing gives every controller the same preference order without shared state, and
 //! adding a node changes the first choice for only that node's share. Logs are the exception: the
-//! branches of one compute host share a few log nodes, so that their commits share packets.
+//! branches of one compute host share a few log nodes, so that their commits share packets. A
+//! compute host that is much busier than the others is passed over.
 
 use crate::error::{Error, Result};
 use node::{NodeRecord, Role};
@@ -10,6 +11,8 @@ use std::{collections::BTreeMap, time::Duration};
 use types::{BranchId, Incarnation, LogConfiguration, LogMember, NodeAddress, PageShard, TenantId};
 
 pub const LOG_MEMBER_COUNT: usize = 3;
+/// A host is overloaded once PostgreSQL uses this much more of its cores than on the median host.
+const OVERLOAD_MARGIN_PERCENT: u32 = 20;
 
 #[derive(Clone, Debug)]
 pub struct NodeView {
@@ -25,6 +28,7 @@ pub struct NodeView {
     /// Present on a log node that has answered a ping.
     pub incarnation: Option<Incarnation>,
     pub load: u64,
+    pub compute_cpu_percent: u32,
 }
 
 impl NodeView {
@@ -158,11 +162,34 @@ impl Topology {
             .is_some_and(|node| node.record.node.name == name)
     }
 
+    /// At least half of the hosts that accept work are below the result, so new work never
+    /// converges on the few that were least loaded at the last ping.
+    pub fn get_overload_percent(&self) -> u32 {
+        let hosts = self
+            .iter_role(Role::ComputeHost)
+            .filter(|host| host.accepts_work());
+        let mut percents: Vec<u32> = hosts.map(|host| host.compute_cpu_percent).collect();
+        percents.sort_unstable();
+        let median = percents.get(percents.len().saturating_sub(1) / 2);
+        median.map_or(u32::MAX, |median| median + OVERLOAD_MARGIN_PERCENT)
+    }
+
+    pub fn is_overloaded(&self, host: &NodeAddress) -> bool {
+        self.find_node(&host.name)
+            .is_some_and(|host| host.compute_cpu_percent >= self.get_overload_percent())
+    }
+
     pub fn choose_compute_host(&self, branch: BranchId) -> Result<&NodeView> {
-        let ranked = self.rank_nodes(Role::ComputeHost, branch.0);
-        ranked
-            .first()
-            .copied()
+        let overload_percent = self.get_overload_percent();
+        let is_overloaded = |host: &NodeView| host.compute_cpu_percent >= overload_percent;
+        (self.rank_nodes(Role::ComputeHost, branch.0).into_iter())
+            .min_by_key(|host| {
+                (
+                    !host.accepts_work(),
+                    !host.is_answering,
+                    is_overloaded(host),
+                )
+            })
             .ok_or_else(|| Error::unavailable("no compute host is registered"))
     }
 
@@ -330,6 +357,7 @@ mod tests {
             is_draining: false,
             incarnation: None,
             load: 0,
+            compute_cpu_percent: 0,
         });
         Topology {
             nodes: nodes.collect(),
@@ -401,6 +429,23 @@ mod tests {
                 peers.values().all(|disks| disks.len() <= peer_count_max),
                 "{peers:?}"
             );
+        }
+    }
+
+    #[test]
+    fn passes_over_hosts_that_are_much_busier_than_the_median() {
+        for (percents, expected) in [
+            ([0, 5, 10, 24], vec![0, 1, 2, 3]),
+            ([0, 5, 25, 90], vec![0, 1]),
+            ([0, 80, 85, 90], vec![0, 1, 2, 3]),
+        ] {
+            let mut topology = create_topology(&["a"; 4]);
+            for (node, percent) in topology.nodes.iter_mut().zip(percents) {
+                (node.record.role, node.compute_cpu_percent) = (Role::ComputeHost, percent);
+            }
+            let hosts = (0..100).map(|id| topology.choose_compute_host(BranchId(id)).unwrap());
+            let indexes: BTreeSet<_> = hosts.map(|host| host.record.disk.unwrap().0).collect();
+            assert_eq!(Vec::from_iter(indexes), expected);
         }
     }
 

@@ -1,6 +1,7 @@
 //! What every server role shares: options, registration, pings, telemetry and shutdown.
 
 mod directory;
+mod memory;
 mod options;
 mod record;
 mod telemetry;
@@ -8,6 +9,7 @@ mod threads;
 mod tls;
 
 pub use directory::Directory;
+pub use memory::release_freed_memory;
 pub use options::{NodeOptions, Secret, parse_name};
 pub use record::{Condition, NodeRecord, NodeStatus, Ping, Role};
 pub use telemetry::{LogFormat, init_logging};
@@ -131,6 +133,7 @@ impl Node {
         });
         tokio::spawn(router.serve(listener, self.credentials.clone()));
         tokio::spawn(self.directory.clone().register(record));
+        tokio::spawn(release_freed_memory());
         self.telemetry.set_healthy(true);
         tracing::info!(
             name = self.address.name,

@@ -61,4 +61,6 @@ pub struct Condition {
     pub is_disk_stalled: bool,
     /// The names of the log and page nodes that do not answer this compute host.
     pub unreachable_nodes: Vec<String>,
+    /// The share of this compute host's cores that PostgreSQL has used in the last seconds.
+    pub compute_cpu_percent: u32,
 }

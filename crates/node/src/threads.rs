@@ -31,7 +31,7 @@ impl<T> RuntimeThreads<T> {
             let handle = runtime.handle().clone();
             thread::Builder::new()
                 .name(format!("{name}-{index}"))
-                .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+                .spawn(move || runtime.block_on(crate::release_freed_memory()))?;
             let _runtime_guard = handle.enter();
             Ok(Arc::new(RuntimeThread {
                 runtime: handle.clone(),

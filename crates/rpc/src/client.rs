@@ -76,6 +76,11 @@ impl Client {
         }
     }
 
+    /// Returns a client with the same credentials that shares no connection with this one.
+    pub fn create_separate_pool(&self) -> Self {
+        Self::new(self.inner.credentials.clone())
+    }
+
     /// Sends `request` once and waits up to 10 s. Dropping the future is safe.
     pub async fn call<R: Request>(&self, address: &str, request: &R) -> Result<R::Response> {
         self.call_with_timeout(address, request, DEFAULT_TIMEOUT)

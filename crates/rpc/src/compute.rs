@@ -15,6 +15,7 @@ crate::define_requests! {
     StartCompute => ComputeStatus,
     UpdateCompute => (),
     StopCompute => (),
+    ReleaseCompute => bool,
     GetCompute => Option<ComputeStatus>,
     ListComputes => Vec<ComputeStatus>,
     BuildTemplate => TemplateInfo,
@@ -45,6 +46,16 @@ pub enum StopMode {
 pub struct StopCompute {
     pub key: BranchKey,
     pub mode: StopMode,
+}
+
+/// Prepares a move that ends no session. Returns true if the host has no compute of the branch, not
+/// even one that starts or stops, and for some seconds starts none under `writer_generation`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReleaseCompute {
+    pub key: BranchKey,
+    pub writer_generation: u32,
+    /// The host declines below this load. The caller's figure may include the stopped compute.
+    pub cpu_percent_min: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

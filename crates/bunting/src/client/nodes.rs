@@ -109,9 +109,13 @@ fn format_nodes(nodes: &[api::Node]) -> String {
             &node.zone,
             &state,
             &node.load.to_string(),
+            &(node.compute_cpu_percent).map_or(String::new(), |percent| format!("{percent}%")),
             &node.address,
         ]
         .map(String::clone)
     });
-    format_table(["NAME", "ROLE", "ZONE", "STATE", "ACTIVE", "ADDRESS"], rows)
+    format_table(
+        ["NAME", "ROLE", "ZONE", "STATE", "ACTIVE", "CPU", "ADDRESS"],
+        rows,
+    )
 }

@@ -16,6 +16,10 @@ async fn get_node_names(cluster: &TestCluster, branch: &Branch, field: &str) -> 
     serde_json::from_value(cluster.show_branch(branch).await[field].take()).unwrap()
 }
 
+async fn get_host_name(cluster: &TestCluster, branch: &Branch) -> String {
+    serde_json::from_value(cluster.show_branch(branch).await["compute"]["host"].take()).unwrap()
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn added_nodes_get_their_share_and_each_log_stays_in_three_zones() {
     let cluster = TestCluster::builder()
@@ -73,12 +77,7 @@ async fn added_nodes_get_their_share_and_each_log_stays_in_three_zones() {
         );
         used.extend(log_nodes);
         used.extend(get_node_names(&cluster, main, "page_nodes").await);
-        used.insert(
-            cluster.show_branch(main).await["compute"]["host"]
-                .as_str()
-                .unwrap()
-                .to_owned(),
-        );
+        used.insert(get_host_name(&cluster, main).await);
     }
     assert_eq!(used.len(), 10, "{used:?}");
 }
@@ -92,13 +91,52 @@ async fn relayed_session_ends_once_its_paused_host_is_replaced() {
         .await;
     let main = create_tenant(&cluster, 7).await;
     let session = main.connect().await;
-    let host = cluster.show_branch(&main).await["compute"]["host"]
-        .as_str()
-        .unwrap()
-        .to_owned();
+    let host = get_host_name(&cluster, &main).await;
     cluster.pause_node(&host);
     let result = tokio::time::timeout(WAIT_TIMEOUT, session.batch_execute("TABLE numbers")).await;
     assert!(result.unwrap().unwrap_err().is_closed());
     assert_eq!(query_i64(&main.connect().await, "TABLE numbers").await, 7);
     cluster.resume_node(&host);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_suspended_and_new_computes_avoid_an_overloaded_host() {
+    let cluster = TestCluster::start().await;
+    cluster.stop_node("compute-1").await;
+    let environment = [("BUNTING_CPU_CAPACITY_MILLICORES", "10")];
+    cluster
+        .start_node_with_environment("compute-1", &environment)
+        .await;
+    let (busy, suspended) = tokio::join!(create_tenant(&cluster, 0), create_tenant(&cluster, 1));
+    let sql = "CREATE UNLOGGED TABLE drafts AS SELECT 5 AS number";
+    suspended.connect().await.batch_execute(sql).await.unwrap();
+    cluster.suspend_compute(&suspended).await;
+    let session = busy.connect().await;
+    let query =
+        tokio::spawn(async move { session.batch_execute("DO 'BEGIN LOOP END LOOP; END'").await });
+    let added_host = cluster.add_node("compute-host").await;
+    wait_until("both hosts report their load", async || {
+        let list: api::NodeList =
+            serde_json::from_value(cluster.run(&["node", "list"]).await).unwrap();
+        let percents: Vec<_> = list
+            .nodes
+            .iter()
+            .filter_map(|node| node.compute_cpu_percent)
+            .collect();
+        matches!(percents[..], [(100..), 0])
+    })
+    .await;
+
+    for client in join_all((0..8).map(|_| suspended.connect())).await {
+        assert_eq!(query_i64(&client, "TABLE drafts").await, 5);
+    }
+    for branch in [suspended, create_tenant(&cluster, 2).await] {
+        assert_eq!(get_host_name(&cluster, &branch).await, added_host);
+    }
+    // Without its cached route, the proxy asks a controller, as it does for a wake.
+    cluster.restart_node("proxy-1").await;
+    busy.connect().await;
+    cluster.run(&["node", "rebalance"]).await;
+    assert_eq!(get_host_name(&cluster, &busy).await, "compute-1");
+    assert!(!query.is_finished());
 }

@@ -2,8 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-/// The bucket holds this much time's worth of bytes.
-const BURST_DURATION: Duration = Duration::from_millis(200);
+/// The bucket's size. Other computes' commits queue behind a burst, in streams and in journals.
+const BURST_BYTES: f64 = 256e3;
+/// The bucket covers a timer's delay, so that a high rate is reached.
+const BURST_DURATION_MIN: Duration = Duration::from_millis(3);
+const BURST_DURATION_MAX: Duration = Duration::from_millis(200);
 
 /// Each read takes at most this much time's worth, which keeps the pauses short.
 const READS_PER_SECOND: u64 = 200;
@@ -28,12 +31,14 @@ impl RateLimiter {
 
     /// Returns how many bytes may pass now, or else when to ask again.
     pub fn get_allowance(&self, now: Instant) -> Result<usize, Instant> {
-        match self.bytes_per_second {
-            None => Ok(usize::MAX),
-            Some(rate) if self.paid_until <= now + BURST_DURATION => {
-                Ok(rate.div_ceil(READS_PER_SECOND) as usize)
-            }
-            Some(_) => Err(self.paid_until - BURST_DURATION),
+        let Some(rate) = self.bytes_per_second else {
+            return Ok(usize::MAX);
+        };
+        let burst_duration = Duration::from_secs_f64(BURST_BYTES / rate as f64)
+            .clamp(BURST_DURATION_MIN, BURST_DURATION_MAX);
+        match self.paid_until <= now + burst_duration {
+            true => Ok(rate.div_ceil(READS_PER_SECOND) as usize),
+            false => Err(self.paid_until - burst_duration),
         }
     }
 

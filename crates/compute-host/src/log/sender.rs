@@ -101,8 +101,11 @@ impl LogSender {
         checkpoint_end
     }
 
-    pub fn update_spec(&self, spec: &ComputeSpec, bytes_per_second: Option<u64>) {
+    pub fn update_spec(&self, spec: &ComputeSpec) {
         self.writer.update_spec(spec.branch.log.clone());
+    }
+
+    pub fn set_rate(&self, bytes_per_second: Option<u64>) {
         self.bytes_per_second
             .store(bytes_per_second.unwrap_or(u64::MAX), Ordering::Relaxed);
     }

@@ -135,11 +135,7 @@ impl Throttle {
     }
 
     fn get_allowance(&mut self, framed_lsn: Lsn) -> Result<usize, Instant> {
-        // The position is unknown while a page node is down, and commits then go on.
-        let lag = self
-            .storage
-            .get_ingested_lsn()
-            .map_or(0, |lsn| framed_lsn.bytes_since(lsn));
+        let lag = self.storage.get_ingest_lag(framed_lsn);
         let rate = get_lag_rate(lag, self.lag_max).min(self.tenant_rate.load(Ordering::Relaxed));
         self.limiter.set_rate((rate < u64::MAX).then_some(rate));
         self.limiter.get_allowance(Instant::now())

@@ -1,8 +1,10 @@
-//! Limits on a compute's CPU and memory, through version 1 or 2 of Linux control groups.
+//! A compute's CPU priority and its limits, through version 1 or 2 of Linux control groups.
 //!
 //! Groups are created below the host's own, so the computes stay within the host's limits.
 
+use super::cpu_time::list_children;
 use anyhow::Context;
+use parking_lot::Mutex;
 use std::{
     fs::{self, File},
     io,
@@ -22,9 +24,19 @@ const REMOVAL_ATTEMPT_COUNT: u32 = 100;
 const REMOVAL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The groups of one compute. They are removed once it has exited and this is dropped.
-#[derive(Default)]
 pub struct ControlGroups {
-    directories: Vec<PathBuf>,
+    name: String,
+    directories: Mutex<Vec<PathBuf>>,
+}
+
+impl Default for ControlGroups {
+    fn default() -> Self {
+        let (host_pid, nonce) = (std::process::id(), rand::random::<u64>());
+        Self {
+            name: format!("{NAME_PREFIX}{host_pid}-{nonce:016x}"),
+            directories: Mutex::default(),
+        }
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -36,12 +48,7 @@ enum Parent {
 impl ControlGroups {
     /// Creates no group for a limit that is `None`, because joining one delays the start.
     pub fn create(cpu_millicores: Option<u32>, memory_bytes: Option<u64>) -> anyhow::Result<Self> {
-        let mut groups = Self::default();
-        let name = format!(
-            "{NAME_PREFIX}{}-{:016x}",
-            std::process::id(),
-            rand::random::<u64>()
-        );
+        let groups = Self::default();
         if let Some(millicores) = cpu_millicores {
             let period = CPU_PERIOD_MICROSECONDS;
             let quota = (u64::from(millicores) * period / 1000).max(CPU_QUOTA_MICROSECONDS_MIN);
@@ -49,32 +56,39 @@ impl ControlGroups {
                 ("cpu.cfs_period_us", period.to_string()),
                 ("cpu.cfs_quota_us", quota.to_string()),
             ];
-            groups.set_limit(
-                "cpu",
-                &name,
-                &version_1,
-                ("cpu.max", format!("{quota} {period}")),
-            )?;
+            groups.write_values("cpu", &version_1, ("cpu.max", format!("{quota} {period}")))?;
         }
         if let Some(bytes) = memory_bytes {
             let version_1 = [("memory.limit_in_bytes", bytes.to_string())];
-            groups.set_limit(
-                "memory",
-                &name,
-                &version_1,
-                ("memory.max", bytes.to_string()),
-            )?;
+            groups.write_values("memory", &version_1, ("memory.max", bytes.to_string()))?;
         }
         Ok(groups)
     }
 
-    fn set_limit(
-        &mut self,
+    /// With `is_idle`, the server's processes get only the CPU time that others leave, and any other
+    /// process that wakes preempts them. Blocks while the kernel moves them to their group.
+    pub fn set_idle_priority(&self, postmaster_pid: u32, is_idle: bool) -> anyhow::Result<()> {
+        let value = ("cpu.idle", u8::from(is_idle).to_string());
+        let directory = self.write_values("cpu", std::slice::from_ref(&value), value.clone())?;
+        if is_idle {
+            let member_file = directory.join("cgroup.procs");
+            // The postmaster moves first, so that a child which the list omits starts in the group.
+            fs::write(&member_file, postmaster_pid.to_string())?;
+            for pid in list_children(postmaster_pid) {
+                // The child may have exited since.
+                let _ = fs::write(&member_file, pid.to_string());
+            }
+        }
+        Ok(())
+    }
+
+    /// Creates the group of `controller` unless it exists, and returns its directory.
+    fn write_values(
+        &self,
         controller: &str,
-        name: &str,
         version_1_values: &[(&str, String)],
         version_2_value: (&str, String),
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<PathBuf> {
         let memberships = fs::read_to_string("/proc/self/cgroup")?;
         let parent = find_parent(&memberships, controller).context("no control groups")?;
         let (parent, values) = match parent {
@@ -86,18 +100,18 @@ impl ControlGroups {
                 (parent, std::slice::from_ref(&version_2_value))
             }
         };
-        let directory = parent.join(name);
-        if !self.directories.contains(&directory) {
+        let directory = parent.join(&self.name);
+        if !self.directories.lock().contains(&directory) {
             remove_abandoned_groups(&parent);
             fs::create_dir(&directory)
                 .with_context(|| format!("cannot create {}", directory.display()))?;
-            self.directories.push(directory.clone());
+            self.directories.lock().push(directory.clone());
         }
         for (file, value) in values {
             fs::write(directory.join(file), value)
                 .with_context(|| format!("cannot set {file} to {value}"))?;
         }
-        Ok(())
+        Ok(directory)
     }
 
     /// Returns the files to which a process writes `0` to join the groups.
@@ -107,13 +121,13 @@ impl ControlGroups {
                 .write(true)
                 .open(directory.join("cgroup.procs"))
         };
-        self.directories.iter().map(open).collect()
+        self.directories.lock().iter().map(open).collect()
     }
 }
 
 impl Drop for ControlGroups {
     fn drop(&mut self) {
-        for directory in self.directories.drain(..) {
+        for directory in self.directories.get_mut().drain(..) {
             // A group is busy until its killed processes have exited.
             tokio::spawn(async move {
                 for _ in 0..REMOVAL_ATTEMPT_COUNT {

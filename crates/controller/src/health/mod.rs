@@ -65,6 +65,8 @@ impl Controller {
                     .and_then(|status| status.condition.incarnation),
                 is_draining: draining_nodes.contains(&node.record.node.name),
                 load: node.status.as_ref().map_or(0, |status| status.load),
+                compute_cpu_percent: (node.status.as_ref())
+                    .map_or(0, |status| status.condition.compute_cpu_percent),
             }
         });
         Topology {

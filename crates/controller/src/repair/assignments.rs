@@ -8,7 +8,7 @@ use crate::{
 };
 use api::ErrorCode;
 use catalog::{BranchRecord, TenantRecord};
-use rpc::compute::StopMode;
+use rpc::compute::{ReleaseCompute, StopMode};
 use std::{
     sync::Arc,
     time::{Duration, Instant},
@@ -18,6 +18,8 @@ use types::{BranchId, NodeAddress, PageShard};
 /// Covers the pings that follow a refused connection until its node counts as down.
 const DETECTION_TIMEOUT: Duration = Duration::from_secs(1);
 const DETECTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A client waits for a move off an overloaded host, which is optional.
+const OPTIONAL_MOVE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The move of a shard or a compute, which applies only if it still has `generation`.
 struct Move<T> {
@@ -76,6 +78,33 @@ impl Controller {
             .and_then(|branch| plan_compute_move(&topology, branch));
         self.apply_moves(tenant, shards, Vec::from_iter(compute))
             .await
+    }
+
+    /// Moves the compute of branch `id` if it is suspended and its host is overloaded. Returns the
+    /// record with which to start it.
+    pub async fn leave_overloaded_host(
+        &self,
+        tenant: Arc<TenantRecord>,
+        id: BranchId,
+    ) -> Arc<TenantRecord> {
+        let topology = self.get_topology();
+        let try_move = async {
+            let branch = (tenant.get_live_branch(id).ok())
+                .filter(|branch| topology.is_overloaded(&branch.compute_host))?;
+            let planned = plan_compute_move(&topology, branch)?;
+            let request = ReleaseCompute {
+                key: tenant.get_key(branch),
+                writer_generation: branch.writer_generation,
+                cpu_percent_min: topology.get_overload_percent(),
+            };
+            let is_released = (self.node.client).call(&branch.compute_host.address, &request);
+            let computes = is_released.await.ok()?.then(|| vec![planned])?;
+            self.apply_moves(tenant.clone(), Vec::new(), computes)
+                .await
+                .ok()
+        };
+        let moved = tokio::time::timeout(OPTIONAL_MOVE_TIMEOUT, try_move).await;
+        moved.ok().flatten().unwrap_or(tenant)
     }
 
     /// Runs the idempotent `operation` after `fail_over`, and once more if it has failed on a node

@@ -1,0 +1,162 @@
+//! How the computes of a host share it: their measured CPU use, and which must yield to others.
+//!
+//! A *neighbour* is a compute of another tenant that has a client and is not busy. A compute without
+//! one may use the whole machine. Beside one, its log and its readahead are paced, and while it is
+//! busy its processes have idle priority (journal/tenant-isolation.md).
+
+use crate::{postgres::read_cpu_time, server::Server};
+use std::{
+    collections::HashMap,
+    sync::Once,
+    time::{Duration, Instant},
+};
+use tokio::task::spawn_blocking;
+use types::{BranchKey, TenantId};
+
+pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+/// Below one core, so that a single query which never waits counts. A compute that idle priority
+/// pushes below this value regains its priority, so it cannot starve.
+const BUSY_MILLICORES_MIN: u32 = 750;
+/// The number of samples over which the reported load is averaged.
+const SMOOTHING_SAMPLE_COUNT: u32 = 6;
+
+/// One compute during the last sample interval.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sample {
+    pub millicores: u32,
+    pub has_clients: bool,
+}
+
+impl Sample {
+    pub fn is_busy(&self) -> bool {
+        self.millicores >= BUSY_MILLICORES_MIN
+    }
+}
+
+#[derive(Default)]
+struct Usage {
+    last_sample: Sample,
+    average_millicores: u32,
+}
+
+#[derive(Default)]
+pub struct UsageTable(HashMap<BranchKey, Usage>);
+
+impl UsageTable {
+    pub fn record_sample(&mut self, key: BranchKey, sample: Sample) {
+        let usage = self.0.entry(key).or_default();
+        let sum = usage.average_millicores * (SMOOTHING_SAMPLE_COUNT - 1) + sample.millicores;
+        usage.average_millicores = sum / SMOOTHING_SAMPLE_COUNT;
+        usage.last_sample = sample;
+    }
+
+    pub fn remove_compute(&mut self, key: BranchKey) {
+        self.0.remove(&key);
+    }
+
+    pub fn has_neighbour(&self, tenant: TenantId) -> bool {
+        let mut others = self.0.iter().filter(|(key, _)| key.tenant != tenant);
+        others.any(|(_, usage)| usage.last_sample.has_clients && !usage.last_sample.is_busy())
+    }
+
+    /// Returns the share of `capacity_millicores` that all computes have used in the last seconds.
+    pub fn get_cpu_percent(&self, capacity_millicores: u32) -> u32 {
+        let millicores: u32 = self.0.values().map(|usage| usage.average_millicores).sum();
+        millicores * 100 / capacity_millicores
+    }
+}
+
+/// Measures the CPU use of one server, and sets its priority.
+pub struct CpuMonitor<'a> {
+    server: &'a Server,
+    cpu_time: Duration,
+    sampled_at: Instant,
+    has_idle_priority: bool,
+}
+
+impl<'a> CpuMonitor<'a> {
+    pub fn new(server: &'a Server) -> Self {
+        Self {
+            server,
+            cpu_time: Duration::ZERO,
+            sampled_at: Instant::now(),
+            has_idle_priority: false,
+        }
+    }
+
+    /// Returns the CPU use since the previous call.
+    pub async fn measure_millicores(&mut self) -> u32 {
+        let pid = self.server.postmaster.get_id();
+        let cpu_time = spawn_blocking(move || read_cpu_time(pid)).await;
+        let used_time = cpu_time.unwrap_or_default().saturating_sub(self.cpu_time);
+        let previous_time = std::mem::replace(&mut self.sampled_at, Instant::now());
+        self.cpu_time += used_time;
+        (used_time.div_duration_f64(self.sampled_at - previous_time) * 1000.0) as u32
+    }
+
+    pub async fn set_idle_priority(&mut self, is_idle: bool) {
+        static WARNING: Once = Once::new();
+        if std::mem::replace(&mut self.has_idle_priority, is_idle) == is_idle {
+            return;
+        }
+        metrics::counter!("bunting_compute_priority_changes_total").increment(1);
+        let (groups, pid) = (
+            self.server.control_groups.clone(),
+            self.server.postmaster.get_id(),
+        );
+        if let Ok(Err(error)) = spawn_blocking(move || groups.set_idle_priority(pid, is_idle)).await
+        {
+            let error = format!("{error:#}");
+            WARNING.call_once(|| tracing::warn!(error, "cannot change a compute's CPU priority"));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use types::BranchId;
+
+    fn record_sample(
+        table: &mut UsageTable,
+        tenant: u64,
+        millicores: u32,
+        has_clients: bool,
+    ) -> BranchKey {
+        let key = BranchKey {
+            tenant: TenantId(tenant),
+            branch: BranchId(0),
+        };
+        table.record_sample(
+            key,
+            Sample {
+                millicores,
+                has_clients,
+            },
+        );
+        key
+    }
+
+    #[test]
+    fn a_neighbour_belongs_to_another_tenant_has_a_client_and_is_not_busy() {
+        let mut table = UsageTable::default();
+        record_sample(&mut table, 1, 10, true);
+        record_sample(&mut table, 2, 10, false);
+        record_sample(&mut table, 3, 1000, true);
+        assert!(!table.has_neighbour(TenantId(1)));
+        assert!(table.has_neighbour(TenantId(3)));
+    }
+
+    #[test]
+    fn load_rises_gradually_and_ends_with_its_compute() {
+        let mut table = UsageTable::default();
+        let key = record_sample(&mut table, 1, 4000, true);
+        assert_eq!(table.get_cpu_percent(8000), 8);
+        for _ in 0..40 {
+            record_sample(&mut table, 1, 4000, true);
+        }
+        assert_eq!(table.get_cpu_percent(8000), 49);
+        table.remove_compute(key);
+        assert_eq!(table.get_cpu_percent(8000), 0);
+    }
+}
