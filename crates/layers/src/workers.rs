@@ -4,8 +4,27 @@ use std::sync::Arc;
 
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
+use tokio::task::JoinHandle;
 
 use crate::{Error, Result};
+
+/// Tokio's blocking pool or, with inline workers, the caller's runtime.
+#[derive(Clone, Copy)]
+pub(crate) struct BlockingPool {
+    pub is_inline: bool,
+}
+
+impl BlockingPool {
+    pub fn spawn_task<T: Send + 'static>(
+        self,
+        task: impl FnOnce() -> T + Send + 'static,
+    ) -> JoinHandle<T> {
+        match self.is_inline {
+            true => tokio::spawn(async move { task() }),
+            false => tokio::task::spawn_blocking(task),
+        }
+    }
+}
 
 #[derive(Clone)]
 pub(crate) struct Workers {

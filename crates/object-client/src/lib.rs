@@ -26,6 +26,8 @@ pub use write::CasOutcome;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const READ_REQUESTS_MAX: usize = 512;
+/// The fraction by which a retry delay varies at random.
+const RETRY_JITTER: f64 = 0.5;
 const WRITE_REQUESTS_MAX: usize = 256;
 /// Bounds the extra load from hedging when the store is slow for every request.
 const HEDGED_REQUESTS_MAX: usize = 32;
@@ -64,6 +66,7 @@ pub struct ObjectClient {
 struct Shared {
     partitions: Vec<Arc<dyn ObjectStore>>,
     hedge_delay: Option<Duration>,
+    retry_jitter: f64,
     // Separate limits, so that stalled uploads never block reads.
     read_permits: Semaphore,
     write_permits: Semaphore,
@@ -74,7 +77,11 @@ impl ObjectClient {
     /// Builds an S3 client. Sends no request.
     pub fn new(options: &ObjectStoreOptions) -> Result<Self> {
         let hedge_delay = Some(options.hedge_delay).filter(|delay| !delay.is_zero());
-        Ok(Self::from_partitions(options.build_stores()?, hedge_delay))
+        Ok(Self::from_partitions(
+            options.build_stores()?,
+            hedge_delay,
+            RETRY_JITTER,
+        ))
     }
 
     /// An empty store in this process, for tests.
@@ -82,18 +89,20 @@ impl ObjectClient {
         Self::from_store(Arc::new(object_store::memory::InMemory::new()))
     }
 
-    /// Wraps `store`, without hedging. `store` must not retry conditional writes itself.
+    /// Wraps `store`, without hedging or random delays. It must not retry conditional writes itself.
     pub fn from_store(store: Arc<dyn ObjectStore>) -> Self {
-        Self::from_partitions(vec![store], None)
+        Self::from_partitions(vec![store], None, 0.0)
     }
 
     fn from_partitions(
         partitions: Vec<Arc<dyn ObjectStore>>,
         hedge_delay: Option<Duration>,
+        retry_jitter: f64,
     ) -> Self {
         let shared = Shared {
             partitions,
             hedge_delay,
+            retry_jitter,
             read_permits: Semaphore::new(READ_REQUESTS_MAX),
             write_permits: Semaphore::new(WRITE_REQUESTS_MAX),
             hedge_permits: Semaphore::new(HEDGED_REQUESTS_MAX),

@@ -117,7 +117,8 @@ impl Request<'_> {
             drop(permit);
             tracing::debug!(key = %self.path, error = last_error, "object store attempt failed");
             metrics::counter!("bunting_object_store_errors_total", &self.get_labels()).increment(1);
-            sleep(backoff.mul_f64(rand::random_range(0.5..1.5))).await;
+            let jitter = self.client.shared.retry_jitter * rand::random_range(-1.0..1.0);
+            sleep(backoff.mul_f64(1.0 + jitter)).await;
             backoff = (backoff * 2).min(BACKOFF_MAX);
         }
     }

@@ -3,9 +3,10 @@
 //! object-store outage.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::Instant;
 
 use super::{Branch, BranchCore, FrozenMemtable, RETRY_DELAY, StagedRun, State};
 use crate::compaction::{Input, Retention, Rewrite, RunKind};
@@ -76,7 +77,7 @@ impl BranchCore {
                 }
             }
             // Freeing a large memtable takes tens of milliseconds.
-            tokio::task::spawn_blocking(move || drop(frozen));
+            self.store.cache.pool.spawn_task(move || drop(frozen));
         }
     }
 
@@ -101,7 +102,7 @@ impl BranchCore {
     ) -> Result<(Arc<Run>, Arc<StagedObjects>)> {
         let tombstones = memtable.get_tombstones().as_slice().to_vec();
         let memtable = memtable.clone();
-        let input = tokio::task::spawn_blocking(move || Input::Memtable {
+        let input = self.store.cache.pool.spawn_task(move || Input::Memtable {
             key_groups: memtable.partition_keys(),
             memtable,
         });
@@ -131,7 +132,7 @@ impl BranchCore {
                     let reservation = store.spill_usage.create_reservation();
                     (staged.push_spilled(&object, &store.directory, reservation)).map(|()| staged)
                 };
-                staged = tokio::task::spawn_blocking(spill).await??;
+                staged = self.store.cache.pool.spawn_task(spill).await??;
             }
         }
         Ok((Arc::new(output.into_run()), Arc::new(staged)))
@@ -181,15 +182,23 @@ impl BranchCore {
         objects: Arc<StagedObjects>,
         index: u64,
     ) -> Result<()> {
-        let bytes = tokio::task::spawn_blocking(move || objects.read_object(index)).await??;
+        let bytes = self
+            .store
+            .cache
+            .pool
+            .spawn_task(move || objects.read_object(index))
+            .await??;
         let (cache, key) = (
             self.store.cache.clone(),
             run.id.get_object_key(self.key, index),
         );
         let cached_bytes = bytes.clone();
         let offset = index * u64::from(run.layout.object_bytes);
-        let caching =
-            tokio::task::spawn_blocking(move || cache.insert_chunks(&run, offset, &cached_bytes));
+        let caching = self
+            .store
+            .cache
+            .pool
+            .spawn_task(move || cache.insert_chunks(&run, offset, &cached_bytes));
         while let Err(error) = self
             .store
             .cache

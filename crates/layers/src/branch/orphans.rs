@@ -5,9 +5,10 @@
 //! every shard that descends from it has a manifest and none names them.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use foldhash::HashSet;
+use tokio::time::Instant;
 use types::ShardId;
 
 use super::BranchCore;

@@ -25,6 +25,7 @@ use types::TenantId;
 use crate::manifest::Segment;
 use crate::run::{Access, Node, Run, RunReader, split_range};
 use crate::tombstones::TombstoneSet;
+use crate::workers::BlockingPool;
 use crate::{Error, Result, StoreOptions};
 use disk::DiskCache;
 use miss_history::MissHistory;
@@ -49,6 +50,7 @@ pub(crate) struct Cache {
     pub objects: ObjectClient,
     memory: quick_cache::sync::Cache<ItemKey, Item, ItemWeighter>,
     disk: DiskCache,
+    pub pool: BlockingPool,
     /// A chunk stays here until the disk cache has it.
     downloads: Mutex<HashMap<ChunkId, Download>>,
     background_permits: Semaphore,
@@ -137,6 +139,9 @@ impl Cache {
                 DefaultHashBuilder::default(),
                 DefaultLifecycle::default(),
             ),
+            pool: BlockingPool {
+                is_inline: options.has_inline_workers,
+            },
             disk: DiskCache::new(directory, options.disk_cache_size.as_u64())?,
             downloads: Mutex::default(),
             miss_history: Mutex::new(MissHistory::new(
@@ -303,7 +308,7 @@ impl Cache {
                 metrics::counter!("bunting_page_layer_downloaded_bytes_total")
                     .increment(end - start);
                 let _ = sender.send(Ok(bytes.clone()));
-                tokio::task::spawn_blocking(move || {
+                self.pool.spawn_task(move || {
                     self.insert_chunks(&run, start, &bytes);
                     unregister(&self, run.id.nonce);
                 });

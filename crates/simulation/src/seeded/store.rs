@@ -91,9 +91,11 @@ impl StoreClient {
                 WriteOutcome::Success
             };
             world.record_event("store writes", (waiters.len(), outcome));
-            waiters
-                .into_iter()
-                .for_each(|waiter| _ = waiter.send(outcome));
+            self.enter_runtime(|| {
+                waiters
+                    .into_iter()
+                    .for_each(|waiter| _ = waiter.send(outcome))
+            });
             write_round += 1;
         }
         panic!("an operation on the object store did not end");
@@ -110,10 +112,10 @@ impl StoreClient {
         }
     }
 
-    /// Runs a constructor that spawns tasks.
-    pub fn enter_runtime<T>(&self, construct: impl FnOnce() -> T) -> T {
-        let _guard = self.runtime.enter();
-        construct()
+    /// Runs `action`, which spawns or wakes tasks. From outside the runtime those would enter its
+    /// global queue, whose turn depends on how often it has waited for a blocking thread.
+    pub fn enter_runtime<T>(&self, action: impl FnOnce() -> T) -> T {
+        self.runtime.block_on(async { action() })
     }
 }
 
