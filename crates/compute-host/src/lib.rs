@@ -12,7 +12,6 @@ mod lifecycle;
 mod log;
 mod options;
 mod postgres;
-mod reachability;
 mod readiness;
 mod releases;
 mod server;
@@ -30,7 +29,10 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let node = Node::start(Role::ComputeHost, options.node).await?;
     let host = Host::start(node.clone(), options.compute, options.storage)?;
     let router = service::create_router(&host);
-    tokio::spawn(reachability::watch_storage_nodes(node.clone()));
+    tokio::spawn(node::watch_reachability(
+        node.clone(),
+        &[Role::LogNode, Role::PageNode],
+    ));
     node.serve(router, None).await?;
     host.suspend_all().await;
     Ok(())

@@ -31,6 +31,8 @@ const ATTEMPT_COUNT_MAX: u32 = 3;
 const BOOT_RETRY_TIMEOUT: Duration = Duration::from_secs(1);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const STATUS_INTERVAL_MIN: Duration = Duration::from_millis(100);
+/// A page node that is further behind may be cut off from the log nodes.
+const INGEST_DELAY_MAX: Duration = Duration::from_secs(2);
 /// Keeps the branch open on its page nodes.
 const STATUS_INTERVAL_MAX: Duration = Duration::from_secs(10);
 /// A compute that writes less than `STATUS_LAG_BYTES_MIN` in this time asks only once in it.
@@ -334,6 +336,7 @@ impl PageClient {
 
     pub async fn monitor_ingest(&self) {
         let mut announced_generation = 0;
+        let (mut expected_lsn, mut ingest_deadline) = (None, Instant::now());
         loop {
             let _ = timeout(STATUS_INTERVAL_MAX, self.status_request.notified()).await;
             let spec = self.spec.borrow().clone();
@@ -349,6 +352,13 @@ impl PageClient {
             let result = timeout(STATUS_TIMEOUT, query).await;
             let ingested_lsn = result.ok().and_then(Result::ok);
             *self.ingested_lsn.lock() = ingested_lsn.map(|lsn| (lsn, Instant::now()));
+            if Instant::now() >= ingest_deadline {
+                if ingested_lsn < expected_lsn {
+                    self.failure.notify_one();
+                }
+                expected_lsn = self.get_committed_lsn.get().map(|get_lsn| get_lsn());
+                ingest_deadline = Instant::now() + INGEST_DELAY_MAX;
+            }
             if ingested_lsn.is_none() {
                 self.failure.notify_one();
                 sleep(FAILURE_REPORT_INTERVAL).await;

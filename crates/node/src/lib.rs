@@ -3,6 +3,7 @@
 mod directory;
 mod memory;
 mod options;
+mod reachability;
 mod record;
 mod telemetry;
 mod threads;
@@ -11,6 +12,7 @@ mod tls;
 pub use directory::Directory;
 pub use memory::release_freed_memory;
 pub use options::{NodeOptions, Secret, parse_name};
+pub use reachability::watch_reachability;
 pub use record::{Condition, NodeRecord, NodeStatus, Ping, Role};
 pub use telemetry::{LogFormat, init_logging};
 pub use threads::{RuntimeThread, RuntimeThreads, get_thread_count};

@@ -59,7 +59,7 @@ pub struct Condition {
     pub incarnation: Option<Incarnation>,
     /// Set by a log node whose journal accepts no write.
     pub is_disk_stalled: bool,
-    /// The names of the log and page nodes that do not answer this compute host.
+    /// The names of the storage nodes that do not answer this compute host or page node.
     pub unreachable_nodes: Vec<String>,
     /// The share of this compute host's cores that PostgreSQL has used in the last seconds.
     pub compute_cpu_percent: u32,

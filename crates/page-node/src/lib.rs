@@ -53,6 +53,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let registry = Registry::new(node.clone(), store, options.branches);
     let preloading_registry = registry.clone();
     tokio::spawn(async move { preloading_registry.templates.preload().await });
+    tokio::spawn(node::watch_reachability(node.clone(), &[Role::LogNode]));
     node.serve(service::build_router(&registry), None).await?;
     if (tokio::time::timeout(SHUTDOWN_FLUSH_TIMEOUT, registry.flush_all()).await).is_err() {
         tracing::warn!("stopping with unflushed versions, which the next owner ingests again");

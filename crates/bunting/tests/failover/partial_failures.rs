@@ -27,15 +27,46 @@ async fn restart_with_io_faults(cluster: &TestCluster, name: &str, variable: &st
         .await;
 }
 
+async fn cut_off_node(cluster: &TestCluster, name: &str, targets: &[&str]) {
+    let nodes = cluster.open_local_cluster();
+    let get_port = |name| nodes.get_node(name).unwrap().get_internal_address().port();
+    let ports: String = targets
+        .iter()
+        .map(|name| format!(",{},", get_port(name)))
+        .collect();
+    restart_with_io_faults(cluster, name, "REFUSED_PORTS", &ports).await;
+}
+
+/// The load has all its pages cached, so no read waits for the page node.
+#[tokio::test(flavor = "multi_thread")]
+async fn shard_moves_off_a_page_node_that_is_cut_off_from_the_log_nodes() {
+    let workload = Workload::start(configure_cluster("--page-nodes 2")).await;
+    let cluster = &workload.cluster;
+    workload.block_archiving().await;
+    let page_node = workload.get_page_node().await;
+    let load = workload.start_load().await;
+    // Otherwise the restart itself could move the shard.
+    cluster.pause_node("controller-1");
+    cut_off_node(cluster, &page_node, &["log-1", "log-2", "log-3"]).await;
+    cluster.resume_node("controller-1");
+    wait_until("the shard has moved", async || {
+        workload.get_page_node().await != page_node
+    })
+    .await;
+    assert!(cluster.read_log("controller-1").contains("Partition"));
+    load.stop().await.unwrap();
+    cluster
+        .run(&["compute", "restart", "ledger", "main", "--kill"])
+        .await;
+    workload.check_branch().await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn compute_moves_off_a_host_that_is_cut_off_from_a_log_quorum() {
     let workload = Workload::start(configure_cluster("--compute-hosts 2")).await;
     let cluster = &workload.cluster;
     let host = workload.get_compute_host().await;
-    let nodes = cluster.open_local_cluster();
-    let get_port = |name| nodes.get_node(name).unwrap().get_internal_address().port();
-    let ports = format!(",{},{},", get_port("log-1"), get_port("log-2"));
-    restart_with_io_faults(cluster, &host, "REFUSED_PORTS", &ports).await;
+    cut_off_node(cluster, &host, &["log-1", "log-2"]).await;
     workload.check_branch().await;
     assert_ne!(workload.get_compute_host().await, host);
     workload.check_new_commits().await;

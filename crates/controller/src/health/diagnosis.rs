@@ -16,7 +16,7 @@ pub enum Fault {
     /// A compute host with a wrong clock refuses to serve, and a log node refuses frames or leases.
     ClockSkew,
     DiskStall,
-    /// A compute host cannot reach the storage nodes, or most hosts cannot reach a storage node.
+    /// A node cannot reach the storage nodes that it needs, or most compute hosts cannot reach it.
     Partition,
 }
 
@@ -65,7 +65,13 @@ impl Observations {
             return Some(Fault::NoResponse);
         };
         let is_partitioned = match node.record.role {
-            Role::ComputeHost => self.is_host_partitioned(status),
+            Role::ComputeHost => self.lacks_storage_nodes(status),
+            // Without a better one to take over, a page node keeps serving from the archive.
+            Role::PageNode
+                if self.lacks_storage_nodes(status) && self.has_connected_page_node() =>
+            {
+                true
+            }
             _ => self.is_unreachable_for_most_hosts(node),
         };
         let faults = [
@@ -116,9 +122,15 @@ impl Observations {
             && reports.count() * 2 > hosts().count()
     }
 
-    /// Returns whether the host lacks a page node or a log quorum that other hosts have.
-    fn is_host_partitioned(&self, host: &NodeStatus) -> bool {
-        let names = host.condition.unreachable_nodes.iter();
+    fn has_connected_page_node(&self) -> bool {
+        self.iter_responsive(Role::PageNode).any(|(node, status)| {
+            !self.lacks_storage_nodes(status) && !self.is_unreachable_for_most_hosts(node)
+        })
+    }
+
+    /// Returns whether `status` lacks a page node or a log quorum that most compute hosts have.
+    fn lacks_storage_nodes(&self, status: &NodeStatus) -> bool {
+        let names = status.condition.unreachable_nodes.iter();
         let nodes: Vec<&Observation> = names.filter_map(|name| self.0.get(name)).collect();
         let log_nodes = nodes
             .iter()
@@ -138,11 +150,11 @@ mod tests {
     use node::Condition;
     use types::{NodeAddress, Timestamp};
 
-    /// Returns three log nodes, a page node and two compute hosts, all healthy.
+    /// Returns three log nodes, two page nodes and two compute hosts, all healthy.
     fn observe_cluster() -> Observations {
         let roles = [
             ("log-1 log-2 log-3", Role::LogNode),
-            ("page-1", Role::PageNode),
+            ("page-1 page-2", Role::PageNode),
             ("compute-1 compute-2", Role::ComputeHost),
         ];
         let mut nodes = Observations::default();
@@ -181,6 +193,25 @@ mod tests {
         Vec::from_iter(faulty.map(|(name, _)| name.as_str())).join(" ")
     }
 
+    fn report_unreachable(nodes: &mut Observations, reporter: &str, names: &str) {
+        let status = nodes.0.get_mut(reporter).unwrap().status.as_mut().unwrap();
+        status.condition.unreachable_nodes = names.split_whitespace().map(Into::into).collect();
+    }
+
+    #[test]
+    fn marks_a_page_node_without_the_log_only_if_another_has_it() {
+        for (reports, expected) in [
+            (["log-1", ""], ""),
+            (["log-1 log-2", "log-3"], "page-1"),
+            (["log-1 log-2", "log-2 log-3"], ""),
+        ] {
+            let mut nodes = observe_cluster();
+            report_unreachable(&mut nodes, "page-1", reports[0]);
+            report_unreachable(&mut nodes, "page-2", reports[1]);
+            assert_eq!(list_faulty(&nodes, Fault::Partition), expected);
+        }
+    }
+
     #[test]
     fn attributes_a_partition_to_the_minority_side() {
         // What each host cannot reach, the node that has just restarted, and the expected result.
@@ -197,9 +228,7 @@ mod tests {
         ] {
             let mut nodes = observe_cluster();
             for (host, report) in ["compute-1", "compute-2"].into_iter().zip(reports) {
-                let status = nodes.0.get_mut(host).unwrap().status.as_mut().unwrap();
-                status.condition.unreachable_nodes =
-                    report.split_whitespace().map(Into::into).collect();
+                report_unreachable(&mut nodes, host, report);
             }
             if let Some(node) = nodes.0.get_mut(restarted) {
                 node.answered_ping_count = 1;

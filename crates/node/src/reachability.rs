@@ -1,6 +1,6 @@
 //! Pings the storage nodes, so that a controller which reaches both sides of a partition can tell.
 
-use node::{Node, NodeRecord, Ping, Role};
+use crate::{Node, NodeRecord, Ping, Role};
 use std::{collections::HashMap, time::Duration};
 use tokio::time::{Instant, sleep_until};
 
@@ -9,22 +9,23 @@ const PING_TIMEOUT: Duration = Duration::from_secs(1);
 const FAILED_PINGS_UNTIL_UNREACHABLE: u32 = 2;
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(10);
 
-pub async fn watch_storage_nodes(node: Node) {
+/// Keeps `Condition::unreachable_nodes` current for the nodes of `roles`.
+pub async fn watch_reachability(node: Node, roles: &[Role]) {
     let discover = async {
         loop {
             node.directory.refresh().await;
             tokio::time::sleep(DISCOVERY_INTERVAL).await;
         }
     };
-    tokio::join!(discover, ping_storage_nodes(&node));
+    tokio::join!(discover, ping_storage_nodes(&node, roles));
 }
 
-async fn ping_storage_nodes(node: &Node) {
+async fn ping_storage_nodes(node: &Node, roles: &[Role]) {
     let mut failure_counts = HashMap::<String, u32>::new();
     loop {
         let next_round_at = Instant::now() + PING_INTERVAL;
         let mut targets = node.directory.get_known_nodes();
-        targets.retain(|target| matches!(target.role, Role::LogNode | Role::PageNode));
+        targets.retain(|target| roles.contains(&target.role));
         let ping = async |NodeRecord { node: target, .. }| {
             let response = (node.client).call_with_timeout(&target.address, &Ping, PING_TIMEOUT);
             response.await.err()?;
