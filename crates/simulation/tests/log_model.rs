@@ -307,3 +307,22 @@ fn discards_a_rolled_back_vote_after_a_confirmation() {
         ..build_rollback_model(&actors)
     });
 }
+
+/// The writer relies on the catalog to show every successor, so the controller must not campaign.
+#[test]
+fn leaves_a_slow_election_to_the_writer_of_the_current_generation() {
+    let controller = build_controller(
+        Goal::SynchronizeMembers {
+            writer_generation: 1,
+        },
+        1,
+    );
+    let mut model = LogModel {
+        has_initial_writer: false,
+        partitions: vec![(0, 2), (1, 0)],
+        expected_events: vec![Event::Success { actor: 0 }, Event::Confirmation],
+        ..build_rollback_model(&[build_writer(1, 1), controller])
+    };
+    model.budget.tick_count = 1;
+    run_model(model);
+}

@@ -216,8 +216,9 @@ async fn removing_a_destroyed_node_releases_a_branch_that_waits_for_it() {
     .await;
 
     cluster.run(&["node", "remove", &members[0]]).await;
-    workload.check_branch().await;
+    // The repair must first end the election that the failed start has abandoned.
     wait_for_three_log_copies(cluster, main).await;
+    workload.check_branch().await;
 }
 
 /// The first controller dies in the middle of the repair, and the second one completes it.
