@@ -64,7 +64,7 @@ pub struct Geometry {
     pub chain_bytes_max: usize,
     /// The number of history runs of similar size that are merged into one.
     pub merge_fanout: usize,
-    /// History runs below this size count as equal, so that tiny flushes add no tiers.
+    /// History runs below this uncompressed size count as equal, so tiny flushes add no tiers.
     pub tier_bytes_min: u64,
     /// Flushes wait for compaction while an epoch has this many history runs.
     pub history_runs_max: usize,

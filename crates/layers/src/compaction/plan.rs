@@ -69,7 +69,8 @@ impl Claims {
     }
 }
 
-/// Seals the epoch as soon as its history pays for the summary.
+/// Seals the epoch as soon as its history pays for the summary: for its stored bytes, and for the
+/// CPU time of rewriting the summaries that it absorbs, however well those compress.
 pub(crate) fn plan_summary(
     manifest: &Manifest,
     claims: &Claims,
@@ -91,8 +92,13 @@ pub(crate) fn plan_summary(
         choose_summaries(epoch, history, &no_tombstones, geometry).next()?;
     let cost = summary_bytes + manifest.summary_debt_bytes;
     let lsn = history.last()?.lsns.ceiling;
-    (cost <= history_bytes / HISTORY_BYTES_PER_SUMMARY_BYTE)
+    let is_amortized = sum_chain_bytes(&epoch.summaries[kept_count..]) <= sum_chain_bytes(history);
+    (is_amortized && cost <= history_bytes / HISTORY_BYTES_PER_SUMMARY_BYTE)
         .then(|| build_summary_job(epoch, kept_count, history, lsn))
+}
+
+fn sum_chain_bytes(runs: &[Arc<Run>]) -> u64 {
+    runs.iter().map(|run| run.layout.chain_bytes).sum()
 }
 
 /// Returns the debt after a summary of `summary_bytes` has sealed `history_bytes` of history.
@@ -176,7 +182,7 @@ fn build_summary_job(epoch: &Epoch, kept_count: usize, history: &[Arc<Run>], lsn
 /// large ones do not add tiers.
 pub(crate) fn plan_merge(manifest: &Manifest, claims: &Claims, geometry: &Geometry) -> Option<Job> {
     let history = &manifest.current.history;
-    let get_size = |run: &Arc<Run>| run.layout.byte_count.max(geometry.tier_bytes_min);
+    let get_size = |run: &Arc<Run>| run.layout.chain_bytes.max(geometry.tier_bytes_min);
     let tier_ratio = (geometry.merge_fanout as f64).powf(0.75);
     for mut rest in history.split(|run| claims.contains(run)) {
         while let Some(size_max) = rest.iter().map(get_size).max() {

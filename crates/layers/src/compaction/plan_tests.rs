@@ -36,6 +36,11 @@ fn create_run(lsns: LsnRange, page_count: Option<u64>, is_summary: bool) -> Arc<
         );
     }
     sample.set_total_bytes(summary_bytes);
+    let byte_count = if is_summary {
+        summary_bytes
+    } else {
+        history_bytes
+    };
     Arc::new(Run {
         id: RunId {
             shard: ShardId::UNSHARDED,
@@ -44,11 +49,8 @@ fn create_run(lsns: LsnRange, page_count: Option<u64>, is_summary: bool) -> Arc<
         },
         lsns,
         layout: RunLayout {
-            byte_count: if is_summary {
-                summary_bytes
-            } else {
-                history_bytes
-            },
+            byte_count,
+            chain_bytes: 2 * byte_count,
             object_bytes: 16 << 20,
             root: None,
             inner_level_count: 0,

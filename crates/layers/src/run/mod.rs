@@ -103,6 +103,8 @@ pub(crate) struct Run {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RunLayout {
     pub byte_count: u64,
+    /// The uncompressed size of all chains, which determines the CPU time of a rewrite.
+    pub chain_bytes: u64,
     pub object_bytes: u32,
     /// `None` if the run has no chain.
     pub root: Option<NodeReference>,

@@ -17,6 +17,7 @@ pub(crate) struct RunWriter {
     finished_objects: VecDeque<Bytes>,
     open_object: Vec<u8>,
     byte_count: u64,
+    chain_bytes: u64,
     held_leaves: Vec<u8>,
     held_references: Vec<NodeReference>,
     /// The references that have no parent yet, by their height above the leaves.
@@ -33,6 +34,7 @@ impl RunWriter {
             finished_objects: VecDeque::new(),
             open_object: Vec::new(),
             byte_count: 0,
+            chain_bytes: 0,
             held_leaves: Vec::new(),
             held_references: Vec::new(),
             levels: Vec::new(),
@@ -51,6 +53,7 @@ impl RunWriter {
         let blocks_offset = self.write_bytes(&batch.blocks);
         for mut reference in batch.references {
             self.last_key = Some(reference.last_key);
+            self.chain_bytes += reference.chain_bytes;
             reference.blocks_offset += blocks_offset;
             reference.extent.offset += self.held_leaves.len() as u64;
             self.held_references.push(reference);
@@ -80,6 +83,7 @@ impl RunWriter {
         let layout = RunLayout {
             tombstones: (!tombstones.is_empty()).then(|| self.write_value(&tombstones)),
             byte_count: self.byte_count,
+            chain_bytes: self.chain_bytes,
             object_bytes: self.geometry.object_bytes,
             root: self.levels.last().map(|top| top[0]),
             inner_level_count: height as u8,
