@@ -146,7 +146,7 @@ impl Chain {
 
 /// Returns one chain's term of the sum that identifies a run's contents.
 pub(crate) fn compute_digest((key, lsn): Position, kind: VersionKind, bytes: &[u8]) -> u64 {
-    let checksum = u64::from(crc32c::crc32c(bytes)) << 8 | kind as u64;
+    let checksum = u64::from(crc_fast::crc32_iscsi(bytes)) << 8 | kind as u64;
     mix_bits(mix_bits(hash_key(key) ^ lsn.0) ^ checksum)
 }
 

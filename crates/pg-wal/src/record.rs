@@ -191,9 +191,16 @@ pub(crate) fn is_switch(manager_id: u8, info: u8) -> bool {
     manager_id == ResourceManager::Xlog as u8 && info & 0xF0 == xlog_info::SWITCH
 }
 
+/// The CRC-32C of the body followed by the header. XOR of a checksum into the first four bytes of
+/// the next part continues that checksum.
+#[inline]
 pub(crate) fn compute_checksum(record: &[u8]) -> u32 {
-    let body_checksum = crc32c::crc32c(&record[RECORD_HEADER_BYTES..]);
-    crc32c::crc32c_append(body_checksum, &record[..CHECKSUM_OFFSET])
+    let body_checksum = crc_fast::crc32_iscsi(&record[RECORD_HEADER_BYTES..]);
+    let mut header = [0; CHECKSUM_OFFSET];
+    header.copy_from_slice(&record[..CHECKSUM_OFFSET]);
+    let first_word = &mut header.as_chunks_mut::<8>().0[0];
+    *first_word = (u64::from_le_bytes(*first_word) ^ u64::from(body_checksum)).to_le_bytes();
+    crc_fast::crc32_iscsi(&header)
 }
 
 fn read_main_data_length(tag: u8, fields: &mut FieldReader) -> Result<usize, DecodeError> {

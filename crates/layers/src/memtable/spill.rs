@@ -28,7 +28,7 @@ impl SpillFile {
     }
 
     pub fn append_value(&mut self, value: &[u8]) -> io::Result<Range<u64>> {
-        let record = [value, &crc32c::crc32c(value).to_le_bytes()].concat();
+        let record = [value, &crc_fast::crc32_iscsi(value).to_le_bytes()].concat();
         let start = self.length;
         self.get_file().write_all_at(&record, start)?;
         self.length += record.len() as u64;
@@ -40,7 +40,7 @@ impl SpillFile {
         let mut value = vec![0; length + CHECKSUM_BYTES];
         self.get_file().read_exact_at(&mut value, range.start)?;
         let checksum = value.split_off(length);
-        match checksum == crc32c::crc32c(&value).to_le_bytes() {
+        match checksum == crc_fast::crc32_iscsi(&value).to_le_bytes() {
             true => Ok(value),
             false => Err(io::Error::other("a spilled value has a wrong checksum")),
         }

@@ -46,7 +46,7 @@ impl Extent {
             offset: (output.len() - stored.len()) as u64,
             length: stored.len() as u32,
             uncompressed_length: content.len() as u32,
-            checksum: crc32c::crc32c(&stored),
+            checksum: crc_fast::crc32_iscsi(&stored),
         }
     }
 
@@ -60,7 +60,7 @@ impl Extent {
     }
 
     pub fn matches_checksum(&self, stored: &[u8]) -> bool {
-        crc32c::crc32c(stored) == self.checksum
+        crc_fast::crc32_iscsi(stored) == self.checksum
     }
 
     pub fn decompress(&self, stored: &[u8]) -> Result<Vec<u8>, FormatError> {

@@ -43,7 +43,7 @@ impl StagedObjects {
         let range = self.spill_length..self.spill_length + bytes.len() as u64;
         self.spill_length = range.end;
         reservation.resize(bytes.len() as u64);
-        let checksum = crc32c::crc32c(bytes);
+        let checksum = crc_fast::crc32_iscsi(bytes);
         (self.objects).push((StagedObject::Spilled { range, checksum }, reservation));
         Ok(())
     }
@@ -68,7 +68,7 @@ impl StagedObjects {
             StagedObject::InMemory(bytes) => Ok(bytes.clone()),
             StagedObject::Spilled { range, checksum } => {
                 let bytes = self.read_range(object_index, 0..range.end - range.start)?;
-                match crc32c::crc32c(&bytes) == *checksum {
+                match crc_fast::crc32_iscsi(&bytes) == *checksum {
                     true => Ok(bytes),
                     false => Err(io::Error::other("a spilled layer has a wrong checksum")),
                 }
