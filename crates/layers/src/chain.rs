@@ -5,9 +5,10 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use types::{Key, Lsn, encoding::append_value};
+use types::{Key, Lsn};
 
 use crate::error::FormatError;
+use crate::varint::{append_varint, take_varint};
 
 /// The order of chains in a run. No two chains of a run share a position.
 pub(crate) type Position = (Key, Lsn);
@@ -76,17 +77,19 @@ pub(crate) const VERSION_HEADER_BYTES_MAX: usize = 15;
 
 #[inline]
 pub(crate) fn encode_version(output: &mut Vec<u8>, lsn_increment: u64, value: &[u8]) {
-    append_value(output, &(lsn_increment, value.len()));
+    append_varint(output, lsn_increment);
+    append_varint(output, value.len() as u64);
     output.extend_from_slice(value);
 }
 
 /// Removes one version from the front of `input`, and returns its LSN increment and value.
 #[inline]
 pub(crate) fn decode_version<'a>(input: &mut &'a [u8]) -> Option<(u64, &'a [u8])> {
-    let ((lsn_increment, length), rest) = postcard::take_from_bytes::<(u64, usize)>(input).ok()?;
-    let (value, rest) = rest.split_at_checked(length)?;
-    *input = rest;
-    Some((lsn_increment, value))
+    let (lsn_increment, length) = (take_varint(input)?, take_varint(input)?);
+    Some((
+        lsn_increment,
+        input.split_off(..usize::try_from(length).ok()?)?,
+    ))
 }
 
 impl Chain {

@@ -30,6 +30,7 @@ mod readahead;
 mod run;
 mod store;
 mod tombstones;
+mod varint;
 mod view;
 mod workers;
 
