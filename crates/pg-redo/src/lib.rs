@@ -53,19 +53,30 @@ pub struct PageDelta<'a> {
 pub fn for_each_delta(
     record: &Record,
     buffer: &mut Vec<u8>,
+    emit: impl FnMut(PageDelta),
+) -> Result<(), RedoError> {
+    for_each_delta_except(record, 0, buffer, emit)
+}
+
+/// Like [`for_each_delta`], but neither validates nor compiles the data of a block whose ID is the
+/// index of a set bit in `skipped_block_mask`. Visibility-map changes are always emitted.
+pub fn for_each_delta_except(
+    record: &Record,
+    skipped_block_mask: u64,
+    buffer: &mut Vec<u8>,
     mut emit: impl FnMut(PageDelta),
 ) -> Result<(), RedoError> {
     let Some(record_type) = record_type::find_record_type(record)? else {
         return Ok(());
     };
-    compile_record(record, record_type, buffer, &mut emit).map_err(|Problem(problem)| {
-        RedoError::MalformedRecord {
+    compile_record(record, record_type, skipped_block_mask, buffer, &mut emit).map_err(
+        |Problem(problem)| RedoError::MalformedRecord {
             lsn: record.start_lsn,
             resource_manager: record.resource_manager,
             record_type: record_type.name,
             problem,
-        }
-    })
+        },
+    )
 }
 
 /// Applies `delta`, from the record that ends at `end_lsn`, to the page at `block_number`.
@@ -88,11 +99,13 @@ pub fn apply_delta(
 fn compile_record(
     record: &Record,
     record_type: &RecordType,
+    skipped_block_mask: u64,
     buffer: &mut Vec<u8>,
     emit: &mut dyn FnMut(PageDelta),
 ) -> Result<(), Problem> {
     record_type.check_blocks(record)?;
-    for block in &record.blocks {
+    let is_selected = |block: &&BlockReference| skipped_block_mask >> block.id & 1 == 0;
+    for block in record.blocks.iter().filter(is_selected) {
         let mut delta = DeltaWriter::new(buffer);
         compile_block(record, record_type, block, &mut delta)?;
         delta.emit(block.relation, block.fork, block.block_number, emit);

@@ -14,7 +14,7 @@ use crate::{Error, key};
 use anyhow::{Context, Result, bail};
 use layers::{Batch, VersionKind};
 use pg_redo::PageDelta;
-use pg_wal::{Decoder, FieldReader, Record, ResourceManager};
+use pg_wal::{BlockReference, Decoder, FieldReader, Record, ResourceManager};
 use types::{FileId, Fork, Lsn, RelationId, ShardId};
 
 const STORAGE_CREATE: u8 = 0x10;
@@ -140,11 +140,14 @@ impl Translator {
 
     #[inline]
     fn translate_pages(&mut self, record: &Record, batch: &mut Batch) -> Result<()> {
+        let mut skipped_block_mask = 0;
         for block in &record.blocks {
             check_tablespace(block.tablespace, block.relation.database)?;
+            skipped_block_mask |= u64::from(self.can_skip_block(block)) << block.id;
         }
-        Ok(pg_redo::for_each_delta(
+        Ok(pg_redo::for_each_delta_except(
             record,
+            skipped_block_mask,
             &mut self.buffer,
             |delta| {
                 push_delta(
@@ -156,6 +159,14 @@ impl Translator {
                 );
             },
         )?)
+    }
+
+    /// Returns true for a block of another shard, unless it may extend its fork.
+    #[inline]
+    fn can_skip_block(&self, block: &BlockReference) -> bool {
+        let (fork, block_number) = ((block.relation, block.fork), block.block_number);
+        !owns_block(self.shard, fork, block_number)
+            && Some(block_number) < self.directory.get_block_count(fork)
     }
 
     fn translate_storage(&mut self, record: &Record, batch: &mut Batch) -> Result<()> {
@@ -223,6 +234,12 @@ impl Translator {
 }
 
 #[inline]
+fn owns_block(shard: ShardId, (relation, fork): ForkId, block: u32) -> bool {
+    shard.count == 1
+        || ShardId::for_block(FileId::Relation(relation, fork), block, shard.count) == shard
+}
+
+#[inline]
 fn push_delta(
     directory: &mut Directory,
     shard: ShardId,
@@ -241,7 +258,7 @@ fn push_delta(
     let (fork, block) = ((delta.relation, delta.fork), delta.block_number);
     directory.include_block(fork, block, lsn, batch);
     let file = FileId::Relation(delta.relation, delta.fork);
-    if shard.count == 1 || ShardId::for_block(file, block, shard.count) == shard {
+    if owns_block(shard, fork, block) {
         let kind = match delta.initializes {
             true => VersionKind::Initializer,
             false => VersionKind::Delta,
