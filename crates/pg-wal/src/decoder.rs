@@ -41,8 +41,16 @@ impl<'a> Decoder<'a> {
     }
 
     /// Returns `None` when no complete record remains. An error does not advance the decoder.
-    #[inline]
     pub fn decode_next(&mut self) -> Result<Option<Record<'_>>, WalError> {
+        self.visit_next(Record::clone)
+    }
+
+    /// Like [`Self::decode_next`], but passes the record to `visit` instead of copying it out.
+    #[inline]
+    pub fn visit_next<'b, T>(
+        &'b mut self,
+        visit: impl FnOnce(&Record<'b>) -> T,
+    ) -> Result<Option<T>, WalError> {
         let extent = match self.range.locate_record(self.boundary)? {
             Some(extent) if extent.end_lsn <= self.range.get_end_lsn() => extent,
             _ => return Ok(None),
@@ -60,17 +68,19 @@ impl<'a> Decoder<'a> {
             buffer
         };
         verify_checksum(bytes).map_err(reject)?;
-        let record = Record::parse(bytes, extent.start_lsn, extent.end_lsn).map_err(reject)?;
-        if let Some(expected) = self.last_record_lsn
-            && record.previous_lsn != expected
-        {
-            let actual = record.previous_lsn;
-            let cause = DecodeError::PreviousRecordMismatch { actual, expected };
-            return Err(reject(cause));
-        }
+        let expected_previous_lsn = self.last_record_lsn;
+        let result = Record::parse_with(bytes, extent.start_lsn, extent.end_lsn, |record| {
+            match (record.previous_lsn, expected_previous_lsn) {
+                (actual, Some(expected)) if actual != expected => {
+                    Err(DecodeError::PreviousRecordMismatch { actual, expected })
+                }
+                _ => Ok(visit(record)),
+            }
+        });
+        let output = result.flatten().map_err(reject)?;
         self.boundary = extent.end_lsn;
         self.last_record_lsn = Some(extent.start_lsn);
-        Ok(Some(record))
+        Ok(Some(output))
     }
 }
 

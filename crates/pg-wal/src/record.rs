@@ -119,8 +119,18 @@ impl<'a> Record<'a> {
     }
 
     /// Parses a contiguous record, header included, without verifying its checksum.
-    #[inline]
     pub fn parse(bytes: &'a [u8], start_lsn: Lsn, end_lsn: Lsn) -> Result<Self, DecodeError> {
+        Self::parse_with(bytes, start_lsn, end_lsn, Self::clone)
+    }
+
+    /// Like [`Self::parse`], and returns the result of `visit` for the record.
+    #[inline(always)]
+    pub(crate) fn parse_with<T>(
+        bytes: &'a [u8],
+        start_lsn: Lsn,
+        end_lsn: Lsn,
+        visit: impl FnOnce(&Self) -> T,
+    ) -> Result<T, DecodeError> {
         let mut fields = FieldReader::new(bytes);
         fields.skip_bytes(4)?;
         let xid = fields.read_u32()?;
@@ -141,7 +151,7 @@ impl<'a> Record<'a> {
             main_data: &[],
         };
         record.parse_body(fields)?;
-        Ok(record)
+        Ok(visit(&record))
     }
 
     /// The body is a list of headers followed by their payloads in the same order. The list ends

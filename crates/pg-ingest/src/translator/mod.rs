@@ -80,16 +80,23 @@ impl Translator {
         while copy.is_none() && self.cursor.point.lsn.bytes_since(start.lsn) < byte_limit {
             let boundary = self.cursor.point.lsn;
             let reject = |reason| Error::InvalidRecord { boundary, reason };
-            let record = (decoder.decode_next())
+            let translate = |record: &Record| {
+                if database_records::is_file_copy(record) && boundary != start.lsn {
+                    return Ok(false);
+                }
+                copy = self.translate_record(record, batch).map_err(|error| {
+                    let (manager, info) = (record.resource_manager, record.info);
+                    format!("{manager:?} record of type {info:#04x}: {error:#}")
+                })?;
+                Ok(true)
+            };
+            let is_translated = (decoder.visit_next(translate))
                 .map_err(|error| reject(error.cause.to_string()))?
-                .ok_or_else(|| reject("the log ends inside the record".into()))?;
-            if database_records::is_file_copy(&record) && boundary != start.lsn {
+                .ok_or_else(|| reject("the log ends inside the record".into()))?
+                .map_err(reject)?;
+            if !is_translated {
                 break;
             }
-            copy = self.translate_record(&record, batch).map_err(|error| {
-                let (manager, info) = (record.resource_manager, record.info);
-                reject(format!("{manager:?} record of type {info:#04x}: {error:#}"))
-            })?;
         }
         if let Some(record_index) = &mut self.record_index {
             record_index.finish_chunk(batch);
