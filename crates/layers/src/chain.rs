@@ -74,6 +74,7 @@ pub(crate) struct Chain {
 
 /// A 64-bit and a 32-bit varint.
 pub(crate) const VERSION_HEADER_BYTES_MAX: usize = 15;
+pub(crate) const VERSION_HEADER_BYTES_MIN: usize = 2;
 
 #[inline]
 pub(crate) fn encode_version(output: &mut Vec<u8>, lsn_increment: u64, value: &[u8]) {
@@ -83,7 +84,7 @@ pub(crate) fn encode_version(output: &mut Vec<u8>, lsn_increment: u64, value: &[
 }
 
 /// Removes one version from the front of `input`, and returns its LSN increment and value.
-#[inline]
+#[inline(always)]
 pub(crate) fn decode_version<'a>(input: &mut &'a [u8]) -> Option<(u64, &'a [u8])> {
     let (lsn_increment, length) = (take_varint(input)?, take_varint(input)?);
     Some((

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use types::{Key, Lsn};
 
-use crate::chain::{Chain, Version};
+use crate::chain::{Chain, VERSION_HEADER_BYTES_MIN, Version};
 use crate::run::BatchEncoder;
 use crate::tombstones::TombstoneSet;
 use crate::view::materialize;
@@ -22,6 +22,8 @@ pub(crate) enum Retention {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Action {
     Keep,
+    /// The value is a whole encoded chain, which is kept as it is.
+    CopyChain,
     /// Omitted, provided that the image which follows can be materialized.
     Fold,
     /// Replaced with the image of the key at this version.
@@ -86,15 +88,30 @@ impl<'a> ImagePlan<'a> {
         let (mut versions, mut deletion_lsns) = (Vec::new(), Vec::new());
         for chains in chains.chunk_by(|left, right| left.key == right.key) {
             let (key, start) = (chains[0].key, plan.versions.len());
-            versions.clear();
-            versions.extend(chains.iter().flat_map(Chain::iter_versions));
             deletion_lsns.clear();
             tombstones.visit_overlapping(key.into(), |tombstone| deletion_lsns.push(tombstone.lsn));
             deletion_lsns.sort_unstable();
-            mark_initializers(&mut versions, &deletion_lsns);
-            match retention {
-                Retention::All => plan.add_history(&versions, geometry),
-                Retention::At(lsns) => plan.add_values(&versions, &deletion_lsns, lsns, geometry),
+            // A chain that starts with a base is then planned independently of earlier ones.
+            let is_separable = matches!(retention, Retention::All) && deletion_lsns.is_empty();
+            for chains in chains.chunk_by(|_, next| !(is_separable && next.kind.is_base())) {
+                if let [chain] = chains
+                    && is_separable
+                    && !needs_image(chain, geometry)
+                {
+                    plan.add_whole_chain(chain);
+                    continue;
+                }
+                versions.clear();
+                chains
+                    .iter()
+                    .for_each(|chain| versions.extend(chain.iter_versions()));
+                mark_initializers(&mut versions, &deletion_lsns);
+                match retention {
+                    Retention::All => plan.add_history(&versions, geometry),
+                    Retention::At(lsns) => {
+                        plan.add_values(&versions, &deletion_lsns, lsns, geometry)
+                    }
+                }
             }
             let mut steps = plan.versions[start..].iter().zip(&plan.actions[start..]);
             let first_stop =
@@ -105,6 +122,12 @@ impl<'a> ImagePlan<'a> {
             plan.key_ends.push((key, plan.versions.len()));
         }
         plan
+    }
+
+    fn add_whole_chain(&mut self, chain: &'a Chain) {
+        let (lsn, kind, value) = (chain.first_lsn, chain.kind, &chain.bytes[..]);
+        self.versions.push(Version { lsn, kind, value });
+        self.actions.push(Action::CopyChain);
     }
 
     fn add_history(&mut self, versions: &[Version<'a>], geometry: &Geometry) {
@@ -189,6 +212,11 @@ impl<'a> ImagePlan<'a> {
             if version.kind.is_base() {
                 (chain_start, previous) = (index, PreviousValue::Known(None));
             }
+            if self.actions[index] == Action::CopyChain {
+                encoder.push_chain(key, version);
+                unwritten_start = index + 1;
+                continue;
+            }
             if self.actions[index] == Action::Fold {
                 continue;
             }
@@ -223,6 +251,22 @@ impl<'a> ImagePlan<'a> {
             unwritten_start = index + 1;
         }
     }
+}
+
+fn needs_image(chain: &Chain, geometry: &Geometry) -> bool {
+    let byte_count = chain.bytes.len();
+    if byte_count
+        < geometry
+            .chain_bytes_max
+            .min(geometry.chain_deltas_max * VERSION_HEADER_BYTES_MIN)
+    {
+        return false;
+    }
+    let mut length = ChainLength::default();
+    chain
+        .iter_versions()
+        .for_each(|version| length.add_versions(&[version]));
+    length.reaches_limit(geometry.chain_deltas_max, geometry.chain_bytes_max)
 }
 
 /// Turns each delta that follows a deletion into an initializer.

@@ -5,7 +5,7 @@ use types::{Key, Lsn};
 
 use super::index::StoredLeaf;
 use super::{Extent, KeySample, NodeReference};
-use crate::chain::{Position, Version, compute_digest, encode_version};
+use crate::chain::{Position, Version, compute_digest, decode_version, encode_version};
 use crate::{Geometry, VersionKind};
 
 #[derive(Default)]
@@ -67,6 +67,15 @@ impl BatchEncoder {
         let chain = self.chains.last_mut().expect("a chain must be open");
         chain.length += (self.block.len() - start) as u32;
         self.last_lsn = version.lsn;
+    }
+
+    /// Adds the encoded chain that is the value of `chain`. No delta of `key` may follow it.
+    pub fn push_chain(&mut self, key: Key, chain: Version<'_>) {
+        let mut rest = chain.value;
+        let (_, value) = decode_version(&mut rest).expect("a chain must be validated");
+        self.push(key, Version { value, ..chain });
+        self.block.extend_from_slice(rest);
+        self.chains.last_mut().expect("a chain must be open").length += rest.len() as u32;
     }
 
     pub fn finish(mut self) -> EncodedBatch {
