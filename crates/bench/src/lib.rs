@@ -48,8 +48,8 @@ enum Scenario {
     Neighbours(WithSetup<fleet::neighbours::Options>),
     /// Many tenants' commits, wakes, restarts and restores on a running cluster, which keeps them
     Traffic(fleet::traffic::Options),
-    /// One tenant's ingest and scan rates by its number of page shards, on a running cluster
-    Shards(fleet::shards::Options),
+    /// One tenant's ingest and scan rates by its number of page shards, at one core for each
+    Shards(WithSetup<scenarios::shards::Options>),
     /// The rate at which one page node ingests one branch's log
     Ingest(WithSetup<scenarios::ingest::Options>),
     /// pgbench's load and scripts
@@ -123,7 +123,10 @@ pub async fn run(mut options: Options) -> anyhow::Result<Report> {
             measure_systems(options, fleet::neighbours::run).await
         }
         Some(Scenario::Traffic(options)) => fleet::traffic::run(options).await.map(Report::from),
-        Some(Scenario::Shards(options)) => fleet::shards::run(options).await.map(Report::from),
+        Some(Scenario::Shards(options)) => {
+            options.scenario.add_page_nodes(&mut options.setup.cluster);
+            measure_systems(options, scenarios::shards::run).await
+        }
         Some(Scenario::Ingest(options)) => measure_systems(options, scenarios::ingest::run).await,
         Some(Scenario::Wake(options)) => measure_systems(options, wake::run).await,
         Some(Scenario::Pgbench(options)) => measure_systems(options, pgbench::run).await,

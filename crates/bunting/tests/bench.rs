@@ -166,15 +166,9 @@ async fn traffic_scenario_checks_tenants_through_restarts_and_restores() {
 
 #[tokio::test]
 async fn shards_scenario_reports_each_shard_count() {
-    let cluster = TestCluster::builder()
-        .with_arguments(["--page-nodes", "2"])
-        .start()
-        .await;
-    let report = cluster
-        .run(&["bench", "shards", "--shards=1,2", "--rows=20000"])
-        .await;
+    let report = run_bench("shards --shards=1,2 --rows=20000").await;
     assert_positive(
         &report["bunting"],
-        &["shards_1.ingest_mb_per_s", "shards_2.scan_mb_per_s"],
+        &["shards_1.mb_per_s", "shards_2.scan_mb_per_s"],
     );
 }

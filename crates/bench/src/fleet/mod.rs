@@ -3,7 +3,6 @@
 pub(crate) mod idle;
 pub(crate) mod neighbours;
 mod population;
-pub(crate) mod shards;
 pub(crate) mod traffic;
 
 use std::time::{Duration, Instant};

@@ -1,10 +1,12 @@
 //! What is measured, and the steps that scenarios share.
 
+mod backlog;
 pub(crate) mod cold;
 pub(crate) mod failover;
 pub(crate) mod ingest;
 pub(crate) mod main_job;
 pub(crate) mod pgbench;
+pub(crate) mod shards;
 pub(crate) mod wake;
 
 use std::ops::Range;
