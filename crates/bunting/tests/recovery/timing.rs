@@ -9,6 +9,9 @@ use std::time::Instant;
 use test_cluster::{Branch, TestClock, TestCluster, query_i64, query_rows};
 
 const WINDOW_HOURS: u64 = 7 * 24;
+/// Writes 50 kB of log, and no event.
+const UPDATE_FILLER: &str = "UPDATE filler SET payload =
+    (SELECT string_agg(sha512(float8send(random())), '') FROM generate_series(1, 100))";
 
 async fn time_command(cluster: &TestCluster, label: &str, arguments: &[&str]) -> Value {
     let started_at = Instant::now();
@@ -23,12 +26,16 @@ async fn lists_the_history_of_seven_days() {
         get_size("BUNTING_TEST_STEP_COUNT", 4),
         get_size("BUNTING_TEST_ROUND_COUNT", 1),
     );
+    let deletes_per_round = get_size("BUNTING_TEST_DELETE_COUNT", 1);
     let clock = TestClock::create();
-    let cluster = TestCluster::builder().with_clock(&clock).start().await;
+    // With this size, a few updates put each event into runs of its own, as on a busy tenant.
+    let cluster = TestCluster::builder().with_environment("BUNTING_MEMTABLE_SIZE", "64KiB").with_clock(&clock).start().await;
     let main = cluster.create_tenant("shop").await;
     run_sql(
         &main,
-        "CREATE TABLE orders AS SELECT generate_series(1, 2000) id, 0 total; CREATE TABLE lost ()",
+        "CREATE TABLE orders AS SELECT generate_series(1, 2000) id, 0 total; CREATE TABLE lost ();
+         CREATE TABLE filler AS SELECT ''::bytea payload FROM generate_series(1, 8);
+         ALTER TABLE filler ALTER payload SET STORAGE plain",
     )
     .await;
     for step in 1..=step_count {
@@ -52,14 +59,21 @@ async fn lists_the_history_of_seven_days() {
             query_rows(&client, sql).await;
         }
         for round in 0..rounds_per_step {
-            query_rows(
-                &client,
-                &format!("CREATE TABLE t_{step}_{round} (id int PRIMARY KEY, note text)"),
-            )
-            .await;
+            let table = format!("t_{step}_{round}");
+            let sql = format!(
+                "CREATE TABLE {table} (id int PRIMARY KEY, note text);
+                 INSERT INTO {table} SELECT generate_series(1, 200)"
+            );
+            query_rows(&client, &sql).await;
+            for remainder in 0..deletes_per_round {
+                let sql = format!("DELETE FROM {table} WHERE id % 10 = {remainder}");
+                for sql in [&sql, UPDATE_FILLER, UPDATE_FILLER, UPDATE_FILLER, UPDATE_FILLER] {
+                    query_rows(&client, sql).await;
+                }
+            }
         }
     }
-    let event_count = 1 + step_count * (4 + rounds_per_step);
+    let event_count = 1 + step_count * (4 + rounds_per_step * (1 + deletes_per_round));
     println!("time: the history has {event_count} events");
     for (label, options, expected) in [
         ("newest 100", &[][..], event_count.min(100)),
