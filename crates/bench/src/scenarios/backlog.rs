@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use futures::future::try_join_all;
-use local_cluster::{ProcessId, Signal};
+use local_cluster::{ProcessId, Role, Signal};
 use rpc::page::FlushBranch;
 use tokio_postgres::Client;
 use types::{Lsn, ShardId};
@@ -23,6 +23,8 @@ pub(super) struct BacklogMeasurement {
     pub client: Client,
     /// The process of each shard.
     pub page_nodes: Vec<ProcessId>,
+    /// Paused too, because they would move the shards of paused page nodes.
+    controllers: Vec<ProcessId>,
     nodes: rpc::Client,
     spec: types::BranchSpec,
 }
@@ -49,6 +51,10 @@ impl BacklogMeasurement {
         Ok(Self {
             client: crate::connect(&database.url).await?,
             page_nodes,
+            controllers: (cluster.get_nodes().iter())
+                .filter(|node| node.role == Role::Controller)
+                .filter_map(|node| cluster.find_process(&node.name))
+                .collect(),
             nodes: bunting.connect_nodes()?,
             spec,
         })
@@ -66,9 +72,10 @@ impl BacklogMeasurement {
         self.wait_until_idle().await?;
         let start_cpu_times = self.read_cpu_times()?;
         eprintln!("{name}: writing the backlog");
-        self.send_signal(Signal::STOP)?;
+        send_signal(&self.controllers, Signal::STOP)?;
+        send_signal(&self.page_nodes, Signal::STOP)?;
         let end_lsn = async { load.await.and(self.commit_and_get_lsn().await) }.await;
-        self.send_signal(Signal::CONT)?;
+        send_signal(&self.page_nodes, Signal::CONT)?;
         let (started_at, end_lsn) = (Instant::now(), end_lsn?);
         self.flush_layers(end_lsn).await?;
         let (elapsed, durable_cpu_time) = (
@@ -77,6 +84,7 @@ impl BacklogMeasurement {
         );
         self.wait_until_idle().await?;
         let final_cpu_time = self.read_cpu_time_since(&start_cpu_times)?;
+        send_signal(&self.controllers, Signal::CONT)?;
 
         let megabytes = end_lsn.bytes_since(start_lsn) as f64 / 1e6;
         figures.add(format!("{name}.log_mb"), megabytes);
@@ -91,10 +99,6 @@ impl BacklogMeasurement {
             );
         }
         Ok(())
-    }
-
-    fn send_signal(&self, signal: Signal) -> std::io::Result<()> {
-        (self.page_nodes.iter()).try_for_each(|process| process.send_signal(signal))
     }
 
     /// Returns a position that the log has committed when this call returns.
@@ -142,4 +146,8 @@ impl BacklogMeasurement {
             }
         }
     }
+}
+
+fn send_signal(processes: &[ProcessId], signal: Signal) -> std::io::Result<()> {
+    (processes.iter()).try_for_each(|process| process.send_signal(signal))
 }
