@@ -29,7 +29,11 @@ async fn lists_the_history_of_seven_days() {
     let deletes_per_round = get_size("BUNTING_TEST_DELETE_COUNT", 1);
     let clock = TestClock::create();
     // With this size, a few updates put each event into runs of its own, as on a busy tenant.
-    let cluster = TestCluster::builder().with_environment("BUNTING_MEMTABLE_SIZE", "64KiB").with_clock(&clock).start().await;
+    let cluster = TestCluster::builder()
+        .with_environment("BUNTING_MEMTABLE_SIZE", "64KiB")
+        .with_clock(&clock)
+        .start()
+        .await;
     let main = cluster.create_tenant("shop").await;
     run_sql(
         &main,
@@ -67,7 +71,13 @@ async fn lists_the_history_of_seven_days() {
             query_rows(&client, &sql).await;
             for remainder in 0..deletes_per_round {
                 let sql = format!("DELETE FROM {table} WHERE id % 10 = {remainder}");
-                for sql in [&sql, UPDATE_FILLER, UPDATE_FILLER, UPDATE_FILLER, UPDATE_FILLER] {
+                for sql in [
+                    &sql,
+                    UPDATE_FILLER,
+                    UPDATE_FILLER,
+                    UPDATE_FILLER,
+                    UPDATE_FILLER,
+                ] {
                     query_rows(&client, sql).await;
                 }
             }
@@ -113,7 +123,7 @@ async fn lists_the_history_of_seven_days() {
             .iter()
             .map(|count| count.parse::<u64>().unwrap())
             .sum::<u64>(),
-        2000 * step_count
+        (2000 + 4 * 8 * deletes_per_round * rounds_per_step) * step_count
     );
 }
 
