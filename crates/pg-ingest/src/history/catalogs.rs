@@ -1,7 +1,8 @@
 //! Looks up rows of the system catalogs at past positions, directly in their pages.
 
 use super::catalog_rows::{Catalog, CatalogRow};
-use super::summary::RowPosition;
+use super::relation_versions::RelationVersions;
+use super::summary::{CommitSummary, RowPosition};
 use crate::databases::Databases;
 use crate::slru::{self, TransactionStatus};
 use crate::{BranchReader, Result, directory, heap};
@@ -10,7 +11,7 @@ use futures::future::{BoxFuture, FutureExt, try_join_all};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::hash::Hash;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use tokio::sync::{OnceCell, Semaphore};
 use types::{FileId, Fork, Lsn, PAGE_BYTES, RelationId, Slru};
 
@@ -78,6 +79,7 @@ pub(super) struct HeadCatalogs<'a> {
     /// The block that held a row at a position. The next hint after a lookup's position is right
     /// unless the row has moved in between, so this spares most scans.
     block_hints: Mutex<BTreeMap<(CatalogId, RowKey, Lsn), u32>>,
+    relations: Mutex<RelationVersions>,
     scan_permits: Semaphore,
 }
 
@@ -109,8 +111,13 @@ impl<'a> HeadCatalogs<'a> {
             pages,
             snapshot: Snapshot::new(lsn),
             block_hints: Mutex::default(),
+            relations: Mutex::default(),
             scan_permits: Semaphore::new(CONCURRENT_SCAN_COUNT_MAX),
         }
+    }
+
+    pub fn lock_relations(&self) -> MutexGuard<'_, RelationVersions> {
+        self.relations.lock().expect("no holder panics")
     }
 
     /// Returns the current row if the object still exists, and otherwise its row in `snapshot`.
@@ -133,8 +140,16 @@ impl<'a> HeadCatalogs<'a> {
         id: CatalogId,
         key: RowKey,
     ) -> Result<Option<Arc<CatalogRow>>> {
-        let (file, _) = tokio::try_join!(self.find_file(snapshot, id), self.scan_head(id))?;
-        let Some(file) = file else {
+        let head_rows = self.scan_head(id).await?;
+        if snapshot.lsn == self.snapshot.lsn {
+            return Ok(head_rows.get(&key).map(|(_, row)| row.clone()));
+        }
+        if let (database, Catalog::Class) = id
+            && let Some(row) = self.lock_relations().find_row(database, key, snapshot.lsn)
+        {
+            return Ok(Some(row));
+        }
+        let Some(file) = self.find_file(snapshot, id).await? else {
             return Ok(None);
         };
         let read_hinted_row = async || {
@@ -166,13 +181,25 @@ impl<'a> HeadCatalogs<'a> {
             .map(|(_, block)| *block)
     }
 
-    /// Notes that `position` held this row of `pg_class` until the commit that starts at `lsn`.
-    pub fn add_removed_relation(&self, position: RowPosition, row: &CatalogRow, lsn: Lsn) {
-        let id = (position.relation.database, Catalog::Class);
+    /// Notes that `position` held this row of `pg_class` until the commit of `summary`.
+    pub fn add_removed_relation(
+        &self,
+        position: RowPosition,
+        row: &Arc<CatalogRow>,
+        summary: &CommitSummary,
+    ) {
+        let (id, lsn) = (
+            (position.relation.database, Catalog::Class),
+            summary.start_lsn,
+        );
         let keys = [
             RowKey::Oid(row.get_oid()),
             RowKey::FileNumber(row.get_file_number()),
         ];
+        // In an incomplete summary, `row` can be a version that was never committed.
+        for key in keys.into_iter().filter(|_| !summary.has_other_changes) {
+            self.lock_relations().add_row(id.0, key, lsn, row);
+        }
         let hints = keys.map(|key| ((id, key, lsn), position.block_number));
         self.block_hints
             .lock()
@@ -266,6 +293,12 @@ impl<'a> HeadCatalogs<'a> {
             for first in (0..block_count).step_by(PAGES_PER_READ as usize) {
                 let blocks: Vec<u32> = (first..block_count.min(first + PAGES_PER_READ)).collect();
                 rows.extend(self.read_visible_rows(snapshot, id, file, &blocks).await?);
+            }
+            if id.1 == Catalog::Class && snapshot.lsn == self.snapshot.lsn {
+                let mut relations = self.lock_relations();
+                for (key, (_, row)) in &rows {
+                    relations.add_row(id.0, *key, snapshot.lsn, row);
+                }
             }
             let hints = rows
                 .iter()

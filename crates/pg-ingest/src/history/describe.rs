@@ -2,7 +2,7 @@
 
 use super::catalog_rows::{Catalog, CatalogRow, FIRST_USER_OID};
 use super::catalogs::{HeadCatalogs, RowKey, Snapshot};
-use super::summary::{CommitSummary, RowOperation};
+use super::summary::{ALL_RELATIONS, CommitSummary, RowOperation};
 use crate::databases::GLOBAL_DATABASE;
 use crate::{Error, Result};
 use rpc::history::Event;
@@ -76,7 +76,7 @@ impl<'a> Describer<'a> {
         )?;
         let mut changes = BTreeMap::<_, RowChange>::new();
         for (stored, version) in summary.catalog_rows.iter().zip(versions) {
-            let version = version.ok_or_else(|| {
+            let version = version.map(Arc::new).ok_or_else(|| {
                 Error::for_value(
                     "history",
                     format!("{:?} is empty at {}", stored.position, summary.start_lsn),
@@ -86,7 +86,7 @@ impl<'a> Describer<'a> {
                 continue;
             }
             if stored.catalog == Catalog::Class && !stored.is_added {
-                catalogs.add_removed_relation(stored.position, &version, summary.start_lsn);
+                catalogs.add_removed_relation(stored.position, &version, summary);
             }
             let column_number = match stored.catalog {
                 Catalog::Attribute => version.get_column_number(),
@@ -96,9 +96,15 @@ impl<'a> Describer<'a> {
                 .entry((stored.catalog, version.get_oid(), column_number))
                 .or_default();
             match stored.is_added {
-                true => change.new = Some(Arc::new(version)),
-                false => change.old = Some(Arc::new(version)),
+                true => change.new = Some(version),
+                false => change.old = Some(version),
             }
+        }
+        if !summary.has_other_changes {
+            let keys = changes
+                .keys()
+                .filter(|(catalog, ..)| *catalog == Catalog::Class);
+            (catalogs.lock_relations()).set_exact_changes(summary, keys.map(|(_, oid, _)| *oid));
         }
         let creates_or_drops_table = changes.iter().any(|((catalog, ..), change)| {
             let sole_version = change.old.as_ref().xor(change.new.as_ref());
@@ -143,7 +149,8 @@ impl<'a> Describer<'a> {
             .collect();
         // Dropping or creating a table also invalidates the tables that its foreign keys refer to.
         for &oid in &self.summary.altered_relations {
-            if !self.creates_or_drops_table
+            if oid != ALL_RELATIONS
+                && !self.creates_or_drops_table
                 && !described.contains(&oid)
                 && let Some(relation) = self.find_relation(oid).await?
                 && let Some(object_type @ ("table" | "view")) = relation.get_relation_type()

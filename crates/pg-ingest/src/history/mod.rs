@@ -11,6 +11,7 @@ mod catalogs;
 mod describe;
 mod list;
 mod recorder;
+mod relation_versions;
 mod summary;
 mod transaction;
 

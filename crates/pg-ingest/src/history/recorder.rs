@@ -2,7 +2,9 @@
 
 use super::activity::push_activity;
 use super::catalog_rows::{Catalog, FIRST_USER_OID};
-use super::summary::{CatalogRowChange, CommitSummary, LargeChange, RowOperation, RowPosition};
+use super::summary::{
+    ALL_RELATIONS, CatalogRowChange, CommitSummary, LargeChange, RowOperation, RowPosition,
+};
 use super::transaction::{
     CatalogChanges, HeapOperation, OpenTransactions, TransactionChanges, read_inserted_row,
 };
@@ -324,7 +326,8 @@ impl Recorder {
         summary.altered_relations = (end.invalidations.iter())
             .filter(|message| message[0] == INVALIDATES_RELATION)
             .map(|message| u32::from_le_bytes([message[8], message[9], message[10], message[11]]))
-            .filter(|oid| *oid >= FIRST_USER_OID && !self.temporary_relations.contains(oid))
+            .filter(|oid| *oid >= FIRST_USER_OID || *oid == ALL_RELATIONS)
+            .filter(|oid| !self.temporary_relations.contains(oid))
             .filter(|oid| changes.temporary_relations.binary_search(oid).is_err())
             .collect();
         summary.altered_relations.sort_unstable();

@@ -4,6 +4,9 @@ use super::catalog_rows::Catalog;
 use serde::{Deserialize, Serialize};
 use types::{Lsn, RelationId, Timestamp};
 
+/// In place of an OID, as in the message that invalidates every relation.
+pub(super) const ALL_RELATIONS: u32 = 0;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct CommitSummary {
     pub time: Timestamp,
@@ -17,7 +20,7 @@ pub(super) struct CommitSummary {
     pub catalog_rows: Vec<CatalogRowChange>,
     /// The OIDs of the tables that were copied to a new file.
     pub rewritten_relations: Vec<u32>,
-    /// The OIDs of the relations whose definition changed in any way.
+    /// The OIDs of the relations whose definition changed in any way, or [`ALL_RELATIONS`].
     pub altered_relations: Vec<u32>,
     /// A schema or a type changed, or `catalog_rows` reached its limit.
     pub has_other_changes: bool,

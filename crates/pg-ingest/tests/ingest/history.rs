@@ -196,6 +196,40 @@ async fn counts_the_committed_rows_of_large_changes() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn names_large_changes_as_of_their_commit_for_any_until() {
+    let history = check_steps(&[
+        (
+            "CREATE TABLE a AS SELECT generate_series(1, 20) id;",
+            &["create_table public.a"],
+        ),
+        ("UPDATE a SET id = 1;", &["update public.a 20"]),
+        (
+            "ALTER TABLE a RENAME TO b;",
+            &["rename_table public.b from public.a"],
+        ),
+        (
+            "UPDATE b SET id = 2; VACUUM FULL pg_class;",
+            &["update public.b 20"],
+        ),
+        // The publication invalidates all relations with one message.
+        (
+            "BEGIN; CREATE PUBLICATION p FOR ALL TABLES; ALTER TABLE b RENAME TO c; COMMIT;",
+            &["rename_table public.c from public.b"],
+        ),
+        ("DELETE FROM c;", &["delete public.c 20"]),
+    ])
+    .await;
+    let expected = history.list_events(&history.filter).await.events;
+    for (index, event) in expected.iter().enumerate() {
+        let filter = EventFilter {
+            until: event.commit_time,
+            ..history.filter.clone()
+        };
+        assert_eq!(history.list_events(&filter).await.events, expected[index..]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn continues_a_list_without_gaps_or_repeats() {
     let script: String = (0..25)
         .map(|index| format!("CREATE TABLE t{index} ();"))
