@@ -14,9 +14,19 @@ const UPDATE_FILLER: &str = "UPDATE filler SET payload =
     (SELECT string_agg(sha512(float8send(random())), '') FROM generate_series(1, 100))";
 
 async fn time_command(cluster: &TestCluster, label: &str, arguments: &[&str]) -> Value {
-    let started_at = Instant::now();
+    let count_requests = async || {
+        cluster
+            .get_object_store_statistics()
+            .await
+            .count_requests(None, None)
+    };
+    let (earlier_count, started_at) = (count_requests().await, Instant::now());
     let output = cluster.run(arguments).await;
-    println!("time: {label}: {:.3} s", started_at.elapsed().as_secs_f64());
+    let (seconds, count) = (
+        started_at.elapsed().as_secs_f64(),
+        count_requests().await - earlier_count,
+    );
+    println!("time: {label}: {seconds:.3} s, {count} object-store requests");
     output
 }
 

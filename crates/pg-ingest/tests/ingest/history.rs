@@ -213,7 +213,7 @@ async fn names_large_changes_as_of_their_commit_for_any_until() {
         ),
         // The publication invalidates all relations with one message.
         (
-            "BEGIN; CREATE PUBLICATION p FOR ALL TABLES; ALTER TABLE b RENAME TO c; COMMIT;",
+            "BEGIN; CREATE PUBLICATION p FOR ALL TABLES; ALTER TABLE b RENAME TO c; COMMIT; DROP PUBLICATION p;",
             &["rename_table public.c from public.b"],
         ),
         ("DELETE FROM c;", &["delete public.c 20"]),
