@@ -89,7 +89,7 @@ impl Default for Geometry {
             block_bytes: 32 << 10,
             node_entries_max: 2048,
             batch_bytes: 4 << 20,
-            chain_deltas_max: 1024,
+            chain_deltas_max: 256,
             chain_bytes_max: 64 << 10,
             merge_fanout: 6,
             tier_bytes_min: 1 << 20,
