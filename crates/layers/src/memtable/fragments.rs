@@ -139,14 +139,6 @@ impl FragmentList {
     }
 
     #[inline]
-    pub fn get_last_byte(&self) -> Option<u8> {
-        match &self.0.last()?.storage {
-            Storage::Encoded(bytes) => bytes.last().copied(),
-            Storage::Spilled(_) => None,
-        }
-    }
-
-    #[inline]
     pub fn insert_version(&mut self, version: Version<'_>, memory_bytes: &mut usize) {
         let mut minimum_capacity = FRAGMENT_BYTES_MIN;
         if let Some(last) = self.0.last_mut()

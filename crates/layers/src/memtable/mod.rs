@@ -64,13 +64,8 @@ impl Memtable {
     pub fn insert(&self, batch: &Batch) {
         let mut contents = self.contents.write();
         for entries in batch.entries.chunks(VERSIONS_PER_LOCK) {
-            let groups = entries.chunk_by(|left, right| left.key == right.key);
-            groups
-                .clone()
-                .for_each(|group| contents.prefetch_key(group[0].key));
-            for group in groups {
-                let versions = group.iter().map(|entry| batch.get_version(entry));
-                contents.insert_versions(group[0].key, versions, &self.geometry);
+            for entry in entries {
+                contents.insert_version(entry.key, batch.get_version(entry), &self.geometry);
             }
             RwLockWriteGuard::bump(&mut contents);
         }
@@ -193,41 +188,23 @@ impl Memtable {
 }
 
 impl Contents {
-    /// Loads the cache lines that an insertion will write. Consecutive calls do not depend on each
-    /// other, so the processor overlaps their cache misses.
     #[inline]
-    fn prefetch_key(&self, key: Key) {
-        std::hint::black_box(
-            self.keys
-                .get(&key)
-                .and_then(|it| it.fragments.get_last_byte()),
-        );
-    }
-
-    #[inline]
-    fn insert_versions<'a>(
-        &mut self,
-        key: Key,
-        new_versions: impl Iterator<Item = Version<'a>>,
-        geometry: &Geometry,
-    ) {
+    fn insert_version(&mut self, key: Key, version: Version<'_>, geometry: &Geometry) {
         let versions = self.keys.entry(key).or_default();
-        for version in new_versions {
-            (versions.fragments).insert_version(version, &mut self.fragment_bytes);
-            let length = version.value.len() as u32;
-            versions.chain_delta_count += 1;
-            versions.chain_byte_count = versions.chain_byte_count.saturating_add(length);
-            let is_too_long = !version.kind.is_base()
-                && (versions.chain_delta_count as usize >= geometry.chain_deltas_max
-                    || versions.chain_byte_count as usize >= geometry.chain_bytes_max);
-            if is_too_long {
-                self.image_requests.push((key, version.lsn));
-            }
-            if is_too_long || version.kind == VersionKind::Image {
-                (versions.chain_delta_count, versions.chain_byte_count) = (0, 0);
-            } else if version.kind == VersionKind::Initializer {
-                (versions.chain_delta_count, versions.chain_byte_count) = (1, length);
-            }
+        (versions.fragments).insert_version(version, &mut self.fragment_bytes);
+        let length = version.value.len() as u32;
+        versions.chain_delta_count += 1;
+        versions.chain_byte_count = versions.chain_byte_count.saturating_add(length);
+        let is_too_long = !version.kind.is_base()
+            && (versions.chain_delta_count as usize >= geometry.chain_deltas_max
+                || versions.chain_byte_count as usize >= geometry.chain_bytes_max);
+        if is_too_long {
+            self.image_requests.push((key, version.lsn));
+        }
+        if is_too_long || version.kind == VersionKind::Image {
+            (versions.chain_delta_count, versions.chain_byte_count) = (0, 0);
+        } else if version.kind == VersionKind::Initializer {
+            (versions.chain_delta_count, versions.chain_byte_count) = (1, length);
         }
     }
 
