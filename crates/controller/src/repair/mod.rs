@@ -27,6 +27,8 @@ const TOPOLOGY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// By then, every controller has stopped placing new branches by an earlier topology.
 const TOPOLOGY_PROPAGATION_DELAY: Duration = Duration::from_secs(2);
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(500);
+/// Adding a node also starts a repair pass, whose changes to a log can conflict with a rebalancing's.
+const REBALANCE_RETRY_COUNT: u32 = 4;
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(30);
 /// Finds what no topology change announces: an interrupted rebalancing, or a branch that a
 /// controller placed before a long pause.
@@ -154,7 +156,16 @@ impl Controller {
     pub async fn rebalance_tenants(self: &Arc<Self>) -> Result<api::Rebalancing> {
         let names = self.list_tenants_by_urgency().await?;
         let tenant_count = names.len() as u64;
-        let outcome = self.run_pass(names, true).await;
+        let mut outcome = self.run_pass(names, true).await;
+        for retry_index in 0..REBALANCE_RETRY_COUNT {
+            if outcome.failed_tenants.is_empty() {
+                break;
+            }
+            sleep(RETRY_DELAY_MIN * (1 << retry_index)).await;
+            let retry = self.run_pass(outcome.failed_tenants, true).await;
+            outcome.changed_tenant_count += retry.changed_tenant_count;
+            outcome.failed_tenants = retry.failed_tenants;
+        }
         Ok(api::Rebalancing {
             tenant_count,
             changed_tenant_count: outcome.changed_tenant_count,
