@@ -65,7 +65,11 @@ impl Controller {
             }
         }
         let age_max = cached.map_or(Duration::ZERO, |_| RECORD_AGE_MAX);
-        let tenant = self.get_available_tenant(name, age_max).await?;
+        let mut tenant = self.get_available_tenant(name, age_max).await?;
+        if select_branch(&tenant, &request.branch).is_err() {
+            // A record from the cache may predate the branch, so it does not prove its absence.
+            tenant = self.get_current_tenant(name).await?;
+        }
         let id = select_branch(&tenant, &request.branch)?.id;
         let mut tenant = self.fail_over(tenant, Some(id)).await?;
         if is_wake {
