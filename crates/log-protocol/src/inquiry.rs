@@ -29,7 +29,12 @@ struct Inquiry {
 impl Inquiry {
     /// Sends the result, if there is one. Otherwise, only makes `subject` report its status.
     fn notify_subject(&self, subject: DiskId, outbox: &mut Outbox) {
-        let (incarnation, term, rank) = (self.incarnation, self.term, self.rank);
+        let (incarnation, term) = (self.incarnation, self.term);
+        // An intact member need not catch up, which could take an election that needs its vote.
+        let rank = match outbox.shares_list_with_lost_disk(subject) {
+            true => Rank::default(),
+            false => self.rank,
+        };
         let command = match self.pending_disks.is_empty() {
             true => Command::Confirm {
                 incarnation,

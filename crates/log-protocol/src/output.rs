@@ -2,7 +2,7 @@
 
 use crate::{Command, Request, quorum::Trust};
 use std::collections::VecDeque;
-use types::{DiskId, LogSpec, Lsn};
+use types::{DiskId, LogMember, LogSpec, Lsn};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Output {
@@ -32,9 +32,22 @@ pub(crate) struct Outbox {
 
 impl Outbox {
     pub fn has_trusted_quorum(&self, predicate: impl Fn(DiskId) -> bool) -> bool {
+        self.iter_lists()
+            .all(|members| self.trust.has_majority(members, &predicate))
+    }
+
+    pub fn shares_list_with_lost_disk(&self, disk: DiskId) -> bool {
+        let is_lost = |member: &LogMember| {
+            member.disk != disk && self.trust.lost_disks.contains(&member.disk)
+        };
+        self.iter_lists().any(|members| {
+            members.iter().any(|member| member.disk == disk) && members.iter().any(is_lost)
+        })
+    }
+
+    fn iter_lists(&self) -> impl Iterator<Item = &Vec<LogMember>> {
         let configuration = &self.spec.configuration;
-        let mut lists = std::iter::once(&configuration.members).chain(&configuration.next_members);
-        lists.all(|members| self.trust.has_majority(members, &predicate))
+        std::iter::once(&configuration.members).chain(&configuration.next_members)
     }
 
     pub fn send_command(&mut self, disk: DiskId, command: Command) {

@@ -153,6 +153,26 @@ async fn election_with_an_old_copy_waits_for_the_third_node() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn declaring_a_disk_destroyed_releases_a_candidate_that_needs_a_lagging_node() {
+    let (mut cluster, mut log) = start_with_log().await;
+    cluster.stop_node(0).await;
+    log.commit_frames(5, 800).await;
+    log.abandon_writer();
+    cluster.stop_node(1).await;
+    cluster.start_node(0).await;
+    let mut catalog_log = CatalogLog::new(log.spec.clone(), 1);
+    catalog_log.destroyed_disks.push(cluster.nodes[1].disk);
+    let client = log.client.clone();
+    {
+        let mut election = pin!(log.elect_writer());
+        assert!(timeout(STALL_DURATION, &mut election).await.is_err());
+        client.confirm_members(&catalog_log).await.unwrap();
+        election.await;
+    }
+    log.check_log(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn restarted_nodes_suffice_if_the_third_has_an_empty_disk() {
     let (mut cluster, mut log) = start_with_log().await;
     log.abandon_writer();

@@ -72,7 +72,9 @@ impl Proposer {
         let (_, first_seen_at) = *self
             .unfinished_election
             .get_or_insert((term, now.monotonic));
-        match now.monotonic >= first_seen_at + ELECTION_TIMEOUT {
+        // Waiting for a superseded candidate would only let the next one start an election too.
+        let is_superseded = Some(term.get_writer_generation()) < self.goal.get_writer_generation();
+        match is_superseded || now.monotonic >= first_seen_at + ELECTION_TIMEOUT {
             true if self.can_campaign() => self.start_election(Term::ZERO),
             true => self.enter_phase(Phase::Stopped(StopReason::ElectionAbandoned { term })),
             false => self.back_off(now),
