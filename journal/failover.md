@@ -30,6 +30,11 @@ which storage nodes it cannot reach, and the controller blames the minority side
 against a node that has answered the controller for 3 s, or every restart of a page node would look like
 a partition for a moment.
 
+A page node that reached everything but the log nodes was the last such case. It now sends the same
+reports. It is marked down only if another page node is better off, because following the archive is better
+than nothing. Detection alone would move nothing while a compute has all its pages cached, since shards move
+on request, so a compute also asks when its page node is 2 s behind.
+
 ## Repairs that could be forgotten
 
 Found by reading the first version, before it had run:

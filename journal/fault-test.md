@@ -30,8 +30,8 @@ The checker has unit tests with a planted violation of each rule. As a control o
 `old-log-disk-in-partition` ran with uploads of disk stamps failing
 (`object-store fault --outage --method PUT --prefix stamps/`), which removes the last witness of a rollback.
 The test reported 2,042 violations of `Durability`, 1,391 of `FreshReads` and 87 of `ExactCopies`, and the
-branch did not commit again. That is the residual window in `docs/guarantees.md`: it is real, and it lasts
-as long as those uploads fail, not just the 0.5 s that the documents first stated.
+branch did not commit again. That window lasted as long as those uploads failed, not just the 0.5 s that
+the documents first stated. [rollback.md](rollback.md) describes how it was closed.
 
 There is no such control for stale reads from a superseded writer, because no public setting turns the
 lease off. The simulation's planted bugs cover that.
@@ -48,6 +48,7 @@ lease off. The simulation's planted bugs cover that.
 | An unlogged table was empty after its compute host had stopped cleanly | A check of the documents, outside the test | The first start afterwards was fenced by a reassignment | Fixed for a start that is fenced before it is ready |
 | A refusal named a future instant as the nearest reachable one | `step-other-clocks` | A controller answered before it had discovered the log nodes, so it trusted its own clock | Fixed at start-up. It still does so when no log node answers |
 | Five of ten loaded branches stopped committing during an object-store outage that began 0.1 s after a page node's restart | `disturb-object-store` | Inferred: a restarted page node has no manifest and no cache | A stated limit; nothing was lost. The scenario now reads every table before the outage, as a second model's review proposed |
+| A client was told that a restored branch did not exist | `disturb-object-store` | In an outage, the other controller answered from a cached record that predated the restore | Fixed: only a current record proves absence |
 | A partition that put each compute host, with a controller, on another side stalled two of four branches for all its 12 s | Separate machines, early build | Not diagnosed | Not seen when repeated at `4c0014e` |
 
 The first run of 19 scenarios, one fault at a time, found no wrong answer. The two serious findings came

@@ -35,7 +35,7 @@ A disk writes a sector whole or not at all. A torn batch therefore has a sector 
 while damage leaves one that is not intact. The node decides alone, and the protocol has no "unknown".
 The assumption can fail in two ways. A disk that garbles a sector when it loses power makes the node take
 a new identity, which is safe. A disk that acknowledges the very last write and then loses it looks
-torn; that is a rollback, and is left to the witnesses.
+torn; that is a rollback, and is left to confirmation.
 
 Two details are needed for this to hold, and each has a test. Batches are whole 4 KiB blocks, so that a
 write never shares a physical sector with acknowledged data. And recovery erases a torn batch, because
@@ -50,6 +50,8 @@ unarchived end is copied: 1,109 idle logs took 13 s, at the default limit of 100
 loaded machine).
 
 ## Detecting an old disk
+
+This design was later replaced, in commit e784c7f: see [rollback.md](rollback.md).
 
 An old copy of a disk is internally perfect, so the evidence has to be elsewhere.
 

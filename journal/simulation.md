@@ -41,13 +41,23 @@ The archive, the catalog and the layer store use Tokio tasks, blocking threads a
 
 A process's runtime runs only while the simulation drives it, so a pause is real and a crash is a drop.
 An operation's simulated duration is drawn before it starts, so the order of its internal tasks cannot
-move any other event. That order itself is not under the seed's control.
+move any other event.
 
 That broke when flush and compaction moved to threads of their own: simulated time ran on while they
 worked, so a seed could time out. The simulation now runs them inline. One difference remained between two
 runs of 500 seeds, a single page read that failed in one and succeeded in the other, and it did not
-recur in 3,500 further runs. A read by a replaced page node may fail, so its outcome is no longer part
-of a run's digest.
+recur in 3,500 further runs. The first response was to leave that outcome out of the digest, which hid the
+problem. Putting every round of object-store writes into the digest made it frequent enough to study:
+
+| Change, each on top of the last | Seeds whose two runs differ |
+|---|---|
+| None | 11 of 600 |
+| The layer store's timers read Tokio's clock instead of the real one, and retries have no jitter | 6 of 600 |
+| Its blocking tasks run inline too | 6 of 1,500 |
+| The gate wakes tasks from inside the runtime | 0 of 4,500 |
+
+The last cause was the least expected. A task that is woken from outside enters Tokio's global queue, whose
+turn comes by a tick count, and that count depends on how long a blocking thread took.
 
 ## 100,000 seeds
 

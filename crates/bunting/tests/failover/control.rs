@@ -62,3 +62,24 @@ async fn api_requests_succeed_right_after_their_node_fails() {
     cluster.run(&["verify", "ledger"]).await;
     workload.check_branch().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn controller_with_an_outdated_record_does_not_deny_a_new_branch_during_an_outage() {
+    let cluster = configure_cluster("--controllers 2").start().await;
+    let main = cluster.create_tenant("shop").await;
+    cluster.kill_node("controller-1");
+    cluster.show_branch(&main).await;
+    cluster.start_node("controller-1").await;
+    cluster.pause_node("controller-2");
+    let child = cluster.create_branch(&main, "child").await;
+    cluster
+        .inject_faults(&["--outage", "--prefix=catalog/"])
+        .await;
+    cluster.kill_node("controller-1");
+    cluster.resume_node("controller-2");
+    let end_outage = async {
+        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+        cluster.clear_faults().await;
+    };
+    tokio::join!(child.connect(), end_outage);
+}
