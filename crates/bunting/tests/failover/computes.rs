@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use jiff::SignedDuration;
-use test_cluster::{ProcessId, Signal, TestClock, get_current_time, query_i64, wait_until};
+use test_cluster::{
+    NodeState, ProcessId, Signal, TestClock, get_current_time, query_i64, wait_until,
+};
 use tokio::time::sleep;
 
 use crate::workload::{Workload, configure_cluster, wait_for_three_log_copies};
@@ -54,6 +56,10 @@ async fn returning_writer_with_a_diverged_tail_neither_commits_nor_reads() {
         .get_process(&old_host)
         .send_signal(Signal::STOP)
         .unwrap();
+    wait_until("the host has stopped", async || {
+        cluster.get_node(&old_host).state != NodeState::Up
+    })
+    .await;
     let diverged_commit = tokio::spawn(async move { diverged.batch_execute("COMMIT").await });
     sleep(Duration::from_millis(200)).await;
     cluster.pause_node(&old_host);
