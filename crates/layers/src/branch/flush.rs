@@ -17,7 +17,10 @@ use crate::{Error, Result};
 /// Further runs wait, unless the upload is stalled, in which case they are spilled.
 const STAGED_RUNS_MAX: usize = 8;
 const UPLOAD_STALL_DURATION: Duration = Duration::from_secs(3);
-const PARALLEL_UPLOADS_MAX: usize = 4;
+/// One request transfers about 100 MB/s.
+const PARALLEL_UPLOADS_MAX: usize = 16;
+/// Lower, because each such upload reads its object into memory outside the write buffer.
+const PARALLEL_SPILLED_UPLOADS_MAX: usize = 4;
 
 impl Branch {
     /// Returns once published runs hold all that was appended. Waits through an outage.
@@ -155,14 +158,17 @@ impl BranchCore {
     }
 
     async fn publish_staged_runs(self: &Arc<Self>, staged_runs: &[StagedRun]) -> Result<()> {
-        let mut uploads = Vec::new();
+        let (mut uploads, mut upload_count_max) = (Vec::new(), PARALLEL_UPLOADS_MAX);
         for (run, objects) in staged_runs.iter().filter_map(|staged| staged.run.as_ref()) {
+            if !objects.is_in_memory() {
+                upload_count_max = PARALLEL_SPILLED_UPLOADS_MAX;
+            }
             for index in 0..run.layout.get_object_count() {
                 uploads.push(self.upload_staged_object(run.clone(), objects.clone(), index));
             }
         }
         let uploads = stream::iter(uploads)
-            .buffer_unordered(PARALLEL_UPLOADS_MAX)
+            .buffer_unordered(upload_count_max)
             .boxed();
         uploads.try_collect::<()>().await?;
         self.publish(|manifest| {

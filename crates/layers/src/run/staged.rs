@@ -24,6 +24,10 @@ enum StagedObject {
 }
 
 impl StagedObjects {
+    pub fn is_in_memory(&self) -> bool {
+        self.spill_file.is_none()
+    }
+
     pub fn push_in_memory(&mut self, bytes: Bytes, mut reservation: Reservation) {
         reservation.resize(bytes.len() as u64);
         (self.objects).push((StagedObject::InMemory(bytes), reservation));
