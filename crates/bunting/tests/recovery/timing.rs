@@ -9,9 +9,9 @@ use std::time::Instant;
 use test_cluster::{Branch, TestClock, TestCluster, query_i64, query_rows};
 
 const WINDOW_HOURS: u64 = 7 * 24;
-/// Writes 50 kB of log, and no event.
+/// Writes 25 kB of log to the same eight pages, which seals epochs and causes no event.
 const UPDATE_FILLER: &str = "UPDATE filler SET payload =
-    (SELECT string_agg(sha512(float8send(random())), '') FROM generate_series(1, 100))";
+    (SELECT string_agg(sha512(float8send(random())), '') FROM generate_series(1, 50))";
 
 async fn time_command(cluster: &TestCluster, label: &str, arguments: &[&str]) -> Value {
     let count_requests = async || {
@@ -48,8 +48,9 @@ async fn lists_the_history_of_seven_days() {
     run_sql(
         &main,
         "CREATE TABLE orders AS SELECT generate_series(1, 2000) id, 0 total; CREATE TABLE lost ();
-         CREATE TABLE filler AS SELECT ''::bytea payload FROM generate_series(1, 8);
-         ALTER TABLE filler ALTER payload SET STORAGE plain",
+         CREATE TABLE filler (payload bytea) WITH (fillfactor = 10);
+         ALTER TABLE filler ALTER payload SET STORAGE plain;
+         INSERT INTO filler SELECT repeat('x', 3200)::bytea FROM generate_series(1, 8)",
     )
     .await;
     for step in 1..=step_count {
