@@ -16,6 +16,7 @@ use crate::systems::System;
 /// Brings every page that the load needs to the compute, before the page node is paused.
 const WARM_UP_DURATION: Duration = Duration::from_secs(2);
 const PGBENCH_SCALE: u32 = 50;
+const TRANSACTIONS_PER_CALL: u32 = 100;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -40,9 +41,18 @@ async fn measure_small_records(
     let build_command = || build_client_command(system, "pgbench", &database);
     let scale = format!("--scale={PGBENCH_SCALE}");
     run_program(build_command()?.args(["--initialize", "--quiet", &scale])).await?;
+    (crate::connect(&database.url).await?)
+        .batch_execute(include_str!("transfers.sql"))
+        .await?;
+    let script_path = system.get_directory().join("transfers.pgbench");
+    std::fs::write(
+        &script_path,
+        format!("CALL run_transfers({PGBENCH_SCALE}, {TRANSACTIONS_PER_CALL})"),
+    )?;
     let run_load = async |duration: Duration| {
         let mut command = build_command()?;
         command.args(["--no-vacuum", "--protocol=prepared", "--jobs=8"]);
+        command.arg("--file").arg(&script_path);
         command.arg(format!("--client={}", options.client_count));
         let duration = format!("--time={}", duration.as_secs().max(1));
         run_program(command.arg(duration)).await.map(drop)
