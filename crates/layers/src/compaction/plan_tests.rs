@@ -144,3 +144,31 @@ fn week_of_updates_to_2_terabytes_stays_within_bounds() {
 fn week_of_inserts_stays_within_bounds() {
     check_week(None);
 }
+
+#[test]
+fn flushes_do_not_cause_a_rewrite_of_a_large_compressible_run() {
+    let create_flush = |index| {
+        let floor = Lsn(index * FLUSH_LOG_BYTES);
+        create_run(
+            LsnRange::new(floor, floor + FLUSH_LOG_BYTES),
+            Some(4096),
+            false,
+        )
+    };
+    let mut large_run = Arc::unwrap_or_clone(create_flush(0));
+    large_run.layout.chain_bytes *= 10;
+    let (claims, geometry) = (Claims::default(), Geometry::default());
+    let mut manifest = Manifest::new(Checkpoint {
+        lsn: Lsn::ZERO,
+        state: None,
+    });
+    manifest.current.history = (1..6).map(create_flush).collect();
+    for (oldest_run, is_rewritten) in [(create_flush(0), true), (Arc::new(large_run), false)] {
+        let (mut with_history, mut with_summary) = (manifest.clone(), manifest.clone());
+        with_history.current.history.insert(0, oldest_run.clone());
+        with_summary.current.summaries.push(oldest_run);
+        let merge = plan::plan_merge(&with_history, &claims, &geometry);
+        let summary = plan::plan_summary(&with_summary, &claims, &geometry);
+        assert_eq!([merge.is_some(), summary.is_some()], [is_rewritten; 2]);
+    }
+}
