@@ -164,7 +164,6 @@ impl BootRequest {
             barriers: Default::default(),
             reclaim_request: Default::default(),
             spill_notice: Default::default(),
-            readahead_pacer: Default::default(),
             fetch_permits: create_fetch_permits(),
             cancellation: Default::default(),
             tasks: Default::default(),

@@ -1,7 +1,7 @@
 //! The state and the tasks that serve one compute.
 
 use crate::{
-    HostState, barrier::Barriers, eviction, fetch::FetchQueue, overlay::Overlay, pacer::Pacer,
+    HostState, barrier::Barriers, eviction, fetch::FetchQueue, overlay::Overlay,
     page_client::PageClient,
 };
 use block_cache::{BlockCache, LockTimeout, MESSAGE_BYTES_MAX, ToHost, ToWorker, encode_message};
@@ -26,7 +26,6 @@ pub struct Compute {
     pub spill_notice: Notify,
     /// Indexed by `Priority`, so that a waiting process never queues behind readahead.
     pub fetch_permits: [Semaphore; 2],
-    pub readahead_pacer: parking_lot::Mutex<Pacer>,
     pub cancellation: CancellationToken,
     pub tasks: TaskTracker,
 }

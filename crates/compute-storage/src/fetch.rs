@@ -154,8 +154,8 @@ impl Compute {
         if block_count <= SMALL_READ_BLOCKS_MAX {
             return;
         }
-        let start_time = (self.readahead_pacer.lock())
-            .schedule_request(block_count * PAGE_BYTES, Instant::now());
+        let start_time =
+            (self.pages.pacer.lock()).schedule_request(block_count * PAGE_BYTES, Instant::now());
         if let Some(time) = start_time {
             tokio::time::sleep_until(time.into()).await;
         }

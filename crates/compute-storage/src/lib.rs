@@ -195,10 +195,7 @@ impl ComputeStorage {
 
     /// Spaces large prefetches evenly at `bytes_per_second`. `None` sends them at once.
     pub fn set_readahead_rate(&self, bytes_per_second: Option<u64>) {
-        self.compute
-            .readahead_pacer
-            .lock()
-            .set_rate(bytes_per_second);
+        self.compute.pages.pacer.lock().set_rate(bytes_per_second);
     }
 
     /// Returns when a page node keeps failing, so that the caller asks for a newer spec.

@@ -14,6 +14,10 @@ impl Pacer {
         self.bytes_per_second = bytes_per_second;
     }
 
+    pub fn has_rate(&self) -> bool {
+        self.bytes_per_second.is_some()
+    }
+
     /// Returns when a request for `byte_count` bytes may start, or `None` if it may at `now`.
     pub fn schedule_request(&mut self, byte_count: usize, now: Instant) -> Option<Instant> {
         let seconds = byte_count as f64 / self.bytes_per_second?.max(1) as f64;

@@ -1,5 +1,6 @@
 //! Calls to a branch's page nodes, repeated through restarts, takeovers and shard splits.
 
+use crate::pacer::Pacer;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -39,25 +40,30 @@ const STATUS_INTERVAL_MAX: Duration = Duration::from_secs(10);
 const SLOW_STATUS_INTERVAL: Duration = Duration::from_secs(1);
 const STATUS_LAG_BYTES_MIN: u64 = 256 << 10;
 pub const SMALL_READ_BLOCKS_MAX: usize = 16;
+/// Bounds the queue that scans build on a slow link. It allows 500 MB/s at a round trip of 1 ms.
+const PACED_WINDOW_BYTES: usize = 512 << 10;
 
 /// Large reads have their own connections, so that no small response waits behind a scan's.
 #[derive(Clone)]
 pub struct Clients {
     small: rpc::Client,
     bulk: rpc::Client,
+    paced_bulk: rpc::Client,
 }
 
 impl Clients {
     pub fn new(client: &rpc::Client) -> Self {
         Self {
-            small: client.create_separate_pool(),
-            bulk: client.create_separate_pool(),
+            small: client.create_separate_pool(None),
+            bulk: client.create_separate_pool(None),
+            paced_bulk: client.create_separate_pool(Some(PACED_WINDOW_BYTES)),
         }
     }
 }
 
 pub struct PageClient {
     pub key: BranchKey,
+    pub pacer: Mutex<Pacer>,
     clients: Clients,
     spec: watch::Sender<Arc<ComputeSpec>>,
     /// Every block that is in neither the cache nor the overlay is unchanged since this position,
@@ -102,6 +108,7 @@ impl PageClient {
     pub fn new(clients: Clients, spec: ComputeSpec, boot_lsn: Lsn) -> Self {
         Self {
             key: spec.branch.log.key,
+            pacer: Mutex::default(),
             clients,
             spec: watch::Sender::new(Arc::new(spec)),
             read_lsn: AtomicU64::new(boot_lsn.0),
@@ -272,6 +279,7 @@ impl PageClient {
         };
         let client = match block_count as usize <= SMALL_READ_BLOCKS_MAX {
             true => &self.clients.small,
+            false if self.pacer.lock().has_rate() => &self.clients.paced_bulk,
             false => &self.clients.bulk,
         };
         let response = self.call_shard(client, spec, shard, &request).await?;

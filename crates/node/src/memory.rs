@@ -13,11 +13,17 @@ use tokio::runtime::Handle;
 const RELEASE_INTERVAL: Duration = Duration::from_secs(10);
 /// A runtime whose threads worked for longer during an interval is not interrupted.
 const BUSY_DURATION_MAX: Duration = Duration::from_millis(500);
+/// The allocator's default is a whole huge page, which one live allocation keeps resident.
+const RELEASED_KIBIBYTES_MIN: std::ffi::c_long = 64;
 const RENDEZVOUS_TIMEOUT: Duration = Duration::from_millis(3);
 const RENDEZVOUS_POLL_INTERVAL: Duration = Duration::from_micros(200);
 
 /// Serves the threads of the current runtime, and never returns.
 pub async fn release_freed_memory() {
+    mimalloc::option_set(
+        mimalloc::sys::mi_option_arena_purge_min_size,
+        RELEASED_KIBIBYTES_MIN,
+    );
     let metrics = Handle::current().metrics();
     let mut previous_duration = Duration::ZERO;
     loop {

@@ -3,6 +3,7 @@
 use crate::{
     Credentials, Error, ErrorKind, Request, Result, Stream,
     handshake::{self, ConnectionKind},
+    ingress::get_socket,
     wire,
 };
 use bytes::Bytes;
@@ -33,6 +34,7 @@ pub struct Client {
 
 struct ClientState {
     credentials: Credentials,
+    receive_window_bytes: Option<usize>,
     next_call_id: AtomicU64,
     pools: Mutex<HashMap<String, Vec<Arc<Connection>>>>,
 }
@@ -67,9 +69,14 @@ impl Drop for PendingCall<'_> {
 
 impl Client {
     pub fn new(credentials: Credentials) -> Self {
+        Self::create_pool(credentials, None)
+    }
+
+    fn create_pool(credentials: Credentials, receive_window_bytes: Option<usize>) -> Self {
         Self {
             inner: Arc::new(ClientState {
                 credentials,
+                receive_window_bytes,
                 next_call_id: AtomicU64::new(0),
                 pools: Mutex::default(),
             }),
@@ -77,8 +84,9 @@ impl Client {
     }
 
     /// Returns a client with the same credentials that shares no connection with this one.
-    pub fn create_separate_pool(&self) -> Self {
-        Self::new(self.inner.credentials.clone())
+    /// With `receive_window_bytes`, no address has more than about that in the network toward it.
+    pub fn create_separate_pool(&self, receive_window_bytes: Option<usize>) -> Self {
+        Self::create_pool(self.inner.credentials.clone(), receive_window_bytes)
     }
 
     /// Sends `request` once and waits up to 10 s. Dropping the future is safe.
@@ -118,14 +126,13 @@ impl Client {
             .iter()
             .map(|connection| (connection.calls.lock().pending.len(), connection))
             .min_by_key(|(call_count, _)| *call_count);
+        let window_bytes = self.inner.receive_window_bytes;
+        let is_full = window_bytes.is_some() || pool.len() == CONNECTIONS_PER_ADDRESS;
         match least_busy {
-            Some((call_count, connection))
-                if call_count == 0 || pool.len() == CONNECTIONS_PER_ADDRESS =>
-            {
-                connection.clone()
-            }
+            Some((call_count, connection)) if call_count == 0 || is_full => connection.clone(),
             _ => {
-                let connection = Connection::open(address, self.inner.credentials.clone());
+                let connection =
+                    Connection::open(address, self.inner.credentials.clone(), window_bytes);
                 pool.push(connection.clone());
                 connection
             }
@@ -138,12 +145,13 @@ fn build_unavailable_error(method: &str, address: &str, reason: &str) -> Error {
 }
 
 impl Connection {
-    fn open(address: &str, credentials: Credentials) -> Arc<Self> {
+    fn open(address: &str, credentials: Credentials, window_bytes: Option<usize>) -> Arc<Self> {
         let (queue, receiver) = mpsc::channel(wire::SEND_QUEUE_MESSAGES_MAX);
         let calls = Arc::new(Mutex::new(Calls::default()));
         let (address, task_calls) = (address.to_owned(), calls.clone());
         tokio::spawn(async move {
-            let result = run_connection(&address, &credentials, receiver, &task_calls).await;
+            let result =
+                run_connection(&address, &credentials, window_bytes, receiver, &task_calls).await;
             let mut calls = task_calls.lock();
             calls.failure = Some(result.map_or_else(|error| error.to_string(), |()| String::new()));
             calls.pending.clear();
@@ -193,10 +201,15 @@ impl Connection {
 async fn run_connection(
     address: &str,
     credentials: &Credentials,
+    window_bytes: Option<usize>,
     queue: mpsc::Receiver<Vec<u8>>,
     calls: &Mutex<Calls>,
 ) -> io::Result<()> {
     let stream = handshake::connect(address, ConnectionKind::Calls, credentials).await?;
+    if let Some(byte_count) = window_bytes {
+        // The kernel doubles the value.
+        socket2::SockRef::from(get_socket(&stream)).set_recv_buffer_size(byte_count / 2)?;
+    }
     let (input, output) = tokio::io::split(stream);
     let mut input = BufReader::with_capacity(wire::BUFFER_BYTES, input);
     let read_responses = async {
