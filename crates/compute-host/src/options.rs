@@ -47,7 +47,7 @@ pub struct ComputeOptions {
     #[arg(long, env = "BUNTING_LOG_RATE_LIMIT")]
     pub log_rate_limit: Option<ByteSize>,
     /// The log per second of a compute without a limit, while another tenant uses the host
-    #[arg(long, env = "BUNTING_SHARED_LOG_RATE", default_value = "160MB")]
+    #[arg(long, env = "BUNTING_SHARED_LOG_RATE", default_value = "130MB")]
     pub shared_log_rate: ByteSize,
     /// The readahead per second of a compute without a read limit, while another tenant uses the host
     #[arg(long, env = "BUNTING_SHARED_SCAN_RATE", default_value = "520MB")]

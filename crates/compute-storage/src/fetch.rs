@@ -12,6 +12,8 @@ use tokio::sync::Semaphore;
 use types::{FileId, Fork, PAGE_BYTES};
 
 const BATCH_BLOCK_COUNT_MAX: usize = 128;
+/// Another tenant's read may wait for a thread that decodes or stores one batch.
+const PACED_BATCH_BLOCK_COUNT_MAX: usize = 32;
 /// Scattered blocks take longer than adjacent ones, and the first is needed soon.
 const BATCH_REQUEST_COUNT_MAX: usize = 16;
 const CONCURRENT_DEMAND_BATCHES_MAX: usize = 512;
@@ -48,9 +50,13 @@ impl<'a> FetchQueue<'a> {
             let claims = self.compute.claim_blocks(file, blocks, false).await;
             return self.compute.start_fetch(claims, priority);
         }
+        let block_count_max = match self.compute.pages.pacer.lock().has_rate() {
+            true => PACED_BATCH_BLOCK_COUNT_MAX,
+            false => BATCH_BLOCK_COUNT_MAX,
+        };
         for claim in self.compute.claim_blocks(file, blocks, false).await {
             self.prefetches.push(claim);
-            if self.prefetches.len() == BATCH_BLOCK_COUNT_MAX {
+            if self.prefetches.len() >= block_count_max {
                 self.flush_prefetches();
             }
         }

@@ -3,18 +3,24 @@
 use std::time::{Duration, Instant};
 
 /// The bucket's size. Other computes' commits queue behind a burst, in streams and in journals.
-const BURST_BYTES: f64 = 256e3;
-/// The bucket covers a timer's delay, so that a high rate is reached.
-const BURST_DURATION_MIN: Duration = Duration::from_millis(3);
-const BURST_DURATION_MAX: Duration = Duration::from_millis(200);
-
+const BURST_BYTES_MAX: u64 = 48 << 10;
 /// Each read takes at most this much time's worth, which keeps the pauses short.
 const READS_PER_SECOND: u64 = 200;
+/// A writer with a backlog makes up for a timer that is this late, so that it reaches its rate.
+const TIMER_DELAY_MAX: Duration = Duration::from_millis(2);
 
 pub struct RateLimiter {
     bytes_per_second: Option<u64>,
     /// When the bytes recorded so far are paid for.
     paid_until: Instant,
+    /// Whether the last read took its whole allowance.
+    has_backlog: bool,
+}
+
+fn get_read_size(bytes_per_second: u64) -> usize {
+    bytes_per_second
+        .div_ceil(READS_PER_SECOND)
+        .min(BURST_BYTES_MAX) as usize
 }
 
 impl RateLimiter {
@@ -22,6 +28,7 @@ impl RateLimiter {
         Self {
             bytes_per_second: None,
             paid_until: now,
+            has_backlog: false,
         }
     }
 
@@ -34,10 +41,9 @@ impl RateLimiter {
         let Some(rate) = self.bytes_per_second else {
             return Ok(usize::MAX);
         };
-        let burst_duration = Duration::from_secs_f64(BURST_BYTES / rate as f64)
-            .clamp(BURST_DURATION_MIN, BURST_DURATION_MAX);
+        let burst_duration = Duration::from_secs_f64(BURST_BYTES_MAX as f64 / rate as f64);
         match self.paid_until <= now + burst_duration {
-            true => Ok(rate.div_ceil(READS_PER_SECOND) as usize),
+            true => Ok(get_read_size(rate)),
             false => Err(self.paid_until - burst_duration),
         }
     }
@@ -45,7 +51,9 @@ impl RateLimiter {
     pub fn record_bytes(&mut self, byte_count: usize, now: Instant) {
         if let Some(rate) = self.bytes_per_second {
             let cost = Duration::from_secs_f64(byte_count as f64 / rate as f64);
-            self.paid_until = self.paid_until.max(now) + cost;
+            let credit = TIMER_DELAY_MAX * u32::from(self.has_backlog);
+            self.paid_until = self.paid_until.max(now - credit) + cost;
+            self.has_backlog = byte_count >= get_read_size(rate);
         }
     }
 }
@@ -72,8 +80,23 @@ mod tests {
             }
         }
         assert!(
-            (10_190_000..=10_210_000).contains(&byte_count),
+            (10_040_000..=10_060_000).contains(&byte_count),
             "{byte_count}"
         );
+    }
+
+    #[test]
+    fn reaches_a_high_rate_with_late_timers() {
+        let start = Instant::now();
+        let (mut limiter, mut now, mut byte_count) = (RateLimiter::new(start), start, 0);
+        limiter.set_rate(Some(100_000_000));
+        while now < start + Duration::from_secs(1) {
+            while let Ok(allowance) = limiter.get_allowance(now) {
+                limiter.record_bytes(allowance, now);
+                byte_count += allowance;
+            }
+            now += TIMER_DELAY_MAX;
+        }
+        assert!(byte_count.abs_diff(100_000_000) < 200_000, "{byte_count}");
     }
 }

@@ -20,7 +20,7 @@ use crate::{Error, Result};
 /// A larger read is split over tasks, so that it is decoded on several cores.
 const KEYS_PER_TASK: usize = 128;
 /// A read of this many consecutive keys is part of a scan.
-const SCAN_KEYS_MIN: usize = 96;
+const SCAN_KEYS_MIN: usize = 32;
 const TASKS_PER_READ_MAX: usize = 32;
 
 impl Branch {
