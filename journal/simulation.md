@@ -12,21 +12,25 @@ It visits about 100,000 states a second on four threads of a shared, loaded mach
 - **The oracle checks every quorum in every state**, so a lost commit shows without running the
   election that would lose it. That saves one actor per scenario.
 
-The largest of the fourteen checks, from `cargo test -p simulation -- --nocapture`:
+The largest of the nineteen checks, from `cargo test -p simulation -- --nocapture`:
 
 | Scenario | States |
 |---|---|
+| A head, between two writers | 2,013,579 |
 | Three terms | 1,785,569 |
-| A head, between two writers | 1,247,494 |
 | A fence, with leases and a restart | 1,077,098 |
+| Replacing the only member during an election | 809,340 |
 | Skipping to the archived position | 786,701 |
-| Replacing the only member during an election | 662,247 |
 | Leases, a restart and a release | 568,692 |
 | Branching against cleanup | 497,122 |
+| A rolled-back vote, two writers and a confirmation | 431,280 |
 
 Replacing one of three members is not explored with every link up. Cutting each proposer off
 from one node leaves 38,689 states and keeps the case that matters, quorums that overlap in one node.
 Lists of one member make the old and new quorums disjoint, and are explored in full.
+
+Each round repeats a proposer's requests, and two rollback models at first did not finish in 100 s. Dropping
+queries of past rounds, and starting the confirming controller only after the rollback, was enough.
 
 ## Running asynchronous production code deterministically
 
@@ -61,18 +65,18 @@ turn comes by a tick count, and that count depends on how long a blocking thread
 
 ## 100,000 seeds
 
-Seeds 0 to 99,999 passed at commit 7741940, in 62 minutes on six threads of a shared, loaded machine
-(136 minutes of CPU time, development profile). After the layer store had changed, seeds 100,000 to
-114,999 passed at commit d606c23. The counts are those of the first run.
+Seeds 0 to 99,999 passed at commit ddc1c5a, in 20 minutes on twelve threads of a shared, loaded machine
+(146 minutes of CPU time, development profile).
 
 | Event | Count | Event | Count |
 |---|---|---|---|
-| Appends | 79,263,704 | Log node crashes | 1,166,345 |
-| Writer starts | 1,539,781 | Power losses on all log nodes | 121,712 |
-| Truncations of a diverged tail | 249,823 | Torn writes | 68,930 |
-| Membership changes | 562,557 | Lost disks | 70,082 |
-| Branches | 258,836 | Partitions | 854,906 |
-| Cleanups | 840,620 | Clock jumps | 243,627 |
+| Appends | 73,220,042 | Log node crashes | 1,281,650 |
+| Writer starts | 1,408,791 | Power losses on all log nodes | 102,248 |
+| Truncations of a diverged tail | 217,338 | Torn writes | 77,227 |
+| Membership changes | 473,628 | Lost disks | 40,441 |
+| Confirmations | 1,030,980 | Rolled-back disks | 323,690 |
+| Branches | 238,782 | Partitions | 711,360 |
+| Cleanups | 850,509 | Clock jumps | 202,921 |
 
 ## Wrong guesses
 
@@ -87,21 +91,27 @@ Seeds 0 to 99,999 passed at commit 7741940, in 62 minutes on six threads of a sh
 A Cargo feature would reach release builds through feature unification, and would put wrong code beside
 the right code. `scripts/plant-bugs` edits a copy instead.
 
-The simulation caught all twelve, so no model check had to run. The whole script took 5 minutes.
+500 seeds caught fourteen of the eighteen, and a model check each of the others.
 
 | Bug | First failing seed |
 |---|---|
-| An election picks the longest log, whatever its last term | 435 |
-| A member votes twice in one term | 0 |
+| An election picks the longest log, whatever its last term | 86 |
+| A member votes twice in one term | 1 |
 | A member keeps a diverged tail | 1 |
-| A member counts toward a commit before it holds the recovered tail | 1 |
-| A new writer does not wait for the previous lease | 0 |
-| A restarted member forgets the lease that it granted | 2 |
-| A joint configuration needs only a quorum of the old members | 10 |
-| A membership change does not wait for the old members' leases | 23 |
+| A member counts toward a commit before it holds the recovered tail | 4 |
+| A new writer does not wait for the previous lease | 1 |
+| A restarted member forgets the lease that it granted | 39 |
+| A joint configuration needs only a quorum of the old members | 19 |
+| A membership change does not wait for the old members' leases | 45 |
 | The head is taken from the members' commit positions | 1 |
-| A member accepts a commit time in the future | 5 |
+| A member accepts a commit time in the future | 1 |
+| An unconfirmed member counts toward a quorum | 72 |
+| A member is confirmed before it has caught up | 72 |
+| A confirmation does not restore a forgotten vote | Model check |
+| A reply from before a rollback completes a later quorum | Model check |
+| A superseded writer confirms a member | Model check |
+| A controller campaigns within the current writer generation | Model check |
 | A branch is added below the horizon | 1 |
-| Cleanup ignores branch points | 0 |
+| Cleanup ignores branch points | 1 |
 
-The first is the weak spot: it needs an old, long tail to meet a newer, shorter one, which few seeds produce.
+The four that only a model finds need a rollback between two particular messages, or two partitions at once.
