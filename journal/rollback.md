@@ -12,13 +12,13 @@ so no protocol can both continue in the first and be right in the second.
 
 ## Options
 
-Only the last was built; the others were rejected by reasoning.
+The last was built first, and the shared-memory stamp was added to it. The others were rejected by reasoning.
 
 | Option | Why not |
 |---|---|
 | Faster stamps | The window shrinks, and stays |
 | Commit on all three nodes, and record each change to two in the object store | Every commit waits for the slowest disk, and a paused node stops commits for a timeout and an upload |
-| A stamp in the machine's shared memory | Covers only a restart without a reboot, and is wrong if the disk ran elsewhere in between |
+| A stamp in the machine's shared memory | Not enough alone: covers only a restart without a reboot, and is wrong if the disk ran elsewhere in between |
 | Each restart is a membership change | Two catalog writes per log: 300 s for 30,000 logs at the default rate |
 | Each restart is an election on all three | Fences idle and paused writers |
 | Record clean stops in the catalog | Each wake must then erase that record before its first commit, so it needs an upload. It would keep suspended branches available in the case above |
@@ -49,12 +49,21 @@ could have triggered it long after the repair, and destroyed a second copy.
 
 ## Cost
 
-The case above now waits, for C or for an operator, also when B is intact. With three log nodes and one
-dead, any restart of another stops every suspended branch. In `overlap-faults-in-repair`, where the
-operator comes after 20 s, the longest commit gap was 23 s.
+With confirmation alone, the case above waited for C or for an operator, also when B was intact. With one
+of three log nodes dead, any restart of another stopped every suspended branch. `overlap-faults-in-repair`
+needed an operator in 10 of 11 runs, and `diverge-log-tails` could not finish. Accepting that was a
+mistake: an ordinary restart has to rejoin while another node is down.
 
-Several tests required an election between two restarted nodes while the third held a tail, which is
-exactly the unsafe case. They now produce a diverged tail in another way: the superseded writer sends it
+The argument above looks only at disks. Unless B's machine has rebooted, its shared memory tells the two
+cases apart exactly. So a restart record there carries the incarnation and its confirmations over to the
+next process, for one write to memory per group commit. To the protocol, such a restart is a pause that
+loses commit hints and connections. The simulation takes it for half of its restarts, and both scenarios
+are back in their strict form. What still waits is a reboot beside a dead node, with no running writer.
+
+A record in the object store at a clean stop would cover planned reboots too. It was not built: the next
+start would have to erase it before its first reply, so a log node could not start during an outage.
+
+`send-late-log-tail` remains from the time in between. It produces a diverged tail in another way: the superseded writer sends it
 afterwards, to the one node that missed the election. The first version of that passed without any
 divergence, as a count of truncations showed. It diverged once the log node was stopped after the writer
 and the controller was paused too.

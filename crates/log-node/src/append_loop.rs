@@ -6,6 +6,7 @@
 
 use crate::{
     journal::Writer,
+    restart_record::RestartRecord,
     shared::{Failure, Shared},
 };
 use bytes::BytesMut;
@@ -118,6 +119,7 @@ struct Metrics {
 pub struct AppendLoop {
     shared: Arc<Shared>,
     tasks: mpsc::Receiver<Task>,
+    restart_record: RestartRecord,
     connections: Vec<Connection>,
     requests: Vec<(Origin, Request)>,
     replies: Vec<(Origin, Reply)>,
@@ -127,10 +129,15 @@ pub struct AppendLoop {
 }
 
 impl AppendLoop {
-    pub fn new(shared: Arc<Shared>, tasks: mpsc::Receiver<Task>) -> Self {
+    pub fn new(
+        shared: Arc<Shared>,
+        tasks: mpsc::Receiver<Task>,
+        restart_record: RestartRecord,
+    ) -> Self {
         Self {
             shared,
             tasks,
+            restart_record,
             connections: Vec::new(),
             requests: Vec::new(),
             replies: Vec::new(),
@@ -207,7 +214,7 @@ impl AppendLoop {
 
     async fn run_round(&mut self, mut writer: Writer) -> Result<Writer, Failure> {
         self.metrics.requests.increment(self.requests.len() as u64);
-        let (batch, notifications) = {
+        let (batch, confirmations, notifications) = {
             let mut store = self.shared.store.lock();
             // A lease counts from a time after its request arrived.
             let now = self.shared.get_now();
@@ -218,7 +225,11 @@ impl AppendLoop {
             let tail = &mut store.appender.tail;
             let is_flush = self.is_stopping || !self.flushes.is_empty();
             let batch = (is_flush || tail.is_write_required()).then(|| tail.seal_batch());
-            (batch.flatten(), std::mem::take(&mut store.notifications))
+            (
+                batch.flatten(),
+                std::mem::take(&mut store.changed_confirmations),
+                std::mem::take(&mut store.notifications),
+            )
         };
         let write_start = Instant::now();
         if let Some(batch) = &batch {
@@ -226,6 +237,9 @@ impl AppendLoop {
                 .map_err(|error| Failure::Fatal(format!("a journal write failed: {error}")))?;
         }
         let write_duration = write_start.elapsed();
+        let end_sector = batch.as_ref().map(|batch| batch.get_sectors().end);
+        (self.restart_record.record_round(end_sector, confirmations))
+            .map_err(|error| Failure::Fatal(format!("the restart record is outdated: {error}")))?;
         if let Some(failure) = &*self.shared.failure.borrow() {
             return Err(failure.clone());
         }

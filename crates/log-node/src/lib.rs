@@ -13,6 +13,7 @@ mod maintenance;
 mod reads;
 mod reclaim;
 mod recovery;
+mod restart_record;
 mod scrub;
 mod service;
 mod shared;

@@ -9,6 +9,7 @@ use crate::{
         Control, ControlFile, Entry, Error, Location, Result, Segments, Tail, decode_entries,
         scan_journal, sync_directory,
     },
+    restart_record::{IncarnationState, JournalEnd, RestartRecord},
     store::{ActiveLog, Store},
 };
 use log_protocol::{Acceptor, AcceptorState, Confirmation};
@@ -23,6 +24,7 @@ pub struct Disk {
     pub store: Store,
     pub segments: Segments,
     pub control_file: ControlFile,
+    pub restart_record: RestartRecord,
 }
 
 pub fn open_disk(settings: &Settings) -> Result<Disk> {
@@ -48,10 +50,14 @@ pub fn retire_journal(data_directory: &Path) -> io::Result<()> {
     sync_directory(data_directory)
 }
 
-fn remove_directory(directory: &Path) -> io::Result<()> {
-    match directory.try_exists()? {
-        true => fs::remove_dir_all(directory),
-        false => Ok(()),
+/// Succeeds if `directory` does not exist.
+pub fn remove_directory(directory: &Path) -> io::Result<()> {
+    match fs::remove_dir_all(directory) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(io::Error::new(
+            error.kind(),
+            format!("cannot remove {}: {error}", directory.display()),
+        )),
+        _ => Ok(()),
     }
 }
 
@@ -74,10 +80,11 @@ fn create_journal(directory: &Path, settings: &Settings) -> Result<()> {
     Ok(())
 }
 
+/// Starts `new_incarnation`, unless the previous process's can continue.
 fn recover_journal(
     directory: &Path,
     settings: &Settings,
-    incarnation: Incarnation,
+    new_incarnation: Incarnation,
 ) -> Result<Disk> {
     let mut control_file = ControlFile::open(directory)?;
     let control = control_file.get_control().clone();
@@ -105,15 +112,30 @@ fn recover_journal(
         start_sector,
     };
     let budget = Budget::new(settings.disk_budget_bytes, segment_sectors);
-    let mut store = Store::new(control.disk, incarnation, appender, budget);
+    let journal = JournalEnd {
+        directory,
+        disk: control.disk,
+        end_sector,
+    };
+    let state = journal.find_previous_state().unwrap_or(IncarnationState {
+        incarnation: new_incarnation,
+        confirmations: HashMap::new(),
+    });
+    let initial_confirmation = Confirmation::new(state.incarnation);
+    let mut store = Store::new(control.disk, state.incarnation, appender, budget);
     for (key, log) in replay.logs {
-        store.add_recovered_log(key, log.into_active_log(key, incarnation)?);
+        let confirmation = state
+            .confirmations
+            .get(&key)
+            .unwrap_or(&initial_confirmation);
+        store.add_recovered_log(key, log.into_active_log(key, *confirmation)?);
     }
     control_file.update(|control| control.durable_sector = end_sector)?;
     Ok(Disk {
         store,
         segments,
         control_file,
+        restart_record: RestartRecord::create(&journal, state)?,
     })
 }
 
@@ -126,7 +148,7 @@ struct ReplayedLog {
 }
 
 impl ReplayedLog {
-    fn into_active_log(mut self, key: BranchKey, incarnation: Incarnation) -> Result<ActiveLog> {
+    fn into_active_log(mut self, key: BranchKey, confirmation: Confirmation) -> Result<ActiveLog> {
         let state =
             (self.state).ok_or_else(|| Error::Damaged(format!("log {key} has no state")))?;
         let (archived_lsn, end_lsn) = (state.get_archived().lsn, state.end.lsn);
@@ -136,7 +158,7 @@ impl ReplayedLog {
                 "log {key} lacks frames between {archived_lsn} and {start_lsn}"
             )));
         }
-        let acceptor = Acceptor::recover(*state, Confirmation::new(incarnation), Duration::ZERO);
+        let acceptor = Acceptor::recover(*state, confirmation, Duration::ZERO);
         Ok(ActiveLog::new(acceptor, self.index, self.state_sector))
     }
 }

@@ -6,6 +6,7 @@ use crate::{
     budget::BUDGET_BYTES_MIN,
     maintenance, reads, reclaim,
     recovery::{open_disk, retire_journal},
+    restart_record::RestartRecord,
     scrub,
     shared::{Failure, Shared, run_blocking},
 };
@@ -94,7 +95,8 @@ impl LogService {
         background_tasks.spawn(maintenance::flush_hints(shared.clone()));
         background_tasks.spawn(maintenance::sweep_logs(shared.clone()));
         background_tasks.spawn(scrub::scrub_journal(shared.clone()));
-        let append_thread = spawn_append_thread(shared.clone(), task_receiver)?;
+        let append_thread =
+            spawn_append_thread(shared.clone(), task_receiver, disk.restart_record)?;
         Ok(Self {
             shared,
             background_tasks,
@@ -201,6 +203,7 @@ impl Drop for LogService {
 fn spawn_append_thread(
     shared: Arc<Shared>,
     tasks: mpsc::Receiver<Task>,
+    restart_record: RestartRecord,
 ) -> std::io::Result<JoinHandle<()>> {
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let thread = std::thread::Builder::new().name("log-append".into());
@@ -210,7 +213,7 @@ fn spawn_append_thread(
             let runtime = runtime.map_err(|error| Failure::Fatal(error.to_string()))?;
             // The loop limits each round itself.
             runtime.block_on(tokio::task::unconstrained(
-                AppendLoop::new(shared.clone(), tasks).run(),
+                AppendLoop::new(shared.clone(), tasks, restart_record).run(),
             ))
         }));
         let panic = |_| Err(Failure::Fatal("the append thread panicked".into()));

@@ -106,6 +106,8 @@ pub struct Store {
     pub budget: Budget,
     pub waiters: Waiters,
     pub notifications: Notifications,
+    /// The changes of the current round, which the restart record needs before its replies.
+    pub changed_confirmations: Vec<(BranchKey, Confirmation)>,
 }
 
 impl Store {
@@ -119,6 +121,7 @@ impl Store {
             budget,
             waiters: Waiters::default(),
             notifications: Notifications::default(),
+            changed_confirmations: Vec::new(),
         }
     }
 
@@ -139,8 +142,12 @@ impl Store {
             has_space: true,
         };
         self.activate_log(key);
+        let mut previous_confirmation = Confirmation::new(self.incarnation);
         let log = match self.active.entry(key) {
-            Entry::Occupied(log) => log.into_mut(),
+            Entry::Occupied(log) => {
+                previous_confirmation = log.get().acceptor.get_confirmation();
+                log.into_mut()
+            }
             Entry::Vacant(vacant) => match Acceptor::create(&request, &context) {
                 Ok(acceptor) => vacant.insert(ActiveLog::new(acceptor, FrameIndex::default(), 0)),
                 Err(reply) => return reply,
@@ -161,6 +168,10 @@ impl Store {
                 log.paused_until = now.monotonic + pause.unwrap_or_default();
             }
             log.apply_record(key, record, &mut self.appender);
+        }
+        let confirmation = log.acceptor.get_confirmation();
+        if confirmation != previous_confirmation {
+            self.changed_confirmations.push((key, confirmation));
         }
         let after = log.get_progress();
         if after.end < before.end && after.commit >= before.commit {

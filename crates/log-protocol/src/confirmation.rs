@@ -1,7 +1,7 @@
 //! Whether an acceptor is known to hold all that its earlier incarnations have promised.
 //!
-//! A node cannot tell its disk from an older copy of it, so a restart leaves every log unconfirmed.
-//! Nothing here is stored: a stored confirmation would be rolled back with the disk.
+//! A disk cannot be told from an older copy of it, so a new incarnation leaves every log unconfirmed.
+//! Nothing here is stored on that disk, because it would be rolled back too.
 
 use crate::Rank;
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ pub struct Epoch {
     pub(crate) number: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Confirmation {
     pub(crate) epoch: Epoch,
     is_confirmed: bool,

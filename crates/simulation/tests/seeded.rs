@@ -4,7 +4,7 @@ use simulation::seeded::run_seed;
 use std::{collections::BTreeSet, ops::Range};
 
 /// Each range of seeds must reach all of these, or the simulation has stopped testing them.
-const EXPECTED_EVENTS: [&str; 14] = [
+const EXPECTED_EVENTS: [&str; 15] = [
     "abandoned election",
     "branch",
     "catalog check",
@@ -17,6 +17,7 @@ const EXPECTED_EVENTS: [&str; 14] = [
     "membership change",
     "power loss",
     "refused branch",
+    "resumed incarnation",
     "torn write",
     "truncation",
 ];

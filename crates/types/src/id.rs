@@ -48,7 +48,7 @@ define_id!(
     DiskId
 );
 define_id!(
-    /// One run of a log node's process. Its disk cannot be rolled back within one incarnation.
+    /// Consecutive processes of a log node, between which its disk was provably not rolled back.
     Incarnation
 );
 

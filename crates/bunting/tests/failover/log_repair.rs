@@ -33,6 +33,12 @@ fn replace_directory(source: &Path, target: &Path) {
     }
 }
 
+/// Without its `run` file, a journal matches no restart record in shared memory.
+async fn reboot_log_node(cluster: &TestCluster, name: &str) {
+    std::fs::remove_file(get_journal_directory(cluster, name).join("run")).unwrap();
+    cluster.restart_node(name).await;
+}
+
 /// Takes a consistent copy of a running node's journal.
 fn copy_journal(cluster: &TestCluster, name: &str) -> PathBuf {
     let copy = cluster.get_scratch_directory().join("journal-copy");
@@ -183,15 +189,30 @@ async fn suspended_branch_survives_a_rollback_and_the_later_loss_of_another_node
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn writer_continues_with_a_node_that_restarts_while_another_is_down() {
+async fn writer_continues_with_a_node_that_reboots_while_another_is_down() {
     let workload = Workload::start(configure_cluster("")).await;
     let load = workload.start_load().await;
     workload.cluster.kill_node("log-3");
-    workload.cluster.restart_node("log-1").await;
+    reboot_log_node(&workload.cluster, "log-1").await;
     workload.wait_for_commits().await;
     load.stop().await.unwrap();
     workload.discard_caches().await;
     workload.check_branch().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn suspended_branch_wakes_after_killed_log_nodes_restart_while_another_is_down() {
+    let workload = Workload::start(configure_cluster("")).await;
+    let cluster = &workload.cluster;
+    workload.start_load().await.stop().await.unwrap();
+    cluster.suspend_compute(&workload.main).await;
+    cluster.kill_node("log-3");
+    for name in ["log-1", "log-2"] {
+        cluster.kill_node(name);
+        cluster.start_node(name).await;
+    }
+    workload.check_branch().await;
+    workload.check_new_commits().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -203,7 +224,7 @@ async fn removing_a_destroyed_node_releases_a_branch_that_waits_for_it() {
     let members = workload.list_log_nodes().await;
     workload.discard_caches().await;
     cluster.kill_node(&members[0]);
-    cluster.restart_node(&members[1]).await;
+    reboot_log_node(cluster, &members[1]).await;
     let failure = cluster
         .expect_failure(&["compute", "restart", "ledger", "main"])
         .await;

@@ -32,6 +32,7 @@ fn promises_hold_while_computes_fail() {
         "lose-compute-host",
         "pause-writer",
         "diverge-log-tails",
+        "send-late-log-tail",
         "step-clock",
         "step-other-clocks",
         "--restarts=10",

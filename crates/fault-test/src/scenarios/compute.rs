@@ -97,9 +97,29 @@ impl Injector<'_> {
         self.wait_for_takeover().await
     }
 
+    pub(super) async fn diverge_log_tails(&mut self) -> anyhow::Result<()> {
+        let (host, _) = self.choose_busy_host().await?;
+        let survivor = self.choose_node(Role::LogNode).await?;
+        let log_nodes = self.cluster.find_nodes(Role::LogNode).await?;
+        let others = log_nodes.iter().filter(|node| node.name != survivor.name);
+        let others: Vec<_> = others.collect();
+        self.wait_for_probers_to_connect().await;
+        // A paused node would receive the tail from its socket buffer when it resumes.
+        kill_nodes(&others)?;
+        self.sleep_randomly(50..400).await;
+        let paused_host = pause_node(&host)?;
+        let paused_survivor = pause_node(&survivor)?;
+        try_join_all(others.iter().map(|node| self.cluster.start_node(node))).await?;
+        self.wait_for_takeover().await?;
+        let mut paused_nodes = vec![paused_host, paused_survivor];
+        drop(paused_nodes.remove(self.rng.random_range(0..2)));
+        self.sleep_randomly(0..300).await;
+        Ok(())
+    }
+
     /// The returning writer sends its last commits to the one log node that has missed the
     /// election of its successor.
-    pub(super) async fn diverge_log_tails(&mut self) -> anyhow::Result<()> {
+    pub(super) async fn send_late_log_tail(&mut self) -> anyhow::Result<()> {
         let (host, _) = self.choose_busy_host().await?;
         let outdated_node = self.choose_node(Role::LogNode).await?;
         let mut informed_nodes = self.cluster.find_nodes(Role::LogNode).await?;

@@ -158,20 +158,8 @@ impl Injector<'_> {
     pub(super) async fn replace_log_node_during_faults(&mut self) -> anyhow::Result<()> {
         let node = self.choose_node(Role::LogNode).await?;
         self.destroy_node(&node)?;
-        let survivors = self.cluster.find_nodes(Role::LogNode).await?;
         self.add_log_node().await?;
         self.overlap_faults().await?;
-        // Only an operator can tell a restart beside a destroyed disk from a rollback in a partition.
-        let running = self.cluster.find_nodes(Role::LogNode).await?;
-        if survivors
-            .iter()
-            .any(|old| running.iter().all(|new| new.pid != old.pid))
-        {
-            report_progress(&format!("  remove {}", node.name));
-            let arguments = ["node", "remove", &node.name];
-            let attempt = || async { Ok(self.cluster.service.run_command(&arguments).await?) };
-            retry_until_success("a removal", RECOVERY_TIMEOUT, attempt).await?;
-        }
         self.wait_for_replacement(&node.name).await
     }
 

@@ -31,8 +31,10 @@ pub enum Scenario {
     LoseComputeHost,
     /// Pause a compute host until its successors commit, then resume it
     PauseWriter,
-    /// Let a superseded writer send its log tail to the one log node that missed the election
+    /// Pause a writer whose log tail reached only one log node, and elect its successor without it
     DivergeLogTails,
+    /// Let a superseded writer send its log tail to the one log node that missed the election
+    SendLateLogTail,
     /// Step a compute host's clock forward, then back; needs libfaketime
     StepClock,
     /// The same for a log node, a page node and a controller in turn
@@ -79,13 +81,14 @@ pub enum Scenario {
 
 impl Scenario {
     /// The mix of faults that restart computes.
-    pub const RESTART_MIX: [Self; 7] = [
+    pub const RESTART_MIX: [Self; 8] = [
         Self::KillCompute,
         Self::LoseComputeHost,
         Self::KillCompute,
         Self::PauseWriter,
         Self::KillCompute,
         Self::DivergeLogTails,
+        Self::SendLateLogTail,
         Self::KillCompute,
     ];
 
@@ -135,6 +138,7 @@ impl<'a> Injector<'a> {
             LoseComputeHost => self.lose_compute_host().await,
             PauseWriter => self.pause_writer().await,
             DivergeLogTails => self.diverge_log_tails().await,
+            SendLateLogTail => self.send_late_log_tail().await,
             StepClock => self.step_clock().await,
             StepOtherClocks => self.step_other_clocks().await,
             KillAllNodes => self.kill_all_nodes().await,

@@ -137,6 +137,11 @@ impl LogCluster {
         service.stop().await.unwrap();
     }
 
+    /// Makes a node's next start find no restart record, as a reboot does.
+    pub fn discard_restart_record(&self, index: usize) {
+        fs::remove_file(self.get_journal_directory(index).join("run")).unwrap();
+    }
+
     /// Checks that the node keeps its identity.
     pub async fn restart_node(&mut self, index: usize) {
         let disk = self.nodes[index].disk;

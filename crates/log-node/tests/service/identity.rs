@@ -72,6 +72,7 @@ async fn roll_back_disk() -> (LogCluster, TestLog) {
     cluster.stop_node(0).await;
     copy_directory(&copy, &journal_directory);
     cluster.stop_node(1).await;
+    cluster.discard_restart_record(2);
     cluster.start_node(0).await;
     cluster.start_node(2).await;
     (cluster, log)
@@ -159,6 +160,7 @@ async fn declaring_a_disk_destroyed_releases_a_candidate_that_needs_a_lagging_no
     log.commit_frames(5, 800).await;
     log.abandon_writer();
     cluster.stop_node(1).await;
+    cluster.discard_restart_record(0);
     cluster.start_node(0).await;
     let mut catalog_log = CatalogLog::new(log.spec.clone(), 1);
     catalog_log.destroyed_disks.push(cluster.nodes[1].disk);
@@ -178,8 +180,10 @@ async fn restarted_nodes_suffice_if_the_third_has_an_empty_disk() {
     log.abandon_writer();
     cluster.stop_node(0).await;
     fs::remove_dir_all(&cluster.nodes[0].settings.data_directory).unwrap();
-    cluster.restart_node(1).await;
-    cluster.restart_node(2).await;
+    for index in [1, 2] {
+        cluster.discard_restart_record(index);
+        cluster.restart_node(index).await;
+    }
     cluster.start_node(0).await;
     log.elect_writer().await;
     log.check_log(&cluster).await;
@@ -191,11 +195,52 @@ async fn all_nodes_rejoin_after_a_restart_while_the_store_is_down() {
     cluster.start_outage(None).await;
     for index in 0..3 {
         cluster.stop_node(index).await;
+        cluster.discard_restart_record(index);
     }
     for index in 0..3 {
         cluster.start_node(index).await;
     }
     log.commit_frames(5, 800).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn restart_rejoins_while_another_node_and_the_store_are_down() {
+    let (mut cluster, mut log) = start_with_log().await;
+    cluster.discard_restart_record(0);
+    cluster.restart_node(0).await;
+    log.wait_for_confirmation(&cluster, 0).await;
+    cluster.start_outage(None).await;
+    cluster.stop_node(1).await;
+    // Node 2 is in its first incarnation, and node 0 in a confirmed one.
+    for index in [0, 2, 0] {
+        log.abandon_writer();
+        cluster.restart_node(index).await;
+        log.elect_writer().await;
+        log.commit_frames(5, 800).await;
+    }
+    log.check_log(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn longer_journal_of_another_run_starts_a_new_incarnation() {
+    let (mut cluster, mut log) = start_with_log().await;
+    let directory = cluster.get_journal_directory(0);
+    let [short_copy, long_copy] = ["short", "long"].map(|name| directory.with_extension(name));
+    copy_directory(&directory, &short_copy);
+    log.commit_frames(20, 8000).await;
+    (cluster.wait_for_status(0, &log.spec, |status| status.end.lsn == log.end_lsn)).await;
+    log.abandon_writer();
+    let mut incarnations = vec![cluster.get_status(0, &log.spec).await.epoch.incarnation];
+    cluster.stop_node(0).await;
+    copy_directory(&directory, &long_copy);
+    for copy in [short_copy, long_copy] {
+        copy_directory(&copy, &directory);
+        cluster.start_node(0).await;
+        let status = cluster.get_status(0, &log.spec).await;
+        assert!(!status.is_confirmed && !incarnations.contains(&status.epoch.incarnation));
+        incarnations.push(status.epoch.incarnation);
+        cluster.stop_node(0).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -214,6 +259,7 @@ async fn scrub_finds_damage_that_nothing_reads() {
 async fn writer_confirms_a_restarted_node_while_the_store_is_down() {
     let (mut cluster, mut log) = start_with_log().await;
     cluster.start_outage(None).await;
+    cluster.discard_restart_record(0);
     cluster.restart_node(0).await;
     log.wait_for_confirmation(&cluster, 0).await;
     cluster.stop_node(1).await;

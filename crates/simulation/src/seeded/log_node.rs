@@ -44,6 +44,10 @@ pub struct LogNode {
     pub incarnation: u64,
     /// The value of `incarnation` at the disk's first start.
     first_incarnation: u64,
+    /// The value of `incarnation` at the last start that found no `restart_record`.
+    resumed_incarnation: u64,
+    /// The confirmations as of the last replies. Survives a crash, but no reboot or rollback.
+    restart_record: Option<BTreeMap<BranchId, Confirmation>>,
     started_at: Duration,
     memory: Option<Memory>,
 }
@@ -58,6 +62,8 @@ impl LogNode {
             was_rolled_back: false,
             incarnation: 0,
             first_incarnation: 0,
+            resumed_incarnation: 0,
+            restart_record: None,
             started_at: Duration::ZERO,
             memory: None,
         }
@@ -77,6 +83,7 @@ impl LogNode {
         self.durable.clear();
         self.journal.clear();
         self.first_incarnation = self.incarnation;
+        self.restart_record = None;
     }
 
     /// Removes up to `record_count` of the latest durable records.
@@ -92,13 +99,14 @@ impl LogNode {
                 .apply_record(record);
         }
         self.was_rolled_back = true;
+        self.restart_record = None;
     }
 
     /// Unique among all nodes, except for the first.
     pub fn get_incarnation(&self) -> Incarnation {
-        match self.incarnation == self.first_incarnation {
+        match self.resumed_incarnation == self.first_incarnation {
             true => Incarnation::FIRST,
-            false => Incarnation(self.incarnation << 32 | self.disk.0),
+            false => Incarnation(self.resumed_incarnation << 32 | self.disk.0),
         }
     }
 
@@ -144,8 +152,17 @@ pub fn start_node(world: &Rc<World>, host: usize) {
     }
     let started_at = world.read_clocks(host).monotonic;
     node.started_at = started_at;
-    let confirmation = Confirmation::new(node.get_incarnation());
+    let has_rebooted = world.draw_number(0..2) == 0;
+    if has_rebooted || node.restart_record.is_none() {
+        node.resumed_incarnation = node.incarnation;
+        node.restart_record = None;
+    } else {
+        world.record_event("resumed incarnation", host);
+    }
+    let confirmations = node.restart_record.get_or_insert_default().clone();
+    let initial_confirmation = Confirmation::new(node.get_incarnation());
     let logs = node.durable.iter().filter_map(|(branch, replica)| {
+        let confirmation = *confirmations.get(branch).unwrap_or(&initial_confirmation);
         let acceptor = Acceptor::recover(replica.state.clone()?, confirmation, started_at);
         let replica = replica.clone();
         Some((*branch, OpenLog { acceptor, replica }))
@@ -265,6 +282,9 @@ fn sync_journal(world: &Rc<World>, host: usize, incarnation: u64) {
     memory.is_syncing = false;
     let records = std::mem::take(&mut memory.unsynced_records);
     let replies = std::mem::take(&mut memory.held_replies);
+    let logs = memory.logs.iter();
+    let confirmations = logs.map(|(branch, log)| (*branch, log.acceptor.get_confirmation()));
+    node.restart_record = Some(confirmations.collect());
     drop(node);
     persist_records(world, host, records);
     for (handler, reply) in replies {
