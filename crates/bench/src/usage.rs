@@ -9,6 +9,8 @@ use tokio_postgres::Client;
 use crate::report::Figures;
 use crate::systems::System;
 
+const BACKEND_EXIT_DELAY: Duration = Duration::from_millis(300);
+
 /// The counters at one instant.
 pub(crate) struct Usage {
     pub sampled_at: Instant,
@@ -48,6 +50,21 @@ impl Usage {
             sampled_at: Instant::now(),
             cpu_times,
             wal_position,
+        })
+    }
+
+    /// Like `sample`, for a load whose connections have just closed. An exiting backend's CPU time
+    /// is counted nowhere until the postmaster has reaped it.
+    pub async fn sample_after_disconnect(
+        system: &System,
+        clients: &[Client],
+    ) -> anyhow::Result<Self> {
+        let sampled_at = Instant::now();
+        tokio::time::sleep(BACKEND_EXIT_DELAY).await;
+        let usage = Self::sample(system, clients).await?;
+        Ok(Self {
+            sampled_at,
+            ..usage
         })
     }
 

@@ -189,7 +189,7 @@ impl Run<'_> {
         });
         let (summaries, ()) =
             tokio::try_join!(try_join_all(runs), self.measure_readers(&name, figures))?;
-        let usage_after = Usage::sample(self.system, self.clients).await?;
+        let usage_after = Usage::sample_after_disconnect(self.system, self.clients).await?;
         for ((client, before), summary) in self.clients.iter().zip(totals_before).zip(&summaries) {
             check_totals(
                 script,
