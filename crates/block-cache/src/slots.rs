@@ -131,7 +131,7 @@ impl<'a> LockedBlock<'a> {
             return Ok(());
         }
         (self.cache.cache_file).read_exact_at(page, self.get_offset())?;
-        match crc32c::crc32c(page) == slot.checksum.load(Relaxed) {
+        match crc_fast::crc32_iscsi(page) == slot.checksum.load(Relaxed) {
             true => Ok(()),
             false => Err(io::Error::other("checksum mismatch in the cache file")),
         }
@@ -150,7 +150,7 @@ impl<'a> LockedBlock<'a> {
     /// The cache file must hold `page` at the slot's offset, unless `flags` has `ZEROS`.
     pub fn mark_valid(&self, slot: &Slot, page: &Page, pin: Pin, flags: u32) {
         if flags & ZEROS == 0 {
-            slot.checksum.store(crc32c::crc32c(page), Relaxed);
+            slot.checksum.store(crc_fast::crc32_iscsi(page), Relaxed);
         }
         let (pin_flag, epoch) = match pin {
             Pin::Permanent => (PIN_PERMANENT, 0),

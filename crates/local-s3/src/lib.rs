@@ -13,6 +13,7 @@ mod server;
 mod signature;
 mod statistics;
 mod storage;
+mod writeback;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;

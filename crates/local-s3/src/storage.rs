@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::fs::{self, File, Metadata};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -17,6 +17,7 @@ use parking_lot::{Mutex, RwLock};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use crate::error::S3Error;
+use crate::writeback::write_with_writeback;
 
 /// Lets the keys `a` and `a/b` coexist. Directory names have their dots escaped.
 pub(crate) const FILE_SUFFIX: &str = ".object";
@@ -130,7 +131,7 @@ impl Storage {
             etag: String::new(),
         };
         let mut file = File::create_new(&staged.path)?;
-        chunks.iter().try_for_each(|chunk| file.write_all(chunk))?;
+        write_with_writeback(&mut file, chunks)?;
         // The kernel's own timestamps are too coarse to tell two versions apart.
         file.set_modified(SystemTime::now())?;
         file.sync_all()?;

@@ -1,0 +1,43 @@
+//! Keeps large objects from filling the queue of a disk that log nodes share.
+//!
+//! One `fsync` of a whole object submits all of it at once, and each commit's journal write then
+//! waits behind it (journal/commit-path.md).
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::AsRawFd;
+
+use bytes::Bytes;
+
+const WRITEBACK_BYTES: usize = 256 << 10;
+
+/// Appends `chunks` to `file`, and waits for writeback after every `WRITEBACK_BYTES`. The data is
+/// not durable until the caller synchronizes `file`.
+pub(crate) fn write_with_writeback(file: &mut File, chunks: &[Bytes]) -> io::Result<()> {
+    let mut dirty_byte_count = 0;
+    for bytes in chunks
+        .iter()
+        .flat_map(|chunk| chunk.chunks(WRITEBACK_BYTES))
+    {
+        file.write_all(bytes)?;
+        dirty_byte_count += bytes.len();
+        if dirty_byte_count >= WRITEBACK_BYTES {
+            write_dirty_pages(file)?;
+            dirty_byte_count = 0;
+        }
+    }
+    Ok(())
+}
+
+/// An error must not be ignored, because a later `fsync` does not report it again.
+#[allow(unsafe_code)]
+fn write_dirty_pages(file: &File) -> io::Result<()> {
+    let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+        | libc::SYNC_FILE_RANGE_WRITE
+        | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: the descriptor is open, and no argument is a pointer. Length 0 means the whole file.
+    match unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
