@@ -6,15 +6,18 @@ use futures::{
     stream::{self, BoxStream, FuturesOrdered},
 };
 use std::collections::VecDeque;
+use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 use types::Lsn;
 
 /// The prefetch window doubles with each object up to these limits, so a short read
 /// fetches little that it does not use.
-const PREFETCH_WAL_BYTES_MAX: u64 = 96 << 20;
+const PREFETCH_WAL_BYTES_MAX: u64 = 192 << 20;
 const PREFETCH_OBJECTS_MAX: usize = 64;
 const PREFETCH_OBJECTS_INITIAL: usize = 16;
 const PREFETCH_WAL_BYTES_INITIAL: u64 = 24 << 20;
+/// An object that starts further ahead of the reader stays compressed.
+const DECODED_WAL_BYTES_MAX: u64 = 32 << 20;
 
 type Fetch = AbortOnDropHandle<(ArchivedObject, Result<Vec<WalChunk>>)>;
 
@@ -22,6 +25,8 @@ struct Prefetcher {
     archive: Archive,
     /// The end of the last chunk returned.
     lsn: Lsn,
+    /// The value of `lsn` when the reader last waited for an object.
+    awaited_lsn: watch::Sender<Lsn>,
     listing: BoxStream<'static, Result<ArchivedObject>>,
     fetches: FuturesOrdered<Fetch>,
     fetching_wal_bytes: u64,
@@ -36,6 +41,7 @@ impl Archive {
         let prefetcher = Prefetcher {
             archive: self.clone(),
             lsn,
+            awaited_lsn: watch::Sender::new(lsn),
             listing: self.list_contiguous(lsn).fuse().boxed(),
             fetches: FuturesOrdered::new(),
             fetching_wal_bytes: 0,
@@ -49,9 +55,19 @@ impl Archive {
     }
 
     pub(crate) async fn read_object(&self, object: ArchivedObject) -> Result<Vec<WalChunk>> {
+        self.read_object_after(object, async {}).await
+    }
+
+    /// Downloads `object` at once, and decodes it when `is_needed` has completed.
+    async fn read_object_after(
+        &self,
+        object: ArchivedObject,
+        is_needed: impl Future<Output = ()>,
+    ) -> Result<Vec<WalChunk>> {
         let (key, lsn) = (self.key, object.start_lsn);
         let stored = self.objects.get(&object.get_key(key)).await?;
         let stored = stored.ok_or(Error::Missing { key, lsn })?;
+        is_needed.await;
         run_blocking(move || decode_object(key, object, &stored.bytes)).await
     }
 
@@ -81,6 +97,7 @@ impl Prefetcher {
                     return Ok(Some(WalChunk { start_lsn, wal }));
                 }
             }
+            self.awaited_lsn.send_replace(self.lsn);
             self.start_fetches().await?;
             let Some(fetch) = self.fetches.next().await else {
                 return Ok(None);
@@ -120,7 +137,12 @@ impl Prefetcher {
             };
             self.fetching_wal_bytes += object.get_wal_length();
             let archive = self.archive.clone();
-            let fetch = tokio::spawn(async move { (object, archive.read_object(object).await) });
+            let mut awaited_lsn = self.awaited_lsn.subscribe();
+            let is_near = move |lsn: &Lsn| object.start_lsn <= *lsn + DECODED_WAL_BYTES_MAX;
+            let is_needed = async move { drop(awaited_lsn.wait_for(is_near).await) };
+            let fetch = tokio::spawn(async move {
+                (object, archive.read_object_after(object, is_needed).await)
+            });
             self.fetches.push_back(AbortOnDropHandle::new(fetch));
         }
         Ok(())
