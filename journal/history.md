@@ -56,3 +56,23 @@ changes were not timed separately.
 - Three large runs once lacked 10 to 12 whole steps, which looked like loss in compaction. Their binary
   still had the temporary switch, which the ingest measurement was toggling at the same time. Five
   later runs were complete.
+
+## A busy week
+
+On a busy tenant each event lies in runs of its own, so each lookup at an old position costs object-store
+requests. The first synthetic week missed that: its filler wrote new pages, and a cold query of all 1,877
+events made only 89 requests. With filler that rewrites eight pages, so that summaries pay, it made 757.
+
+A large delete needs only its table's name. Every commit that changes a row of `pg_class` has a summary that
+names the relation, so the row at the head answers unless such a summary lies in between. One pair of
+concurrent cold runs on a shared, loaded machine:
+
+| Request | Reads at each commit | Rows from the head |
+|---|---|---|
+| Newest 100 | 0.55 s, 91 requests | 0.36 s, 48 |
+| `--table`, whose only event is the oldest | 0.96 s, 774 | 1.01 s, 637 |
+| All events | 1.07 s, 757 | 0.79 s, 607 |
+| All events, warm | 0.28 s | 0.11 s |
+
+Each schema change still reads its catalog rows at its commit. Deciding by the head row's `xmin` was rejected
+by reasoning: at 15,000 tps, transaction IDs wrap around twice in a week.

@@ -59,6 +59,75 @@ The host delayed the virtual CPUs most during the first run of each commit, whic
 
 - Decoding and compiling records on several threads. It would raise the rate of one branch on small records,
   but not the rate per core.
-- A flush that copies a chain with no image to add, instead of decoding and encoding each version.
-- Scheduling compaction by uncompressed size. Compaction is half of the CPU time. pgbench's pages compress
-  19:1, so rewriting them looks cheap by stored bytes; that this is the cause is a guess.
+
+## Second pass
+
+### Roofline
+
+100 MB/s of 62-byte records leaves 620 ns for each. Estimated floors: 60 ns to decompress the archive,
+30 ns to verify and parse, 50 ns to compile, 50 ns of cache misses in the memtable, 80 ns to compress
+the flush, and 130 ns for each merge with its verification. That is 400 ns with one merge, or 155 MB/s.
+The replay takes 1,000 ns on the loaded machine.
+
+### Each change by itself
+
+The replay program ingested 346 MB of tpcb-like log after pgbench's load, at a load average of about 100
+and without hardware counters. All variants ran at the same time, five times. Figures are MB per CPU second
+until compaction had ended, as median (range). Each row includes those above it. Identical binaries
+differed by up to 10% in shorter replays, so only the first change is beyond doubt.
+
+| Change | tpcb-like | Kept |
+|---|---|---|
+| Start | 33 (31–33) | |
+| Plan compaction by uncompressed size | 58 (55–61) | Yes |
+| `crc-fast` for layers and WAL records | 60 (58–62) | Yes |
+| Inlined varints in chains | 61 (56–64) | Yes |
+| Look up 256 keys ahead, to overlap the memtable's cache misses (1359ee9) | 59 (57–61) | No |
+| Skip other shards' blocks, which cannot matter with one shard | 59 (59–61) | Yes |
+| Visit each record in place instead of returning it | 60 (59–64) | Yes |
+| Copy a chain that needs no image | 66 (60–67) | Yes |
+| An image after 1,024 deltas instead of 256 (cab53d9) | 67 (63–70) | No: it also weakens the bound on reads |
+
+Reusing batches and parsing block references in place gave 57 and 58 against 57, and were not committed.
+Confined to one core, the replay reached 61–73, and 78–94 until the last flush.
+
+**The guess about compaction was right.** pgbench's load left a run of 34 MB that held 658 MB. It counted
+as the size of a flush, so five flushes caused a rewrite of 883 MB. A summary now also waits until the
+history is as large, uncompressed, as the summaries that it absorbs; the replay is too short to show that.
+
+**The CRC library was slow after all**, on chains of one page: 5.9% of the first profile.
+
+### On the cluster
+
+Alternating runs, at load averages of 26 to 64.
+
+| Change | Ledger without, MB/s | With |
+|---|---|---|
+| 16 parallel uploads instead of 4, for objects that are in memory | 218, 409, 423 | 374, 400, 452 |
+| An archive window of 192 MiB instead of 96, of which only the first 32 MiB are decoded | 344, 424 | 422, 437, 499 |
+
+The ranges overlap. Both changes remove a computed limit, since one request transfers 100 MB/s. In a sampled
+run of 3.2 s, the first reads took about 0.35 s and the last uploads 0.65 s.
+
+**The cluster does not show the replay's gain on small records.** In two alternating pairs, at load averages
+of 29 to 160, the code from before this pass reached 48 and 51 MB per CPU second after compaction, and the
+new code 31 and 29. On the ledger it was 55 and 52 against 72 and 81. The likely cause is which merge falls
+into the measured seconds: the new planner leaves five runs of the load unmerged, and compaction was 25–32% of
+its profiles, while the old code's CPU time did not rise after its last flush. A run of the old code that did
+meet a merge, with 17 MB of log, gave 4.8. This was not confirmed; it needs a backlog of several merges.
+
+The small-record load now runs in a procedure, at 20,000 transactions a second instead of pgbench's 4,500.
+
+### Shards
+
+The first benchmark timed the load itself, so the compute's 95 MB/s was the limit. On separate machines it
+was the compute host's tunnel: 63–73 MB/s for 1 to 8 shards. A backlog needs the controllers paused too,
+because they move a paused node's shard within two seconds.
+
+Not compiling other shards' blocks took shard 0 of 4 from 222 to 247 MB per CPU second in a replay of
+inserts, and shard 1 from 272 to 278. Compilation was a smaller part than guessed: parsing and the checksum
+are a third of a shard's time. The checksum stays, because a damaged block number would make the owner skip
+its record. In one profile on the cluster, 39% was the kernel zeroing pages as the heap grew; with three
+times the backlog, four shards reached 213 MB/s instead of 145–159.
+
+Near-linear scaling needs the log to be split once, by the sender or by shard 0. That is not built.

@@ -50,6 +50,19 @@ transfer more than the 16 MiB of an object, so the third miss is about the break
 - **A point read pays for needless thread switches.** It makes two in the compute host and one in the
   page node, which is the minimum for this structure.
 
+## Polling for a point read
+
+Polling with `sched_yield` in place of a sleep was tried through temporary switches. Median of 2,000 reads in
+milliseconds, two runs each, at a load average of 77 to 90 (shared):
+
+| No polling | The backend polls for 0.4 ms | The compute host also polls for 0.3 ms |
+|---|---|---|
+| 0.22, 0.30 | 0.29, 0.40 | 0.55, 1.03 |
+
+Neither was kept. They lose on a busy host. On an idle one they were not measured, and by the estimate below
+both together would reach 0.34 ms, not 0.3. In a profile of the page node and the compute host, context
+switches and wakes were 26% of the samples and zeroing new memory 16%; no function of ours exceeded 1%.
+
 ## Not done
 
 - **Point reads.** A query on a cached page takes 0.16 ms on the quiet machine and 0.05 ms on the
