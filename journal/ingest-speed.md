@@ -109,12 +109,13 @@ Alternating runs, at load averages of 26 to 64.
 The ranges overlap. Both changes remove a computed limit, since one request transfers 100 MB/s. In a sampled
 run of 3.2 s, the first reads took about 0.35 s and the last uploads 0.65 s.
 
-**The cluster does not show the replay's gain on small records.** In two alternating pairs, at load averages
+**Short cluster runs do not show the replay's gain on small records.** In two alternating pairs, at load averages
 of 29 to 160, the code from before this pass reached 48 and 51 MB per CPU second after compaction, and the
 new code 31 and 29. On the ledger it was 55 and 52 against 72 and 81. The likely cause is which merge falls
 into the measured seconds: the new planner leaves five runs of the load unmerged, and compaction was 25–32% of
 its profiles, while the old code's CPU time did not rise after its last flush. A run of the old code that did
-meet a merge, with 17 MB of log, gave 4.8. This was not confirmed; it needs a backlog of several merges.
+meet a merge, with 17 MB of log, gave 4.8. With 800 MB (`--duration 100s`), which spans several merges, one
+concurrent pair gave 32 for the old code and 40 for the new, but 113 and 83 MB/s of wall time.
 
 The small-record load now runs in a procedure, at 20,000 transactions a second instead of pgbench's 4,500.
 
