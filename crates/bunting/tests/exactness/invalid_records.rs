@@ -28,6 +28,10 @@ async fn tenant_cannot_write_a_record_that_ingest_refuses() {
         ("SET allow_in_place_tablespaces = on", "permission denied"),
         ("SET wal_compression = pglz", "cannot be changed"),
         (
+            "ALTER DATABASE app SET wal_compression = pglz",
+            "cannot be changed",
+        ),
+        (
             "SELECT pg_logical_emit_message(false, 'p', 'm')",
             "permission denied",
         ),

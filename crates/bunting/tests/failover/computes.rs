@@ -8,7 +8,7 @@ use test_cluster::{
 };
 use tokio::time::sleep;
 
-use crate::workload::{Workload, configure_cluster, wait_for_three_log_copies};
+use crate::workload::{Workload, configure_cluster};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn compute_moves_off_a_killed_host_and_off_a_stopped_one() {
@@ -40,6 +40,22 @@ async fn compute_moves_off_a_killed_host_and_off_a_stopped_one() {
 /// The old writer's last commit reaches one log node, which misses the successor's election.
 #[tokio::test(flavor = "multi_thread")]
 async fn returning_writer_with_a_diverged_tail_neither_commits_nor_reads() {
+    check_returning_writer(TailDelivery::BeforeElection).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn returning_writer_with_an_unsent_tail_neither_commits_nor_reads() {
+    check_returning_writer(TailDelivery::AfterElection).await;
+}
+
+/// When the old writer's last commit reaches log-1.
+#[derive(Clone, Copy)]
+enum TailDelivery {
+    BeforeElection,
+    AfterElection,
+}
+
+async fn check_returning_writer(delivery: TailDelivery) {
     let workload = Workload::start(configure_cluster("--compute-hosts 2")).await;
     let (cluster, main) = (&workload.cluster, &workload.main);
     let old_host = workload.get_compute_host().await;
@@ -51,19 +67,34 @@ async fn returning_writer_with_a_diverged_tail_neither_commits_nor_reads() {
     diverged.batch_execute(sql).await.unwrap();
     let load = workload.start_load().await;
 
-    // The commit stays in the host's memory until the host resumes.
-    cluster
-        .get_process(&old_host)
-        .send_signal(Signal::STOP)
-        .unwrap();
-    wait_until("the host has stopped", async || {
-        cluster.get_node(&old_host).state != NodeState::Up
-    })
-    .await;
+    match delivery {
+        TailDelivery::BeforeElection => {
+            cluster.kill_node("log-2");
+            cluster.kill_node("log-3");
+        }
+        TailDelivery::AfterElection => {
+            // The commit stays in the host's memory until the host resumes.
+            cluster
+                .get_process(&old_host)
+                .send_signal(Signal::STOP)
+                .unwrap();
+            wait_until("the host has stopped", async || {
+                cluster.get_node(&old_host).state != NodeState::Up
+            })
+            .await;
+        }
+    }
     let diverged_commit = tokio::spawn(async move { diverged.batch_execute("COMMIT").await });
     sleep(Duration::from_millis(200)).await;
     cluster.pause_node(&old_host);
-    cluster.kill_node("log-1");
+    match delivery {
+        TailDelivery::BeforeElection => {
+            cluster.pause_node("log-1");
+            cluster.start_node("log-2").await;
+            cluster.start_node("log-3").await;
+        }
+        TailDelivery::AfterElection => cluster.kill_node("log-1"),
+    }
     let successor = main.connect().await;
     let sql = "INSERT INTO markers VALUES ('successor')";
     successor.batch_execute(sql).await.unwrap();
@@ -77,15 +108,23 @@ async fn returning_writer_with_a_diverged_tail_neither_commits_nor_reads() {
             process.send_signal(Signal::CONT).unwrap();
         }
         sleep(Duration::from_millis(500)).await;
-        informed_nodes
-            .iter()
-            .for_each(|name| cluster.pause_node(name));
-        cluster.start_node("log-1").await;
-        cluster.resume_node(&old_host);
-        sleep(Duration::from_millis(300)).await;
-        informed_nodes
-            .iter()
-            .for_each(|name| cluster.resume_node(name));
+        match delivery {
+            TailDelivery::BeforeElection => {
+                cluster.resume_node("log-1");
+                cluster.resume_node(&old_host);
+            }
+            TailDelivery::AfterElection => {
+                informed_nodes
+                    .iter()
+                    .for_each(|name| cluster.pause_node(name));
+                cluster.start_node("log-1").await;
+                cluster.resume_node(&old_host);
+                sleep(Duration::from_millis(300)).await;
+                informed_nodes
+                    .iter()
+                    .for_each(|name| cluster.resume_node(name));
+            }
+        }
     };
     let (read, write, ()) = tokio::join!(
         reader.simple_query("SELECT * FROM markers"),
@@ -97,7 +136,6 @@ async fn returning_writer_with_a_diverged_tail_neither_commits_nor_reads() {
     assert!(diverged_commit.await.unwrap().is_err());
     assert!(load.stop().await.is_err());
 
-    wait_for_three_log_copies(cluster, main).await;
     // log-1 is now part of every quorum, so it must have replaced its tail.
     cluster.kill_node("log-2");
     cluster

@@ -56,7 +56,9 @@ async fn uncommitted_tail_is_neither_archived_nor_read() {
     let mut log = TestLog::start(&cluster, 0).await;
     log.commit_frames(3, 800).await;
     let commit_lsn = log.end_lsn;
-    log.append_uncommitted_frame(&cluster, 0, 8000).await;
+    cluster.stop_node(1).await;
+    cluster.stop_node(2).await;
+    log.append_frame(8000);
     (cluster.wait_for_status(0, &log.spec, |status| {
         (status.archived.lsn, status.end.lsn) == (commit_lsn, log.end_lsn)
     }))
@@ -85,7 +87,10 @@ async fn uncommitted_tail_is_neither_archived_nor_read() {
     );
 
     // The other two members elect a writer that replaces the tail, also across a restart.
+    log.abandon_writer();
     cluster.stop_node(0).await;
+    cluster.start_node(1).await;
+    cluster.start_node(2).await;
     log.elect_writer().await;
     cluster.start_outage(Some("log/".into())).await;
     log.commit_frames(20, 800).await;
@@ -183,7 +188,6 @@ async fn reader_follows_the_log_through_the_loss_of_each_member_and_then_of_all(
         log.check_reader(&mut reader, std::mem::replace(&mut lsn, log.end_lsn))
             .await;
         cluster.start_node(index).await;
-        log.wait_for_confirmation(&cluster, index).await;
     }
     log.wait_until_archived(&cluster, 0).await;
     for index in 0..3 {

@@ -115,11 +115,10 @@ async fn logs_stay_exact_through_random_restarts_elections_and_relocation() {
                 cluster.stop_node(stopped_index).await;
             }
         }
-        let log_index = random.random_range(0..2);
-        let log = &mut logs[log_index];
+        let log = &mut logs[random.random_range(0..2)];
         let other_index = (stopped_index + 1) % 3;
         cluster.stop_node(other_index).await;
-        // Only one member gets this frame, which the others could have forgotten.
+        // Only one member gets this frame, which the next writer may replace.
         log.append_frame(800);
         tokio::time::sleep(Duration::from_millis(20)).await;
         log.abandon_writer();
@@ -128,24 +127,10 @@ async fn logs_stay_exact_through_random_restarts_elections_and_relocation() {
         let disks: Vec<_> = cluster.nodes.iter().map(|node| node.disk).collect();
         cluster.start_node(stopped_index).await;
         cluster.start_node(other_index).await;
-        cluster.start_node(last_index).await;
-        log.elect_writer().await;
-        log.wait_for_confirmation(&cluster, stopped_index).await;
-        log.wait_for_confirmation(&cluster, other_index).await;
-        // The next writer replaces this frame.
-        log.append_uncommitted_frame(&cluster, last_index, 800)
-            .await;
-        cluster.stop_node(last_index).await;
         log.elect_writer().await;
         cluster.start_node(last_index).await;
-        for index in 0..3 {
-            let waits = logs
-                .iter()
-                .map(|log| log.wait_for_confirmation(&cluster, index));
-            futures::future::join_all(waits).await;
-        }
         assert!(cluster.nodes.iter().map(|node| node.disk).eq(disks));
-        logs[log_index].commit_frames(1, 8).await;
+        log.commit_frames(1, 8).await;
         assert_within_budget(&cluster);
     }
     cluster.store_admin.clear_faults().await.unwrap();

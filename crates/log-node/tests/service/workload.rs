@@ -2,11 +2,10 @@
 
 use crate::harness::{LogCluster, START_LSN, wait_for};
 use log_client::{LogClient, LogWriter, StopReason, WriterObserver};
-use log_protocol::Command;
 use log_reader::LogReader;
 use std::{ops::Range, sync::Arc, time::Duration};
 use tokio::sync::watch;
-use types::{Frame, LogSpec, Lsn, Term, Timestamp};
+use types::{LogSpec, Lsn, Term, Timestamp};
 
 struct CommitObserver(watch::Sender<Lsn>);
 
@@ -86,43 +85,6 @@ impl TestLog {
             .as_ref()
             .unwrap()
             .append(wal.into(), Timestamp::now());
-    }
-
-    /// Ends the writer after a last frame that reaches only one node.
-    pub async fn append_uncommitted_frame(
-        &mut self,
-        cluster: &LogCluster,
-        node_index: usize,
-        length: u64,
-    ) {
-        (cluster.wait_for_status(node_index, &self.spec, |status| {
-            status.commit.lsn == self.end_lsn
-                && Some(status.last_log_term) == self.term_starts.last().map(|(_, term)| *term)
-        }))
-        .await;
-        self.close_writer().await;
-        let status = cluster.get_status(node_index, &self.spec).await;
-        let frame = Frame {
-            term: status.term,
-            start_lsn: self.end_lsn,
-            max_commit_time: Timestamp::now(),
-            payload: self.build_wal(self.end_lsn..self.end_lsn + length).into(),
-        };
-        self.end_lsn = frame.get_end_lsn();
-        let command = Command::Append {
-            term: status.term,
-            frames: vec![frame],
-            commit: status.commit,
-            archived: status.archived,
-        };
-        cluster
-            .call_acceptor(node_index, &self.spec, command)
-            .await
-            .unwrap();
-        assert_eq!(
-            cluster.get_status(node_index, &self.spec).await.end.lsn,
-            self.end_lsn
-        );
     }
 
     pub async fn wait_for_confirmation(&self, cluster: &LogCluster, node_index: usize) {
