@@ -46,6 +46,11 @@ could have triggered it long after the repair, and destroyed a second copy.
   each generation that it started gave the writer 0.5 s to campaign again. The simulation missed it,
   because there every proposer learns of a lost disk. Beside a lost disk a member now needs no rank, and a
   controller does not wait for a superseded candidate.
+- **"A resumed incarnation needs nothing from the controller."** A review found two logs that no repair pass
+  would confirm. One was created while the node was down, and the pass skipped it because the incarnation
+  was recorded as confirmed. The other was in the journal, but a kill had kept it from the restart record.
+- **"A run without shared memory leaves no record."** It left the previous run's ID in the journal, so a
+  record that it could not see would have vouched for a copy of the later run.
 
 ## Cost
 

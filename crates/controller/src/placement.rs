@@ -225,9 +225,11 @@ impl Topology {
             })?;
         Ok(LogConfiguration {
             generation: 1,
+            // An unavailable member may return in its last incarnation, with no repair pass.
             initial_incarnations: members
                 .iter()
-                .filter_map(|member| self.get_incarnation(member))
+                .filter_map(|member| self.find_node(&member.node.name)?.incarnation)
+                .filter(|incarnation| *incarnation != Incarnation::FIRST)
                 .collect(),
             members,
             next_members: None,

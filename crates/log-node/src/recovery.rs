@@ -117,7 +117,7 @@ fn recover_journal(
         disk: control.disk,
         end_sector,
     };
-    let state = journal.find_previous_state().unwrap_or(IncarnationState {
+    let mut state = journal.find_previous_state().unwrap_or(IncarnationState {
         incarnation: new_incarnation,
         confirmations: HashMap::new(),
     });
@@ -128,7 +128,11 @@ fn recover_journal(
             .confirmations
             .get(&key)
             .unwrap_or(&initial_confirmation);
-        store.add_recovered_log(key, log.into_active_log(key, *confirmation)?);
+        let log = log.into_active_log(key, *confirmation)?;
+        if log.acceptor.get_confirmation() != *confirmation {
+            (state.confirmations).insert(key, log.acceptor.get_confirmation());
+        }
+        store.add_recovered_log(key, log);
     }
     control_file.update(|control| control.durable_sector = end_sector)?;
     Ok(Disk {

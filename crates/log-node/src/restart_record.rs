@@ -84,8 +84,16 @@ impl RestartRecord {
     /// Replaces the disk's record. Fails if an outdated one could remain.
     pub fn create(journal: &JournalEnd, state: IncarnationState) -> io::Result<Self> {
         delete_orphaned_records();
+        Self::create_in_directory(journal.get_record_directory(), journal, state)
+    }
+
+    fn create_in_directory(
+        directory: PathBuf,
+        journal: &JournalEnd,
+        state: IncarnationState,
+    ) -> io::Result<Self> {
         let mut record = Self {
-            directory: journal.get_record_directory(),
+            directory,
             file: None,
             header: Header {
                 run_id: rand::random(),
@@ -94,8 +102,12 @@ impl RestartRecord {
             },
             slot_indexes: HashMap::new(),
         };
-        crate::recovery::remove_directory(&record.directory)?;
+        record.delete_files()?;
         let result = record.write_files(journal.directory, state);
+        record.delete_on_error(result)?;
+        // Comes last, so that an incomplete record matches no journal. A run without a record needs
+        // a new ID too: the previous record may be in shared memory that this process cannot see.
+        let result = fs::write(journal.directory.join(RUN_FILE), record.header.run_id);
         record.delete_on_error(result)?;
         Ok(record)
     }
@@ -118,9 +130,7 @@ impl RestartRecord {
             self.directory.join(JOURNAL_LINK),
         )?;
         self.file = Some(File::create_new(self.directory.join(RECORD_FILE))?);
-        self.write_slots(Some(self.header.end_sector), state.confirmations)?;
-        // Comes last, so that an incomplete record matches no journal.
-        fs::write(journal_directory.join(RUN_FILE), self.header.run_id)
+        self.write_slots(Some(self.header.end_sector), state.confirmations)
     }
 
     /// Writes the header first, because a confirmation holds only for a journal that reaches it.
@@ -152,8 +162,17 @@ impl RestartRecord {
             let directory = self.directory.display();
             tracing::warn!(%directory, %error, "cannot write the restart record, so the next start needs confirmation");
             self.file = None;
-            crate::recovery::remove_directory(&self.directory)
+            self.delete_files()
         })
+    }
+
+    /// Succeeds if shared memory is inaccessible, or if another user owns the directory.
+    fn delete_files(&self) -> io::Result<()> {
+        match self.directory.symlink_metadata() {
+            Ok(metadata) if metadata.uid() != geteuid().as_raw() => Ok(()),
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+            _ => crate::recovery::remove_directory(&self.directory),
+        }
     }
 }
 
@@ -180,5 +199,30 @@ fn delete_orphaned_records() {
         {
             let _ = fs::remove_dir_all(entry.path());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn run_without_shared_memory_invalidates_the_previous_record() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let journal = JournalEnd {
+            directory: directory.path(),
+            disk: DiskId::generate(),
+            end_sector: 0,
+        };
+        let build_state = || IncarnationState {
+            incarnation: Incarnation::generate(),
+            confirmations: HashMap::new(),
+        };
+        let record = RestartRecord::create(&journal, build_state()).unwrap();
+        assert!(journal.find_previous_state().is_some());
+        let missing_directory = directory.path().join("missing/record");
+        RestartRecord::create_in_directory(missing_directory, &journal, build_state()).unwrap();
+        assert!(journal.find_previous_state().is_none());
+        record.delete_files().unwrap();
     }
 }

@@ -65,7 +65,13 @@ impl Acceptor {
 
     /// Resumes from the durable `state`. `started_at` is the monotonic time of the node's start,
     /// and `confirmation` must belong to the incarnation that began then.
-    pub fn recover(state: AcceptorState, confirmation: Confirmation, started_at: Duration) -> Self {
+    pub fn recover(
+        state: AcceptorState,
+        mut confirmation: Confirmation,
+        started_at: Duration,
+    ) -> Self {
+        // After a kill, `state` can be one journal write ahead of `confirmation`.
+        confirmation.confirm_if_initial(&state.spec.configuration);
         Self {
             lease: GrantedLease::assume_after_restart(state.term, started_at),
             state,

@@ -216,6 +216,27 @@ async fn suspended_branch_wakes_after_killed_log_nodes_restart_while_another_is_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn branch_created_during_a_short_restart_gets_three_log_copies() {
+    let cluster = configure_cluster("").start().await;
+    let main = cluster.create_tenant("shop").await;
+    // A first incarnation needs no confirmation.
+    reboot_log_node(&cluster, "log-1").await;
+    for expected in [1.0, 0.0] {
+        wait_until("the repair starts and completes", async || {
+            let gauge = "bunting_controller_repair_pending";
+            cluster.read_metric("controller-1", gauge).await == expected
+        })
+        .await;
+    }
+    cluster.kill_node("log-1");
+    // A restarted controller does not know the node's last incarnation.
+    cluster.restart_node("controller-1").await;
+    let child = cluster.create_branch(&main, "child").await;
+    cluster.start_node("log-1").await;
+    wait_for_three_log_copies(&cluster, &child).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn removing_a_destroyed_node_releases_a_branch_that_waits_for_it() {
     let workload = Workload::start(configure_cluster("--log-nodes 4")).await;
     let (cluster, main) = (&workload.cluster, &workload.main);

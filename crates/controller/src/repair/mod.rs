@@ -117,12 +117,16 @@ impl Controller {
     }
 
     async fn complete_repair(self: &Arc<Self>, hash: u64, propagated_at: Instant) -> Result<()> {
-        // The stored topology may return while a pass has left a change half done.
-        self.update_cluster(|cluster| cluster.repaired_topology = NO_REPAIRED_TOPOLOGY)
-            .await?;
         let incarnations: BTreeSet<_> = (self.get_topology().nodes.iter())
             .filter_map(|node| node.incarnation.filter(|_| node.is_answering))
             .collect();
+        self.update_cluster(|cluster| {
+            // The stored topology may return while a pass has left a change half done.
+            cluster.repaired_topology = NO_REPAIRED_TOPOLOGY;
+            // An incarnation may return too, unconfirmed for the logs created in its absence.
+            cluster.confirmed_incarnations = &cluster.confirmed_incarnations & &incarnations;
+        })
+        .await?;
         if Instant::now() < propagated_at {
             self.run_pass(self.list_tenants_by_urgency().await?, false)
                 .await;

@@ -8,7 +8,13 @@ use log_client::CatalogLog;
 use log_node::{Failure, LogService};
 use log_protocol::{Command, Reply};
 use log_reader::ReadCommitted;
-use std::{fs, os::unix::fs::FileExt, path::PathBuf, pin::pin, time::Duration};
+use std::{
+    fs,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::PathBuf,
+    pin::pin,
+    time::Duration,
+};
 use tokio::time::{sleep, timeout};
 use types::{LogSpec, Term};
 
@@ -72,7 +78,6 @@ async fn roll_back_disk() -> (LogCluster, TestLog) {
     cluster.stop_node(0).await;
     copy_directory(&copy, &journal_directory);
     cluster.stop_node(1).await;
-    cluster.discard_restart_record(2);
     cluster.start_node(0).await;
     cluster.start_node(2).await;
     (cluster, log)
@@ -131,12 +136,15 @@ async fn damage_that_a_read_finds_is_not_served_and_ends_the_identity() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn election_with_an_old_copy_waits_for_the_third_node() {
     let (mut cluster, mut log) = roll_back_disk().await;
+    cluster.start_outage(None).await;
+    // The first start must not leave a restart record that confirms the second.
+    cluster.restart_node(0).await;
     let catalog_log = CatalogLog::new(log.spec.clone(), 1);
     let error = rpc::Error::from(log.client.reach_head(&catalog_log).await.unwrap_err());
     assert!(
         error
             .to_string()
-            .contains("waits for log-1, because log-0 and log-2 restarted"),
+            .contains("waits for log-1, because log-0 restarted"),
         "{error}"
     );
     {
@@ -145,9 +153,7 @@ async fn election_with_an_old_copy_waits_for_the_third_node() {
         cluster.start_node(1).await;
         election.await;
     }
-    for index in [0, 2] {
-        log.wait_for_confirmation(&cluster, index).await;
-    }
+    log.wait_for_confirmation(&cluster, 0).await;
     cluster.stop_node(1).await;
     log.elect_writer().await;
     log.check_log(&cluster).await;
@@ -193,14 +199,18 @@ async fn restarted_nodes_suffice_if_the_third_has_an_empty_disk() {
 async fn all_nodes_rejoin_after_a_restart_while_the_store_is_down() {
     let (mut cluster, mut log) = start_with_log().await;
     cluster.start_outage(None).await;
-    for index in 0..3 {
-        cluster.stop_node(index).await;
-        cluster.discard_restart_record(index);
+    for is_reboot in [false, true] {
+        for index in 0..3 {
+            cluster.stop_node(index).await;
+            if is_reboot {
+                cluster.discard_restart_record(index);
+            }
+        }
+        for index in 0..3 {
+            cluster.start_node(index).await;
+        }
+        log.commit_frames(5, 800).await;
     }
-    for index in 0..3 {
-        cluster.start_node(index).await;
-    }
-    log.commit_frames(5, 800).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -211,6 +221,8 @@ async fn restart_rejoins_while_another_node_and_the_store_are_down() {
     log.wait_for_confirmation(&cluster, 0).await;
     cluster.start_outage(None).await;
     cluster.stop_node(1).await;
+    cluster.restart_node(0).await;
+    log.commit_frames(5, 800).await;
     // Node 2 is in its first incarnation, and node 0 in a confirmed one.
     for index in [0, 2, 0] {
         log.abandon_writer();
@@ -219,6 +231,28 @@ async fn restart_rejoins_while_another_node_and_the_store_are_down() {
         log.commit_frames(5, 800).await;
     }
     log.check_log(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn new_log_stays_confirmed_after_a_kill_during_its_first_journal_write() {
+    let mut cluster = LogCluster::start(|_| {}).await;
+    cluster.discard_restart_record(0);
+    cluster.restart_node(0).await;
+    let epoch = cluster.get_status(0, &cluster.build_spec(0)).await.epoch;
+    let mut spec = cluster.build_spec(1);
+    spec.configuration.initial_incarnations = vec![epoch.incarnation];
+    let user_id = cluster.get_journal_directory(0).metadata().unwrap().uid();
+    let disk = cluster.nodes[0].disk;
+    let record_path = format!("/dev/shm/bunting-log-{user_id}-{disk}/record-v1");
+    let earlier_record = fs::read(&record_path).unwrap();
+    assert!(cluster.get_status(0, &spec).await.is_confirmed);
+    cluster.stop_node(0).await;
+    fs::write(record_path, earlier_record).unwrap();
+    cluster.start_node(0).await;
+    assert!(cluster.get_status(0, &spec).await.is_confirmed);
+    cluster.discard_restart_record(0);
+    cluster.restart_node(0).await;
+    assert!(!cluster.get_status(0, &spec).await.is_confirmed);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
