@@ -466,6 +466,15 @@ mod tests {
     }
 
     #[test]
+    fn new_log_lists_the_last_incarnation_of_an_unavailable_member() {
+        let mut topology = create_topology(&["a", "b", "c"]);
+        topology.nodes[0].incarnation = Some(Incarnation(7));
+        topology.nodes[0].is_answering = false;
+        let configuration = topology.choose_log_configuration(BranchId(1)).unwrap();
+        assert_eq!(configuration.initial_incarnations, [Incarnation(7)]);
+    }
+
+    #[test]
     fn replaces_only_faulty_members_and_only_with_better_ones() {
         let branch = BranchId(1);
         let mut topology = create_topology(&["a", "b", "c"]);

@@ -215,25 +215,41 @@ async fn suspended_branch_wakes_after_killed_log_nodes_restart_while_another_is_
     workload.check_new_commits().await;
 }
 
+async fn wait_for_repair_state(cluster: &TestCluster, is_pending: bool) {
+    let (gauge, expected) = ("bunting_controller_repair_pending", f64::from(is_pending));
+    wait_until(&format!("{gauge} is {expected}"), async || {
+        cluster.read_metric("controller-1", gauge).await == expected
+    })
+    .await;
+}
+
+/// Only a repair pass may confirm the child's log here. `branch show` on it would do so too.
 #[tokio::test(flavor = "multi_thread")]
-async fn branch_created_during_a_short_restart_gets_three_log_copies() {
+async fn branch_created_during_a_short_restart_survives_the_loss_of_another_node() {
     let cluster = configure_cluster("").start().await;
-    let main = cluster.create_tenant("shop").await;
+    let (main, _) = tokio::join!(
+        cluster.create_tenant("shop"),
+        cluster.create_tenant("blocked")
+    );
     // A first incarnation needs no confirmation.
     reboot_log_node(&cluster, "log-1").await;
-    for expected in [1.0, 0.0] {
-        wait_until("the repair starts and completes", async || {
-            let gauge = "bunting_controller_repair_pending";
-            cluster.read_metric("controller-1", gauge).await == expected
-        })
+    wait_for_repair_state(&cluster, true).await;
+    wait_for_repair_state(&cluster, false).await;
+    // No pass completes while the node is down.
+    cluster
+        .inject_faults(&["--outage", "--prefix=catalog/tenants/blocked"])
         .await;
-    }
     cluster.kill_node("log-1");
     // A restarted controller does not know the node's last incarnation.
     cluster.restart_node("controller-1").await;
     let child = cluster.create_branch(&main, "child").await;
+    wait_for_repair_state(&cluster, true).await;
     cluster.start_node("log-1").await;
-    wait_for_three_log_copies(&cluster, &child).await;
+    wait_for_three_log_copies(&cluster, &main).await;
+    cluster.clear_faults().await;
+    wait_for_repair_state(&cluster, false).await;
+    cluster.kill_node("log-2");
+    child.connect().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
