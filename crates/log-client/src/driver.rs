@@ -18,9 +18,6 @@ const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Covers nodes that start a few seconds apart, as after a power loss.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(4);
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
-/// How long a request that a timer causes waits for another on its stream. Most carry only a commit
-/// position, which then costs no packet on a stream that many writers share (journal/fleet-scale.md).
-const DEFERRAL_TIMEOUT: Duration = Duration::from_millis(2);
 const READ_BYTES: u32 = 2 << 20;
 /// Allows for one frame of the largest size.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
@@ -40,8 +37,6 @@ struct State {
     links: Vec<Link>,
     timers: TimerQueue,
     health_check_deadline: Option<Duration>,
-    flush_deadline: Option<Duration>,
-    is_deferring_requests: bool,
     events: Events,
 }
 
@@ -161,12 +156,7 @@ impl Driver {
         while let Some(output) = session.proposer.take_output() {
             match output {
                 Output::Send(request) => {
-                    let is_deferred = state.is_deferring_requests;
-                    self.send_request(session_id, session, &mut state.links, request, is_deferred);
-                    if is_deferred {
-                        let deadline = get_monotonic_time() + DEFERRAL_TIMEOUT;
-                        (state.timers).arm_timer(Timer::Flush, &mut state.flush_deadline, deadline);
-                    }
+                    self.send_request(session_id, session, &mut state.links, request);
                 }
                 Output::Read(read) => self.start_read(session_id, session, read),
             }
@@ -195,7 +185,6 @@ impl Driver {
         session: &mut Session,
         links: &mut Vec<Link>,
         request: Request,
-        is_deferred: bool,
     ) {
         let Some(channel_index) = get_channel_index(session, links, request.disk) else {
             return;
@@ -205,9 +194,6 @@ impl Driver {
         if let Some(connection) = &mut link.connection {
             let channel_id = session_id << CHANNEL_INDEX_BITS | channel_index as u64;
             connection.queue_request(channel_id, request);
-            if !is_deferred {
-                connection.request_flush();
-            }
         } else if !link.has_task {
             link.has_task = true;
             self.spawn_task(self.clone().run_link(link_index, link.address.clone()));
@@ -339,17 +325,10 @@ impl Driver {
         while let Some(timer) = state.timers.take_due_timer(now.monotonic) {
             match timer {
                 Timer::Session(session_id) => {
-                    state.is_deferring_requests = true;
                     self.update_session(state, session_id, |session| {
                         session.armed_deadline = None;
                         session.proposer.handle_timeout(now);
                     });
-                    state.is_deferring_requests = false;
-                }
-                Timer::Flush => {
-                    state.flush_deadline = None;
-                    let connections = state.links.iter_mut().flat_map(|link| &mut link.connection);
-                    connections.for_each(Connection::request_flush);
                 }
                 Timer::HealthCheck => check_health(state, now.monotonic),
             }

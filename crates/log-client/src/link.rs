@@ -51,14 +51,10 @@ impl Connection {
         }
     }
 
-    /// The request is written after the next `request_flush`.
     pub fn queue_request(&mut self, channel_id: u64, request: Request) {
         rpc::log::encode_request(channel_id, request, &mut self.output);
-    }
-
-    pub fn request_flush(&mut self) {
-        self.needs_flush |= !self.output.is_empty();
-        self.is_reply_expected |= self.needs_flush;
+        self.needs_flush = true;
+        self.is_reply_expected = true;
     }
 
     /// Writes as much as the socket accepts.

@@ -24,8 +24,6 @@ pub(crate) enum Timer {
     Session(u64),
     /// Looks for stalled writers and unresponsive log nodes.
     HealthCheck,
-    /// Writes the deferred requests that no other request has taken along.
-    Flush,
 }
 
 #[derive(Default)]
