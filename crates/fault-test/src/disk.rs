@@ -17,6 +17,13 @@ pub fn erase_directory(directory: &Path) -> anyhow::Result<()> {
     std::fs::remove_dir_all(directory).with_context(|| format!("cannot remove {directory:?}"))
 }
 
+/// Invalidates the record that the log node of `directory` keeps in shared memory.
+pub fn imitate_reboot(directory: &Path) -> anyhow::Result<()> {
+    let path = directory.join("journal/run");
+    report_progress(&format!("  erase {}", path.display()));
+    std::fs::remove_file(&path).with_context(|| format!("cannot remove {path:?}"))
+}
+
 pub async fn copy_directory(source: &Path, destination: &Path) -> anyhow::Result<()> {
     let mut command = tokio::process::Command::new("cp");
     command.args(["-a", "--sparse=always"]);

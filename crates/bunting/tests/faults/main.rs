@@ -47,6 +47,8 @@ fn promises_hold_while_log_disks_fail() {
         "empty-log-disk-in-partition",
         "old-log-disk-in-partition",
         "corrupt-log-disk-in-partition",
+        "roll-back-election",
+        "reboot-log-nodes",
         "replace-log-nodes",
     ]);
 }

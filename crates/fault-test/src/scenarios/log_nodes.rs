@@ -108,7 +108,8 @@ impl Injector<'_> {
 
     /// A log node that an earlier scenario restarted counts only once the service has confirmed it.
     pub(super) async fn wait_for_three_log_copies(&self) -> anyhow::Result<()> {
-        let waits = self.workload.loaded_branches.iter().map(|branch| {
+        let branches = self.workload.loaded_branches.iter();
+        let waits = branches.chain([&self.workload.idle_branch]).map(|branch| {
             retry_until_success(&branch.id, RECOVERY_TIMEOUT, || async {
                 let count = &branch.fetch_details().await?["available_log_node_count"];
                 ensure!(*count == 3, "available_log_node_count is {count}");
@@ -142,9 +143,7 @@ impl Injector<'_> {
 
     pub(super) async fn replace_log_nodes(&mut self) -> anyhow::Result<()> {
         let idle_branch = &self.workload.idle_branch;
-        idle_branch.commit_with_retries().await?;
-        let suspend = || async { Ok(idle_branch.run_command(&["compute", "suspend"]).await?) };
-        retry_until_success("suspending", RECOVERY_TIMEOUT, suspend).await?;
+        idle_branch.commit_and_suspend().await?;
         for node in self.shuffle_nodes::<3>(Role::LogNode).await? {
             self.destroy_node(&node)?;
             self.add_log_node().await?;
@@ -159,7 +158,7 @@ impl Injector<'_> {
         let node = self.choose_node(Role::LogNode).await?;
         self.destroy_node(&node)?;
         self.add_log_node().await?;
-        self.overlap_faults().await?;
+        self.overlap_faults(false).await?;
         self.wait_for_replacement(&node.name).await
     }
 

@@ -4,6 +4,7 @@ mod clock;
 mod compute;
 mod log_nodes;
 mod overlap;
+mod reboots;
 mod storage;
 
 use std::collections::HashSet;
@@ -53,6 +54,10 @@ pub enum Scenario {
     OldLogDisk,
     /// The same, while another log node is cut off
     OldLogDiskInPartition,
+    /// Roll a log disk back to before an election, and resume the superseded writer
+    RollBackElection,
+    /// Reboot all log nodes. Then stop one, and restart and reboot another meanwhile
+    RebootLogNodes,
     /// Restart a log node with flipped bits on its disk
     CorruptLogDisk,
     /// The same, while another log node is cut off
@@ -75,7 +80,9 @@ pub enum Scenario {
     DisturbObjectStore,
     /// Kill, pause, start and resume random nodes, several at a time, for 20 seconds
     OverlapFaults,
-    /// The same, while a destroyed log node is being replaced
+    /// The same, and each killed log node is rebooted
+    OverlapFaultsWithReboots,
+    /// The same without reboots, while a destroyed log node is being replaced
     OverlapFaultsInRepair,
 }
 
@@ -148,6 +155,8 @@ impl<'a> Injector<'a> {
             EmptyLogDiskInPartition => self.damage_log_disk(DiskFault::Empty, true).await,
             OldLogDisk => self.damage_log_disk(DiskFault::Old, false).await,
             OldLogDiskInPartition => self.damage_log_disk(DiskFault::Old, true).await,
+            RollBackElection => self.roll_back_election().await,
+            RebootLogNodes => self.reboot_log_nodes().await,
             CorruptLogDisk => self.damage_log_disk(DiskFault::Corrupt, false).await,
             CorruptLogDiskInPartition => self.damage_log_disk(DiskFault::Corrupt, true).await,
             ReplaceLogNodes => self.replace_log_nodes().await,
@@ -159,7 +168,8 @@ impl<'a> Injector<'a> {
             LoseDisksWithoutArchive => self.lose_disks_without_archive().await,
             DisturbObjectStore => self.disturb_object_store().await,
             OverlapFaultsInRepair => self.replace_log_node_during_faults().await,
-            OverlapFaults => self.overlap_faults().await,
+            OverlapFaults => self.overlap_faults(false).await,
+            OverlapFaultsWithReboots => self.overlap_faults(true).await,
         }
     }
 

@@ -8,6 +8,7 @@ use rand::seq::IndexedRandom;
 
 use super::Injector;
 use crate::cluster::{Paused, kill_nodes, pause_node};
+use crate::disk::imitate_reboot;
 
 const DURATION: Duration = Duration::from_secs(20);
 const FAULT_COUNT_MAX: usize = 4;
@@ -18,7 +19,7 @@ enum ActiveFault {
 }
 
 impl Injector<'_> {
-    pub(super) async fn overlap_faults(&mut self) -> anyhow::Result<()> {
+    pub(super) async fn overlap_faults(&mut self, has_reboots: bool) -> anyhow::Result<()> {
         let arguments = [
             "--error-rate=0.03",
             "--lost-response-rate=0.03",
@@ -32,17 +33,21 @@ impl Injector<'_> {
             if index < faults.len() {
                 self.remove_fault(faults.swap_remove(index)).await?;
             } else {
-                faults.extend(self.add_fault().await?);
+                faults.extend(self.add_fault(has_reboots).await?);
             }
             self.sleep_randomly(0..1000).await;
         }
         for fault in faults {
             self.remove_fault(fault).await?;
         }
-        self.cluster.change_store_faults(&["--clear"]).await
+        self.cluster.change_store_faults(&["--clear"]).await?;
+        match has_reboots {
+            true => self.wait_for_three_log_copies().await,
+            false => Ok(()),
+        }
     }
 
-    async fn add_fault(&mut self) -> anyhow::Result<Option<ActiveFault>> {
+    async fn add_fault(&mut self, has_reboots: bool) -> anyhow::Result<Option<ActiveFault>> {
         let mut nodes = self.cluster.list_nodes().await?;
         // `node start` waits for the object store, so that stays up.
         nodes.retain(|node| node.state == NodeState::Up && node.role != Role::ObjectStore);
@@ -58,6 +63,9 @@ impl Injector<'_> {
             return Ok(Some(ActiveFault::Paused(pause_node(node)?)));
         }
         kill_nodes(&[node])?;
+        if has_reboots && node.role == Role::LogNode {
+            imitate_reboot(&node.data_dir)?;
+        }
         Ok(Some(ActiveFault::Killed(node.clone())))
     }
 

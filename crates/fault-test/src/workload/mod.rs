@@ -164,6 +164,13 @@ impl Branch {
         retry_until_success("a commit", RECOVERY_TIMEOUT, || self.try_commit()).await
     }
 
+    pub async fn commit_and_suspend(self: &Arc<Self>) -> anyhow::Result<()> {
+        self.commit_with_retries().await?;
+        let attempt = || async { Ok(self.run_command(&["compute", "suspend"]).await?) };
+        retry_until_success("suspending", RECOVERY_TIMEOUT, attempt).await?;
+        Ok(())
+    }
+
     /// Waits until a client's transaction is sent and acknowledged after this call.
     pub async fn wait_for_commit(&self) -> anyhow::Result<()> {
         let (start, mut commits) = (get_time(), self.last_commit.subscribe());
