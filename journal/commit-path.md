@@ -42,5 +42,5 @@ The benchmark first ran `CHECKPOINT` on the peer before measuring. With 1.5 GB o
 
 ## Left undone
 
-- A commit that no other follows within 2 ms costs a second message to each log node, and its reply, to carry the commit position. That doubles the packets of a tenant with few commits. A longer delay would slow a restore to the present by as much.
+- A commit that no other follows within 2 ms costs a second message to each log node, and its reply, to carry the commit position. That doubles the packets of a tenant with few commits. A longer delay would slow a restore to the present by as much. [fleet-scale.md](fleet-scale.md#the-second-run) has two attempts to remove it, which gained nothing measurable.
 - The log thread wakes backends one by one, and its process used 0.7 of a core at 32 and at 128 clients. Woken backends could wake each other.

@@ -78,6 +78,28 @@ Memory per tenant first measured 345 kB, with 3,000 tenants. It looked like a le
 the totals had barely moved (1.9 to 2.0 GB), which makes 39 kB. Nearly all of it is bounded caches and
 memory that the allocator keeps after a burst. After a restart, the same fleet costs 4.8 kB a tenant.
 
+Calling that "bounded" was no fix: the target is 16 kB. Growth over all nodes on a 32-core machine, from
+one tenant to a small fleet, after 75–105 s without activity:
+
+| Step | Tenants | Growth |
+|---|---|---|
+| The start | 1,500 | 944 MB |
+| One thread calls the allocator's `collect` every 10 s; log cache of 8 MiB | 1,500 | 662 MB |
+| The same, and the allocator releases ranges of 64 KiB instead of 2 MiB | 1,500 | 585 MB |
+| Log batches expire after 30 s, closed tenants leave the page cache, every thread collects | 1,000 | 570 MB |
+| The same with ranges of 64 KiB. Chosen | 1,000 | 197 MB |
+| Both caches expire, one thread collects, no transparent huge pages | 1,000 | 156 MB |
+
+The first guess, that the caches held most of it, was wrong. Each parked worker thread kept its own
+pages, and one live allocation kept a whole huge page. Neither remedy does much without the other.
+Disabling huge pages saves a little more, but would also apply to busy nodes, and that cost was not
+measured. The collection skips any runtime that worked for more than 5% of one core.
+
+With 30,000 tenants, three runs gave 5.3, 7.9 and 8.1 kB a tenant. Counted from freshly started nodes
+instead of from nodes that had served one tenant, they give 11.6, 9.2 and 13.6 kB. The commit p99 with
+the fleet was 15.7, 3.0 and 5.3 ms, against 3.4, 4.5 and 2.1 ms alone. On these machines an idle p99
+ranges from 1.3 to 7.5 ms; the first value, from a slightly earlier build, is unexplained.
+
 A tenant's record is rewritten whole, so creation was expected to slow down with 5,000 branches, and
 segmenting the record was the plan. It went from 25 to 38 ms, inside the factor of two, and the record
 stays one object.
@@ -88,3 +110,61 @@ The first measurement showed no gain from shards at all: 265, 274, 249 and 241 M
 One page node already filled the compute host's tunnel. With each page node confined to one core,
 the scan rate doubles from one shard to two. Ingest gains little, because every shard decodes the
 whole log, and the loading compute is the limit at about 95 MB/s.
+
+## Placement by load
+
+| Option | Verdict |
+|---|---|
+| The least loaded host | Not built. Every controller would send all new work to one host until the next sample |
+| The machine's CPU use as the load | Not built. After a restart, a busy compute would leave its host because of its own past load |
+| Move running computes | Not built. It ends sessions, and with one busy compute among 75 it is the 75 that would have to go |
+| Hash order, skipping hosts 20 points above the median, also at a wake | Chosen |
+
+A move at a wake must not race with another client's start on the old host, or with a stop that is still
+saving unlogged tables. So the old host first confirms that it has no such compute, and refuses starts
+for 3 s. It does so once a minute at most, or an object-store outage would block the wake for good.
+
+On 40 hosts, four tenants that were busy 10 s before 3,000 others woke each ended up alone. They showed
+24–29% against a median of about 4%, so the margin is barely small enough. The benchmark's order matters: where
+all computes already run, nothing moves. A moved compute keeps its log nodes, and loses their affinity.
+
+Being alone did not give them 15,000 tps: 13,900 on 12 machines and 5,400–9,500 on 96. The earlier miss
+had been blamed on shared hosts, but 200 connections also need commits of 13 ms, which these tunnels
+rarely allow. The same holds for the other tenants' p99 of seconds: a connection has 20 ms for each
+commit, and one that is slower accumulates delay for the whole run. Their p50 was 13–18 ms.
+
+## The second run
+
+The guess was that the message which carries only a commit position doubles a log node's packets.
+Segments a second into one log node, on 12 machines:
+
+| Variant | Into a log node | Into both proxies, as a measure of the load |
+|---|---|---|
+| Sent after 2 ms, as before | 45,100–46,300 | 96,900 |
+| Held up to 2 ms more, for the next request on its stream (commit 91207c9) | 45,000–47,600 | 100,000 |
+| The same, in another run | 37,800–45,400 | 76,100 |
+| Sent after 100 ms, so that the next commit nearly always carries it | 39,000–45,300 | 75,900 |
+
+Neither changes the count measurably, and the first was reverted. Asking a page node for its ingest
+position once a second instead of ten times, while the lag is small, did help: segments into a page node
+fell from 9,200 to 5,900 a second.
+
+| Machines | Variant | tps |
+|---|---|---|
+| 12 | | 21,900, 21,400, 22,500, 20,300 |
+| 96 | | 128,400, 120,900, 126,600 |
+| 96 | Each client uses only two proxies | 134,100 |
+| 96 | After replacing a client machine that lost 51% of its CPU time to the hypervisor | 130,100 |
+| 96 | The build from before this work, without the idle tenants | 133,600 |
+
+That is 70–76% of linear, below the first run's 76–79%. The old build does no better within the spread,
+so the machines explain the drop from 165,000. Twelve machines had also reached 24,800 half an hour
+earlier. A TCP handshake between loaded machines took 2–7 ms, and a commit needs three round trips. The
+80% is still missed, and these machines cannot show whether a real network would reach it. Left undone:
+placing page shards by the host's arc too, and sending a client to a proxy on its compute's machine.
+
+**The two clients that timed out** in the first failure run had `tcp_user_timeout=3` on the connections
+that loaded their busy tenant. Linux counts a closed receive window against that timeout, and
+backpressure closes it. That is the likely cause; it was not reproduced. The product's own relay is not
+affected: a `COPY` in each direction survived a stall of 25 s. With loads on connections without the
+timeout, all eight clients loaded a busy tenant at once and reported.
