@@ -48,7 +48,11 @@ Three failures appeared only in some runs. All were the test's:
 
 All of that ran on PostgreSQL 15.20. On 15.18, GiST pages differed in one bit after VACUUM: that version
 still sets `F_TUPLES_DELETED`. No code in either version reads it, contrib included. Matching both would
-need the writer's minor version in the log, for no observable effect, so the oracles mask the bit. The
+need the writer's minor version in the log, for no observable effect, so the oracles mask the bit.
+
+`make test-cuts` also failed on 15.18, at 10 of the first 95 cuts: stock recovery left unlogged sequences
+without a row, and our branch had the right one. 15.20 fixes that by flushing the init fork in redo. The
+oracle now recovers twice, which gives the right row on both versions and keeps the comparison whole. The
 lesson is to run the suite on more than one minor version; `BUNTING_PG_CONFIG` selects it.
 
 ## What stock recovery showed

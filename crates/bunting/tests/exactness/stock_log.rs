@@ -81,6 +81,14 @@ impl StockLog {
         let wal = &self.wal[..lsn.bytes_since(self.start_lsn) as usize];
         let server = self.template.recover_copy(wal);
         server.start();
+        // PostgreSQL 15.18 resets an unlogged sequence before its replayed init fork is on the disk,
+        // which leaves the sequence without a row. A second recovery finds that fork written.
+        stock_postgres::run_command(
+            server
+                .build_command("pg_ctl")
+                .args(["stop", "--mode=immediate"]),
+        );
+        server.start();
         server
     }
 }
