@@ -65,18 +65,18 @@ turn comes by a tick count, and that count depends on how long a blocking thread
 
 ## 100,000 seeds
 
-Seeds 0 to 99,999 passed at commit ddc1c5a, in 20 minutes on twelve threads of a shared, loaded machine
-(146 minutes of CPU time, development profile).
+Seeds 0 to 99,999 passed at commit e9f9aa5, in 21 minutes on twelve threads of a shared, loaded machine
+(121 minutes of CPU time, release profile).
 
 | Event | Count | Event | Count |
 |---|---|---|---|
-| Appends | 73,220,042 | Log node crashes | 1,281,650 |
-| Writer starts | 1,408,791 | Power losses on all log nodes | 102,248 |
-| Truncations of a diverged tail | 217,338 | Torn writes | 77,227 |
-| Membership changes | 473,628 | Lost disks | 40,441 |
-| Confirmations | 1,030,980 | Rolled-back disks | 323,690 |
-| Branches | 238,782 | Partitions | 711,360 |
-| Cleanups | 850,509 | Clock jumps | 202,921 |
+| Appends | 74,459,182 | Log node crashes | 1,279,949 |
+| Writer starts | 1,436,795 | Power losses on all log nodes | 102,272 |
+| Truncations of a diverged tail | 222,383 | Torn writes | 76,092 |
+| Membership changes | 483,298 | Lost disks | 41,121 |
+| Confirmations | 682,886 | Rolled-back disks | 320,405 |
+| Branches | 242,282 | Partitions | 712,298 |
+| Cleanups | 850,875 | Clock jumps | 203,766 |
 
 ## Wrong guesses
 
