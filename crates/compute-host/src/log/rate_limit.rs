@@ -4,6 +4,8 @@ use std::time::{Duration, Instant};
 
 /// The bucket's size. Other computes' commits queue behind a burst, in streams and in journals.
 const BURST_BYTES_MAX: u64 = 48 << 10;
+/// Bounds the bucket at low rates, and so the debt that remains when the rate is raised.
+const BURST_DURATION_MAX: Duration = Duration::from_millis(200);
 /// Each read takes at most this much time's worth, which keeps the pauses short.
 const READS_PER_SECOND: u64 = 200;
 /// A writer with a backlog makes up for a timer that is this late, so that it reaches its rate.
@@ -41,7 +43,8 @@ impl RateLimiter {
         let Some(rate) = self.bytes_per_second else {
             return Ok(usize::MAX);
         };
-        let burst_duration = Duration::from_secs_f64(BURST_BYTES_MAX as f64 / rate as f64);
+        let burst_duration =
+            Duration::from_secs_f64(BURST_BYTES_MAX as f64 / rate as f64).min(BURST_DURATION_MAX);
         match self.paid_until <= now + burst_duration {
             true => Ok(get_read_size(rate)),
             false => Err(self.paid_until - burst_duration),
@@ -82,6 +85,24 @@ mod tests {
         assert!(
             (10_040_000..=10_060_000).contains(&byte_count),
             "{byte_count}"
+        );
+    }
+
+    #[test]
+    fn low_rate_has_a_small_burst_and_does_not_delay_a_higher_rate() {
+        let now = Instant::now();
+        let (mut limiter, mut byte_count) = (RateLimiter::new(now), 0);
+        limiter.set_rate(Some(1000));
+        while let Ok(allowance) = limiter.get_allowance(now) {
+            limiter.record_bytes(allowance, now);
+            byte_count += allowance;
+        }
+        assert_eq!(byte_count, 205);
+        limiter.set_rate(Some(100_000_000));
+        assert!(
+            limiter
+                .get_allowance(now + Duration::from_millis(205))
+                .is_ok()
         );
     }
 
