@@ -8,7 +8,7 @@ A commit must be neither visible nor acknowledged before two of three log nodes 
 
 The shim completes PostgreSQL's wait for a synchronous standby, and `fdatasync` returns at once, so several flushes are in flight. A prototype had measured this at about 1.4 times the throughput of blocking inside `fdatasync`, which holds `WALWriteLock` across the network. That was not measured again here. One thread of the host does the whole round trip, and one thread of each log node reads, writes the journal and replies.
 
-The first complete version already met the throughput targets, so the work was to find out what was left. All figures below are from an otherwise idle 32-core virtual machine, with pgbench at scale 100, and are single runs of 3 or 4 s. Repeats of one configuration differed by up to 10%.
+The first complete version already met the throughput targets, so the work was to find out what was left. Figures are from otherwise idle 32-core virtual machines. Those of the next three sections are single pgbench runs of 3 or 4 s at scale 100. Repeats of one configuration differed by up to 10%.
 
 ## Wrong guess: wake-ups are the cost, so poll
 
@@ -28,7 +28,7 @@ Commit f037a77 added a switch for each place, and ba56b62 removed them. Transact
 | Standbys, for comparison | 652 | 3,622 | 10,182 | 19,045 | 986 µs |
 | `fsync=off` | 1,407 | 9,006 | 26,697 | 38,665 | 397 µs |
 
-With everything polling, one client gains 4% for four times the CPU. So wake-ups are not the limit. The guest already polls in its idle loop (`haltpoll`), which probably explains that. Polling backends lose up to 69% at 128 clients, although they call `sched_yield`. The only clear gain, 31% at 8 clients, would need a controller that watches the machine's load, and would count against a tenant's CPU limit.
+With everything polling, one client gains 4% for four times the CPU. I concluded that wake-ups are not the limit, and guessed that the guest already polls in its idle loop (`haltpoll`). [A later check](#one-client-again) found that polling turned off. Polling backends lose up to 69% at 128 clients, although they call `sched_yield`. The only clear gain, 31% at 8 clients, would need a controller that watches the machine's load, and would count against a tenant's CPU limit.
 
 What remains is the disk. A direct, synchronous 4 kB write takes 146 µs alone, half of it the cache flush, and the three log nodes share one device.
 
@@ -39,6 +39,60 @@ If the shared disk is the limit, sending to two nodes at once and to the third i
 ## The peer must not be checkpointed after loading
 
 The benchmark first ran `CHECKPOINT` on the peer before measuring. With 1.5 GB of uniformly chosen rows and short runs, the peer then logged a whole page for most transactions, and Bunting led by 2.48 and 2.54 times at 32 and 128 clients. Without that checkpoint the lead is 1.63 and 1.67. The benchmark now gives the peer the second case, and measures checkpoints as a row of their own.
+
+## The tail was the object store's fsync
+
+With data ten times the compute's cache and one log node down, commit p99 was 8 to 13 ms against a target of 10. I suspected cache misses. Single runs said otherwise: p99 was 8.5 ms as configured, still 7.4 ms with a cache that holds everything, and 6.4 ms with the small cache on a memory file system. So the disk mattered more than the misses.
+
+The local object store shares that disk, and synchronized each object with one `fsync`. The device has one queue, so a journal write waited behind megabytes of layers. The store now calls `sync_file_range` after every 256 KiB (41cbf86). Three alternating runs of 10 s at 15,000 tps:
+
+| Object writes | Commit p99, ms | Journal writes above 2.5 ms | Above 5 ms |
+|---|---|---|---|
+| One `fsync` | 13.2, 9.1, 11.0 | 0.40%, 0.28%, 0.23% | 0.049%, 0.076%, 0.062% |
+| **Writeback every 256 KiB** | 7.9, 6.5, 6.6 | 0.09%, 0.08%, 0.06% | 0.010%, 0.004%, 0.004% |
+| Every 512 KiB, one writeback at a time | 21.1, 7.2, 8.1 | 0.57%, 0.07%, 0.07% | 0.014%, 0.004%, 0.005% |
+
+pgbench's throughput did not change beyond the noise. The gain applies only to a cluster on one disk.
+
+## One client, again
+
+The first polling figures were single runs, so I repeated them three times at scale 5, also without `sched_yield`. The switches were those of f037a77.
+
+| Who polls | simple-update tps | CPU per commit, µs |
+|---|---|---|
+| Nobody | 701, 958, 916 | 1,328, 925, 982 |
+| The backend, for its next request (300 µs), with `sched_yield` | 781, 923, 921 | 1,265, 1,076, 1,121 |
+| The same, spinning | 756, 759, 949 | 1,410, 1,397, 1,119 |
+| All four places, the backend spinning | 865, 866, 1,201 | 4,766, 4,693, 3,447 |
+| Standbys, for comparison | 581, 707, 745 | |
+
+Even the best run is 1.61 times the peer, so polling stays out. `guest_halt_poll_ns` is 0 on these machines, and I did not find out why polling gains so little.
+
+Wake-ups do cost. Confined to one core, where no virtual CPU sleeps, `fsync=off` rose from 1,522 to 4,413 tps. Bunting rose only from 930 to 1,154, and the peer from 765 to 850.
+
+To find the floor, three spinning threads each made one direct, synchronous 4 kB write at the same moment, with no Bunting code. Means of 3,000 rounds, on two machines:
+
+| Wait for | µs |
+|---|---|
+| One write of one | 210, 229, 218; 283, 232, 174 |
+| Two of two | 357, 326, 303 (second machine) |
+| Two of three | 358, 309, 334; 289, 355, 301 |
+
+On the first machine, Bunting's median transaction took 217, 322 and 256 µs longer than with `fsync=off`. The disk thus explains all of a commit's cost, and writing to two nodes only would gain nothing. `fsync=off` itself ran at 1.90 to 2.03 times the peer, so 1.75 times leaves 60 to 130 µs for durability.
+
+## Bulk work
+
+CREATE INDEX runs at 0.97 to 0.99 of the peer. In a profile on a loaded machine, PostgreSQL's own code had 67% of the samples, the kernel 26%, libc 5% and the shim 3%. The kernel's part is mostly reads, writes and page faults that the peer has too. The index is small, so a faster log has little to win.
+
+| Change | Gain | Kept |
+|---|---|---|
+| `crc-fast` for the cache file's checksums | 499 to 204 ns a page. CREATE INDEX at scale 20 took 0.67, 0.65 and 0.54 s against 0.92, 0.53 and 0.59 s, which is noise | Yes |
+| `wal_buffers` of 16 MB instead of 2 MB | None: 0.96, 0.61 and 0.56 s. `pgbench -i` took 3.0 to 3.7 s against 2.3 to 2.6 s | No |
+
+## Measurement errors
+
+- A backend that had exited but was not yet reaped counted no CPU time, so one server seemed to need 4 µs for a transaction. The benchmark now waits before it samples.
+- In one series of 4 s runs, 128 clients reached only 0.85, 1.24 and 1.05 times the peer. During the first, the virtual CPUs waited heavily for the physical machine. During the others the page node used 46 to 60 µs a commit instead of 3 to 9, probably to compact the initial load. Twelve later runs without that work reached 24,500 to 35,300 tps, against 20,500 and 23,200.
 
 ## Left undone
 
