@@ -31,10 +31,12 @@ impl ObjectClient {
     async fn probe_preconditions(&self, key: &str) -> Result<(), Failure> {
         let first = self.expect_written(key, None, "first").await?;
         self.expect_written(key, Some(&first), "second").await?;
-        tokio::try_join!(
+        // Both must finish, because a cancelled write could land after the key's deletion.
+        let (creation, update) = tokio::join!(
             self.expect_refused(key, None, "If-None-Match: * on an existing key"),
             self.expect_refused(key, Some(&first), "If-Match with an outdated ETag"),
-        )?;
+        );
+        creation.and(update)?;
         match self.get(key).await? {
             Some(object) if object.bytes == "second" => Ok(()),
             _ => Err(report_defect("a refused write changed the object")),
