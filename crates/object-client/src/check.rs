@@ -6,6 +6,8 @@ use crate::{CasOutcome, Error, ObjectClient, Result, Version};
 
 /// A step with an unknown outcome proves nothing, so the check starts again with a new key.
 const CHECK_ATTEMPTS_MAX: usize = 20;
+/// On a store that ignores preconditions, a late duplicate would bring the deleted key back.
+const IS_HEDGED: bool = false;
 
 impl ObjectClient {
     /// Fails with [`Error::Configuration`] if the store ignores or mishandles `If-None-Match` or
@@ -49,7 +51,10 @@ impl ObjectClient {
         expected: Option<&Version>,
         body: &'static str,
     ) -> Result<Version, Failure> {
-        match self.compare_and_swap(key, expected, body.into()).await? {
+        match self
+            .swap_object(key, expected, body.into(), IS_HEDGED)
+            .await?
+        {
             CasOutcome::Written(version) => Ok(version),
             CasOutcome::Conflict => Err(report_defect("it refused a true precondition")),
             CasOutcome::Indeterminate => Err(Failure::Inconclusive),
@@ -63,7 +68,7 @@ impl ObjectClient {
         precondition: &'static str,
     ) -> Result<(), Failure> {
         let body = Bytes::from(precondition);
-        match self.compare_and_swap(key, expected, body).await? {
+        match self.swap_object(key, expected, body, IS_HEDGED).await? {
             CasOutcome::Written(_) => Err(report_defect(&format!("it accepted {precondition}"))),
             // The final read shows whether the write took effect.
             CasOutcome::Conflict | CasOutcome::Indeterminate => Ok(()),

@@ -68,10 +68,21 @@ impl ObjectClient {
         expected: Option<&Version>,
         bytes: Bytes,
     ) -> Result<CasOutcome> {
+        // A delayed duplicate of a create could bring back an object that was deleted since.
+        self.swap_object(key, expected, bytes, expected.is_some())
+            .await
+    }
+
+    pub(crate) async fn swap_object(
+        &self,
+        key: &str,
+        expected: Option<&Version>,
+        bytes: Bytes,
+        is_hedged: bool,
+    ) -> Result<CasOutcome> {
         let path = parse_key(key)?;
         let request = Request {
-            // A delayed duplicate of a create could bring back an object that was deleted since.
-            is_hedged: expected.is_some(),
+            is_hedged,
             ..self.start_request(Method::Put, &path)
         };
         match put_conditional(request, &bytes, expected).await {
