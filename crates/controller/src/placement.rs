@@ -212,11 +212,26 @@ impl Topology {
 
     /// A restore from the archive works without a log quorum, so nodes that are down can be chosen.
     /// A draining node never is, because it may be destroyed at any moment.
-    pub fn choose_log_configuration(&self, branch: BranchId) -> Result<LogConfiguration> {
+    ///
+    /// A controller that has just started knows no node's downtime. Among the nodes that do not
+    /// answer, `source_members` therefore come first: repair has removed long-dead nodes from them.
+    pub fn choose_log_configuration(
+        &self,
+        branch: BranchId,
+        source_members: &[LogMember],
+    ) -> Result<LogConfiguration> {
         let mut candidates = self.rank_log_nodes(branch);
         candidates.retain(|node| !node.is_draining);
+        let mut preferred = candidates.clone();
+        preferred.retain(|node| {
+            let is_source_member = node
+                .to_member()
+                .is_some_and(|member| source_members.contains(&member));
+            node.is_answering || (is_source_member && !node.is_lost)
+        });
         let members = self
-            .complete_members(Vec::new(), &candidates)
+            .complete_members(Vec::new(), &preferred)
+            .or_else(|| self.complete_members(Vec::new(), &candidates))
             .ok_or_else(|| {
                 let count = candidates.len();
                 Error::unavailable(format!(
@@ -380,7 +395,9 @@ mod tests {
         let topology = create_topology(&["a", "a", "b", "b", "c", "c"]);
         let mut log_counts = [0; 6];
         for branch in 0..1000 {
-            let configuration = topology.choose_log_configuration(BranchId(branch)).unwrap();
+            let configuration = topology
+                .choose_log_configuration(BranchId(branch), &[])
+                .unwrap();
             let disks = get_disks(&configuration.members);
             assert_eq!(
                 disks.iter().map(|disk| disk / 2).collect::<Vec<_>>(),
@@ -413,7 +430,12 @@ mod tests {
                 BTreeMap::<_, BTreeSet<_>>::new(),
             );
             for branch in (0..8000).map(BranchId) {
-                let disks = get_disks(&topology.choose_log_configuration(branch).unwrap().members);
+                let disks = get_disks(
+                    &topology
+                        .choose_log_configuration(branch, &[])
+                        .unwrap()
+                        .members,
+                );
                 disks
                     .iter()
                     .for_each(|disk| log_counts[*disk as usize] += 1);
@@ -460,8 +482,21 @@ mod tests {
             (node.is_lost, node.down_time) = (false, Duration::from_secs(2));
         }
         for branch in (0..100).map(BranchId) {
-            let configuration = topology.choose_log_configuration(branch).unwrap();
+            let configuration = topology.choose_log_configuration(branch, &[]).unwrap();
             assert_eq!(get_disks(&configuration.members), [3, 4, 5]);
+        }
+    }
+
+    #[test]
+    fn new_controller_prefers_an_unavailable_member_of_the_source_to_other_unavailable_nodes() {
+        let mut topology = create_topology(&["a"; 8]);
+        topology.nodes[2..]
+            .iter_mut()
+            .for_each(|node| node.is_answering = false);
+        let members = [0, 1, 5].map(|index| topology.nodes[index].to_member().unwrap());
+        for branch in (0..100).map(BranchId) {
+            let configuration = topology.choose_log_configuration(branch, &members).unwrap();
+            assert_eq!(configuration.members, members);
         }
     }
 
@@ -470,7 +505,7 @@ mod tests {
         let mut topology = create_topology(&["a", "b", "c"]);
         topology.nodes[0].incarnation = Some(Incarnation(7));
         topology.nodes[0].is_answering = false;
-        let configuration = topology.choose_log_configuration(BranchId(1)).unwrap();
+        let configuration = topology.choose_log_configuration(BranchId(1), &[]).unwrap();
         assert_eq!(configuration.initial_incarnations, [Incarnation(7)]);
     }
 
@@ -478,13 +513,19 @@ mod tests {
     fn replaces_only_faulty_members_and_only_with_better_ones() {
         let branch = BranchId(1);
         let mut topology = create_topology(&["a", "b", "c"]);
-        let members = topology.choose_log_configuration(branch).unwrap().members;
+        let members = topology
+            .choose_log_configuration(branch, &[])
+            .unwrap()
+            .members;
         assert_eq!(topology.choose_next_members(branch, &members, true), None);
 
         mark_lost(&mut topology.nodes[0]);
         assert_eq!(topology.choose_next_members(branch, &members, false), None);
         assert_eq!(
-            topology.choose_log_configuration(branch).unwrap().members,
+            topology
+                .choose_log_configuration(branch, &[])
+                .unwrap()
+                .members,
             members
         );
 
