@@ -93,6 +93,7 @@ CREATE INDEX runs at 0.97 to 0.99 of the peer. In a profile on a loaded machine,
 
 - A backend that had exited but was not yet reaped counted no CPU time, so one server seemed to need 4 µs for a transaction. The benchmark now waits before it samples.
 - In one series of 4 s runs, 128 clients reached only 0.85, 1.24 and 1.05 times the peer. During the first, the virtual CPUs waited heavily for the physical machine. During the others the page node used 46 to 60 µs a commit instead of 3 to 9, probably to compact the initial load. Twelve later runs without that work reached 24,500 to 35,300 tps, against 20,500 and 23,200.
+- That series, at 25767ec, also had worse runs than those published for checkpoints and for 32 tenants. Across checkpoints, simple-update reached 0.63, 1.64 and 1.83 times the peer at 32 clients and 1.08, 2.25 and 2.44 at 128; tpcb-like reached 0.73, 1.64 and 1.76, and 1.28, 2.09 and 2.09. The tenants reached 1.9, 4.6 and 4.0. Its ten-minute run gave 38,833 tps at a p99 of 8.6 ms, with 3.6 GB on the page node.
 
 ## Left undone
 
