@@ -36,6 +36,9 @@ the documents first stated. [rollback.md](rollback.md) describes how it was clos
 There is no such control for stale reads from a superseded writer, because no public setting turns the
 lease off. The simulation's planted bugs cover that.
 
+With the restart record's check of the journal's end disabled, `roll-back-election` reports 77 violations
+of `Durability`, and `old-log-disk-in-partition` 1,600.
+
 ## Findings
 
 | Found | By | Cause | Outcome |
@@ -50,6 +53,8 @@ lease off. The simulation's planted bugs cover that.
 | Five of ten loaded branches stopped committing during an object-store outage that began 0.1 s after a page node's restart | `disturb-object-store` | Inferred: a restarted page node has no manifest and no cache | A stated limit; nothing was lost. The scenario now reads every table before the outage, as a second model's review proposed |
 | A client was told that a restored branch did not exist | `disturb-object-store` | In an outage, the other controller answered from a cached record that predated the restore | Fixed: only a current record proves absence |
 | A partition that put each compute host, with a controller, on another side stalled two of four branches for all its 12 s | Separate machines, early build | Not diagnosed | Not seen when repeated at `4c0014e` |
+| A copy waited for an operator after two of its log nodes rebooted | `overlap-faults`, then `overlap-faults-with-reboots` | A controller that had run for 0.4 s knew no downtimes, and chose a destroyed node over a paused one | Fixed for copies, which prefer their source's members. A new tenant can still get a dead third member in that moment, until repair replaces it |
+| `branch show` reported no compute for two minutes, while one served clients | `send-late-log-tail`, then `kill-compute` | The catalog had moved the compute, no client started the successor, and cached routes reached the old writer | Fixed: the controller fences 3 s after each move. If it dies before that, the old writer stays the only one until the next start |
 
 The first run of 19 scenarios, one fault at a time, found no wrong answer. The two serious findings came
 from a fault in a role that nobody had listed (the controller's clock), and from one scenario running on the
@@ -68,7 +73,7 @@ share one cluster.
 
 ## Results
 
-Development builds on a shared, loaded 32-core virtual machine, and on 11 virtual machines of 1 to 4 cores.
+Mostly development builds, on a shared, loaded 32-core virtual machine, and on 11 virtual machines of 1 to 4 cores.
 
 | Run | Acknowledged commits | Reads | Copies | Compute restarts | Violations |
 |---|---|---|---|---|---|
@@ -80,3 +85,10 @@ Development builds on a shared, loaded 32-core virtual machine, and on 11 virtua
 | `05df426`, one machine: `--restarts 2000` alone | 127,443 | 143,870 | 666 | 2,075 | None |
 | `20979cf`, one machine: all 25 scenarios | 110,246 | 68,899 | 449 | 242 | None |
 | `ec5c185`, one machine, five clusters: all 25 scenarios, and `--restarts 1000` twice | 205,460 | 183,244 | 1,154 | 2,227 | None |
+| `f966d83`, one machine, release build: all 29 scenarios twice, and `--restarts 1000` twice | 390,400 | 299,832 | 1,628 | 2,472 | The copy on a destroyed node |
+| `22bcb6b`, one machine, six clusters: all scenarios, restarts, and repeated faults during repair | 351,623 | 319,374 | 1,731 | 1,887 | The moved writer without a fence |
+| `5ca58c4`, one machine, three clusters: all 29 scenarios, and `--restarts 1000` twice | 209,596 | 213,591 | 1,328 | 2,221 | None |
+| `5ca58c4`, 11 machines, 4 minutes: 2 power losses on all servers, partitions, a rollback in a partition, clock steps, and a log node, a compute host, a page node and a controller destroyed | 54,857 | 24,619 | 182 | 11 | None |
+
+The test checks every row of the promise table in `docs/guarantees.md`. It does not exercise promotion,
+undeletion, expiry, `node remove`, history or moves by load; only their own integration tests do.
