@@ -20,6 +20,8 @@ use types::ComputeSpec;
 const CACHED_ROUTES_MAX: usize = 50_000;
 const RATE_LIMITED_ADDRESSES_MAX: usize = 100_000;
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(60);
+/// An error that has not changed for this long is reported before the client's own timeout hides it.
+const REPEATED_ERROR_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// While a compute host does not answer, how often to ask whether the branch has moved.
 const MOVE_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -63,7 +65,7 @@ impl Router {
         }
         self.check_rate(peer)?;
         let deadline = Instant::now() + ADMISSION_TIMEOUT;
-        let mut last_error = None;
+        let mut last_error: Option<(rpc::Error, Instant)> = None;
         loop {
             let attempt = async {
                 let spec = self.get_spec(route, failed_version).await?;
@@ -73,16 +75,19 @@ impl Router {
             let error = match tokio::time::timeout_at(deadline, attempt).await {
                 Ok(Ok(admitted)) => return Ok(admitted),
                 Ok(Err(error)) => error,
-                Err(_) => last_error.take().unwrap_or_else(|| {
+                Err(_) => {
                     let message = format!("its compute did not start in {ADMISSION_TIMEOUT:?}");
-                    ErrorKind::Unavailable.with_message(message)
-                }),
+                    let timeout_error = ErrorKind::Unavailable.with_message(message);
+                    return Err(last_error.map_or(timeout_error, |(error, _)| error).into());
+                }
             };
+            let first_seen_at = (last_error.filter(|(previous, _)| *previous == error))
+                .map_or_else(Instant::now, |(_, time)| time);
             let is_transient = matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Superseded);
-            if !is_transient || Instant::now() + RETRY_DELAY * 2 >= deadline {
+            if !is_transient || first_seen_at.elapsed() >= REPEATED_ERROR_TIMEOUT {
                 return Err(error.into());
             }
-            last_error = Some(error);
+            last_error = Some((error, first_seen_at));
             sleep(RETRY_DELAY).await;
         }
     }
