@@ -85,6 +85,7 @@ impl TenantRecord {
             log_configuration: new.log_configuration,
             compute_host: new.compute_host,
             writer_generation: 1,
+            fenced_generation: 1,
         };
         self.branches.insert(branch.id, Arc::new(branch));
         Ok(())
@@ -213,6 +214,14 @@ impl TenantRecord {
             branch.writer_generation += 1;
         }
         Ok(())
+    }
+
+    /// Records that the writers of branch `id` below `generation` are fenced.
+    pub fn record_fence(&mut self, id: BranchId, generation: u32) {
+        // A branch that was purged since has no writer.
+        if let Ok(branch) = self.get_branch_mut(id) {
+            branch.fenced_generation = branch.fenced_generation.max(generation);
+        }
     }
 
     /// Stores `configuration` if it directly succeeds the current one.

@@ -3,8 +3,11 @@
 use crate::{Catalog, Error, store::STORE_TIMEOUT};
 use object_client::{CasOutcome, Version};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, time::Instant};
-use types::{DiskId, Incarnation, LogPoint, TemplateId, envelope::Format};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Instant,
+};
+use types::{DiskId, Incarnation, LogPoint, TemplateId, Timestamp, envelope::Format};
 
 const KEY: &str = "catalog/cluster";
 const FORMAT: Format = Format {
@@ -25,6 +28,8 @@ pub struct ClusterRecord {
     pub confirmed_incarnations: BTreeSet<Incarnation>,
     /// The disks of the log nodes that an operator has removed.
     pub destroyed_disks: BTreeSet<DiskId>,
+    /// When each log node that has been down for longer than the repair delay was last up.
+    pub lost_log_nodes: BTreeMap<String, Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -77,6 +77,15 @@ pub struct BranchRecord {
     pub log_configuration: LogConfiguration,
     pub compute_host: NodeAddress,
     pub writer_generation: u32,
+    /// No writer of a lower generation can commit or serve a read.
+    pub fenced_generation: u32,
+}
+
+impl BranchRecord {
+    /// Returns whether a writer that this record no longer names may still be running.
+    pub fn is_fence_pending(&self) -> bool {
+        self.fenced_generation < self.writer_generation
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

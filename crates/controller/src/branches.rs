@@ -2,16 +2,14 @@
 
 use crate::{
     Controller,
-    computes::describe_compute,
     error::{Error, Result},
     fork::format_compact_time,
     placement::compute_hash,
-    retention::map_branches,
 };
 use catalog::{BranchRecord, BranchState, OperationId, Refusal, TenantRecord};
 use futures::TryFutureExt;
-use rpc::compute::{DEFAULT_DATABASE, OWNER_ROLE, ROUTE_PARAMETER, StopMode};
-use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
+use rpc::compute::{DEFAULT_DATABASE, OWNER_ROLE, ROUTE_PARAMETER};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 use types::{BranchId, Timestamp};
 
 /// Leaves room in a name for the suffix that a promotion adds.
@@ -19,8 +17,6 @@ const REPLACED_NAME_PREFIX_BYTES_MAX: usize = 32;
 
 /// After this, a branch's details report the archived position instead of the head.
 const LATEST_INSTANT_TIMEOUT: Duration = Duration::from_secs(2);
-/// A visit this long after a promotion or a deletion repeats its fences.
-const FENCE_VISIT_DELAY: Duration = Duration::from_secs(10);
 
 impl Controller {
     pub fn describe_branch(&self, tenant: &TenantRecord, branch: &BranchRecord) -> api::Branch {
@@ -107,7 +103,7 @@ impl Controller {
             log_nodes: members.map(|member| member.node.name.clone()).collect(),
             available_log_node_count,
             page_nodes: get_page_node_names(&tenant),
-            compute: compute.map(|status| describe_compute(branch, &status)),
+            compute,
             tenant_id: tenant.id.to_string(),
             branch_id: branch.id.to_string(),
         })
@@ -120,7 +116,7 @@ impl Controller {
     ) -> Result<Arc<TenantRecord>> {
         let now = self.start_request_clock().await.received_at;
         tokio::try_join!(
-            self.schedule_visit_after(&tenant.name, FENCE_VISIT_DELAY),
+            self.schedule_fences(&tenant.name),
             self.schedule_visit_after(&tenant.name, self.options.retention.get_cleanup_age()),
         )?;
         let update = self
@@ -192,7 +188,7 @@ impl Controller {
             tokio::try_join!(
                 self.reach_head(&tenant, promoted),
                 self.reach_head(&tenant, replaced),
-                self.schedule_visit_after(name, FENCE_VISIT_DELAY),
+                self.schedule_fences(name),
             )?;
         }
         let prefix = &replaced_name[..replaced_name.len().min(REPLACED_NAME_PREFIX_BYTES_MAX)];
@@ -227,34 +223,6 @@ impl Controller {
             branch: self.describe_branch(&tenant, tenant.get_branch(promoted)?),
             previous,
         })
-    }
-
-    /// Repeats the fences of past promotions and deletions, in case their first attempt failed.
-    pub async fn repeat_fences(&self, tenant: &TenantRecord) -> Result<()> {
-        let promoted: BTreeSet<BranchId> = tenant
-            .iter_branches()
-            .filter_map(|branch| Some([branch.id, branch.promotion?.1]))
-            .flatten()
-            .collect();
-        let branches = tenant.iter_branches().filter(|branch| match branch.state {
-            BranchState::Live => promoted.contains(&branch.id),
-            BranchState::Deleted { .. } => true,
-            BranchState::Purging { .. } => false,
-        });
-        map_branches(branches, |branch| self.fence_log(tenant, branch))
-            .await
-            .into_iter()
-            .collect()
-    }
-
-    /// Returns once no compute of an earlier writer generation can commit or answer a read.
-    pub async fn revoke_writer(&self, tenant: &TenantRecord, id: BranchId) -> Result<()> {
-        let branch = tenant.get_branch(id)?;
-        // A clean stop keeps unlogged tables and releases the lease. The fence does not need it.
-        if let Err(error) = self.stop_compute(tenant, branch, StopMode::Suspend).await {
-            tracing::info!(branch = %id, %error, "fencing a compute that did not stop");
-        }
-        self.fence_log(tenant, branch).await
     }
 }
 

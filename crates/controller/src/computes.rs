@@ -10,7 +10,6 @@ use futures::{
     StreamExt, TryStreamExt,
     future::{join_all, try_join_all},
 };
-use node::Role;
 use rpc::{
     compute::{
         ComputeStatus, GetCompute, ListComputes, StartCompute, StopCompute, StopMode, UpdateCompute,
@@ -120,18 +119,31 @@ impl Controller {
         }
     }
 
-    /// Returns `None` also if the compute host does not answer.
+    /// Returns `None` also if the compute's host does not answer. While a fence is pending, the
+    /// previous writer may run on any host.
     pub async fn get_compute(
         &self,
         tenant: &TenantRecord,
         branch: &BranchRecord,
-    ) -> Option<ComputeStatus> {
+    ) -> Option<api::Compute> {
         let request = GetCompute {
             key: tenant.get_key(branch),
         };
-        self.call_while_up(&branch.compute_host, &request, STATUS_TIMEOUT)
-            .await
-            .ok()?
+        let ask_host = async |host| {
+            let status = self.call_while_up(host, &request, STATUS_TIMEOUT).await;
+            Some(describe_compute(host, &status.ok()??))
+        };
+        let topology = self.get_topology();
+        match ask_host(&branch.compute_host).await {
+            None if branch.is_fence_pending() => {
+                let computes = join_all(topology.iter_live_compute_hosts().map(ask_host)).await;
+                computes
+                    .into_iter()
+                    .flatten()
+                    .max_by_key(|compute| compute.term)
+            }
+            compute => compute,
+        }
     }
 
     pub async fn stop_compute(
@@ -167,7 +179,7 @@ impl Controller {
                 spec: tenant.build_compute_spec(branch),
             };
             let status = self.call_while_up(&branch.compute_host, &request, START_TIMEOUT);
-            Ok(describe_compute(branch, &status.await?))
+            Ok(describe_compute(&branch.compute_host, &status.await?))
         };
         self.run_with_failover(tenant, Some(id), restart).await
     }
@@ -186,7 +198,7 @@ impl Controller {
     /// Returns once each compute of `tenant`, running or starting, has its spec or is fenced.
     pub async fn update_or_fence_computes(&self, tenant: &Arc<TenantRecord>) -> Result<()> {
         let ids: Vec<BranchId> = (tenant.iter_branches())
-            .filter(|branch| branch.state == BranchState::Live)
+            .filter(|branch| branch.state == BranchState::Live || self.needs_fence(branch))
             .map(|branch| branch.id)
             .collect();
         let update_branch = |id| {
@@ -200,7 +212,8 @@ impl Controller {
             .await
     }
 
-    /// Runs `operation` on the compute of branch `id` or, if its host is down, fences its writer.
+    /// Runs `operation` on the compute of branch `id` unless its host is down, and fences all earlier
+    /// writers.
     async fn run_or_fence<F: Future<Output = Result<()>>>(
         &self,
         tenant: Arc<TenantRecord>,
@@ -210,9 +223,12 @@ impl Controller {
         let (writer_generation, operation) = (tenant.get_branch(id)?.writer_generation, &operation);
         let attempt = |tenant: Arc<TenantRecord>| async move {
             let branch = tenant.get_branch(id)?;
-            match branch.writer_generation == writer_generation {
-                true => operation(tenant).await,
-                false => self.fence_log(&tenant, branch).await,
+            if branch.state == BranchState::Live && branch.writer_generation == writer_generation {
+                operation(tenant.clone()).await?;
+            }
+            match self.needs_fence(branch) {
+                true => self.fence_log(&tenant, branch).await,
+                false => Ok(()),
             }
         };
         self.run_with_failover(tenant, Some(id), attempt).await
@@ -221,11 +237,8 @@ impl Controller {
     /// Returns the computes on the hosts that answer.
     pub async fn list_running_computes(&self) -> Vec<ComputeStatus> {
         let topology = self.get_topology();
-        let hosts = topology
-            .iter_role(Role::ComputeHost)
-            .filter(|host| !host.is_down);
-        let calls =
-            hosts.map(|host| self.call_while_up(&host.record.node, &ListComputes, STATUS_TIMEOUT));
+        let calls = (topology.iter_live_compute_hosts())
+            .map(|host| self.call_while_up(host, &ListComputes, STATUS_TIMEOUT));
         join_all(calls)
             .await
             .into_iter()
@@ -267,9 +280,9 @@ impl Controller {
     }
 }
 
-pub fn describe_compute(branch: &BranchRecord, status: &ComputeStatus) -> api::Compute {
+fn describe_compute(host: &NodeAddress, status: &ComputeStatus) -> api::Compute {
     api::Compute {
-        host: branch.compute_host.name.clone(),
+        host: host.name.clone(),
         pid: status.pid,
         term: status.term.0,
     }

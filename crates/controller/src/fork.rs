@@ -153,7 +153,7 @@ impl Controller {
                 ErrorCode::Unavailable => Failure::Transient(error),
                 _ => Failure::Refused(error),
             })?;
-            let new = self.plan_branch(&tenant, request, source.id, reach.branch.id, cut)?;
+            let new = self.plan_branch(request, source.id, reach.branch.id, cut)?;
             if let Target::Time(_) = request.target {
                 early_start = Some(self.start_early(&tenant, &new)?);
             }
@@ -319,7 +319,6 @@ impl Controller {
     /// Each attempt takes a new ID, because an earlier one may have used its ID with another start.
     fn plan_branch(
         &self,
-        tenant: &TenantRecord,
         request: &ForkRequest,
         source: BranchId,
         parent: BranchId,
@@ -342,10 +341,7 @@ impl Controller {
             source: Some(source),
             parent: Some(parent),
             start,
-            log_configuration: topology.choose_log_configuration(
-                id,
-                &tenant.get_branch(source)?.log_configuration.members,
-            )?,
+            log_configuration: topology.choose_log_configuration(id)?,
             compute_host: topology.choose_compute_host(id)?.record.node.clone(),
         })
     }

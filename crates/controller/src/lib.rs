@@ -8,6 +8,7 @@ mod cleanup_clock;
 mod computes;
 mod early_start;
 mod error;
+mod fences;
 mod fork;
 mod health;
 mod http;

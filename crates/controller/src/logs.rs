@@ -48,6 +48,15 @@ impl Controller {
         is_declared && (self.get_topology().nodes.iter()).all(|node| node.record.disk != Some(disk))
     }
 
+    /// Returns whether most members' disks are declared destroyed, or replaced on their nodes.
+    pub fn is_quorum_destroyed(&self, branch: &BranchRecord) -> bool {
+        let (topology, members) = (self.get_topology(), &branch.log_configuration.members);
+        let destroyed = (members.iter()).filter(|member| {
+            self.is_disk_destroyed(member.disk) || topology.is_disk_replaced(member)
+        });
+        destroyed.count() * 2 > members.len()
+    }
+
     /// Runs `operation`, and starts a new writer generation whenever it requires one.
     async fn maintain_log<T, F: Future<Output = std::result::Result<T, MaintenanceError>>>(
         &self,

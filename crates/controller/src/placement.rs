@@ -19,7 +19,7 @@ pub struct NodeView {
     pub record: NodeRecord,
     /// Several pings in a row failed. A node that was never pinged is neither down nor answering.
     pub is_down: bool,
-    /// Zero unless the node is down.
+    /// Zero unless the node is down, or was lost before this controller started and has not answered.
     pub down_time: Duration,
     /// Down for longer than the log repair delay.
     pub is_lost: bool,
@@ -74,6 +74,12 @@ impl Topology {
             .filter(move |node| node.record.role == role)
     }
 
+    pub fn iter_live_compute_hosts(&self) -> impl Iterator<Item = &NodeAddress> {
+        (self.iter_role(Role::ComputeHost))
+            .filter(|host| !host.is_down)
+            .map(|host| &host.record.node)
+    }
+
     /// A node that is not registered has been removed, unless no node is known yet.
     pub fn is_down(&self, address: &NodeAddress) -> bool {
         match self.find_node(&address.name) {
@@ -91,6 +97,12 @@ impl Topology {
     pub fn is_member_available(&self, member: &LogMember) -> bool {
         let node = self.find_node(&member.node.name);
         node.is_some_and(|node| node.is_answering && node.record.disk == Some(member.disk))
+    }
+
+    /// Returns whether the member's node answers with another disk.
+    pub fn is_disk_replaced(&self, member: &LogMember) -> bool {
+        let node = self.find_node(&member.node.name);
+        node.is_some_and(|node| node.is_answering) && !self.is_member_available(member)
     }
 
     /// Returns the incarnation of an available member, unless it is the first.
@@ -212,26 +224,11 @@ impl Topology {
 
     /// A restore from the archive works without a log quorum, so nodes that are down can be chosen.
     /// A draining node never is, because it may be destroyed at any moment.
-    ///
-    /// A controller that has just started knows no node's downtime. Among the nodes that do not
-    /// answer, `source_members` therefore come first: repair has removed long-dead nodes from them.
-    pub fn choose_log_configuration(
-        &self,
-        branch: BranchId,
-        source_members: &[LogMember],
-    ) -> Result<LogConfiguration> {
+    pub fn choose_log_configuration(&self, branch: BranchId) -> Result<LogConfiguration> {
         let mut candidates = self.rank_log_nodes(branch);
         candidates.retain(|node| !node.is_draining);
-        let mut preferred = candidates.clone();
-        preferred.retain(|node| {
-            let is_source_member = node
-                .to_member()
-                .is_some_and(|member| source_members.contains(&member));
-            node.is_answering || (is_source_member && !node.is_lost)
-        });
         let members = self
-            .complete_members(Vec::new(), &preferred)
-            .or_else(|| self.complete_members(Vec::new(), &candidates))
+            .complete_members(Vec::new(), &candidates)
             .ok_or_else(|| {
                 let count = candidates.len();
                 Error::unavailable(format!(
@@ -395,9 +392,7 @@ mod tests {
         let topology = create_topology(&["a", "a", "b", "b", "c", "c"]);
         let mut log_counts = [0; 6];
         for branch in 0..1000 {
-            let configuration = topology
-                .choose_log_configuration(BranchId(branch), &[])
-                .unwrap();
+            let configuration = topology.choose_log_configuration(BranchId(branch)).unwrap();
             let disks = get_disks(&configuration.members);
             assert_eq!(
                 disks.iter().map(|disk| disk / 2).collect::<Vec<_>>(),
@@ -430,12 +425,7 @@ mod tests {
                 BTreeMap::<_, BTreeSet<_>>::new(),
             );
             for branch in (0..8000).map(BranchId) {
-                let disks = get_disks(
-                    &topology
-                        .choose_log_configuration(branch, &[])
-                        .unwrap()
-                        .members,
-                );
+                let disks = get_disks(&topology.choose_log_configuration(branch).unwrap().members);
                 disks
                     .iter()
                     .for_each(|disk| log_counts[*disk as usize] += 1);
@@ -482,21 +472,8 @@ mod tests {
             (node.is_lost, node.down_time) = (false, Duration::from_secs(2));
         }
         for branch in (0..100).map(BranchId) {
-            let configuration = topology.choose_log_configuration(branch, &[]).unwrap();
+            let configuration = topology.choose_log_configuration(branch).unwrap();
             assert_eq!(get_disks(&configuration.members), [3, 4, 5]);
-        }
-    }
-
-    #[test]
-    fn new_controller_prefers_an_unavailable_member_of_the_source_to_other_unavailable_nodes() {
-        let mut topology = create_topology(&["a"; 8]);
-        topology.nodes[2..]
-            .iter_mut()
-            .for_each(|node| node.is_answering = false);
-        let members = [0, 1, 5].map(|index| topology.nodes[index].to_member().unwrap());
-        for branch in (0..100).map(BranchId) {
-            let configuration = topology.choose_log_configuration(branch, &members).unwrap();
-            assert_eq!(configuration.members, members);
         }
     }
 
@@ -505,7 +482,7 @@ mod tests {
         let mut topology = create_topology(&["a", "b", "c"]);
         topology.nodes[0].incarnation = Some(Incarnation(7));
         topology.nodes[0].is_answering = false;
-        let configuration = topology.choose_log_configuration(BranchId(1), &[]).unwrap();
+        let configuration = topology.choose_log_configuration(BranchId(1)).unwrap();
         assert_eq!(configuration.initial_incarnations, [Incarnation(7)]);
     }
 
@@ -513,19 +490,13 @@ mod tests {
     fn replaces_only_faulty_members_and_only_with_better_ones() {
         let branch = BranchId(1);
         let mut topology = create_topology(&["a", "b", "c"]);
-        let members = topology
-            .choose_log_configuration(branch, &[])
-            .unwrap()
-            .members;
+        let members = topology.choose_log_configuration(branch).unwrap().members;
         assert_eq!(topology.choose_next_members(branch, &members, true), None);
 
         mark_lost(&mut topology.nodes[0]);
         assert_eq!(topology.choose_next_members(branch, &members, false), None);
         assert_eq!(
-            topology
-                .choose_log_configuration(branch, &[])
-                .unwrap()
-                .members,
+            topology.choose_log_configuration(branch).unwrap().members,
             members
         );
 

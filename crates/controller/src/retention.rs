@@ -77,7 +77,7 @@ impl Controller {
         let now = self.health.get_trusted_time();
         let now = now.ok_or_else(|| Error::unavailable("no log node confirms the time"))?;
         let horizon_time = now - self.options.retention.get_cleanup_age();
-        let fenced = self.repeat_fences(&tenant).await;
+        let fenced = self.complete_fences(&tenant).await;
         let mut tenant = self.fail_over(tenant, None).await?;
         for branch in tenant.clone().iter_branches() {
             if branch.state == BranchState::Live

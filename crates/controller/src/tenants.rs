@@ -85,7 +85,7 @@ impl Controller {
                 return Err(Error::unavailable(message));
             }
         }
-        topology.choose_log_configuration(BranchId(0), &[])?;
+        topology.choose_log_configuration(BranchId(0))?;
         self.get_template()
     }
 
@@ -125,7 +125,7 @@ impl Controller {
             source: None,
             parent: None,
             start: template.end,
-            log_configuration: topology.choose_log_configuration(branch_id, &[])?,
+            log_configuration: topology.choose_log_configuration(branch_id)?,
             compute_host: topology.choose_compute_host(branch_id)?.record.node.clone(),
         })?;
         Ok(self.catalog.create_tenant(record).await?)

@@ -250,34 +250,3 @@ async fn compute_restarts_during_an_object_store_outage() {
     cluster.clear_faults().await;
     workload.check_restore(time_in_outage).await;
 }
-
-#[tokio::test(flavor = "multi_thread")]
-async fn writer_is_fenced_after_a_move_whose_successor_never_starts() {
-    let cluster = configure_cluster("--compute-hosts 2").start().await;
-    let main = cluster.create_tenant("shop").await;
-    let session = main.connect().await;
-    let details = cluster.show_branch(&main).await;
-    let host = details["compute"]["host"].as_str().unwrap();
-    let local_cluster = cluster.open_local_cluster();
-    let credentials = rpc::Credentials::from_secret(local_cluster.get_cluster_secret()).unwrap();
-    let client = rpc::Client::new(credentials);
-    let controller = local_cluster.get_node("controller-1").unwrap();
-    let address = controller.get_internal_address().to_string();
-    let request = rpc::controller::GetComputeSpec {
-        tenant_name: "shop".into(),
-        branch: rpc::controller::BranchSelector::Name("main".into()),
-        failed_version: None,
-    };
-    cluster.pause_node(host);
-    wait_until("the catalog names the other host", async || {
-        client.call(&address, &request).await.unwrap().host.name != host
-    })
-    .await;
-    cluster.resume_node(host);
-    wait_until("the previous writer has stopped", async || {
-        session.is_closed()
-    })
-    .await;
-    main.wait_for_connection().await;
-    assert!(cluster.show_branch(&main).await["compute"].is_object());
-}

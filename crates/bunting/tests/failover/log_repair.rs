@@ -253,6 +253,27 @@ async fn branch_created_during_a_short_restart_survives_the_loss_of_another_node
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn restarted_controller_places_no_log_on_a_replaced_node() {
+    let cluster = configure_cluster("--log-nodes 4").start().await;
+    let main = cluster.create_tenant("shop").await;
+    let members = cluster.show_branch(&main).await["log_nodes"].take();
+    cluster.kill_node(members[2].as_str().unwrap());
+    wait_for_changes(&cluster, 1).await;
+    let expected = cluster.show_branch(&main).await["log_nodes"].take();
+    cluster.kill_node(members[0].as_str().unwrap());
+    cluster.restart_node("controller-1").await;
+    for index in 0..8 {
+        let name = format!("new-{index}");
+        for branch in [
+            cluster.create_tenant(&name).await,
+            cluster.create_branch(&main, &name).await,
+        ] {
+            assert_eq!(cluster.show_branch(&branch).await["log_nodes"], expected);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn removing_a_destroyed_node_releases_a_branch_that_waits_for_it() {
     let workload = Workload::start(configure_cluster("--log-nodes 4")).await;
     let (cluster, main) = (&workload.cluster, &workload.main);
@@ -267,6 +288,11 @@ async fn removing_a_destroyed_node_releases_a_branch_that_waits_for_it() {
         .await;
     let expected = format!("waits for {}, because {} restarted", members[0], members[1]);
     assert!(failure.get_message().contains(&expected), "{failure:?}");
+    let error = test_cluster::try_connect(&main.url).await.unwrap_err();
+    assert!(
+        error.as_db_error().unwrap().message().contains(&expected),
+        "{error:?}"
+    );
     let counter = "bunting_controller_missing_confirmations_total";
     wait_until("the alert's counter rises", async || {
         cluster.read_metric("controller-1", counter).await > 0.0

@@ -2,6 +2,7 @@
 
 mod computes;
 mod control;
+mod fences;
 mod log_repair;
 mod maintenance;
 mod partial_failures;

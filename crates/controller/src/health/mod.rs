@@ -42,12 +42,22 @@ impl Health {
 
 impl Controller {
     pub fn get_topology(&self) -> Topology {
-        let draining_nodes = self.cluster.lock().draining_nodes.clone();
+        let (draining_nodes, lost_log_nodes) = {
+            let cluster = self.cluster.lock();
+            (
+                cluster.draining_nodes.clone(),
+                cluster.lost_log_nodes.clone(),
+            )
+        };
         let nodes = self.health.nodes.lock();
         let views = nodes.0.values().map(|node| {
-            let down_time = match node.is_down() {
-                true => node.last_healthy_at.elapsed(),
-                false => Duration::ZERO,
+            let down_time = match lost_log_nodes.get(&node.record.node.name) {
+                // The node failed before this controller started.
+                Some(time) if node.status.is_none() => {
+                    (Timestamp::now().duration_since(*time)).max(node.last_healthy_at.elapsed())
+                }
+                _ if node.is_down() => node.last_healthy_at.elapsed(),
+                _ => Duration::ZERO,
             };
             let is_serving = node
                 .status
@@ -57,7 +67,7 @@ impl Controller {
                 record: node.record.clone(),
                 is_down: node.is_down(),
                 down_time,
-                is_lost: down_time > self.options.log_repair_delay,
+                is_lost: node.is_down() && down_time > self.options.log_repair_delay,
                 is_answering: is_serving && !node.is_down(),
                 incarnation: node
                     .status

@@ -8,7 +8,6 @@ use crate::{
 };
 use api::ErrorCode;
 use catalog::{BranchRecord, TenantRecord};
-use log_client::CatalogLog;
 use rpc::compute::{ReleaseCompute, StopMode};
 use std::{
     sync::Arc,
@@ -21,9 +20,6 @@ const DETECTION_TIMEOUT: Duration = Duration::from_secs(1);
 const DETECTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A client waits for a move off an overloaded host, which is optional.
 const OPTIONAL_MOVE_TIMEOUT: Duration = Duration::from_secs(1);
-/// Exceeds the time in which a successor normally wins its election.
-const FENCE_INTERVAL: Duration = Duration::from_secs(3);
-const FENCE_ATTEMPTS_MAX: usize = 20;
 
 /// The move of a shard or a compute, which applies only if it still has `generation`.
 struct Move<T> {
@@ -201,29 +197,6 @@ impl Controller {
         Ok(updated)
     }
 
-    /// A successor fences the previous writer only if a client starts it. Until then, cached routes
-    /// reach a compute that the catalog no longer names. This task also outlives a cancelled move.
-    fn fence_after_move(&self, tenant_name: &str, planned: &Move<BranchId>) {
-        let (catalog, logs) = (self.catalog.clone(), self.logs.clone());
-        let (name, id, generation) = (tenant_name.to_owned(), planned.subject, planned.generation);
-        tokio::spawn(async move {
-            for _ in 0..FENCE_ATTEMPTS_MAX {
-                tokio::time::sleep(FENCE_INTERVAL).await;
-                let try_fence = async {
-                    let tenant = catalog.get_cached_tenant(&name, Duration::MAX)?;
-                    let branch = (tenant.get_branch(id).ok())
-                        .filter(|branch| branch.writer_generation > generation)?;
-                    let log =
-                        CatalogLog::new(tenant.build_log_spec(branch), branch.writer_generation);
-                    logs.fence_writers(&log).await.ok()
-                };
-                if let Ok(Some(())) = tokio::time::timeout(FENCE_INTERVAL, try_fence).await {
-                    break;
-                }
-            }
-        });
-    }
-
     async fn apply_moves(
         &self,
         tenant: Arc<TenantRecord>,
@@ -234,8 +207,8 @@ impl Controller {
             return Ok(tenant);
         }
         let (shard_count, compute_count) = (shards.len(), computes.len());
-        for planned in &computes {
-            self.fence_after_move(&tenant.name, planned);
+        if compute_count > 0 {
+            self.schedule_fences(&tenant.name).await?;
         }
         let update = self.catalog.update_tenant(&tenant, move |record| {
             for planned in &shards {

@@ -14,13 +14,16 @@ pub use members::RepairRate;
 use crate::{
     Controller,
     error::{Error, Result},
+    placement::Topology,
 };
 use api::ErrorCode;
 use catalog::ClusterRecord;
 use futures::StreamExt;
+use node::Role;
 use rand::seq::SliceRandom;
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+use types::Timestamp;
 
 const CLUSTER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const TOPOLOGY_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -77,6 +80,20 @@ async fn poll_cluster_record(controller: Arc<Controller>) {
     }
 }
 
+/// Lets a controller that starts later tell a long-dead node from one that has just failed.
+fn record_lost_log_nodes(cluster: &mut ClusterRecord, topology: &Topology, now: Timestamp) {
+    let unavailable = topology
+        .iter_role(Role::LogNode)
+        .filter(|node| !node.is_answering);
+    let entries = unavailable.filter_map(|node| {
+        let name = &node.record.node.name;
+        let recorded = cluster.lost_log_nodes.get(name).copied();
+        let last_up_at = recorded.or(node.is_lost.then(|| now - node.down_time))?;
+        Some((name.clone(), last_up_at))
+    });
+    cluster.lost_log_nodes = entries.collect();
+}
+
 impl Controller {
     /// Keeps `cluster` unless a newer record is known.
     pub fn remember_cluster(&self, cluster: ClusterRecord) {
@@ -117,7 +134,8 @@ impl Controller {
     }
 
     async fn complete_repair(self: &Arc<Self>, hash: u64, propagated_at: Instant) -> Result<()> {
-        let incarnations: BTreeSet<_> = (self.get_topology().nodes.iter())
+        let (topology, now) = (self.get_topology(), Timestamp::now());
+        let incarnations: BTreeSet<_> = (topology.nodes.iter())
             .filter_map(|node| node.incarnation.filter(|_| node.is_answering))
             .collect();
         self.update_cluster(|cluster| {
@@ -125,6 +143,7 @@ impl Controller {
             cluster.repaired_topology = NO_REPAIRED_TOPOLOGY;
             // An incarnation may return too, unconfirmed for the logs created in its absence.
             cluster.confirmed_incarnations = &cluster.confirmed_incarnations & &incarnations;
+            record_lost_log_nodes(cluster, &topology, now);
         })
         .await?;
         if Instant::now() < propagated_at {

@@ -1,0 +1,62 @@
+//! Ends the writers that the catalog no longer names.
+//!
+//! A successor fences the previous writer only if a client starts it. Until then, cached routes
+//! reach the previous one. A fence therefore stays pending in the record until a visit completes it.
+
+use crate::{
+    Controller,
+    error::Result,
+    retention::{is_purging, map_branches},
+};
+use catalog::{BranchRecord, TenantRecord};
+use rpc::compute::StopMode;
+use std::time::Duration;
+use types::BranchId;
+
+/// Exceeds the time of a catalog write, and that in which a successor normally wins its election.
+const FENCE_VISIT_DELAY: Duration = Duration::from_secs(10);
+
+impl Controller {
+    /// Must precede the catalog write that moves, promotes or deletes a branch of tenant `name`.
+    pub async fn schedule_fences(&self, name: &str) -> Result<()> {
+        self.schedule_visit_after(name, FENCE_VISIT_DELAY).await
+    }
+
+    /// A log that has lost most of its disks can neither be fenced nor grant a lease.
+    pub fn needs_fence(&self, branch: &BranchRecord) -> bool {
+        branch.is_fence_pending() && !is_purging(branch) && !self.is_quorum_destroyed(branch)
+    }
+
+    /// Runs the tenant's pending fences, and records those that succeed.
+    pub async fn complete_fences(&self, tenant: &TenantRecord) -> Result<()> {
+        let pending = tenant
+            .iter_branches()
+            .filter(|branch| self.needs_fence(branch));
+        let results = map_branches(pending, async |branch| {
+            self.fence_log(tenant, branch).await?;
+            Ok((branch.id, branch.writer_generation))
+        })
+        .await;
+        let fenced: Vec<_> = results.iter().flatten().copied().collect();
+        if !fenced.is_empty() {
+            let update = self.catalog.update_tenant(tenant, move |record| {
+                for (id, generation) in &fenced {
+                    record.record_fence(*id, *generation);
+                }
+                Ok(())
+            });
+            update.await?;
+        }
+        results.into_iter().try_for_each(|result| result.map(drop))
+    }
+
+    /// Returns once no compute of an earlier writer generation can commit or answer a read.
+    pub async fn revoke_writer(&self, tenant: &TenantRecord, id: BranchId) -> Result<()> {
+        let branch = tenant.get_branch(id)?;
+        // A clean stop keeps unlogged tables and releases the lease. The fence does not need it.
+        if let Err(error) = self.stop_compute(tenant, branch, StopMode::Suspend).await {
+            tracing::info!(branch = %id, %error, "fencing a compute that did not stop");
+        }
+        self.fence_log(tenant, branch).await
+    }
+}
