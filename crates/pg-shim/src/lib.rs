@@ -17,10 +17,13 @@ mod symbols;
 mod client;
 mod commit;
 mod files;
+mod nodes;
 mod privileges;
 mod process;
 mod report;
+mod sequences;
 mod settings;
+mod utility;
 
 use std::ffi::c_int;
 
@@ -46,6 +49,7 @@ extern "C" fn _PG_init() {
     files::install_hooks();
     commit::install_hooks();
     privileges::install_hooks();
+    utility::install_hooks();
     settings::lock_settings();
 }
 

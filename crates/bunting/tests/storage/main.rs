@@ -4,6 +4,7 @@ mod cursors;
 mod eviction;
 mod failures;
 mod saved_state;
+mod sequences;
 mod suites;
 mod wraparound;
 

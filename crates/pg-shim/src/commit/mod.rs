@@ -11,7 +11,7 @@ use commit_channel::{MEMORY_VARIABLE, PostgresEnd, WAKEUP_VARIABLE};
 use std::sync::OnceLock;
 
 pub use activity::register_client;
-pub use early_release::{hold_reply, record_function_call};
+pub use early_release::{hold_reply, record_function_call, track_utility_command};
 pub use lease::wait_for_lease;
 
 postgres_variables! {

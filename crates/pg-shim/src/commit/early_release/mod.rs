@@ -13,7 +13,6 @@
 //! A commit that waits for the quorum covers everything that its transaction saw, because its record
 //! comes later in the log. So a chain of single-statement writers never waits twice.
 
-mod nodes;
 mod registry;
 mod statements;
 
@@ -106,7 +105,7 @@ impl Session {
     }
 }
 
-pub use statements::record_function_call;
+pub use statements::{record_function_call, track_utility_command};
 
 pub fn install_hooks() {
     if std::env::var_os(EARLY_RELEASE_VARIABLE).is_some() {

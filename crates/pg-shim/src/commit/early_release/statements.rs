@@ -3,10 +3,10 @@
 
 use super::{
     SESSION, Writes, get_pending_commits,
-    nodes::*,
     registry::{RelationSet, get_registry},
     wait_or_raise,
 };
+use crate::nodes::*;
 use std::ffi::{CStr, c_char, c_int, c_void};
 
 /// Lower OIDs belong to the system catalogs, which PostgreSQL also changes outside the executor.
@@ -41,8 +41,6 @@ const TRANSPARENT_COMMANDS: [&CStr; 14] = [
 
 type Pointer = *mut c_void;
 type ExecutorStartHook = unsafe extern "C" fn(*mut QueryDesc, c_int);
-type UtilityHook =
-    unsafe extern "C" fn(&PlannedStmt, Pointer, bool, c_int, Pointer, Pointer, Pointer, Pointer);
 type PlanWalker = unsafe extern "C" fn(*mut PlanState, *mut bool) -> bool;
 
 postgres_functions! {
@@ -60,37 +58,30 @@ postgres_functions! {
     fn func_volatile(function_id: u32) -> c_char;
     fn planstate_tree_walker(state: *mut PlanState, walker: PlanWalker, context: *mut bool) -> bool;
     fn standard_ExecutorStart(query: *mut QueryDesc, flags: c_int);
-    fn standard_ProcessUtility(statement: &PlannedStmt, text: Pointer, is_read_only: bool, context: c_int, parameters: Pointer, environment: Pointer, destination: Pointer, completion: Pointer);
 }
 
 postgres_variables! {
     static ExecutorStart_hook: Option<ExecutorStartHook>;
-    static ProcessUtility_hook: Option<UtilityHook>;
 }
 
 /// The shim is the first preloaded library, so there is no earlier hook to call.
 pub fn install_hooks() {
     // SAFETY: the postmaster has one thread.
-    unsafe {
-        *ExecutorStart_hook() = Some(start_executor);
-        *ProcessUtility_hook() = Some(process_utility);
-    }
+    unsafe { *ExecutorStart_hook() = Some(start_executor) };
 }
 
-unsafe extern "C" fn process_utility(
-    statement: &PlannedStmt,
-    text: Pointer,
-    is_read_only: bool,
-    context: c_int,
-    parameters: Pointer,
-    environment: Pointer,
-    destination: Pointer,
-    completion: Pointer,
-) {
-    // SAFETY: the arguments are PostgreSQL's, and a tag's name is a static string.
+/// Calls `run_command`, which executes `statement`.
+///
+/// # Safety
+///
+/// `statement` must be the parse tree of a utility command.
+pub unsafe fn track_utility_command(statement: *const c_void, run_command: impl FnOnce() + Copy) {
+    if get_registry().is_none() {
+        return run_command();
+    }
+    // SAFETY: a tag's name is a static string.
     unsafe {
-        let tag = CreateCommandTag(statement.utility_statement);
-        let command = CStr::from_ptr(GetCommandTagName(tag));
+        let command = CStr::from_ptr(GetCommandTagName(CreateCommandTag(statement)));
         if command == c"LISTEN" {
             SESSION.is_listening.set(true);
         }
@@ -99,16 +90,7 @@ unsafe extern "C" fn process_utility(
             SESSION.is_in_opaque_command.set(true);
             SESSION.record_opaque_operation();
         }
-        standard_ProcessUtility(
-            statement,
-            text,
-            is_read_only,
-            context,
-            parameters,
-            environment,
-            destination,
-            completion,
-        );
+        run_command();
         SESSION.is_in_opaque_command.set(was_in_opaque_command);
     }
 }

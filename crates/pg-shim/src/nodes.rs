@@ -1,7 +1,7 @@
-//! The leading fields of PostgreSQL 15's plan and executor structures. Their layout is fixed
-//! within a major version.
+//! The leading fields of PostgreSQL 15's parser, plan and executor structures. Their layout is
+//! fixed within a major version.
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{c_char, c_int, c_void};
 
 pub const COMMAND_SELECT: c_int = 1;
 pub const ENTRY_KIND_RELATION: c_int = 0;
@@ -19,6 +19,42 @@ pub const BITMAP_HEAP_SCAN: c_int = 77;
 pub const TID_SCAN: c_int = 78;
 pub const TID_RANGE_SCAN: c_int = 79;
 pub const CUSTOM_SCAN: c_int = 88;
+
+/// The node tags of utility commands.
+pub const ALTER_TABLE_STATEMENT: c_int = 245;
+pub const CREATE_DATABASE_STATEMENT: c_int = 274;
+pub const ALTER_SEQUENCE_STATEMENT: c_int = 280;
+
+/// A value of `AlterTableCmd::kind`.
+pub const SET_LOGGED: c_int = 34;
+
+/// `AlterTableStmt` or `AlterSeqStmt`.
+#[repr(C)]
+pub struct AlterStmt<T: 'static> {
+    _leading_fields: [u64; 2],
+    clauses: Option<&'static List<T>>,
+}
+
+impl<T> AlterStmt<T> {
+    pub fn iter_clauses(&self) -> impl Iterator<Item = &'static T> {
+        self.clauses
+            .into_iter()
+            .flat_map(List::get_elements)
+            .copied()
+    }
+}
+
+#[repr(C)]
+pub struct AlterTableCmd {
+    _tag: c_int,
+    pub kind: c_int,
+}
+
+#[repr(C)]
+pub struct DefElem {
+    _leading_fields: [u64; 2],
+    pub name: *const c_char,
+}
 
 #[repr(C)]
 pub struct QueryDesc {
