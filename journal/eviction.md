@@ -20,7 +20,9 @@ build. Counts are reliable; times show only the direction.
 
 The first two rows were planted in the finished code, to see that the tests notice. The test of upserts
 racing with VACUUM passed under both, so it does not prove the rules for speculative tokens and cycle
-IDs. The regression and isolation suites were not run with these faults.
+IDs. Two later tests do: each blocks the operation while the host evicts. With the token's rule
+removed, the upsert fails with "attempted to kill a non-speculative tuple". With the cycle ID's, an
+index-only scan counts 1,611 rows of 1,509. The regression and isolation suites were not run with these faults.
 
 ## One open transaction
 

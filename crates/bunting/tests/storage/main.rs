@@ -3,6 +3,7 @@
 mod cursors;
 mod eviction;
 mod failures;
+mod pins;
 mod saved_state;
 mod sequences;
 mod suites;
