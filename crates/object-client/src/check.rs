@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 
-use crate::{CasOutcome, Error, ObjectClient, Result, Version};
+use crate::request::{Method, Request};
+use crate::write::put_conditional;
+use crate::{CasOutcome, Error, ObjectClient, Result, Version, parse_key};
 
 /// A step with an unknown outcome proves nothing, so the check starts again with a new key.
 const CHECK_ATTEMPTS_MAX: usize = 20;
@@ -68,10 +70,16 @@ impl ObjectClient {
         precondition: &'static str,
     ) -> Result<(), Failure> {
         let body = Bytes::from(precondition);
-        match self.swap_object(key, expected, body, IS_HEDGED).await? {
-            CasOutcome::Written(_) => Err(report_defect(&format!("it accepted {precondition}"))),
-            // The final read shows whether the write took effect.
-            CasOutcome::Conflict | CasOutcome::Indeterminate => Ok(()),
+        let path = parse_key(key)?;
+        let request = Request {
+            is_hedged: IS_HEDGED,
+            ..self.start_request(Method::Put, &path)
+        };
+        // A write without a response is an error here, because it shows no refusal.
+        match put_conditional(request, &body, expected).await? {
+            Ok(_) => Err(report_defect(&format!("it accepted {precondition}"))),
+            // The final read shows whether an earlier attempt took effect.
+            Err(_) => Ok(()),
         }
     }
 }
@@ -91,4 +99,23 @@ fn report_defect(defect: &str) -> Failure {
     Failure::Error(Error::Configuration(format!(
         "the store does not support conditional writes: {defect}"
     )))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ObjectStoreOptions;
+    use std::{net::TcpListener, time::Duration};
+
+    #[tokio::test]
+    async fn write_without_a_response_is_no_refusal() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        let client = ObjectClient::new(&ObjectStoreOptions::new(vec![endpoint], "id", "secret"));
+        let client = client.unwrap().with_timeout(Duration::from_millis(50));
+        assert!(matches!(
+            client.expect_refused("key", None, "If-None-Match").await,
+            Err(Failure::Error(Error::Unavailable { .. }))
+        ));
+    }
 }

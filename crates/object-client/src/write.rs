@@ -102,14 +102,14 @@ impl ObjectClient {
 }
 
 /// Why a conditional write ended without a confirmation.
-enum Refusal {
+pub(crate) enum Refusal {
     /// The precondition was false for the only attempt.
     Definite,
     /// Another attempt of the same write has an unknown outcome, and may be the cause.
     AfterUnknownOutcome,
 }
 
-async fn put_conditional(
+pub(crate) async fn put_conditional(
     mut request: Request<'_>,
     bytes: &Bytes,
     expected: Option<&Version>,
