@@ -2,7 +2,7 @@
 
 use crate::page::{Page, get_special_bytes, read_u16, read_u32};
 use serde::{Deserialize, Serialize};
-use types::PAGE_BYTES;
+use types::{FIRST_NORMAL_XID, PAGE_BYTES};
 
 const LISTED_XID_COUNT_MAX: usize = 32;
 
@@ -19,7 +19,6 @@ const TUPLE_HEADER_BYTES: usize = 23;
 const SPECULATIVE_TOKEN_ITEM: u16 = 0xFFFE;
 const HAS_COMBO_COMMAND_ID: u16 = 0x0020;
 const XMAX_IS_MULTIXACT: u16 = 0x1000;
-const FIRST_NORMAL_XID: u32 = 3;
 
 /// A superset of the transactions and subtransactions that were running at one moment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -200,10 +200,11 @@ impl BlockCache {
 
     fn allocate_slot(&self, reserve: u32) -> Option<u32> {
         let header = self.get_header();
-        let has_room = |used: u32| (used + reserve < self.get_slot_limit()).then_some(used + 1);
+        let increment_if_below_limit =
+            |used: u32| (used + reserve < self.get_slot_limit()).then_some(used + 1);
         (header
             .used_slot_count
-            .fetch_update(SeqCst, SeqCst, has_room))
+            .fetch_update(SeqCst, SeqCst, increment_if_below_limit))
         .ok()?;
         // A slot is freed before `used_slot_count` falls, so one of the two sources has a slot.
         let pop = |head: u64| {

@@ -7,7 +7,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     time::Instant,
 };
-use types::{DiskId, Incarnation, LogPoint, TemplateId, Timestamp, envelope::Format};
+use types::{DiskId, Incarnation, TemplateInfo, Timestamp, envelope::Format};
 
 const KEY: &str = "catalog/cluster";
 const FORMAT: Format = Format {
@@ -20,7 +20,7 @@ const FORMAT: Format = Format {
 pub struct ClusterRecord {
     pub version: u64,
     /// What new tenants start from.
-    pub template: Option<TemplateRecord>,
+    pub template: Option<TemplateInfo>,
     pub draining_nodes: BTreeSet<String>,
     /// A hash of the nodes' states for which a repair of every tenant has completed.
     pub repaired_topology: u64,
@@ -30,13 +30,6 @@ pub struct ClusterRecord {
     pub destroyed_disks: BTreeSet<DiskId>,
     /// When each log node that has been down for longer than the repair delay was last up.
     pub lost_log_nodes: BTreeMap<String, Timestamp>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TemplateRecord {
-    pub id: TemplateId,
-    pub postgres_major_version: u32,
-    pub end: LogPoint,
 }
 
 impl Catalog {

@@ -10,7 +10,7 @@ mod stored;
 mod update;
 
 pub use changes::{NewBranch, Refusal};
-pub use cluster::{ClusterRecord, TemplateRecord};
+pub use cluster::ClusterRecord;
 pub use record::{
     BranchRecord, BranchState, Horizon, LineageSegment, OperationId, OwnerCredentials,
     TenantRecord, TokenHash,

@@ -2,19 +2,19 @@
 
 use crate::{
     host::Host,
-    postgres::{ADMIN_ROLE, Command, DataDirectory, MAJOR_VERSION},
+    postgres::{ADMIN_ROLE, Command, DataDirectory},
 };
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use pg_wal::{CHECKPOINT_BYTES, CheckPoint, RECORD_HEADER_BYTES, layout};
-use rpc::compute::{DEFAULT_DATABASE, OWNER_ROLE, TEMPLATE_FORMAT, Template, TemplateInfo};
+use rpc::compute::{DEFAULT_DATABASE, OWNER_ROLE, TEMPLATE_FORMAT, Template};
 use std::{
     fs,
     io::{Seek, Write},
     path::Path,
 };
 use tokio::io::AsyncReadExt;
-use types::{LogPoint, TemplateId, Timestamp};
+use types::{LogPoint, POSTGRES_MAJOR_VERSION, TemplateId, TemplateInfo, Timestamp};
 
 const STORED_DIRECTORIES: [&str; 4] = ["global", "base", "pg_xact", "pg_multixact"];
 
@@ -94,7 +94,7 @@ fn encode_template(directory: &Path) -> anyhow::Result<(TemplateInfo, Bytes)> {
     let last_record_lsn = CheckPoint::decode(checkpoint)?.redo_lsn;
     let info = TemplateInfo {
         id: TemplateId::generate(),
-        postgres_major_version: MAJOR_VERSION,
+        postgres_major_version: POSTGRES_MAJOR_VERSION,
         end: LogPoint {
             lsn: layout::get_record_end(last_record_lsn, CHECKPOINT_RECORD_BYTES),
             last_record_lsn,

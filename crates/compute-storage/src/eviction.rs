@@ -151,7 +151,7 @@ pub async fn run_eviction(compute: Arc<Compute>) {
         }
         let reserve = cache.get_reserve_slot_count();
         // A sweep that only cleared reference bits is repeated at once.
-        let mut fruitless_count = 0;
+        let mut empty_sweep_count = 0;
         while cache.get_free_slot_count() < reserve {
             let mut sweep = Sweep::new(&compute);
             sweep.advance_hand(&mut hand, reserve as usize).await;
@@ -160,12 +160,12 @@ pub async fn run_eviction(compute: Arc<Compute>) {
             if sweep.held_slots.len() > sweep.dropped_count {
                 freed_count += spill_slots(&compute, sweep.held_slots).await;
             }
-            fruitless_count = if freed_count == 0 {
-                fruitless_count + 1
+            empty_sweep_count = if freed_count == 0 {
+                empty_sweep_count + 1
             } else {
                 0
             };
-            if fruitless_count > 1 {
+            if empty_sweep_count > 1 {
                 let _ = timeout(BARRIER_POLL_INTERVAL, compute.barriers.progress.notified()).await;
             }
         }

@@ -36,7 +36,7 @@ impl Controller {
     }
 
     /// Runs after the attempt to publish, whatever its outcome.
-    pub async fn settle_early_start(self: Arc<Self>, early_start: EarlyStart) {
+    pub async fn finalize_early_start(self: Arc<Self>, early_start: EarlyStart) {
         let EarlyStart {
             draft,
             branch,

@@ -164,7 +164,7 @@ impl Controller {
             Err(failure) => Err(failure),
         };
         if let Some(early_start) = early_start {
-            tokio::spawn(self.clone().settle_early_start(early_start));
+            tokio::spawn(self.clone().finalize_early_start(early_start));
         }
         outcome
     }

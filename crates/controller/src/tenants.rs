@@ -4,12 +4,12 @@ use crate::{
     Controller,
     error::{Error, Result},
 };
-use catalog::{NewBranch, OperationId, OwnerCredentials, Refusal, TemplateRecord, TenantRecord};
+use catalog::{NewBranch, OperationId, OwnerCredentials, Refusal, TenantRecord};
 use node::Role;
 use rand::distr::{Alphanumeric, SampleString};
 use rpc::compute::BuildTemplate;
 use std::{sync::Arc, time::Duration};
-use types::{BranchId, ComputeSettings, PageShard, TenantId, Timestamp};
+use types::{BranchId, ComputeSettings, PageShard, TemplateInfo, TenantId, Timestamp};
 
 /// How outdated a record may be where a compare-and-swap or a fence catches the consequences.
 pub const RECORD_AGE_MAX: Duration = Duration::from_secs(1);
@@ -68,7 +68,7 @@ impl Controller {
     }
 
     /// Fails with the reason why no tenant can be created yet.
-    pub fn check_readiness(&self) -> Result<TemplateRecord> {
+    pub fn check_readiness(&self) -> Result<TemplateInfo> {
         let topology = self.get_topology();
         for (role, minimum) in [
             (Role::LogNode, 2),
@@ -211,7 +211,7 @@ impl Controller {
         Ok(tenant)
     }
 
-    fn get_template(&self) -> Result<TemplateRecord> {
+    fn get_template(&self) -> Result<TemplateInfo> {
         let template = self.cluster.lock().template;
         template.ok_or_else(|| Error::unavailable("the database template is not built yet"))
     }
@@ -231,11 +231,7 @@ impl Controller {
                 .call_with_timeout(address, &BuildTemplate, TEMPLATE_BUILD_TIMEOUT)
                 .await?;
             let update = self.catalog.update_cluster(|cluster| {
-                cluster.template.get_or_insert(TemplateRecord {
-                    id: built.id,
-                    postgres_major_version: built.postgres_major_version,
-                    end: built.end,
-                });
+                cluster.template.get_or_insert(built);
             });
             cluster = update.await?;
         }

@@ -92,7 +92,7 @@ impl Directory {
     /// Sends `request`, which must be idempotent, to the controllers until one of them serves it.
     pub async fn call_controller<R: Request>(&self, request: &R) -> rpc::Result<R::Response> {
         let known = self.get_known_nodes_of(Role::Controller);
-        let error = match self.race_controllers(known.clone(), request).await {
+        let error = match self.call_any_controller(known.clone(), request).await {
             Err(error) if error.kind == ErrorKind::Unavailable => error,
             result => return result,
         };
@@ -100,7 +100,7 @@ impl Directory {
         added.retain(|controller| !known.contains(controller));
         match added.is_empty() {
             true => Err(error),
-            false => self.race_controllers(added, request).await,
+            false => self.call_any_controller(added, request).await,
         }
     }
 
@@ -146,7 +146,7 @@ impl Directory {
         Ok(())
     }
 
-    async fn race_controllers<R: Request>(
+    async fn call_any_controller<R: Request>(
         &self,
         mut waiting: Vec<NodeRecord>,
         request: &R,

@@ -5,11 +5,6 @@ use rpc::page::BootState;
 use std::collections::HashSet;
 use types::{BlockRange, FileId, Fork, Slru};
 
-const SLRU_SEGMENT_BLOCK_COUNT: u32 = 32;
-const TRANSACTIONS_PER_BLOCK: u32 = 32_768;
-const MULTIXACTS_PER_BLOCK: u32 = 2048;
-const MEMBERS_PER_BLOCK: u32 = 1636;
-
 /// Lists the files as crash recovery would leave them. The main fork of an unlogged relation has
 /// the size of its init fork.
 /// Each range begins at the start of a segment, and the ranges of one file may overlap.
@@ -32,14 +27,14 @@ pub fn list_file_extents(state: &BootState, checkpoint: &CheckPoint) -> Vec<Bloc
     }
     extents.extend(state.slru_segments.iter().map(|segment| BlockRange {
         file: FileId::Slru(segment.slru),
-        first_block: segment.segment_number * SLRU_SEGMENT_BLOCK_COUNT,
+        first_block: segment.segment_number * Slru::PAGES_PER_SEGMENT,
         block_count: segment.block_count,
     }));
     extents.extend(
         list_current_slru_blocks(checkpoint).map(|(file, block)| BlockRange {
             file,
-            first_block: block - block % SLRU_SEGMENT_BLOCK_COUNT,
-            block_count: block % SLRU_SEGMENT_BLOCK_COUNT + 1,
+            first_block: block - block % Slru::PAGES_PER_SEGMENT,
+            block_count: block % Slru::PAGES_PER_SEGMENT + 1,
         }),
     );
     extents
@@ -49,15 +44,9 @@ pub fn list_file_extents(state: &BootState, checkpoint: &CheckPoint) -> Vec<Bloc
 pub fn list_current_slru_blocks(checkpoint: &CheckPoint) -> [(FileId, u32); 3] {
     let next_xid = checkpoint.next_full_xid as u32;
     [
-        (Slru::TransactionStatus, next_xid / TRANSACTIONS_PER_BLOCK),
-        (
-            Slru::MultixactOffsets,
-            checkpoint.next_multixact / MULTIXACTS_PER_BLOCK,
-        ),
-        (
-            Slru::MultixactMembers,
-            checkpoint.next_multixact_offset / MEMBERS_PER_BLOCK,
-        ),
+        (Slru::TransactionStatus, next_xid),
+        (Slru::MultixactOffsets, checkpoint.next_multixact),
+        (Slru::MultixactMembers, checkpoint.next_multixact_offset),
     ]
-    .map(|(slru, block)| (FileId::Slru(slru), block))
+    .map(|(slru, entry)| (FileId::Slru(slru), slru.locate_entry(entry).0))
 }

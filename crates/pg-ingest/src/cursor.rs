@@ -2,9 +2,8 @@
 
 use pg_wal::CheckPoint;
 use serde::{Deserialize, Serialize};
-use types::{LogPoint, Lsn};
+use types::{FIRST_NORMAL_XID, LogPoint, Lsn};
 
-const FIRST_NORMAL_XID: u32 = 3;
 pub(crate) const FIRST_MULTIXACT: u32 = 1;
 
 /// The state at one record boundary.

@@ -2,7 +2,7 @@
 
 use crate::databases::GLOBAL_DATABASE;
 use crate::directory::{self, BUCKET_COUNT};
-use crate::{BranchReader, Result, key, slru};
+use crate::{BranchReader, Result, key};
 use futures::future::join_all;
 use std::cmp::Reverse;
 use types::{FileId, Fork, Key, Lsn, Slru};
@@ -70,7 +70,7 @@ impl BranchReader {
         }
         let prefetch_statuses = async {
             let next_xid = self.read_cursor(lsn).await?.counters.next_full_xid as u32;
-            let (page, _) = slru::locate_entry(Slru::TransactionStatus, next_xid);
+            let (page, _) = Slru::TransactionStatus.locate_entry(next_xid);
             self.prefetch_slru_pages(Slru::TransactionStatus, page, lsn)
                 .await;
             Ok(())

@@ -22,7 +22,6 @@ pub(crate) const SLRUS: [Slru; 3] = [
     Slru::MultixactMembers,
 ];
 
-pub(crate) const PAGES_PER_SEGMENT: u32 = 32;
 const WORD_FLAG: u16 = 0x8000;
 
 /// Members are stored in groups: four status bytes, then four transaction IDs.
@@ -33,16 +32,6 @@ const MEMBER_GROUP_BYTES: u32 = 20;
 pub(crate) enum TransactionStatus {
     Committed = 1,
     Aborted = 2,
-}
-
-/// An entry is a transaction ID, a multixact ID or a member offset.
-pub(crate) fn locate_entry(slru: Slru, entry: u32) -> (u32, u32) {
-    let entries_per_page = match slru {
-        Slru::TransactionStatus => 32_768,
-        Slru::MultixactOffsets => 2048,
-        Slru::MultixactMembers => 409 * MEMBERS_PER_GROUP,
-    };
-    (entry / entries_per_page, entry % entries_per_page)
 }
 
 pub(crate) fn apply_delta(page: &mut Page, delta: &[u8]) -> anyhow::Result<()> {
@@ -127,7 +116,7 @@ impl SlruWriter<'_> {
     pub fn set_status(&mut self, xids: impl Iterator<Item = u32>, status: TransactionStatus) {
         self.write_patches(Slru::TransactionStatus, |writer| {
             for xid in xids {
-                let (page_number, index) = locate_entry(Slru::TransactionStatus, xid);
+                let (page_number, index) = Slru::TransactionStatus.locate_entry(xid);
                 let shift = index % 4 * 2;
                 let mask_and_value = [3 << shift, (status as u8) << shift];
                 writer.push_patch(page_number, (index / 4) as u16, &mask_and_value);
@@ -144,14 +133,14 @@ impl SlruWriter<'_> {
         ];
         self.write_patches(Slru::MultixactOffsets, |writer| {
             for (multixact, member_offset) in offsets {
-                let (page_number, index) = locate_entry(Slru::MultixactOffsets, multixact);
+                let (page_number, index) = Slru::MultixactOffsets.locate_entry(multixact);
                 writer.set_word(page_number, index * 4, member_offset);
             }
         });
         self.write_patches(Slru::MultixactMembers, |writer| {
             for (member_index, (xid, status)) in creation.iter_members().enumerate() {
                 let offset = creation.member_offset.wrapping_add(member_index as u32);
-                let (page_number, index) = locate_entry(Slru::MultixactMembers, offset);
+                let (page_number, index) = Slru::MultixactMembers.locate_entry(offset);
                 let group_start = index / MEMBERS_PER_GROUP * MEMBER_GROUP_BYTES;
                 let slot = index % MEMBERS_PER_GROUP;
                 writer.push_patch(page_number, (group_start + slot) as u16, &[0xff, status]);
@@ -192,16 +181,13 @@ fn get_first_retained_multixact(oldest_multixact: u32) -> u32 {
 }
 
 fn get_segment_start(slru: Slru, entry: u32) -> u32 {
-    locate_entry(slru, entry).0 / PAGES_PER_SEGMENT * PAGES_PER_SEGMENT
+    slru.locate_entry(entry).0 / Slru::PAGES_PER_SEGMENT * Slru::PAGES_PER_SEGMENT
 }
 
 fn split_at_wraparound(slru: Slru, pages: Range<u32>) -> [Range<u32>; 2] {
     match pages.start <= pages.end {
         true => [pages, 0..0],
-        false => [
-            pages.start..locate_entry(slru, u32::MAX).0 + 1,
-            0..pages.end,
-        ],
+        false => [pages.start..slru.locate_entry(u32::MAX).0 + 1, 0..pages.end],
     }
 }
 
@@ -219,13 +205,13 @@ pub(crate) fn list_segments(counters: &Counters) -> Vec<SlruSegment> {
     ];
     let mut segments = Vec::new();
     for (slru, (oldest, next)) in SLRUS.into_iter().zip(entry_ranges) {
-        let pages = get_segment_start(slru, oldest)..locate_entry(slru, next).0 + 1;
+        let pages = get_segment_start(slru, oldest)..slru.locate_entry(next).0 + 1;
         for pages in split_at_wraparound(slru, pages) {
-            let first_pages = pages.clone().step_by(PAGES_PER_SEGMENT as usize);
+            let first_pages = pages.clone().step_by(Slru::PAGES_PER_SEGMENT as usize);
             segments.extend(first_pages.map(|first_page| SlruSegment {
                 slru,
-                segment_number: first_page / PAGES_PER_SEGMENT,
-                block_count: PAGES_PER_SEGMENT.min(pages.end - first_page),
+                segment_number: first_page / Slru::PAGES_PER_SEGMENT,
+                block_count: Slru::PAGES_PER_SEGMENT.min(pages.end - first_page),
             }));
         }
     }

@@ -3,15 +3,14 @@
 use crate::cursor::{Counters, Cursor};
 use crate::databases::{Databases, GLOBAL_DATABASE, RelationMap};
 use crate::directory::{self, BUCKET_COUNT, ForkId};
-use crate::{key, record_index, slru};
+use crate::{key, record_index};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use pg_wal::{CheckPoint, FieldReader};
 use rpc::compute::Template;
 use std::{collections::BTreeMap, ops::RangeInclusive};
-use types::{FileId, Fork, Key, PAGE_BYTES, RelationId, Slru};
+use types::{FileId, Fork, Key, PAGE_BYTES, POSTGRES_MAJOR_VERSION, RelationId, Slru};
 
-const POSTGRES_MAJOR_VERSION: u32 = 15;
 const CONTROL_FILE_CHECKPOINT_OFFSET: usize = 40;
 const BLOCKS_PER_RELATION_SEGMENT: u32 = 131_072;
 
@@ -87,7 +86,7 @@ impl Contents {
                 return self.add_database_file(database.parse()?, name, file);
             }
         };
-        let first_page = u32::from_str_radix(name, 16)?.checked_mul(slru::PAGES_PER_SEGMENT);
+        let first_page = u32::from_str_radix(name, 16)?.checked_mul(Slru::PAGES_PER_SEGMENT);
         self.add_pages(FileId::Slru(slru), first_page, file)
             .map(drop)
     }
@@ -134,7 +133,7 @@ impl Contents {
             return Ok(counters.next_member_offset);
         }
         let slru = Slru::MultixactOffsets;
-        let (page_number, index) = slru::locate_entry(slru, counters.oldest_multixact);
+        let (page_number, index) = slru.locate_entry(counters.oldest_multixact);
         let page = (self.values.get(&key::build_slru_key(slru, page_number)))
             .context("the template lacks the offset of its oldest multixact")?;
         Ok(FieldReader::new(&page[index as usize * 4..]).read_u32()?)

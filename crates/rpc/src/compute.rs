@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use types::{BranchKey, ComputeSpec, LogPoint, TemplateId, Term, envelope::Format};
+use types::{BranchKey, ComputeSpec, TemplateInfo, Term, envelope::Format};
 
 /// The role and the database that every template contains and every branch URL names.
 pub const OWNER_ROLE: &str = "owner";
@@ -78,14 +78,6 @@ pub struct ComputeStatus {
 /// Initializes a data directory and uploads it as a [`Template`] under a new ID.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BuildTemplate;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TemplateInfo {
-    pub id: TemplateId,
-    pub postgres_major_version: u32,
-    /// The end of the template's shutdown checkpoint record.
-    pub end: LogPoint,
-}
 
 /// The object at `TemplateId::get_object_key` is this envelope, compressed with zstd.
 pub const TEMPLATE_FORMAT: Format = Format {

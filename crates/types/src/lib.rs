@@ -13,5 +13,9 @@ pub use frame::{FRAME_HEADER_BYTES, FRAME_PAYLOAD_BYTES_MAX, Frame, FrameError};
 pub use id::{BranchId, BranchKey, DiskId, Incarnation, NodeAddress, TemplateId, TenantId};
 pub use log::{LogConfiguration, LogMember, LogPoint, LogSpec, Lsn, Term};
 pub use page::{BlockRange, FileId, Fork, Key, PAGE_BYTES, RelationId, ShardId, Slru};
-pub use spec::{Ancestor, BranchSpec, ComputeSettings, ComputeSpec, PageShard};
+pub use spec::{Ancestor, BranchSpec, ComputeSettings, ComputeSpec, PageShard, TemplateInfo};
 pub use time::{CLOCK_SKEW_MAX, Clock, SystemClock, Timestamp};
+
+pub const POSTGRES_MAJOR_VERSION: u32 = 15;
+/// Lower transaction IDs are reserved, and skipped at wraparound.
+pub const FIRST_NORMAL_XID: u32 = 3;

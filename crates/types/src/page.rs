@@ -37,6 +37,21 @@ pub enum Slru {
     MultixactMembers,
 }
 
+impl Slru {
+    pub const PAGES_PER_SEGMENT: u32 = 32;
+
+    /// Returns the page and the index in it of a transaction ID, multixact ID or member offset.
+    #[inline]
+    pub fn locate_entry(self, entry: u32) -> (u32, u32) {
+        let entries_per_page = match self {
+            Self::TransactionStatus => 32_768,
+            Self::MultixactOffsets => 2048,
+            Self::MultixactMembers => 1636,
+        };
+        (entry / entries_per_page, entry % entries_per_page)
+    }
+}
+
 /// A sequence of blocks, numbered across the segment files that PostgreSQL splits it into.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum FileId {

@@ -19,6 +19,14 @@ pub struct PageShard {
     pub assignment_generation: u32,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TemplateInfo {
+    pub id: TemplateId,
+    pub postgres_major_version: u32,
+    /// The end of the template's shutdown checkpoint record.
+    pub end: LogPoint,
+}
+
 /// The storage of one branch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BranchSpec {

@@ -18,8 +18,8 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::{Service, branches::print_branch, psql::build_client_command};
 use crate::output::{Output, escape_controls};
+use types::POSTGRES_MAJOR_VERSION;
 
-const POSTGRES_MAJOR_VERSION: u32 = 15;
 const RELAY_BUFFER_BYTES: usize = 256 << 10;
 /// Without a terminal, progress is one line in this interval.
 const PROGRESS_LINE_INTERVAL: Duration = Duration::from_secs(5);

@@ -58,12 +58,13 @@ async fn tenant_cannot_gain_superuser_read_files_or_run_programs() {
     fs::write(&path, "unchanged").unwrap();
     let owner = main.connect().await;
     // This role has every privilege that the owner can give.
-    let setup = "CREATE ROLE deputy LOGIN CREATEDB CREATEROLE PASSWORD 'secret' IN ROLE owner,
+    let setup =
+        "CREATE ROLE administrator LOGIN CREATEDB CREATEROLE PASSWORD 'secret' IN ROLE owner,
         pg_read_all_data, pg_write_all_data, pg_monitor, pg_signal_backend, pg_checkpoint;
         CREATE EXTENSION pgcrypto";
     owner.batch_execute(setup).await.unwrap();
-    let deputy = connect(&format_url(&main, "deputy", "secret")).await;
-    for client in [&owner, &deputy] {
+    let administrator = connect(&format_url(&main, "administrator", "secret")).await;
+    for client in [&owner, &administrator] {
         for template in FORBIDDEN_STATEMENTS {
             let sql = template.replace("{path}", path.to_str().unwrap());
             let message = get_error_message(client, &sql).await;

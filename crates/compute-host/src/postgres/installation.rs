@@ -10,8 +10,7 @@ use std::{
     process::Command,
     sync::atomic::{AtomicI64, Ordering},
 };
-
-pub const MAJOR_VERSION: u32 = 15;
+use types::POSTGRES_MAJOR_VERSION;
 
 /// 15.9 stopped losing in-place catalog updates, on which the page service's redo relies. 15.13
 /// stopped bitmap scans from skipping table pages, which early lock release must see.
@@ -77,11 +76,14 @@ impl Installation {
         if let Some(pg_config) = pg_config {
             return Self::open(pg_config);
         }
-        let debian_pg_config = format!("/usr/lib/postgresql/{MAJOR_VERSION}/bin/pg_config");
+        let debian_pg_config =
+            format!("/usr/lib/postgresql/{POSTGRES_MAJOR_VERSION}/bin/pg_config");
         Self::open(Path::new("pg_config"))
             .or_else(|error| Self::open(Path::new(&debian_pg_config)).map_err(|_| error))
             .with_context(|| {
-                format!("PostgreSQL {MAJOR_VERSION} not found: install it or pass --pg-config")
+                format!(
+                    "PostgreSQL {POSTGRES_MAJOR_VERSION} not found: install it or pass --pg-config"
+                )
             })
     }
 
@@ -144,10 +146,10 @@ fn check_version(text: &str) -> anyhow::Result<()> {
         Some((major.parse::<u32>().ok()?, minor.parse::<u32>().ok()?))
     };
     match parse() {
-        Some((MAJOR_VERSION, MINOR_VERSION_MIN..)) => Ok(()),
+        Some((POSTGRES_MAJOR_VERSION, MINOR_VERSION_MIN..)) => Ok(()),
         _ => bail!(
-            "the version is {text:?}, expected {MAJOR_VERSION}.{MINOR_VERSION_MIN} or a later \
-             minor version of {MAJOR_VERSION}"
+            "the version is {text:?}, expected {POSTGRES_MAJOR_VERSION}.{MINOR_VERSION_MIN} or \
+             a later minor version of {POSTGRES_MAJOR_VERSION}"
         ),
     }
 }

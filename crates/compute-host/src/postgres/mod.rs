@@ -16,7 +16,7 @@ pub use configuration::{Configuration, Setting};
 pub use control_group::ControlGroups;
 pub use cpu_time::read_cpu_time;
 pub use directory::DataDirectory;
-pub use installation::{Installation, MAJOR_VERSION};
+pub use installation::Installation;
 pub use process::{Command, Launcher, Process};
 pub use server_log::ServerLog;
 

@@ -62,7 +62,7 @@ async fn forward_lines(output: pipe::Receiver, state: watch::Sender<State>) {
                 state.is_ready = line.ends_with(READY_MESSAGE);
                 state.startup_lines.push(line.into_owned());
             });
-        } else if concerns_operator(&line) {
+        } else if is_operator_warning(&line) {
             tracing::warn!(%line, "postgres");
         } else {
             tracing::trace!(%line, "postgres");
@@ -70,7 +70,7 @@ async fn forward_lines(output: pipe::Receiver, state: watch::Sender<State>) {
     }
 }
 
-fn concerns_operator(line: &str) -> bool {
+fn is_operator_warning(line: &str) -> bool {
     let message = line.split_once("] ").map_or("", |(_, message)| message);
     let is_crash = message.starts_with("LOG:") && message.contains(" was terminated by signal ");
     // VACUUM reports, and repairs without WAL, a visibility map that disagrees with the heap.

@@ -4,7 +4,7 @@ use super::catalog_rows::{Catalog, CatalogRow};
 use super::relation_versions::RelationVersions;
 use super::summary::{CommitSummary, RowPosition};
 use crate::databases::Databases;
-use crate::slru::{self, TransactionStatus};
+use crate::slru::TransactionStatus;
 use crate::{BranchReader, Result, directory, heap};
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, try_join_all};
@@ -13,13 +13,12 @@ use std::collections::BTreeMap;
 use std::hash::Hash;
 use std::sync::{Arc, Mutex, MutexGuard};
 use tokio::sync::{OnceCell, Semaphore};
-use types::{FileId, Fork, Lsn, PAGE_BYTES, RelationId, Slru};
+use types::{FIRST_NORMAL_XID, FileId, Fork, Lsn, PAGE_BYTES, RelationId, Slru};
 
 const XMAX_LOCK_ONLY: u16 = 0x0080;
 const XMIN_FROZEN: u16 = 0x0300;
 const XMAX_INVALID: u16 = 0x0800;
 const XMAX_IS_MULTIXACT: u16 = 0x1000;
-const FIRST_NORMAL_XID: u32 = 3;
 
 const PAGES_PER_READ: u32 = 1024;
 /// Bounds the memory of one query, because a scan holds a whole catalog.
@@ -368,7 +367,7 @@ impl<'a> HeadCatalogs<'a> {
             return Ok(xid != 0);
         }
         let slru = Slru::TransactionStatus;
-        let (page_number, index) = slru::locate_entry(slru, xid);
+        let (page_number, index) = slru.locate_entry(xid);
         let read = self
             .reader
             .read_value(crate::key::build_slru_key(slru, page_number), snapshot.lsn);

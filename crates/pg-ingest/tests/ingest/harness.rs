@@ -5,13 +5,13 @@ use layers::{BranchOptions, Store, StoreOptions};
 use object_client::ObjectClient;
 use pg_ingest::{BranchReader, Ingester, PostgresMaterializer, TemplateState};
 use pg_wal::{Decoder, Encoder, NewRecord, ResourceManager};
-use rpc::compute::{Template, TemplateInfo};
+use rpc::compute::Template;
 use std::sync::Arc;
 use stock_postgres::StockPostgres;
 use tempfile::TempDir;
 use types::{
-    BlockRange, BranchId, BranchKey, FileId, LogPoint, Lsn, ShardId, TemplateId, TenantId,
-    Timestamp,
+    BlockRange, BranchId, BranchKey, FileId, LogPoint, Lsn, ShardId, TemplateId, TemplateInfo,
+    TenantId, Timestamp,
 };
 
 pub fn load_template(server: &StockPostgres) -> Arc<TemplateState> {

@@ -7,6 +7,7 @@ use crate::error::{Problem, Result, ensure};
 use crate::page::{self, LinePointer, SlottedPage};
 use crate::tuple::{INVALID_BLOCK, OffsetList, Tid, encode_tid};
 use serde::{Deserialize, Serialize};
+use types::FIRST_NORMAL_XID;
 
 // Bits of `pd_flags`.
 const HAS_UNUSED_POINTERS: u8 = 0x01;
@@ -49,7 +50,6 @@ const XMAX_BIT_KEYS_UPDATED: u8 = 0x10;
 
 const OTHER_PARTITION_OFFSET: u16 = 0xFFFD;
 const FROZEN_XID: u32 = 2;
-const FIRST_NORMAL_XID: u32 = 3;
 
 /// `xmax` (4), offset (2), `t_infomask2` (2), `t_infomask` (2), flags (1), padding (1).
 pub const FREEZE_PLAN_BYTES: usize = 12;

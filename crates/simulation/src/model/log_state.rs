@@ -272,9 +272,9 @@ impl LogState {
         add(is_removed && is_outdated, Action::Retire { node });
         for (source, other) in self.nodes.iter().enumerate() {
             let commit_lsn = other.replica.state.as_ref().map(|state| state.commit.lsn);
-            let is_news = commit_lsn > Some(state.get_archived().lsn);
+            let is_commit_unarchived = commit_lsn > Some(state.get_archived().lsn);
             add(
-                is_news && self.budget.archive_count > 0,
+                is_commit_unarchived && self.budget.archive_count > 0,
                 Action::Archive { source, node },
             );
         }

@@ -34,7 +34,7 @@ pub async fn inject_faults(world: Rc<World>) {
                 world.outage_end.set(end);
             }
             18..22 => roll_back_disk(&world, end),
-            _ => jump_clock(&world, end),
+            _ => step_clock(&world, end),
         }
     }
 }
@@ -90,7 +90,7 @@ fn fill_disk(world: &Rc<World>, host: usize, end: Duration) {
     });
 }
 
-fn jump_clock(world: &Rc<World>, end: Duration) {
+fn step_clock(world: &Rc<World>, end: Duration) {
     let host = match world.profile.has_log_node_clock_jumps {
         true => 0,
         false => world.draw_index(LOG_NODE_COUNT..HOST_COUNT),
