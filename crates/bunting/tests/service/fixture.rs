@@ -21,6 +21,15 @@ const STORED_PATHS: [&str; 6] = [
     "log-2",
     "log-3",
 ];
+const STORED_PREFIXES: [&str; 7] = [
+    "catalog",
+    "compute",
+    "layers",
+    "log",
+    "manifests",
+    "nodes",
+    "templates",
+];
 
 fn get_fixture_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
@@ -92,6 +101,16 @@ async fn check_fixture(path: &Path) {
     tar::Archive::new(zstd::Decoder::new(File::open(path).unwrap()).unwrap())
         .unpack(&directory)
         .unwrap();
+    for prefix in STORED_PREFIXES {
+        let path = cluster.get_object_path(&format!("{prefix}/key"));
+        let mut entries = walkdir::WalkDir::new(path.parent().unwrap())
+            .into_iter()
+            .flatten();
+        assert!(
+            entries.any(|entry| entry.file_type().is_file()),
+            "the fixture has no object under {prefix}/"
+        );
+    }
     cluster.start_all_nodes().await;
     let get_branch =
         async |name| Branch::from(cluster.run(&["branch", "show", "shop", name]).await);
@@ -107,6 +126,11 @@ async fn check_fixture(path: &Path) {
         )
         .await;
     assert_eq!(read(&copy, SUMMARY).await, "1000 500500");
+    let history = cluster
+        .run(&["history", "shop", "--since", "2020-01-01T00:00:00Z"])
+        .await;
+    assert_eq!(history["events"][0]["row_count"], 900, "{history}");
+    assert_eq!(history["events"][1]["kind"], "create_table", "{history}");
     cluster.run(&["verify", "shop"]).await;
 }
 
