@@ -149,9 +149,24 @@ fn join_list(items: impl Iterator<Item = String>) -> String {
 
 /// The literal has no type, so PostgreSQL parses it as the column's.
 fn format_value(value: Option<&str>) -> String {
-    value.map_or("NULL".to_owned(), |text| {
-        escape_literal(text).trim_start().to_owned()
-    })
+    value.map_or("NULL".to_owned(), format_literal)
+}
+
+/// Escapes control characters, so that each row is one line, and an editor that converts line endings
+/// or trims lines changes no value.
+fn format_literal(text: &str) -> String {
+    let literal = escape_literal(text);
+    if !text.bytes().any(|byte| byte.is_ascii_control()) {
+        return literal.trim_start().to_owned();
+    }
+    let mut escaped = String::from("E");
+    for character in literal.trim_start_matches(" E").chars() {
+        match character.is_ascii_control() {
+            true => escaped.extend((character as u8).escape_ascii().map(char::from)),
+            false => escaped.push(character),
+        }
+    }
+    escaped
 }
 
 /// Returns nothing if only generated columns differ.

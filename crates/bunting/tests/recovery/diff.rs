@@ -37,6 +37,29 @@ async fn a_script_puts_the_rows_back_and_keeps_later_ones() {
 }
 
 #[tokio::test]
+async fn a_script_restores_the_same_values_after_an_editor_has_saved_it() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let client = main.connect().await;
+    let expected = "E'é \na\r\nb\\n\t\x1bf";
+    run_sql(&main, "CREATE TABLE t (id int PRIMARY KEY, note text)").await;
+    let insertion = "INSERT INTO t VALUES (1, $1)";
+    client.execute(insertion, &[&expected]).await.unwrap();
+    cluster.create_branch(&main, "before").await;
+    run_sql(&main, "DELETE FROM t").await;
+    let arguments = ["diff", "shop", "before", "main", "--table", "t", "--sql"];
+    let script = run_for_text(&cluster, &arguments).await;
+    let lines: Vec<_> = script.lines().map(str::trim_end).collect();
+    for line_ending in ["\n", "\r\n"] {
+        run_sql(&main, &lines.join(line_ending)).await;
+        assert_eq!(
+            query_text(&client, "DELETE FROM t RETURNING note").await,
+            expected
+        );
+    }
+}
+
+#[tokio::test]
 async fn a_comparison_has_only_the_rights_of_the_tenant() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
