@@ -3,21 +3,30 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use clap::Parser;
 
+/// A branch's active and frozen memtables fit in the write buffer beside its staged runs.
+const MEMTABLES_PER_BUFFER_MIN: u64 = 6;
+const OBJECTS_PER_COMPACTION_BUFFER_MIN: u64 = 12;
+
 /// The resources of one process's store.
 #[derive(Clone, Debug, Parser)]
 #[command(about = None, long_about = None)]
 #[group(skip)]
 pub struct StoreOptions {
-    /// Memory for versions that are not uploaded yet, over all branches. Compaction uses up to as
-    /// much again
-    #[arg(long, env = "BUNTING_WRITE_BUFFER_SIZE", default_value = "1GiB")]
+    /// Memory for versions that are not uploaded yet, over all branches.
+    #[arg(skip = ByteSize::gib(1))]
     pub write_buffer_size: ByteSize,
-    /// Size at which one branch's memtable is flushed
+    /// Memory for the batches and the output objects of all compaction jobs.
+    #[arg(skip = ByteSize::gib(1))]
+    pub compaction_buffer_size: ByteSize,
+    /// Memory for downloads for which no read waits.
+    #[arg(skip = ByteSize::mib(128))]
+    pub prefetch_buffer_size: ByteSize,
+    /// Memory for decoded blocks and index nodes.
+    #[arg(skip = ByteSize::gib(1))]
+    pub memory_cache_size: ByteSize,
+    /// Size at which one branch's memtable is flushed. A small memory budget lowers it
     #[arg(long, env = "BUNTING_MEMTABLE_SIZE", default_value = "64MiB")]
     pub memtable_size: ByteSize,
-    /// Memory for decoded blocks and index nodes
-    #[arg(long, env = "BUNTING_MEMORY_CACHE_SIZE", default_value = "1GiB")]
-    pub memory_cache_size: ByteSize,
     /// Disk space for cached parts of layers
     #[arg(long, env = "BUNTING_DISK_CACHE_SIZE", default_value = "8GiB")]
     pub disk_cache_size: ByteSize,
@@ -38,6 +47,20 @@ pub struct StoreOptions {
     /// sets it, because it cannot schedule other threads. See `journal/simulation.md`.
     #[arg(skip)]
     pub has_inline_workers: bool,
+}
+
+impl StoreOptions {
+    /// Lowers the sizes of a memtable and of an object until several fit in their buffers.
+    pub fn fit_units_to_buffers(&mut self) {
+        let memtable_bytes = self.write_buffer_size.as_u64() / MEMTABLES_PER_BUFFER_MIN;
+        self.memtable_size = self.memtable_size.min(ByteSize(memtable_bytes));
+        let object_bytes = self.compaction_buffer_size.as_u64() / OBJECTS_PER_COMPACTION_BUFFER_MIN;
+        let geometry = &mut self.geometry;
+        geometry.object_bytes = 1 << object_bytes.clamp(1, geometry.object_bytes.into()).ilog2();
+        geometry.batch_bytes = geometry
+            .batch_bytes
+            .min(u64::from(geometry.object_bytes) / 4);
+    }
 }
 
 impl Default for StoreOptions {

@@ -16,14 +16,21 @@ use crate::compaction::plan::{LINEAGE_BRANCHES_MAX, SUMMARY_COUNT_MAX};
 use crate::workers::Workers;
 use crate::{Branch, BranchOptions, StoreOptions};
 
-/// What one compaction job holds in batches and in objects that await upload.
-const COMPACTION_JOB_BYTES: u64 = 128 << 20;
+/// A job holds an open object, two uploads and encoded batches, and keeps threads busy.
+const OBJECTS_PER_COMPACTION_JOB: u64 = 5;
+/// A thread holds about three times its batch, and the threads may use half of a buffer's size.
+const BUFFER_BATCHES_PER_THREAD: u64 = 6;
+/// A memory deficit leaves at least this fraction of the cache, for index nodes, and of the write buffer.
+const CACHE_REDUCTION_FACTOR_MAX: u64 = 8;
+const WRITE_BUFFER_REDUCTION_FACTOR_MAX: u64 = 4;
 /// One job can take hours, so another must be able to run beside it.
 const COMPACTION_JOBS_MIN: u64 = 2;
 const COMPACTION_JOBS_MAX: u64 = 8;
 /// The kernel gives these threads a third and a ninth of the weight of a thread that serves reads.
 const FLUSH_NICE_INCREMENT: i32 = 5;
 const COMPACTION_NICE_INCREMENT: i32 = 10;
+/// Each upload of a spilled object reads it into memory outside the write buffer.
+const SPILLED_UPLOADS_MAX: u64 = 4;
 const READAHEAD_TASKS_MAX: usize = 16;
 
 #[derive(Clone)]
@@ -35,6 +42,10 @@ pub(crate) struct StoreCore {
     pub options: StoreOptions,
     pub directory: PathBuf,
     pub cache: Arc<Cache>,
+    /// `StoreOptions::write_buffer_size`, less its part of a memory deficit.
+    write_buffer_bytes: AtomicU64,
+    /// One for each byte of spilled objects that may be in memory for upload.
+    pub spilled_upload_permits: Semaphore,
     pub memtable_usage: Usage,
     pub staged_memory_usage: Usage,
     pub spill_usage: Usage,
@@ -59,10 +70,21 @@ impl Store {
         *epoch_bytes_min = options.memtable_size.as_u64().min(*epoch_bytes_min);
         std::fs::create_dir_all(directory)?;
         let thread_count = (std::thread::available_parallelism()?.get() / 2).max(2);
-        let job_count = (options.write_buffer_size.as_u64() / COMPACTION_JOB_BYTES)
-            .clamp(COMPACTION_JOBS_MIN, COMPACTION_JOBS_MAX);
         let (geometry, is_inline) = (options.geometry, options.has_inline_workers);
-        let create_workers = |name, nice| Workers::new(name, thread_count, nice, is_inline);
+        let write_bytes = options.write_buffer_size.as_u64();
+        let compaction_bytes = options.compaction_buffer_size.as_u64();
+        let object_bytes = u64::from(geometry.object_bytes);
+        let job_count = (compaction_bytes / object_bytes / OBJECTS_PER_COMPACTION_JOB)
+            .clamp(COMPACTION_JOBS_MIN, COMPACTION_JOBS_MAX);
+        let create_workers = |name, nice, buffer_bytes: u64| {
+            let count = buffer_bytes / geometry.batch_bytes / BUFFER_BATCHES_PER_THREAD;
+            Workers::new(
+                name,
+                (count as usize).clamp(2, thread_count),
+                nice,
+                is_inline,
+            )
+        };
         // The inherited summary and the active memtable count too.
         let layer_count = geometry.history_runs_max + SUMMARY_COUNT_MAX + FROZEN_MEMTABLES_MAX + 2;
         metrics::gauge!("bunting_page_read_layers_per_branch_bound").set(layer_count as f64);
@@ -73,11 +95,17 @@ impl Store {
             directory: directory.to_owned(),
             cache: Arc::new(Cache::new(objects, directory, &options)?),
             options,
+            write_buffer_bytes: AtomicU64::new(write_bytes),
+            spilled_upload_permits: Semaphore::new((SPILLED_UPLOADS_MAX * object_bytes) as usize),
             memtable_usage: Usage::new("bunting_page_memtable_bytes"),
             staged_memory_usage: Usage::new("bunting_page_staged_layer_bytes"),
             spill_usage: Usage::new("bunting_page_spilled_layer_bytes"),
-            flush_workers: create_workers("flush", FLUSH_NICE_INCREMENT),
-            compaction_workers: create_workers("compaction", COMPACTION_NICE_INCREMENT),
+            flush_workers: create_workers("flush", FLUSH_NICE_INCREMENT, write_bytes),
+            compaction_workers: create_workers(
+                "compaction",
+                COMPACTION_NICE_INCREMENT,
+                compaction_bytes,
+            ),
             job_permits: Semaphore::new(job_count as usize),
             readahead_permits: Arc::new(Semaphore::new(READAHEAD_TASKS_MAX)),
             branches: Mutex::default(),
@@ -91,6 +119,21 @@ impl Store {
     /// fences the shard that it was split from, if any, and continues from that shard's state.
     pub fn open_branch(&self, options: BranchOptions) -> Branch {
         Branch::open(self.shared.clone(), options)
+    }
+
+    /// Takes `byte_count` off the configured size of the memory cache, and the rest off that of the
+    /// write buffer. Replaces the previous deficit.
+    pub fn set_memory_deficit(&self, mut byte_count: u64) {
+        let mut reduce_size = |size: bytesize::ByteSize, factor_max: u64| {
+            let removed_bytes = byte_count.min(size.as_u64() - size.as_u64() / factor_max);
+            byte_count -= removed_bytes;
+            size.as_u64() - removed_bytes
+        };
+        let options = &self.shared.options;
+        let cache_bytes = reduce_size(options.memory_cache_size, CACHE_REDUCTION_FACTOR_MAX);
+        let write_bytes = reduce_size(options.write_buffer_size, WRITE_BUFFER_REDUCTION_FACTOR_MAX);
+        (self.shared.write_buffer_bytes).store(write_bytes, Ordering::Relaxed);
+        self.shared.cache.set_memory_capacity(cache_bytes);
     }
 
     /// Removes the items of tenants without an open branch from the memory cache.
@@ -107,11 +150,11 @@ impl Store {
 impl StoreCore {
     /// Memtables get three quarters of the write buffer, and staged runs the rest.
     pub fn get_memtable_budget(&self) -> u64 {
-        self.options.write_buffer_size.as_u64() / 4 * 3
+        self.write_buffer_bytes.load(Ordering::Relaxed) / 4 * 3
     }
 
     pub fn get_staged_memory_budget(&self) -> u64 {
-        self.options.write_buffer_size.as_u64() / 4
+        self.write_buffer_bytes.load(Ordering::Relaxed) / 4
     }
 
     /// Returns false if memtables fit their budget. Otherwise freezes the largest, until those that

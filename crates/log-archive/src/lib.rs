@@ -7,10 +7,12 @@
 mod format;
 mod listing;
 mod read;
+mod read_budget;
 mod verify;
 
 pub use format::decode_object;
 pub use listing::ArchivedObject;
+pub use read_budget::{ReadBudget, ReadReservation};
 pub use verify::VerifyReport;
 
 use bytes::Bytes;

@@ -1,6 +1,9 @@
 //! Sequential reads with parallel prefetch.
 
-use crate::{Archive, ArchivedObject, Error, Result, WalChunk, decode_object, run_blocking};
+use crate::{
+    Archive, ArchivedObject, Error, ReadBudget, ReadReservation, Result, WalChunk, decode_object,
+    run_blocking,
+};
 use futures::{
     Stream, StreamExt, TryStreamExt,
     stream::{self, BoxStream, FuturesOrdered},
@@ -18,16 +21,21 @@ const PREFETCH_OBJECTS_INITIAL: usize = 16;
 const PREFETCH_WAL_BYTES_INITIAL: u64 = 24 << 20;
 /// An object that starts further ahead of the reader stays compressed.
 const DECODED_WAL_BYTES_MAX: u64 = 32 << 20;
+/// A reader fetches one object of up to this size without waiting for other readers' backlogs.
+const UNRESERVED_WAL_BYTES_MAX: u64 = 1 << 20;
 
 type Fetch = AbortOnDropHandle<(ArchivedObject, Result<Vec<WalChunk>>)>;
 
 struct Prefetcher {
     archive: Archive,
+    budget: Option<ReadBudget>,
     /// The end of the last chunk returned.
     lsn: Lsn,
     /// The value of `lsn` when the reader last waited for an object.
     awaited_lsn: watch::Sender<Lsn>,
     listing: BoxStream<'static, Result<ArchivedObject>>,
+    /// Taken from `listing`, and not fetched yet for lack of memory.
+    deferred_object: Option<ArchivedObject>,
     fetches: FuturesOrdered<Fetch>,
     fetching_wal_bytes: u64,
     window_factor: usize,
@@ -38,8 +46,19 @@ impl Archive {
     /// Yields the WAL from the record boundary `lsn` up to the first gap or the end of the archive,
     /// which may be nothing. The stream ends after an error.
     pub fn read_from(&self, lsn: Lsn) -> impl Stream<Item = Result<WalChunk>> + Send + use<> {
+        self.read_with_budget(lsn, None)
+    }
+
+    /// Like [`Self::read_from`]. Each chunk counts against `budget` until it is dropped.
+    pub fn read_with_budget(
+        &self,
+        lsn: Lsn,
+        budget: Option<ReadBudget>,
+    ) -> impl Stream<Item = Result<WalChunk>> + Send + use<> {
         let prefetcher = Prefetcher {
             archive: self.clone(),
+            budget,
+            deferred_object: None,
             lsn,
             awaited_lsn: watch::Sender::new(lsn),
             listing: self.list_contiguous(lsn).fuse().boxed(),
@@ -123,8 +142,20 @@ impl Prefetcher {
         let chunks = alternative.ok_or(error)?;
         let end_lsn = chunks.last().map_or(self.lsn, WalChunk::get_end_lsn);
         self.listing = self.archive.list_contiguous(end_lsn).fuse().boxed();
+        self.deferred_object = None;
         (self.fetches, self.fetching_wal_bytes) = (FuturesOrdered::new(), 0);
         Ok(chunks.into())
+    }
+
+    /// Waits only if no fetch is running.
+    async fn reserve_memory(&mut self, wal_bytes: u64) -> Option<ReadReservation> {
+        match &self.budget {
+            Some(budget) if !self.fetches.is_empty() => budget.try_reserve_prefetch(wal_bytes),
+            Some(budget) if wal_bytes > UNRESERVED_WAL_BYTES_MAX => {
+                Some(budget.reserve_bytes(wal_bytes).await)
+            }
+            _ => Some(ReadReservation::default()),
+        }
     }
 
     async fn start_fetches(&mut self) -> Result<()> {
@@ -132,16 +163,27 @@ impl Prefetcher {
         let wal_bytes_max =
             PREFETCH_WAL_BYTES_MAX.min(PREFETCH_WAL_BYTES_INITIAL * self.window_factor as u64);
         while self.fetches.len() < objects_max && self.fetching_wal_bytes < wal_bytes_max {
-            let Some(object) = self.listing.try_next().await? else {
+            if self.deferred_object.is_none() {
+                self.deferred_object = self.listing.try_next().await?;
+            }
+            let Some(object) = self.deferred_object else {
                 break;
             };
+            let Some(reservation) = self.reserve_memory(object.get_wal_length()).await else {
+                break;
+            };
+            self.deferred_object = None;
             self.fetching_wal_bytes += object.get_wal_length();
             let archive = self.archive.clone();
             let mut awaited_lsn = self.awaited_lsn.subscribe();
             let is_near = move |lsn: &Lsn| object.start_lsn <= *lsn + DECODED_WAL_BYTES_MAX;
             let is_needed = async move { drop(awaited_lsn.wait_for(is_near).await) };
             let fetch = tokio::spawn(async move {
-                (object, archive.read_object_after(object, is_needed).await)
+                let mut result = archive.read_object_after(object, is_needed).await;
+                for chunk in result.iter_mut().flatten() {
+                    chunk.wal = reservation.attach_to(std::mem::take(&mut chunk.wal));
+                }
+                (object, result)
             });
             self.fetches.push_back(AbortOnDropHandle::new(fetch));
         }

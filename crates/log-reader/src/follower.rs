@@ -5,7 +5,7 @@
 
 use crate::{Demand, Error, READ_WAIT_MAX, ReadCommitted, ReadOutcome, WalChunk};
 use futures::{StreamExt, stream::FuturesUnordered};
-use log_archive::Archive;
+use log_archive::{Archive, ReadBudget, ReadReservation};
 use std::{future::pending, pin::pin, time::Duration};
 use tokio::{
     sync::{mpsc, watch},
@@ -27,12 +27,15 @@ const BACKLOG_HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// How long a requested position may be unknown to all members before the archive is searched.
 const REQUESTED_ARCHIVE_DELAY: Duration = Duration::from_millis(200);
 const CALL_TIMEOUT: Duration = READ_WAIT_MAX.saturating_add(Duration::from_secs(5));
+/// A full response of a log node, and the batch of versions that it becomes.
+const BACKLOG_CHUNK_BYTES: u64 = 4 << 20;
 const MEMBER_RETRY_DELAY: Duration = Duration::from_millis(100);
 const ARCHIVE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Follower {
     pub client: rpc::Client,
     pub archive: Archive,
+    pub budget: ReadBudget,
     pub key: BranchKey,
     /// The end of the last chunk sent to `output`.
     pub lsn: Lsn,
@@ -83,12 +86,20 @@ impl Follower {
             .collect();
         loop {
             let poll_time = Instant::now();
+            let reservation = match self.has_backlog {
+                true => self.budget.reserve_bytes(BACKLOG_CHUNK_BYTES).await,
+                false => ReadReservation::default(),
+            };
             let is_newer = |demand: &Demand| demand.configuration.as_ref() != Some(configuration);
-            let outcome = tokio::select! {
+            let mut outcome = tokio::select! {
                 biased;
                 () = self.wait_for_demand(is_newer) => PollOutcome::Reconfigured,
                 outcome = self.poll_members(&addresses) => outcome,
             };
+            if let PollOutcome::Wal { chunk, .. } = &mut outcome {
+                chunk.wal = reservation.attach_to(std::mem::take(&mut chunk.wal));
+            }
+            drop(reservation);
             match outcome {
                 PollOutcome::Wal {
                     member_index,
@@ -232,7 +243,8 @@ impl Follower {
 
     /// Forwards the archive up to its first gap.
     async fn copy_archive(&mut self) -> Result<(), Error> {
-        let mut chunks = pin!(self.archive.read_from(self.lsn));
+        let budget = Some(self.budget.clone());
+        let mut chunks = pin!(self.archive.read_with_budget(self.lsn, budget));
         while let Some(chunk) = chunks.next().await {
             self.send_chunk(chunk?, "archive").await;
         }

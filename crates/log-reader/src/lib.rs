@@ -3,7 +3,7 @@
 mod follower;
 mod messages;
 
-pub use log_archive::{Error, WalChunk};
+pub use log_archive::{Error, ReadBudget, WalChunk};
 pub use messages::{READ_WAIT_MAX, ReadCommitted, ReadOutcome};
 
 use follower::Follower;
@@ -42,6 +42,7 @@ impl LogReader {
     pub fn open(
         client: rpc::Client,
         objects: ObjectClient,
+        budget: ReadBudget,
         key: BranchKey,
         configuration: Option<LogConfiguration>,
         start_lsn: Lsn,
@@ -54,6 +55,7 @@ impl LogReader {
         let follower = Follower {
             client,
             archive: Archive::new(objects, key),
+            budget,
             key,
             lsn: start_lsn,
             demand: demand_receiver,

@@ -12,8 +12,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use types::TenantId;
 
-/// 128 MiB, which sustains more than 1 GB/s at an object-store latency of 100 ms.
-const PAGES_IN_FLIGHT_MAX: u32 = 16_384;
 const SMALL_READ_PAGES_MAX: u64 = 16;
 /// A tenant may read this far ahead of its rate.
 const READ_BURST: Duration = Duration::from_secs(1);
@@ -22,8 +20,8 @@ const READ_DELAY_MAX: Duration = Duration::from_secs(5);
 /// Past this many rate-limited tenants, those that owe nothing are forgotten.
 const LIMITED_TENANTS_MAX: usize = 10_000;
 
-#[derive(Default)]
 pub(crate) struct Admission {
+    pages_in_flight_max: u32,
     small_reads: Queues,
     bulk_reads: Queues,
     /// When each rate-limited tenant's reads so far are paid for.
@@ -46,6 +44,15 @@ pub(crate) struct ReadPermit<'a> {
 }
 
 impl Admission {
+    pub fn new(pages_in_flight_max: u32) -> Self {
+        Self {
+            pages_in_flight_max,
+            small_reads: Queues::default(),
+            bulk_reads: Queues::default(),
+            payment_times: Mutex::default(),
+        }
+    }
+
     /// Charges `tenant` for a read, and returns when it may start.
     pub fn schedule_read(
         &self,
@@ -78,7 +85,7 @@ impl Admission {
         let (permits, tenant_count) = {
             let mut tenants = queues.0.lock();
             let queue = tenants.entry(tenant).or_insert_with(|| Queue {
-                permits: Arc::new(Semaphore::new(PAGES_IN_FLIGHT_MAX as usize)),
+                permits: Arc::new(Semaphore::new(self.pages_in_flight_max as usize)),
                 read_count: 0,
             });
             queue.read_count += 1;
@@ -89,7 +96,7 @@ impl Admission {
             tenant,
             _permit: None,
         };
-        let cost = (page_count * tenant_count).min(PAGES_IN_FLIGHT_MAX.into());
+        let cost = (page_count * tenant_count).min(self.pages_in_flight_max.into());
         read._permit = permits.acquire_many_owned(cost as u32).await.ok();
         read
     }
@@ -112,6 +119,7 @@ mod tests {
     use super::*;
     use futures::FutureExt;
 
+    const PAGES_IN_FLIGHT_MAX: u32 = 16_384;
     const BULK_PAGE_COUNT: u64 = 1024;
 
     /// Starts bulk reads until one would wait.
@@ -122,7 +130,7 @@ mod tests {
 
     #[test]
     fn divides_the_pages_in_flight_between_the_reading_tenants() {
-        let admission = Admission::default();
+        let admission = Admission::new(PAGES_IN_FLIGHT_MAX);
         let first = fill_share(&admission, TenantId(1));
         assert_eq!(first.len(), 16);
         let second = fill_share(&admission, TenantId(2));
@@ -136,7 +144,7 @@ mod tests {
 
     #[test]
     fn delays_reads_past_the_rate_and_refuses_a_long_queue() {
-        let (admission, start) = (Admission::default(), Instant::now());
+        let (admission, start) = (Admission::new(PAGES_IN_FLIGHT_MAX), Instant::now());
         let schedule = |id| admission.schedule_read(TenantId(id), 2000, 1000);
         let times: Vec<Instant> = std::iter::from_fn(|| schedule(1).ok()).collect();
         assert!((4..=5).contains(&times.len()), "{times:?}");
@@ -147,7 +155,7 @@ mod tests {
 
     #[test]
     fn admits_one_read_of_each_tenant_and_small_reads_during_a_scan() {
-        let admission = Admission::default();
+        let admission = Admission::new(PAGES_IN_FLIGHT_MAX);
         let shares = (0..100).map(|id| fill_share(&admission, TenantId(id)));
         let shares: Vec<_> = shares.collect();
         assert!(shares.iter().all(|share| !share.is_empty()));

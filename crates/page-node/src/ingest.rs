@@ -146,6 +146,7 @@ pub(crate) fn open_log(branch: &Branch, start_lsn: Lsn) -> LogReader {
     LogReader::open(
         node.client.clone(),
         node.objects.clone(),
+        branch.registry.log_budget.clone(),
         key,
         configuration,
         start_lsn,

@@ -8,6 +8,7 @@ mod branch;
 mod error;
 mod history;
 mod ingest;
+mod memory;
 mod prefetch;
 mod registry;
 mod repair;
@@ -29,6 +30,8 @@ pub struct Options {
     #[command(flatten)]
     pub node: NodeOptions,
     #[command(flatten)]
+    pub memory: memory::MemoryOptions,
+    #[command(flatten)]
     pub store: layers::StoreOptions,
     #[command(flatten)]
     pub branches: BranchTimeouts,
@@ -45,12 +48,17 @@ pub struct BranchTimeouts {
 }
 
 pub async fn run(options: Options) -> anyhow::Result<()> {
+    let plan = options.memory.divide_budget(options.store)?;
     let node = Node::start(Role::PageNode, options.node).await?;
     let directory = node.data_directory.join("layers");
-    let store = layers::Store::new(node.objects.clone(), &directory, options.store)
+    let store = layers::Store::new(node.objects.clone(), &directory, plan.store.clone())
         .with_context(|| format!("cannot use {}", directory.display()))?;
+    let limited_store = store.clone();
+    node::limit_resident_memory(options.memory.memory_budget.as_u64(), move |byte_count| {
+        limited_store.set_memory_deficit(byte_count)
+    })?;
     tokio::spawn(evict_idle_tenants(store.clone()));
-    let registry = Registry::new(node.clone(), store, options.branches);
+    let registry = Registry::new(node.clone(), store, options.branches, &plan);
     let preloading_registry = registry.clone();
     tokio::spawn(async move { preloading_registry.templates.preload().await });
     tokio::spawn(node::watch_reachability(node.clone(), &[Role::LogNode]));

@@ -2,9 +2,11 @@
 
 use crate::admission::Admission;
 use crate::branch::{Branch, BranchIdentity, BranchLease};
+use crate::memory::MemoryPlan;
 use crate::prefetch::RESTORE_PREFETCHES_MAX;
 use crate::{BranchTimeouts, templates::Templates};
 use futures::future::join_all;
+use log_reader::ReadBudget;
 use node::Node;
 use parking_lot::Mutex;
 use pg_ingest::TemplateState;
@@ -27,6 +29,7 @@ pub(crate) struct Registry {
     pub timeouts: BranchTimeouts,
     pub templates: Templates,
     pub admission: Admission,
+    pub log_budget: ReadBudget,
     pub restore_prefetch_permits: Arc<Semaphore>,
     tenants: Mutex<HashMap<TenantId, BTreeMap<ShardId, TenantShard>>>,
     /// The branches, and with `None` the tenants, whose objects are being deleted.
@@ -60,10 +63,16 @@ impl TenantShard {
 }
 
 impl Registry {
-    pub fn new(node: Node, store: layers::Store, timeouts: BranchTimeouts) -> Arc<Self> {
+    pub fn new(
+        node: Node,
+        store: layers::Store,
+        timeouts: BranchTimeouts,
+        plan: &MemoryPlan,
+    ) -> Arc<Self> {
         Arc::new(Self {
             templates: Templates::new(node.objects.clone()),
-            admission: Admission::default(),
+            admission: Admission::new(plan.pages_in_flight_max),
+            log_budget: ReadBudget::new(plan.log_bytes),
             restore_prefetch_permits: Arc::new(Semaphore::new(RESTORE_PREFETCHES_MAX)),
             node,
             store,

@@ -10,6 +10,7 @@ mod damage;
 mod deletion;
 mod depth;
 mod outage;
+mod page_memory;
 mod races;
 mod space;
 mod support;

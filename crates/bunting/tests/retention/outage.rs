@@ -14,7 +14,7 @@ const MEMORY_LIMITS: [(&str, u64); 6] = [
     ("log-1", 768 * MEBIBYTE),
     ("log-2", 768 * MEBIBYTE),
     ("log-3", 768 * MEBIBYTE),
-    ("page-1", 1024 * MEBIBYTE),
+    ("page-1", 512 * MEBIBYTE),
     ("compute-1", 256 * MEBIBYTE),
     ("controller-1", 128 * MEBIBYTE),
 ];
@@ -65,9 +65,9 @@ async fn restart_compute(cluster: &TestCluster, database: &Database, load: bench
 
 async fn check_outage(duration: Duration, log_rate: f64) {
     let cluster = TestCluster::builder()
+        .with_environment("BUNTING_PAGE_MEMORY_BUDGET", "512MiB")
         .with_environment("BUNTING_WRITE_BUFFER_SIZE", select_size("16MiB", "256MiB"))
         .with_environment("BUNTING_MEMTABLE_SIZE", select_size("4MiB", "64MiB"))
-        .with_environment("BUNTING_MEMORY_CACHE_SIZE", "128MiB")
         .with_environment("BUNTING_INGEST_LAG_MAX", select_size("16MiB", "256MiB"))
         .start()
         .await;

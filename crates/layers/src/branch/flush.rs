@@ -19,8 +19,6 @@ const STAGED_RUNS_MAX: usize = 8;
 const UPLOAD_STALL_DURATION: Duration = Duration::from_secs(3);
 /// One request transfers about 100 MB/s.
 const PARALLEL_UPLOADS_MAX: usize = 16;
-/// Lower, because each such upload reads its object into memory outside the write buffer.
-const PARALLEL_SPILLED_UPLOADS_MAX: usize = 4;
 
 impl Branch {
     /// Returns once published runs hold all that was appended. Waits through an outage.
@@ -158,17 +156,14 @@ impl BranchCore {
     }
 
     async fn publish_staged_runs(self: &Arc<Self>, staged_runs: &[StagedRun]) -> Result<()> {
-        let (mut uploads, mut upload_count_max) = (Vec::new(), PARALLEL_UPLOADS_MAX);
+        let mut uploads = Vec::new();
         for (run, objects) in staged_runs.iter().filter_map(|staged| staged.run.as_ref()) {
-            if !objects.is_in_memory() {
-                upload_count_max = PARALLEL_SPILLED_UPLOADS_MAX;
-            }
             for index in 0..run.layout.get_object_count() {
                 uploads.push(self.upload_staged_object(run.clone(), objects.clone(), index));
             }
         }
         let uploads = stream::iter(uploads)
-            .buffer_unordered(upload_count_max)
+            .buffer_unordered(PARALLEL_UPLOADS_MAX)
             .boxed();
         uploads.try_collect::<()>().await?;
         self.publish(|manifest| {
@@ -188,33 +183,32 @@ impl BranchCore {
         objects: Arc<StagedObjects>,
         index: u64,
     ) -> Result<()> {
-        let bytes = self
-            .store
-            .cache
-            .pool
-            .spawn_task(move || objects.read_object(index))
-            .await??;
-        let (cache, key) = (
-            self.store.cache.clone(),
-            run.id.get_object_key(self.key, index),
-        );
-        let cached_bytes = bytes.clone();
+        let (cache, key) = (&self.store.cache, run.id.get_object_key(self.key, index));
         let offset = index * u64::from(run.layout.object_bytes);
-        let caching = self
-            .store
-            .cache
-            .pool
-            .spawn_task(move || cache.insert_chunks(&run, offset, &cached_bytes));
-        while let Err(error) = self
-            .store
-            .cache
-            .objects
-            .put_immutable(&key, bytes.clone())
-            .await
-        {
-            tracing::warn!(%error, "cannot upload a layer");
+        let mut is_cached = false;
+        loop {
+            // Acquired for each attempt, so that one branch's failures do not stop the others.
+            let permits = &self.store.spilled_upload_permits;
+            let permit = match objects.get_spilled_length(index) {
+                Some(length) => permits.acquire_many(length).await.ok(),
+                None => None,
+            };
+            let objects = objects.clone();
+            let bytes = (cache.pool.spawn_task(move || objects.read_object(index))).await??;
+            let caching = (!std::mem::replace(&mut is_cached, true)).then(|| {
+                let (cache, run, bytes) = (cache.clone(), run.clone(), bytes.clone());
+                (cache.pool).spawn_task(move || cache.insert_chunks(&run, offset, &bytes))
+            });
+            let result = cache.objects.put_immutable(&key, bytes).await;
+            if let Some(caching) = caching {
+                caching.await?;
+            }
+            drop(permit);
+            match result {
+                Ok(_) => return Ok(()),
+                Err(error) => tracing::warn!(%error, "cannot upload a layer"),
+            }
             tokio::time::sleep(RETRY_DELAY).await;
         }
-        Ok(caching.await?)
     }
 }

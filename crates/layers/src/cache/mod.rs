@@ -14,8 +14,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
-use futures::FutureExt;
 use futures::future::Shared;
+use futures::{FutureExt, StreamExt, stream};
 use object_client::ObjectClient;
 use parking_lot::Mutex;
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter, sync::DefaultLifecycle};
@@ -54,6 +54,8 @@ pub(crate) struct Cache {
     /// A chunk stays here until the disk cache has it.
     downloads: Mutex<HashMap<ChunkId, Download>>,
     background_permits: Semaphore,
+    /// One for each chunk that a prefetch may have in memory.
+    prefetch_permits: Semaphore,
     miss_history: Mutex<MissHistory>,
     whole_object_permits: Arc<Semaphore>,
 }
@@ -148,6 +150,10 @@ impl Cache {
                 options.disk_cache_size.as_u64() / u64::from(options.geometry.object_bytes),
             )),
             whole_object_permits: Arc::new(Semaphore::new(WHOLE_OBJECT_DOWNLOADS_MAX)),
+            prefetch_permits: Semaphore::new(
+                REQUEST_CHUNKS_MAX
+                    .max((options.prefetch_buffer_size.as_u64() / CHUNK_BYTES_MAX) as usize),
+            ),
             background_permits: Semaphore::new(BACKGROUND_READS_MAX),
         })
     }
@@ -158,6 +164,11 @@ impl Cache {
 
     pub fn insert(&self, key: ItemKey, value: impl CacheItem) {
         self.memory.insert(key, value.into_item());
+    }
+
+    /// Evicts the items that exceed `byte_count`.
+    pub fn set_memory_capacity(&self, byte_count: u64) {
+        self.memory.set_capacity(byte_count);
     }
 
     /// The disk cache keeps the chunks of the other tenants.
@@ -216,11 +227,25 @@ impl Cache {
         ranges: impl Iterator<Item = Range<u64>>,
     ) {
         let mut indexes: Vec<u64> = list_chunks(&reader.run, ranges).collect();
+        let is_missing = |index: &u64| !self.disk.contains((reader.run.id.nonce, *index));
         indexes.dedup();
-        indexes.retain(|&index| !self.disk.contains((reader.run.id.nonce, index)));
-        for download in self.start_downloads(reader, indexes).into_values() {
-            let _ = download.response.await;
-        }
+        indexes.retain(is_missing);
+        // A prefetch queues for one group at a time, so a short one does not wait for all of a long one.
+        let start_group = |mut group: Vec<u64>| async move {
+            let permit = self.prefetch_permits.acquire_many(group.len() as u32).await;
+            group.retain(is_missing);
+            (self.start_downloads(reader, group), permit)
+        };
+        let groups = stream::iter(indexes)
+            .chunks(REQUEST_CHUNKS_MAX)
+            .then(start_group);
+        let downloads = groups.for_each_concurrent(None, |(downloads, permit)| async move {
+            for download in downloads.into_values() {
+                let _ = download.response.await;
+            }
+            drop(permit);
+        });
+        downloads.boxed().await;
     }
 
     /// Starts to download the rest of each object that keeps being missed.

@@ -24,8 +24,12 @@ enum StagedObject {
 }
 
 impl StagedObjects {
-    pub fn is_in_memory(&self) -> bool {
-        self.spill_file.is_none()
+    /// Returns `None` for an object that is in memory.
+    pub fn get_spilled_length(&self, object_index: u64) -> Option<u32> {
+        match &self.objects[object_index as usize].0 {
+            StagedObject::InMemory(_) => None,
+            StagedObject::Spilled { range, .. } => Some((range.end - range.start) as u32),
+        }
     }
 
     pub fn push_in_memory(&mut self, bytes: Bytes, mut reservation: Reservation) {

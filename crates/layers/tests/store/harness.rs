@@ -242,6 +242,8 @@ pub fn create_small_options() -> StoreOptions {
         write_buffer_size: ByteSize::kib(256),
         memtable_size: ByteSize::kib(16),
         memory_cache_size: ByteSize::kib(512),
+        compaction_buffer_size: ByteSize::mib(1),
+        prefetch_buffer_size: ByteSize::mib(2),
         disk_cache_size: ByteSize::mib(16),
         layer_spill_size: ByteSize::mib(64),
         layer_deletion_grace: Duration::ZERO,

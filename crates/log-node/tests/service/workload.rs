@@ -127,7 +127,15 @@ impl TestLog {
     ) -> LogReader {
         let configuration = uses_log_nodes.then(|| self.spec.configuration.clone());
         let (client, objects) = (cluster.client.clone(), cluster.objects.clone());
-        LogReader::open(client, objects, self.spec.key, configuration, start_lsn)
+        let budget = log_reader::ReadBudget::new(1 << 30);
+        LogReader::open(
+            client,
+            objects,
+            budget,
+            self.spec.key,
+            configuration,
+            start_lsn,
+        )
     }
 
     /// Checks that `reader`, which is at `lsn`, yields exactly the log up to its end.

@@ -1,0 +1,74 @@
+//! A page node stays within the smallest memory budget, with more data than that budget.
+
+use futures::future::join_all;
+use test_cluster::{Branch, TestCluster, get_current_time, query_text};
+
+use crate::support::*;
+
+const BUDGET_BYTES: u64 = 512 << 20;
+const TENANT_COUNT: usize = 8;
+const DIGEST_QUERY: &str =
+    "SELECT count(*) || ' ' || sum(id * hashtext(payload)::numeric) FROM items";
+
+/// Returns the digest of `row_count` rows of 1.6 kB, which compress about 2:1.
+async fn load_rows(branch: &Branch, row_count: u32) -> String {
+    let client = branch.connect().await;
+    let sql = format!(
+        "CREATE TABLE items AS SELECT id, (
+            SELECT string_agg(to_hex(hashint8extended(id, part)), '') FROM generate_series(1, 100) part
+         ) AS payload FROM generate_series(1, {row_count}) id"
+    );
+    client.batch_execute(&sql).await.unwrap();
+    query_text(&client, DIGEST_QUERY).await
+}
+
+fn check_peak_memory(cluster: &TestCluster, phase: &str) {
+    let peak_bytes = (cluster.get_process("page-1").read_peak_memory_bytes()).unwrap();
+    println!("{phase}: peak memory {} MiB", peak_bytes >> 20);
+    assert!(
+        peak_bytes <= BUDGET_BYTES,
+        "{phase}: the page node used {peak_bytes} bytes, and its budget is {BUDGET_BYTES}"
+    );
+}
+
+async fn check_copies(cluster: &TestCluster, branches: &[Branch], expected_digests: &[String]) {
+    let time = get_current_time();
+    let read_digest = async |branch| {
+        let copy = cluster.restore_branch(branch, time).await;
+        let digest = query_text(&copy.wait_for_connection().await, DIGEST_QUERY).await;
+        cluster.suspend_compute(&copy).await;
+        digest
+    };
+    assert_eq!(
+        join_all(branches.iter().map(read_digest)).await,
+        expected_digests
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn page_node_stays_within_its_memory_budget() {
+    let cluster = TestCluster::builder()
+        .with_environment("BUNTING_PAGE_MEMORY_BUDGET", BUDGET_BYTES)
+        .with_environment("BUNTING_SHARED_BUFFERS", "16MiB")
+        .start()
+        .await;
+    let create_tenant = async |index| cluster.create_tenant(&format!("tenant-{index}")).await;
+    let branches = join_all((0..TENANT_COUNT).map(create_tenant)).await;
+    (cluster.inject_faults(&["--outage", "--method=PUT", "--prefix=layers/"])).await;
+    let row_count = select_size(50_000, 250_000);
+    let digests = join_all(branches.iter().map(|branch| load_rows(branch, row_count))).await;
+    check_peak_memory(&cluster, "ingest while uploads fail");
+
+    // No layer was uploaded, so each tenant's whole log is a backlog.
+    stop_and_wipe_caches(&cluster);
+    cluster.clear_faults().await;
+    cluster.start_all_nodes().await;
+    let read_digest =
+        async |branch: &Branch| query_text(&branch.wait_for_connection().await, DIGEST_QUERY).await;
+    assert_eq!(join_all(branches.iter().map(read_digest)).await, digests);
+    check_peak_memory(&cluster, "concurrent backlogs");
+
+    wipe_caches(&cluster).await;
+    check_copies(&cluster, &branches, &digests).await;
+    check_peak_memory(&cluster, "a burst of restores with cold scans");
+}
