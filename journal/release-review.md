@@ -26,6 +26,24 @@ tokens for a new tenant of the same name. The deletion now waits until cached re
 Most of these have one cause: a decision made on a cached record, or on a list from which silent
 nodes were left out, and then treated as final.
 
+A second review covered the boot state, WAL other than page changes, the stored formats and the manual.
+
+| Fault | Fix | Test |
+|---|---|---|
+| A copy or a crash reissued up to 32 sequence values that commits had stored. `CREATE DATABASE`, `SET LOGGED`, and `ALTER SEQUENCE` with `START` or `AS` log a sequence's current value, but keep its count of values logged in advance | These commands wait for a checkpoint, after which `nextval` logs again | `storage/sequences.rs`: five cases, all failing before |
+| The manual tells users to edit a repair script, but values held raw line breaks. Converting line endings or trimming lines changed the restored text without a message | Control characters are escaped | `a_script_restores_the_same_values_after_an_editor_has_saved_it`. The fault was reproduced with psql, not with this test |
+| The check of conditional writes counted a write that timed out as refused. Found by reading | It needs the store's refusal | `write_without_a_response_is_no_refusal` |
+
+By its source, stock PostgreSQL has the sequence fault too, but after a crash only until its next
+checkpoint writes the page. Here no page ever reaches storage except through the log. Resetting the count
+in each affected buffer would avoid the checkpoint, but would have to find every sequence of a database
+that the backend is not connected to. Ingest cannot correct the value, because the increment is in a catalog.
+
+The template's format was undocumented, and listed as a layer. No fixture held a deleted tenant, a
+tombstone, or most optional fields of the catalog. The fixture test now also checks that the stored
+cluster has objects of each kind, and reads its history. [eviction.md](eviction.md) has the tests that
+now prove the pins of speculative tokens and vacuum cycle IDs.
+
 ## Read without a finding
 
 | Area | Checked |
@@ -37,9 +55,16 @@ nodes were left out, and then treated as final.
 | Catalog | Changes are idempotent, a refusal rests on a fresh read, and no body repeats |
 | Early lock release | Cursors, subtransactions, partitions, inheritance, triggers, function calls, parallel workers, notifications and unlogged tables |
 | Privileges | What CREATEROLE can grant in PostgreSQL 15, and the superuser's session in a database that the tenant configures |
+| Boot | The checkpoint's counters, the control file, and the WAL page and segment headers before the record |
+| Counters and SLRUs | The epoch, reserved IDs at wraparound, multixact records out of order, and which segments a truncation keeps |
+| The cut | Every optional section of commit and abort records, and timestamps out of log order |
+| Relations and databases | Truncation of each fork, drops at commit and abort, and both strategies of `CREATE DATABASE` |
+| Restart record | A kill between any two of its writes, a failed write, and the order of journal write, record and reply |
 
 A wrong guess: a `LIMIT` that ends a scan between a row's old and new version looked like a leak. The
-rows that it returns are a valid answer both before and after the pending commit.
+rows that it returns are a valid answer both before and after the pending commit. Another: ingest
+does not truncate free-space maps, so a map can name a block past the end. PostgreSQL 15.18 and 15.20
+check for that in `fsm_does_block_exist`.
 
 ## Left as it is
 
@@ -49,4 +74,5 @@ rows that it returns are a valid answer both before and after the pending commit
 - A compute host that restarts forgets the latest verifier. `docs/security.md` states the limit.
 - Each change of an expiry leaves an empty object until its due time, bounded only by the request rate.
 - Each deletion of a branch now causes a maintenance visit of its tenant, at most one per 10 s.
+- A local cluster's `cluster.json` and the restart record in shared memory have a version and no checksum.
 - Many public methods are one verb whose noun is their type, as in `Cache::insert`. Private ones were renamed in part.
