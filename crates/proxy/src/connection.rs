@@ -1,6 +1,7 @@
 //! One client connection, from its first packet to its data path.
 
 use crate::{
+    busy_poll::BusyPoller,
     forward::Session,
     refusal::Refusal,
     routing::Router,
@@ -39,20 +40,30 @@ impl Proxy {
         }
     }
 
-    pub async fn serve_client(self: Arc<Self>, socket: TcpStream, peer: SocketAddr) {
+    pub async fn serve_client(
+        self: Arc<Self>,
+        socket: TcpStream,
+        peer: SocketAddr,
+        poller: &BusyPoller,
+    ) {
         metrics::counter!("bunting_proxy_connections_total").increment(1);
-        if let Err(error) = self.route_client(socket, peer).await {
+        if let Err(error) = self.route_client(socket, peer, poller).await {
             tracing::debug!(%peer, %error, "connection failed");
         }
     }
 
-    async fn route_client(&self, socket: TcpStream, peer: SocketAddr) -> io::Result<()> {
+    async fn route_client(
+        &self,
+        socket: TcpStream,
+        peer: SocketAddr,
+        poller: &BusyPoller,
+    ) -> io::Result<()> {
         let (client, packet) = timeout(STARTUP_TIMEOUT, self.negotiate_startup(socket)).await??;
         let admit = async { self.handle_packet(&client, packet?, peer).await };
         match admit.await {
             Ok(Some(session)) => {
                 session
-                    .forward_client(client, &self.router, self.always_relay)
+                    .forward_client(client, &self.router, self.always_relay, poller)
                     .await
             }
             Ok(None) => send_last_message(client, &[]).await,

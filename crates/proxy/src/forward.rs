@@ -3,6 +3,8 @@
 //! Once either has begun, the proxy must not send the client a message of its own.
 
 use crate::{
+    busy_poll::BusyPoller,
+    relay::relay_session,
     routing::{Admitted, Router},
     startup::Route,
 };
@@ -10,12 +12,7 @@ use bytes::Bytes;
 use client_handoff::Connection;
 use rpc::ingress;
 use std::{io, net::SocketAddr};
-use tokio::{
-    io::{AsyncWriteExt, copy_bidirectional_with_sizes},
-    net::UnixStream,
-};
-
-const RELAY_BUFFER_BYTES: usize = 32 << 10;
+use tokio::{io::AsyncWriteExt, net::UnixStream};
 
 /// An admitted client's way to its compute, which does not suspend while `admitted` lives.
 pub struct Session {
@@ -31,6 +28,7 @@ impl Session {
         client: Connection,
         router: &Router,
         always_relay: bool,
+        poller: &BusyPoller,
     ) -> io::Result<()> {
         // The path is out of reach if the compute host runs as another user or in another container.
         if !always_relay
@@ -46,25 +44,16 @@ impl Session {
         metrics::counter!("bunting_proxy_relayed_sessions_total").increment(1);
         let (route, spec) = (self.route.clone(), self.admitted.spec.clone());
         tokio::select! {
-            result = self.relay_client(client) => result,
+            result = self.relay_client(client, poller) => result,
             () = router.wait_until_abandoned(&route, &spec) => Ok(()),
         }
     }
 
-    /// Copies in both directions until both have ended.
-    async fn relay_client(mut self, client: Connection) -> io::Result<()> {
-        let (host, size) = (&mut self.admitted.host, RELAY_BUFFER_BYTES);
+    async fn relay_client(mut self, client: Connection, poller: &BusyPoller) -> io::Result<()> {
+        let host = &mut self.admitted.host;
         (ingress::start_relay(host, self.client_address).await).map_err(io::Error::other)?;
         host.write_all(&self.startup).await?;
         host.flush().await?;
-        match client {
-            Connection::Cleartext(mut socket) => {
-                copy_bidirectional_with_sizes(&mut socket, host, size, size).await?
-            }
-            Connection::Tls(mut tls) => {
-                copy_bidirectional_with_sizes(&mut tls.stream, host, size, size).await?
-            }
-        };
-        Ok(())
+        relay_session(client.into(), self.admitted.host.into(), poller).await
     }
 }

@@ -1,13 +1,16 @@
 //! The PostgreSQL endpoint: reads a client's startup message, wakes the branch's compute and
 //! connects the two. PostgreSQL authenticates the client.
 
+mod busy_poll;
 mod connection;
 mod forward;
 mod liveness;
 mod refusal;
+mod relay;
 mod routing;
 mod startup;
 
+use busy_poll::BusyPoller;
 use connection::Proxy;
 use node::{Node, NodeOptions, Role, RuntimeThreads, TlsOptions};
 use std::{
@@ -18,7 +21,7 @@ use std::{
 };
 use tokio::net::{TcpListener, TcpStream};
 
-const CORES_PER_THREAD: NonZeroUsize = NonZeroUsize::new(2).unwrap();
+const CORES_PER_THREAD: NonZeroUsize = NonZeroUsize::MIN;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, clap::Args)]
@@ -32,10 +35,15 @@ pub struct Options {
     #[command(flatten)]
     pub tls: TlsOptions,
     /// Relay also for a compute on this machine, instead of passing it the client's socket.
-    /// It is off because it costs throughput; turn it on to see every session's bytes pass
+    /// It is off because it costs CPU time; turn it on to see every session's bytes pass
     /// through the proxy, as in a test of the path between machines (journal/socket-passing.md)
     #[arg(long, env = "BUNTING_ALWAYS_RELAY")]
     pub always_relay: bool,
+    /// For how long a thread that relays busy sessions polls for the next message before it sleeps.
+    /// Polling spends idle CPU time to save wake-ups; 0 disables it (journal/socket-passing.md)
+    #[arg(long, env = "BUNTING_RELAY_POLL_MICROSECONDS", default_value = "300")]
+    #[arg(value_parser = clap::value_parser!(u64).range(..=10_000))]
+    pub relay_poll_microseconds: u64,
     /// How many route lookups and compute starts one client IP address may cause per second.
     /// Ten times as many are allowed in a burst.
     #[arg(long, env = "BUNTING_WAKES_PER_SECOND", default_value = "200")]
@@ -48,15 +56,21 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let listener = node::bind_listener(options.postgres_listen)?;
     let router = routing::Router::new(node.clone(), options.wakes_per_second);
     let proxy = Arc::new(Proxy::new(router, tls, options.always_relay));
+    let poll_duration = Duration::from_micros(options.relay_poll_microseconds);
+    let thread_count = node::get_thread_count(CORES_PER_THREAD);
     let threads =
-        RuntimeThreads::start("clients", node::get_thread_count(CORES_PER_THREAD), || ())?;
+        RuntimeThreads::start("clients", thread_count, || BusyPoller::start(poll_duration))?;
     tokio::select! {
         result = node.serve(rpc::Router::new(), None) => result,
         () = accept_clients(listener, proxy, threads) => Ok(()),
     }
 }
 
-async fn accept_clients(listener: TcpListener, proxy: Arc<Proxy>, threads: RuntimeThreads<()>) {
+async fn accept_clients(
+    listener: TcpListener,
+    proxy: Arc<Proxy>,
+    threads: RuntimeThreads<Arc<BusyPoller>>,
+) {
     loop {
         let accepted = listener.accept().await;
         match accepted.and_then(|(socket, peer)| Ok((socket.into_std()?, peer))) {
@@ -64,7 +78,7 @@ async fn accept_clients(listener: TcpListener, proxy: Arc<Proxy>, threads: Runti
                 let (proxy, thread) = (proxy.clone(), threads.choose_thread());
                 thread.runtime.clone().spawn(async move {
                     if let Ok(socket) = TcpStream::from_std(socket) {
-                        proxy.serve_client(socket, peer).await;
+                        proxy.serve_client(socket, peer, &thread.state).await;
                     }
                     drop(thread);
                 });
