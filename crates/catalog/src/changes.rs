@@ -10,6 +10,7 @@ use types::{BranchId, LogConfiguration, LogPoint, NodeAddress, Timestamp};
 /// Bounds the size of a record. Deleted branches count until they are purged.
 const BRANCH_COUNT_MAX: usize = 50_000;
 const TOKEN_COUNT_MAX: usize = 100;
+const RECENT_OPERATION_COUNT_MAX: usize = 1000;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
@@ -51,6 +52,41 @@ pub struct NewBranch {
 }
 
 impl TenantRecord {
+    /// Applies `change` unless `operation` has been applied. An attempt that a paused controller
+    /// completes after the client's retry therefore undoes no later request.
+    pub fn apply_once(
+        &mut self,
+        operation: OperationId,
+        branch: Option<BranchId>,
+        change: impl FnOnce(&mut Self) -> Result<(), Refusal>,
+    ) -> Result<(), Refusal> {
+        if self
+            .recent_operations
+            .iter()
+            .all(|(applied, _)| *applied != operation)
+        {
+            change(self)?;
+            if self.recent_operations.len() >= RECENT_OPERATION_COUNT_MAX {
+                self.recent_operations.remove(0);
+            }
+            self.recent_operations.push((operation, branch));
+        }
+        Ok(())
+    }
+
+    /// Returns the branch to which `operation` has been applied, or else the result of `find`. The
+    /// name in a repeated request may belong to another branch by now.
+    pub fn resolve_branch(
+        &self,
+        operation: OperationId,
+        find: impl FnOnce(&Self) -> Result<&BranchRecord, Refusal>,
+    ) -> Result<BranchId, Refusal> {
+        match (self.recent_operations.iter()).find(|(applied, _)| *applied == operation) {
+            Some((_, Some(id))) => Ok(*id),
+            _ => Ok(find(self)?.id),
+        }
+    }
+
     pub fn add_branch(&mut self, new: NewBranch) -> Result<(), Refusal> {
         if self.find_created_branch(new.operation).is_some() {
             return Ok(());

@@ -37,6 +37,8 @@ pub struct TenantRecord {
     /// The latest horizon time of any branch. No earlier instant is restorable.
     pub horizon_time: Timestamp,
     pub branches: BTreeMap<BranchId, Arc<BranchRecord>>,
+    /// The latest requests that changed the record, oldest first, each with the branch that it named.
+    pub recent_operations: Vec<(OperationId, Option<BranchId>)>,
 }
 
 pub type TokenHash = [u8; 32];

@@ -148,10 +148,7 @@ impl Catalog {
 
     /// Stores `record`, whose only branch identifies the operation. If an earlier attempt of that
     /// operation created the tenant, returns that tenant.
-    pub async fn create_tenant(
-        &self,
-        mut record: TenantRecord,
-    ) -> Result<Arc<TenantRecord>, Error> {
+    pub async fn create_tenant(&self, record: TenantRecord) -> Result<Arc<TenantRecord>, Error> {
         let name = record.name.clone();
         let operation = record.iter_branches().next().map(|branch| branch.creation);
         let deadline = Instant::now() + STORE_TIMEOUT;
@@ -170,8 +167,14 @@ impl Catalog {
                     };
                 }
                 None => {
+                    let mut record = record.clone();
                     record.version = snapshot.get_version() + 1;
-                    let record = Arc::new(record.clone());
+                    if let Some((Entry::Tombstone { deletion, .. }, _)) = &snapshot.stored {
+                        record
+                            .recent_operations
+                            .extend(deletion.map(|id| (id, None)));
+                    }
+                    let record = Arc::new(record);
                     if self
                         .write_entry(&name, &snapshot, Entry::Tenant(record.clone()))
                         .await?
@@ -202,11 +205,12 @@ impl Catalog {
             self.objects
                 .put(&get_deleted_key(record.id), deleted.into())
                 .await?;
-            let version = record.version + 1;
-            if self
-                .write_entry(name, &snapshot, Entry::Tombstone { version })
-                .await?
-            {
+            let tombstone = Entry::Tombstone {
+                version: record.version + 1,
+                // No change follows a deletion.
+                deletion: record.recent_operations.last().map(|(id, _)| *id),
+            };
+            if self.write_entry(name, &snapshot, tombstone).await? {
                 return Ok(());
             }
         }

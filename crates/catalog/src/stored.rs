@@ -3,7 +3,7 @@
 //! The key of a name is never deleted, because a delayed DELETE could remove a later tenant of
 //! that name. A deleted tenant leaves a tombstone instead.
 
-use crate::{Error, TenantRecord};
+use crate::{Error, OperationId, TenantRecord};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use types::envelope::Format;
@@ -22,14 +22,18 @@ const COMPRESSION_LEVEL: i32 = 1;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Entry {
-    Tombstone { version: u64 },
+    /// The next tenant of the name inherits `deletion`, so a repetition of it cannot delete that one.
+    Tombstone {
+        version: u64,
+        deletion: Option<OperationId>,
+    },
     Tenant(Arc<TenantRecord>),
 }
 
 impl Entry {
     pub(crate) fn get_version(&self) -> u64 {
         match self {
-            Self::Tombstone { version } => *version,
+            Self::Tombstone { version, .. } => *version,
             Self::Tenant(record) => record.version,
         }
     }
@@ -49,4 +53,18 @@ impl Entry {
 
 pub(crate) fn get_tenant_key(name: &str) -> String {
     format!("{TENANT_PREFIX}{name}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn largest_tombstone_is_within_the_listing_limit() {
+        let tombstone = Entry::Tombstone {
+            version: 0xf1e2_d3c4_b5a6_9788,
+            deletion: Some(OperationId(0xfedc_ba98_7654_3210)),
+        };
+        assert!(tombstone.encode(0xf00d_cafe_1357_9bdf).len() as u64 <= TOMBSTONE_BYTES_MAX);
+    }
 }

@@ -74,6 +74,10 @@ fn build_tenant(name: &str, is_deleted: bool) -> TenantRecord {
         },
         token_hashes: vec![[25; 32]],
         token_generation: 26,
+        recent_operations: vec![
+            (OperationId(41), None),
+            (OperationId(42), Some(BranchId(2))),
+        ],
         settings: ComputeSettings {
             shared_buffers_bytes: Some(27),
             disk_budget_bytes: Some(28),

@@ -9,8 +9,8 @@ use crate::{
 use catalog::{BranchRecord, BranchState, OperationId, Refusal, TenantRecord};
 use futures::TryFutureExt;
 use rpc::compute::{DEFAULT_DATABASE, OWNER_ROLE, ROUTE_PARAMETER};
-use std::{net::SocketAddr, sync::Arc, time::Duration};
-use types::{BranchId, Timestamp};
+use std::{net::SocketAddr, time::Duration};
+use types::Timestamp;
 
 /// Leaves room in a name for the suffix that a promotion adds.
 const REPLACED_NAME_PREFIX_BYTES_MAX: usize = 32;
@@ -76,17 +76,30 @@ impl Controller {
 
     pub async fn show_branch(&self, name: &str, branch_name: &str) -> Result<api::BranchDetails> {
         let now = self.start_request_clock().await.received_at;
-        let tenant = self.get_available_tenant(name, Duration::ZERO).await?;
-        let branch = tenant.find_live_branch(branch_name)?;
-        let find_latest = async {
-            let head = self.reach_head(&tenant, branch).await?;
-            self.archive_head(&head).await
+        let mut tenant = self.get_tenant_with_branch(name, branch_name).await?;
+        let (branch, (archived, compute, available_log_node_count)) = loop {
+            let branch = tenant.find_live_branch(branch_name)?;
+            let mut is_outdated = false;
+            let find_latest = async {
+                let head = self.reach_head(&tenant, branch).await?;
+                is_outdated = head.term.get_writer_generation() > branch.writer_generation;
+                self.archive_head(&head).await
+            };
+            let state = tokio::join!(
+                tokio::time::timeout(LATEST_INSTANT_TIMEOUT, find_latest),
+                self.get_compute(&tenant, branch),
+                self.count_available_members(&tenant, branch)
+            );
+            if !is_outdated {
+                break (branch, state);
+            }
+            // The log shows a move, a promotion or a deletion that a cached record lacks.
+            let outdated_version = tenant.version;
+            tenant = self.get_current_tenant(name).await?;
+            if tenant.version == outdated_version {
+                return Err(Refusal::Outdated.into());
+            }
         };
-        let (archived, compute, available_log_node_count) = tokio::join!(
-            tokio::time::timeout(LATEST_INSTANT_TIMEOUT, find_latest),
-            self.get_compute(&tenant, branch),
-            self.count_available_members(&tenant, branch)
-        );
         let latest = match archived {
             Ok(Ok(())) => now,
             _ => self.get_archived_reach(&tenant, branch).await.1,
@@ -111,22 +124,27 @@ impl Controller {
 
     pub async fn delete_branch(
         &self,
-        tenant: &TenantRecord,
-        id: BranchId,
-    ) -> Result<Arc<TenantRecord>> {
+        name: &str,
+        branch_name: &str,
+        operation: OperationId,
+    ) -> Result<api::Branch> {
+        let tenant = self.get_current_tenant(name).await?;
+        let id = tenant.resolve_branch(operation, |record| record.find_live_branch(branch_name))?;
         let now = self.start_request_clock().await.received_at;
         tokio::try_join!(
             self.schedule_fences(&tenant.name),
             self.schedule_visit_after(&tenant.name, self.options.retention.get_cleanup_age()),
         )?;
-        let update = self
-            .catalog
-            .update_tenant(tenant, move |record| record.delete_branch(id, now));
+        let update = self.update_once(&tenant, operation, Some(id), move |record| {
+            record.delete_branch(id, now)
+        });
         let tenant = update.await?;
-        if let Err(error) = self.revoke_writer(&tenant, id).await {
+        if tenant.get_live_branch(id).is_err()
+            && let Err(error) = self.revoke_writer(&tenant, id).await
+        {
             tracing::warn!(branch = %id, %error, "a deleted branch will be fenced later");
         }
-        Ok(tenant)
+        Ok(self.describe_branch(&tenant, tenant.get_branch(id)?))
     }
 
     pub async fn undelete_branch(
@@ -134,19 +152,21 @@ impl Controller {
         name: &str,
         branch_name: &str,
         new_name: String,
+        operation: OperationId,
     ) -> Result<api::Branch> {
         let tenant = self.get_current_tenant(name).await?;
-        let id = tenant.find_deleted_branch(branch_name)?.id;
-        tenant.check_name_is_free(&new_name).map_err(|refusal| {
-            Error::new(
+        let id =
+            tenant.resolve_branch(operation, |record| record.find_deleted_branch(branch_name))?;
+        let update = self.update_once(&tenant, operation, Some(id), move |record| {
+            record.undelete_branch(id, &new_name)
+        });
+        let tenant = update.await.map_err(|error| match error {
+            catalog::Error::Refused(Refusal::DuplicateBranch { .. }) => Error::new(
                 api::ErrorCode::AlreadyExists,
-                format!("{refusal}; choose another name with --name"),
-            )
+                format!("{error}; choose another name with --name"),
+            ),
+            _ => error.into(),
         })?;
-        let update = self
-            .catalog
-            .update_tenant(&tenant, move |record| record.undelete_branch(id, &new_name));
-        let tenant = update.await?;
         Ok(self.describe_branch(&tenant, tenant.get_branch(id)?))
     }
 
@@ -155,12 +175,13 @@ impl Controller {
         name: &str,
         branch_name: &str,
         time: Option<Timestamp>,
+        operation: OperationId,
     ) -> Result<api::Branch> {
         let tenant = self.get_current_tenant(name).await?;
-        let id = tenant.find_live_branch(branch_name)?.id;
-        let update = self
-            .catalog
-            .update_tenant(&tenant, move |record| record.set_expiry(id, time));
+        let id = tenant.resolve_branch(operation, |record| record.find_live_branch(branch_name))?;
+        let update = self.update_once(&tenant, operation, Some(id), move |record| {
+            record.set_expiry(id, time)
+        });
         let tenant = self.change_expiry(name, time, update.err_into()).await?;
         Ok(self.describe_branch(&tenant, tenant.get_branch(id)?))
     }
@@ -193,7 +214,7 @@ impl Controller {
         }
         let prefix = &replaced_name[..replaced_name.len().min(REPLACED_NAME_PREFIX_BYTES_MAX)];
         let base = format!("{prefix}-before-{}", format_compact_time(Timestamp::now()));
-        let update = self.catalog.update_tenant(&tenant, move |record| {
+        let update = self.update_once(&tenant, operation, None, move |record| {
             if record.find_promotion(operation).is_some() {
                 return Ok(());
             }

@@ -168,7 +168,7 @@ impl Controller {
         branch_name: &str,
         mode: StopMode,
     ) -> Result<api::Compute> {
-        let tenant = self.get_available_tenant(name, Duration::ZERO).await?;
+        let tenant = self.get_tenant_with_branch(name, branch_name).await?;
         let id = tenant.find_live_branch(branch_name)?.id;
         let restart = |tenant: Arc<TenantRecord>| async move {
             self.stop_compute(&tenant, tenant.get_live_branch(id)?, mode)
@@ -186,7 +186,7 @@ impl Controller {
 
     /// If the compute's host is down, fences its writer instead.
     pub async fn suspend_compute(&self, name: &str, branch_name: &str) -> Result<()> {
-        let tenant = self.get_available_tenant(name, Duration::ZERO).await?;
+        let tenant = self.get_current_tenant(name).await?;
         let id = tenant.find_live_branch(branch_name)?.id;
         let suspend = |tenant: Arc<TenantRecord>| async move {
             self.stop_compute(&tenant, tenant.get_live_branch(id)?, StopMode::Suspend)

@@ -67,6 +67,33 @@ impl Controller {
         }
     }
 
+    /// Like `get_available_tenant`, but only a current record proves that `branch` is absent.
+    pub async fn get_tenant_with_branch(
+        &self,
+        name: &str,
+        branch: &str,
+    ) -> Result<Arc<TenantRecord>> {
+        let tenant = self.get_available_tenant(name, Duration::ZERO).await?;
+        match tenant.find_live_branch(branch) {
+            Ok(_) => Ok(tenant),
+            Err(_) => self.get_current_tenant(name).await,
+        }
+    }
+
+    /// Applies a client's request to the record, unless an earlier attempt of `operation` has.
+    pub async fn update_once(
+        &self,
+        tenant: &TenantRecord,
+        operation: OperationId,
+        branch: Option<BranchId>,
+        change: impl Fn(&mut TenantRecord) -> std::result::Result<(), Refusal> + Send + Sync + 'static,
+    ) -> std::result::Result<Arc<TenantRecord>, catalog::Error> {
+        let update = (self.catalog).update_tenant(tenant, move |record| {
+            record.apply_once(operation, branch, &change)
+        });
+        update.await
+    }
+
     /// Fails with the reason why no tenant can be created yet.
     pub fn check_readiness(&self) -> Result<TemplateInfo> {
         let topology = self.get_topology();
@@ -115,6 +142,7 @@ impl Controller {
             }],
             horizon_time: Timestamp::ZERO,
             branches: Default::default(),
+            recent_operations: Vec::new(),
         };
         record.add_branch(NewBranch {
             id: branch_id,
@@ -132,17 +160,19 @@ impl Controller {
     }
 
     /// Returns once the tenant is unreachable. Its objects are removed in the background.
-    pub async fn delete_tenant(self: &Arc<Self>, name: &str) -> Result<()> {
+    pub async fn delete_tenant(self: &Arc<Self>, name: &str, operation: OperationId) -> Result<()> {
         let tenant = self.get_current_tenant(name).await?;
         // The visit finishes the deletion if this controller stops after the next step.
         self.schedule_visit(name, Timestamp::now() + Duration::from_secs(30))
             .await?;
-        let update = self.catalog.update_tenant(&tenant, |record| {
+        let update = self.update_once(&tenant, operation, None, |record| {
             record.is_deleted = true;
             Ok(())
         });
         let tenant = match update.await {
             Err(catalog::Error::Refused(Refusal::UnknownTenant { .. })) => tenant,
+            // This tenant has succeeded the one that `operation` deleted.
+            Ok(successor) if !successor.is_deleted => return Ok(()),
             result => result?,
         };
         self.catalog.finish_deletion(name).await?;
@@ -160,6 +190,7 @@ impl Controller {
         &self,
         name: &str,
         new: api::TenantSettings,
+        operation: OperationId,
     ) -> Result<Arc<TenantRecord>> {
         fn assign_setting<T: Default + PartialEq>(setting: &mut Option<T>, value: Option<T>) {
             if let Some(value) = value {
@@ -168,7 +199,7 @@ impl Controller {
         }
         check_settings(&new)?;
         let tenant = self.get_current_tenant(name).await?;
-        let update = self.catalog.update_tenant(&tenant, move |record| {
+        let update = self.update_once(&tenant, operation, None, move |record| {
             let settings = &mut record.settings;
             assign_setting(&mut settings.shared_buffers_bytes, new.shared_buffers_bytes);
             assign_setting(&mut settings.disk_budget_bytes, new.disk_budget_bytes);
@@ -193,10 +224,14 @@ impl Controller {
     }
 
     /// Returns once no new connection to any branch succeeds with the previous password.
-    pub async fn rotate_password(&self, name: &str) -> Result<Arc<TenantRecord>> {
+    pub async fn rotate_password(
+        &self,
+        name: &str,
+        operation: OperationId,
+    ) -> Result<Arc<TenantRecord>> {
         let tenant = self.get_current_tenant(name).await?;
         let owner = generate_owner_credentials().await;
-        let update = self.catalog.update_tenant(&tenant, move |record| {
+        let update = self.update_once(&tenant, operation, None, move |record| {
             record.owner = owner.clone();
             Ok(())
         });

@@ -40,9 +40,9 @@ impl Controller {
     }
 
     /// Returns once no controller accepts any of the tenant's tokens.
-    pub async fn revoke_tokens(&self, name: &str) -> Result<()> {
+    pub async fn revoke_tokens(&self, name: &str, operation: OperationId) -> Result<()> {
         let tenant = self.get_current_tenant(name).await?;
-        let update = self.catalog.update_tenant(&tenant, |record| {
+        let update = self.update_once(&tenant, operation, None, |record| {
             record.revoke_tokens();
             Ok(())
         });

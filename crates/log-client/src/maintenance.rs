@@ -23,6 +23,8 @@ const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// A committed position at or above every commit acknowledged before `reach_head` was called.
 #[derive(Clone, Debug)]
 pub struct Head {
+    /// The highest term that a quorum of the members reported.
+    pub term: types::Term,
     pub position: LogPosition,
     /// The archived position at the time.
     pub archived: LogPosition,
@@ -97,6 +99,7 @@ impl LogClient {
         let mut members: Vec<_> = spec.configuration.iter_members().collect();
         members.sort_by_key(|member| !completion.holders.contains(&member.disk));
         Ok(Head {
+            term: completion.term,
             position: completion.commit,
             archived: completion.archived,
             key: spec.key,

@@ -92,6 +92,7 @@ pub fn build_tenant() -> TenantRecord {
         },
         token_hashes: Vec::new(),
         token_generation: 0,
+        recent_operations: Vec::new(),
         settings: Default::default(),
         page_shards: vec![PageShard {
             node: build_address(),

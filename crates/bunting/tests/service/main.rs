@@ -9,3 +9,4 @@ mod operations;
 mod refusals;
 mod rest_api;
 mod rotation;
+mod two_controllers;

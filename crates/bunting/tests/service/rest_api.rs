@@ -4,6 +4,14 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 use test_cluster::TestCluster;
 
+pub fn create_http_client() -> reqwest::Client {
+    reqwest::Client::builder()
+        .no_proxy()
+        .tls_certs_only([])
+        .build()
+        .unwrap()
+}
+
 pub async fn send(request: reqwest::RequestBuilder) -> (u16, Value) {
     let response = request.send().await.unwrap();
     (response.status().as_u16(), response.json().await.unwrap())
@@ -25,11 +33,7 @@ async fn repeated_creating_calls_create_one_object_despite_lost_responses() {
     ];
     cluster.inject_faults(&faults).await;
     let local = cluster.open_local_cluster();
-    let http = reqwest::Client::builder()
-        .no_proxy()
-        .tls_certs_only([])
-        .build()
-        .unwrap();
+    let http = create_http_client();
     for (path, body) in [
         ("tenants", json!({ "name": "shop" })),
         ("tenants/shop/branches", json!({ "name": "copy" })),

@@ -16,7 +16,6 @@ use api::time::{parse_expiry, parse_time};
 use axum::{Extension, Json};
 use catalog::Refusal;
 use rpc::compute::StopMode;
-use std::time::Duration;
 use types::Timestamp;
 use utoipa_axum::routes;
 
@@ -106,9 +105,7 @@ async fn list_branches(
     path: TenantPath,
     Parameters(parameters): Parameters<api::ListBranches>,
 ) -> Result<Json<api::BranchList>> {
-    let tenant = controller
-        .get_available_tenant(&path.tenant, Duration::ZERO)
-        .await?;
+    let tenant = controller.get_current_tenant(&path.tenant).await?;
     Ok(Json(
         controller.describe_branches(&tenant, parameters.deleted),
     ))
@@ -129,7 +126,7 @@ async fn show_branch(controller: State, path: BranchPath) -> Result<Json<api::Br
     responses((status = OK, body = api::Branch)))]
 async fn get_url(controller: State, path: BranchPath) -> Result<Json<api::Branch>> {
     let tenant = controller
-        .get_available_tenant(&path.tenant, Duration::ZERO)
+        .get_tenant_with_branch(&path.tenant, &path.branch)
         .await?;
     Ok(Json(controller.describe_branch(
         &tenant,
@@ -138,28 +135,40 @@ async fn get_url(controller: State, path: BranchPath) -> Result<Json<api::Branch
 }
 
 /// Delete a branch; it stays recoverable for the retention window
-#[utoipa::path(delete, path = "/v1/tenants/{tenant}/branches/{branch}", params(BranchPath),
+#[utoipa::path(delete, path = "/v1/tenants/{tenant}/branches/{branch}", params(BranchPath, Idempotency),
     responses((status = OK, body = api::Branch)))]
-async fn delete_branch(controller: State, path: BranchPath) -> Result<Json<api::Branch>> {
-    let tenant = controller.get_current_tenant(&path.tenant).await?;
-    let id = tenant.find_live_branch(&path.branch)?.id;
-    let tenant = controller.delete_branch(&tenant, id).await?;
-    Ok(Json(
-        controller.describe_branch(&tenant, tenant.get_branch(id)?),
-    ))
+async fn delete_branch(
+    controller: State,
+    path: BranchPath,
+    idempotency: Idempotency,
+) -> Result<Json<api::Branch>> {
+    controller
+        .delete_branch(
+            &path.tenant,
+            &path.branch,
+            idempotency.derive_operation(&()),
+        )
+        .await
+        .map(Json)
 }
 
 /// Recover the most recently deleted branch of this name
-#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/undelete", params(BranchPath),
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/undelete", params(BranchPath, Idempotency),
     request_body = api::Undelete, responses((status = OK, body = api::Branch)))]
 async fn undelete_branch(
     controller: State,
     path: BranchPath,
+    idempotency: Idempotency,
     Body(body): Body<api::Undelete>,
 ) -> Result<Json<api::Branch>> {
     let name = check_name(body.name.as_ref().unwrap_or(&path.branch))?;
     controller
-        .undelete_branch(&path.tenant, &path.branch, name)
+        .undelete_branch(
+            &path.tenant,
+            &path.branch,
+            name,
+            idempotency.derive_operation(&body),
+        )
         .await
         .map(Json)
 }
@@ -184,11 +193,12 @@ async fn promote_branch(
 }
 
 /// Set or remove the time at which a branch is deleted
-#[utoipa::path(put, path = "/v1/tenants/{tenant}/branches/{branch}/expiry", params(BranchPath),
+#[utoipa::path(put, path = "/v1/tenants/{tenant}/branches/{branch}/expiry", params(BranchPath, Idempotency),
     request_body = api::SetExpiry, responses((status = OK, body = api::Branch)))]
 async fn set_expiry(
     controller: State,
     path: BranchPath,
+    idempotency: Idempotency,
     Body(body): Body<api::SetExpiry>,
 ) -> Result<Json<api::Branch>> {
     let time = parse_optional_expiry(
@@ -196,7 +206,12 @@ async fn set_expiry(
         controller.start_request_clock().await.received_at,
     )?;
     controller
-        .set_expiry(&path.tenant, &path.branch, time)
+        .set_expiry(
+            &path.tenant,
+            &path.branch,
+            time,
+            idempotency.derive_operation(&body),
+        )
         .await
         .map(Json)
 }

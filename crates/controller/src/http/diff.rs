@@ -118,9 +118,7 @@ async fn compare_branches(
             "a table or database name contains a NUL character",
         ));
     }
-    let tenant = controller
-        .get_available_tenant(&path.tenant, Duration::ZERO)
-        .await?;
+    let tenant = controller.get_current_tenant(&path.tenant).await?;
     let permit = Permit::acquire(tenant.id)?;
     let prepare = async {
         let (old, new) = tokio::try_join!(

@@ -53,9 +53,7 @@ impl Controller {
                 "since ({since}) is after until ({until})"
             )));
         }
-        let tenant = self
-            .get_available_tenant(&path.tenant, Duration::ZERO)
-            .await?;
+        let tenant = self.get_current_tenant(&path.tenant).await?;
         let tenant = self.fail_over(tenant, None).await?;
         let branch = tenant.find_live_branch(&path.branch)?;
         let start = self.options.retention.get_start(&tenant, now);

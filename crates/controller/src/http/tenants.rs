@@ -54,7 +54,7 @@ fn describe_tenant(tenant: &TenantRecord) -> Json<api::Tenant> {
 }
 
 /// Create a tenant with the branch `main`
-#[utoipa::path(post, path = "/v1/tenants", params(Idempotency), request_body = api::CreateTenant,
+#[utoipa::path(post, path = "/v1/tenants", params(Idempotency, Idempotency), request_body = api::CreateTenant,
     responses((status = OK, body = api::Branch)))]
 async fn create_tenant(
     controller: State,
@@ -98,30 +98,37 @@ async fn show_tenant(controller: State, path: TenantPath) -> Result<Json<api::Te
 }
 
 /// Delete a tenant with all its branches and history
-#[utoipa::path(delete, path = "/v1/tenants/{tenant}", params(TenantPath),
+#[utoipa::path(delete, path = "/v1/tenants/{tenant}", params(TenantPath, Idempotency),
     responses((status = OK, body = api::TenantName)))]
 async fn delete_tenant(
     controller: State,
     _: Operator,
     path: TenantPath,
+    idempotency: Idempotency,
 ) -> Result<Json<api::TenantName>> {
-    controller.delete_tenant(&path.tenant).await?;
+    controller
+        .delete_tenant(&path.tenant, idempotency.derive_operation(&()))
+        .await?;
     Ok(Json(api::TenantName {
         tenant: path.tenant,
     }))
 }
 
 /// Change a tenant's compute size and limits
-#[utoipa::path(patch, path = "/v1/tenants/{tenant}/settings", params(TenantPath),
+#[utoipa::path(patch, path = "/v1/tenants/{tenant}/settings", params(TenantPath, Idempotency),
     request_body = api::TenantSettings, responses((status = OK, body = api::Tenant)))]
 async fn update_settings(
     controller: State,
     _: Operator,
     path: TenantPath,
+    idempotency: Idempotency,
     Body(body): Body<api::TenantSettings>,
 ) -> Result<Json<api::Tenant>> {
+    let operation = idempotency.derive_operation(&body);
     Ok(describe_tenant(
-        &*controller.update_settings(&path.tenant, body).await?,
+        &*controller
+            .update_settings(&path.tenant, body, operation)
+            .await?,
     ))
 }
 
@@ -164,20 +171,32 @@ async fn create_token(
 }
 
 /// Revoke all of a tenant's API tokens
-#[utoipa::path(delete, path = "/v1/tenants/{tenant}/tokens", params(TenantPath),
+#[utoipa::path(delete, path = "/v1/tenants/{tenant}/tokens", params(TenantPath, Idempotency),
     responses((status = OK, body = api::TenantName)))]
-async fn revoke_tokens(controller: State, path: TenantPath) -> Result<Json<api::TenantName>> {
-    controller.revoke_tokens(&path.tenant).await?;
+async fn revoke_tokens(
+    controller: State,
+    path: TenantPath,
+    idempotency: Idempotency,
+) -> Result<Json<api::TenantName>> {
+    controller
+        .revoke_tokens(&path.tenant, idempotency.derive_operation(&()))
+        .await?;
     Ok(Json(api::TenantName {
         tenant: path.tenant,
     }))
 }
 
 /// Replace the owner's password on every branch, and return the new URLs
-#[utoipa::path(post, path = "/v1/tenants/{tenant}/rotate-password", params(TenantPath),
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/rotate-password", params(TenantPath, Idempotency),
     responses((status = OK, body = api::BranchList)))]
-async fn rotate_password(controller: State, path: TenantPath) -> Result<Json<api::BranchList>> {
-    let tenant = controller.rotate_password(&path.tenant).await?;
+async fn rotate_password(
+    controller: State,
+    path: TenantPath,
+    idempotency: Idempotency,
+) -> Result<Json<api::BranchList>> {
+    let tenant = controller
+        .rotate_password(&path.tenant, idempotency.derive_operation(&()))
+        .await?;
     Ok(Json(controller.describe_branches(&tenant, false)))
 }
 

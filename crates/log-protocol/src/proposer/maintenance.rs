@@ -146,6 +146,8 @@ fn summarize_poll(poll: &Poll) -> Completion {
     let statuses = poll.iter_statuses();
     let holders = statuses.filter(|(_, status)| status.commit == commit);
     Completion {
+        term: (poll.iter_statuses().map(|(_, status)| status.term).max())
+            .expect("a quorum must have answered"),
         commit,
         archived,
         holders: holders.map(|(disk, _)| disk).collect(),
@@ -156,6 +158,7 @@ fn summarize_replicator(replicator: &Replicator) -> Completion {
     let peers = replicator.peers.iter();
     let holders = peers.filter(|peer| peer.commit_lsn >= replicator.commit.lsn);
     Completion {
+        term: replicator.term,
         commit: replicator.commit,
         archived: replicator.get_archived(),
         holders: holders.map(|peer| peer.disk).collect(),

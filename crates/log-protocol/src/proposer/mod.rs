@@ -62,6 +62,8 @@ pub struct WriterStart {
 /// The result of any goal other than `Write`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Completion {
+    /// The highest term in the quorum that answered.
+    pub term: Term,
     /// Committed. For `ReachHead`, it is the head.
     pub commit: LogPosition,
     pub archived: LogPosition,

@@ -1,0 +1,106 @@
+//! A controller that lags behind another: late repetitions of requests, and outdated records.
+
+use reqwest::Method;
+use serde_json::{Value, json};
+use test_cluster::TestCluster;
+
+use crate::rest_api::send;
+
+async fn start_cluster() -> TestCluster {
+    let cluster = TestCluster::builder()
+        .with_arguments(["--controllers", "2"])
+        .start()
+        .await;
+    let main = cluster.create_tenant("shop").await;
+    cluster.create_branch(&main, "copy").await;
+    cluster
+}
+
+/// `request` is a method and a path below the tenant. Every call has the same idempotency key.
+async fn call_controller(
+    cluster: &TestCluster,
+    index: usize,
+    request: &str,
+    body: &Value,
+) -> (u16, Value) {
+    let local = cluster.open_local_cluster();
+    let (method, path) = request.split_once(' ').unwrap();
+    let url = format!("{}/v1/tenants/shop{path}", local.get_api_urls()[index]);
+    let request = crate::rest_api::create_http_client()
+        .request(method.parse::<Method>().unwrap(), url)
+        .bearer_auth(local.get_api_token())
+        .header("idempotency-key", "repeated");
+    send(request.json(body)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_repetition_undoes_no_later_request() {
+    let cluster = start_cluster().await;
+    let read_state = async || {
+        (
+            cluster.run(&["branch", "list", "shop"]).await,
+            cluster.run(&["tenant", "show", "shop"]).await,
+        )
+    };
+    for (request, body, later_command) in [
+        (
+            "PUT /branches/copy/expiry",
+            json!({ "expires_at": "1 hour" }),
+            "branch expire shop copy --never",
+        ),
+        (
+            "DELETE /branches/copy",
+            json!({}),
+            "branch create shop copy",
+        ),
+        (
+            "POST /branches/copy/undelete",
+            json!({ "name": "old" }),
+            "branch delete shop old",
+        ),
+        (
+            "POST /rotate-password",
+            json!({}),
+            "tenant rotate-password shop",
+        ),
+        (
+            "PATCH /settings",
+            json!({ "max_connections": 50 }),
+            "tenant set shop --max-connections 60",
+        ),
+        ("DELETE ", json!({}), "tenant create shop"),
+    ] {
+        let first = call_controller(&cluster, 0, request, &body).await;
+        assert_eq!(first.0, 200, "{request}: {first:?}");
+        cluster.run(&Vec::from_iter(later_command.split(' '))).await;
+        let expected = read_state().await;
+        let repetition = call_controller(&cluster, 1, request, &body).await;
+        assert_eq!(repetition.0, 200, "{request}: {repetition:?}");
+        assert_eq!(read_state().await, expected, "{request}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn outdated_record_gives_no_wrong_answer_during_an_outage() {
+    let cluster = start_cluster().await;
+    let call = async |index, request| call_controller(&cluster, index, request, &json!({})).await;
+    assert_eq!(call(1, "GET /branches").await.0, 200);
+    let promotion = call(0, "POST /branches/copy/promote").await.1;
+    let previous = format!(
+        "GET /branches/{}",
+        promotion["previous"]["branch"].as_str().unwrap()
+    );
+    let requests = ["GET /branches", "GET /branches/main", &previous];
+    let read_all = |index| futures::future::join_all(requests.map(|request| call(index, request)));
+    let expected = read_all(0).await;
+    cluster
+        .inject_faults(&["--outage", "--prefix", "catalog/"])
+        .await;
+    for ((status, body), (_, expected)) in read_all(1).await.iter().zip(&expected) {
+        if body["error"]["code"] != "unavailable" {
+            assert_eq!(*status, 200, "{body}");
+            assert_eq!(body["branches"], expected["branches"]);
+            assert_eq!(body["branch_id"], expected["branch_id"]);
+        }
+    }
+}
