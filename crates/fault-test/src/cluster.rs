@@ -97,6 +97,15 @@ impl Cluster {
         start_node(&self.service, node).await
     }
 
+    /// Repeats `bunting node ARGUMENTS`, which a controller refuses until it has noticed the nodes
+    /// that were added or stopped.
+    pub async fn run_node_command(&self, arguments: &[&str]) -> anyhow::Result<()> {
+        report_progress(&format!("  {}", arguments.join(" ")));
+        let arguments = [&["node"], arguments].concat();
+        let attempt = || async { Ok(self.service.run_command(&arguments).await.map(drop)?) };
+        retry_until_success("a node command", RECOVERY_TIMEOUT, attempt).await
+    }
+
     /// Runs `bunting object-store fault ARGUMENTS`.
     pub async fn change_store_faults(&self, arguments: &[&str]) -> anyhow::Result<()> {
         report_progress(&format!("  object store: {}", arguments.join(" ")));

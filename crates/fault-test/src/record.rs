@@ -35,7 +35,12 @@ pub fn format_time(time: Time) -> String {
     jiff::Timestamp::from_microsecond(time).map_or(time.to_string(), |time| format!("{time:.6}"))
 }
 
-/// Branches are named `TENANT/BRANCH`.
+pub fn parse_time(json: &serde_json::Value) -> Option<Time> {
+    let time: jiff::Timestamp = json.as_str()?.parse().ok()?;
+    Some(time.as_microsecond())
+}
+
+/// A branch's ID is `TENANT/BRANCH`, with the name under which it was created.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Event {
@@ -49,6 +54,9 @@ pub enum Event {
     },
     Read(Read),
     CopyRequest(CopyRequest),
+    Operation(Operation),
+    Lookup(Lookup),
+    HistoryListing(HistoryListing),
     /// From the first injected fault of a scenario until the cluster has recovered.
     Scenario {
         name: String,
@@ -139,6 +147,8 @@ pub struct Transaction {
     pub started_at: Time,
     pub commit_sent_at: Time,
     pub delta: Digest,
+    /// It creates a view that is named after its ID, which `bunting history` must list.
+    pub is_migration: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -184,6 +194,69 @@ pub enum CopyOutcome {
     Failed { message: String },
 }
 
+/// A part of a URL whose meaning an [`Operation`] can change.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Key {
+    /// `TENANT/NAME`. Its value is the ID of the branch that has this name, if any.
+    BranchName(String),
+    /// `TENANT/INDEX`. It has a value while the password is accepted.
+    Password(String),
+}
+
+impl Key {
+    pub fn get_initial_value(&self) -> &str {
+        let (Self::BranchName(text) | Self::Password(text)) = self;
+        text
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OperationKind {
+    Promotion,
+    /// It took effect without a successful response, and ended when both branches had new writers.
+    InterruptedPromotion,
+    Deletion,
+    /// Its interval is the earliest instant at which the branch may expire.
+    Expiry,
+    Undeletion,
+    RefusedUndeletion,
+    Rotation,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Operation {
+    pub kind: OperationKind,
+    /// From the first attempt to the last response.
+    pub interval: Interval,
+    pub changes: Vec<(Key, Option<String>)>,
+}
+
+/// The value of `key` that a connection, a read or a commit showed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lookup {
+    pub key: Key,
+    pub value: Option<String>,
+    pub interval: Interval,
+}
+
+/// A response of `bunting history`, which is complete after `since`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HistoryListing {
+    pub branch: String,
+    pub interval: Interval,
+    pub since: Time,
+    pub migrations: Vec<ListedMigration>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListedMigration {
+    pub id: TransactionId,
+    /// The event's `restore_at`.
+    pub restore_time: Time,
+}
+
 /// Appends events to a file of JSON lines.
 pub struct Recorder {
     /// Holds the first write error, which [`Recorder::flush`] reports.
@@ -213,6 +286,33 @@ impl Recorder {
             time: get_time(),
             message,
         });
+    }
+
+    pub fn record_recovery_failure(&self, result: anyhow::Result<()>) {
+        if let Err(error) = result {
+            self.record_failure(Promise::Recovery, format!("{error:#}"));
+        }
+    }
+
+    pub fn record_operation(
+        &self,
+        kind: OperationKind,
+        interval: Interval,
+        changes: Vec<(Key, Option<String>)>,
+    ) {
+        self.record(Event::Operation(Operation {
+            kind,
+            interval,
+            changes,
+        }));
+    }
+
+    pub fn record_lookup(&self, key: Key, value: Option<&str>, start: Time) {
+        self.record(Event::Lookup(Lookup {
+            key,
+            value: value.map(str::to_owned),
+            interval: Interval::end_now(start),
+        }));
     }
 
     pub fn flush(&self) -> anyhow::Result<()> {

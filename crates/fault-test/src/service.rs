@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use serde_json::Value;
 
+use crate::wait::{RECOVERY_TIMEOUT, retry_until_success};
+
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Clone)]
@@ -47,6 +49,18 @@ impl Service {
             service.environment.insert(name.into(), value.into());
         }
         service
+    }
+
+    /// Repeats a command until it succeeds. Returns `None` for `not_found`, which is also the
+    /// response after a failed attempt that took effect.
+    pub async fn repeat_command(&self, arguments: &[&str]) -> anyhow::Result<Option<Value>> {
+        retry_until_success("a command", 2 * RECOVERY_TIMEOUT, || async {
+            match self.run_command(arguments).await {
+                Err(error) if error.has_code("not_found") => Ok(None),
+                result => Ok(Some(result?)),
+            }
+        })
+        .await
     }
 
     /// Runs `bunting --json ARGUMENTS`, and returns its output.

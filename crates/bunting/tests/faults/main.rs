@@ -71,6 +71,19 @@ fn promises_hold_while_cleanup_is_paused() {
 }
 
 #[test]
+fn promises_hold_while_work_moves_between_nodes() {
+    run_fault_test(&["remove-log-node", "retire-nodes", "move-by-load"]);
+}
+
+#[test]
+fn promises_hold_while_operations_are_interrupted() {
+    let report = run_fault_test(&["interrupt-promotion", "obstruct-fences"]);
+    for kind in ["promotion", "undeletion", "rotation"] {
+        assert!(report["operation_counts"][kind].is_u64(), "{report}");
+    }
+}
+
+#[test]
 fn a_violation_in_a_record_fails_the_command() {
     let mut record = tempfile::NamedTempFile::new().unwrap();
     let event = r#"{"event":"sql_error","branch":"a/b","time":0,"sqlstate":"XX001","message":"m"}"#;

@@ -6,6 +6,8 @@
 
 mod copies;
 mod history;
+mod listings;
+mod operations;
 mod report;
 mod snapshots;
 #[cfg(test)]
@@ -40,6 +42,14 @@ pub enum Promise {
     Independence,
     /// A time outside the window is refused with the nearest instant, which is restorable.
     Refusals,
+    /// A URL reaches the branch that has its name, through promotion, expiry and undeletion.
+    Routing,
+    /// A deleted branch is recoverable for the retention window.
+    Undeletion,
+    /// After a rotation, new connections need the new password.
+    Passwords,
+    /// The history lists exactly the committed schema changes, each with the instant before it.
+    History,
     /// The cluster serves again with no operator.
     Recovery,
 }
@@ -54,6 +64,9 @@ struct EventIndex<'a> {
     reads_by_branch: HashMap<&'a str, Vec<&'a Read>>,
     /// A source comes before its copies.
     copy_requests: Vec<&'a CopyRequest>,
+    operations: Vec<&'a Operation>,
+    lookups: Vec<&'a Lookup>,
+    history_listings: Vec<&'a HistoryListing>,
     scenario_intervals: Vec<Interval>,
     quorum_outages: Vec<Interval>,
 }
@@ -81,6 +94,8 @@ pub fn check_record(events: &[Event]) -> Report {
     let histories = Histories::build(&index, &forest, &mut report);
     snapshots::check_snapshots(&index, &forest, &histories, &mut report);
     copies::check_copies(&index, &forest, &histories, &mut report);
+    listings::check_listings(&index, &forest, &histories, &mut report);
+    operations::check_operations(&index, &mut report);
     check_quorum_outages(&index, &mut report);
     report
 }
@@ -101,6 +116,9 @@ fn index_events<'a>(events: &'a [Event], report: &mut Report) -> EventIndex<'a> 
                 reads.push(read);
             }
             Event::CopyRequest(request) => index.copy_requests.push(request),
+            Event::Operation(operation) => index.operations.push(operation),
+            Event::Lookup(lookup) => index.lookups.push(lookup),
+            Event::HistoryListing(listing) => index.history_listings.push(listing),
             Event::Scenario { interval, .. } => index.scenario_intervals.push(*interval),
             Event::QuorumOutage { interval } => index.quorum_outages.push(*interval),
             Event::StaleWriterProbe { .. } => {}

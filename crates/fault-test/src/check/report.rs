@@ -26,6 +26,8 @@ pub struct Report {
     pub compute_restart_count: usize,
     pub stale_writer_probe_count: usize,
     pub quorum_outage_count: usize,
+    pub history_listing_count: usize,
+    pub operation_counts: BTreeMap<OperationKind, usize>,
     pub scenarios: BTreeMap<String, ScenarioSummary>,
     pub sqlstate_counts: BTreeMap<String, usize>,
     pub violations: BTreeMap<Promise, Violations>,
@@ -53,6 +55,13 @@ impl Report {
         let mut computes_by_branch: HashMap<_, HashSet<_>> = HashMap::new();
         let mut acknowledgement_times = HashMap::new();
         let mut commit_gap_max = 0;
+        // The administrator's branches lose their clients by design.
+        let administered_branches: HashSet<_> = (events.iter())
+            .filter_map(|event| match event {
+                Event::Lookup(lookup) => lookup.value.as_ref(),
+                _ => None,
+            })
+            .collect();
         for event in events {
             match event {
                 Event::Transaction(transaction) => {
@@ -63,7 +72,9 @@ impl Report {
                     if let Some(transaction) = pending_transactions.remove(id) {
                         let computes = computes_by_branch.entry(&transaction.branch).or_default();
                         computes.insert(transaction.compute_id);
-                        if transaction.chain_index != SINGLE_COMMIT_CHAIN_INDEX {
+                        if transaction.chain_index != SINGLE_COMMIT_CHAIN_INDEX
+                            && !administered_branches.contains(&transaction.branch)
+                        {
                             let previous = acknowledgement_times.insert(&transaction.branch, *time);
                             commit_gap_max = commit_gap_max.max(time - previous.unwrap_or(*time));
                         }
@@ -79,7 +90,15 @@ impl Report {
                     (CopyOutcome::Refused { .. }, _) => report.refusal_count += 1,
                     (CopyOutcome::Failed { .. }, _) => report.failed_copy_request_count += 1,
                 },
-                Event::Scenario { name, .. } => {
+                Event::Operation(operation) => {
+                    *report.operation_counts.entry(operation.kind).or_default() += 1;
+                }
+                Event::HistoryListing(_) => report.history_listing_count += 1,
+                Event::Scenario { name, interval } => {
+                    let open_gaps = acknowledgement_times
+                        .values()
+                        .map(|time| interval.end - time);
+                    commit_gap_max = open_gaps.fold(commit_gap_max, Time::max);
                     let summary = report.scenarios.entry(name.clone()).or_default();
                     let gap_seconds = std::mem::take(&mut commit_gap_max) as f64 / 1e6;
                     summary.commit_gap_max_seconds =
@@ -91,7 +110,10 @@ impl Report {
                 Event::SqlError { sqlstate, .. } => {
                     *report.sqlstate_counts.entry(sqlstate.clone()).or_default() += 1;
                 }
-                Event::Settings(_) | Event::Tenant(_) | Event::Failure { .. } => {}
+                Event::Settings(_)
+                | Event::Tenant(_)
+                | Event::Lookup(_)
+                | Event::Failure { .. } => {}
             }
         }
         report.unacknowledged_commit_count = pending_transactions.len();
@@ -125,8 +147,12 @@ impl Report {
             ("compute restarts", self.compute_restart_count),
             ("stale writer probes", self.stale_writer_probe_count),
             ("quorum outages", self.quorum_outage_count),
+            ("history listings", self.history_listing_count),
         ];
         let mut lines = Vec::from(counts.map(|(name, count)| format!("{count:>9} {name}")));
+        for (kind, count) in &self.operation_counts {
+            lines.push(format!("{count:>9} operations of kind {kind:?}"));
+        }
         for (name, summary) in &self.scenarios {
             let (count, gap) = (summary.run_count, summary.commit_gap_max_seconds);
             lines.push(format!(

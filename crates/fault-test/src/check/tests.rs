@@ -56,6 +56,7 @@ impl RecordBuilder {
             started_at: (id as Time * 10 - 1) * SECOND,
             commit_sent_at: id as Time * 10 * SECOND,
             delta: build_digest(&[id]),
+            is_migration: id >= 3,
         }))
     }
 
@@ -106,6 +107,37 @@ impl RecordBuilder {
         let nearest_reachable = nearest.map(|time| time * SECOND);
         let outcome = CopyOutcome::Refused { nearest_reachable };
         self.request_copy((MAIN, COPY), 200, Some(restore_time), outcome)
+    }
+
+    /// The operation lasts from second `start` for two seconds.
+    fn change_key(self, kind: OperationKind, start: Time, key: &Key, value: Option<&str>) -> Self {
+        self.add_event(Event::Operation(Operation {
+            kind,
+            interval: build_interval(start, start + 2),
+            changes: vec![(key.clone(), value.map(str::to_owned))],
+        }))
+    }
+
+    fn look_up_key(self, time: Time, key: &Key, value: Option<&str>) -> Self {
+        self.add_event(Event::Lookup(Lookup {
+            key: key.clone(),
+            value: value.map(str::to_owned),
+            interval: build_interval(time, time),
+        }))
+    }
+
+    /// Lists pairs of an ID and a restore time at second 44.
+    fn list_migrations(self, since: Time, migrations: &[(TransactionId, Time)]) -> Self {
+        let migrations = migrations.iter().map(|&(id, time)| ListedMigration {
+            id,
+            restore_time: time * SECOND,
+        });
+        self.add_event(Event::HistoryListing(HistoryListing {
+            branch: MAIN.to_owned(),
+            interval: build_interval(44, 44),
+            since: since * SECOND,
+            migrations: migrations.collect(),
+        }))
     }
 
     fn edit_last_event(mut self, edit: impl FnOnce(&mut Event)) -> Self {
@@ -327,4 +359,102 @@ fn excuses_a_refusal_during_a_fault_unless_the_service_named_that_instant() {
             _ => unreachable!(),
         })
         .expect_violations(&[Refusals]);
+}
+
+#[test]
+fn detects_a_url_that_reaches_the_wrong_side_of_a_promotion() {
+    let key = Key::BranchName(MAIN.to_owned());
+    for (time, value, expected) in [
+        (49, Some(MAIN), &[][..]),
+        (49, Some(COPY), &[Routing]),
+        (51, Some(MAIN), &[]),
+        (51, Some(COPY), &[]),
+        (51, None, &[Routing]),
+        (53, Some(MAIN), &[Routing]),
+        (53, Some(COPY), &[]),
+        (63, Some(MAIN), &[]),
+        (63, Some(COPY), &[Routing]),
+    ] {
+        build_record()
+            .change_key(OperationKind::Promotion, 50, &key, Some(COPY))
+            .change_key(OperationKind::Promotion, 60, &key, Some(MAIN))
+            .look_up_key(time, &key, value)
+            .expect_violations(expected);
+    }
+}
+
+#[test]
+fn detects_a_branch_that_is_absent_before_its_deletion_or_after_its_undeletion() {
+    let key = Key::BranchName(COPY.to_owned());
+    for kind in [OperationKind::Deletion, OperationKind::Expiry] {
+        for (time, expected) in [(49, &[Routing][..]), (55, &[]), (61, &[]), (63, &[Routing])] {
+            build_record()
+                .change_key(kind, 50, &key, None)
+                .change_key(OperationKind::Undeletion, 60, &key, Some(COPY))
+                .look_up_key(time, &key, None)
+                .expect_violations(expected);
+        }
+    }
+}
+
+#[test]
+fn detects_an_undeletion_that_is_refused_within_the_retention() {
+    let key = Key::BranchName(COPY.to_owned());
+    for (time, expected) in [(147, &[Undeletion][..]), (149, &[])] {
+        build_record()
+            .change_key(OperationKind::Deletion, 50, &key, None)
+            .change_key(OperationKind::RefusedUndeletion, time, &key, None)
+            .expect_violations(expected);
+    }
+}
+
+#[test]
+fn detects_a_password_that_is_rejected_before_its_rotation_or_accepted_after_it() {
+    let key = Key::Password("shop/0".to_owned());
+    for (time, is_accepted, expected) in [
+        (49, true, &[][..]),
+        (49, false, &[Passwords]),
+        (51, true, &[]),
+        (51, false, &[]),
+        (53, true, &[Passwords]),
+        (53, false, &[]),
+    ] {
+        build_record()
+            .change_key(OperationKind::Rotation, 50, &key, None)
+            .look_up_key(time, &key, is_accepted.then_some("shop/0"))
+            .expect_violations(expected);
+    }
+}
+
+#[test]
+fn detects_a_wrong_history_listing() {
+    for (since, migrations, expected) in [
+        (0, &[(3, 31), (4, 41)][..], &[][..]),
+        (35, &[(4, 41)], &[]),
+        (0, &[(4, 41)], &[History]),
+        (35, &[(4, 41), (4, 41)], &[History]),
+        (35, &[(4, 39)], &[History]),
+        (35, &[(4, 41), (5, 51)], &[History]),
+    ] {
+        let record = build_record().send_commit(MAIN, 5, 3);
+        (record.list_migrations(since, migrations)).expect_violations(expected);
+    }
+}
+
+#[test]
+fn detects_a_listed_instant_whose_copy_holds_the_migration() {
+    for (ids, expected) in [(&[1, 2][..], &[][..]), (&[1, 2, 3], &[History])] {
+        build_record()
+            .list_migrations(0, &[(3, 31), (4, 41)])
+            .copy_main(Some(31), ids)
+            .expect_violations(expected);
+    }
+}
+
+#[test]
+fn counts_a_stall_that_never_ends_as_a_commit_gap() {
+    let (name, interval) = ("fault".to_owned(), build_interval(40, 100));
+    let record = build_record().add_event(Event::Scenario { name, interval });
+    let report = check_record(&record.events);
+    assert_eq!(report.scenarios["fault"].commit_gap_max_seconds, 58.0);
 }

@@ -126,7 +126,6 @@ impl Injector<'_> {
         informed_nodes.extend(self.cluster.find_nodes(Role::ComputeHost).await?);
         informed_nodes.extend(self.cluster.find_nodes(Role::Controller).await?);
         informed_nodes.retain(|node| node.name != outdated_node.name && node.name != host.name);
-        self.wait_for_three_log_copies().await?;
         self.wait_for_probers_to_connect().await;
         // PostgreSQL keeps writing commits, which its host sends only when it resumes.
         let name = format!("{} but not its PostgreSQL", host.name);

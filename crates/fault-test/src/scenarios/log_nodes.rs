@@ -148,6 +148,7 @@ impl Injector<'_> {
             self.destroy_node(&node)?;
             self.add_log_node().await?;
             self.wait_for_replacement(&node.name).await?;
+            self.wait_for_repair().await?;
         }
         let compute = &idle_branch.fetch_details().await?["compute"];
         ensure!(compute.is_null(), "the repair started {compute}");
@@ -172,11 +173,7 @@ impl Injector<'_> {
             self.add_log_node().await?;
         }
         for node in &old_nodes {
-            report_progress(&format!("  drain {}", node.name));
-            // A controller refuses until it has discovered the new nodes.
-            let arguments = ["node", "drain", &node.name];
-            let attempt = || async { Ok(self.cluster.service.run_command(&arguments).await?) };
-            retry_until_success("a drain", RECOVERY_TIMEOUT, attempt).await?;
+            (self.cluster.run_node_command(&["drain", &node.name])).await?;
         }
         for node in &old_nodes {
             self.wait_for_replacement(&node.name).await?;
@@ -193,13 +190,13 @@ impl Injector<'_> {
         Ok(())
     }
 
-    fn destroy_node(&mut self, node: &NodeStatus) -> anyhow::Result<()> {
+    pub(super) fn destroy_node(&mut self, node: &NodeStatus) -> anyhow::Result<()> {
         self.destroyed_names.insert(node.name.clone());
         kill_nodes(&[node])?;
         erase_directory(&node.data_dir)
     }
 
-    async fn add_log_node(&self) -> anyhow::Result<()> {
+    pub(super) async fn add_log_node(&self) -> anyhow::Result<()> {
         let arguments = ["node", "add", "log-node"];
         let node = self.cluster.service.run_command(&arguments).await?;
         report_progress(&format!("  add {}", node["name"]));
@@ -216,7 +213,17 @@ impl Injector<'_> {
         Ok(())
     }
 
-    async fn wait_for_replacement(&self, name: &str) -> anyhow::Result<()> {
+    /// Covers the logs that `branch show` cannot name: those of deleted and renamed branches.
+    pub(super) async fn wait_for_repair(&self) -> anyhow::Result<()> {
+        retry_until_success("the repair", RECOVERY_TIMEOUT, || async {
+            let list = self.cluster.service.run_command(&["node", "list"]).await?;
+            ensure!(list["is_repair_pending"] == false, "{list}");
+            Ok(())
+        })
+        .await
+    }
+
+    pub(super) async fn wait_for_replacement(&self, name: &str) -> anyhow::Result<()> {
         let attempt = || self.check_absence_of_member(name);
         retry_until_success(&format!("replacing {name}"), RECOVERY_TIMEOUT, attempt).await
     }

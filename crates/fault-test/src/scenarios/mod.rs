@@ -3,6 +3,7 @@
 mod clock;
 mod compute;
 mod log_nodes;
+mod operations;
 mod overlap;
 mod reboots;
 mod storage;
@@ -66,6 +67,18 @@ pub enum Scenario {
     ReplaceLogNodes,
     /// Move every log to three new log nodes while a writer is paused, then resume it
     DrainLogNodes,
+    /// Lose a log node while another reboots and all computes die, then run `node remove`
+    RemoveLogNode,
+    /// Drain and remove a compute host and a page node while controllers die, then rebalance
+    RetireNodes,
+    /// Overload a compute host, and let its computes move while a controller dies
+    MoveByLoad,
+    /// Kill both controllers during a promotion
+    InterruptPromotion,
+    /// Pause a controller in a promotion, a deletion and a rotation until the other has repeated it
+    RepeatOperations,
+    /// Pause two compute hosts, then two log nodes, during each of those operations
+    ObstructFences,
     /// Split a tenant's pages over two shards, and lose a page node meanwhile
     SplitShards,
     /// Pause a page node during compaction, then during cleanup, until its successor has moved on
@@ -161,6 +174,12 @@ impl<'a> Injector<'a> {
             CorruptLogDiskInPartition => self.damage_log_disk(DiskFault::Corrupt, true).await,
             ReplaceLogNodes => self.replace_log_nodes().await,
             DrainLogNodes => self.drain_log_nodes().await,
+            RemoveLogNode => self.remove_log_node().await,
+            RetireNodes => self.retire_nodes().await,
+            MoveByLoad => self.move_by_load().await,
+            InterruptPromotion => self.interrupt_promotion().await,
+            RepeatOperations => self.repeat_operations().await,
+            ObstructFences => self.obstruct_fences().await,
             SplitShards => self.split_shards().await,
             PausePageNode => self.pause_page_node().await,
             PauseController => self.pause_controller().await,

@@ -45,7 +45,11 @@ impl Injector<'_> {
         Ok(())
     }
 
-    async fn delay_store_requests(&self, method: &str, prefix: &str) -> anyhow::Result<()> {
+    pub(super) async fn delay_store_requests(
+        &self,
+        method: &str,
+        prefix: &str,
+    ) -> anyhow::Result<()> {
         let prefix = format!("--prefix={prefix}/");
         let arguments = ["--latency-ms=1500", "--method", method, &prefix];
         self.cluster.change_store_faults(&arguments).await
@@ -58,7 +62,11 @@ impl Injector<'_> {
     }
 
     /// Pauses `node` in place of the nodes in `paused`. Its delayed request still takes effect.
-    async fn swap_paused_node(&self, paused: &mut Paused, node: &NodeStatus) -> anyhow::Result<()> {
+    pub(super) async fn swap_paused_node(
+        &self,
+        paused: &mut Paused,
+        node: &NodeStatus,
+    ) -> anyhow::Result<()> {
         *paused = pause_node(node)?;
         self.cluster.change_store_faults(&["--clear"]).await
     }

@@ -81,7 +81,7 @@ pub(super) fn start_clients(branch: &Arc<Branch>, commit_rate: f64, stop: &Cance
 }
 
 /// Runs `request` to its end even if the caller stops waiting, so a late answer is recorded.
-fn spawn_request<T: Send + 'static>(
+pub(super) fn spawn_request<T: Send + 'static>(
     branch: &Branch,
     request: impl Future<Output = anyhow::Result<T>> + Send + 'static,
 ) -> tokio::task::JoinHandle<anyhow::Result<T>> {

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, bail};
+use rand::seq::IndexedRandom;
 use rand::{random_bool, random_range};
 use tokio_util::sync::CancellationToken;
 
+use super::listing::list_migrations;
 use super::{Branch, Context};
 use crate::check::Promise;
 use crate::record::*;
@@ -51,9 +53,8 @@ impl Copier {
             if stop.run_until_cancelled(delay).await.is_none() {
                 return self;
             }
-            if let Err(error) = self.run_step().await {
-                (self.context.recorder).record_failure(Promise::Recovery, format!("{error:#}"));
-            }
+            let result = self.run_step().await;
+            self.context.recorder.record_recovery_failure(result);
         }
     }
 
@@ -68,6 +69,13 @@ impl Copier {
         let source = source.unwrap_or(&self.main).clone();
         if source.id != self.main.id && random_bool(0.5) {
             source.commit_with_retries().await?;
+        }
+        if random_bool(0.15) {
+            let migrations = list_migrations(&source).await?;
+            let migration = migrations.choose(&mut rand::rng()).copied();
+            if let Some(migration) = migration {
+                source.check_restore(migration.restore_time).await?;
+            }
         }
         let restore_time = self.choose_restore_time(&source);
         let Some(copy) = self.create_copy(&source, restore_time).await? else {
@@ -117,7 +125,7 @@ impl Copier {
     }
 
     /// After a refusal, passes the nearest reachable instant straight back.
-    async fn create_copy(
+    pub async fn create_copy(
         &self,
         source: &Branch,
         mut restore_time: Option<Time>,
@@ -129,7 +137,7 @@ impl Copier {
             let request = self.request_copy(source, &name, restore_time, request_index > 0);
             match request.await {
                 Ok(json) => {
-                    copy = Some(Branch::from_json(&self.context, &json)?);
+                    copy = Some(Arc::new(Branch::from_json(&self.context, &json)?));
                     break;
                 }
                 Err(error) => match parse_nearest_reachable(&error) {
@@ -215,13 +223,8 @@ impl Copier {
 
     async fn delete_branch(&self, name: &str) -> anyhow::Result<()> {
         let arguments = ["branch", "delete", &self.main.tenant, name];
-        let attempt = || async {
-            match self.context.service.run_command(&arguments).await {
-                Err(error) if !error.has_code("not_found") => Err(error.into()),
-                _ => Ok(()),
-            }
-        };
-        retry_until_success("a deletion", 2 * RECOVERY_TIMEOUT, attempt).await
+        self.context.service.repeat_command(&arguments).await?;
+        Ok(())
     }
 
     /// With no fault and no other client, every request must succeed.
@@ -256,6 +259,6 @@ impl Copier {
 }
 
 fn parse_nearest_reachable(error: &CommandError) -> Option<Time> {
-    let time: jiff::Timestamp = error.body["nearest_reachable"].as_str()?.parse().ok()?;
-    (error.exit_code == Some(EXIT_TIME_OUT_OF_RANGE)).then(|| time.as_microsecond())
+    let time = parse_time(&error.body["nearest_reachable"]);
+    time.filter(|_| error.exit_code == Some(EXIT_TIME_OUT_OF_RANGE))
 }

@@ -1,7 +1,10 @@
 //! Clients that commit, read, branch and restore, and record what they get back.
 
+mod administrator;
 mod clients;
 mod copier;
+mod listing;
+mod passwords;
 mod session;
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
@@ -13,16 +16,17 @@ use anyhow::{Context as _, ensure};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use serde_json::Value;
-use tokio::sync::watch;
+use tokio::sync::{broadcast, watch};
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::check::Promise;
 use crate::record::*;
 use crate::service::{CommandError, Service};
 use crate::wait::{RECOVERY_TIMEOUT, retry_until_success};
+use administrator::Administrator;
 use copier::Copier;
+use passwords::Passwords;
 use session::Session;
 
 const WRITER_COUNT: usize = 3;
@@ -41,6 +45,9 @@ pub struct Context {
     pending_requests: TaskTracker,
     /// The copies that have a log of their own, by ID.
     written_copies: Mutex<BTreeMap<String, Arc<Branch>>>,
+    passwords: Passwords,
+    /// Announces each command of the administrator, so that a scenario can aim a fault at it.
+    operation_starts: broadcast::Sender<OperationKind>,
 }
 
 impl Context {
@@ -53,7 +60,23 @@ impl Context {
             next_id: AtomicU64::new(NO_TRANSACTION + 1),
             pending_requests: TaskTracker::new(),
             written_copies: Mutex::default(),
+            passwords: Passwords::default(),
+            operation_starts: broadcast::Sender::new(64),
         })
+    }
+
+    /// Returns the start time of the operation.
+    fn announce_operation(&self, kind: OperationKind) -> Time {
+        let _ = self.operation_starts.send(kind);
+        get_time()
+    }
+
+    /// Returns when the administrator begins an operation of `kind`.
+    pub async fn wait_for_operation(&self, kind: OperationKind) -> anyhow::Result<()> {
+        let mut starts = self.operation_starts.subscribe();
+        let start = async { while starts.recv().await != Ok(kind) {} };
+        let result = tokio::time::timeout(2 * RECOVERY_TIMEOUT, start).await;
+        result.with_context(|| format!("waiting for an operation of kind {kind:?}"))
     }
 
     fn generate_name(&self, prefix: &str) -> String {
@@ -72,8 +95,10 @@ pub struct Branch {
     context: Arc<Context>,
     pub tenant: String,
     pub name: String,
-    /// `TENANT/BRANCH`
+    /// `TENANT/BRANCH`, with the name under which the branch was created.
     pub id: String,
+    /// Identifies the branch in a list after a promotion has renamed it.
+    created_at: String,
     url: String,
     pub last_commit: watch::Sender<LastCommit>,
     /// The compute to which the prober holds connections.
@@ -87,15 +112,16 @@ pub struct Branch {
 }
 
 impl Branch {
-    fn from_json(context: &Arc<Context>, json: &Value) -> anyhow::Result<Arc<Self>> {
+    fn from_json(context: &Arc<Context>, json: &Value) -> anyhow::Result<Self> {
         let get_field = |name: &str| {
             let text = json[name].as_str().map(str::to_owned);
             text.with_context(|| format!("the branch object has no {name}"))
         };
         let (tenant, name) = (get_field("tenant")?, get_field("branch")?);
-        Ok(Arc::new(Self {
+        Ok(Self {
             context: context.clone(),
             id: format!("{tenant}/{name}"),
+            created_at: get_field("created_at")?,
             url: get_field("url")?,
             tenant,
             name,
@@ -107,7 +133,11 @@ impl Branch {
             compute_ids: Mutex::default(),
             takeover_times: Mutex::default(),
             is_retired: false.into(),
-        }))
+        })
+    }
+
+    fn get_name_key(&self) -> Key {
+        Key::BranchName(format!("{}/{}", self.tenant, self.name))
     }
 
     fn note_commit(&self, commit: LastCommit) {
@@ -226,11 +256,13 @@ impl Workload {
         commit_rate: f64,
     ) -> anyhow::Result<Self> {
         let prefix = format!("fault-test-{:06x}", rand::random_range(0..1 << 24));
-        let creations = (0..=tenant_count).map(|_| create_tenant(&context, &prefix));
+        let creations = (0..tenant_count + 2).map(|_| create_tenant(&context, &prefix));
         let mut loaded_branches = try_join_all(creations).await?;
         let idle_branch = loaded_branches.remove(tenant_count);
         let (stop_clients, stop_copiers) = (CancellationToken::new(), CancellationToken::new());
-        let mut copiers = Vec::new();
+        let administrator =
+            Administrator::start(loaded_branches.remove(tenant_count), &stop_clients);
+        let mut copiers = vec![tokio::spawn(administrator.await?.run(stop_copiers.clone()))];
         // All tenants together request about two copies a second.
         let copy_interval = Duration::from_millis(500) * tenant_count as u32;
         for branch in &loaded_branches {
@@ -278,9 +310,7 @@ impl Workload {
         self.context.pending_requests.wait().await;
         copiers.push(Copier::new(self.idle_branch));
         for result in join_all(copiers.into_iter().map(Copier::finish)).await {
-            if let Err(error) = result {
-                (self.context.recorder).record_failure(Promise::Recovery, format!("{error:#}"));
-            }
+            self.context.recorder.record_recovery_failure(result);
         }
         Ok(())
     }
@@ -298,7 +328,7 @@ async fn create_tenant(context: &Arc<Context>, prefix: &str) -> anyhow::Result<A
         .service
         .run_command(&["tenant", "create", &name])
         .await?;
-    let branch = Branch::from_json(context, &json)?;
+    let branch = Arc::new(Branch::from_json(context, &json)?);
     let attempt = || async {
         let session = Session::connect(branch.clone()).await?;
         match session.has_tables().await? {

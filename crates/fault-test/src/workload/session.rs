@@ -12,9 +12,11 @@ use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage, Socket};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::passwords::Password;
 use super::{Branch, LastCommit};
 use crate::record::*;
 
+pub const MIGRATION_VIEW_PREFIX: &str = "public.migration_";
 const ACCOUNT_COUNT: u32 = 2000;
 const REBUILT_ROW_COUNT: i64 = 1000;
 /// A transaction deletes most rows of the one this many before it in its chain.
@@ -23,6 +25,7 @@ const DELETION_DISTANCE: u32 = 200;
 /// The lock timeout frees a backend whose client has abandoned it.
 const SESSION_SETTINGS: &str = "SET lock_timeout = '2s'; SET enable_seqscan = off; SET jit = off";
 const READ_HEADS: &str = "SELECT string_agg(transaction_id::text, ' ' ORDER BY chain) FROM heads";
+const READ_IDENTITY: &str = "SELECT obj_description('heads'::regclass, 'pg_class')";
 const READ_ALL_ROWS: &str = "
     SELECT (SELECT string_agg(transaction_id::text, ' ' ORDER BY chain) FROM heads),
         count(*),
@@ -35,25 +38,64 @@ type ConnectionTask = AbortOnDropHandle<Result<(), tokio_postgres::Error>>;
 
 pub struct Session {
     branch: Arc<Branch>,
+    /// The branch that the URL of `branch` reached, which a promotion changes.
+    branch_id: String,
+    /// Whether the administrator changes this tenant's branch names and password.
+    records_lookups: bool,
     client: Client,
     _connection: ConnectionTask,
 }
 
 impl Session {
     pub async fn connect(branch: Arc<Branch>) -> anyhow::Result<Self> {
-        let config: Config = branch.url.parse()?;
+        let password = branch.context.passwords.find_password(&branch.tenant, 0);
+        Self::connect_with_password(branch, password).await
+    }
+
+    /// `password` replaces the one in the URL.
+    pub async fn connect_with_password(
+        branch: Arc<Branch>,
+        password: Option<Password>,
+    ) -> anyhow::Result<Self> {
+        let mut config: Config = branch.url.parse()?;
+        if let Some(password) = &password {
+            config.password(&password.bytes);
+        }
+        let start = get_time();
         let result = match config.get_ssl_mode() {
             SslMode::Require => open_connection(&config, load_tls_connector()?).await,
             _ => open_connection(&config, NoTls).await,
         };
-        let (client, _connection) = result.inspect_err(|error| record_error(&branch, error))?;
-        let session = Self {
+        record_connection(&branch, password.as_ref(), start, result.as_ref().err());
+        let (client, _connection) = result?;
+        let mut session = Self {
+            branch_id: branch.id.clone(),
+            records_lookups: password.is_some(),
             branch,
             client,
             _connection,
         };
         session.execute(SESSION_SETTINGS).await?;
+        if session.records_lookups && session.branch.name == "main" {
+            let result = session.client.query_one(READ_IDENTITY, &[]).await;
+            let row = result.inspect_err(|error| record_error(&session.branch, error))?;
+            session.branch_id = row.try_get(0)?;
+        }
         Ok(session)
+    }
+
+    /// Stores the branch's ID in its database, where clients find it after a promotion.
+    pub async fn write_identity(&self) -> anyhow::Result<()> {
+        let sql = format!("COMMENT ON TABLE heads IS '{}'", self.branch.id);
+        self.execute(&sql).await
+    }
+
+    /// Records which branch answered a request that was sent at `start`.
+    fn record_route(&self, start: Time) {
+        if self.records_lookups {
+            let (recorder, key) = (&self.branch.context.recorder, self.branch.get_name_key());
+            recorder.record_lookup(key, Some(&self.branch_id), start);
+        }
     }
 
     pub async fn execute(&self, sql: &str) -> anyhow::Result<()> {
@@ -105,6 +147,7 @@ impl Session {
         let id = self.branch.context.next_id.fetch_add(1, Ordering::Relaxed);
         let mut sql = format_entry_statements(id, chain_index);
         let mut weighted_balance_sum = 0;
+        let is_migration = updates_account && random_bool(0.01);
         if updates_account {
             // A few accounts are far busier than the rest. The shared lock creates multixacts.
             let account = f64::from(ACCOUNT_COUNT).powf(rand::random()) as i64;
@@ -114,9 +157,9 @@ impl Session {
                 "SELECT FROM accounts WHERE id = 1 FOR KEY SHARE;
                  UPDATE accounts SET balance = balance + {amount} WHERE id = {account};"
             );
-            if random_bool(0.01) {
+            if is_migration {
                 weighted_balance_sum += REBUILT_ROW_COUNT * amount;
-                sql += &format_rebuild_statements(amount);
+                sql += &format_rebuild_statements(id, amount);
             }
         }
         let started_at = get_time();
@@ -137,8 +180,9 @@ impl Session {
         };
         Ok(Transaction {
             id,
-            branch: self.branch.id.clone(),
+            branch: self.branch_id.clone(),
             chain_index,
+            is_migration,
             previous_id: previous_id.cast_unsigned(),
             compute_id,
             started_at,
@@ -160,6 +204,7 @@ impl Session {
         self.execute("COMMIT").await?;
         let time = get_time();
         recorder.record(Event::Acknowledgement { id, time });
+        self.record_route(sent_at);
         let interval = Interval {
             start: sent_at,
             end: time,
@@ -220,8 +265,9 @@ impl Session {
     }
 
     fn record_read(&self, kind: ReadKind, start: Time, heads: &[i64], digest: Option<Digest>) {
+        self.record_route(start);
         self.branch.context.recorder.record(Event::Read(Read {
-            branch: self.branch.id.clone(),
+            branch: self.branch_id.clone(),
             kind,
             interval: Interval::end_now(start),
             heads: heads.iter().map(|head| head.cast_unsigned()).collect(),
@@ -276,14 +322,38 @@ fn format_entry_statements(id: TransactionId, chain_index: usize) -> String {
 
 /// Replaces the table `rebuilt` with one whose sum is larger by `REBUILT_ROW_COUNT * amount`, as a
 /// migration would. The old table's files must outlive a transaction that does not commit.
-fn format_rebuild_statements(amount: i64) -> String {
+fn format_rebuild_statements(id: TransactionId, amount: i64) -> String {
     format!(
         "LOCK rebuilt;
          CREATE TABLE replacement AS SELECT sum(amount)::bigint AS amount FROM rebuilt
              UNION ALL SELECT {amount} FROM generate_series(1, {REBUILT_ROW_COUNT});
          DROP TABLE rebuilt;
+         CREATE VIEW {MIGRATION_VIEW_PREFIX}{id} AS SELECT;
          ALTER TABLE replacement RENAME TO rebuilt"
     )
+}
+
+/// With a `password`, an unknown branch or a rejected password is a lookup instead of an error.
+fn record_connection(
+    branch: &Branch,
+    password: Option<&Password>,
+    start: Time,
+    error: Option<&tokio_postgres::Error>,
+) {
+    let recorder = &branch.context.recorder;
+    match (password, error) {
+        (None, None) => {}
+        (Some(Password { key, .. }), None) => {
+            recorder.record_lookup(key.clone(), Some(key.get_initial_value()), start);
+        }
+        (Some(password), Some(error)) if error.code() == Some(&SqlState::INVALID_PASSWORD) => {
+            recorder.record_lookup(password.key.clone(), None, start);
+        }
+        (Some(_), Some(error)) if error.code() == Some(&SqlState::INVALID_CATALOG_NAME) => {
+            recorder.record_lookup(branch.get_name_key(), None, start);
+        }
+        (_, Some(error)) => record_error(branch, error),
+    }
 }
 
 fn record_error(branch: &Branch, error: &tokio_postgres::Error) {

@@ -1,0 +1,48 @@
+//! The client of `bunting history`.
+
+use anyhow::Context;
+use serde_json::Value;
+
+use super::Branch;
+use super::session::MIGRATION_VIEW_PREFIX;
+use crate::record::*;
+
+/// Records and returns the migrations in the history of `branch`. A fault may leave none.
+pub(super) async fn list_migrations(branch: &Branch) -> anyhow::Result<Vec<ListedMigration>> {
+    let arguments = [
+        "history",
+        &branch.tenant,
+        "--branch",
+        &branch.name,
+        "--limit=10000",
+    ];
+    let start = get_time();
+    let history = match branch.context.service.run_command(&arguments).await {
+        Err(error) if error.has_code("unavailable") => return Ok(Vec::new()),
+        result => result?,
+    };
+    let events = history["events"].as_array().context("no events")?;
+    let migrations: Vec<_> = events.iter().filter_map(parse_migration).collect();
+    let since = parse_time(&history["next_until"]).or(parse_time(&history["since"]));
+    let listing = HistoryListing {
+        branch: branch.id.clone(),
+        interval: Interval::end_now(start),
+        since: since.context("the history has no since")?,
+        migrations: migrations.clone(),
+    };
+    branch
+        .context
+        .recorder
+        .record(Event::HistoryListing(listing));
+    Ok(migrations)
+}
+
+fn parse_migration(event: &Value) -> Option<ListedMigration> {
+    let id = event["table"]
+        .as_str()?
+        .strip_prefix(MIGRATION_VIEW_PREFIX)?;
+    Some(ListedMigration {
+        id: id.parse().ok()?,
+        restore_time: parse_time(&event["restore_at"])?,
+    })
+}
