@@ -9,6 +9,7 @@ use crate::{
     postgres::{Accounts, Command, DataDirectory, Installation, Launcher},
     releases::Releases,
     sharing::{Sample, UsageTable},
+    verifiers::VerifierStore,
 };
 use anyhow::Context;
 use compute_storage::{StorageHost, StorageOptions};
@@ -42,6 +43,7 @@ pub struct Host {
     pub copy_starts: CopyStarts,
     pub log_threads: LogThreads,
     pub storage: StorageHost,
+    pub verifiers: VerifierStore,
     /// The preload library. It is in memory, so no directory must be readable or executable for it.
     pub shim_file: File,
     /// The parent of every data directory. Only the host's user can enter it.
@@ -56,8 +58,6 @@ struct Registry {
     computes: HashMap<BranchKey, Arc<Compute>>,
     /// The highest value seen in any spec.
     writer_generations: HashMap<BranchKey, u32>,
-    /// The latest verifier that a controller has pushed, with its catalog version.
-    owner_verifiers: HashMap<TenantId, (u64, String)>,
     usage: UsageTable,
     releases: Releases,
 }
@@ -86,6 +86,7 @@ impl Host {
                 node.objects.clone(),
                 cache_directory,
             )?,
+            verifiers: VerifierStore::open(&node.data_directory)?,
             shim_file: create_shim_file().context("cannot load the preload library")?,
             computes_directory,
             capacity_millicores: options
@@ -149,7 +150,7 @@ impl Host {
 
     /// Returns once a running compute uses `spec`, or has exited if `spec` revokes its assignment.
     pub async fn update_compute(&self, spec: &ComputeSpec) -> rpc::Result<()> {
-        self.registry.lock().record_update(spec);
+        self.registry.lock().record_writer_generation(spec);
         let Some(compute) = self.get_compute(spec.branch.log.key) else {
             return Ok(());
         };
@@ -219,7 +220,7 @@ impl Host {
                 ErrorKind::Unavailable.with_message("the compute is moving to another host")
             );
         }
-        let compute = Arc::new(Compute::new(registry.copy_with_latest_verifier(spec)));
+        let compute = Arc::new(Compute::new(self.verifiers.copy_with_latest_verifier(spec)));
         registry
             .computes
             .insert(spec.branch.log.key, compute.clone());
@@ -302,28 +303,6 @@ impl Host {
 }
 
 impl Registry {
-    fn record_update(&mut self, spec: &ComputeSpec) {
-        self.record_writer_generation(spec);
-        let latest = (self.owner_verifiers.entry(spec.branch.log.key.tenant)).or_default();
-        if spec.branch.catalog_version > latest.0 {
-            *latest = (
-                spec.branch.catalog_version,
-                spec.owner_scram_verifier.clone(),
-            );
-        }
-    }
-
-    /// While the control plane is down, a start uses a cached spec, which can predate a rotation.
-    fn copy_with_latest_verifier(&self, spec: &ComputeSpec) -> ComputeSpec {
-        let mut spec = spec.clone();
-        if let Some((version, verifier)) = self.owner_verifiers.get(&spec.branch.log.key.tenant)
-            && *version > spec.branch.catalog_version
-        {
-            spec.owner_scram_verifier.clone_from(verifier);
-        }
-        spec
-    }
-
     /// Returns the highest writer generation seen for the branch.
     fn record_writer_generation(&mut self, spec: &ComputeSpec) -> u32 {
         let highest = self

@@ -18,6 +18,7 @@ mod server;
 mod service;
 mod sharing;
 mod template;
+mod verifiers;
 
 pub use options::{ComputeOptions, Options};
 

@@ -24,6 +24,18 @@ pub fn create_router(host: &Arc<Host>) -> Router {
             Ok(host.start_compute(request.spec).await?.get_status().clone())
         })
         .route(host.clone(), |host, request: UpdateCompute| async move {
+            if request.is_rotation {
+                let (host, spec) = (host.clone(), request.spec.clone());
+                let store = tokio::task::spawn_blocking(move || {
+                    host.verifiers.store_verifier(
+                        spec.branch.log.key.tenant,
+                        spec.branch.catalog_version,
+                        &spec.owner_scram_verifier,
+                    )
+                });
+                (store.await.unwrap_or_else(|error| Err(error.into())))
+                    .map_err(|error| ErrorKind::Internal.with_message(error))?;
+            }
             host.update_compute(&request.spec).await
         })
         .route(host.clone(), |host, request: StopCompute| async move {

@@ -195,15 +195,16 @@ impl Controller {
         self.run_or_fence(tenant, id, suspend).await
     }
 
-    /// Returns once each compute of `tenant`, running or starting, has its spec or is fenced.
-    pub async fn update_or_fence_computes(&self, tenant: &Arc<TenantRecord>) -> Result<()> {
+    /// Returns once each compute of `tenant`, now or at a later start, has its password or is fenced.
+    pub async fn distribute_password(&self, tenant: &Arc<TenantRecord>) -> Result<()> {
         let ids: Vec<BranchId> = (tenant.iter_branches())
             .filter(|branch| branch.state == BranchState::Live || self.needs_fence(branch))
             .map(|branch| branch.id)
             .collect();
         let update_branch = |id| {
             self.run_or_fence(tenant.clone(), id, move |tenant| async move {
-                self.update_compute(&tenant, tenant.get_branch(id)?).await
+                self.update_compute(&tenant, tenant.get_branch(id)?, true)
+                    .await
             })
         };
         futures::stream::iter(ids)
@@ -253,7 +254,7 @@ impl Controller {
         let branches = (running.iter())
             .filter(|compute| compute.key.tenant == tenant.id)
             .filter_map(|compute| tenant.get_live_branch(compute.key.branch).ok());
-        try_join_all(branches.map(|branch| self.update_compute(tenant, branch))).await?;
+        try_join_all(branches.map(|branch| self.update_compute(tenant, branch, false))).await?;
         Ok(())
     }
 
@@ -262,15 +263,27 @@ impl Controller {
     pub fn update_compute_in_background(&self, tenant: &TenantRecord, branch: &BranchRecord) {
         let (client, spec) = (self.node.client.clone(), tenant.build_compute_spec(branch));
         tokio::spawn(async move {
-            let (address, request) = (spec.host.address.clone(), UpdateCompute { spec });
+            let (address, request) = (
+                spec.host.address.clone(),
+                UpdateCompute {
+                    spec,
+                    is_rotation: false,
+                },
+            );
             if let Err(error) = client.call(&address, &request).await {
                 tracing::debug!(%error, "a compute host missed a log configuration");
             }
         });
     }
 
-    pub async fn update_compute(&self, tenant: &TenantRecord, branch: &BranchRecord) -> Result<()> {
+    async fn update_compute(
+        &self,
+        tenant: &TenantRecord,
+        branch: &BranchRecord,
+        is_rotation: bool,
+    ) -> Result<()> {
         let request = UpdateCompute {
+            is_rotation,
             spec: tenant.build_compute_spec(branch),
         };
         let response = self

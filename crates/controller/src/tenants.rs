@@ -238,7 +238,7 @@ impl Controller {
         let tenant = update.await?;
         // Until then, another controller may start a compute from its cached record.
         tokio::time::sleep(RECORD_AGE_MAX * 2).await;
-        self.update_or_fence_computes(&tenant).await.map_err(|error| {
+        self.distribute_password(&tenant).await.map_err(|error| {
             Error::unavailable(format!(
                 "the password is replaced, but a compute may still accept the previous one; repeat the rotation: {error}"
             ))

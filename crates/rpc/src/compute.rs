@@ -32,6 +32,8 @@ pub struct StartCompute {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UpdateCompute {
     pub spec: ComputeSpec,
+    /// Makes the host keep the verifier on disk, for later starts from an older spec.
+    pub is_rotation: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -46,6 +46,7 @@ async fn cached_route_does_not_bring_the_previous_password_back() {
     main.connect().await;
     cluster.suspend_compute(&main).await;
     let rotation = cluster.run(&["tenant", "rotate-password", "shop"]).await;
+    cluster.restart_node("compute-1").await;
     cluster.kill_node("controller-1");
     let error = try_connect(&main.url).await.unwrap_err();
     assert_eq!(error.code(), Some(&SqlState::INVALID_PASSWORD));

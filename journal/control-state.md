@@ -1,0 +1,33 @@
+# Control state that must outlive a process
+
+## Problem
+
+Controllers are meant to be stateless. Four faults, found one at a time, had the same cause: a fact that a
+later decision needed was held in one process's memory, or nowhere.
+
+| Fault | Missing fact |
+|---|---|
+| A moved compute kept serving, and `branch show`, `compute suspend` and a password rotation missed it | The previous writer is not fenced yet |
+| A restarted controller placed a new log on a node that had been destroyed minutes earlier | How long each node has been down |
+| A paused controller resumed after the client's retry, and rotated the password again. The password that the client had been given stopped working 3 s later | The request has already been applied |
+| With no controller, a restarted compute host accepted a cached route's previous password | A rotation has happened |
+
+## Options
+
+| Fault | Option | Verdict |
+|---|---|---|
+| Fence | A task that fences 3 s after each move (5ca58c4) | Replaced. It died with its controller, and other controllers could not know of it |
+| | Fence before every suspension and rotation | Not built. A rotation would need the log quorum of every branch |
+| | Compare each running compute with its record, every 30 s | Not built. That is 100 reads a second for 3,000 active tenants, for a rare event |
+| | **A fenced generation in the record, and a stored visit** | Chosen. It costs one PUT before a move, and one compare-and-swap 10 to 22 s later. Promotion and deletion use it too; their fences had been repeated at every visit, forever |
+| Downtime | A copy prefers its source's members (22bcb6b) | Replaced. A new tenant has no source |
+| | **The cluster record keeps when each lost node was last up** | Chosen. The write that starts a repair pass carries it |
+| Repetition | Refuse if the password or branch differs from what the request first read | Not built. A request that waited in a socket buffer first reads the newer state, and would delete a branch or tenant that has taken the name |
+| | **The record lists its last 1,000 requests** | Chosen. One function serves every such call. A tombstone hands the deletion's ID to the next tenant of that name, but not to the one after it |
+| Password | Refuse a start from a spec that predates the host's process | Not built. No compute could start on a restarted host during an outage of the object store |
+| | **The host stores the verifier of each rotation on its disk** | Chosen. A lost disk still forgets it |
+
+## The wrong guess
+
+Each catalog change was idempotent, and that was taken to make retries safe. It makes an immediate
+repetition safe. A late one can follow another request, and then undoes it.
