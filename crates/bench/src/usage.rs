@@ -87,13 +87,20 @@ impl Usage {
     }
 }
 
-/// Adds the peak resident memory of the storage nodes.
-pub(crate) fn add_peak_memory(system: &System, figures: &mut Figures) {
+/// Adds the peak resident memory of each running storage node, and its budget.
+pub(crate) async fn add_peak_memory(system: &System, figures: &mut Figures) -> anyhow::Result<()> {
     for (name, process) in system.list_processes() {
         if let Some(byte_count) = process.read_peak_memory_bytes()
             && (name.starts_with("log-") || name.starts_with("page-"))
         {
-            figures.add(format!("peak_memory_mb.{name}"), byte_count as f64 / 1e6);
+            let budget_bytes =
+                (system.get_bunting()?).read_metric(&name, "bunting_memory_budget_bytes");
+            figures.add(format!("memory_mb.{name}.peak"), byte_count as f64 / 1e6);
+            figures.add(
+                format!("memory_mb.{name}.budget"),
+                budget_bytes.await? / 1e6,
+            );
         }
     }
+    Ok(())
 }

@@ -98,6 +98,9 @@ fn main() -> ExitCode {
     if matches!(arguments.command, Command::Client(_)) {
         builder.worker_threads(1);
     }
+    if let Command::LogNode(options) = &arguments.command {
+        builder.worker_threads(options.get_worker_thread_count());
+    }
     let result = builder.enable_all().build().map(|runtime| {
         let result = runtime.block_on(run_command(arguments.command, output));
         runtime.shutdown_background();

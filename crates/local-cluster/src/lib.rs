@@ -10,6 +10,7 @@
 
 mod configuration;
 mod launch;
+mod metrics;
 mod ports;
 mod postgres;
 mod process;

@@ -58,6 +58,24 @@ pub struct EncodedObject {
     encoded: Bytes,
 }
 
+impl EncodedObject {
+    pub fn get_length(&self) -> usize {
+        self.encoded.len()
+    }
+
+    /// Keeps `guard` until the last request that sends this object has ended.
+    pub fn attach_guard(self, guard: impl Send + 'static) -> Self {
+        struct Guarded<T>(Bytes, T);
+        impl<T> AsRef<[u8]> for Guarded<T> {
+            fn as_ref(&self) -> &[u8] {
+                &self.0
+            }
+        }
+        let encoded = Bytes::from_owner(Guarded(self.encoded, guard));
+        Self { encoded, ..self }
+    }
+}
+
 /// The archive of one branch's own log. Cheap to create and to clone.
 #[derive(Clone, Debug)]
 pub struct Archive {

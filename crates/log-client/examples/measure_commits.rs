@@ -45,7 +45,7 @@ async fn start_node(
         node_name: name.into(),
         data_directory: directory.join(name),
         disk_budget_bytes: 2 << 30,
-        cache_bytes: 128 << 20,
+        memory: log_node::MemoryShares::divide_budget(1 << 30).unwrap(),
         archive_interval: Duration::from_secs(10),
         scrub_interval: Duration::from_secs(600),
     };

@@ -33,7 +33,7 @@ fn main() {
     let writer = builder.enable_all().build().unwrap();
     for name in std::env::args().skip(1) {
         let mut cluster = nodes.block_on(LogCluster::start(|settings| {
-            (settings.disk_budget_bytes, settings.cache_bytes) = (2 << 30, 128 << 20);
+            (settings.disk_budget_bytes, settings.memory.cache_bytes) = (2 << 30, 128 << 20);
             settings.archive_interval = Duration::from_secs(10);
         }));
         match name.as_str() {

@@ -28,8 +28,10 @@ use tokio_util::io::{poll_read_buf, poll_write_buf};
 
 /// What one stream contributes to a round, unless a single message is larger.
 const INPUT_BUFFER_BYTES: usize = 512 << 10;
+/// An empty input buffer with a larger capacity is freed.
+const RETAINED_INPUT_BYTES_MAX: usize = 4 * INPUT_BUFFER_BYTES;
 /// A stream whose peer leaves this many reply bytes unread is not read from.
-const OUTPUT_BYTES_MAX: usize = 1 << 20;
+const OUTPUT_BYTES_MAX: usize = 64 << 10;
 const TASKS_PER_ROUND_MAX: usize = 256;
 
 pub enum Task {
@@ -55,16 +57,15 @@ struct Connection {
 
 impl Connection {
     /// Reads what has arrived, up to the buffer's capacity, and decodes the complete requests.
+    /// Adds the number of bytes read to `round_bytes`.
     fn poll_requests(
         &mut self,
         context: &mut Context<'_>,
+        round_bytes: &mut usize,
         mut add_request: impl FnMut(u64, Request),
     ) -> Poll<io::Result<()>> {
         if self.output.len() >= OUTPUT_BYTES_MAX {
             return Poll::Pending;
-        }
-        if self.input.is_empty() && self.input.capacity() > 4 * INPUT_BUFFER_BYTES {
-            self.input = BytesMut::new();
         }
         // The last round's frames are dropped by now, so this reuses their memory.
         self.input
@@ -77,7 +78,10 @@ impl Connection {
                     poll = Poll::Ready(Ok(()));
                     break;
                 }
-                Poll::Ready(_) => poll = Poll::Ready(Ok(())),
+                Poll::Ready(byte_count) => {
+                    *round_bytes += byte_count;
+                    poll = Poll::Ready(Ok(()));
+                }
                 Poll::Pending => break,
             }
         }
@@ -121,6 +125,8 @@ pub struct AppendLoop {
     tasks: mpsc::Receiver<Task>,
     restart_record: RestartRecord,
     connections: Vec<Connection>,
+    /// The stream that the next round reads first.
+    first_connection_index: usize,
     requests: Vec<(Origin, Request)>,
     replies: Vec<(Origin, Reply)>,
     flushes: Vec<oneshot::Sender<()>>,
@@ -139,6 +145,7 @@ impl AppendLoop {
             tasks,
             restart_record,
             connections: Vec::new(),
+            first_connection_index: 0,
             requests: Vec::new(),
             replies: Vec::new(),
             flushes: Vec::new(),
@@ -173,20 +180,42 @@ impl AppendLoop {
             self.add_task(task.unwrap_or(Task::Stop));
             has_work = true;
         }
-        self.connections.retain(|connection| !connection.is_closed);
-        for (index, connection) in self.connections.iter_mut().enumerate() {
-            let output_poll = connection.poll_output(context);
-            connection.close_on_error(&output_poll);
-            let input_poll = connection.poll_requests(context, |session_id, request| {
-                (self.requests).push((Origin::Stream { index, session_id }, request));
-            });
-            connection.close_on_error(&input_poll);
-            has_work |= input_poll.is_ready() || connection.is_closed;
-        }
-        match has_work {
+        match self.read_connections(context) || has_work {
             true => Poll::Ready(()),
             false => Poll::Pending,
         }
+    }
+
+    /// Half of the receive memory limits a round, and half the buffers kept between rounds. Returns
+    /// whether any stream had an event.
+    fn read_connections(&mut self, context: &mut Context<'_>) -> bool {
+        let limit_bytes = self.shared.settings.memory.receive_bytes as usize / 2;
+        let (mut has_work, mut round_bytes) = (false, 0);
+        self.connections.retain(|connection| !connection.is_closed);
+        let first_index = self.first_connection_index.min(self.connections.len());
+        for index in (first_index..self.connections.len()).chain(0..first_index) {
+            if round_bytes >= limit_bytes {
+                self.first_connection_index = index;
+                break;
+            }
+            let connection = &mut self.connections[index];
+            let output_poll = connection.poll_output(context);
+            connection.close_on_error(&output_poll);
+            let input_poll =
+                connection.poll_requests(context, &mut round_bytes, |session_id, request| {
+                    (self.requests).push((Origin::Stream { index, session_id }, request));
+                });
+            connection.close_on_error(&input_poll);
+            has_work |= input_poll.is_ready() || connection.is_closed;
+            let input = &mut connection.input;
+            if input.is_empty()
+                && (index >= limit_bytes / RETAINED_INPUT_BYTES_MAX
+                    || input.try_reclaim(RETAINED_INPUT_BYTES_MAX + 1))
+            {
+                *input = BytesMut::new();
+            }
+        }
+        has_work
     }
 
     fn add_task(&mut self, task: Task) {

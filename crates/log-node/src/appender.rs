@@ -50,6 +50,11 @@ impl SegmentUsage {
         *highest = end_lsn.max(*highest);
     }
 
+    pub fn get_memory_bytes(&self) -> u64 {
+        let capacities = self.segments.iter().map(|it| it.end_lsns.capacity());
+        (capacities.sum::<usize>() * size_of::<(BranchKey, Lsn)>()) as u64
+    }
+
     /// Removes the oldest segment unless it is the only one, and returns it with its end sector.
     pub fn pop_oldest(&mut self) -> Option<(SegmentContents, u64)> {
         let end_sector = self.segments.get(1)?.first_sector;

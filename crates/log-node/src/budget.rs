@@ -14,9 +14,7 @@ const SEGMENT_BYTES_MAX: u64 = 16 << 20;
 const RETAINED_BYTES_MAX: u64 = 128 << 20;
 /// A slowed log may write at the rate that would use up its headroom in this time.
 const SLOWDOWN_PERIOD: Duration = Duration::from_secs(2);
-/// Bounds the memory of the frame indexes, at 32 bytes an extent.
-const EXTENTS_MAX: usize = 8 << 20;
-/// A log with fewer extents is admitted even when `EXTENTS_MAX` is reached.
+/// A log with fewer extents is admitted even when the indexes have used up their memory.
 const GUARANTEED_EXTENTS: usize = 256;
 
 pub fn select_segment_sectors(budget_bytes: u64) -> u64 {
@@ -29,8 +27,9 @@ pub struct Budget {
     segment_bytes: u64,
     /// The size of the segment files, while the file system refuses another.
     pub device_limit_bytes: Option<u64>,
-    /// The extents of all logs, as last counted.
-    pub extent_count: usize,
+    /// The memory of all indexes, as last counted.
+    pub index_bytes: u64,
+    index_bytes_max: u64,
 }
 
 /// One log's use of the journal.
@@ -40,13 +39,18 @@ pub struct LogUsage {
 }
 
 impl Budget {
-    pub fn new(configured_bytes: u64, segment_sectors: u64) -> Self {
+    pub fn new(configured_bytes: u64, index_bytes_max: u64, segment_sectors: u64) -> Self {
         Self {
             configured_bytes,
             segment_bytes: segment_sectors * SECTOR_BYTES as u64,
             device_limit_bytes: None,
-            extent_count: 0,
+            index_bytes: 0,
+            index_bytes_max,
         }
+    }
+
+    fn is_index_full(&self) -> bool {
+        self.index_bytes > self.index_bytes_max
     }
 
     /// Returns the journal size at which no log may append frames.
@@ -66,7 +70,7 @@ impl Budget {
         log: &LogUsage,
         byte_count: u64,
     ) -> Option<Duration> {
-        if self.extent_count > EXTENTS_MAX && log.extent_count > GUARANTEED_EXTENTS {
+        if self.is_index_full() && log.extent_count > GUARANTEED_EXTENTS {
             return None;
         }
         let usable_bytes = self.get_usable_bytes();
@@ -81,6 +85,9 @@ impl Budget {
     /// Returns the journal size up to which nothing is reclaimed. It grows with the state records,
     /// which are rewritten once per cycle.
     pub fn get_retained_bytes(&self, state_bytes: u64) -> u64 {
+        if self.index_bytes > self.index_bytes_max / 2 {
+            return 0;
+        }
         (RETAINED_BYTES_MAX + 8 * state_bytes).min(self.get_usable_bytes() / 8)
     }
 
@@ -90,6 +97,6 @@ impl Budget {
         let dead_bytes = journal_bytes.saturating_sub(live_bytes + live_bytes / 16);
         let is_mostly_dead = dead_bytes > 8 * RETAINED_BYTES_MAX + 2 * live_bytes;
         let is_filling = journal_bytes > usable_bytes / 2 && dead_bytes > usable_bytes / 16;
-        is_mostly_dead || is_filling
+        is_mostly_dead || is_filling || (self.is_index_full() && dead_bytes > live_bytes)
     }
 }

@@ -4,6 +4,8 @@ use crate::journal::Location;
 use std::{collections::VecDeque, ops::Range};
 use types::Lsn;
 
+const CHUNK_EXTENTS_MAX: usize = 1024;
+
 /// The frames of one journal entry. After a truncation, the entry holds frames past `end_lsn`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extent {
@@ -21,24 +23,44 @@ impl Extent {
 /// Sorted, disjoint extents. Except during recovery they are contiguous and reach the log's end.
 #[derive(Debug, Default)]
 pub struct FrameIndex {
-    extents: VecDeque<Extent>,
+    /// None is empty. One array would need up to three times its contents while it grows.
+    chunks: VecDeque<Vec<Extent>>,
+    extent_count: usize,
     /// The journal bytes of all extents.
     stored_bytes: u64,
 }
 
+/// The index of a chunk, and that of an extent in it.
+type Position = (usize, usize);
+
 impl FrameIndex {
     pub fn get_extent_count(&self) -> usize {
-        self.extents.len()
+        self.extent_count
+    }
+
+    pub fn get_memory_bytes(&self) -> u64 {
+        (self.chunks.iter().map(Vec::capacity).sum::<usize>() * size_of::<Extent>()) as u64
     }
 
     /// Estimates the journal bytes that hold the frames above `lsn`.
     pub fn estimate_bytes_above(&self, lsn: Lsn) -> u64 {
-        let (Some(first), Some(last)) = (self.extents.front(), self.extents.back()) else {
+        self.estimate_stored_bytes(self.get_end_lsn().bytes_since(lsn))
+    }
+
+    /// Estimates the journal bytes that hold `wal_bytes` of this log.
+    pub fn estimate_stored_bytes(&self, wal_bytes: u64) -> u64 {
+        let Some(first) = self.chunks.front() else {
             return 0;
         };
-        let fraction =
-            last.end_lsn.bytes_since(lsn) as f64 / last.end_lsn.bytes_since(first.start_lsn) as f64;
+        let fraction = wal_bytes as f64 / self.get_end_lsn().bytes_since(first[0].start_lsn) as f64;
         (self.stored_bytes as f64 * fraction.min(1.0)) as u64
+    }
+
+    /// Returns the WAL length of the extents that overlap `range`.
+    pub fn count_overlapping_wal_bytes(&self, range: &Range<Lsn>) -> u64 {
+        let last = self.get_previous(self.find_position(|it| it.start_lsn < range.end));
+        let bounds = self.iter_from(range.start).next().zip(last);
+        bounds.map_or(0, |(first, last)| last.end_lsn.bytes_since(first.start_lsn))
     }
 
     /// Adds `extent`, in place of the extents that it covers.
@@ -47,32 +69,42 @@ impl FrameIndex {
             return;
         }
         self.stored_bytes += u64::from(extent.location.length);
-        if (self.extents.back()).is_none_or(|last| last.end_lsn <= extent.start_lsn) {
-            return self.extents.push_back(extent);
+        self.extent_count += 1;
+        let is_before = |other: &Extent| other.end_lsn <= extent.start_lsn;
+        if extent.start_lsn < self.get_end_lsn() {
+            let end = self.find_position(|other| other.start_lsn < extent.end_lsn);
+            self.remove_extents(self.find_position(is_before), end);
         }
-        let start = self.find_index(extent.start_lsn);
-        let end = (self.extents).partition_point(|other| other.start_lsn < extent.end_lsn);
-        self.remove_extents(start..end);
-        self.extents.insert(start, extent);
+        if extent.start_lsn >= self.get_end_lsn() {
+            return match self.chunks.back_mut() {
+                Some(chunk) if chunk.len() < CHUNK_EXTENTS_MAX => chunk.push(extent),
+                _ => self.chunks.push_back(vec![extent]),
+            };
+        }
+        let (chunk_index, index) = self.find_position(is_before);
+        let chunk = &mut self.chunks[chunk_index];
+        chunk.insert(index, extent);
+        if chunk.len() > CHUNK_EXTENTS_MAX {
+            let second_half = chunk.split_off(CHUNK_EXTENTS_MAX / 2);
+            chunk.shrink_to_fit();
+            self.chunks.insert(chunk_index + 1, second_half);
+        }
     }
 
     /// Discards the frames above `range`, and the extents that lie wholly below it.
     pub fn retain_range(&mut self, range: Range<Lsn>) {
-        let end = (self.extents).partition_point(|extent| extent.start_lsn < range.end);
-        self.remove_extents(end..self.extents.len());
-        if let Some(last) = self.extents.back_mut() {
+        let end = self.find_position(|extent| extent.start_lsn < range.end);
+        self.remove_extents(end, (self.chunks.len(), 0));
+        if let Some(last) = self.chunks.back_mut().and_then(|chunk| chunk.last_mut()) {
             last.end_lsn = last.end_lsn.min(range.end);
         }
-        self.remove_extents(0..self.find_index(range.start));
-        if self.extents.len() < self.extents.capacity() / 8 {
-            self.extents.shrink_to(self.extents.len() * 2);
-        }
+        self.remove_extents((0, 0), self.find_position(|it| it.end_lsn <= range.start));
     }
 
     /// Keeps the contiguous extents that end at `end_lsn`, and returns where they start.
     pub fn retain_contiguous(&mut self, end_lsn: Lsn) -> Lsn {
         let mut start_lsn = end_lsn;
-        for extent in self.extents.iter().rev() {
+        for extent in self.chunks.iter().flatten().rev() {
             if extent.end_lsn != start_lsn {
                 break;
             }
@@ -84,26 +116,112 @@ impl FrameIndex {
 
     /// Iterates over the extents that end above `lsn`.
     pub fn iter_from(&self, lsn: Lsn) -> impl Iterator<Item = &Extent> {
-        self.extents.range(self.find_index(lsn)..)
+        let (chunk_index, index) = self.find_position(|extent| extent.end_lsn <= lsn);
+        self.chunks.range(chunk_index..).flatten().skip(index)
     }
 
     /// Returns a frame boundary above `start_lsn`: the last extent boundary within `length` bytes,
     /// or else the first one.
     pub fn find_boundary(&self, start_lsn: Lsn, length: u64) -> Option<Lsn> {
-        let first_index = self.find_index(start_lsn);
-        let last_index = self.find_index(start_lsn + length).saturating_sub(1);
-        Some(self.extents.get(last_index.max(first_index))?.end_lsn)
+        let first = self.iter_from(start_lsn).next()?;
+        let last = self.get_previous(self.find_position(|it| it.end_lsn <= start_lsn + length));
+        Some(first.end_lsn.max(last.unwrap_or(first).end_lsn))
     }
 
-    /// Returns the index of the first extent that ends above `lsn`.
-    fn find_index(&self, lsn: Lsn) -> usize {
-        self.extents.partition_point(|extent| extent.end_lsn <= lsn)
+    fn get_end_lsn(&self) -> Lsn {
+        (self.get_previous((self.chunks.len(), 0))).map_or(Lsn::ZERO, |last| last.end_lsn)
     }
 
-    fn remove_extents(&mut self, indexes: Range<usize>) {
-        let removed = self.extents.drain(indexes);
-        self.stored_bytes -= removed
-            .map(|extent| u64::from(extent.location.length))
-            .sum::<u64>();
+    fn get_previous(&self, (chunk_index, index): Position) -> Option<&Extent> {
+        match index {
+            0 => self.chunks[chunk_index.checked_sub(1)?].last(),
+            _ => self.chunks[chunk_index].get(index - 1),
+        }
+    }
+
+    /// Returns the position of the first extent for which `is_before` is false.
+    fn find_position(&self, is_before: impl Fn(&Extent) -> bool) -> Position {
+        let chunk_index =
+            (self.chunks).partition_point(|chunk| chunk.last().is_some_and(&is_before));
+        let chunk = self.chunks.get(chunk_index);
+        (
+            chunk_index,
+            chunk.map_or(0, |chunk| chunk.partition_point(is_before)),
+        )
+    }
+
+    fn remove_extents(&mut self, start: Position, end: Position) {
+        for chunk_index in (start.0..self.chunks.len().min(end.0 + 1)).rev() {
+            let chunk = &mut self.chunks[chunk_index];
+            let start_index = if chunk_index == start.0 { start.1 } else { 0 };
+            let end_index = if chunk_index == end.0 {
+                end.1
+            } else {
+                chunk.len()
+            };
+            for extent in chunk.drain(start_index..end_index) {
+                self.stored_bytes -= u64::from(extent.location.length);
+                self.extent_count -= 1;
+            }
+            if chunk.is_empty() {
+                self.chunks.remove(chunk_index);
+            } else if chunk.len() < chunk.capacity() / 4 {
+                chunk.shrink_to_fit();
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    const LSN_MAX: u64 = 8 * CHUNK_EXTENTS_MAX as u64;
+
+    fn build_extent(start: u64, length: u64) -> Extent {
+        Extent {
+            start_lsn: Lsn(start),
+            end_lsn: Lsn(start + length),
+            location: Location {
+                position: start,
+                length: length as u32,
+            },
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn matches_a_sorted_vector(
+            steps in prop::collection::vec((0..8, 0..LSN_MAX, prop_oneof![3 => 1..3u64, 1 => 1..LSN_MAX]), 1..24)
+        ) {
+            let mut expected: Vec<_> = (0..LSN_MAX / 2).map(|number| build_extent(2 * number, 1)).collect();
+            let mut index = FrameIndex::default();
+            expected.iter().for_each(|&extent| index.insert_extent(extent));
+            for (kind, start, length) in steps {
+                let (start_lsn, end_lsn) = (Lsn(start), Lsn(start + length));
+                let above: Vec<_> = expected.iter().filter(|it| it.end_lsn > start_lsn).collect();
+                assert_eq!(index.iter_from(start_lsn).collect::<Vec<_>>(), above);
+                let boundary = above.iter().rfind(|it| it.end_lsn <= end_lsn).or(above.first());
+                assert_eq!(index.find_boundary(start_lsn, length), boundary.map(|it| it.end_lsn));
+                let overlaps = |it: &Extent| it.end_lsn > start_lsn && it.start_lsn < end_lsn;
+                let last = above.iter().rfind(|it| overlaps(it));
+                let wal_bytes = last.map_or(0, |last| last.end_lsn.0 - above[0].start_lsn.0);
+                assert_eq!(index.count_overlapping_wal_bytes(&(start_lsn..end_lsn)), wal_bytes);
+                if kind == 0 {
+                    index.retain_range(start_lsn..end_lsn);
+                    expected.retain(overlaps);
+                    expected.iter_mut().for_each(|it| it.end_lsn = it.end_lsn.min(end_lsn));
+                } else {
+                    index.insert_extent(build_extent(start, length));
+                    expected.retain(|it| !overlaps(it));
+                    expected.push(build_extent(start, length));
+                    expected.sort_by_key(|it| it.start_lsn);
+                }
+                assert!(index.iter_from(Lsn::ZERO).eq(&expected));
+                let stored_bytes = expected.iter().map(|it| u64::from(it.location.length)).sum();
+                assert_eq!((index.extent_count, index.stored_bytes), (expected.len(), stored_bytes));
+            }
+        }
     }
 }

@@ -10,6 +10,7 @@ mod budget;
 mod index;
 mod journal;
 mod maintenance;
+mod memory;
 mod reads;
 mod reclaim;
 mod recovery;
@@ -20,6 +21,7 @@ mod shared;
 mod store;
 mod waiters;
 
+pub use memory::MemoryShares;
 pub use service::{LogService, Settings};
 pub use shared::Failure;
 
@@ -28,6 +30,7 @@ use bytesize::ByteSize;
 use node::{Node, NodeOptions, Role};
 use std::{os::unix::process::CommandExt, process::Command, time::Duration};
 
+const BUDGET_BYTES_PER_THREAD: u64 = 64 << 20;
 const STATUS_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 /// A journal that takes longer than this for one write counts as failed until it responds.
 const DISK_STALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -48,16 +51,17 @@ pub struct Options {
     )]
     pub log_disk_budget: ByteSize,
 
-    /// The memory for the end of the journal, which serves page nodes and uploads.
+    /// The most resident memory that the node uses, at least 256MiB. It sizes the cache and bounds
+    /// the indexes, uploads, reads and receive buffers.
     #[arg(
         long,
-        env = "BUNTING_LOG_CACHE_SIZE",
-        default_value = "128MiB",
+        env = "BUNTING_LOG_MEMORY_BUDGET",
+        default_value = "1GiB",
         value_name = "SIZE"
     )]
-    pub log_cache_size: ByteSize,
+    pub memory_budget: ByteSize,
 
-    /// How long committed log waits for an upload when there is less than 16 MiB of it.
+    /// How long committed log waits for an upload when it does not fill an object.
     #[arg(
         long,
         env = "BUNTING_ARCHIVE_INTERVAL",
@@ -70,6 +74,14 @@ pub struct Options {
     /// The time between two checks of the whole journal for damage.
     #[arg(long, env = "BUNTING_SCRUB_INTERVAL", default_value = "10m", value_name = "DURATION", value_parser = parse_interval)]
     pub scrub_interval: Duration,
+}
+
+impl Options {
+    /// Returns the size of the runtime that [`run`] needs. Each thread retains freed memory.
+    pub fn get_worker_thread_count(&self) -> usize {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        ((self.memory_budget.as_u64() / BUDGET_BYTES_PER_THREAD) as usize).clamp(1, core_count)
+    }
 }
 
 fn parse_interval(text: &str) -> anyhow::Result<Duration> {
@@ -85,12 +97,17 @@ fn parse_interval(text: &str) -> anyhow::Result<Duration> {
 /// Serves until a signal or a fatal error. If the disk loses its identity, the process executes
 /// itself again, so that nothing in memory outlives that identity.
 pub async fn run(options: Options) -> anyhow::Result<()> {
+    let memory = MemoryShares::divide_budget(options.memory_budget.as_u64())?;
+    // Each thread's partly used huge pages would count in full.
+    rustix::thread::disable_transparent_huge_pages(true)?;
     let node = Node::start(Role::LogNode, options.node).await?;
+    // Every buffer has a fixed share, so only freed memory needs to be returned.
+    node::limit_resident_memory(options.memory_budget.as_u64(), |_| {})?;
     let settings = Settings {
         node_name: node.address.name.clone(),
         data_directory: node.data_directory.clone(),
         disk_budget_bytes: options.log_disk_budget.as_u64(),
-        cache_bytes: options.log_cache_size.as_u64(),
+        memory,
         archive_interval: options.archive_interval,
         scrub_interval: options.scrub_interval,
     };

@@ -105,13 +105,13 @@ pub async fn sweep_logs(shared: Arc<Shared>) -> anyhow::Result<()> {
 /// Returns the journal's start sector.
 fn update_statistics(shared: &Shared) -> u64 {
     let mut store = shared.store.lock();
-    let (mut extent_count, mut unarchived_bytes) = (0, 0);
+    let (mut index_bytes, mut unarchived_bytes) = (store.appender.usage.get_memory_bytes(), 0);
     for log in store.active.values() {
         let progress = log.get_progress();
-        extent_count += log.index.get_extent_count();
+        index_bytes += log.index.get_memory_bytes();
         unarchived_bytes += progress.end.bytes_since(progress.archived);
     }
-    store.budget.extent_count = extent_count;
+    store.budget.index_bytes = index_bytes;
     let (active_count, idle_count) = (store.active.len(), store.idle.len());
     let (journal_bytes, start_sector) = (
         store.appender.get_journal_bytes(),
@@ -121,6 +121,7 @@ fn update_statistics(shared: &Shared) -> u64 {
     gauge!("bunting_log_node_logs", "state" => "active").set(active_count as f64);
     gauge!("bunting_log_node_logs", "state" => "idle").set(idle_count as f64);
     gauge!("bunting_log_node_unarchived_bytes").set(unarchived_bytes as f64);
+    gauge!("bunting_log_node_index_bytes").set(index_bytes as f64);
     gauge!("bunting_log_node_journal_bytes").set(journal_bytes as f64);
     gauge!("bunting_log_node_disk_budget_bytes").set(shared.settings.disk_budget_bytes as f64);
     start_sector

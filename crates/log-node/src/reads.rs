@@ -3,6 +3,7 @@
 use crate::{
     index::Extent,
     journal::{self, Location},
+    memory::estimate_transfer_bytes,
     shared::{Failure, Shared, run_blocking},
     waiters::Threshold,
 };
@@ -14,8 +15,6 @@ use types::{BranchKey, Frame, Lsn};
 
 /// Bounds how long one step of a read holds the store's lock.
 const EXTENTS_PER_STEP_MAX: usize = 256;
-const COMMITTED_READ_BYTES_TARGET: u64 = 2 << 20;
-const STORED_READ_BYTES_MAX: u64 = 16 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Visibility {
@@ -43,7 +42,11 @@ pub async fn read_committed(
     let Ok(progress) = wait.await else {
         return Ok(ReadOutcome::Timeout);
     };
-    let range = start_lsn..progress.commit.min(start_lsn + COMMITTED_READ_BYTES_TARGET);
+    let range = start_lsn
+        ..progress
+            .commit
+            .min(start_lsn + shared.settings.memory.get_read_wal_bytes());
+    rpc::reserve_response_memory(estimate_read_bytes(&shared, key, &range)).await;
     let frames = read_frames(&shared, key, range, Visibility::Committed).await?;
     let Some(last) = frames.last() else {
         return match shared.store.lock().get_progress(key).archived > start_lsn {
@@ -62,8 +65,9 @@ pub async fn read_stored(
     shared: Arc<Shared>,
     request: ReadStoredFrames,
 ) -> rpc::Result<Vec<Frame>> {
-    let length = u64::from(request.max_bytes).clamp(1, STORED_READ_BYTES_MAX);
+    let length = u64::from(request.max_bytes).clamp(1, shared.settings.memory.get_read_wal_bytes());
     let range = request.start_lsn..Lsn(request.start_lsn.0.saturating_add(length));
+    rpc::reserve_response_memory(estimate_read_bytes(&shared, request.key, &range)).await;
     let mut frames = read_frames(&shared, request.key, range, Visibility::Stored).await?;
     if frames
         .first()
@@ -72,6 +76,15 @@ pub async fn read_stored(
         frames.clear();
     }
     Ok(frames)
+}
+
+/// Returns the memory for reading `range` and encoding it as a response or an object.
+pub fn estimate_read_bytes(shared: &Shared, key: BranchKey, range: &Range<Lsn>) -> u64 {
+    let store = shared.store.lock();
+    (store.active.get(&key)).map_or(0, |log| {
+        let wal_bytes = log.index.count_overlapping_wal_bytes(range);
+        estimate_transfer_bytes(wal_bytes, log.index.estimate_stored_bytes(wal_bytes))
+    })
 }
 
 /// Returns the consecutive frames that overlap `range`, as far as the node has them. The result is
@@ -155,6 +168,7 @@ async fn decode_extents(shared: &Shared, reads: &[ExtentRead]) -> journal::Resul
     if !locations.is_empty() {
         metrics::counter!("bunting_log_node_uncached_extents_total")
             .increment(locations.len() as u64);
+        let _permit = shared.disk_reads.acquire().await;
         let segments = shared.segments.clone();
         fetched = (run_blocking(move || segments.read_bodies(&locations)).await?).into_iter();
     }

@@ -107,11 +107,15 @@ fn recover_journal(
         replay_batch,
     )?;
     let appender = Appender {
-        tail: Tail::new(end_sector, settings.cache_bytes),
+        tail: Tail::new(end_sector, settings.memory.cache_bytes),
         usage: replay.usage,
         start_sector,
     };
-    let budget = Budget::new(settings.disk_budget_bytes, segment_sectors);
+    let budget = Budget::new(
+        settings.disk_budget_bytes,
+        settings.memory.index_bytes,
+        segment_sectors,
+    );
     let journal = JournalEnd {
         directory,
         disk: control.disk,

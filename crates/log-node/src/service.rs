@@ -4,7 +4,9 @@ use crate::{
     append_loop::{AppendLoop, Task},
     archive,
     budget::BUDGET_BYTES_MIN,
-    maintenance, reads, reclaim,
+    maintenance,
+    memory::MemoryShares,
+    reads, reclaim,
     recovery::{open_disk, retire_journal},
     restart_record::RestartRecord,
     scrub,
@@ -21,12 +23,13 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::{
-    sync::{mpsc, watch},
+    sync::{Semaphore, mpsc, watch},
     task::JoinSet,
 };
 use types::{DiskId, Incarnation};
 
 const TASK_QUEUE_LENGTH: usize = 4096;
+const DISK_READS_MAX: usize = 8;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -34,7 +37,7 @@ pub struct Settings {
     /// Must exist, and be used by no other service.
     pub data_directory: PathBuf,
     pub disk_budget_bytes: u64,
-    pub cache_bytes: u64,
+    pub memory: MemoryShares,
     pub archive_interval: Duration,
     pub scrub_interval: Duration,
 }
@@ -78,6 +81,7 @@ impl LogService {
             objects,
             store: Mutex::new(disk.store),
             segments: Arc::new(disk.segments),
+            disk_reads: Semaphore::new(DISK_READS_MAX),
             // No lease of an earlier process was granted after this time.
             started_at: recovery_start,
             tasks,
@@ -131,6 +135,7 @@ impl LogService {
         let shared = &self.shared;
         let tasks = shared.tasks.clone();
         rpc::Router::new()
+            .limit_response_memory(shared.settings.memory.read_bytes)
             .route(shared.clone(), |shared, CallAcceptor(request)| async move {
                 (shared.run_task(|sender| Task::Call(Box::new(request), sender))).await
             })

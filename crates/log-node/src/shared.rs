@@ -12,7 +12,7 @@ use object_client::ObjectClient;
 use parking_lot::{Mutex, RwLock};
 use rpc::ErrorKind;
 use std::{io, sync::Arc, time::Instant};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use types::{BranchKey, DiskId, Timestamp};
 
 /// Why a log service stopped by itself.
@@ -34,6 +34,8 @@ pub struct Shared {
     /// Commits wait for this lock, so no holder performs I/O or unbounded work.
     pub store: Mutex<Store>,
     pub segments: Arc<Segments>,
+    /// Limits the threads that read frames from the disk, each with its own buffer and heap.
+    pub disk_reads: Semaphore,
     pub started_at: Instant,
     pub tasks: mpsc::Sender<Task>,
     /// Holds each log at most once.

@@ -14,6 +14,7 @@ pub mod ingress;
 pub mod log;
 pub mod page;
 mod request;
+mod response_memory;
 mod server;
 mod wire;
 
@@ -22,4 +23,5 @@ pub use credentials::Credentials;
 pub use error::{Error, ErrorKind, Result};
 pub use handshake::{IncomingStream, Stream};
 pub use request::Request;
+pub use response_memory::reserve_response_memory;
 pub use server::Router;

@@ -2,7 +2,7 @@
 
 use crate::{
     Credentials, ErrorKind, IncomingStream, Request, Result, Stream, handshake::ConnectionKind,
-    wire,
+    response_memory::ResponseMemory, wire,
 };
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
@@ -30,6 +30,7 @@ type Handler = Box<dyn Fn(u64, Bytes) -> BoxFuture<'static, Result<Vec<u8>>> + S
 pub struct Router {
     handlers: HashMap<&'static str, Handler>,
     stream_handler: Option<Box<dyn Fn(IncomingStream) + Send + Sync>>,
+    response_memory: ResponseMemory,
 }
 
 impl Router {
@@ -77,6 +78,12 @@ impl Router {
         self
     }
 
+    /// Bounds the sum of the handlers' `reserve_response_memory`, over all connections.
+    pub fn limit_response_memory(mut self, byte_count: u32) -> Self {
+        self.response_memory = ResponseMemory::new(byte_count);
+        self
+    }
+
     /// Serves until the future is dropped, which also closes the connections that carry calls.
     pub async fn serve(self, listener: TcpListener, credentials: Credentials) {
         let router = Arc::new(self);
@@ -121,17 +128,18 @@ impl Router {
         let mut input = BufReader::with_capacity(wire::BUFFER_BYTES, input);
         let (responses, queue) = mpsc::channel(wire::SEND_QUEUE_MESSAGES_MAX);
         let permits = Arc::new(Semaphore::new(CALLS_PER_CONNECTION_MAX));
+        let memory = self.response_memory.add_connection();
         let read_requests = async {
             loop {
                 let permit = permits.clone().acquire_owned().await;
                 let (call_id, body) = wire::read_message(&mut input).await?;
                 let call = self.dispatch_call(call_id, body);
-                let responses = responses.clone();
+                let (responses, memory) = (responses.clone(), memory.clone());
                 tokio::spawn(async move {
-                    let response = run_call(call)
-                        .await
-                        .or_else(|error| wire::encode_message(call_id, &Result::<()>::Err(error)));
-                    if let Ok(response) = response {
+                    let encode_error =
+                        |error| wire::encode_message(call_id, &Result::<()>::Err(error));
+                    let call = async { run_call(call).await.or_else(encode_error).ok() };
+                    if let Some(response) = memory.run_call(call).await {
                         // The connection may have closed since.
                         let _ = responses.send(response).await;
                     }

@@ -61,11 +61,11 @@ pub(crate) async fn read_message(input: &mut (impl AsyncRead + Unpin)) -> io::Re
 /// Writes queued messages, flushing whenever the queue is empty, until all senders are dropped.
 pub(crate) async fn write_messages(
     output: impl AsyncWrite + Unpin,
-    mut queue: mpsc::Receiver<Vec<u8>>,
+    mut queue: mpsc::Receiver<impl AsRef<[u8]>>,
 ) -> io::Result<()> {
     let mut output = BufWriter::with_capacity(BUFFER_BYTES, output);
     while let Some(message) = queue.recv().await {
-        output.write_all(&message).await?;
+        output.write_all(message.as_ref()).await?;
         if queue.is_empty() {
             output.flush().await?;
         }

@@ -3,7 +3,7 @@
 use local_cluster::{find_descendants, find_postgres_processes, kill_processes};
 
 use crate::commands::run_json_command;
-use crate::{NodeState, NodeStatus, ProcessId, Signal, TestCluster, build_http_client};
+use crate::{NodeState, NodeStatus, ProcessId, Signal, TestCluster};
 
 impl TestCluster {
     pub fn get_node(&self, name: &str) -> NodeStatus {
@@ -97,28 +97,14 @@ impl TestCluster {
         self.open_local_cluster().read_log_tail(name, usize::MAX)
     }
 
-    /// Returns the node's metrics in the Prometheus text format.
     pub async fn read_metrics(&self, name: &str) -> String {
-        let response = build_http_client()
-            .get(self.get_node(name).metrics_url)
-            .send()
-            .await;
-        response
-            .unwrap()
-            .error_for_status()
-            .unwrap()
-            .text()
-            .await
-            .unwrap()
+        self.open_local_cluster().read_metrics(name).await.unwrap()
     }
 
-    /// Sums the series of `metric` over all labels. A metric that was never recorded is zero.
     pub async fn read_metric(&self, name: &str, metric: &str) -> f64 {
-        let text = self.read_metrics(name).await;
-        let series = text.lines().filter_map(|line| line.strip_prefix(metric));
-        series
-            .filter(|rest| rest.starts_with([' ', '{']))
-            .map(|rest| rest.rsplit(' ').next().unwrap().parse::<f64>().unwrap())
-            .sum()
+        self.open_local_cluster()
+            .read_metric(name, metric)
+            .await
+            .unwrap()
     }
 }

@@ -29,6 +29,7 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
     let mut figures = Figures::default();
     measure_small_records(system, &options.ledger, &mut figures).await?;
     measure_ledger(system, &options.ledger, &mut figures).await?;
+    crate::usage::add_peak_memory(system, &mut figures).await?;
     Ok(figures)
 }
 

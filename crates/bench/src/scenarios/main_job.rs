@@ -120,7 +120,6 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
             figures.add(format!("ingest_lag_max_mb.{name}"), *lag as f64 / 1e6);
         }
     }
-    add_peak_memory(system, &mut figures);
 
     eprintln!("checking every row");
     if !system.is_peer() {
@@ -130,6 +129,7 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
         figures.add("restore_of_end_ms", time.as_secs_f64() * 1e3);
     }
     ledger.check_and_reconcile(&clients[0]).await?;
+    add_peak_memory(system, &mut figures).await?;
     Ok(figures)
 }
 

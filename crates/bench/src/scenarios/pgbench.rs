@@ -18,6 +18,7 @@ use crate::usage::Usage;
 const CLIENTS_PER_THREAD: u16 = 8;
 const ZIPF_UPDATE_SCRIPT: &str = "\\set aid random_zipfian(1, 100000 * :scale, 1.2)
 UPDATE pgbench_accounts SET abalance = abalance + 1 WHERE aid = :aid;\n";
+const HOT_SELECT_SCRIPT: &str = "SELECT abalance FROM pgbench_accounts WHERE aid = 1;\n";
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 enum Script {
@@ -26,6 +27,24 @@ enum Script {
     SelectOnly,
     /// One UPDATE of a row from a Zipf distribution with exponent 1.2
     ZipfUpdate,
+    /// One SELECT of the row that zipf-update changes most often
+    HotSelect,
+}
+
+impl Script {
+    fn get_name(self) -> String {
+        let value = self.to_possible_value().expect("no script is hidden");
+        value.get_name().to_owned()
+    }
+
+    /// Returns `None` for a script that is built into pgbench.
+    fn get_text(self) -> Option<&'static str> {
+        match self {
+            Self::SimpleUpdate | Self::TpcbLike | Self::SelectOnly => None,
+            Self::ZipfUpdate => Some(ZIPF_UPDATE_SCRIPT),
+            Self::HotSelect => Some(HOT_SELECT_SCRIPT),
+        }
+    }
 }
 
 #[derive(clap::Args)]
@@ -50,9 +69,12 @@ pub(crate) struct Options {
     /// The length of each run, in whole seconds
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     duration: Duration,
-    /// Also run this many select-only clients on the first database during each run
+    /// Also run this many reading clients on the first database during each run
     #[arg(long = "readers", value_name = "N", value_parser = value_parser!(u16).range(1..))]
     reader_count: Option<u16>,
+    /// The script of --readers
+    #[arg(long, default_value = "select-only", requires = "reader_count")]
+    reader_script: Script,
     /// Also time CREATE INDEX, VACUUM and pg_restore
     #[arg(long)]
     maintenance: bool,
@@ -62,6 +84,13 @@ pub(crate) struct Options {
 }
 
 pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Figures> {
+    ensure!(
+        matches!(
+            options.reader_script,
+            Script::SelectOnly | Script::HotSelect
+        ),
+        "--reader-script must be select-only or hot-select"
+    );
     let mut figures = Figures::default();
     let names: Vec<_> = (0..options.tenant_count)
         .map(|index| format!("tenant{index}"))
@@ -170,23 +199,15 @@ impl Run<'_> {
         client_count: u16,
         figures: &mut Figures,
     ) -> anyhow::Result<()> {
-        let script_name = script
-            .to_possible_value()
-            .context("the script has no name")?;
-        let name = format!("{}.c{client_count}", script_name.get_name());
+        let name = format!("{}.c{client_count}", script.get_name());
         eprintln!("running {name}");
         let log_directory = tempfile::tempdir_in(self.system.get_directory())?;
         let totals_before = try_join_all(self.clients.iter().map(read_totals)).await?;
         let usage_before = Usage::sample(self.system, self.clients).await?;
-        let runs = self.databases.iter().map(|database| {
-            self.run_pgbench(
-                database,
-                script,
-                script_name.get_name(),
-                client_count,
-                log_directory.path(),
-            )
-        });
+        let runs = self
+            .databases
+            .iter()
+            .map(|database| self.run_pgbench(database, script, client_count, log_directory.path()));
         let (summaries, ()) =
             tokio::try_join!(try_join_all(runs), self.measure_readers(&name, figures))?;
         let usage_after = Usage::sample_after_disconnect(self.system, self.clients).await?;
@@ -222,13 +243,7 @@ impl Run<'_> {
         };
         let log_directory = tempfile::tempdir_in(self.system.get_directory())?;
         let (database, path) = (&self.databases[0], log_directory.path());
-        let run = self.run_pgbench(
-            database,
-            Script::SelectOnly,
-            "select-only",
-            reader_count,
-            path,
-        );
+        let run = self.run_pgbench(database, self.options.reader_script, reader_count, path);
         figures.add(format!("{name}.readers.tps"), run.await?.tps);
         figures.add_latencies(&format!("{name}.readers.latency"), read_latencies(path)?);
         Ok(())
@@ -238,7 +253,6 @@ impl Run<'_> {
         &self,
         database: &Database,
         script: Script,
-        script_name: &str,
         client_count: u16,
         log_directory: &Path,
     ) -> anyhow::Result<Summary> {
@@ -255,18 +269,19 @@ impl Run<'_> {
             client_count.div_ceil(CLIENTS_PER_THREAD)
         ));
         command.arg(format!("--time={}", self.options.duration.as_secs().max(1)));
-        if script == Script::ZipfUpdate {
+        let script_name = script.get_name();
+        if let Some(text) = script.get_text() {
             let path = self
                 .system
                 .get_directory()
-                .join(format!("{}.sql", database.source));
-            std::fs::write(&path, ZIPF_UPDATE_SCRIPT)?;
+                .join(format!("{}-{script_name}.sql", database.source));
+            std::fs::write(&path, text)?;
             command
                 .arg(format!("--scale={}", self.options.scale))
                 .arg("--file")
                 .arg(path);
         } else {
-            command.args(["--builtin", script_name]);
+            command.args(["--builtin", &script_name]);
         }
         let output = run_program(command.env("LC_ALL", "C")).await?;
         let find_value = |label: &str| {
@@ -334,7 +349,7 @@ fn check_totals(
     let changes = [0, 1, 2].map(|index| after[index] - before[index]);
     let expected = match script {
         Script::SimpleUpdate | Script::TpcbLike => [changes[1], changes[1], transaction_count],
-        Script::SelectOnly => [0, 0, 0],
+        Script::SelectOnly | Script::HotSelect => [0, 0, 0],
         Script::ZipfUpdate => [transaction_count, 0, 0],
     };
     ensure!(

@@ -226,6 +226,10 @@ impl Bunting {
             .collect()
     }
 
+    pub async fn read_metric(&self, node_name: &str, metric: &str) -> anyhow::Result<f64> {
+        self.cluster.read_metric(node_name, metric).await
+    }
+
     pub fn print_logs(&self) {
         for node in self.cluster.get_nodes() {
             let tail = self.cluster.read_log_tail(&node.name, LOG_TAIL_LINE_COUNT);

@@ -9,6 +9,7 @@ mod clock;
 mod damage;
 mod deletion;
 mod depth;
+mod log_memory;
 mod outage;
 mod page_memory;
 mod races;

@@ -11,9 +11,9 @@ use crate::support::*;
 const MEBIBYTE: u64 = 1 << 20;
 /// Each node's limit on its peak resident memory, given the buffer sizes that the test sets.
 const MEMORY_LIMITS: [(&str, u64); 6] = [
-    ("log-1", 768 * MEBIBYTE),
-    ("log-2", 768 * MEBIBYTE),
-    ("log-3", 768 * MEBIBYTE),
+    ("log-1", 256 * MEBIBYTE),
+    ("log-2", 256 * MEBIBYTE),
+    ("log-3", 256 * MEBIBYTE),
     ("page-1", 512 * MEBIBYTE),
     ("compute-1", 256 * MEBIBYTE),
     ("controller-1", 128 * MEBIBYTE),
@@ -65,6 +65,7 @@ async fn restart_compute(cluster: &TestCluster, database: &Database, load: bench
 
 async fn check_outage(duration: Duration, log_rate: f64) {
     let cluster = TestCluster::builder()
+        .with_environment("BUNTING_LOG_MEMORY_BUDGET", "256MiB")
         .with_environment("BUNTING_PAGE_MEMORY_BUDGET", "512MiB")
         .with_environment("BUNTING_WRITE_BUFFER_SIZE", select_size("16MiB", "256MiB"))
         .with_environment("BUNTING_MEMTABLE_SIZE", select_size("4MiB", "64MiB"))

@@ -54,7 +54,10 @@ impl TestCluster {
                 node_name: name.clone(),
                 data_directory: directory.path().to_owned(),
                 disk_budget_bytes: 1 << 30,
-                cache_bytes: 16 << 20,
+                memory: log_node::MemoryShares {
+                    cache_bytes: 16 << 20,
+                    ..log_node::MemoryShares::divide_budget(1 << 30).unwrap()
+                },
                 archive_interval: Duration::from_secs(3600),
                 scrub_interval: Duration::from_secs(600),
             };

@@ -26,7 +26,7 @@ pub async fn run_archivers(
     shared: Arc<Shared>,
     mut unarchived_logs: mpsc::UnboundedReceiver<BranchKey>,
 ) -> anyhow::Result<()> {
-    let memory = Arc::new(UploadMemory::new());
+    let memory = Arc::new(UploadMemory::new(&shared.settings.memory));
     let mut archivers = JoinSet::new();
     loop {
         tokio::select! {

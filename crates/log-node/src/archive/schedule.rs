@@ -10,7 +10,6 @@ use crate::{
     shared::Shared,
     waiters::{Progress, Threshold},
 };
-use log_archive::OBJECT_WAL_BYTES_TARGET;
 use std::{sync::Arc, time::Duration};
 use tokio::{
     task::JoinSet,
@@ -84,7 +83,9 @@ impl LogArchiver {
                 requested: progress.requested + 1,
                 commit: match is_due {
                     true => Lsn::MAX,
-                    false => self.scheduled_lsn + OBJECT_WAL_BYTES_TARGET,
+                    false => {
+                        self.scheduled_lsn + self.shared.settings.memory.get_object_wal_bytes()
+                    }
                 },
             };
             let timer = self.takeover_time.or((!is_due).then_some(self.deadline));
@@ -143,7 +144,8 @@ impl LogArchiver {
     }
 
     fn is_due(&self, progress: &Progress) -> bool {
-        progress.commit.bytes_since(self.scheduled_lsn) >= OBJECT_WAL_BYTES_TARGET
+        progress.commit.bytes_since(self.scheduled_lsn)
+            >= self.shared.settings.memory.get_object_wal_bytes()
             || progress.requested > self.scheduled_lsn
             || Instant::now() >= self.deadline
     }
@@ -170,7 +172,10 @@ impl LogArchiver {
 
     fn start_background_uploads(&mut self, progress: &Progress) {
         while self.is_due(progress) && self.uploads.len() < BACKGROUND_UPLOADS_MAX {
-            let (start_lsn, length) = (self.scheduled_lsn, OBJECT_WAL_BYTES_TARGET);
+            let (start_lsn, length) = (
+                self.scheduled_lsn,
+                self.shared.settings.memory.get_object_wal_bytes(),
+            );
             if (self.start_upload(start_lsn, length, progress, Priority::Background)).is_none() {
                 self.deadline = Instant::now() + self.shared.settings.archive_interval;
                 return;

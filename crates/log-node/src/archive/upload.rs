@@ -1,23 +1,22 @@
 //! The upload of one range of a log.
 
 use crate::{
-    reads::{Visibility, read_frames},
+    memory::MemoryShares,
+    reads::{Visibility, estimate_read_bytes, read_frames},
     shared::Shared,
     waiters::Threshold,
 };
 use log_archive::Archive;
 use log_protocol::LogPosition;
 use std::{ops::Range, sync::Arc, time::Duration};
-use tokio::{sync::Semaphore, time::sleep};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::sleep,
+};
 use types::{BranchKey, Lsn};
 
-/// The WAL that all uploads of one priority hold at once.
-const MEMORY_WAL_BYTES_MAX: u64 = 192 << 20;
-/// The part of that which background uploads hold uncompressed, at over twice the memory. A
-/// backlog would otherwise read all its objects at once.
-const UNCOMPRESSED_WAL_BYTES_MAX: u32 = 40 << 20;
-/// Limits the number of small uploads.
-const MEMORY_WAL_BYTES_MIN: u64 = 1 << 20;
+/// Covers a compressor or a connection, and so limits the number of small uploads.
+const UPLOAD_BYTES_MIN: usize = 1 << 20;
 /// Covers the object client's retries. Memory then goes to the next upload in the queue.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -33,16 +32,30 @@ pub enum Priority {
 
 /// Separate limits, so that a backlog never delays a requested upload.
 pub struct UploadMemory {
-    by_priority: [Semaphore; 2],
-    uncompressed: Semaphore,
+    /// Each with its size in bytes.
+    by_priority: [(Arc<Semaphore>, u32); 2],
 }
 
 impl UploadMemory {
-    pub fn new() -> Self {
+    pub fn new(shares: &MemoryShares) -> Self {
+        let limits = [
+            shares.background_upload_bytes,
+            shares.requested_upload_bytes,
+        ];
         Self {
-            by_priority: std::array::from_fn(|_| Semaphore::new(MEMORY_WAL_BYTES_MAX as usize)),
-            uncompressed: Semaphore::new(UNCOMPRESSED_WAL_BYTES_MAX as usize),
+            by_priority: limits.map(|limit| (Arc::new(Semaphore::new(limit as usize)), limit)),
         }
+    }
+
+    /// An upload that exceeds the limit runs alone.
+    async fn reserve_bytes(
+        &self,
+        priority: Priority,
+        byte_count: u64,
+    ) -> anyhow::Result<OwnedSemaphorePermit> {
+        let (semaphore, limit) = self.by_priority[priority as usize].clone();
+        let permit_count = byte_count.max(UPLOAD_BYTES_MIN as u64).min(limit.into());
+        Ok(semaphore.acquire_many_owned(permit_count as u32).await?)
     }
 }
 
@@ -87,20 +100,8 @@ impl Upload {
 
     async fn attempt_upload(&self) -> anyhow::Result<Option<Uploaded>> {
         let (key, end_lsn) = (self.key, self.range.end);
-        let length = end_lsn.bytes_since(self.range.start);
-        let permit_count = length.clamp(MEMORY_WAL_BYTES_MIN, MEMORY_WAL_BYTES_MAX) as u32;
-        let _permit =
-            (self.memory.by_priority[self.priority as usize].acquire_many(permit_count)).await?;
-        let uncompressed_count = permit_count.min(UNCOMPRESSED_WAL_BYTES_MAX);
-        let uncompressed_permit = match self.priority {
-            Priority::Background => Some(
-                self.memory
-                    .uncompressed
-                    .acquire_many(uncompressed_count)
-                    .await?,
-            ),
-            Priority::Requested => None,
-        };
+        let byte_count = estimate_read_bytes(&self.shared, key, &self.range);
+        let mut permit = self.memory.reserve_bytes(self.priority, byte_count).await?;
         let progress = self.shared.store.lock().get_progress(key);
         let start_lsn = progress.archived.max(self.range.start);
         // The commit position moves back only when the log is discarded.
@@ -115,7 +116,9 @@ impl Upload {
         };
         let archive = Archive::new(self.shared.objects.with_timeout(ATTEMPT_TIMEOUT), key);
         let encoded = archive.encode_frames(frames).await;
-        drop(uncompressed_permit);
+        let retained_bytes = encoded.get_length().max(UPLOAD_BYTES_MIN);
+        drop(permit.split(permit.num_permits().saturating_sub(retained_bytes)));
+        let encoded = encoded.attach_guard(permit);
         let running_uploads = metrics::gauge!("bunting_log_node_running_uploads");
         running_uploads.increment(1);
         let _running = scopeguard::guard(running_uploads, |gauge| gauge.decrement(1));

@@ -132,7 +132,7 @@ fn recovers_the_fixture() {
         node_name: NODE_NAME.into(),
         data_directory: directory.path().into(),
         disk_budget_bytes: 32 << 20,
-        cache_bytes: 0,
+        memory: crate::MemoryShares::divide_budget(1 << 30).unwrap(),
         archive_interval: Duration::from_secs(10),
         scrub_interval: Duration::from_secs(600),
     })

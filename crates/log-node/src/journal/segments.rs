@@ -25,7 +25,7 @@ use std::{
 const ZERO_FILL_SECTORS: u64 = 1024;
 /// Bodies that are at most this far apart are fetched with one read.
 const READ_GAP_SECTORS_MAX: u64 = 128;
-const READ_SECTORS_TARGET: u64 = 8192;
+const READ_SECTORS_TARGET: u64 = 2048;
 /// Unused segments beyond this number are deleted.
 const FREE_SEGMENTS_MAX: usize = 16;
 

@@ -2,7 +2,7 @@
 
 use local_s3::{AdminClient, FaultRule};
 use log_archive::Archive;
-use log_node::{Failure, LogService, Settings};
+use log_node::{Failure, LogService, MemoryShares, Settings};
 use log_protocol::{Command, Reply, Request, Status};
 use object_client::{ObjectClient, ObjectStoreOptions};
 use rpc::{Credentials, log::CallAcceptor};
@@ -74,7 +74,10 @@ impl LogCluster {
                 node_name: format!("log-{index}"),
                 data_directory: directory.path().join(format!("log-{index}")),
                 disk_budget_bytes: 64 << 20,
-                cache_bytes: 1 << 20,
+                memory: MemoryShares {
+                    cache_bytes: 1 << 20,
+                    ..MemoryShares::divide_budget(1 << 30).unwrap()
+                },
                 archive_interval: Duration::from_millis(200),
                 scrub_interval: Duration::from_secs(600),
             };

@@ -23,7 +23,7 @@ const STALL_DURATION: Duration = Duration::from_secs(2);
 
 async fn start_with_log() -> (LogCluster, TestLog) {
     let cluster = LogCluster::start(|settings| {
-        (settings.cache_bytes, settings.archive_interval) = (0, Duration::from_secs(3600));
+        (settings.memory.cache_bytes, settings.archive_interval) = (0, Duration::from_secs(3600));
     })
     .await;
     let mut log = TestLog::start(&cluster, 0).await;
