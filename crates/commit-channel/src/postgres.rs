@@ -120,28 +120,7 @@ impl PostgresEnd {
             is_ready()
         });
         waiter.lsn.store(0, SeqCst);
-        self.wake_other_waiters();
         was_ready
-    }
-
-    /// Experiment: wakes up to two satisfied waiters, from the end that the host reaches last.
-    fn wake_other_waiters(&self) {
-        static IS_ENABLED: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os("BUNTING_SHARE_WAKES").is_some());
-        if !*IS_ENABLED {
-            return;
-        }
-        let durable_lsn = self.get_durable_lsn();
-        let waiter_count = self.shared.control.waiter_count.load(SeqCst) as usize;
-        let claimed = self.shared.waiters[..waiter_count]
-            .iter()
-            .rev()
-            .filter(|waiter| {
-                let lsn = waiter.lsn.load(SeqCst);
-                (1..=durable_lsn).contains(&lsn)
-                    && waiter.lsn.compare_exchange(lsn, 0, SeqCst, SeqCst).is_ok()
-            });
-        claimed.take(2).for_each(|waiter| waiter.event.notify_all());
     }
 
     pub fn wake_waiter(&self, waiter_index: usize) {

@@ -15,6 +15,7 @@ use crate::run_program;
 use crate::systems::{Database, System};
 use crate::usage::Usage;
 
+const CLIENTS_PER_THREAD: u16 = 8;
 const ZIPF_UPDATE_SCRIPT: &str = "\\set aid random_zipfian(1, 100000 * :scale, 1.2)
 UPDATE pgbench_accounts SET abalance = abalance + 1 WHERE aid = :aid;\n";
 const HOT_SELECT_SCRIPT: &str = "SELECT abalance FROM pgbench_accounts WHERE aid = 1;\n";
@@ -59,9 +60,6 @@ pub(crate) struct Options {
     /// Each script runs once with each of these numbers of clients per database
     #[arg(long = "clients", value_name = "N", value_delimiter = ',', default_value = "1,32,128", value_parser = value_parser!(u16).range(1..))]
     client_counts: Vec<u16>,
-    /// Clients that share one thread of pgbench
-    #[arg(long, value_name = "N", default_value_t = 8, value_parser = value_parser!(u16).range(1..))]
-    clients_per_thread: u16,
     /// pgbench's scale factor; 1 is 100,000 rows
     #[arg(long, value_name = "N", default_value_t = 100, value_parser = value_parser!(u32).range(1..))]
     scale: u32,
@@ -268,7 +266,7 @@ impl Run<'_> {
         command.arg(format!("--client={client_count}"));
         command.arg(format!(
             "--jobs={}",
-            client_count.div_ceil(self.options.clients_per_thread)
+            client_count.div_ceil(CLIENTS_PER_THREAD)
         ));
         command.arg(format!("--time={}", self.options.duration.as_secs().max(1)));
         let script_name = script.get_name();
@@ -312,7 +310,6 @@ impl Run<'_> {
             ("vacuum_s", "VACUUM pgbench_accounts"),
         ];
         for (name, sql) in statements {
-            eprintln!("running {sql}");
             let started_at = Instant::now();
             client.batch_execute(sql).await?;
             figures.add(name, started_at.elapsed().as_secs_f64());

@@ -69,7 +69,6 @@ unsafe extern "C" fn recv(
         if matches!(result, Ok(1..)) && !crate::commit::wait_for_lease(socket) {
             return convert_result(Err(io::ErrorKind::ConnectionReset.into()));
         }
-        follow_client_cpu(socket);
         convert_result(result)
     }
 }
@@ -90,36 +89,6 @@ unsafe extern "C" fn send(
             return convert_result(Err(io::ErrorKind::ConnectionReset.into()));
         }
         convert_result(connection.write(slice::from_raw_parts(buffer.cast(), length)))
-    }
-}
-
-/// Experiment: keeps the backend on the CPU that receives its client's packets.
-fn follow_client_cpu(socket: c_int) {
-    use std::sync::{
-        LazyLock,
-        atomic::{AtomicI32, Ordering::Relaxed},
-    };
-    static IS_ENABLED: LazyLock<bool> =
-        LazyLock::new(|| std::env::var_os("BUNTING_FOLLOW_CPU").is_some());
-    static CURRENT_CPU: AtomicI32 = AtomicI32::new(-1);
-    if !*IS_ENABLED {
-        return;
-    }
-    let (mut cpu, mut length): (c_int, libc::socklen_t) = (-1, 4);
-    // SAFETY: each pointer is valid for its stated length.
-    unsafe {
-        libc::getsockopt(
-            socket,
-            libc::SOL_SOCKET,
-            libc::SO_INCOMING_CPU,
-            (&raw mut cpu).cast(),
-            &mut length,
-        );
-        if cpu >= 0 && CURRENT_CPU.swap(cpu, Relaxed) != cpu {
-            let mut cpus: libc::cpu_set_t = std::mem::zeroed();
-            libc::CPU_SET(cpu as usize, &mut cpus);
-            libc::sched_setaffinity(0, size_of::<libc::cpu_set_t>(), &cpus);
-        }
     }
 }
 
