@@ -80,6 +80,29 @@ To find the floor, three spinning threads each made one direct, synchronous 4 kB
 
 On the first machine, Bunting's median transaction took 217, 322 and 256 µs longer than with `fsync=off`. The disk thus explains all of a commit's cost, and writing to two nodes only would gain nothing. `fsync=off` itself ran at 1.90 to 2.03 times the peer, so 1.75 times leaves 60 to 130 µs for durability.
 
+## The last few percent
+
+Several targets were missed by 2 to 5%, and I expected to find that much in the shim or in the wake-ups. `perf record -e cpu-clock -g` on tpcb-like with 32 clients at 11,803 tps (scale 100) found little:
+
+| Threads | Cores | Shares of their samples |
+|---|---|---|
+| Backends | 8.1 | PostgreSQL 47%, sockets and `epoll_wait` 22%, scheduler 16%, page faults 4%, libc 3%, **shim 2.2%**, futexes 0.4% |
+| pgbench's four | 2.7 | `send` 65% |
+| The three append threads | 0.9 | The write 34%, scheduler 25%, own code 15% |
+| The host's log thread | 0.6 | `send` 31%, waking other threads 27%, own code 15% |
+
+A shim that cost nothing would save 15 µs of a 2.7 ms transaction. There is no local WAL write to remove. Commits 6546bb8 and 6e8a52e added switches for what remained, and 2573952 removed them. The time slice was set from outside, with `sched_setattr`. Three alternating runs of 2 s at scale 30, in tps for one client and thousand tps for 32:
+
+| Change | simple-update, 1 | tpcb-like, 1 | simple-update, 32 | tpcb-like, 32 |
+|---|---|---|---|---|
+| None | 806, 761, 816 | 653, 763, 807 | 17.1, 15.6, 16.1 | 8.5, 9.5, 10.9 |
+| Each woken backend wakes two more | 727, 760, 954 | 690, 716, 713 | 12.7, 13.9, 15.7 | 5.4, 9.1, 8.9 |
+| A backend follows its client's CPU (`SO_INCOMING_CPU`) | 852, 937, 989 | 792, 795, 835 | 7.8, 8.5, 8.4 | 5.2, 5.7, 6.2 |
+| Log and append threads get a 100 µs time slice, so that they preempt others | | | 13.3, 15.0, 17.5 | 9.0, 9.7, 10.9 |
+| 16 pgbench threads instead of 4, to see whether the client is the limit | | | 13.3, 12.7, 18.2 | 8.0, 9.4, 10.2 |
+
+Only locality gains anything: 4 to 16% for one client, where the target needs 30 to 55%. It halves the throughput of 32 clients, whose backends then share the four CPUs of pgbench's threads; one receive queue of a network card would have that effect on unrelated tenants. None was kept.
+
 ## Bulk work
 
 CREATE INDEX runs at 0.97 to 0.99 of the peer. In a profile on a loaded machine, PostgreSQL's own code had 67% of the samples, the kernel 26%, libc 5% and the shim 3%. The kernel's part is mostly reads, writes and page faults that the peer has too. The index is small, so a faster log has little to win.
@@ -88,6 +111,8 @@ CREATE INDEX runs at 0.97 to 0.99 of the peer. In a profile on a loaded machine,
 |---|---|---|
 | `crc-fast` for the cache file's checksums | 499 to 204 ns a page. CREATE INDEX at scale 20 took 0.67, 0.65 and 0.54 s against 0.92, 0.53 and 0.59 s, which is noise | Yes |
 | `wal_buffers` of 16 MB instead of 2 MB | None: 0.96, 0.61 and 0.56 s. `pgbench -i` took 3.0 to 3.7 s against 2.3 to 2.6 s | No |
+
+A later profile on an idle machine agreed: PostgreSQL 70%, page faults 7%, reads 6.5%, writes 6%, libc 5% and the shim 3%. The `fstat` with which the shim counts temporary files against the disk budget took 0.8%, less than the runs differ, so it stays.
 
 ## Measurement errors
 
@@ -98,4 +123,3 @@ CREATE INDEX runs at 0.97 to 0.99 of the peer. In a profile on a loaded machine,
 ## Left undone
 
 - A commit that no other follows within 2 ms costs a second message to each log node, and its reply, to carry the commit position. That doubles the packets of a tenant with few commits. A longer delay would slow a restore to the present by as much. [fleet-scale.md](fleet-scale.md#the-second-run) has two attempts to remove it, which gained nothing measurable.
-- The log thread wakes backends one by one, and its process used 0.7 of a core at 32 and at 128 clients. Woken backends could wake each other.
