@@ -63,8 +63,8 @@ now prove the pins of speculative tokens and vacuum cycle IDs.
 
 A wrong guess: a `LIMIT` that ends a scan between a row's old and new version looked like a leak. The
 rows that it returns are a valid answer both before and after the pending commit. Another: ingest
-does not truncate free-space maps, so a map can name a block past the end. PostgreSQL 15.18 and 15.20
-check for that in `fsm_does_block_exist`.
+does not truncate free-space maps, so a map can name a block past the end. PostgreSQL has checked for
+that since 15.7, and a compute host requires 15.13.
 
 ## Left as it is
 

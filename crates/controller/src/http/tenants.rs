@@ -54,7 +54,7 @@ fn describe_tenant(tenant: &TenantRecord) -> Json<api::Tenant> {
 }
 
 /// Create a tenant with the branch `main`
-#[utoipa::path(post, path = "/v1/tenants", params(Idempotency, Idempotency), request_body = api::CreateTenant,
+#[utoipa::path(post, path = "/v1/tenants", params(Idempotency), request_body = api::CreateTenant,
     responses((status = OK, body = api::Branch)))]
 async fn create_tenant(
     controller: State,
