@@ -127,6 +127,8 @@ pub struct AppendLoop {
     connections: Vec<Connection>,
     /// The stream that the next round reads first.
     first_connection_index: usize,
+    /// Serves the streams that keep no buffer, so that polling an idle one allocates nothing.
+    spare_input: BytesMut,
     requests: Vec<(Origin, Request)>,
     replies: Vec<(Origin, Reply)>,
     flushes: Vec<oneshot::Sender<()>>,
@@ -146,6 +148,7 @@ impl AppendLoop {
             restart_record,
             connections: Vec::new(),
             first_connection_index: 0,
+            spare_input: BytesMut::new(),
             requests: Vec::new(),
             replies: Vec::new(),
             flushes: Vec::new(),
@@ -199,6 +202,10 @@ impl AppendLoop {
                 break;
             }
             let connection = &mut self.connections[index];
+            let keeps_buffer = index < limit_bytes / RETAINED_INPUT_BYTES_MAX;
+            if !keeps_buffer && connection.input.is_empty() {
+                connection.input = std::mem::take(&mut self.spare_input);
+            }
             let output_poll = connection.poll_output(context);
             connection.close_on_error(&output_poll);
             let input_poll =
@@ -208,11 +215,10 @@ impl AppendLoop {
             connection.close_on_error(&input_poll);
             has_work |= input_poll.is_ready() || connection.is_closed;
             let input = &mut connection.input;
-            if input.is_empty()
-                && (index >= limit_bytes / RETAINED_INPUT_BYTES_MAX
-                    || input.try_reclaim(RETAINED_INPUT_BYTES_MAX + 1))
-            {
+            if input.is_empty() && input.try_reclaim(RETAINED_INPUT_BYTES_MAX + 1) {
                 *input = BytesMut::new();
+            } else if input.is_empty() && !keeps_buffer {
+                self.spare_input = std::mem::take(input);
             }
         }
         has_work

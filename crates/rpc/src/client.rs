@@ -24,7 +24,7 @@ use tokio::{
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Several connections keep a small response from waiting behind a large one.
-const CONNECTIONS_PER_ADDRESS: usize = 4;
+pub(crate) const CONNECTIONS_PER_ADDRESS: usize = 4;
 
 /// Cheap to clone. A connection's task runs on the runtime of the call that opened it.
 #[derive(Clone)]

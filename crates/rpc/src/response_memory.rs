@@ -1,10 +1,11 @@
 //! Bounds the memory of large responses, from their construction until the socket has taken them.
 
+use crate::client::CONNECTIONS_PER_ADDRESS;
 use std::{cell::Cell, sync::Arc};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// A peer that reads slowly holds at most this fraction of the limit.
-const CONNECTION_SHARE_DIVISOR: u32 = 4;
+/// All connections of one client that reads slowly hold at most half of the limit.
+const CONNECTION_SHARE_DIVISOR: u32 = 2 * CONNECTIONS_PER_ADDRESS as u32;
 
 tokio::task_local! {
     static CALL: (ResponseMemory, Cell<Reservation>);

@@ -77,14 +77,19 @@ async fn write_log(
 async fn start_stalling_relay(target: String) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    tokio::spawn(async move {
-        let (mut requests, mut client) = listener.accept().await?.0.into_split();
+    let relay = async |socket: TcpStream, target: String| {
+        let (mut requests, mut client) = socket.into_split();
         let (responses, mut server) = TcpStream::connect(target).await?.into_split();
         let mut responses = responses.take(64 << 10);
         tokio::try_join!(
             tokio::io::copy(&mut requests, &mut server),
             tokio::io::copy(&mut responses, &mut client)
         )
+    };
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            tokio::spawn(relay(socket, target.clone()));
+        }
     });
     address
 }
