@@ -73,6 +73,48 @@ async fn the_instant_before_an_event_restores_every_earlier_commit() {
 }
 
 #[tokio::test]
+async fn catalog_rewrites_during_a_transaction_do_not_change_its_events() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let (migration, maintenance) = (main.connect().await, main.connect().await);
+    // Their dead rows make the first rewrite shrink the catalogs.
+    let tables: String = (0..300)
+        .map(|index| format!("CREATE TABLE t{index} ();"))
+        .collect();
+    query_rows(&migration, &format!("BEGIN; {tables} ROLLBACK")).await;
+    query_rows(
+        &migration,
+        &format!("{CREATE_ORDERS}; CREATE TABLE carts (id int)"),
+    )
+    .await;
+    query_rows(&migration, "DELETE FROM orders").await;
+    for sql in [
+        "BEGIN; DROP TABLE orders; ALTER TABLE carts RENAME id TO transient; CREATE TABLE transient ()",
+        "ALTER TABLE carts RENAME transient TO code; DROP TABLE transient",
+    ] {
+        query_rows(&migration, sql).await;
+        query_rows(&maintenance, "VACUUM FULL pg_class, pg_attribute").await;
+    }
+    query_rows(&migration, "COMMIT").await;
+    let events = cluster.run(&["history", "shop"]).await["events"].take();
+    assert_eq!(
+        list_fields(&events, "kind"),
+        [
+            "drop_table",
+            "rename_column",
+            "delete",
+            "create_table",
+            "create_table"
+        ],
+    );
+    assert_eq!(
+        list_fields(&events, "table")[..3],
+        ["public.orders", "public.carts", "public.orders"]
+    );
+    assert_eq!(events[1]["detail"], "id to code");
+}
+
+#[tokio::test]
 async fn a_branch_lists_only_its_own_lineage() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;

@@ -5,7 +5,7 @@ use super::relation_versions::RelationVersions;
 use super::summary::{CommitSummary, RowPosition};
 use crate::databases::Databases;
 use crate::slru::TransactionStatus;
-use crate::{BranchReader, Result, directory, heap};
+use crate::{BranchReader, Error, Result, directory, heap};
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, try_join_all};
 use rustc_hash::FxHashMap;
@@ -206,29 +206,30 @@ impl<'a> HeadCatalogs<'a> {
             .extend(hints);
     }
 
-    /// Returns the row version at each of `positions`, committed or not.
-    pub async fn read_versions(
-        &self,
-        positions: &[RowPosition],
-        lsn: Lsn,
-    ) -> Result<Vec<Option<CatalogRow>>> {
-        let reads = positions
-            .chunk_by(|left, right| left.relation == right.relation)
-            .map(async |positions| {
-                let mut blocks: Vec<u32> = positions
-                    .iter()
-                    .map(|position| position.block_number)
-                    .collect();
+    /// Returns the version at each of the summary's positions, committed or not, if it is retained.
+    pub async fn read_versions(&self, summary: &CommitSummary) -> Result<Vec<Option<CatalogRow>>> {
+        let reads = (summary.catalog_rows)
+            .chunk_by(|left, right| left.position.relation == right.position.relation)
+            .map(async |rows| {
+                if let Some(lsn) = rows[0].file_end_lsn
+                    && let Err(Error::Layers(layers::Error::BelowHorizon { .. })) =
+                        self.reader.read_databases(lsn).await
+                {
+                    return Ok(vec![None; rows.len()]);
+                }
+                let mut blocks: Vec<u32> =
+                    rows.iter().map(|row| row.position.block_number).collect();
                 blocks.sort_unstable();
                 blocks.dedup();
-                let file = FileId::Relation(positions[0].relation, Fork::Main);
+                let file = FileId::Relation(rows[0].position.relation, Fork::Main);
+                let lsn = rows[0].file_end_lsn.unwrap_or(summary.start_lsn);
                 let pages = self.pages.read_blocks(file, &blocks, lsn).await?;
-                let read_version = |position: &RowPosition| {
+                let read_version = |position: RowPosition| {
                     let page = &pages[blocks.binary_search(&position.block_number).ok()?];
                     let data = heap::get_tuple_data(heap::find_tuple(page, position.item_number)?)?;
                     Some(CatalogRow(data.to_vec()))
                 };
-                Result::Ok(positions.iter().map(read_version).collect::<Vec<_>>())
+                Result::Ok(rows.iter().map(|row| read_version(row.position)).collect())
             });
         Ok(try_join_all(reads.collect::<Vec<_>>()).await?.concat())
     }

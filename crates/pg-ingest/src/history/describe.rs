@@ -3,11 +3,12 @@
 use super::catalog_rows::{Catalog, CatalogRow, FIRST_USER_OID};
 use super::catalogs::{HeadCatalogs, RowKey, Snapshot};
 use super::summary::{ALL_RELATIONS, CommitSummary, RowOperation};
+use crate::Result;
 use crate::databases::GLOBAL_DATABASE;
-use crate::{Error, Result};
 use rpc::history::Event;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use types::Lsn;
 
 /// An event, and the tables whose `--table` selects it: schema and name, without quoting.
 pub(super) struct DescribedEvent {
@@ -31,6 +32,7 @@ pub(super) struct Describer<'a> {
     /// By catalog, OID and column number.
     changes: BTreeMap<(Catalog, u32, i16), RowChange>,
     creates_or_drops_table: bool,
+    has_other_changes: bool,
 }
 
 /// An event whose table is not named yet.
@@ -61,13 +63,8 @@ impl<'a> Describer<'a> {
     /// commits will find the relations that this one changed or dropped.
     pub async fn load(catalogs: &'a HeadCatalogs<'a>, summary: &'a CommitSummary) -> Result<Self> {
         let before = Snapshot::new(summary.start_lsn);
-        let positions: Vec<_> = summary
-            .catalog_rows
-            .iter()
-            .map(|row| row.position)
-            .collect();
         let (versions, database) = tokio::try_join!(
-            catalogs.read_versions(&positions, summary.start_lsn),
+            catalogs.read_versions(summary),
             catalogs.find_latest_row(
                 &before,
                 (GLOBAL_DATABASE, Catalog::Database),
@@ -75,18 +72,15 @@ impl<'a> Describer<'a> {
             ),
         )?;
         let mut changes = BTreeMap::<_, RowChange>::new();
-        for (stored, version) in summary.catalog_rows.iter().zip(versions) {
-            let version = version.map(Arc::new).ok_or_else(|| {
-                Error::for_value(
-                    "history",
-                    format!("{:?} is empty at {}", stored.position, summary.start_lsn),
-                )
-            })?;
+        // Half of an update would read as a drop, so one missing version discards them all.
+        let versions: Option<Vec<_>> = versions.into_iter().collect();
+        let has_other_changes = summary.has_other_changes || versions.is_none();
+        let versions = versions.into_iter().flatten().map(Arc::new);
+        let mut rows: Vec<_> = summary.catalog_rows.iter().zip(versions).collect();
+        rows.sort_by_key(|(stored, _)| (stored.file_end_lsn.unwrap_or(Lsn::MAX), stored.is_added));
+        for (stored, version) in rows {
             if version.get_oid() < FIRST_USER_OID {
                 continue;
-            }
-            if stored.catalog == Catalog::Class && !stored.is_added {
-                catalogs.add_removed_relation(stored.position, &version, summary);
             }
             let column_number = match stored.catalog {
                 Catalog::Attribute => version.get_column_number(),
@@ -97,10 +91,17 @@ impl<'a> Describer<'a> {
                 .or_default();
             match stored.is_added {
                 true => change.new = Some(version),
-                false => change.old = Some(version),
+                // The transaction itself added this version, to an earlier file of the catalog.
+                false if change.new.is_some() => change.new = None,
+                false => {
+                    if stored.catalog == Catalog::Class {
+                        catalogs.add_removed_relation(stored.position, &version, summary);
+                    }
+                    change.old = Some(version);
+                }
             }
         }
-        if !summary.has_other_changes {
+        if !has_other_changes {
             let keys = changes
                 .keys()
                 .filter(|(catalog, ..)| *catalog == Catalog::Class);
@@ -119,6 +120,7 @@ impl<'a> Describer<'a> {
             database: database.map(|row| row.get_name()).unwrap_or_default(),
             changes,
             creates_or_drops_table,
+            has_other_changes,
         })
     }
 
@@ -162,7 +164,7 @@ impl<'a> Describer<'a> {
                 ));
             }
         }
-        if self.summary.has_other_changes {
+        if self.has_other_changes {
             findings.push(Finding::new("alter_schema", None, None));
         }
         for change in &self.summary.large_changes {

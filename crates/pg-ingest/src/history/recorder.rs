@@ -72,8 +72,23 @@ impl Recorder {
         &self.open
     }
 
-    /// Must be called after each change of a relation map.
-    pub fn update_catalog_files(&mut self, databases: &Databases) {
+    /// Must be called after each change of a relation map. `point` is the end of its record.
+    pub fn apply_relation_maps(&mut self, databases: &Databases, point: LogPoint) {
+        self.update_catalog_files(databases);
+        let catalogs = self
+            .open
+            .0
+            .values_mut()
+            .filter_map(|changes| changes.catalogs.as_mut());
+        for row in catalogs.flat_map(|changes| &mut changes.rows) {
+            if !self.catalog_files.contains_key(&row.position.relation) {
+                row.file_end_lsn
+                    .get_or_insert(layout::get_boundary_before(point.last_record_lsn));
+            }
+        }
+    }
+
+    fn update_catalog_files(&mut self, databases: &Databases) {
         self.catalog_files.clear();
         for (&database, map) in &databases.maps {
             for catalog in Catalog::TRACKED {
@@ -159,6 +174,7 @@ impl Recorder {
                 catalog,
                 position,
                 is_added,
+                file_end_lsn: None,
             })
             .collect(),
         );

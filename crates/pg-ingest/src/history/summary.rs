@@ -53,6 +53,9 @@ pub(super) struct CatalogRowChange {
     pub catalog: Catalog,
     pub position: RowPosition,
     pub is_added: bool,
+    /// The last LSN at which the file of `position` existed, if another transaction has rewritten
+    /// the catalog since. DDL releases its locks on catalogs before it commits.
+    pub file_end_lsn: Option<Lsn>,
 }
 
 #[cfg(test)]
@@ -64,7 +67,7 @@ mod tests {
     #[test]
     fn decodes_a_stored_summary() {
         let stored = [
-            20, 8, 16, 5, 1, 5, 100, 1, 12, 1, 1, 5, 101, 3, 4, 1, 1, 7, 1, 9, 1,
+            20, 8, 16, 5, 1, 5, 100, 1, 12, 1, 1, 5, 101, 3, 4, 1, 1, 6, 1, 7, 1, 9, 1,
         ];
         let [summary] = &decode_entries::<CommitSummary>(&stored).unwrap()[..] else {
             panic!("expected one entry");
@@ -86,6 +89,7 @@ mod tests {
             (row.catalog, row.position.item_number, row.is_added),
             (Catalog::Attribute, 4, true)
         );
+        assert_eq!(row.file_end_lsn, Some(Lsn(6)));
         assert_eq!(
             (summary.rewritten_relations[0], summary.altered_relations[0]),
             (7, 9)

@@ -205,7 +205,7 @@ impl Translator {
 
     fn store_databases(&mut self, batch: &mut Batch) {
         if let Some(history) = &mut self.history {
-            history.update_catalog_files(&self.databases);
+            history.apply_relation_maps(&self.databases, self.cursor.point);
         }
         let (lsn, value) = (self.cursor.point.lsn, self.databases.encode());
         batch.push(key::DATABASES, lsn, VersionKind::Image, &value);
