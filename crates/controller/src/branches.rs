@@ -208,7 +208,12 @@ impl Controller {
             );
             tokio::try_join!(
                 self.reach_head(&tenant, promoted),
-                self.reach_head(&tenant, replaced),
+                async {
+                    match self.is_quorum_destroyed(replaced) {
+                        true => Ok(()),
+                        false => self.reach_head(&tenant, replaced).await.map(drop),
+                    }
+                },
                 self.schedule_fences(name),
             )?;
         }

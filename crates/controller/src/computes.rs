@@ -227,10 +227,7 @@ impl Controller {
             if branch.state == BranchState::Live && branch.writer_generation == writer_generation {
                 operation(tenant.clone()).await?;
             }
-            match self.needs_fence(branch) {
-                true => self.fence_log(&tenant, branch).await,
-                false => Ok(()),
-            }
+            self.fence_if_needed(&tenant, branch).await
         };
         self.run_with_failover(tenant, Some(id), attempt).await
     }

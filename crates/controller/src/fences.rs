@@ -57,6 +57,17 @@ impl Controller {
         if let Err(error) = self.stop_compute(tenant, branch, StopMode::Suspend).await {
             tracing::info!(branch = %id, %error, "fencing a compute that did not stop");
         }
-        self.fence_log(tenant, branch).await
+        self.fence_if_needed(tenant, branch).await
+    }
+
+    pub async fn fence_if_needed(
+        &self,
+        tenant: &TenantRecord,
+        branch: &BranchRecord,
+    ) -> Result<()> {
+        match self.needs_fence(branch) {
+            true => self.fence_log(tenant, branch).await,
+            false => Ok(()),
+        }
     }
 }

@@ -6,6 +6,7 @@ use crate::{
     placement::Topology,
 };
 use catalog::{BranchRecord, TenantRecord};
+use futures::TryFutureExt;
 use log_archive::Archive;
 use log_client::{CatalogLog, Head, LogPosition, MaintenanceError, MemberState};
 use rpc::controller::ReadCurrentLog;
@@ -18,6 +19,11 @@ const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(8);
 const ARCHIVED_POSITION_TIMEOUT: Duration = Duration::from_secs(1);
 const SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_secs(60);
 const NO_QUORUM: &str = "fewer than two of its log nodes answered";
+
+pub struct ArchiveEnd {
+    pub lsn: Lsn,
+    pub max_commit_time: Timestamp,
+}
 
 async fn run_with_timeout<T, E: Into<Error>>(
     timeout: Duration,
@@ -88,6 +94,12 @@ impl Controller {
 
     /// Returns a committed position at or above every commit acknowledged before the call.
     pub async fn reach_head(&self, tenant: &TenantRecord, branch: &BranchRecord) -> Result<Head> {
+        if self.is_quorum_destroyed(branch) {
+            return Err(Error::unavailable(format!(
+                "most log disks of branch {:?} are lost; restore it to its latest restorable instant, and promote the copy",
+                branch.name
+            )));
+        }
         let head = self.maintain_log(tenant, branch, |log| async move {
             self.logs.reach_head(&log).await
         });
@@ -105,14 +117,44 @@ impl Controller {
         &self,
         tenant: &TenantRecord,
         branch: &BranchRecord,
-    ) -> Result<LogPosition> {
+    ) -> Result<ArchiveEnd> {
+        if self.is_quorum_destroyed(branch) {
+            return self.read_archive_end(tenant, branch).await;
+        }
         let spec = tenant.build_log_spec(branch);
-        run_with_timeout(
+        let LogPosition {
+            lsn,
+            max_commit_time,
+            ..
+        } = run_with_timeout(
             ARCHIVED_POSITION_TIMEOUT,
             NO_QUORUM,
             self.logs.get_archived(&spec),
         )
-        .await
+        .await?;
+        Ok(ArchiveEnd {
+            lsn,
+            max_commit_time,
+        })
+    }
+
+    async fn read_archive_end(
+        &self,
+        tenant: &TenantRecord,
+        branch: &BranchRecord,
+    ) -> Result<ArchiveEnd> {
+        let read = async {
+            let archive = Archive::new(self.node.objects.clone(), tenant.get_key(branch));
+            let lsn = archive.find_contiguous_end(branch.horizon.cut.lsn).await?;
+            let last_commit = self
+                .find_cut(tenant, branch, Timestamp::MAX, lsn, ARCHIVE_TIMEOUT)
+                .await?;
+            Ok::<_, Error>(ArchiveEnd {
+                lsn,
+                max_commit_time: last_commit.max_commit_time,
+            })
+        };
+        run_with_timeout(ARCHIVE_TIMEOUT, "the archive was not read", read).await
     }
 
     /// Returns an archived LSN, and the latest instant whose cut is certain to lie at or below it.
@@ -122,20 +164,11 @@ impl Controller {
         tenant: &TenantRecord,
         branch: &BranchRecord,
     ) -> (Lsn, Timestamp) {
-        let read_archive = async {
-            let archive = Archive::new(self.node.objects.clone(), tenant.get_key(branch));
-            let end = archive.find_contiguous_end(branch.horizon.cut.lsn).await?;
-            let last_commit = self
-                .find_cut(tenant, branch, Timestamp::MAX, end, ARCHIVE_TIMEOUT)
-                .await?;
-            Ok::<_, Error>((end, last_commit.max_commit_time))
-        };
-        let (lsn, max_commit_time) = match self.get_archived_position(tenant, branch).await {
-            Ok(position) => (position.lsn, position.max_commit_time),
-            Err(_) => match tokio::time::timeout(ARCHIVE_TIMEOUT, read_archive).await {
-                Ok(Ok(reach)) => reach,
-                _ => (branch.horizon.cut.lsn, branch.horizon.cut.max_commit_time),
-            },
+        let end = (self.get_archived_position(tenant, branch))
+            .or_else(|_| self.read_archive_end(tenant, branch));
+        let (lsn, max_commit_time) = match end.await {
+            Ok(end) => (end.lsn, end.max_commit_time),
+            Err(_) => (branch.horizon.cut.lsn, branch.horizon.cut.max_commit_time),
         };
         // A commit that is not archived yet can carry the same timestamp as the last one that is.
         (

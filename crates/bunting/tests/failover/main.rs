@@ -4,6 +4,7 @@ mod computes;
 mod control;
 mod fences;
 mod log_repair;
+mod lost_log;
 mod maintenance;
 mod partial_failures;
 mod workload;

@@ -1,0 +1,60 @@
+//! The procedure for a branch that has lost two of its three log disks.
+
+use test_cluster::{query_i64, wait_until};
+
+use crate::workload::configure_cluster;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copy_from_the_archive_replaces_a_branch_whose_log_is_lost() {
+    let cluster = configure_cluster("--log-nodes 3").start().await;
+    let main = cluster.create_tenant("shop").await;
+    let client = main.connect().await;
+    for sql in [
+        "CREATE TABLE items AS SELECT generate_series(1, 100)",
+        "CREATE TABLE last_commit ()",
+    ] {
+        client.batch_execute(sql).await.unwrap();
+    }
+    // This archives the log.
+    cluster.show_branch(&main).await;
+    for name in ["log-1", "log-2"] {
+        cluster.kill_node(name);
+        cluster.wipe_node(name);
+    }
+    cluster.start_all_nodes().await;
+    wait_until("the error names the lost disks", async || {
+        let failure = cluster.expect_failure(&["history", "shop"]).await;
+        failure
+            .get_message()
+            .contains("log disks of branch \"main\" are lost")
+    })
+    .await;
+
+    let latest = cluster.show_branch(&main).await["latest_restorable"].take();
+    cluster
+        .run(&[
+            "restore",
+            "shop",
+            "--at",
+            latest.as_str().unwrap(),
+            "--name",
+            "copy",
+        ])
+        .await;
+    let promotion = cluster.run(&["branch", "promote", "shop", "copy"]).await;
+    let previous = promotion["previous"]["branch"].as_str().unwrap();
+    cluster.run(&["branch", "delete", "shop", previous]).await;
+
+    let client = main.wait_for_connection().await;
+    client
+        .batch_execute("INSERT INTO items VALUES (0)")
+        .await
+        .unwrap();
+    assert_eq!(query_i64(&client, "SELECT count(*) FROM items").await, 101);
+    cluster.run(&["verify", "shop"]).await;
+    cluster.run(&["tenant", "rotate-password", "shop"]).await;
+    wait_until("repair is complete", async || {
+        cluster.run(&["node", "list"]).await["is_repair_pending"] == false
+    })
+    .await;
+}
