@@ -32,7 +32,7 @@ pub use message::{
     ToWorker, create_socket_pair, encode_message,
 };
 pub use name::{Directory, FileName};
-pub use page::{Barrier, Page, Pin, WriteKind};
+pub use page::{Barrier, Page, Pin, WriteKind, mark_page_unlogged};
 pub use readahead::Readahead;
 pub use running::RunningTransactions;
 pub use slots::BlockKey;

@@ -8,6 +8,7 @@ pub type Page = [u8; PAGE_BYTES];
 
 /// Index builds give their pages an LSN below this value until they log them, at the end.
 const FIRST_LOGGED_LSN: u64 = 1000;
+const BUILD_LSN: u32 = 1;
 const FLAGS_OFFSET: usize = 10;
 const SPECIAL_OFFSET: usize = 16;
 const FLAG_ALL_VISIBLE: u16 = 4;
@@ -86,6 +87,15 @@ pub(crate) fn get_special_bytes(page: &Page) -> usize {
 
 pub(crate) fn get_lsn(page: &Page) -> u64 {
     u64::from(read_u32(page, 0)) << 32 | u64::from(read_u32(page, 4))
+}
+
+/// Gives a page of an init fork the LSN of an index build, before it serves as part of the main fork.
+/// An unlogged page keeps its LSN when it changes, and a logged LSN would let the host evict the copy
+/// that `CREATE DATABASE` writes before the new init fork exists. GiST requires a nonzero LSN.
+pub fn mark_page_unlogged(page: &mut Page) {
+    if get_lsn(page) >= FIRST_LOGGED_LSN {
+        page[..8].copy_from_slice([0, BUILD_LSN].map(u32::to_le_bytes).as_flattened());
+    }
 }
 
 /// Returns a value that changes with every logged change: the page's LSN, and the all-visible

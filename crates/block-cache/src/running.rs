@@ -10,6 +10,7 @@ const LOWER_OFFSET: usize = 12;
 const LINE_POINTERS_OFFSET: usize = 24;
 const LINE_POINTER_NORMAL: u32 = 1;
 const GIST_PAGE_ID: u16 = 0xFF81;
+const BRIN_REGULAR_PAGE_TYPE: u16 = 0xF093;
 
 const TUPLE_XMAX_OFFSET: usize = 4;
 const TUPLE_COMMAND_ID_OFFSET: usize = 8;
@@ -55,8 +56,10 @@ impl RunningTransactions {
     /// this moment, may hold something that WAL omits and that one of the transactions needs.
     pub fn depend_on_page(&self, page: &Page) -> bool {
         if get_special_bytes(page) > 0 {
-            // Unlogged GiST pages have nonzero LSNs, and their init fork may not exist yet.
-            return read_u16(page, PAGE_BYTES - 2) == GIST_PAGE_ID;
+            // Unlogged GiST pages have LSNs that look logged, and their init fork may not exist yet.
+            // So do some unlogged BRIN pages before PostgreSQL 15.16.
+            let page_type = read_u16(page, PAGE_BYTES - 2);
+            return matches!(page_type, GIST_PAGE_ID | BRIN_REGULAR_PAGE_TYPE);
         }
         let lower = usize::from(read_u16(page, LOWER_OFFSET));
         let Some(pointers) = page.get(LINE_POINTERS_OFFSET..lower) else {
@@ -89,6 +92,19 @@ impl RunningTransactions {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn index_pages_that_may_be_unlogged_stay_pinned() {
+        let is_pinned = |page_type: u16| {
+            let mut page = [0; PAGE_BYTES];
+            let special_offset = PAGE_BYTES as u16 - 16;
+            page[16..18].copy_from_slice(&special_offset.to_le_bytes());
+            page[PAGE_BYTES - 2..].copy_from_slice(&page_type.to_le_bytes());
+            RunningTransactions::new(&[], 1000).depend_on_page(&page)
+        };
+        let page_types = [GIST_PAGE_ID, BRIN_REGULAR_PAGE_TYPE, 0];
+        assert_eq!(page_types.map(is_pinned), [true, true, false]);
+    }
 
     #[test]
     fn a_long_list_across_wraparound_stays_a_superset() {

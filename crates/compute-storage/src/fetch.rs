@@ -5,8 +5,11 @@ use crate::{
     overlay::OverlayBlock,
     page_client::SMALL_READ_BLOCKS_MAX,
 };
-use block_cache::{BlockKey, FileHandle, FileName, Pin, Priority, SlotSnapshot};
-use futures::future::{join, join_all};
+use block_cache::{
+    BlockKey, FileHandle, FileName, Pin, Priority, SlotSnapshot, mark_page_unlogged,
+};
+use bytes::Bytes;
+use futures::future::{join_all, join3};
 use std::{ops::Range, sync::Arc, time::Instant};
 use tokio::sync::Semaphore;
 use types::{FileId, Fork, PAGE_BYTES};
@@ -82,6 +85,8 @@ pub struct Claim {
 #[derive(Clone)]
 enum Source {
     PageService(FileId, u32),
+    /// A block of an init fork, which stands for the same block of the main fork.
+    InitFork(FileId, u32),
     Overlay(OverlayBlock),
     Zeros,
     /// The file was removed, or is a temporary relation without this block.
@@ -97,10 +102,16 @@ fn choose_source(name: FileName, is_unlogged: bool, block: u32) -> Source {
             Source::Zeros
         }
         FileId::Relation(relation, Fork::Main) if is_unlogged => {
-            Source::PageService(FileId::Relation(relation, Fork::Init), block)
+            Source::InitFork(FileId::Relation(relation, Fork::Init), block)
         }
         file => Source::PageService(file, block),
     }
+}
+
+fn mark_pages_unlogged(pages: Bytes) -> Bytes {
+    let mut pages = Vec::from(pages);
+    (pages.as_chunks_mut().0.iter_mut()).for_each(mark_page_unlogged);
+    pages.into()
 }
 
 impl Compute {
@@ -168,13 +179,11 @@ impl Compute {
     }
 
     async fn fetch_batch(&self, claims: Vec<Claim>) {
-        let (mut remote_slots, mut remote_blocks, mut stored) = (vec![], vec![], vec![]);
+        let (mut logged, mut unlogged, mut stored) = (vec![], vec![], vec![]);
         for Claim { slot, source } in claims {
             match source {
-                Source::PageService(file, block) => {
-                    remote_slots.push(slot);
-                    remote_blocks.push((file, block));
-                }
+                Source::PageService(file, block) => logged.push((slot, (file, block))),
+                Source::InitFork(file, block) => unlogged.push((slot, (file, block))),
                 Source::Overlay(block) => stored.push((slot, block)),
                 Source::Zeros => self.fill_slot(slot, &ZERO_PAGE, Pin::NONE).await,
                 Source::Missing => retry_on_timeout(|| self.cache.fail_slot(slot)).await,
@@ -182,16 +191,22 @@ impl Compute {
         }
         let runs = stored.chunk_by(|(_, first), (_, second)| first.precedes(second));
         let overlay_fetches = join_all(runs.map(|run| self.fetch_from_overlay(run)));
-        let remote_fetch = self.fetch_from_page_service(&remote_slots, &remote_blocks);
-        join(overlay_fetches, remote_fetch).await;
+        let logged_fetch = self.fetch_from_page_service(logged, |pages| pages);
+        let unlogged_fetch = self.fetch_from_page_service(unlogged, mark_pages_unlogged);
+        join3(overlay_fetches, logged_fetch, unlogged_fetch).await;
     }
 
-    async fn fetch_from_page_service(&self, slots: &[SlotSnapshot], blocks: &[(FileId, u32)]) {
+    async fn fetch_from_page_service(
+        &self,
+        requests: Vec<(SlotSnapshot, (FileId, u32))>,
+        convert_pages: fn(Bytes) -> Bytes,
+    ) {
+        let (slots, blocks): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
         if blocks.is_empty() {
             return;
         }
         metrics::counter!("bunting_compute_pages_fetched_total").increment(blocks.len() as u64);
-        match self.pages.read_pages(blocks).await {
+        match self.pages.read_pages(&blocks).await.map(convert_pages) {
             Ok(pages) => {
                 let mut remaining = &pages[..];
                 for run in slots.chunk_by(SlotSnapshot::precedes) {

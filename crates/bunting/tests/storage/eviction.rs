@@ -275,3 +275,28 @@ async fn database_copies_survive_continuous_eviction() {
         check_table(&copy, "unlogged", 500).await;
     }
 }
+
+/// The metapage of a reset index comes from its init fork. `CREATE DATABASE` writes it long before
+/// the init fork that marks the new index as unlogged.
+#[tokio::test]
+async fn database_copy_keeps_an_unlogged_index_that_a_crash_reset() {
+    let cluster = configure_continuous_eviction("1MiB").start().await;
+    let (main, client) = create_tenant(&cluster).await;
+    let sql = "CREATE UNLOGGED TABLE items (id bigint NOT NULL, payload text NOT NULL);
+        CREATE INDEX ON items (id) INCLUDE (payload) WITH (fillfactor = 10)";
+    execute_sql(&client, sql).await;
+    let client = crash_compute(&cluster, &main).await;
+    // An open transaction stalls the barrier, so that eviction does not wait for the copy to end.
+    let blocker = connect(&main.url.replace("/app", "/postgres")).await;
+    execute_sql(&blocker, "BEGIN; SELECT pg_current_xact_id()").await;
+    let sql = "INSERT INTO items SELECT id, make_payload(id) FROM generate_series(1, 8000) id";
+    execute_sql(&client, sql).await;
+    execute_sql(&client, "CREATE DATABASE second TEMPLATE app").await;
+    let copy = connect(&main.url.replace("/app", "/second")).await;
+    check_table(&copy, "items", 8000).await;
+    // The loss depends on the timing of the sweep, and its cause does not.
+    let sql = "CREATE EXTENSION pageinspect;
+        SELECT lsn FROM page_header(get_raw_page('items_id_payload_idx', 0))";
+    let operator = cluster.connect_as_operator(&main).await;
+    assert_eq!(query_text(&operator, sql).await, "0/1");
+}
