@@ -13,9 +13,12 @@ use tokio::sync::Notify;
 
 /// The inverse of a new interval's weight in the moving average.
 const AVERAGED_INTERVAL_COUNT: u32 = 16;
-/// An interval counts as at most this many poll durations. Above 2, a thread on which every second
-/// interval is long does not poll.
-const INTERVAL_POLL_DURATIONS_MAX: u32 = 3;
+/// An interval counts as at most this multiple of the threshold. Above 2, the average exceeds the
+/// threshold if every second interval is long.
+const INTERVAL_THRESHOLDS_MAX: u32 = 3;
+/// A session with a longer mean interval causes no polling, however many such sessions its thread
+/// has, because wake-ups are a small share of its round trip.
+const SESSION_INTERVAL_POLL_DURATIONS_MAX: u32 = 2;
 /// A longer yield means that a CPU-bound process shares the CPU. A polling thread waits for that
 /// process's whole time slice, whereas a sleeping one preempts it when a message arrives.
 const YIELD_DURATION_MAX: Duration = Duration::from_millis(1);
@@ -40,9 +43,9 @@ impl BusyPoller {
         poller
     }
 
-    pub fn record_message(&self) {
-        let (mut policy, now) = (self.policy.lock(), Instant::now());
-        policy.record_message(now);
+    fn record_message(&self, now: Instant) {
+        let mut policy = self.policy.lock();
+        policy.intervals.record_message(now);
         if policy.should_poll(now) {
             self.poll_request.notify_waiters();
         }
@@ -63,10 +66,60 @@ impl BusyPoller {
     }
 }
 
+/// Reports one session's messages to its thread's poller, while the session's round trips are short.
+pub struct SessionActivity<'a> {
+    poller: &'a BusyPoller,
+    intervals: Mutex<MessageIntervals>,
+}
+
+impl<'a> SessionActivity<'a> {
+    pub fn new(poller: &'a BusyPoller, now: Instant) -> Self {
+        let poll_duration = poller.policy.lock().poll_duration;
+        let mean_interval_max = poll_duration * SESSION_INTERVAL_POLL_DURATIONS_MAX;
+        let intervals = Mutex::new(MessageIntervals::new(mean_interval_max, now));
+        Self { poller, intervals }
+    }
+
+    pub fn record_message(&self, now: Instant) {
+        let mut intervals = self.intervals.lock();
+        intervals.record_message(now);
+        if intervals.is_below_threshold() {
+            self.poller.record_message(now);
+        }
+    }
+}
+
+/// A moving average of the time between messages.
+struct MessageIntervals {
+    threshold: Duration,
+    mean: Duration,
+    last_message_time: Instant,
+}
+
+impl MessageIntervals {
+    fn new(threshold: Duration, now: Instant) -> Self {
+        Self {
+            threshold,
+            mean: threshold * INTERVAL_THRESHOLDS_MAX,
+            last_message_time: now,
+        }
+    }
+
+    fn record_message(&mut self, now: Instant) {
+        let interval = (now - self.last_message_time).min(self.threshold * INTERVAL_THRESHOLDS_MAX);
+        let interval_sum = self.mean * (AVERAGED_INTERVAL_COUNT - 1) + interval;
+        self.mean = interval_sum / AVERAGED_INTERVAL_COUNT;
+        self.last_message_time = now;
+    }
+
+    fn is_below_threshold(&self) -> bool {
+        self.mean < self.threshold
+    }
+}
+
 struct PollPolicy {
     poll_duration: Duration,
-    mean_interval: Duration,
-    last_message_time: Instant,
+    intervals: MessageIntervals,
     backoff_end_time: Instant,
 }
 
@@ -74,18 +127,9 @@ impl PollPolicy {
     fn new(poll_duration: Duration, now: Instant) -> Self {
         Self {
             poll_duration,
-            mean_interval: poll_duration * INTERVAL_POLL_DURATIONS_MAX,
-            last_message_time: now,
+            intervals: MessageIntervals::new(poll_duration, now),
             backoff_end_time: now,
         }
-    }
-
-    fn record_message(&mut self, now: Instant) {
-        let interval_max = self.poll_duration * INTERVAL_POLL_DURATIONS_MAX;
-        let interval = (now - self.last_message_time).min(interval_max);
-        let interval_sum = self.mean_interval * (AVERAGED_INTERVAL_COUNT - 1) + interval;
-        self.mean_interval = interval_sum / AVERAGED_INTERVAL_COUNT;
-        self.last_message_time = now;
     }
 
     fn record_yield(&mut self, start_time: Instant, end_time: Instant) {
@@ -96,8 +140,8 @@ impl PollPolicy {
     }
 
     fn should_poll(&self, now: Instant) -> bool {
-        self.mean_interval < self.poll_duration
-            && now - self.last_message_time < self.poll_duration
+        self.intervals.is_below_threshold()
+            && now - self.intervals.last_message_time < self.poll_duration
             && now >= self.backoff_end_time
     }
 }
@@ -113,8 +157,8 @@ mod tests {
     fn count_polls(policy: &mut PollPolicy, intervals_us: &[u64]) -> usize {
         let intervals = intervals_us.iter().cycle().take(100);
         let polls = intervals.filter(|interval| {
-            let now = policy.last_message_time + Duration::from_micros(**interval);
-            policy.record_message(now);
+            let now = policy.intervals.last_message_time + Duration::from_micros(**interval);
+            policy.intervals.record_message(now);
             policy.should_poll(now)
         });
         polls.count()
@@ -132,7 +176,21 @@ mod tests {
             count_polls(&mut policy, intervals_us);
             let poll_count = count_polls(&mut policy, intervals_us);
             assert_eq!(poll_count, expected_count, "{intervals_us:?}");
-            assert!(!policy.should_poll(policy.last_message_time + POLL_DURATION));
+            assert!(!policy.should_poll(policy.intervals.last_message_time + POLL_DURATION));
+        }
+    }
+
+    #[tokio::test]
+    async fn sessions_with_long_round_trips_cause_no_polling() {
+        for (interval_us, expects_polling) in [(500, true), (700, false), (5_000, false)] {
+            let (poller, mut now) = (BusyPoller::start(POLL_DURATION), Instant::now());
+            let sessions = [(); 100].map(|()| SessionActivity::new(&poller, now));
+            for session in sessions.iter().cycle().take(100 * sessions.len()) {
+                now += Duration::from_micros(interval_us / sessions.len() as u64);
+                session.record_message(now);
+            }
+            let should_poll = poller.policy.lock().should_poll(now);
+            assert_eq!(should_poll, expects_polling, "{interval_us}");
         }
     }
 
@@ -147,12 +205,12 @@ mod tests {
         for (yield_us, expected_backoff_ms) in [(500, 0), (3_000, 60), (60_000_000, 200)] {
             let mut policy = PollPolicy::new(POLL_DURATION, Instant::now());
             count_polls(&mut policy, &[100]);
-            let start_time = policy.last_message_time;
+            let start_time = policy.intervals.last_message_time;
             let end_time = start_time + Duration::from_micros(yield_us);
             policy.record_yield(start_time, end_time);
             let mut message_times = (0..).map(|index| end_time + index * POLL_DURATION / 3);
             let poll_time = message_times.find(|now| {
-                policy.record_message(*now);
+                policy.intervals.record_message(*now);
                 policy.should_poll(*now)
             });
             let backoff = poll_time.unwrap() - end_time;

@@ -6,9 +6,12 @@
 #[cfg(test)]
 mod tests;
 
-use crate::busy_poll::BusyPoller;
+use crate::busy_poll::{BusyPoller, SessionActivity};
 use parking_lot::Mutex;
-use std::io::{self, BufRead, Write};
+use std::{
+    io::{self, BufRead, Write},
+    time::Instant,
+};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{
@@ -69,13 +72,14 @@ pub async fn relay_session(
     mut host: Endpoint,
     poller: &BusyPoller,
 ) -> io::Result<()> {
+    let activity = SessionActivity::new(poller, Instant::now());
     let (client_reader, client_writer) = client.socket.split();
     let (host_reader, host_writer) = host.socket.split();
     // Responses go first: a backend's last error message precedes the failure of a write to it.
     tokio::try_join!(
         biased;
-        copy_direction(host_reader, &host.codec, &client.codec, client_writer, poller),
-        copy_direction(client_reader, &client.codec, &host.codec, host_writer, poller),
+        copy_direction(host_reader, &host.codec, &client.codec, client_writer, &activity),
+        copy_direction(client_reader, &client.codec, &host.codec, host_writer, &activity),
     )?;
     Ok(())
 }
@@ -85,7 +89,7 @@ async fn copy_direction(
     decoder: &Codec,
     encoder: &Codec,
     mut writer: WriteHalf<'_>,
-    poller: &BusyPoller,
+    activity: &SessionActivity<'_>,
 ) -> io::Result<()> {
     // The first iteration has no input, and forwards what rustls has already buffered.
     let mut input = Chunk::default();
@@ -104,7 +108,7 @@ async fn copy_direction(
         let mut bytes = Vec::with_capacity(CHUNK_BYTES);
         // Unlike `try_read_buf`, this clears readiness after a short read, which saves a read.
         let is_last = reader.read_buf(&mut bytes).await? == 0;
-        poller.record_message();
+        activity.record_message(Instant::now());
         input = Chunk { bytes, is_last };
     }
 }
