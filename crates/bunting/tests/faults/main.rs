@@ -77,7 +77,11 @@ fn promises_hold_while_work_moves_between_nodes() {
 
 #[test]
 fn promises_hold_while_operations_are_interrupted() {
-    let report = run_fault_test(&["interrupt-promotion", "obstruct-fences"]);
+    let report = run_fault_test(&[
+        "interrupt-promotion",
+        "repeat-operations",
+        "obstruct-fences",
+    ]);
     for kind in ["promotion", "undeletion", "rotation"] {
         assert!(report["operation_counts"][kind].is_u64(), "{report}");
     }

@@ -13,6 +13,7 @@ use crate::cluster::{Paused, find_process, kill_nodes, pause_node, start_node, s
 use crate::disk::{erase_directory, imitate_reboot};
 use crate::record::OperationKind;
 use crate::wait::{RECOVERY_TIMEOUT, retry_until_success};
+use crate::workload::OPERATION_DELAY;
 
 const TARGETED_OPERATIONS: [OperationKind; 3] = [
     OperationKind::Promotion,
@@ -47,14 +48,11 @@ impl Injector<'_> {
         Ok(())
     }
 
-    /// Returns during the first catalog write after the start of an operation of `kind`.
+    /// Returns while an operation of `kind` waits for a write of its tenant's record.
     async fn intercept_operation(&self, kind: OperationKind) -> anyhow::Result<()> {
-        self.delay_store_requests("PUT", "catalog").await?;
         self.workload.context.wait_for_operation(kind).await?;
-        self.cluster
-            .wait_for_store_request("PUT", "catalog")
-            .await?;
-        tokio::time::sleep(Duration::from_millis(500)).await;
+        self.delay_store_requests("PUT", "catalog/tenants").await?;
+        tokio::time::sleep(OPERATION_DELAY + Duration::from_millis(600)).await;
         Ok(())
     }
 
@@ -64,6 +62,7 @@ impl Injector<'_> {
             for role in [Role::ComputeHost, Role::LogNode] {
                 let [first, second, _] = &self.shuffle_nodes(role).await?;
                 self.workload.context.wait_for_operation(kind).await?;
+                tokio::time::sleep(OPERATION_DELAY).await;
                 self.sleep_randomly(0..150).await;
                 let name = format!("{} and {} but no PostgreSQL", first.name, second.name);
                 let processes = [first, second].map(find_process).concat();
@@ -138,6 +137,14 @@ impl Injector<'_> {
         start_node(&self.cluster.service.with_variables(&variables), small_host).await?;
         self.workload.wait_for_commits().await?;
         self.start_nodes(other_hosts).await?;
+        // A promotion stops two computes, which move while a controller's cache has their old names.
+        for _ in 0..3 {
+            (self
+                .workload
+                .context
+                .wait_for_operation(OperationKind::Promotion))
+            .await?;
+        }
         let branch = self.choose_branch()?;
         retry_until_success("a move by load", RECOVERY_TIMEOUT, || async {
             branch.run_command(&["compute", "restart"]).await?;

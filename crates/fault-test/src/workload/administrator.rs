@@ -120,7 +120,10 @@ impl Administrator {
         if has_expiry {
             set_expiry(branch).await?;
         }
-        let start = branch.context.announce_operation(OperationKind::Promotion);
+        let start = branch
+            .context
+            .announce_operation(OperationKind::Promotion)
+            .await;
         let response = repeat_command(branch, &["branch", "promote"]).await?;
         let mut interval = Interval::end_now(start);
         let Some(promoted) = find_live_branch(branch).await? else {
@@ -189,7 +192,10 @@ async fn delete_and_undelete(branch: &Arc<Branch>) -> anyhow::Result<()> {
 }
 
 async fn delete_branch(branch: &Branch) -> anyhow::Result<()> {
-    let start = branch.context.announce_operation(OperationKind::Deletion);
+    let start = branch
+        .context
+        .announce_operation(OperationKind::Deletion)
+        .await;
     repeat_command(branch, &["branch", "delete"]).await?;
     let (interval, changes) = (
         Interval::end_now(start),
@@ -238,7 +244,7 @@ async fn set_expiry(branch: &Branch) -> anyhow::Result<()> {
 
 async fn rotate_password(main: &Arc<Branch>) -> anyhow::Result<()> {
     let context = &main.context;
-    let start = context.announce_operation(OperationKind::Rotation);
+    let start = context.announce_operation(OperationKind::Rotation).await;
     let arguments = ["tenant", "rotate-password", &main.tenant];
     let attempt = || async { Ok(context.service.run_command(&arguments).await?) };
     let list = retry_until_success("a rotation", 2 * RECOVERY_TIMEOUT, attempt).await?;

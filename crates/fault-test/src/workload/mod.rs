@@ -33,6 +33,8 @@ const WRITER_COUNT: usize = 3;
 const PROBE_CHAIN_INDEXES: [usize; 2] = [WRITER_COUNT, WRITER_COUNT + 1];
 /// One connection and request. A request that is routed to a paused node never gets an answer.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
+/// Lets a scenario prepare a fault for the operation that it waits for.
+pub const OPERATION_DELAY: Duration = Duration::from_millis(300);
 const TAKEOVER_TIME_COUNT_MAX: usize = 6;
 
 /// What all clients share.
@@ -66,12 +68,14 @@ impl Context {
     }
 
     /// Returns the start time of the operation.
-    fn announce_operation(&self, kind: OperationKind) -> Time {
-        let _ = self.operation_starts.send(kind);
+    async fn announce_operation(&self, kind: OperationKind) -> Time {
+        if self.operation_starts.send(kind).is_ok() {
+            tokio::time::sleep(OPERATION_DELAY).await;
+        }
         get_time()
     }
 
-    /// Returns when the administrator begins an operation of `kind`.
+    /// Returns [`OPERATION_DELAY`] before the administrator begins an operation of `kind`.
     pub async fn wait_for_operation(&self, kind: OperationKind) -> anyhow::Result<()> {
         let mut starts = self.operation_starts.subscribe();
         let start = async { while starts.recv().await != Ok(kind) {} };
