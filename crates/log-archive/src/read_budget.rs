@@ -1,4 +1,4 @@
-//! Bounds the WAL that all readers of a process have fetched and not yet consumed.
+//! Bounds the bytes that all readers of a process have fetched and not yet consumed.
 
 use bytes::Bytes;
 use std::sync::Arc;

@@ -4,7 +4,7 @@
 //! to return WAL becomes the preferred one. A silent log therefore has a poll at every member.
 
 use crate::{Demand, Error, READ_WAIT_MAX, ReadCommitted, ReadOutcome, WalChunk};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use log_archive::{Archive, ReadBudget, ReadReservation};
 use std::{future::pending, pin::pin, time::Duration};
 use tokio::{
@@ -27,8 +27,10 @@ const BACKLOG_HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// How long a requested position may be unknown to all members before the archive is searched.
 const REQUESTED_ARCHIVE_DELAY: Duration = Duration::from_millis(200);
 const CALL_TIMEOUT: Duration = READ_WAIT_MAX.saturating_add(Duration::from_secs(5));
-/// A full response of a log node, and the batch of versions that it becomes.
-const BACKLOG_CHUNK_BYTES: u64 = 4 << 20;
+/// The usual size of a log node's response that does not reach the end of the log.
+const BACKLOG_CHUNK_BYTES: u64 = 2 << 20;
+/// A chunk's reservation also covers the two batches of versions that its consumer holds.
+const RESERVED_BYTES_PER_WAL_BYTE: u64 = 3;
 const MEMBER_RETRY_DELAY: Duration = Duration::from_millis(100);
 const ARCHIVE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -86,26 +88,31 @@ impl Follower {
             .collect();
         loop {
             let poll_time = Instant::now();
+            let backlog_bytes = BACKLOG_CHUNK_BYTES * RESERVED_BYTES_PER_WAL_BYTE;
             let reservation = match self.has_backlog {
-                true => self.budget.reserve_bytes(BACKLOG_CHUNK_BYTES).await,
-                false => ReadReservation::default(),
+                true => Some(self.budget.reserve_bytes(backlog_bytes).await),
+                false => None,
             };
             let is_newer = |demand: &Demand| demand.configuration.as_ref() != Some(configuration);
-            let mut outcome = tokio::select! {
+            let outcome = tokio::select! {
                 biased;
                 () = self.wait_for_demand(is_newer) => PollOutcome::Reconfigured,
                 outcome = self.poll_members(&addresses) => outcome,
             };
-            if let PollOutcome::Wal { chunk, .. } = &mut outcome {
-                chunk.wal = reservation.attach_to(std::mem::take(&mut chunk.wal));
-            }
-            drop(reservation);
             match outcome {
                 PollOutcome::Wal {
                     member_index,
-                    chunk,
+                    mut chunk,
                     has_more,
                 } => {
+                    let Some(reservation) = reservation.or_else(|| self.try_reserve_chunk(&chunk))
+                    else {
+                        // Waiting with the chunk would hold it outside the budget, so it is read again.
+                        (self.preferred_index, self.has_backlog) = (member_index, true);
+                        continue;
+                    };
+                    chunk.wal = reservation.attach_to(chunk.wal);
+                    drop(reservation);
                     (self.preferred_index, self.has_backlog) = (member_index, has_more);
                     let interval = match chunk.wal.len() {
                         BUSY_CHUNK_BYTES_MIN.. => BATCH_INTERVAL,
@@ -117,16 +124,27 @@ impl Follower {
                     }
                 }
                 PollOutcome::Archived => {
+                    drop(reservation);
                     let start_lsn = self.lsn;
                     let result = self.copy_archive().await;
                     if self.lsn == start_lsn {
                         self.report_failure(result).await;
                         sleep(MEMBER_RETRY_DELAY).await;
                     }
+                    // The archive may have held the whole backlog, and a silent log needs no memory.
+                    self.has_backlog = false;
                 }
                 PollOutcome::Reconfigured => return,
             }
         }
+    }
+
+    fn try_reserve_chunk(&self, chunk: &WalChunk) -> Option<ReadReservation> {
+        if chunk.wal.len() < BUSY_CHUNK_BYTES_MIN {
+            return Some(ReadReservation::default());
+        }
+        let byte_count = chunk.wal.len() as u64 * RESERVED_BYTES_PER_WAL_BYTE;
+        self.budget.reserve_bytes(byte_count).now_or_never()
     }
 
     async fn poll_members(&self, addresses: &[&str]) -> PollOutcome {

@@ -3,7 +3,7 @@
 mod follower;
 mod messages;
 
-pub use log_archive::{Error, ReadBudget, WalChunk};
+pub use log_archive::{Error, ReadBudget, ReadReservation, WalChunk};
 pub use messages::{READ_WAIT_MAX, ReadCommitted, ReadOutcome};
 
 use follower::Follower;

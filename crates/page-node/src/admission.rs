@@ -3,14 +3,16 @@
 //! The runtime and the object client serve work in arrival order, so a tenant's share of both is
 //! its share of the pages in flight. Each of `n` reading tenants may have `1/n` of a fixed number
 //! in flight, and always one request, so a tenant never waits for another's slow reads. Small reads
-//! are counted apart from bulk reads, and never queue behind a scan.
+//! are counted apart from bulk reads, and never queue behind a scan. Requests that are larger than
+//! their tenant's share also take turns within one budget, which bounds their memory for any `n`.
 
+use log_reader::{ReadBudget, ReadReservation};
 use parking_lot::Mutex;
 use rpc::ErrorKind;
 use std::{collections::HashMap, sync::Arc, time::Duration};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
-use types::TenantId;
+use types::{PAGE_BYTES, TenantId};
 
 const SMALL_READ_PAGES_MAX: u64 = 16;
 /// A tenant may read this far ahead of its rate.
@@ -29,8 +31,21 @@ pub(crate) struct Admission {
 }
 
 /// Holds a tenant only while one of its reads runs or waits.
-#[derive(Default)]
-struct Queues(Mutex<HashMap<TenantId, Queue>>);
+struct Queues {
+    tenants: Mutex<HashMap<TenantId, Queue>>,
+    oversized_read_budget: ReadBudget,
+}
+
+impl Queues {
+    fn new(pages_in_flight_max: u32) -> Self {
+        Self {
+            tenants: Mutex::default(),
+            oversized_read_budget: ReadBudget::new(
+                u64::from(pages_in_flight_max) * PAGE_BYTES as u64,
+            ),
+        }
+    }
+}
 
 struct Queue {
     permits: Arc<Semaphore>,
@@ -41,14 +56,15 @@ pub(crate) struct ReadPermit<'a> {
     queues: &'a Queues,
     tenant: TenantId,
     _permit: Option<OwnedSemaphorePermit>,
+    _reservation: ReadReservation,
 }
 
 impl Admission {
     pub fn new(pages_in_flight_max: u32) -> Self {
         Self {
             pages_in_flight_max,
-            small_reads: Queues::default(),
-            bulk_reads: Queues::default(),
+            small_reads: Queues::new(pages_in_flight_max),
+            bulk_reads: Queues::new(pages_in_flight_max),
             payment_times: Mutex::default(),
         }
     }
@@ -83,7 +99,7 @@ impl Admission {
             false => &self.bulk_reads,
         };
         let (permits, tenant_count) = {
-            let mut tenants = queues.0.lock();
+            let mut tenants = queues.tenants.lock();
             let queue = tenants.entry(tenant).or_insert_with(|| Queue {
                 permits: Arc::new(Semaphore::new(self.pages_in_flight_max as usize)),
                 read_count: 0,
@@ -95,16 +111,21 @@ impl Admission {
             queues,
             tenant,
             _permit: None,
+            _reservation: ReadReservation::default(),
         };
         let cost = (page_count * tenant_count).min(self.pages_in_flight_max.into());
         read._permit = permits.acquire_many_owned(cost as u32).await.ok();
+        if page_count * tenant_count > cost {
+            let byte_count = page_count * PAGE_BYTES as u64;
+            read._reservation = queues.oversized_read_budget.reserve_bytes(byte_count).await;
+        }
         read
     }
 }
 
 impl Drop for ReadPermit<'_> {
     fn drop(&mut self) {
-        let mut tenants = self.queues.0.lock();
+        let mut tenants = self.queues.tenants.lock();
         if let Some(queue) = tenants.get_mut(&self.tenant) {
             queue.read_count -= 1;
             if queue.read_count == 0 {
@@ -139,7 +160,7 @@ mod tests {
         assert_eq!(fill_share(&admission, TenantId(1)).len(), 8);
         drop(second);
         assert_eq!(fill_share(&admission, TenantId(1)).len(), 16);
-        assert!(admission.bulk_reads.0.lock().is_empty());
+        assert!(admission.bulk_reads.tenants.lock().is_empty());
     }
 
     #[test]
@@ -153,10 +174,21 @@ mod tests {
         assert!(schedule(2).unwrap() <= Instant::now());
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn bounds_the_reads_of_many_tenants_and_admits_one_beside_stalled_reads() {
+        let admission = Admission::new(PAGES_IN_FLIGHT_MAX);
+        let admit_read = |id| admission.admit_read(TenantId(id), BULK_PAGE_COUNT);
+        let reads: Vec<_> = (0..100)
+            .filter_map(|id| tokio::task::unconstrained(admit_read(id)).now_or_never())
+            .collect();
+        assert_eq!(reads.len(), 32);
+        admit_read(100).await;
+    }
+
     #[test]
     fn admits_one_read_of_each_tenant_and_small_reads_during_a_scan() {
         let admission = Admission::new(PAGES_IN_FLIGHT_MAX);
-        let shares = (0..100).map(|id| fill_share(&admission, TenantId(id)));
+        let shares = (0..16).map(|id| fill_share(&admission, TenantId(id)));
         let shares: Vec<_> = shares.collect();
         assert!(shares.iter().all(|share| !share.is_empty()));
         assert!(

@@ -62,7 +62,8 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let preloading_registry = registry.clone();
     tokio::spawn(async move { preloading_registry.templates.preload().await });
     tokio::spawn(node::watch_reachability(node.clone(), &[Role::LogNode]));
-    node.serve(service::build_router(&registry), None).await?;
+    let router = service::build_router(&registry).limit_response_memory(plan.response_bytes);
+    node.serve(router, None).await?;
     if (tokio::time::timeout(SHUTDOWN_FLUSH_TIMEOUT, registry.flush_all()).await).is_err() {
         tracing::warn!("stopping with unflushed versions, which the next owner ingests again");
     }

@@ -32,6 +32,8 @@ pub(crate) struct MemoryPlan {
     /// WAL that is fetched and not yet ingested.
     pub log_bytes: u64,
     pub pages_in_flight_max: u32,
+    /// Pages that wait for a socket. They borrow from the other shares, since they rarely wait.
+    pub response_bytes: u32,
 }
 
 impl MemoryOptions {
@@ -58,6 +60,7 @@ impl MemoryOptions {
         Ok(MemoryPlan {
             store,
             log_bytes,
+            response_bytes: read_bytes as u32,
             pages_in_flight_max: (read_bytes / BYTES_PER_PAGE_IN_FLIGHT) as u32,
         })
     }

@@ -95,9 +95,10 @@ async fn get_pages(registry: Arc<Registry>, request: GetPages) -> Result<Bytes> 
     let _permit = registry.admission.admit_read(key.tenant, page_count).await;
     metrics::counter!("bunting_page_reads_total").increment(page_count);
     branch.start_slru_prefetch(&ranges, lsn);
-    branch
-        .run_with_repair(|| branch.reader.read_pages(&ranges, lsn))
-        .await
+    let pages = (branch.run_with_repair(|| branch.reader.read_pages(&ranges, lsn))).await?;
+    // Waits with the permit, so a compute host that receives slowly starts no further reads.
+    rpc::reserve_response_memory(pages.len() as u64).await;
+    Ok(pages)
 }
 
 async fn wait_for_ingest(registry: Arc<Registry>, request: WaitForIngest) -> Result<IngestStatus> {

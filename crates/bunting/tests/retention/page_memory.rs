@@ -6,7 +6,6 @@ use test_cluster::{Branch, TestCluster, get_current_time, query_text};
 use crate::support::*;
 
 const BUDGET_BYTES: u64 = 512 << 20;
-const TENANT_COUNT: usize = 8;
 const DIGEST_QUERY: &str =
     "SELECT count(*) || ' ' || sum(id * hashtext(payload)::numeric) FROM items";
 
@@ -45,17 +44,15 @@ async fn check_copies(cluster: &TestCluster, branches: &[Branch], expected_diges
     );
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn page_node_stays_within_its_memory_budget() {
+async fn check_budget(tenant_count: usize, row_count: u32) {
     let cluster = TestCluster::builder()
         .with_environment("BUNTING_PAGE_MEMORY_BUDGET", BUDGET_BYTES)
         .with_environment("BUNTING_SHARED_BUFFERS", "16MiB")
         .start()
         .await;
     let create_tenant = async |index| cluster.create_tenant(&format!("tenant-{index}")).await;
-    let branches = join_all((0..TENANT_COUNT).map(create_tenant)).await;
+    let branches = join_all((0..tenant_count).map(create_tenant)).await;
     (cluster.inject_faults(&["--outage", "--method=PUT", "--prefix=layers/"])).await;
-    let row_count = select_size(50_000, 250_000);
     let digests = join_all(branches.iter().map(|branch| load_rows(branch, row_count))).await;
     check_peak_memory(&cluster, "ingest while uploads fail");
 
@@ -71,4 +68,14 @@ async fn page_node_stays_within_its_memory_budget() {
     wipe_caches(&cluster).await;
     check_copies(&cluster, &branches, &digests).await;
     check_peak_memory(&cluster, "a burst of restores with cold scans");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn page_node_stays_within_its_memory_budget_with_large_tenants() {
+    check_budget(4, select_size(100_000, 500_000)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn page_node_stays_within_its_memory_budget_with_many_tenants() {
+    check_budget(select_size(32, 96), 10_000).await;
 }

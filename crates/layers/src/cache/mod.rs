@@ -19,7 +19,7 @@ use futures::{FutureExt, StreamExt, stream};
 use object_client::ObjectClient;
 use parking_lot::Mutex;
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter, sync::DefaultLifecycle};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use types::TenantId;
 
 use crate::manifest::Segment;
@@ -55,7 +55,9 @@ pub(crate) struct Cache {
     downloads: Mutex<HashMap<ChunkId, Download>>,
     background_permits: Semaphore,
     /// One for each chunk that a prefetch may have in memory.
-    prefetch_permits: Semaphore,
+    prefetch_permits: Arc<Semaphore>,
+    /// One for each chunk of any download, until the disk cache has it.
+    download_permits: Arc<Semaphore>,
     miss_history: Mutex<MissHistory>,
     whole_object_permits: Arc<Semaphore>,
 }
@@ -127,6 +129,8 @@ impl Cache {
         options: &StoreOptions,
     ) -> io::Result<Self> {
         let memory_bytes = options.memory_cache_size.as_u64();
+        let prefetch_chunk_count = REQUEST_CHUNKS_MAX
+            .max((options.prefetch_buffer_size.as_u64() / CHUNK_BYTES_MAX) as usize);
         let memory_options = OptionsBuilder::new()
             .shards(MEMORY_SHARD_COUNT)
             .estimated_items_capacity(1024.max(memory_bytes as usize / (32 << 10)))
@@ -150,10 +154,8 @@ impl Cache {
                 options.disk_cache_size.as_u64() / u64::from(options.geometry.object_bytes),
             )),
             whole_object_permits: Arc::new(Semaphore::new(WHOLE_OBJECT_DOWNLOADS_MAX)),
-            prefetch_permits: Semaphore::new(
-                REQUEST_CHUNKS_MAX
-                    .max((options.prefetch_buffer_size.as_u64() / CHUNK_BYTES_MAX) as usize),
-            ),
+            prefetch_permits: Arc::new(Semaphore::new(prefetch_chunk_count)),
+            download_permits: Arc::new(Semaphore::new(2 * prefetch_chunk_count)),
             background_permits: Semaphore::new(BACKGROUND_READS_MAX),
         })
     }
@@ -201,7 +203,7 @@ impl Cache {
             true => self.background_permits.acquire().await.ok(),
             false => None,
         };
-        let downloads = self.start_downloads(reader, missing_indexes);
+        let downloads = self.start_downloads(reader, missing_indexes, None);
         if access == Access::Foreground {
             self.record_misses(reader, downloads.keys().copied());
         }
@@ -232,20 +234,19 @@ impl Cache {
         indexes.retain(is_missing);
         // A prefetch queues for one group at a time, so a short one does not wait for all of a long one.
         let start_group = |mut group: Vec<u64>| async move {
-            let permit = self.prefetch_permits.acquire_many(group.len() as u32).await;
+            let permits = self.prefetch_permits.clone();
+            let permit = permits.acquire_many_owned(group.len() as u32).await;
             group.retain(is_missing);
-            (self.start_downloads(reader, group), permit)
+            stream::iter(
+                self.start_downloads(reader, group, permit.ok().map(Arc::new))
+                    .into_values(),
+            )
         };
-        let groups = stream::iter(indexes)
-            .chunks(REQUEST_CHUNKS_MAX)
-            .then(start_group);
-        let downloads = groups.for_each_concurrent(None, |(downloads, permit)| async move {
-            for download in downloads.into_values() {
-                let _ = download.response.await;
-            }
-            drop(permit);
-        });
-        downloads.boxed().await;
+        let groups = stream::iter(indexes).chunks(REQUEST_CHUNKS_MAX);
+        let downloads = groups.then(start_group).flatten();
+        (downloads.for_each_concurrent(None, |download| download.response.map(drop)))
+            .boxed()
+            .await;
     }
 
     /// Starts to download the rest of each object that keeps being missed.
@@ -286,10 +287,12 @@ impl Cache {
     }
 
     /// Returns a download for each of the chunk `indexes`, shared with concurrent readers.
+    /// `permit` is held until the disk cache has the new chunks.
     fn start_downloads(
         self: &Arc<Self>,
         reader: &RunReader,
         mut indexes: Vec<u64>,
+        permit: Option<Arc<OwnedSemaphorePermit>>,
     ) -> HashMap<u64, Download> {
         if indexes.is_empty() {
             return HashMap::default();
@@ -309,7 +312,10 @@ impl Cache {
                 downloads.insert((nonce, index), Download { response, offset });
             }
             let indexes = group[0]..group[0] + group.len() as u64;
-            tokio::spawn(self.clone().download(reader.clone(), indexes, sender));
+            tokio::spawn(
+                self.clone()
+                    .download(reader.clone(), indexes, sender, permit.clone()),
+            );
         }
         let get_download = |index| (index, downloads[&(nonce, index)].clone());
         indexes.into_iter().map(get_download).collect()
@@ -320,10 +326,17 @@ impl Cache {
         reader: RunReader,
         indexes: Range<u64>,
         sender: oneshot::Sender<Result<Bytes>>,
+        permit: Option<Arc<OwnedSemaphorePermit>>,
     ) {
         let (run, chunk_bytes) = (reader.run.clone(), get_chunk_bytes(&reader.run));
         let start = indexes.start * chunk_bytes;
         let end = run.layout.byte_count.min(indexes.end * chunk_bytes);
+        let chunk_count = (indexes.end - indexes.start) as u32;
+        let download_permit = self
+            .download_permits
+            .clone()
+            .acquire_many_owned(chunk_count)
+            .await;
         let unregister = move |cache: &Self, nonce: u64| {
             let mut downloads = cache.downloads.lock();
             indexes.for_each(|index| _ = downloads.remove(&(nonce, index)));
@@ -336,6 +349,7 @@ impl Cache {
                 self.pool.spawn_task(move || {
                     self.insert_chunks(&run, start, &bytes);
                     unregister(&self, run.id.nonce);
+                    drop((permit, download_permit));
                 });
             }
             Err(error) => {
