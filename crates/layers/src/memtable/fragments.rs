@@ -138,14 +138,6 @@ impl FragmentList {
         &self.0
     }
 
-    /// Loads the cache line to which the next version is probably appended.
-    #[inline]
-    pub fn prefetch_end(&self) {
-        if let Some(Storage::Encoded(bytes)) = self.0.last().map(|last| &last.storage) {
-            std::hint::black_box(bytes.last().copied());
-        }
-    }
-
     #[inline]
     pub fn insert_version(&mut self, version: Version<'_>, memory_bytes: &mut usize) {
         let mut minimum_capacity = FRAGMENT_BYTES_MIN;

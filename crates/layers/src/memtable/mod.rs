@@ -28,9 +28,7 @@ pub(crate) struct Memtable {
 }
 
 struct Contents {
-    /// Each key's index in `versions`.
-    keys: HashMap<Key, usize>,
-    versions: Vec<KeyVersions>,
+    keys: HashMap<Key, KeyVersions>,
     tombstones: TombstoneSet,
     fragment_bytes: usize,
     spill_file: SpillFile,
@@ -50,7 +48,6 @@ impl Memtable {
     pub fn new(reservation: Reservation, geometry: Geometry) -> Self {
         let contents = RwLock::new(Contents {
             keys: HashMap::default(),
-            versions: Vec::new(),
             tombstones: TombstoneSet::default(),
             fragment_bytes: 0,
             spill_file: SpillFile::default(),
@@ -67,16 +64,8 @@ impl Memtable {
     pub fn insert(&self, batch: &Batch) {
         let mut contents = self.contents.write();
         for entries in batch.entries.chunks(VERSIONS_PER_LOCK) {
-            // Each loop's cache misses are independent of each other, so they overlap.
-            let mut indexes = [0; VERSIONS_PER_LOCK];
-            for (index, entry) in indexes.iter_mut().zip(entries) {
-                *index = contents.find_or_add_key(entry.key);
-            }
-            for &index in &indexes[..entries.len()] {
-                contents.versions[index].fragments.prefetch_end();
-            }
-            for (&index, entry) in indexes.iter().zip(entries) {
-                contents.insert_version(index, entry.key, batch.get_version(entry), &self.geometry);
+            for entry in entries {
+                contents.insert_version(entry.key, batch.get_version(entry), &self.geometry);
             }
             RwLockWriteGuard::bump(&mut contents);
         }
@@ -124,11 +113,11 @@ impl Memtable {
         let contents = self.contents.read();
         let mut chains = Vec::new();
         for key in keys.iter_keys() {
-            let Some(&index) = contents.keys.get(&key) else {
+            let Some(versions) = contents.keys.get(&key) else {
                 continue;
             };
             let visible = contents.tombstones.find_visible_lsns(key, lsns);
-            let fragments = contents.versions[index].fragments.find_last_chain(visible);
+            let fragments = versions.fragments.find_last_chain(visible);
             let (Some(first), Some(last)) = (fragments.first(), fragments.last()) else {
                 continue;
             };
@@ -152,7 +141,7 @@ impl Memtable {
         let contents = self.contents.read();
         let lists = Vec::from_iter(
             keys.iter()
-                .map(|key| contents.versions[contents.keys[key]].fragments.as_slice()),
+                .map(|key| contents.keys[key].fragments.as_slice()),
         );
         let byte_count: usize = lists.iter().copied().map(estimate_chain_bytes).sum();
         let (mut output, mut spans) = (Vec::with_capacity(byte_count), Vec::new());
@@ -170,15 +159,13 @@ impl Memtable {
 
     /// Returns all keys in ascending order, in groups of about `Geometry::batch_bytes`.
     pub fn partition_keys(&self) -> Vec<Vec<Key>> {
-        let contents = self.contents.read();
-        let get_size = |(&key, &index): (&Key, &usize)| {
+        let get_size = |(&key, versions): (&Key, &KeyVersions)| {
             (
                 key,
-                estimate_chain_bytes(contents.versions[index].fragments.as_slice()) as u64,
+                estimate_chain_bytes(versions.fragments.as_slice()) as u64,
             )
         };
-        let mut sizes: Vec<(Key, u64)> = contents.keys.iter().map(get_size).collect();
-        drop(contents);
+        let mut sizes: Vec<(Key, u64)> = self.contents.read().keys.iter().map(get_size).collect();
         sizes.sort_unstable_by_key(|&(key, _)| key);
         let mut groups: Vec<Vec<Key>> = Vec::new();
         let mut group_bytes = 0;
@@ -202,22 +189,8 @@ impl Memtable {
 
 impl Contents {
     #[inline]
-    fn find_or_add_key(&mut self, key: Key) -> usize {
-        *self.keys.entry(key).or_insert_with(|| {
-            self.versions.push(KeyVersions::default());
-            self.versions.len() - 1
-        })
-    }
-
-    #[inline]
-    fn insert_version(
-        &mut self,
-        index: usize,
-        key: Key,
-        version: Version<'_>,
-        geometry: &Geometry,
-    ) {
-        let versions = &mut self.versions[index];
+    fn insert_version(&mut self, key: Key, version: Version<'_>, geometry: &Geometry) {
+        let versions = self.keys.entry(key).or_default();
         (versions.fragments).insert_version(version, &mut self.fragment_bytes);
         let length = version.value.len() as u32;
         versions.chain_delta_count += 1;
@@ -236,15 +209,13 @@ impl Contents {
     }
 
     fn insert_fragment(&mut self, key: Key, fragment: Fragment) {
-        let index = self.find_or_add_key(key);
-        let versions = &mut self.versions[index];
+        let versions = self.keys.entry(key).or_default();
         (versions.fragments).insert_fragment(fragment, &mut self.fragment_bytes);
     }
 
     fn update_reservation(&mut self) {
         let byte_count = self.fragment_bytes
-            + self.keys.capacity() * size_of::<(Key, usize)>()
-            + self.versions.capacity() * size_of::<KeyVersions>()
+            + self.keys.capacity() * size_of::<(Key, KeyVersions)>()
             + self.tombstones.get_byte_count();
         self.reservation.resize(byte_count as u64);
     }
