@@ -3,6 +3,7 @@
 //! Each comparison is a merge of two sorted `COPY` streams, so memory does not grow with the
 //! tables. Both sides are read in one read-only snapshot each, with the rights of their sessions.
 
+mod conversion;
 mod merge;
 mod output;
 mod rows;
@@ -31,7 +32,8 @@ pub struct Comparison {
 }
 
 impl Comparison {
-    /// Refuses a table that does not exist or has no primary key.
+    /// Refuses a table that does not exist or has no primary key, and a script that would store
+    /// other values than the old ones.
     pub async fn prepare(
         old: Session,
         new: Session,
@@ -41,22 +43,26 @@ impl Comparison {
         if writes_sql && table_names.is_empty() {
             return Err(refuse_request("a script needs at least one table"));
         }
-        if table_names.len() > TABLE_COUNT_MAX {
-            return Err(refuse_request(format!(
-                "a comparison has at most {TABLE_COUNT_MAX} tables"
-            )));
-        }
+        check_table_count(table_names.len())?;
         let mut names = Vec::new();
         for name in table_names {
             let name = table::resolve_name(&old, name).await?;
-            if !names.contains(&name) {
-                names.push(name);
+            let descendants = table::list_descendants(&old, &name).await?;
+            for name in std::iter::once(name).chain(descendants) {
+                if !names.contains(&name) {
+                    names.push(name);
+                }
+                check_table_count(names.len())?;
             }
         }
-        tokio::try_join!(old.begin_snapshot(), new.begin_snapshot())?;
+        tokio::try_join!(old.begin_snapshot(&names), new.begin_snapshot(&names))?;
         let mut tables = Vec::new();
-        for name in names {
-            tables.push(TablePair::load(&old, &new, name).await?);
+        for name in &names {
+            let table = TablePair::load(&old, &new, name.clone(), &names).await?;
+            if writes_sql {
+                conversion::check_conversions(&old, &new, &table).await?;
+            }
+            tables.push(table);
         }
         Ok(Self {
             old,
@@ -91,6 +97,15 @@ impl Comparison {
                 .push(rows::list_differences(&self.old, &self.new, table, output).await?);
         }
         Ok(summary)
+    }
+}
+
+fn check_table_count(table_count: usize) -> Result<()> {
+    match table_count > TABLE_COUNT_MAX {
+        true => Err(refuse_request(format!(
+            "a comparison has at most {TABLE_COUNT_MAX} tables, including inheritance children"
+        ))),
+        false => Ok(()),
     }
 }
 

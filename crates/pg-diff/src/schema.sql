@@ -11,6 +11,11 @@ WITH schemas AS (
     FROM pg_class c JOIN schemas ON schemas.oid = relnamespace
     WHERE relkind IN ('r', 'p', 'f', 'v', 'm', 'S', 'c')
       AND ('pg_class'::regclass, c.oid) NOT IN (TABLE members)
+), functions AS (
+    SELECT p.*, name FROM schemas JOIN pg_proc p ON pronamespace = schemas.oid
+    WHERE ('pg_proc'::regclass, p.oid) NOT IN (TABLE members)
+), firing_modes (mode, label) AS (
+    VALUES ('D'::"char", ' DISABLED'), ('R', ' REPLICA'), ('A', ' ALWAYS')
 )
 SELECT name, 0, 'schema', name, 'OWNER ' || nspowner::regrole
 FROM schemas
@@ -63,10 +68,11 @@ FROM relations JOIN pg_index ON indrelid = relations.oid
 WHERE indexrelid NOT IN (SELECT conindid FROM pg_constraint WHERE contype IN ('p', 'u', 'x'))
 UNION ALL
 SELECT name, 4, 'trigger', format('%I on %s', tgname, name),
-       pg_get_triggerdef(pg_trigger.oid) || CASE tgenabled WHEN 'D' THEN ' DISABLED' ELSE '' END
+       pg_get_triggerdef(pg_trigger.oid) || coalesce((SELECT label FROM firing_modes WHERE mode = tgenabled), '')
 FROM relations JOIN pg_trigger ON tgrelid = relations.oid AND NOT tgisinternal
 UNION ALL
-SELECT name, 5, 'rule', format('%I on %s', rulename, name), pg_get_ruledef(pg_rewrite.oid)
+SELECT name, 5, 'rule', format('%I on %s', rulename, name),
+       pg_get_ruledef(pg_rewrite.oid) || coalesce((SELECT label FROM firing_modes WHERE mode = ev_enabled), '')
 FROM relations JOIN pg_rewrite ON ev_class = relations.oid AND rulename <> '_RETURN'
 UNION ALL
 SELECT name, 6, 'policy', format('%I on %s', policyname, name),
@@ -78,10 +84,19 @@ SELECT name, 7, 'privileges', name, ARRAY(SELECT unnest(acl)::text ORDER BY 1)::
 FROM (SELECT name, relacl FROM relations UNION ALL SELECT name, nspacl FROM schemas) granted (name, acl)
 WHERE acl IS NOT NULL
 UNION ALL
-SELECT name, 8, 'function', p.oid::regprocedure::text,
-       CASE prokind WHEN 'a' THEN 'AGGREGATE' ELSE pg_get_functiondef(p.oid) END
-FROM schemas JOIN pg_proc p ON pronamespace = schemas.oid
-WHERE ('pg_proc'::regclass, p.oid) NOT IN (TABLE members)
+SELECT name, 7, 'privileges', format('%s.%I', name, attname), ARRAY(SELECT unnest(attacl)::text ORDER BY 1)::text
+FROM relations JOIN pg_attribute ON attrelid = relations.oid AND NOT attisdropped AND attacl IS NOT NULL
+UNION ALL
+SELECT name, 7, 'privileges', oid::regprocedure::text, ARRAY(SELECT unnest(proacl)::text ORDER BY 1)::text
+FROM functions WHERE proacl IS NOT NULL
+UNION ALL
+SELECT coalesce(name, ''), 7, 'privileges', (pg_identify_object(d.tableoid, d.oid, 0)).identity || ' by default',
+       ARRAY(SELECT unnest(defaclacl)::text ORDER BY 1)::text
+FROM pg_default_acl d LEFT JOIN schemas ON schemas.oid = defaclnamespace
+UNION ALL
+SELECT name, 8, 'function', oid::regprocedure::text,
+       format('OWNER %s %s', proowner::regrole, CASE prokind WHEN 'a' THEN 'AGGREGATE' ELSE pg_get_functiondef(oid) END)
+FROM functions
 UNION ALL
 SELECT name, 9, 'type', t.oid::regtype::text,
        CASE typtype

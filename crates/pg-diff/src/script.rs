@@ -24,10 +24,12 @@ pub(crate) async fn write_script(
     let text = format!(
         "-- Puts the rows of branch {old_branch:?} back into branch {new_branch:?}. Review it, then run it on {new_branch:?}.\n\
          -- Rows that only {new_branch:?} has are kept. An UPDATE skips a row that has changed again since.\n\
-         -- Triggers fire as for any other statement.\n\
+         -- BEFORE row triggers and INSTEAD rules are disabled for this transaction. Other triggers fire.\n\
          BEGIN;\n{FORMAT_SETTINGS}SET CONSTRAINTS ALL DEFERRED;\n"
     );
     let mut writer = ScriptWriter {
+        old,
+        new,
         text,
         is_in_insert: false,
         output,
@@ -37,20 +39,46 @@ pub(crate) async fn write_script(
     for table in tables {
         writer.text += &format_definitions(table);
     }
-    for table in tables {
-        writer.text.push('\n');
-        let mut write_pass = async |pass| {
-            writer
-                .write_rows(Differences::open(old, new, table).await?, table, pass)
-                .await
+    let existing_tables = || tables.iter().flat_map(|table| &table.new);
+    for table in existing_tables() {
+        writer.text += &table.disable_statements;
+    }
+    let mut deferred_tables = Vec::new();
+    for (index, table) in tables.iter().enumerate() {
+        // A later table's trigger may maintain a column of this one, such as a count. If the update
+        // runs after that trigger, it skips the row, and the change is not applied twice.
+        let defers_updates = (tables[index + 1..].iter().flat_map(|later| &later.new))
+            .any(|later| later.has_after_trigger);
+        let pass = match table.refers_to(&table.name) {
+            true => Pass::SingleInsert,
+            false if defers_updates => Pass::Inserts,
+            false => Pass::All,
         };
-        summaries.push(match table.refers_to(&table.name) {
-            true => {
-                write_pass(Pass::SingleInsert).await?;
-                write_pass(Pass::Updates).await?
-            }
-            false => write_pass(Pass::All).await?,
-        });
+        writer.text.push('\n');
+        summaries.push(writer.write_rows(table, pass).await?);
+        if let Some((parent, bound)) = find_attachment(table) {
+            writer.text += &format!(
+                "ALTER TABLE {parent} ATTACH PARTITION {} {bound};\n",
+                table.name
+            );
+        }
+        if defers_updates {
+            deferred_tables.push(table);
+        } else if pass != Pass::All {
+            writer.write_rows(table, Pass::Updates).await?;
+        }
+    }
+    while let Some(table) = deferred_tables.pop() {
+        writer.write_rows(table, Pass::Updates).await?;
+    }
+    writer.text += "\nSET CONSTRAINTS ALL IMMEDIATE;\n";
+    for table in existing_tables() {
+        writer.text += &table.enable_statements;
+    }
+    for table in tables {
+        for column in &table.columns {
+            writer.text.extend(format_sequence_update(table, column));
+        }
     }
     writer.text += "\nCOMMIT;\n";
     writer.send_text().await?;
@@ -62,11 +90,14 @@ pub(crate) async fn write_script(
 #[derive(Clone, Copy, PartialEq)]
 enum Pass {
     All,
+    Inserts,
     SingleInsert,
     Updates,
 }
 
 struct ScriptWriter<'a> {
+    old: &'a Session,
+    new: &'a Session,
     text: String,
     is_in_insert: bool,
     output: &'a mut Output,
@@ -85,12 +116,8 @@ impl ScriptWriter<'_> {
         }
     }
 
-    async fn write_rows(
-        &mut self,
-        mut differences: Differences<'_>,
-        table: &TablePair,
-        pass: Pass,
-    ) -> Result<TableSummary> {
+    async fn write_rows(&mut self, table: &TablePair, pass: Pass) -> Result<TableSummary> {
+        let mut differences = Differences::open(self.old, self.new, table).await?;
         let writable: Vec<usize> = (0..table.columns.len())
             .filter(|index| is_writable(table, &table.columns[*index]))
             .collect();
@@ -117,14 +144,14 @@ impl ScriptWriter<'_> {
                         join_list(writable.iter().map(|index| format_value(values[*index])))
                     );
                 }
-                Pair::Changed { old, new } if pass != Pass::SingleInsert => {
+                Pair::Changed { old, new } if matches!(pass, Pass::All | Pass::Updates) => {
                     self.end_insert();
                     self.text += &format_update(table, &writable, &old, &new);
                 }
                 _ => {}
             }
             if self.text.len() >= STATEMENT_BYTES {
-                if pass == Pass::All {
+                if pass != Pass::SingleInsert {
                     self.end_insert();
                 }
                 self.send_text().await?;
@@ -206,11 +233,43 @@ fn format_update(table: &TablePair, writable: &[usize], old: &Row, new: &Row) ->
     )
 }
 
+/// Advances a restarted sequence past the restored values that the old branch's sequence issued.
+/// If there are none, the argument of `setval` is NULL and it does nothing.
+fn format_sequence_update(table: &TablePair, column: &Column) -> Option<String> {
+    let old_value = column.sequence.as_ref()?.last_value?;
+    let column = table.new.as_ref()?.find_column(&column.name)?;
+    let sequence = column.sequence.as_ref().filter(|_| column.is_number())?;
+    let (aggregate, sign, after, before) = match sequence.is_ascending {
+        true => ("max", '+', ">=", "<="),
+        false => ("min", '-', "<=", ">="),
+    };
+    let name = &column.quoted_name;
+    Some(format!(
+        "SELECT setval({}, {aggregate}({name})::bigint) FROM {} WHERE {name} {before} {old_value} \
+         AND {name} {after} (SELECT last_value {sign} is_called::int FROM {});\n",
+        format_literal(&sequence.name),
+        table.name,
+        sequence.name
+    ))
+}
+
+/// Returns the parent and the bound of a partition that the script creates. It is attached after
+/// its rows are inserted, so that the parent's triggers do not fire.
+fn find_attachment(table: &TablePair) -> Option<(&String, &String)> {
+    table
+        .available_parents
+        .first()
+        .zip(table.old.partition_bound.as_ref())
+}
+
 /// Recreates the table, or the columns, that the new branch lacks.
 fn format_definitions(table: &TablePair) -> String {
     const NOTE: &str = "\n-- Defaults, indexes and other constraints are not recreated. The schema comparison lists them.\n";
     let format_column = |column: &Column| {
-        let definition = format!("{} {}", column.quoted_name, column.type_name);
+        let mut definition = format!("{} {}", column.quoted_name, column.type_name);
+        if let Some(collation) = &column.collation {
+            definition += &format!(" COLLATE {collation}");
+        }
         match &column.generation_expression {
             Some(expression) => format!("{definition} GENERATED ALWAYS AS ({expression}) STORED"),
             None => definition,
@@ -218,15 +277,16 @@ fn format_definitions(table: &TablePair) -> String {
     };
     let (name, columns) = (&table.name, table.old.columns.iter());
     if let Some(new) = &table.new {
+        // An inheritance child gets the column from its parent's statement.
         let missing = columns.filter(|column| new.find_column(&column.name).is_none());
         return match join_list(
-            missing.map(|column| format!("ADD COLUMN {}", format_column(column))),
+            missing.map(|column| format!("ADD COLUMN IF NOT EXISTS {}", format_column(column))),
         ) {
             additions if additions.is_empty() => additions,
             additions => format!("{NOTE}ALTER TABLE {name} {additions};\n"),
         };
     }
-    let definitions: String = columns
+    let mut definitions: String = columns
         .map(|column| {
             format!(
                 "  {}{},\n",
@@ -240,8 +300,16 @@ fn format_definitions(table: &TablePair) -> String {
             .iter()
             .map(|column| column.quoted_name.clone()),
     );
+    let mut inheritance = String::new();
+    if let Some((parent, _)) = find_attachment(table) {
+        definitions = format!(
+            "  LIKE {parent} INCLUDING CONSTRAINTS INCLUDING DEFAULTS INCLUDING GENERATED,\n"
+        );
+    } else if !table.available_parents.is_empty() {
+        inheritance = format!(" INHERITS ({})", table.available_parents.join(", "));
+    }
     let schema = &table.old.quoted_schema;
     format!(
-        "{NOTE}CREATE SCHEMA IF NOT EXISTS {schema};\nCREATE TABLE {name} (\n{definitions}  PRIMARY KEY ({key})\n);\n"
+        "{NOTE}CREATE SCHEMA IF NOT EXISTS {schema};\nCREATE TABLE {name} (\n{definitions}  PRIMARY KEY ({key})\n){inheritance};\n"
     )
 }

@@ -23,6 +23,8 @@ SET LOCAL TimeZone = 'UTC';
 SET LOCAL extra_float_digits = 1;
 SET LOCAL bytea_output = 'hex';
 SET LOCAL lc_monetary = 'C';
+SET LOCAL array_nulls = on;
+SET LOCAL xmloption = content;
 ";
 
 /// Without `row_security`, a policy causes an error instead of hiding rows. The server ends a query
@@ -37,6 +39,11 @@ SET LOCAL idle_in_transaction_session_timeout = 0;
 SET LOCAL client_connection_check_interval = '1s';
 SET LOCAL jit = off;
 ";
+
+const BUILD_LOCK_STATEMENT: &str = "
+SELECT coalesce('LOCK ' || pg_catalog.string_agg(name, ', ') || ' IN ACCESS SHARE MODE;', '')
+FROM pg_catalog.unnest($1::text[]) name
+JOIN pg_catalog.pg_class c ON c.oid = pg_catalog.to_regclass(name) AND relkind IN ('r', 'p')";
 
 /// Dropping it closes the connection.
 pub struct Session {
@@ -66,9 +73,17 @@ impl Session {
         })
     }
 
-    pub(crate) async fn begin_snapshot(&self) -> Result<()> {
+    /// Locks the tables first: to an earlier snapshot, a table that was rewritten appears empty.
+    pub(crate) async fn begin_snapshot(&self, table_names: &[String]) -> Result<()> {
+        let row = self
+            .client
+            .query_one(BUILD_LOCK_STATEMENT, &[&table_names])
+            .await;
+        let lock: String = self
+            .check_result(row.and_then(|row| row.try_get(0)))
+            .await?;
         let begin = format!(
-            "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {FORMAT_SETTINGS}{SESSION_SETTINGS} SELECT"
+            "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {FORMAT_SETTINGS}{SESSION_SETTINGS}{lock} SELECT"
         );
         self.check_result(self.client.batch_execute(&begin).await)
             .await

@@ -15,20 +15,25 @@ SELECT pg_catalog.format('%I.%I', nspname, relname)
 FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
 WHERE relkind IN ('r', 'p') AND c.oid = pg_catalog.to_regclass($1)";
 
-/// A partitioned table has only inherited rows. Any other table is compared without them.
-const FIND_TABLE: &str = "
-SELECT c.oid, CASE relkind WHEN 'p' THEN '' ELSE 'ONLY ' END, format('%I', nspname),
-       ARRAY(SELECT confrelid::regclass::text FROM pg_constraint WHERE conrelid = c.oid AND contype = 'f')
-FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-WHERE relkind IN ('r', 'p') AND format('%I.%I', nspname, relname) = $1";
+const LIST_INHERITANCE_DESCENDANTS: &str = "
+WITH RECURSIVE descendants AS (
+  SELECT inhrelid FROM pg_catalog.pg_inherits WHERE inhparent = pg_catalog.to_regclass($1)
+  UNION
+  SELECT i.inhrelid FROM descendants d JOIN pg_catalog.pg_inherits i ON inhparent = d.inhrelid)
+SELECT pg_catalog.format('%I.%I', nspname, relname)
+FROM descendants JOIN pg_catalog.pg_class c ON c.oid = inhrelid JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+WHERE relkind = 'r' AND relpersistence <> 't' AND NOT relispartition ORDER BY 1";
 
-const LIST_COLUMNS: &str = "
-SELECT attname::text, format('%I', attname), format_type(atttypid, atttypmod), attnotnull,
-       CASE attgenerated WHEN 's' THEN pg_get_expr(adbin, adrelid) END, array_position(conkey, attnum)
-FROM pg_attribute
-LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
-LEFT JOIN pg_constraint ON conrelid = attrelid AND contype = 'p'
-WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY attnum";
+const FIND_TABLE: &str = include_str!("table.sql");
+const LIST_COLUMNS: &str = include_str!("columns.sql");
+
+#[derive(Clone)]
+pub(crate) struct Sequence {
+    pub name: String,
+    pub is_ascending: bool,
+    /// `None` if it has issued no value, or the session may not read it.
+    pub last_value: Option<i64>,
+}
 
 #[derive(Clone)]
 pub(crate) struct Column {
@@ -39,6 +44,23 @@ pub(crate) struct Column {
     pub generation_expression: Option<String>,
     /// The one-based position in the primary key.
     pub key_position: Option<i32>,
+    /// `None` for the type's default.
+    pub collation: Option<String>,
+    /// The sequence of its default or identity.
+    pub sequence: Option<Sequence>,
+}
+
+impl Column {
+    pub fn is_integer(&self) -> bool {
+        matches!(&*self.type_name, "smallint" | "integer" | "bigint")
+    }
+
+    pub fn is_number(&self) -> bool {
+        let name = &*self.type_name;
+        self.is_integer()
+            || matches!(name, "numeric" | "real" | "double precision")
+            || name.starts_with("numeric(") && name.ends_with(')')
+    }
 }
 
 pub(crate) struct Table {
@@ -46,6 +68,14 @@ pub(crate) struct Table {
     pub target: String,
     pub quoted_schema: String,
     referenced_tables: Vec<String>,
+    is_partitioned: bool,
+    parents: Vec<String>,
+    pub partition_bound: Option<String>,
+    pub has_after_trigger: bool,
+    /// Disables the `BEFORE` row triggers and `INSTEAD` rules, which can change or discard a row.
+    pub disable_statements: String,
+    /// Reverts `disable_statements`.
+    pub enable_statements: String,
     /// In the table's order.
     pub columns: Vec<Column>,
 }
@@ -59,6 +89,8 @@ pub(crate) struct TablePair {
     /// The compared columns: the old table's primary key, and then its other columns.
     pub columns: Vec<Column>,
     pub key_orders: Vec<KeyOrder>,
+    /// If the new branch lacks the table, its parents that exist there or that the script creates.
+    pub available_parents: Vec<String>,
 }
 
 /// Must be called outside a transaction, which an invalid SQL name would abort.
@@ -85,6 +117,16 @@ pub(crate) async fn resolve_name(session: &Session, name: &str) -> Result<String
     }
 }
 
+/// A statement on `name` also changes the rows of these tables. Partitions are not included.
+pub(crate) async fn list_descendants(session: &Session, name: &str) -> Result<Vec<String>> {
+    let rows = session
+        .client
+        .query(LIST_INHERITANCE_DESCENDANTS, &[&name])
+        .await;
+    let names = rows.and_then(|rows| rows.iter().map(|row| row.try_get(0)).collect());
+    session.check_result(names).await
+}
+
 fn report_missing_table(session: &Session, name: &str) -> api::ApiError {
     ErrorCode::NotFound.with_message(format!("branch {:?} has no table {name:?}", session.branch))
 }
@@ -98,22 +140,43 @@ impl Table {
             let mut columns = Vec::new();
             for row in session
                 .client
-                .query(LIST_COLUMNS, &[&row.try_get::<_, u32>(0)?])
+                .query(LIST_COLUMNS, &[&row.try_get::<_, u32>("oid")?])
                 .await?
             {
+                let sequence = match row.try_get("sequence_name")? {
+                    Some(name) => Some(Sequence {
+                        name,
+                        is_ascending: row.try_get("is_ascending")?,
+                        last_value: row.try_get("last_value")?,
+                    }),
+                    None => None,
+                };
                 columns.push(Column {
-                    name: row.try_get(0)?,
-                    quoted_name: row.try_get(1)?,
-                    type_name: row.try_get(2)?,
-                    is_required: row.try_get(3)?,
-                    generation_expression: row.try_get(4)?,
-                    key_position: row.try_get(5)?,
+                    name: row.try_get("name")?,
+                    quoted_name: row.try_get("quoted_name")?,
+                    type_name: row.try_get("type_name")?,
+                    is_required: row.try_get("is_required")?,
+                    generation_expression: row.try_get("generation_expression")?,
+                    key_position: row.try_get("key_position")?,
+                    collation: row.try_get("collation")?,
+                    sequence,
                 });
             }
+            let is_partitioned = row.try_get("is_partitioned")?;
             Ok(Some(Self {
-                target: row.try_get::<_, String>(1)? + name,
-                quoted_schema: row.try_get(2)?,
-                referenced_tables: row.try_get(3)?,
+                target: if is_partitioned {
+                    name.to_owned()
+                } else {
+                    format!("ONLY {name}")
+                },
+                is_partitioned,
+                quoted_schema: row.try_get("quoted_schema")?,
+                referenced_tables: row.try_get("referenced_tables")?,
+                parents: row.try_get("parents")?,
+                partition_bound: row.try_get("partition_bound")?,
+                has_after_trigger: row.try_get("has_after_trigger")?,
+                disable_statements: row.try_get("disable_statements")?,
+                enable_statements: row.try_get("enable_statements")?,
                 columns,
             }))
         };
@@ -126,7 +189,12 @@ impl Table {
 }
 
 impl TablePair {
-    pub async fn load(old_session: &Session, new_session: &Session, name: String) -> Result<Self> {
+    pub async fn load(
+        old_session: &Session,
+        new_session: &Session,
+        name: String,
+        compared_names: &[String],
+    ) -> Result<Self> {
         let (old, new) = tokio::try_join!(
             Table::load(old_session, &name),
             Table::load(new_session, &name)
@@ -148,9 +216,7 @@ impl TablePair {
                     "in branch {branch:?}, {name} lacks the primary key column {column}"
                 ))
             })?;
-            let is_integer =
-                |column: &Column| matches!(&*column.type_name, "smallint" | "integer" | "bigint");
-            key_orders.push(match is_integer(column) && is_integer(new_column) {
+            key_orders.push(match column.is_integer() && new_column.is_integer() {
                 true => KeyOrder::Integer,
                 false => KeyOrder::Text,
             });
@@ -160,12 +226,24 @@ impl TablePair {
                 "{name} has no primary key, so its rows cannot be matched"
             )));
         }
+        let mut available_parents = Vec::new();
+        for parent in old.parents.iter().filter(|_| new.is_none()) {
+            // The script creates no partitioned table.
+            let is_available = match Table::load(new_session, parent).await? {
+                Some(parent) => parent.is_partitioned == old.partition_bound.is_some(),
+                None => old.partition_bound.is_none() && compared_names.contains(parent),
+            };
+            if is_available {
+                available_parents.push(parent.clone());
+            }
+        }
         Ok(Self {
             name,
             old,
             new,
             columns,
             key_orders,
+            available_parents,
         })
     }
 
@@ -221,14 +299,16 @@ impl TablePair {
     }
 }
 
-/// Puts each table after those that its foreign keys refer to, as far as no cycle prevents it.
+/// Puts each table after its parents and those that its foreign keys refer to, as far as no cycle
+/// prevents it.
 pub(crate) fn sort_by_references(mut remaining: Vec<TablePair>) -> Vec<TablePair> {
     let mut sorted = Vec::new();
     while !remaining.is_empty() {
         let is_ready = |table: &TablePair| {
-            !remaining
-                .iter()
-                .any(|other| other.name != table.name && table.refers_to(&other.name))
+            !remaining.iter().any(|other| {
+                other.name != table.name
+                    && (table.refers_to(&other.name) || table.old.parents.contains(&other.name))
+            })
         };
         let index = remaining.iter().position(is_ready).unwrap_or(0);
         sorted.push(remaining.remove(index));

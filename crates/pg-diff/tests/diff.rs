@@ -118,7 +118,8 @@ async fn lists_schema_differences() {
          CREATE EXTENSION citext",
         "ALTER TYPE size ADD VALUE 'm'; ALTER TABLE t DROP a, ALTER b TYPE varchar(5), ADD c date;
          CREATE OR REPLACE VIEW v AS SELECT id FROM t WHERE id > 0; ALTER TABLE t DISABLE TRIGGER g; DROP POLICY p ON t;
-         GRANT SELECT ON t TO PUBLIC; DROP EXTENSION citext",
+         GRANT SELECT ON t TO PUBLIC; DROP EXTENSION citext; GRANT UPDATE (b) ON t TO PUBLIC;
+         REVOKE ALL ON FUNCTION f FROM PUBLIC; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC",
     );
     let differences: Vec<_> = (databases.compare(&[], false).await.unwrap().into_iter())
         .filter_map(|entry| {
@@ -131,6 +132,11 @@ async fn lists_schema_differences() {
         .collect();
     let expected = [
         (Change::Missing, "extension citext"),
+        (
+            Change::Added,
+            "privileges for role owner on tables by default",
+        ),
+        (Change::Added, "privileges public.f()"),
         (Change::Changed, "type public.size"),
         (Change::Missing, "column public.t.a"),
         (Change::Changed, "column public.t.b"),
@@ -140,6 +146,7 @@ async fn lists_schema_differences() {
         (Change::Changed, "trigger g on public.t"),
         (Change::Missing, "policy p on public.t"),
         (Change::Added, "privileges public.t"),
+        (Change::Added, "privileges public.t.b"),
         (Change::Changed, "view public.v"),
     ];
     assert_eq!(
@@ -236,4 +243,118 @@ async fn refuses_what_it_cannot_compare_exactly() {
             "{table}: {error:?}"
         );
     }
+}
+
+#[tokio::test]
+async fn restores_exact_values_despite_triggers_and_rules() {
+    for tables in [&["users", "orders"][..], &["orders"]] {
+        let databases = Databases::create(
+            "CREATE TABLE users (id int PRIMARY KEY, password text, order_count int) PARTITION BY RANGE (id);
+             CREATE TABLE all_users PARTITION OF users DEFAULT;
+             CREATE TABLE orders (id int PRIMARY KEY, user_id int REFERENCES users DEFERRABLE);
+             INSERT INTO users VALUES (1, 'a', 2), (2, 'b', 0); INSERT INTO orders VALUES (1, 1), (2, 1);
+             CREATE RULE discard AS ON INSERT TO orders DO INSTEAD NOTHING;
+             CREATE FUNCTION hash_password() RETURNS trigger LANGUAGE plpgsql AS
+               'BEGIN NEW.password = md5(NEW.password); RETURN NEW; END';
+             CREATE TRIGGER hash BEFORE INSERT ON users FOR EACH ROW EXECUTE FUNCTION hash_password();
+             ALTER TABLE all_users ENABLE ALWAYS TRIGGER hash;
+             CREATE FUNCTION count_orders() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
+               UPDATE users SET order_count = order_count + 1 WHERE id = NEW.user_id;
+               UPDATE users SET order_count = order_count - 1 WHERE id = OLD.user_id; RETURN NULL; END';
+             CREATE TRIGGER count AFTER INSERT OR DELETE ON orders FOR EACH ROW EXECUTE FUNCTION count_orders()",
+            "DELETE FROM orders; DELETE FROM users WHERE id = 2",
+        );
+        databases.run_sql("new", &databases.build_script(tables).await);
+        databases.assert_same_results(&[
+            match tables.contains(&"users") {
+                true => "TABLE users",
+                false => "SELECT * FROM users WHERE id = 1",
+            },
+            "TABLE orders",
+            "SELECT tgrelid, tgname, tgenabled FROM pg_trigger",
+            "SELECT ev_enabled FROM pg_rewrite WHERE rulename = 'discard'",
+        ]);
+    }
+}
+
+#[tokio::test]
+async fn advances_only_restarted_sequences() {
+    let databases = Databases::create(
+        "CREATE TABLE t (id serial PRIMARY KEY, descending int GENERATED ALWAYS AS IDENTITY (INCREMENT -1), ahead serial);
+         INSERT INTO t SELECT FROM generate_series(1, 3); INSERT INTO t VALUES (1000000)",
+        "TRUNCATE t RESTART IDENTITY; SELECT setval('t_ahead_seq', 50)",
+    );
+    databases.run_sql("new", &databases.build_script(&["t"]).await);
+    assert_eq!(
+        databases.run_sql("new", "INSERT INTO t DEFAULT VALUES RETURNING *"),
+        "4|-5|51"
+    );
+}
+
+#[tokio::test]
+async fn restores_inheritance_children_and_partitions() {
+    let databases = Databases::create(
+        r#"CREATE TABLE parent (id int PRIMARY KEY, note text COLLATE "POSIX");
+           CREATE TABLE child (extra int) INHERITS (parent); CREATE TABLE grandchild () INHERITS (child);
+           INSERT INTO parent VALUES (1, 'a'); INSERT INTO child VALUES (1, 'b', 2); INSERT INTO grandchild VALUES (2, 'c', 3);
+           CREATE TABLE events (id int PRIMARY KEY CHECK (id > 0)) PARTITION BY RANGE (id);
+           CREATE TABLE events_0 PARTITION OF events FOR VALUES FROM (0) TO (10); INSERT INTO events VALUES (1)"#,
+        "DROP TABLE grandchild, events_0; DELETE FROM parent; ALTER TABLE parent DROP note",
+    );
+    databases.run_sql(
+        "new",
+        &databases.build_script(&["parent", "events_0"]).await,
+    );
+    databases.assert_same_results(&[
+        "SELECT tableoid::regclass, *, pg_collation_for(note) FROM parent",
+        "SELECT extra FROM child",
+        "TABLE events",
+    ]);
+}
+
+#[tokio::test]
+async fn refuses_a_script_only_if_a_new_type_changes_values() {
+    let cases = [
+        ("numeric(10,2)", "1.25", "numeric(10,0)", false),
+        ("numeric", "1.5", "int", false),
+        ("float8", "0.1234567891", "real", false),
+        ("timestamp", "2027-01-02 03:04", "date", false),
+        ("text", "abc", "varchar(2)", false),
+        ("int", "1", "bigint", true),
+        ("int", "1", "numeric(10,2)", true),
+        ("date", "2027-01-02", "timestamp", true),
+        ("varchar(5)", "abc", "text", true),
+    ];
+    let (mut setup, mut damage) = (String::new(), String::new());
+    for (index, (old_type, value, new_type, _)) in cases.iter().enumerate() {
+        setup += &format!(
+            "CREATE TABLE t{index} (id int PRIMARY KEY, v {old_type}); INSERT INTO t{index} VALUES (1, '{value}');"
+        );
+        damage += &format!("ALTER TABLE t{index} ALTER v TYPE {new_type} USING v::{new_type};");
+    }
+    let databases = Databases::create(&setup, &damage);
+    for (index, (.., is_exact)) in cases.into_iter().enumerate() {
+        match databases.compare(&[&format!("t{index}")], true).await {
+            Ok(_) => assert!(is_exact, "t{index}"),
+            Err(error) => assert!(
+                !is_exact && error.message.contains("cannot store the old values"),
+                "{error:?}"
+            ),
+        }
+    }
+}
+
+#[tokio::test]
+async fn locks_tables_against_a_rewrite_after_the_snapshot() {
+    let databases = Databases::create("CREATE TABLE t (id int PRIMARY KEY)", "");
+    let (old, new) = (
+        databases.connect("old").await,
+        databases.connect("new").await,
+    );
+    let _comparison = Comparison::prepare(old, new, &["t".to_owned()], false)
+        .await
+        .unwrap();
+    let count_locks =
+        "SELECT count(*) FROM pg_locks WHERE relation = 't'::regclass AND mode = 'AccessShareLock'";
+    assert_eq!(databases.run_sql("new", count_locks), "2");
 }

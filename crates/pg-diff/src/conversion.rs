@@ -1,0 +1,68 @@
+//! Checks that a column whose type has changed can store the old values. PostgreSQL rounds a number
+//! or truncates a time on input without an error.
+
+use crate::table::{Column, TablePair};
+use crate::{Result, Session, refuse_request};
+use api::ErrorCode;
+
+pub(crate) async fn check_conversions(
+    old: &Session,
+    new: &Session,
+    table: &TablePair,
+) -> Result<()> {
+    let Some(new_table) = &table.new else {
+        return Ok(());
+    };
+    for column in &table.columns {
+        let Some(new_column) = new_table.find_column(&column.name) else {
+            continue;
+        };
+        if new_column.type_name == column.type_name || new_column.generation_expression.is_some() {
+            continue;
+        }
+        let reason = match find_changed_value(old, table, column, new_column).await {
+            Ok(None) => continue,
+            Ok(Some(value)) => format!("{value:?} would change"),
+            Err(error) if error.code == ErrorCode::InvalidValue => error.message,
+            Err(error) => return Err(error),
+        };
+        return Err(refuse_request(format!(
+            "in branch {:?}, column {}.{} has type {}, which cannot store the old values of type {} ({reason}); \
+             give it the same type in both branches with ALTER TABLE first",
+            new.branch, table.name, column.quoted_name, new_column.type_name, column.type_name
+        )));
+    }
+    Ok(())
+}
+
+/// Returns the start of a value that the new type changes, or `None` if `old` lacks that type.
+async fn find_changed_value(
+    old: &Session,
+    table: &TablePair,
+    column: &Column,
+    new_column: &Column,
+) -> Result<Option<String>> {
+    let (old_type, new_type) = (&column.type_name, &new_column.type_name);
+    let value = format!("t.{}::text COLLATE \"C\"", column.quoted_name);
+    let stored = format!("t.{}::text::{new_type}::text", column.quoted_name);
+    let condition = match column.is_number() && new_column.is_number() {
+        true => format!("{stored}::numeric <> ({value})::numeric"),
+        false => format!("{stored}::{old_type}::text <> {value}"),
+    };
+    let target = &table.old.target;
+    let query = format!("SELECT left({value}, 100) FROM {target} t WHERE {condition} LIMIT 1");
+    let find = async {
+        let find_type = "SELECT WHERE to_regtype($1) IS NOT NULL";
+        if old
+            .client
+            .query_opt(find_type, &[new_type])
+            .await?
+            .is_none()
+        {
+            return Ok(None);
+        }
+        let row = old.client.query_opt(&query, &[]).await?;
+        row.map(|row| row.try_get(0)).transpose()
+    };
+    old.check_result(find.await).await
+}
