@@ -48,3 +48,36 @@ then has the log nodes refuse older writers. The first version had two gaps betw
 - If the controller died there, nothing ever fenced the previous branch, and established connections
   went on writing to it. It now schedules a maintenance visit before the write, and every visit repeats
   the fences of past promotions. A test kills the controller while it reads its write back.
+
+## Trials with realistic schemas
+
+Each of these was reproduced on a local cluster, where the script committed without an error.
+
+| Case | Result | Fix |
+|---|---|---|
+| A `BEFORE INSERT` trigger hashes a password | The restored hash was hashed again | The script disables `BEFORE` row triggers and `INSTEAD` rules |
+| An `AFTER` trigger maintains a count, and both tables are named | 4 instead of 2 | The parent's updates run after the child's rows, and their guards then skip them |
+| `numeric(10,2)` became `numeric(10,0)` | 1.25 was restored as 1 | The script is refused if an old value does not survive the conversion |
+| `DELETE` on an inheritance parent | "0 missing" | Descendants are compared too |
+| A dropped partition | Recreated outside its parent | It is filled and then attached |
+| `TRUNCATE ... RESTART IDENTITY` | The application's next insert hit a duplicate key | `setval`, bounded by the old sequence, so that a manually chosen key does not move it |
+| Function, column and default privileges | No schema difference | They are compared |
+
+Disabling all triggers was rejected: a count in a table that is not named would stay wrong.
+`session_replication_role` needs a superuser and also disables foreign keys. A count that a `BEFORE`
+trigger maintains in another table is restored only if that table is named. By reading: a table
+rewritten after the snapshot appears empty, so the tables are now locked before the snapshot.
+
+The import lost `search_path` and `TimeZone` without a message, gave no note for an ICU collation or
+for `LC_CTYPE` C (a generated `upper('é')` changed), and failed a table's whole privilege entry if its
+owner had revoked one of its own privileges. All are fixed. By reading only, for lack of such a locale:
+`money` is dumped in the source's format, and `$ 1,50` would load as 150.00. Such a source is refused;
+forcing `lc_monetary=C` would divide a currency without decimal places by 100.
+
+These still fail, with PostgreSQL's message and no tenant left: `pg_stat_statements`, event triggers,
+`SQL_ASCII` data that is not UTF-8, and a materialized view over a table with forced row security.
+`pg_dump` 15 has no option that excludes one extension.
+
+No fault was found in 17 spellings of a time for `restore --at` (each was exact or refused with the
+cause), in the history of the schema changes above, or in importing trusted extensions, a recreated
+`public` schema, unlogged tables and `IntervalStyle = sql_standard`.

@@ -3,6 +3,7 @@
 //! Both run on the user's machine, with the user's credentials for the source and the owner role on
 //! the tenant. The service never learns the source's address or password.
 
+use std::collections::BTreeMap;
 use std::io::IsTerminal;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
@@ -24,27 +25,64 @@ const RELAY_BUFFER_BYTES: usize = 256 << 10;
 /// Without a terminal, progress is one line in this interval.
 const PROGRESS_LINE_INTERVAL: Duration = Duration::from_secs(5);
 
-/// The roles are those that privileges and policies name.
+/// The roles are those that privileges and policies name, including an owner that lacks one of its
+/// default privileges. The copied settings are those that change the results of queries.
 const INSPECT_SOURCE: &str = "
+WITH source AS (SELECT oid AS id, * FROM pg_database WHERE datname = current_database()),
+copied_settings AS (
+  SELECT name, setting FROM pg_settings WHERE source <> 'default' AND name IN (
+    'search_path', 'TimeZone', 'DateStyle', 'IntervalStyle', 'extra_float_digits', 'bytea_output',
+    'standard_conforming_strings', 'default_text_search_config', 'default_transaction_isolation'))
 SELECT json_build_object(
   'major_version', current_setting('server_version_num')::int / 10000,
-  'collation', (SELECT datcollate FROM pg_database WHERE datname = current_database()),
+  'collation', (SELECT coalesce('ICU ' || (to_json(source) ->> 'daticulocale'), datcollate::text) FROM source),
+  'character_type', (SELECT datctype FROM source),
+  'money_sample', (
+    SELECT (-1234.5)::money::text
+    WHERE EXISTS (SELECT FROM pg_attribute WHERE atttypid IN ('money'::regtype, 'money[]'::regtype))
+       OR EXISTS (SELECT FROM pg_type WHERE typbasetype IN ('money'::regtype, 'money[]'::regtype))),
+  'settings', (SELECT coalesce(json_object_agg(name, setting), '{}') FROM copied_settings),
+  'omitted_settings', ARRAY(
+    SELECT split_part(entry, '=', 1) FROM source JOIN pg_db_role_setting ON setdatabase = id, unnest(setconfig) entry
+    WHERE setrole = 0 EXCEPT SELECT name FROM copied_settings ORDER BY 1),
   'estimated_row_count', (
     SELECT coalesce(sum(CASE WHEN reltuples > 0 THEN reltuples::bigint ELSE n_live_tup END), 0)::bigint
     FROM pg_stat_user_tables JOIN pg_class c ON c.oid = relid WHERE relkind = 'r'),
   'roles', ARRAY(
     SELECT DISTINCT rolname FROM pg_shdepend JOIN pg_roles r ON r.oid = refobjid
     WHERE deptype IN ('a', 'r') AND rolname !~ '^pg_'
-      AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database())))";
+      AND dbid = (SELECT id FROM source)
+    UNION
+    SELECT pg_get_userbyid(role_id) FROM (
+      SELECT oid, relowner, relacl, CASE relkind WHEN 'S' THEN 's' ELSE 'r' END FROM pg_class
+      UNION ALL SELECT oid, proowner, proacl, 'f' FROM pg_proc
+      UNION ALL SELECT oid, nspowner, nspacl, 'n' FROM pg_namespace
+    ) objects (object_id, role_id, acl, kind)
+    -- System objects have OIDs below 16384.
+    WHERE object_id >= 16384 AND NOT acl @> acldefault(kind::\"char\", role_id)
+    ORDER BY 1))";
 
 const CREATE_ROLES: &str = "
 SELECT format('CREATE ROLE %I NOLOGIN', name) FROM json_array_elements_text(:'roles') name
 WHERE name NOT IN (SELECT rolname FROM pg_roles) \\gexec";
 
+/// `FROM CURRENT` keeps the quoting of a list such as `search_path`.
+const COPY_SETTING: &str = "
+SELECT pg_catalog.format('ALTER DATABASE %I SET %I FROM CURRENT', pg_catalog.current_database(), :'name')
+FROM pg_catalog.set_config(:'name', :'value', false) \\gexec";
+
+/// The value -1234.5 as a tenant formats `money`. A dump holds this type in the source's format.
+const MONEY_SAMPLE: &str = "-$1,234.50";
+
 #[derive(Deserialize)]
 struct Source {
     major_version: u32,
     collation: String,
+    character_type: String,
+    /// `None` if no column or domain has the type `money`.
+    money_sample: Option<String>,
+    settings: BTreeMap<String, String>,
+    omitted_settings: Vec<String>,
     estimated_row_count: u64,
     roles: Vec<String>,
 }
@@ -137,13 +175,20 @@ fn format_failure(output: &std::process::Output) -> String {
     }
 }
 
-async fn run_psql(url: &str, script: &str, variable: Option<String>) -> anyhow::Result<Vec<u8>> {
+async fn run_psql(url: &str, script: &str, variables: &[(&str, &str)]) -> anyhow::Result<Vec<u8>> {
     let mut command = build_command("psql", url);
     command
         .args(["-XAtq", "--set=ON_ERROR_STOP=1"])
-        .env("PGCLIENTENCODING", "UTF8");
-    let mut child =
-        spawn_command(command.args(variable.map(|variable| format!("--set={variable}"))))?;
+        .env("PGCLIENTENCODING", "UTF8")
+        .env_remove("PGTZ")
+        .env_remove("PGDATESTYLE");
+    let mut child = spawn_command(
+        command.args(
+            variables
+                .iter()
+                .map(|(name, value)| format!("--set={name}={value}")),
+        ),
+    )?;
     // If psql cannot connect, it has exited, and its own message says why.
     let _ = child
         .stdin
@@ -155,13 +200,25 @@ async fn run_psql(url: &str, script: &str, variable: Option<String>) -> anyhow::
 }
 
 async fn inspect_source(url: &str) -> anyhow::Result<Source> {
-    let source: Source = serde_json::from_slice(&run_psql(url, INSPECT_SOURCE, None).await?)?;
+    let source: Source = serde_json::from_slice(&run_psql(url, INSPECT_SOURCE, &[]).await?)?;
     let version = source.major_version;
     ensure!(
         version <= POSTGRES_MAJOR_VERSION,
         "it runs PostgreSQL {version}, and a dump of it cannot be loaded into PostgreSQL {POSTGRES_MAJOR_VERSION}"
     );
+    check_money_format(source.money_sample.as_deref())?;
     Ok(source)
+}
+
+/// A tenant would read "$ 1,50" as 150.00.
+fn check_money_format(sample: Option<&str>) -> anyhow::Result<()> {
+    let sample = sample.unwrap_or(MONEY_SAMPLE);
+    ensure!(
+        sample == MONEY_SAMPLE,
+        "its lc_monetary formats money as {sample:?}, and a tenant reads {MONEY_SAMPLE:?}; \
+         for a currency with two decimal places, add options=-clc_monetary%3DC to the URL's query"
+    );
+    Ok(())
 }
 
 /// Returns notes on how the copy differs from the source.
@@ -176,7 +233,7 @@ async fn copy_database(
         run_psql(
             target_url,
             CREATE_ROLES,
-            Some(format!("roles={}", serde_json::to_string(&source.roles)?)),
+            &[("roles", &serde_json::to_string(&source.roles)?)],
         )
         .await?;
         let roles = escape_controls(&source.roles.join(", "));
@@ -190,7 +247,11 @@ async fn copy_database(
         notes.push(format!("some privileges were not copied:\n{errors}"));
     }
     progress.start_step("Analyzing tables");
-    run_psql(target_url, "ANALYZE", None).await?;
+    run_psql(target_url, "ANALYZE", &[]).await?;
+    notes.extend(copy_settings(source, target_url).await);
+    if matches!(&*source.character_type, "C" | "POSIX") {
+        notes.push("upper(), lower() and ILIKE apply to all Unicode letters here, also in generated columns, and only to ASCII in the source".to_owned());
+    }
     if !matches!(source.collation.split('.').next(), Some("C" | "POSIX")) {
         let collation = escape_controls(&source.collation);
         notes.push(format!(
@@ -198,6 +259,22 @@ async fn copy_database(
         ));
     }
     Ok(notes)
+}
+
+/// Returns notes on the settings that were not copied.
+async fn copy_settings(source: &Source, target_url: &str) -> Vec<String> {
+    let mut notes = Vec::new();
+    for (name, value) in &source.settings {
+        let variables = [("name", name.as_str()), ("value", value.as_str())];
+        if let Err(error) = run_psql(target_url, COPY_SETTING, &variables).await {
+            notes.push(format!("the setting {name:?} was not copied: {error}"));
+        }
+    }
+    if !source.omitted_settings.is_empty() {
+        let names = escape_controls(&source.omitted_settings.join(", "));
+        notes.push(format!("these database settings were not copied: {names}"));
+    }
+    notes
 }
 
 fn build_dump_command(url: &str) -> Command {
@@ -347,5 +424,19 @@ impl Progress {
         );
         self.bar.set_message(step);
         self.print_line(step);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refuses_money_in_another_format() {
+        assert!(check_money_format(None).is_ok());
+        assert!(check_money_format(Some("-$1,234.50")).is_ok());
+        for sample in ["-$ 1.234,50", "-$1.235", "-1.234,50 €"] {
+            assert!(check_money_format(Some(sample)).is_err(), "{sample}");
+        }
     }
 }

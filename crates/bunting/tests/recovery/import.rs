@@ -37,6 +37,10 @@ async fn copies_rows_definitions_and_privileges() {
            CREATE POLICY visible ON "Säles".orders TO "Web App" USING (id > 0); GRANT SELECT ON totals TO "Web App";
            CREATE FUNCTION restricted() RETURNS int SECURITY DEFINER RETURN 1; REVOKE ALL ON FUNCTION restricted FROM PUBLIC;
            GRANT EXECUTE ON FUNCTION pg_reload_conf TO "Web App";
+           CREATE ROLE author; CREATE TABLE ledger AS SELECT 1.5::money; ALTER TABLE ledger OWNER TO author;
+           REVOKE DELETE ON ledger FROM author; GRANT SELECT ON ledger TO "Web App";
+           ALTER DATABASE source SET search_path = "Säles", public; ALTER DATABASE source SET TimeZone = 'Asia/Tokyo';
+           ALTER DATABASE source SET DateStyle = 'ISO, DMY'; ALTER DATABASE source SET work_mem = '5MB';
            SELECT lo_from_bytea(70000, 'large'); GRANT SELECT ON LARGE OBJECT 70000 TO PUBLIC; ANALYZE"#,
     );
     let cluster = TestCluster::start().await;
@@ -53,7 +57,8 @@ async fn copies_rows_definitions_and_privileges() {
     assert!(output.status.success(), "{stdout}{stderr}");
     for expected in [
         "Copying about 50,000 rows",
-        "without LOGIN or a password: Web App",
+        "without LOGIN or a password: Web App, author",
+        "settings were not copied: work_mem",
         "pg_reload_conf",
     ] {
         assert!(stderr.contains(expected), "{stderr}");
@@ -65,6 +70,10 @@ async fn copies_rows_definitions_and_privileges() {
         r#"SELECT md5(convert_to(string_agg(orders::text, '' ORDER BY id), 'UTF8')) FROM "Säles".orders"#,
         r#"SELECT nextval('"Säles".orders_id_seq')"#,
         "TABLE totals",
+        "TABLE ledger",
+        "SELECT count(*) FROM orders",
+        "SELECT '01/02/2027'::timestamptz",
+        "SELECT has_table_privilege('Web App', 'ledger', 'SELECT')",
         "SELECT digest(lo_get(70000), 'sha1')",
         "SELECT (has_table_privilege('Web App', 'totals', 'SELECT'), has_function_privilege('Web App', 'restricted()', 'EXECUTE'))",
         "SELECT roles FROM pg_policies",
