@@ -8,7 +8,7 @@ WITH RECURSIVE ancestors (relation, depth) AS (
     ORDER BY depth, conrelid LIMIT 1
 )
 SELECT attname::text AS name, format('%I', attname) AS quoted_name,
-       format_type(atttypid, atttypmod) AS type_name, attnotnull AS is_required,
+       format_type(atttypid, atttypmod) AS type_name, attnotnull AS is_required, attinhcount > 0 AS is_inherited,
        nullif(attcollation, typcollation)::regcollation::text AS collation,
        CASE attgenerated WHEN 's' THEN pg_get_expr(adbin, adrelid) END AS generation_expression,
        (SELECT array_position(conkey, k.attnum)

@@ -271,6 +271,8 @@ fn format_definitions(table: &TablePair) -> String {
             definition += &format!(" COLLATE {collation}");
         }
         match &column.generation_expression {
+            // PostgreSQL refuses a child's own expression for an inherited generated column.
+            Some(_) if column.is_inherited && !table.available_parents.is_empty() => definition,
             Some(expression) => format!("{definition} GENERATED ALWAYS AS ({expression}) STORED"),
             None => definition,
         }

@@ -41,6 +41,7 @@ pub(crate) struct Column {
     pub quoted_name: String,
     pub type_name: String,
     pub is_required: bool,
+    pub is_inherited: bool,
     pub generation_expression: Option<String>,
     /// The one-based position in the primary key.
     pub key_position: Option<i32>,
@@ -156,6 +157,7 @@ impl Table {
                     quoted_name: row.try_get("quoted_name")?,
                     type_name: row.try_get("type_name")?,
                     is_required: row.try_get("is_required")?,
+                    is_inherited: row.try_get("is_inherited")?,
                     generation_expression: row.try_get("generation_expression")?,
                     key_position: row.try_get("key_position")?,
                     collation: row.try_get("collation")?,

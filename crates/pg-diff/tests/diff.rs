@@ -295,7 +295,7 @@ async fn advances_only_restarted_sequences() {
 async fn restores_inheritance_children_and_partitions() {
     let databases = Databases::create(
         r#"CREATE TABLE parent (id int PRIMARY KEY, note text COLLATE "POSIX");
-           CREATE TABLE child (extra int) INHERITS (parent); CREATE TABLE grandchild () INHERITS (child);
+           CREATE TABLE child (extra int, doubled int GENERATED ALWAYS AS (id * 2) STORED) INHERITS (parent); CREATE TABLE grandchild () INHERITS (child);
            INSERT INTO parent VALUES (1, 'a'); INSERT INTO child VALUES (1, 'b', 2); INSERT INTO grandchild VALUES (2, 'c', 3);
            CREATE TABLE events (id int PRIMARY KEY CHECK (id > 0)) PARTITION BY RANGE (id);
            CREATE TABLE events_0 PARTITION OF events FOR VALUES FROM (0) TO (10); INSERT INTO events VALUES (1)"#,
@@ -307,7 +307,7 @@ async fn restores_inheritance_children_and_partitions() {
     );
     databases.assert_same_results(&[
         "SELECT tableoid::regclass, *, pg_collation_for(note) FROM parent",
-        "SELECT extra FROM child",
+        "SELECT extra, doubled FROM child",
         "TABLE events",
     ]);
 }
