@@ -57,9 +57,9 @@ SELECT json_build_object(
       SELECT oid, relowner, relacl, CASE relkind WHEN 'S' THEN 's' ELSE 'r' END FROM pg_class
       UNION ALL SELECT oid, proowner, proacl, 'f' FROM pg_proc
       UNION ALL SELECT oid, nspowner, nspacl, 'n' FROM pg_namespace
-    ) objects (object_id, role_id, acl, kind)
-    -- System objects have OIDs below 16384.
-    WHERE object_id >= 16384 AND NOT acl @> acldefault(kind::\"char\", role_id)
+    ) objects (object_id, role_id, acl, kind), unnest(acldefault(kind::\"char\", role_id)) item
+    -- System objects have OIDs below 16384, and an item that starts with = is for PUBLIC.
+    WHERE object_id >= 16384 AND item::text !~ '^=' AND NOT acl @> item
     ORDER BY 1))";
 
 const CREATE_ROLES: &str = "

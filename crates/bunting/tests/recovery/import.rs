@@ -56,7 +56,7 @@ async fn copies_rows_definitions_and_privileges() {
     );
     assert!(output.status.success(), "{stdout}{stderr}");
     for expected in [
-        "Copying about 50,000 rows",
+        "Copying about 50,001 rows",
         "without LOGIN or a password: Web App, author",
         "settings were not copied: work_mem",
         "pg_reload_conf",
