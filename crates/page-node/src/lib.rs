@@ -49,6 +49,9 @@ pub struct BranchTimeouts {
 
 pub async fn run(options: Options) -> anyhow::Result<()> {
     let plan = options.memory.divide_budget(options.store)?;
+    if !plan.allows_huge_pages {
+        rustix::thread::disable_transparent_huge_pages(true)?;
+    }
     let node = Node::start(Role::PageNode, options.node).await?;
     let directory = node.data_directory.join("layers");
     let store = layers::Store::new(node.objects.clone(), &directory, plan.store.clone())

@@ -6,6 +6,8 @@ use layers::StoreOptions;
 use types::PAGE_BYTES;
 
 const BUDGET_MIN: ByteSize = ByteSize::mib(512);
+/// Each thread's partly used huge pages count in full, which needs the slack of a large budget.
+const HUGE_PAGES_BUDGET_MIN: ByteSize = ByteSize::gib(2);
 /// Code, thread stacks, templates and connections.
 const FIXED_BYTES: u64 = 128 << 20;
 /// A page in flight exists in its stored block, in the decoded block and in the response.
@@ -34,6 +36,7 @@ pub(crate) struct MemoryPlan {
     pub pages_in_flight_max: u32,
     /// Pages that wait for a socket. They borrow from the other shares, since they rarely wait.
     pub response_bytes: u32,
+    pub allows_huge_pages: bool,
 }
 
 impl MemoryOptions {
@@ -59,6 +62,7 @@ impl MemoryOptions {
         store.fit_units_to_buffers();
         Ok(MemoryPlan {
             store,
+            allows_huge_pages: budget >= HUGE_PAGES_BUDGET_MIN,
             log_bytes,
             response_bytes: read_bytes as u32,
             pages_in_flight_max: (read_bytes / BYTES_PER_PAGE_IN_FLIGHT) as u32,
