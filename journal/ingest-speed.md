@@ -132,3 +132,37 @@ its record. In one profile on the cluster, 39% was the kernel zeroing pages as t
 times the backlog, four shards reached 213 MB/s instead of 145–159.
 
 Near-linear scaling needs the log to be split once, by the sender or by shard 0. That is not built.
+
+## Third pass
+
+A replay of 434 MB of tpcb-like log after a load of 5 million accounts, on a shared machine without hardware
+counters. Variants ran at the same time. Totals vary by 10%, so each attempt was also judged by the sampled
+CPU time of the code that it changes, in two runs. The start took 8.7 s:
+
+| Part | CPU seconds |
+|---|---|
+| zstd, for flushes, merges and their verification | 2.7 |
+| Translation, images of hot pages, and freeing memtables | 2.7 |
+| Memtable insertion | 1.0 |
+| The rest of compaction, and of flushes | 0.8, 0.6 |
+| Kernel | 1.0 |
+
+| Attempt | MB per CPU second, after compaction | Its own effect | Kept |
+|---|---|---|---|
+| Start | 48, 49, 49, 50, 52 | | |
+| One code generation unit for each ingest crate | 49, 49, 49, 51, 52 | Translation 2.7 to 2.4 s | Yes. The rows below include it |
+| First fragments of 256 bytes instead of 64 | 49, 50, 53, 53, 54 | Insertion 1.0 to 0.9 s | No: memtables fill sooner, which left 6 runs instead of 4 |
+| Insertion in three passes, with values outside the hash table (d6eb06f) | 45, 48, 50, 52, 54 | Insertion 1.0 to 1.2 s | No |
+
+In a later set, zstd level 1 gave 54, 55 and 59. A minimum match of 7 bytes gave 54, 58 and 64, with 0.8% more
+stored bytes, and level −1 gave 57, 59 and 65, with 11% more. Neither was kept: the ranges overlap, and stored
+bytes have no slack.
+
+Half of insertion's samples are on four loads that miss the cache, so overlapping them looked promising for a
+second time. It lost again.
+
+On the cluster, alternating runs on an idle machine gave 39, 43 and 47 MB per CPU second before this pass,
+and 42, 46 and 46 after it. **The target stays missed.** 100 MB per CPU second allows 4.3 s for this log. zstd
+takes 2.7 s of that without the archive's decompression, which the replay omits, so no local change can reach
+it. It needs fewer passes through zstd: merges that copy compressed blocks, or a cheaper codec for young runs.
+Both change the layer format.
