@@ -76,7 +76,9 @@ impl Controller {
             let (controller, name) = (self.clone(), name.clone());
             tokio::spawn(async move { controller.schedule_cleanup(&name).await });
         }
-        Ok(tenant.build_compute_spec(tenant.get_live_branch(id)?))
+        // A move returns the current record, in which a promotion may have given the name to another
+        // branch. No fence would stop that record's spec for `id`.
+        Ok(tenant.build_compute_spec(select_branch(&tenant, &request.branch)?))
     }
 
     pub fn start_in_background(&self, spec: ComputeSpec) -> tokio::task::JoinHandle<()> {

@@ -1,4 +1,4 @@
-//! A writer that the catalog has moved, whose controller has died and whose successor never starts.
+//! No client keeps or gets a writer that the catalog no longer names.
 
 use rpc::controller::{BranchSelector, GetComputeSpec};
 use test_cluster::{Branch, TestCluster, try_connect, wait_until};
@@ -13,26 +13,43 @@ struct InterruptedMove {
     session: Client,
 }
 
+async fn get_spec(
+    cluster: &TestCluster,
+    controller: &str,
+    branch: BranchSelector,
+) -> types::ComputeSpec {
+    let local_cluster = cluster.open_local_cluster();
+    let credentials = rpc::Credentials::from_secret(local_cluster.get_cluster_secret()).unwrap();
+    let address = local_cluster
+        .get_node(controller)
+        .unwrap()
+        .get_internal_address();
+    let request = GetComputeSpec {
+        tenant_name: "shop".into(),
+        branch,
+        failed_version: None,
+    };
+    rpc::Client::new(credentials)
+        .call(&address.to_string(), &request)
+        .await
+        .unwrap()
+}
+
 async fn interrupt_move() -> InterruptedMove {
     let cluster = configure_cluster("--compute-hosts 2").start().await;
     let main = cluster.create_tenant("shop").await;
     let session = main.connect().await;
     let details = cluster.show_branch(&main).await;
     let previous_host = details["compute"]["host"].as_str().unwrap().to_owned();
-    let local_cluster = cluster.open_local_cluster();
-    let credentials = rpc::Credentials::from_secret(local_cluster.get_cluster_secret()).unwrap();
-    let client = rpc::Client::new(credentials);
-    let controller = local_cluster.get_node("controller-1").unwrap();
-    let address = controller.get_internal_address().to_string();
     // Unlike a request by name, this one starts no compute.
-    let request = GetComputeSpec {
-        tenant_name: "shop".into(),
-        branch: BranchSelector::Id(details["branch_id"].as_str().unwrap().parse().unwrap()),
-        failed_version: None,
-    };
+    let selector = BranchSelector::Id(details["branch_id"].as_str().unwrap().parse().unwrap());
     cluster.pause_node(&previous_host);
     wait_until("the catalog names the other host", async || {
-        client.call(&address, &request).await.unwrap().host.name != previous_host
+        get_spec(&cluster, "controller-1", selector.clone())
+            .await
+            .host
+            .name
+            != previous_host
     })
     .await;
     cluster.kill_node("controller-1");
@@ -96,6 +113,46 @@ async fn rotation_fences_the_previous_writer() {
     session.batch_execute("TABLE items").await.unwrap_err();
     wait_until("the previous password is refused", async || {
         try_connect(&main.url).await.unwrap_err().code() == Some(&SqlState::INVALID_PASSWORD)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failover_from_an_outdated_record_does_not_route_to_a_replaced_branch() {
+    let cluster = configure_cluster("--controllers 2 --page-nodes 2")
+        .start()
+        .await;
+    let main = cluster.create_tenant("shop").await;
+    let copy = cluster.create_branch(&main, "copy").await;
+    let details = cluster.show_branch(&copy).await;
+    let copy_id = details["branch_id"].as_str().unwrap().parse().unwrap();
+    get_spec(&cluster, "controller-2", BranchSelector::Id(copy_id)).await;
+    cluster.pause_node("controller-2");
+    cluster.run(&["branch", "promote", "shop", "copy"]).await;
+    // A read this slow falls back to the cached record, while a compare-and-swap still succeeds.
+    cluster
+        .inject_faults(&[
+            "--prefix",
+            "catalog/tenants/",
+            "--method",
+            "GET",
+            "--latency-ms",
+            "2000",
+        ])
+        .await;
+    cluster.resume_node("controller-2");
+    let page_node = details["page_nodes"][0].as_str().unwrap();
+    cluster.kill_node(page_node);
+    wait_until("the page shard has moved", async || {
+        let spec = get_spec(
+            &cluster,
+            "controller-2",
+            BranchSelector::Name("main".into()),
+        )
+        .await;
+        let has_moved = spec.branch.page_shards[0].node.name != page_node;
+        assert!(!has_moved || spec.branch.log.key.branch == copy_id);
+        has_moved
     })
     .await;
 }
