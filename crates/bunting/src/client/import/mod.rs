@@ -3,64 +3,24 @@
 //! Both run on the user's machine, with the user's credentials for the source and the owner role on
 //! the tenant. The service never learns the source's address or password.
 
-use std::collections::BTreeMap;
-use std::io::IsTerminal;
+mod progress;
+mod source;
+
 use std::process::Stdio;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use api::ErrorCode;
-use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use reqwest::Method;
-use serde::Deserialize;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::Command;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::{Service, branches::print_branch, psql::build_client_command};
 use crate::output::{Output, escape_controls};
-use types::POSTGRES_MAJOR_VERSION;
+use progress::Progress;
+use source::{Source, inspect_source};
 
 const RELAY_BUFFER_BYTES: usize = 256 << 10;
-/// Without a terminal, progress is one line in this interval.
-const PROGRESS_LINE_INTERVAL: Duration = Duration::from_secs(5);
-
-/// The roles are those that privileges and policies name, including an owner that lacks one of its
-/// default privileges. The copied settings are those that change the results of queries.
-const INSPECT_SOURCE: &str = "
-WITH source AS (SELECT oid AS id, * FROM pg_database WHERE datname = current_database()),
-copied_settings AS (
-  SELECT name, setting FROM pg_settings WHERE source <> 'default' AND name IN (
-    'search_path', 'TimeZone', 'DateStyle', 'IntervalStyle', 'extra_float_digits', 'bytea_output',
-    'standard_conforming_strings', 'default_text_search_config', 'default_transaction_isolation'))
-SELECT json_build_object(
-  'major_version', current_setting('server_version_num')::int / 10000,
-  'collation', (SELECT coalesce('ICU ' || (to_json(source) ->> 'daticulocale'), datcollate::text) FROM source),
-  'character_type', (SELECT datctype FROM source),
-  'money_sample', (
-    SELECT (-1234.5)::money::text
-    WHERE EXISTS (SELECT FROM pg_attribute WHERE atttypid IN ('money'::regtype, 'money[]'::regtype))
-       OR EXISTS (SELECT FROM pg_type WHERE typbasetype IN ('money'::regtype, 'money[]'::regtype))),
-  'settings', (SELECT coalesce(json_object_agg(name, setting), '{}') FROM copied_settings),
-  'omitted_settings', ARRAY(
-    SELECT split_part(entry, '=', 1) FROM source JOIN pg_db_role_setting ON setdatabase = id, unnest(setconfig) entry
-    WHERE setrole = 0 EXCEPT SELECT name FROM copied_settings ORDER BY 1),
-  'estimated_row_count', (
-    SELECT coalesce(sum(CASE WHEN reltuples > 0 THEN reltuples::bigint ELSE n_live_tup END), 0)::bigint
-    FROM pg_stat_user_tables JOIN pg_class c ON c.oid = relid WHERE relkind = 'r'),
-  'roles', ARRAY(
-    SELECT DISTINCT rolname FROM pg_shdepend JOIN pg_roles r ON r.oid = refobjid
-    WHERE deptype IN ('a', 'r') AND rolname !~ '^pg_'
-      AND dbid = (SELECT id FROM source)
-    UNION
-    SELECT pg_get_userbyid(role_id) FROM (
-      SELECT oid, relowner, relacl, CASE relkind WHEN 'S' THEN 's' ELSE 'r' END FROM pg_class
-      UNION ALL SELECT oid, proowner, proacl, 'f' FROM pg_proc
-      UNION ALL SELECT oid, nspowner, nspacl, 'n' FROM pg_namespace
-    ) objects (object_id, role_id, acl, kind), unnest(acldefault(kind::\"char\", role_id)) item
-    -- System objects have OIDs below 16384, and an item that starts with = is for PUBLIC.
-    WHERE object_id >= 16384 AND item::text !~ '^=' AND NOT acl @> item
-    ORDER BY 1))";
 
 const CREATE_ROLES: &str = "
 SELECT format('CREATE ROLE %I NOLOGIN', name) FROM json_array_elements_text(:'roles') name
@@ -70,22 +30,6 @@ WHERE name NOT IN (SELECT rolname FROM pg_roles) \\gexec";
 const COPY_SETTING: &str = "
 SELECT pg_catalog.format('ALTER DATABASE %I SET %I FROM CURRENT', pg_catalog.current_database(), :'name')
 FROM pg_catalog.set_config(:'name', :'value', false) \\gexec";
-
-/// The value -1234.5 as a tenant formats `money`. A dump holds this type in the source's format.
-const MONEY_SAMPLE: &str = "-$1,234.50";
-
-#[derive(Deserialize)]
-struct Source {
-    major_version: u32,
-    collation: String,
-    character_type: String,
-    /// `None` if no column or domain has the type `money`.
-    money_sample: Option<String>,
-    settings: BTreeMap<String, String>,
-    omitted_settings: Vec<String>,
-    estimated_row_count: u64,
-    roles: Vec<String>,
-}
 
 pub async fn import_tenant(
     service: &Service,
@@ -197,28 +141,6 @@ async fn run_psql(url: &str, script: &str, variables: &[(&str, &str)]) -> anyhow
         .write_all(script.as_bytes())
         .await;
     check_output(child.wait_with_output().await?)
-}
-
-async fn inspect_source(url: &str) -> anyhow::Result<Source> {
-    let source: Source = serde_json::from_slice(&run_psql(url, INSPECT_SOURCE, &[]).await?)?;
-    let version = source.major_version;
-    ensure!(
-        version <= POSTGRES_MAJOR_VERSION,
-        "it runs PostgreSQL {version}, and a dump of it cannot be loaded into PostgreSQL {POSTGRES_MAJOR_VERSION}"
-    );
-    check_money_format(source.money_sample.as_deref())?;
-    Ok(source)
-}
-
-/// A tenant would read "$ 1,50" as 150.00.
-fn check_money_format(sample: Option<&str>) -> anyhow::Result<()> {
-    let sample = sample.unwrap_or(MONEY_SAMPLE);
-    ensure!(
-        sample == MONEY_SAMPLE,
-        "its lc_monetary formats money as {sample:?}, and a tenant reads {MONEY_SAMPLE:?}; \
-         for a currency with two decimal places, add options=-clc_monetary%3DC to the URL's query"
-    );
-    Ok(())
 }
 
 /// Returns notes on how the copy differs from the source.
@@ -368,75 +290,4 @@ async fn copy_privileges(source_url: &str, target_url: &str) -> anyhow::Result<O
         .output()
         .await?;
     Ok((!output.status.success()).then(|| format_failure(&output)))
-}
-
-struct Progress {
-    bar: ProgressBar,
-    /// `None` on a terminal, where the bar is drawn.
-    last_line_at: Option<Instant>,
-}
-
-impl Progress {
-    fn new(estimated_row_count: u64) -> Self {
-        let template =
-            "Copying rows {wide_bar} {percent:>3}%  {human_pos} of about {human_len}, {eta} left";
-        let bar = ProgressBar::new(estimated_row_count)
-            .with_style(ProgressStyle::with_template(template).expect("a valid template"));
-        bar.enable_steady_tick(Duration::from_millis(200));
-        let progress = Self {
-            bar,
-            last_line_at: (!std::io::stderr().is_terminal()).then(Instant::now),
-        };
-        progress.print_line(&format!(
-            "Copying about {} rows",
-            HumanCount(estimated_row_count)
-        ));
-        progress
-    }
-
-    fn print_line(&self, line: &str) {
-        if self.last_line_at.is_some() {
-            eprintln!("{line}");
-        }
-    }
-
-    fn add_rows(&mut self, row_count: u64) {
-        let position = self.bar.position() + row_count;
-        let length = self.bar.length().unwrap_or(0).max(position);
-        self.bar.set_length(length);
-        self.bar.set_position(position);
-        if self
-            .last_line_at
-            .is_some_and(|time| time.elapsed() >= PROGRESS_LINE_INTERVAL)
-        {
-            self.last_line_at = Some(Instant::now());
-            self.print_line(&format!(
-                "Copied {} of about {} rows",
-                HumanCount(position),
-                HumanCount(length)
-            ));
-        }
-    }
-
-    fn start_step(&self, step: &'static str) {
-        self.bar.set_style(
-            ProgressStyle::with_template("{spinner} {msg} ({elapsed})").expect("a valid template"),
-        );
-        self.bar.set_message(step);
-        self.print_line(step);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn refuses_money_in_another_format() {
-        assert!(check_money_format(None).is_ok());
-        assert!(check_money_format(Some("-$1,234.50")).is_ok());
-        for sample in ["-$ 1.234,50", "-$1.235", "-1.234,50 €"] {
-            assert!(check_money_format(Some(sample)).is_err(), "{sample}");
-        }
-    }
 }
