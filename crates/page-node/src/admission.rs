@@ -2,7 +2,7 @@
 //!
 //! The runtime and the object client serve work in arrival order, so a tenant's share of both is
 //! its share of the pages in flight. Each of `n` reading tenants may have `1/n` of a fixed number
-//! in flight, and always one request, so a tenant never waits for another's slow reads. Small reads
+//! in flight, and always one request, so within its share it waits for no other tenant. Small reads
 //! are counted apart from bulk reads, and never queue behind a scan. Requests that are larger than
 //! their tenant's share also take turns within one budget, which bounds their memory for any `n`.
 
