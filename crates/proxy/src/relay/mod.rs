@@ -23,6 +23,8 @@ use tokio_rustls::{TlsStream, rustls};
 
 /// The most that one direction reads before the thread's other sessions run.
 const CHUNK_BYTES: usize = 64 << 10;
+/// PostgreSQL's send buffer. A read of this size is part of a bulk transfer, which polling slows.
+const BULK_BYTES_MIN: usize = 8 << 10;
 
 /// One side of a relayed session, after its handshake.
 pub struct Endpoint {
@@ -108,7 +110,9 @@ async fn copy_direction(
         let mut bytes = Vec::with_capacity(CHUNK_BYTES);
         // Unlike `try_read_buf`, this clears readiness after a short read, which saves a read.
         let is_last = reader.read_buf(&mut bytes).await? == 0;
-        activity.record_message(Instant::now());
+        if bytes.len() < BULK_BYTES_MIN {
+            activity.record_message(Instant::now());
+        }
         input = Chunk { bytes, is_last };
     }
 }
