@@ -166,8 +166,7 @@ text and one select-only client, on 8 cores:
 | 128 KiB | 662, 694, 871 | 3.2, 1.9, 1.6 | 538, 563, 613 | 3.6, 2.4, 2.0 |
 | 256 KiB | 732, 768, 971 | 4.8, 3.7, 2.3 | 607, 698, 661 | 3.4, 3.2, 3.2 |
 
-In the second series, reads of 8 KiB or more caused no polling. By itself that rule changed nothing
-measurable, and it was dropped. One COPY of 300 MB on 32 cores, in MB/s:
+In the second series, reads of 8 KiB or more caused no polling. One COPY of 300 MB on 32 cores, in MB/s:
 
 | Direction | Passed | Old relay | New relay |
 |---|---|---|---|
@@ -176,4 +175,23 @@ measurable, and it was dropped. One COPY of 300 MB on 32 cores, in MB/s:
 | Out | 753, 763, 755 | 1,043, 846, 1,133 | 802, 812, 756 |
 | Out, TLS | 713, 603, 621 | 589, 544, 597 | 572, 512, 585 |
 
-Cleartext output lost 23%, down to a passed session's speed.
+Cleartext output lost 23%, down to a passed session's speed. A later series pointed to polling: 621, 812,
+587 with it, 927, 865, 1,040 without, and 789, 761, 935 for the old relay. So since 5541db4, reads of 8 KiB
+or more cause no polling. That fix is unconfirmed: it was measured only on 8 cores, where the loss does not
+appear (medians of seven runs: 745 old, 777 without polling, 817 before the rule and 755 after).
+
+### Result
+
+Commit 3e4bbbd on 32 cores. The last column is the median per transaction.
+
+| Workload | Clients | Passed | Old relay | New relay | Proxy CPU, old and new |
+|---|---|---|---|---|---|
+| select-only | 1 | 5.3, 5.3, 4.9 | 4.3, 4.6, 4.1 | 6.6, 5.9, 5.4 | 74 and 169 µs |
+| | 32 | 149, 170, 162 | 86, 104, 93 | 189, 195, 196 | 70 and 76 µs |
+| | 128 | 182, 194, 189 | 121, 129, 126 | 189, 185, 180 | 50 and 49 µs |
+| select-only, TLS | 32 | 146, 159, 154 | 73, 82, 76 | 151, 154, 154 | 90 and 98 µs |
+| simple-update | 32 | 14.9, 16.8, 16.7 | 10.7, 12.1, 11.4 | 14.0, 14.8, 14.6 | 448 and 833 µs |
+| simple-update, TLS | 32 | 15.3, 15.7, 15.6 | 9.9, 10.9, 11.0 | 12.1, 13.6, 14.2 | 527 and 893 µs |
+
+The relay became faster, but not cheaper: it spends idle CPU time to save wake-ups. Separate machines with
+a round trip below 1 ms were not measured.
