@@ -27,6 +27,16 @@ later decision needed was held in one process's memory, or nowhere.
 | Password | Refuse a start from a spec that predates the host's process | Not built. No compute could start on a restarted host during an outage of the object store |
 | | **The host stores the verifier of each rotation on its disk** | Chosen. A lost disk still forgets it |
 
+## Names
+
+A route is a name, and a proxy caches it. Two more faults let a new session reach a branch that no longer had
+its name, where its writes would have been lost to the user.
+
+| Fault | Fix |
+|---|---|
+| A controller resolved the name in a record from before a promotion. A failover then returned the current record, and with it the replaced branch's new generation, which no fence stops | The name is resolved in the record from which the spec is built |
+| A deletion's fence was interrupted, and a new branch took the name before the visit had repeated it | A deleted branch holds its name until the record shows its fence. Whoever needs the name runs that fence first |
+
 ## The wrong guess
 
 Each catalog change was idempotent, and that was taken to make retries safe. It makes an immediate

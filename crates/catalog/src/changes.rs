@@ -312,7 +312,10 @@ impl TenantRecord {
     }
 
     pub fn check_name_is_free(&self, name: &str) -> Result<(), Refusal> {
+        let holds_name = |branch: &BranchRecord| branch.name == name && branch.holds_name();
         match self.find_live_branch(name) {
+            // The caller releases the name first, so the deletion is newer than its record.
+            Err(_) if self.iter_branches().any(holds_name) => Err(Refusal::Outdated),
             Err(_) => Ok(()),
             Ok(_) => Err(Refusal::DuplicateBranch {
                 tenant: self.name.clone(),

@@ -88,6 +88,15 @@ impl BranchRecord {
     pub fn is_fence_pending(&self) -> bool {
         self.fenced_generation < self.writer_generation
     }
+
+    /// A deleted branch keeps its name until its fence, because cached routes may still reach it.
+    pub fn holds_name(&self) -> bool {
+        match self.state {
+            BranchState::Live => true,
+            BranchState::Deleted { .. } => self.is_fence_pending(),
+            BranchState::Purging { .. } => false,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -167,12 +176,11 @@ impl TenantRecord {
             })
     }
 
-    /// Returns `base`, with a numeric suffix if a live branch has that name.
+    /// Returns `base`, with a numeric suffix if a branch holds that name.
     pub fn choose_free_name(&self, base: &str) -> String {
-        let live_branches = self
+        let used: BTreeSet<&str> = self
             .iter_branches()
-            .filter(|branch| branch.state == BranchState::Live);
-        let used: BTreeSet<&str> = live_branches
+            .filter(|branch| branch.holds_name())
             .map(|branch| branch.name.as_str())
             .filter(|name| name.starts_with(base))
             .collect();

@@ -157,6 +157,8 @@ impl Controller {
         let tenant = self.get_current_tenant(name).await?;
         let id =
             tenant.resolve_branch(operation, |record| record.find_deleted_branch(branch_name))?;
+        let tenant = self.release_name(&tenant, branch_name).await?;
+        let tenant = self.release_name(&tenant, &new_name).await?;
         let update = self.update_once(&tenant, operation, Some(id), move |record| {
             record.undelete_branch(id, &new_name)
         });

@@ -5,12 +5,12 @@
 
 use crate::{
     Controller,
-    error::Result,
+    error::{Error, Result},
     retention::{is_purging, map_branches},
 };
-use catalog::{BranchRecord, TenantRecord};
+use catalog::{BranchRecord, BranchState, TenantRecord};
 use rpc::compute::StopMode;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 use types::BranchId;
 
 /// Exceeds the time of a catalog write, and that in which a successor normally wins its election.
@@ -27,16 +27,46 @@ impl Controller {
         branch.is_fence_pending() && !is_purging(branch) && !self.is_quorum_destroyed(branch)
     }
 
-    /// Runs the tenant's pending fences, and records those that succeed.
-    pub async fn complete_fences(&self, tenant: &TenantRecord) -> Result<()> {
-        let pending = tenant
+    pub async fn complete_fences(&self, tenant: &Arc<TenantRecord>) -> Result<()> {
+        self.record_fences(tenant, |branch| self.needs_fence(branch))
+            .await
+            .map(drop)
+    }
+
+    /// Returns a record in which the deleted branches of `tenant` no longer hold `name`.
+    pub async fn release_name(
+        &self,
+        tenant: &Arc<TenantRecord>,
+        name: &str,
+    ) -> Result<Arc<TenantRecord>> {
+        let is_holder = |branch: &BranchRecord| {
+            branch.name == name && branch.state != BranchState::Live && branch.holds_name()
+        };
+        self.record_fences(tenant, is_holder)
+            .await
+            .map_err(|error| {
+                Error::unavailable(format!(
+                    "the name {name:?} is not free until its deleted branch is fenced: {error}"
+                ))
+            })
+    }
+
+    /// Fences the selected branches, and records the fences that succeed.
+    async fn record_fences(
+        &self,
+        tenant: &Arc<TenantRecord>,
+        is_selected: impl Fn(&BranchRecord) -> bool,
+    ) -> Result<Arc<TenantRecord>> {
+        let selected: Vec<_> = tenant
             .iter_branches()
-            .filter(|branch| self.needs_fence(branch));
-        let results = map_branches(pending, async |branch| {
-            self.fence_log(tenant, branch).await?;
+            .filter(|branch| is_selected(branch))
+            .collect();
+        let results = map_branches(selected.into_iter(), async |branch| {
+            self.fence_if_needed(tenant, branch).await?;
             Ok((branch.id, branch.writer_generation))
         })
         .await;
+        let mut updated = tenant.clone();
         let fenced: Vec<_> = results.iter().flatten().copied().collect();
         if !fenced.is_empty() {
             let update = self.catalog.update_tenant(tenant, move |record| {
@@ -45,9 +75,12 @@ impl Controller {
                 }
                 Ok(())
             });
-            update.await?;
+            updated = update.await?;
         }
-        results.into_iter().try_for_each(|result| result.map(drop))
+        results
+            .into_iter()
+            .try_for_each(|result| result.map(drop))?;
+        Ok(updated)
     }
 
     /// Returns once no compute of an earlier writer generation can commit or answer a read.

@@ -126,11 +126,12 @@ impl Controller {
         if tenant.find_created_branch(request.operation).is_some() {
             return Ok(tenant.clone());
         }
-        let tenant = self.fail_over(tenant.clone(), None).await?;
-        let source = tenant.find_live_branch(&request.source)?;
+        let mut tenant = self.fail_over(tenant.clone(), None).await?;
         if let Some(name) = &request.name {
+            tenant = self.release_name(&tenant, name).await?;
             tenant.check_name_is_free(name)?;
         }
+        let source = tenant.find_live_branch(&request.source)?;
         let reach = self.reach_target(&tenant, source, request).await?;
         let archive = async {
             let Some(head) = &reach.head else {
@@ -385,7 +386,7 @@ fn differs_for(request: &ForkRequest, used: &TenantRecord, current: &TenantRecor
         request
             .name
             .as_ref()
-            .is_none_or(|name| tenant.check_name_is_free(name).is_ok())
+            .is_none_or(|name| tenant.find_live_branch(name).is_err())
     };
     let sources = (
         used.find_live_branch(&request.source),

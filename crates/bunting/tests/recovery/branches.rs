@@ -178,7 +178,11 @@ async fn a_cached_route_cannot_reach_the_previous_branch_without_a_controller() 
 }
 
 /// Kills the controller between the catalog write of `command` and its fence of `branch`.
-async fn check_interrupted_fence(cluster: &TestCluster, branch: &Branch, command: &[&str]) {
+async fn interrupt_fence(
+    cluster: &TestCluster,
+    branch: &Branch,
+    command: &[&str],
+) -> tokio_postgres::Client {
     let client = branch.connect().await;
     let record_key = "catalog/tenants/shop";
     let read_record = || std::fs::read(cluster.get_object_path(record_key)).unwrap();
@@ -208,6 +212,11 @@ async fn check_interrupted_fence(cluster: &TestCluster, branch: &Branch, command
         .unwrap();
     cluster.clear_faults().await;
     cluster.start_node("controller-1").await;
+    client
+}
+
+async fn check_interrupted_fence(cluster: &TestCluster, branch: &Branch, command: &[&str]) {
+    let client = interrupt_fence(cluster, branch, command).await;
     wait_until("the writer is fenced", async || {
         client
             .batch_execute("INSERT INTO writes VALUES (2)")
@@ -236,6 +245,20 @@ async fn a_deletion_is_fenced_after_its_controller_has_died() {
     )
     .await;
     assert_eq!(list_branches(&cluster, &[]).await, ["main"]);
+}
+
+#[tokio::test]
+async fn a_reused_name_does_not_reach_an_unfenced_deleted_branch() {
+    let cluster = TestCluster::start().await;
+    let (main, repaired) = create_branches(&cluster).await;
+    interrupt_fence(
+        &cluster,
+        &repaired,
+        &["branch", "delete", "shop", "repaired"],
+    )
+    .await;
+    let successor = cluster.create_branch(&main, "repaired").await;
+    assert_eq!(read_label(&successor).await, "original");
 }
 
 #[tokio::test]
