@@ -90,5 +90,5 @@ Mostly development builds, on a shared, loaded 32-core virtual machine, and on 1
 | `5ca58c4`, one machine, three clusters: all 29 scenarios, and `--restarts 1000` twice | 209,596 | 213,591 | 1,328 | 2,221 | None |
 | `5ca58c4`, 11 machines, 4 minutes: 2 power losses on all servers, partitions, a rollback in a partition, clock steps, and a log node, a compute host, a page node and a controller destroyed | 54,857 | 24,619 | 182 | 11 | None |
 
-The test checks every row of the promise table in `docs/guarantees.md`. It does not exercise promotion,
-undeletion, expiry, `node remove`, history or moves by load; only their own integration tests do.
+These runs checked the promise table in `docs/guarantees.md`. [release-check.md](release-check.md) adds
+promotion, undeletion, expiry, rotation, history, `node remove` and moves by load, and has the later runs.
