@@ -29,13 +29,14 @@ later decision needed was held in one process's memory, or nowhere.
 
 ## Names
 
-A route is a name, and a proxy caches it. Two more faults let a new session reach a branch that no longer had
+A route is a name, and a proxy caches it. Three more faults let a new session reach a branch that no longer had
 its name, where its writes would have been lost to the user.
 
 | Fault | Fix |
 |---|---|
 | A controller resolved the name in a record from before a promotion. A failover then returned the current record, and with it the replaced branch's new generation, which no fence stops | The name is resolved in the record from which the spec is built |
 | A deletion's fence was interrupted, and a new branch took the name before the visit had repeated it | A deleted branch holds its name until the record shows its fence. Whoever needs the name runs that fence first |
+| The same after a promotion, which frees the promoted branch's name. Writes for a new branch of that name reached `main` | Both branches reserve their previous names in the same way |
 
 ## The wrong guess
 

@@ -122,6 +122,7 @@ impl TenantRecord {
             compute_host: new.compute_host,
             writer_generation: 1,
             fenced_generation: 1,
+            previous_names: Vec::new(),
         };
         self.branches.insert(branch.id, Arc::new(branch));
         Ok(())
@@ -199,7 +200,9 @@ impl TenantRecord {
         self.get_branch_mut(promoted)?.promotion = Some((operation, replaced));
         for (id, name) in [(promoted, name), (replaced, replaced_name.to_owned())] {
             let branch = self.get_branch_mut(id)?;
-            branch.name = name;
+            branch
+                .previous_names
+                .push(std::mem::replace(&mut branch.name, name));
             branch.expires_at = None;
             branch.writer_generation += 1;
         }
@@ -257,6 +260,9 @@ impl TenantRecord {
         // A branch that was purged since has no writer.
         if let Ok(branch) = self.get_branch_mut(id) {
             branch.fenced_generation = branch.fenced_generation.max(generation);
+            if !branch.is_fence_pending() {
+                branch.previous_names.clear();
+            }
         }
     }
 
@@ -312,10 +318,15 @@ impl TenantRecord {
     }
 
     pub fn check_name_is_free(&self, name: &str) -> Result<(), Refusal> {
-        let holds_name = |branch: &BranchRecord| branch.name == name && branch.holds_name();
         match self.find_live_branch(name) {
-            // The caller releases the name first, so the deletion is newer than its record.
-            Err(_) if self.iter_branches().any(holds_name) => Err(Refusal::Outdated),
+            // The caller releases the name first, so the reservation is newer than its record.
+            Err(_)
+                if self
+                    .iter_branches()
+                    .any(|branch| branch.reserves_name(name)) =>
+            {
+                Err(Refusal::Outdated)
+            }
             Err(_) => Ok(()),
             Ok(_) => Err(Refusal::DuplicateBranch {
                 tenant: self.name.clone(),

@@ -81,6 +81,8 @@ pub struct BranchRecord {
     pub writer_generation: u32,
     /// No writer of a lower generation can commit or serve a read.
     pub fenced_generation: u32,
+    /// The names that promotions have taken from this branch since its last recorded fence.
+    pub previous_names: Vec<String>,
 }
 
 impl BranchRecord {
@@ -89,13 +91,20 @@ impl BranchRecord {
         self.fenced_generation < self.writer_generation
     }
 
-    /// A deleted branch keeps its name until its fence, because cached routes may still reach it.
-    pub fn holds_name(&self) -> bool {
-        match self.state {
-            BranchState::Live => true,
-            BranchState::Deleted { .. } => self.is_fence_pending(),
-            BranchState::Purging { .. } => false,
-        }
+    /// Iterates over the names that this branch has lost, but whose cached routes may still reach it.
+    /// No new branch may take one until the fence is recorded.
+    pub fn iter_reserved_names(&self) -> impl Iterator<Item = &str> {
+        let is_deleted = matches!(self.state, BranchState::Deleted { .. });
+        let is_reachable =
+            self.is_fence_pending() && (is_deleted || self.state == BranchState::Live);
+        (self.previous_names.iter())
+            .chain(is_deleted.then_some(&self.name))
+            .filter(move |_| is_reachable)
+            .map(String::as_str)
+    }
+
+    pub fn reserves_name(&self, name: &str) -> bool {
+        self.iter_reserved_names().any(|reserved| reserved == name)
     }
 }
 
@@ -176,12 +185,16 @@ impl TenantRecord {
             })
     }
 
-    /// Returns `base`, with a numeric suffix if a branch holds that name.
+    /// Returns `base`, with a numeric suffix if a branch has or reserves that name.
     pub fn choose_free_name(&self, base: &str) -> String {
         let used: BTreeSet<&str> = self
             .iter_branches()
-            .filter(|branch| branch.holds_name())
+            .filter(|branch| branch.state == BranchState::Live)
             .map(|branch| branch.name.as_str())
+            .chain(
+                self.iter_branches()
+                    .flat_map(BranchRecord::iter_reserved_names),
+            )
             .filter(|name| name.starts_with(base))
             .collect();
         std::iter::once(base.to_owned())

@@ -55,6 +55,7 @@ fn build_branch(id: u64, state: BranchState) -> (BranchId, Arc<BranchRecord>) {
         compute_host: build_address("compute-1"),
         writer_generation: 21,
         fenced_generation: 9,
+        previous_names: vec!["copy".to_owned()],
     };
     (branch.id, Arc::new(branch))
 }

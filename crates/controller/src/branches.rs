@@ -216,6 +216,8 @@ impl Controller {
                         false => self.reach_head(&tenant, replaced).await.map(drop),
                     }
                 },
+                // An interrupted promotion may have left an earlier branch of that name unfenced.
+                self.release_name(&tenant, &replaced_name),
                 self.schedule_fences(name),
             )?;
         }

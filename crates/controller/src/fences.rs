@@ -8,7 +8,7 @@ use crate::{
     error::{Error, Result},
     retention::{is_purging, map_branches},
 };
-use catalog::{BranchRecord, BranchState, TenantRecord};
+use catalog::{BranchRecord, TenantRecord};
 use rpc::compute::StopMode;
 use std::{sync::Arc, time::Duration};
 use types::BranchId;
@@ -33,20 +33,17 @@ impl Controller {
             .map(drop)
     }
 
-    /// Returns a record in which the deleted branches of `tenant` no longer hold `name`.
+    /// Returns a record in which the branches of `tenant` no longer reserve `name`.
     pub async fn release_name(
         &self,
         tenant: &Arc<TenantRecord>,
         name: &str,
     ) -> Result<Arc<TenantRecord>> {
-        let is_holder = |branch: &BranchRecord| {
-            branch.name == name && branch.state != BranchState::Live && branch.holds_name()
-        };
-        self.record_fences(tenant, is_holder)
+        self.record_fences(tenant, |branch| branch.reserves_name(name))
             .await
             .map_err(|error| {
                 Error::unavailable(format!(
-                    "the name {name:?} is not free until its deleted branch is fenced: {error}"
+                    "the name {name:?} is not free until its previous branch is fenced: {error}"
                 ))
             })
     }

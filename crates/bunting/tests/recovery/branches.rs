@@ -262,6 +262,31 @@ async fn a_reused_name_does_not_reach_an_unfenced_deleted_branch() {
 }
 
 #[tokio::test]
+async fn a_reused_name_does_not_reach_an_unfenced_promoted_branch() {
+    let cluster = TestCluster::start().await;
+    let (main, repaired) = create_branches(&cluster).await;
+    let source = cluster.create_branch(&main, "source").await;
+    interrupt_fence(
+        &cluster,
+        &repaired,
+        &["branch", "promote", "shop", "repaired"],
+    )
+    .await;
+    let successor = cluster.create_branch(&source, "repaired").await;
+    assert_eq!(read_label(&successor).await, "original");
+}
+
+#[tokio::test]
+async fn a_promotion_fences_the_branch_that_an_interrupted_one_replaced() {
+    let cluster = TestCluster::start().await;
+    let (main, repaired) = create_branches(&cluster).await;
+    cluster.create_branch(&repaired, "second").await;
+    interrupt_fence(&cluster, &main, &["branch", "promote", "shop", "repaired"]).await;
+    cluster.run(&["branch", "promote", "shop", "second"]).await;
+    assert_eq!(read_label(&main).await, "repaired");
+}
+
+#[tokio::test]
 async fn a_promotion_without_a_log_quorum_changes_nothing() {
     let cluster = TestCluster::start().await;
     let (main, _) = create_branches(&cluster).await;
