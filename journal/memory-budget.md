@@ -101,3 +101,11 @@ Each now has a fixed share of `--memory-budget`. One pool for all of them would 
 194 MiB is about the threshold at which freed memory is returned. The states of logs, a partly received message on each stream and a single very large record remain outside the shares.
 
 At first each connection could hold a quarter of the readers' share. A client opens four, so one paused page node could have blocked every reader for 15 s; the limit is now an eighth. With all four connections of each slow reader stalled, two more runs peaked at 197 and 215 MiB. In an outage of 82 s at 29 MB/s with the same budget, the three nodes peaked at 167, 189 and 183 MiB.
+
+The log node's limits cost no speed at the default. Alternating runs of `bunting bench --accounts 100000 --duration 12s --restores 12`, release builds on an idle machine:
+
+| Commit | Thousand tps | Commit p99, ms | Restore p50, ms | Highest peak of a log node, MB |
+|---|---|---|---|---|
+| Before, 6543084 | 39.3, 34.8, 37.6 | 5.0, 6.0, 5.5 | 109, 110, 103 | 397, 323, 334 |
+| 6722e19, 1 GiB | 41.3, 36.8, 38.3 | 4.8, 5.9, 5.0 | 107, 101, 105 | 333, 337, 336 |
+| 6722e19, 256 MiB, one run | 29.0 | 9.5 | 111 | 182 |
