@@ -91,3 +91,27 @@ values, so the first epoch covered six tenths of the window, and stayed whole un
 assumed size now follows the geometry. The overshoot itself is real: a database that rewrites itself about
 twice per window stores up to two windows of history. Splitting a sealed epoch at the horizon would cap
 that, at the price of one more summary. It is not built.
+
+## Two owners' versions do not join anywhere
+
+**An inexact restore.** The full-size cleanup race, at 8d4d2dc, produced a copy that ended 151 ms before its
+instant and lacked four acknowledged commits of one writer. A page node had been killed 0.4 s after that end, and
+2% of the object store's writes were delayed.
+
+When a previous owner's flush landed after the new owner had begun to ingest, the new owner kept that flush and
+hid its own versions up to the flush's end. That assumed that the versions of an LSN range do not depend on who
+wrote them. The record index does: a chunk ends with each append, and is stored at the LSN where it starts. The
+new owner's chunk that spanned the flush's end was hidden, so a search in its remainder read the previous owner's
+last chunk and returned that chunk's end. The model test and the simulation store no such values. The failed
+cluster's data was gone, so the cause was inferred from the timing; a test in `crates/pg-ingest/tests/ingest/cuts.rs`
+reproduces the same wrong cut.
+
+| Option | Verdict |
+|---|---|
+| Overwrite the late manifest | No: it may also record compactions whose inputs are deleted |
+| Store each chunk at its end too | No: a format change, and a child cannot read above its branch point |
+| **Close the shard and ingest again from the late flush's end** | Chosen. The shard is unavailable for 2 s, which can also happen when a busy shard moves |
+
+The repair of a run had the same flaw where an epoch starts within the run, and now starts an append there. A chunk
+that ends before the requested LSN is now an error, so any other gap cannot shorten a cut. The model test used to
+require that the new owner is never closed; it now permits that only if the stored manifest is further ahead.

@@ -146,13 +146,13 @@ impl Manifest {
         &rest[..rest.partition_point(|&pin| pin < epoch.end_lsn)]
     }
 
-    /// Adds a flushed run that ends at `end`, less what a previous owner has published meanwhile.
+    /// Adds a flushed run that starts at the durable LSN and ends at `end`.
     pub fn add_flushed(&mut self, run: Option<&Arc<Run>>, end: &Checkpoint) {
         if end.lsn <= self.durable.lsn {
             return;
         }
         if let Some(run) = run {
-            let mut run = raise_floor(run, self.durable.lsn);
+            let mut run = run.clone();
             Arc::make_mut(&mut run).rebuild_checkpoint = Some(self.durable.clone());
             self.current.history.push(run);
         }

@@ -134,6 +134,14 @@ impl Branch {
             });
             let mut wal = chunk.map_err(RebuildError::Other)?.wal;
             wal.truncate(rebuild.end_lsn.bytes_since(ingester.get_lsn()) as usize);
+            for &floor in &rebuild.epoch_floors {
+                let lsn = ingester.get_lsn();
+                if lsn < floor && floor < lsn + wal.len() as u64 {
+                    ingester = ingester
+                        .ingest_wal(wal.split_to(floor.bytes_since(lsn) as usize))
+                        .await?;
+                }
+            }
             ingester = ingester.ingest_wal(wal).await?;
         }
         Ok(())

@@ -95,8 +95,7 @@ impl BranchReader {
                 lsn = chunk.cursor.point.lsn;
                 continue;
             }
-            let cursor =
-                chunk.replay_while(|point| point.lsn <= lsn && point.max_commit_time <= time)?;
+            let cursor = chunk.replay_through(lsn, time)?;
             let is_own_commit = cursor.last_commit.lsn > self.start.lsn;
             return Ok(if is_own_commit {
                 cursor.last_commit

@@ -7,7 +7,7 @@ use crate::{Error, Result, TemplateState, key};
 use bytes::Bytes;
 use layers::Branch;
 use std::sync::Arc;
-use types::{BlockRange, Key, LogPoint, Lsn, PAGE_BYTES, ShardId};
+use types::{BlockRange, Key, LogPoint, Lsn, PAGE_BYTES, ShardId, Timestamp};
 
 /// The caller must wait until the branch and its ancestors have ingested the position of a read.
 pub struct BranchReader {
@@ -81,7 +81,7 @@ impl BranchReader {
 
     pub(crate) async fn read_cursor(&self, lsn: Lsn) -> Result<Cursor> {
         let chunk = self.read_value(key::RECORD_INDEX, lsn).await?;
-        ChunkReader::new(&chunk)?.replay_while(|point| point.lsn <= lsn)
+        ChunkReader::new(&chunk)?.replay_through(lsn, Timestamp::MAX)
     }
 
     /// A key without a value yields no bytes.

@@ -12,7 +12,7 @@ use crate::cursor::{COUNTER_COUNT, Counters, Cursor};
 use crate::{Error, Result, commit_index, key};
 use layers::{Batch, VersionKind};
 use pg_wal::layout;
-use types::{LogPoint, Lsn, encoding::append_value};
+use types::{LogPoint, Lsn, Timestamp, encoding::append_value};
 
 /// Bounds the entries that one lookup replays.
 const CHUNK_WAL_BYTES: u64 = 256 << 10;
@@ -107,14 +107,20 @@ impl<'a> ChunkReader<'a> {
         })
     }
 
-    /// Returns the cursor before the first record whose end fails `is_included`.
-    pub fn replay_while(mut self, is_included: impl Fn(&LogPoint) -> bool) -> Result<Cursor> {
+    /// Returns the cursor before the first record that ends after `lsn` or commits after `time`.
+    /// Fails if the chunk ends before either, since the answer would then be too early.
+    pub fn replay_through(mut self, lsn: Lsn, time: Timestamp) -> Result<Cursor> {
         while !self.entries.is_empty() {
             let next = self.decode_entry()?;
-            if !is_included(&next.point) {
-                break;
+            if next.point.lsn > lsn || next.point.max_commit_time > time {
+                return Ok(self.cursor);
             }
             self.cursor = next;
+        }
+        let end_lsn = self.cursor.point.lsn;
+        if end_lsn < lsn {
+            let reason = format!("no chunk covers the log from {end_lsn} to {lsn}");
+            return Err(Error::for_value("record index", reason));
         }
         Ok(self.cursor)
     }

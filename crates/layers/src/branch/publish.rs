@@ -152,8 +152,12 @@ impl BranchCore {
             }
             let stored = self.write_manifest(manifest, stored_version.as_ref()).await;
             // A lower generation means that the previous owner wrote before this handle took over.
+            // If that was a flush, ingest must resume at its end with a new handle: versions depend
+            // on where each append starts, so those of two owners join only at such a start.
+            let durable_lsn = self.get_manifest().durable.lsn;
             let is_usable = |(stored, _): &StoredManifest| {
-                stored.writer_id == self.writer_id || stored.generation < generation
+                stored.writer_id == self.writer_id
+                    || stored.generation < generation && stored.durable.lsn == durable_lsn
             };
             let Some((stored, version)) = stored.filter(is_usable) else {
                 self.mark_fenced();

@@ -178,7 +178,6 @@ impl BranchCore {
     }
 
     fn add_unpublished_sources(&self, view: &mut View, state: &State, lsn: Lsn) {
-        // A previous owner may have published part of what this handle has ingested.
         let unpublished = LsnRange::new(state.manifest.durable.lsn, lsn);
         let mut add_source = |lsns: LsnRange, create_layer: &dyn Fn() -> Layer| {
             let lsns = lsns.intersect(unpublished);

@@ -32,6 +32,8 @@ pub struct Rebuild {
     pub branch: Branch,
     /// Call [`Self::finish`] once `branch` has ingested this LSN or a later one.
     pub end_lsn: Lsn,
+    /// Ascending. An epoch reads the run only above each of these, so an append must start there.
+    pub epoch_floors: Vec<Lsn>,
     target: Branch,
     damaged: Arc<Run>,
 }
@@ -115,7 +117,8 @@ impl Branch {
         let generation = core.load().await?;
         core.check_ownership().await?;
         let recompute = async move { core.recompute_run(id).await };
-        let Some(damaged) = self.core.run_detached(recompute).await? else {
+        let references = self.core.run_detached(recompute).await?;
+        let Some(damaged) = references.first().cloned() else {
             return Ok(None);
         };
         let core = &self.core;
@@ -133,6 +136,7 @@ impl Branch {
         Ok(Some(Rebuild {
             branch: Self::create(core.store.clone(), options, Some((checkpoint, generation))),
             end_lsn: damaged.lsns.ceiling,
+            epoch_floors: references.iter().map(|run| run.lsns.floor).collect(),
             target,
             damaged,
         }))
@@ -188,16 +192,16 @@ impl BranchCore {
         ))
     }
 
-    /// Returns the run if it is live and is not a summary. A summary is recomputed from the epoch
+    /// Returns each epoch's reference to a history run. A summary is recomputed from the epoch
     /// that it sealed, and an inherited summary is dropped until a read asks for it again.
-    async fn recompute_run(self: &Arc<Self>, id: RunId) -> Result<Option<Arc<Run>>> {
+    async fn recompute_run(self: &Arc<Self>, id: RunId) -> Result<Vec<Arc<Run>>> {
         let manifest = self.get_manifest();
         if let Some(run) = manifest.inherited.clone().filter(|run| run.id == id) {
             self.publish(|manifest| manifest.inherited.take_if(|run| run.id == id).is_some())
                 .await?;
             self.state.lock().is_inheriting = false;
             self.retire_runs(vec![run]).await?;
-            return Ok(None);
+            return Ok(Vec::new());
         }
         let segments = self.load_segments(&manifest.segments).await?;
         let sealed = segments
@@ -207,7 +211,10 @@ impl BranchCore {
         let epochs: Vec<&Epoch> = sealed.chain([&manifest.current]).collect();
         let find_run = |runs: &[Arc<Run>]| runs.iter().find(|run| run.id == id).cloned();
         let Some(damaged) = epochs.iter().find_map(|epoch| find_run(&epoch.summaries)) else {
-            return Ok(epochs.iter().find_map(|epoch| find_run(&epoch.history)));
+            return Ok(epochs
+                .iter()
+                .filter_map(|epoch| find_run(&epoch.history))
+                .collect());
         };
         let lsns = damaged.lsns;
         let is_source =
@@ -221,7 +228,7 @@ impl BranchCore {
             .await?;
         let summary = self.write_summary(view, lsns).await?;
         self.replace_run(&damaged, summary).await?;
-        Ok(None)
+        Ok(Vec::new())
     }
 
     /// Points every reference to `damaged` at `replacement`, which covers at least the same LSNs.

@@ -222,6 +222,32 @@ async fn all_layers_are_rebuilt_from_the_log_unless_they_predate_the_horizon() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn rebuild_names_the_horizon_at_which_an_epoch_starts_within_its_run() {
+    let (bucket, mut log) = (Bucket::default(), Log::default());
+    let node = bucket.start_node(1, layers::StoreOptions::default());
+    let branch = node.open_root();
+    extend_log(&mut log, 1000);
+    let horizon = log.get_end_lsn() + 8;
+    log.push(Record {
+        lsn: horizon,
+        deletion: Some(Key(0)..=Key(KEY_COUNT)),
+        ..Record::default()
+    });
+    extend_log(&mut log, 10);
+    log.ingest(&branch, 10).await.unwrap();
+    flush_and_compact(&branch).await;
+    branch.collect_garbage(horizon, &[]).await.unwrap();
+    flush_and_compact(&branch).await;
+    for object in bucket.list_objects("layers").await {
+        bucket.create_client().delete(&object.key).await.unwrap();
+    }
+    let newest_run = branch.verify().await.unwrap().damaged_runs.pop().unwrap();
+    let rebuild = branch.begin_rebuild(newest_run).await.unwrap().unwrap();
+    assert_eq!(rebuild.branch.get_ingested_lsn(), START_LSN);
+    assert_eq!(rebuild.epoch_floors, [horizon]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn compaction_keeps_its_input_if_its_output_reads_back_wrong() {
     let (bucket, log) = create_history().await;
     let node = bucket.start_node(1, create_small_options());

@@ -83,23 +83,22 @@ impl Model {
     }
 
     fn open_branch(&mut self, index: usize) {
-        let (branch, count) = (&self.branches[index], self.shard_count);
-        let open_shard = |shard_index: u8| {
-            let parent = (branch.parent_index)
-                .map(|it| self.owner.handles[it][usize::from(shard_index)].clone());
-            let shard = ShardId {
-                index: shard_index,
-                count,
-            };
-            self.owner
-                .node
-                .open_shard(index as u64, shard, branch.start_lsn, parent)
-        };
-        let handles = (0..count).map(open_shard).collect();
-        self.owner.handles.push(handles);
+        let handles = (0..self.shard_count).map(|shard_index| self.open_shard(index, shard_index));
+        self.owner.handles.push(handles.collect());
     }
 
-    async fn ingest(&mut self, index: usize) {
+    fn open_shard(&self, index: usize, shard_index: u8) -> Branch {
+        let branch = &self.branches[index];
+        let parent = (branch.parent_index)
+            .map(|it| self.owner.handles[it][usize::from(shard_index)].clone());
+        let shard = ShardId {
+            index: shard_index,
+            count: self.shard_count,
+        };
+        (self.owner.node).open_shard(index as u64, shard, branch.start_lsn, parent)
+    }
+
+    async fn ingest_into_zombies(&self, index: usize) {
         let log = &self.branches[index].log;
         for zombie in &self.zombies {
             for handle in zombie.handles.get(index).into_iter().flatten() {
@@ -110,10 +109,14 @@ impl Model {
                 );
             }
         }
-        for handle in &self.owner.handles[index] {
-            log.ingest(handle, self.random.random_range(1..30))
-                .await
-                .unwrap();
+    }
+
+    async fn ingest(&mut self, index: usize, flushes: bool) {
+        self.ingest_into_zombies(index).await;
+        for shard_index in 0..self.shard_count {
+            let record_count = self.random.random_range(1..30);
+            self.ingest_shard(index, shard_index, record_count, flushes)
+                .await;
         }
     }
 
@@ -228,21 +231,38 @@ impl Model {
         self.zombies.extend((!is_crash).then_some(previous));
         for index in 0..self.branches.len() {
             self.open_branch(index);
-            self.ingest(index).await;
-            // A read may fail while a previous owner that is not fenced yet deletes layers.
-            for handle in &self.owner.handles[index] {
-                if !self.zombies.is_empty() {
-                    self.fence_previous_owners(index, handle).await;
-                }
-            }
+            // A read may fail while a previous owner deletes layers, so a flush fences those owners.
+            self.ingest(index, !self.zombies.is_empty()).await;
         }
     }
 
-    /// Publishes something, which fences every previous owner.
-    async fn fence_previous_owners(&self, index: usize, handle: &Branch) {
-        let branch = &self.branches[index];
-        handle.flush().await.unwrap();
-        assert_eq!(handle.get_durable_lsn(), branch.log.get_end_lsn());
+    /// The owner's handle may be closed only if a previous owner has published a later flush.
+    async fn ingest_shard(
+        &mut self,
+        index: usize,
+        shard_index: u8,
+        record_count: usize,
+        flushes: bool,
+    ) {
+        let log = &self.branches[index].log;
+        loop {
+            let handle = self.owner.handles[index][usize::from(shard_index)].clone();
+            let ingest_and_flush = async {
+                log.ingest(&handle, record_count).await?;
+                if flushes {
+                    handle.flush().await?;
+                    assert_eq!(handle.get_durable_lsn(), log.get_end_lsn());
+                }
+                Ok::<_, Error>(())
+            };
+            let Err(error) = ingest_and_flush.await else {
+                return;
+            };
+            assert!(matches!(error, Error::Fenced { .. }), "{error}");
+            let reopened = self.open_shard(index, shard_index);
+            assert!(reopened.get_checkpoint().await.unwrap().lsn > handle.get_durable_lsn());
+            self.owner.handles[index][usize::from(shard_index)] = reopened;
+        }
     }
 
     async fn run_step(&mut self) {
@@ -257,7 +277,7 @@ impl Model {
                     let record = self.generate_record(self.branches[index].log.get_end_lsn());
                     self.branches[index].log.push(record);
                 }
-                self.ingest(index).await;
+                self.ingest(index, false).await;
             }
             40..70 => {
                 let (first, lsn) = (self.choose_key(), self.choose_retained_lsn(index));
@@ -265,7 +285,7 @@ impl Model {
                 self.check_read(index, keys, lsn).await;
             }
             70..75 => self.check_expired_read(index).await,
-            75..82 => self.owner.handles[index][0].flush().await.unwrap(),
+            75..82 => self.ingest_shard(index, 0, 1, true).await,
             82..92 => self.collect_garbage(index).await,
             92..96 if self.branches.len() < BRANCH_COUNT_MAX => {
                 let lsn = self.choose_retained_lsn(index);

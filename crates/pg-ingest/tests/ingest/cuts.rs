@@ -118,3 +118,55 @@ async fn resolves_every_position_to_the_preceding_boundary() {
         "{error}"
     );
 }
+
+/// The successor's chunk of the record index starts before the late flush's end, and ends after it.
+#[tokio::test(flavor = "multi_thread")]
+async fn finds_the_cut_after_a_previous_owner_has_published_late() {
+    let template = StockPostgres::initialize("");
+    let (storage, start) = (Storage::new(&template), template.read_log_end());
+    let (previous_owner, mut log) = (storage.open_root(start, 1), SyntheticLog::new(start));
+    let get_time = |index| Timestamp(start.max_commit_time.0.max(1_800_000_000_000_000) + index);
+    log.append_commit(1000, get_time(1));
+    previous_owner.ingest(log.take_wal()).await;
+    previous_owner.flush().await;
+    log.append_commit(1001, get_time(2));
+    let late_wal = log.take_wal();
+    let expected = log.append_commit(1002, get_time(3));
+    let remaining_wal = log.take_wal();
+
+    let mut successor = storage.open_root(start, 1);
+    (successor.ingest([&late_wal[..], &remaining_wal].concat().into())).await;
+    previous_owner.ingest(late_wal).await;
+    previous_owner.flush().await;
+    if let Err(error) = successor.shards[0].0.flush().await {
+        assert!(matches!(error, layers::Error::Fenced { .. }), "{error}");
+        successor = storage.open_root(start, 1);
+        successor.ingest(remaining_wal).await;
+        successor.flush().await;
+    }
+    let reader = successor.get_reader();
+    assert_eq!(
+        reader.find_cut(get_time(3), expected.lsn).await.unwrap(),
+        expected
+    );
+    assert_eq!(reader.find_boundary(expected.lsn).await.unwrap(), expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gap_in_the_record_index_is_an_error() {
+    let template = StockPostgres::initialize("");
+    let (storage, start) = (Storage::new(&template), template.read_log_end());
+    let (branch, lsn) = (storage.open_root(start, 1), start.lsn + 64);
+    let (layers, reader) = &branch.shards[0];
+    (layers
+        .append(&layers::Batch::default(), lsn, bytes::Bytes::new())
+        .await)
+        .unwrap();
+    for result in [
+        reader.find_cut(Timestamp::MAX, lsn).await,
+        reader.find_boundary(lsn).await,
+    ] {
+        let error = result.unwrap_err();
+        assert!(error.to_string().contains("no chunk covers"), "{error}");
+    }
+}
