@@ -20,3 +20,36 @@ Tests are in `crates/layers/tests/store` (layers), `crates/pg-ingest/tests/inges
 | Extension breaks after a drop, a truncation or skipped blocks | Sizes are versioned, and a tombstone hides lost blocks | ingest: `follows_extension_truncation_and_drops` (hash indexes extend sparsely), `follows_database_creation_removal_and_relation_maps` (a reused OID) |
 | Each drop rewrites the relation directory | A change is one 13-byte delta | ingest: `aborts_100_000_creations_with_a_constant_cost_for_each` |
 | One tenant's reads use up the node | Reading tenants share the pages in flight, and each can have a rate limit | `crates/page-node/src/admission.rs`: `divides_the_pages_in_flight_between_the_reading_tenants`, `delays_reads_past_the_rate_and_refuses_a_long_queue` |
+
+## Values that depend on batch boundaries
+
+After the inexact restore in `layer-layout.md`, a review of d91c9ab traced what a cut and a boot state read.
+It found no other wrong answer.
+
+| Value | Differs between two ingests of one log | Why the answer does not |
+|---|---|---|
+| Record index | In LSN and content | Two ingests join only where both start an append. A chunk carries its start, so a gap is an error. A child's first chunk hides its parent's records past the branch point |
+| Commit-time index, and its expiry | In key, LSN and content | Every entry is a true upper bound. Without one the search walks back through the record index, or fails |
+| Pages, SLRUs, directory, databases | No | Each version has its record's LSN, and ingest resumes from stored values only |
+| History and activity | Yes | Neither a cut nor a boot reads them |
+| The search's upper bound | Not stored | It is the quorum's head, or an archived position with a later commit time, unless the instant precedes the branch |
+
+A temporary randomized test, which is not in the repository, compared `find_cut`, `find_boundary` and the boot
+state's next transaction ID with a synthetic log of commits and padding. It used shard 0 with random batch sizes,
+late flushes, splits, horizons, branch points inside chunks and rebuilt runs, and no object-store errors.
+
+| Code | Seeds | Wrong answers | Seeds with an error |
+|---|---|---|---|
+| d91c9ab: 456,416 samples, 970 fenced owners, 509 splits, 2,358 rebuilds | 286 | 0 | 0 |
+| Without its changes to `publish.rs` and `manifest.rs` | 132 | 0 | 61 |
+| d91c9ab, with garbage collection during rebuilds | 186 | 0 | 1 |
+
+Two cases remain. Both need a damaged run that spans the horizon, which in general cannot be rebuilt anyway:
+
+- The horizon moves into a run during its rebuild, and the summary there is written from the old run. The rebuilt
+  chunk that spans the horizon is then hidden. The last row's error matches this.
+- A branch's first run and the summary inside it are both lost, after the run's upper part was rewritten. This is
+  argued, not reproduced.
+
+Cuts and boots in up to 256 KiB of log above the horizon then fail with `no chunk covers`, and no repair starts.
+If the branch's log ends in that range, its ingest cannot resume either.
