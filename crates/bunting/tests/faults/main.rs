@@ -72,7 +72,12 @@ fn promises_hold_while_cleanup_is_paused() {
 
 #[test]
 fn promises_hold_while_work_moves_between_nodes() {
-    run_fault_test(&["remove-log-node", "retire-nodes", "move-by-load"]);
+    run_fault_test(&[
+        "remove-log-node",
+        "retire-nodes",
+        "move-by-load",
+        "delay-flushes",
+    ]);
 }
 
 #[test]

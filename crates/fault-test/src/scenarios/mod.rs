@@ -83,6 +83,8 @@ pub enum Scenario {
     SplitShards,
     /// Pause a page node during compaction, then during cleanup, until its successor has moved on
     PausePageNode,
+    /// Kill the page nodes, let their flushes take effect late, and restore around those flushes
+    DelayFlushes,
     /// Pause a controller during a catalog write, then during cleanup, until the other has moved on
     PauseController,
     /// Kill a controller, then a proxy
@@ -182,6 +184,7 @@ impl<'a> Injector<'a> {
             ObstructFences => self.obstruct_fences().await,
             SplitShards => self.split_shards().await,
             PausePageNode => self.pause_page_node().await,
+            DelayFlushes => self.delay_flushes().await,
             PauseController => self.pause_controller().await,
             LoseControllerAndProxy => self.lose_controller_and_proxy().await,
             LoseDisksWithoutArchive => self.lose_disks_without_archive().await,

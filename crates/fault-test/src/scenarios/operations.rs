@@ -176,7 +176,7 @@ impl Injector<'_> {
         self.cluster.start_node(&controller).await
     }
 
-    async fn start_nodes(&self, nodes: &[NodeStatus]) -> anyhow::Result<()> {
+    pub(super) async fn start_nodes(&self, nodes: &[NodeStatus]) -> anyhow::Result<()> {
         let starts = nodes.iter().map(|node| self.cluster.start_node(node));
         try_join_all(starts).await.map(drop)
     }

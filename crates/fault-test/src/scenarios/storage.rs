@@ -11,10 +11,12 @@ use rand::seq::SliceRandom;
 use super::Injector;
 use crate::cluster::{Paused, kill_nodes, pause_node, stop_node};
 use crate::disk::erase_directory;
-use crate::record::ReadKind;
+use crate::record::{ReadKind, get_time};
 use crate::wait::{RECOVERY_TIMEOUT, retry_until_success};
 
 const LAYER_PREFIX: &str = "layers";
+/// In microseconds.
+const RESTORE_TIME_STEP: usize = 250_000;
 const OUTAGE_COMMIT_COUNT: usize = 10;
 const PAUSE_DURATION_MAX: Duration = Duration::from_secs(60);
 
@@ -88,6 +90,37 @@ impl Injector<'_> {
         drop(paused);
         self.sleep_randomly(1000..2000).await;
         self.kill_computes().await
+    }
+
+    /// The flushes of dead page nodes take effect after their successors have ingested the same log.
+    pub(super) async fn delay_flushes(&mut self) -> anyhow::Result<()> {
+        let nodes = self.shuffle_nodes::<2>(Role::PageNode).await?;
+        let manifest_writes = ["--method=PUT", "--prefix=manifests/"];
+        let delay = ["--delayed-write-rate=1", "--write-delay-ms=6000"];
+        let start = get_time();
+        (self
+            .cluster
+            .change_store_faults(&[delay, manifest_writes].concat()))
+        .await?;
+        self.sleep_randomly(3000..3500).await;
+        kill_nodes(&nodes.each_ref())?;
+        let restore_times = (start..get_time()).step_by(RESTORE_TIME_STEP);
+        // A successor's first manifest would make the delayed write fail.
+        let outage = [&["--outage"], &manifest_writes[..]].concat();
+        for arguments in [&["--clear"], &outage[..]] {
+            self.cluster.change_store_faults(arguments).await?;
+        }
+        self.start_nodes(&nodes).await?;
+        self.sleep_randomly(5000..6000).await;
+        self.cluster.change_store_faults(&["--clear"]).await?;
+        self.sleep_randomly(2000..3000).await;
+        let restores = self.workload.loaded_branches.iter().map(async |branch| {
+            for time in restore_times.clone() {
+                branch.check_restore(time).await?;
+            }
+            Ok(())
+        });
+        try_join_all(restores).await.map(drop)
     }
 
     /// Restarts the computes, whose reads then need a page node.
