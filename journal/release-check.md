@@ -75,9 +75,13 @@ Each new rule has a unit test with a planted violation. `Routing` and `Passwords
 | `history` failed for a whole branch | Separate machines, but it needs no fault | `VACUUM FULL pg_class` ran between a DDL statement and its commit, so the stored row positions named a dropped file | `5e3bd0b` |
 | The documented procedure for two lost log disks failed at the promotion, and `verify` failed afterwards | Trial 3 | Both needed a quorum of the lost log | `9237e31` |
 
-No run lost a commit or made an inexact copy. The check missed one fault that the authors then found: a
-cached route could reach an unfenced deleted branch whose name had been reused (`6684ccc`). The
-administrator never gives a deleted branch's name to another.
+All five runs of `8d4d2dc` were clean, but it had three faults that the authors then found:
+
+| Missed | Why | Fixed in |
+|---|---|---|
+| **A restore lacked acknowledged commits** after a dead page node's flush had taken effect late | Only a fraction of a second of the log is affected, and no scenario aimed restores there. `delay-flushes` now does. With the fix reverted, three rounds gave two inexact copies; with it, five rounds gave none | `d91c9ab` |
+| A cached route could reach an unfenced deleted branch whose name had been reused | The administrator never gives a deleted branch's name to another | `6684ccc` |
+| After an interrupted promotion and a second one, the URL could reach the first `main` | The administrator waits for the first one's fence | `81bbf66` |
 
 The test itself had three weaknesses. Its longest commit gap ignored a stall that never ended.
 `send-late-log-tail` first waited for three confirmed copies, which spared it the state that earlier scenarios
@@ -95,6 +99,10 @@ Release builds. One machine is a shared 32-core virtual machine that ran all fou
 | `8d4d2dc` | `--tenants 10 --rate 500 --rounds 0 --restarts 1000` | 84,518 | 125,032 | 707 | 1,248 | None | 65, 99, 25, 73 |
 | `8d4d2dc` | The same | 85,963 | 125,604 | 672 | 1,252 | None | 65, 95, 24, 56 |
 | `8d4d2dc` | Separate machines | 67,485 | 47,157 | 301 | 154 | None | 55, 45, 21, 27 |
+| `d91c9ab` | All 35 scenarios, `--tenants 5 --rate 600` | 183,323 | 133,527 | 744 | 583 | None | 100, 148, 39, 79 |
+| `d91c9ab` | All 35 with `BUNTING_ALWAYS_RELAY=true` | 114,403 | 77,791 | 577 | 451 | None | 92, 143, 38, 50 |
+| `d91c9ab` | `--tenants 10 --rate 500 --rounds 0 --restarts 1000` | 95,976 | 135,958 | 675 | 1,222 | None | 58, 90, 22, 66 |
+| `d91c9ab` | The same | 88,118 | 128,268 | 652 | 1,230 | None | 65, 88, 22, 78 |
 
 The separate machines were 11 virtual machines of 2 to 4 cores, with TLS and a relaying proxy. They ran
 `--tenants 4 --rate 400 --observe 265s --retention 60s --clock-tolerance 100ms` through these faults:
@@ -125,7 +133,8 @@ Scripted with the command line on a local cluster, at `8d4d2dc`.
 - Amazon S3, disks that tear a 4 KiB block or lie about `fsync`, and a real reboot: after a power loss, the
   run removed the log node's restart record itself.
 - Any promised duration. A stall counts only after two minutes.
-- `diff`, `import`, tokens, tenant deletion and the reuse of a deleted name under faults and load.
+- `diff`, `import`, tokens, tenant deletion, the reuse of a deleted name, and a promotion that overlaps another's fence, under faults and load.
+- Damaged objects and their rebuild under faults and load.
 - The stated exceptions: a frozen `CLOCK_BOOTTIME`, and the previous password on a host that has lost its disk while no
   controller has a current record.
 - A race as narrow as the promotion's can survive many clean runs. It appeared once in about 670 promotions before its fix.
