@@ -104,7 +104,8 @@ wrote them. The record index does: a chunk ends with each append, and is stored 
 new owner's chunk that spanned the flush's end was hidden, so a search in its remainder read the previous owner's
 last chunk and returned that chunk's end. The model test and the simulation store no such values. The failed
 cluster's data was gone, so the cause was inferred from the timing; a test in `crates/pg-ingest/tests/ingest/cuts.rs`
-reproduces the same wrong cut.
+reproduces the same wrong cut. A race with 70% of manifest writes delayed and 53 kills did not: its 700 instants
+were random, and only those just before a kill are affected.
 
 | Option | Verdict |
 |---|---|

@@ -73,6 +73,9 @@ delayed the virtual CPUs most in the first of the new runs. The limit on pages i
 and 387 MB/s with 3 GiB, and 322, 268 and 499 with 6 GiB. These runs stay below 75% of the budget, so they do
 not show the cost of returning memory.
 
+At 8d4d2dc, the ten-minute run from the top of this page reached 100 MB/s, and the page node peaked at 2,521 MB
+of its 3,221 MB.
+
 ## The log node
 
 Only its cache had a configured size, 128 MiB. The peak was 258 to 416 MB in ten minutes of full load, and 557 MiB while the archive caught up after an outage. Reading the code showed worse cases that no run had reached:
