@@ -58,9 +58,15 @@ async fn owner_that_resumes_a_compaction_after_a_takeover_changes_nothing() {
         wait_until("the old owner is paused", is_paused).await;
 
         let new_node = bucket.start_node(2, create_small_options());
-        let new_branch = new_node.open_root();
+        let mut new_branch = new_node.open_root();
         extend_log(&mut log, 2000);
-        log.ingest(&new_branch, 10).await.unwrap();
+        // An old owner whose reads are paused can still publish a flush before the takeover.
+        while let Err(error) = (log.ingest(&new_branch, 10).await).and(new_branch.flush().await) {
+            assert!(matches!(error, Error::Fenced { .. }), "{error}");
+            let durable_lsn = new_branch.get_durable_lsn();
+            new_branch = new_node.open_root();
+            assert!(new_branch.get_checkpoint().await.unwrap().lsn > durable_lsn);
+        }
         flush_and_compact(&new_branch).await;
         new_branch.collect_garbage(horizon, &[]).await.unwrap();
 
@@ -73,6 +79,8 @@ async fn owner_that_resumes_a_compaction_after_a_takeover_changes_nothing() {
         assert!(matches!(result, Err(Error::Fenced { .. })), "{result:?}");
         old_branch.close().await;
         new_branch.close().await;
+        drop((old_branch, new_branch));
+        tokio::join!(old_node.drain_requests(), new_node.drain_requests());
 
         let node = bucket.start_node(2, create_small_options());
         let branch = node.open_root();

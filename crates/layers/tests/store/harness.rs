@@ -310,6 +310,16 @@ pub struct Node {
 }
 
 impl Node {
+    /// Waits until no task of this node can reach the bucket. An upload can outlive its branch.
+    pub async fn drain_requests(self) {
+        let connection = Arc::downgrade(&self.connection);
+        drop(self);
+        wait_until("the node has no request", async || {
+            connection.strong_count() == 0
+        })
+        .await;
+    }
+
     pub fn open_root(&self) -> Branch {
         self.open_shard(0, ShardId::UNSHARDED, START_LSN, None)
     }
