@@ -66,6 +66,36 @@ rows that it returns are a valid answer both before and after the pending commit
 does not truncate free-space maps, so a map can name a block past the end. PostgreSQL has checked for
 that since 15.7, and a compute host requires 15.13.
 
+## The last changes
+
+Every product change from `0380e6b` to `d91c9ab` was read for deadlocks under the memory limits, lost
+wake-ups, durability and fencing.
+
+| Finding | Result |
+|---|---|
+| After an interrupted promotion, a new branch could take the promoted branch's previous name, and its writes reached `main`. A second promotion also left the first one's replaced branch reachable | Both reproduced and fixed ([control-state.md](control-state.md)) |
+| One paused page node could hold all of a log node's response memory, and idle streams allocated a buffer at each poll | Found by reading, and fixed |
+| In an outage, many tenants' stalled reads can delay scans of cached pages | Found by reading. Not fixed; `docs/guarantees.md` states it |
+| If both an epoch's history run and the summary after it are lost, their rebuild may leave a gap of up to 256 kB in the record index. Cuts there fail, and are never wrong | Found by reading. Not reproduced or fixed |
+
+## As a new user
+
+PostgreSQL was already installed, so its installation by `make` was not exercised.
+
+| Check | Result |
+|---|---|
+| `make demo` and the README's commands in a fresh clone of `8d4d2dc`, as root and as an ordinary user | Pass |
+| `cargo install --git`, then the commands of `docs/recovery.md` and `docs/cli.md` with the checkout moved away, as both | Pass |
+| A certificate and a key with other line endings, encodings and white space | 10 of 11 variants of each work. An empty file is refused by name |
+| A repair script, likewise | Four variants changed data silently before the fix, and none after it |
+| `make test` on `d91c9ab` as an ordinary user | 536 of 537 |
+
+The failure was in `owner_that_resumes_a_compaction_after_a_takeover_changes_nothing`, which then failed in 4
+of 400 runs. Once, as in the suite, garbage remained: an old owner's upload had landed after the test's only
+orphan sweep, and a second sweep deleted it. Three times the new owner's ingest failed, because since
+`d91c9ab` a late flush closes its handle. The test now waits for the old node's requests, and reopens
+only if the stored position has advanced. It passed 1,264 runs of 1,264.
+
 ## Left as it is
 
 - The S3 client uses path-style addresses and static keys. It has no session tokens, and no multipart
