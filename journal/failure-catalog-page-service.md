@@ -34,9 +34,10 @@ It found no other wrong answer.
 | History and activity | Yes | Neither a cut nor a boot reads them |
 | The search's upper bound | Not stored | It is the quorum's head, or an archived position with a later commit time, unless the instant precedes the branch |
 
-A temporary randomized test, which is not in the repository, compared `find_cut`, `find_boundary` and the boot
-state's next transaction ID with a synthetic log of commits and padding. It used shard 0 with random batch sizes,
-late flushes, splits, horizons, branch points inside chunks and rebuilt runs, and no object-store errors.
+`crates/pg-ingest/tests/ingest/randomized_cuts.rs` compares `find_cut`, `find_boundary` and the boot state's next
+transaction ID with a synthetic log of commits and padding. It uses shard 0 with random batch sizes, late flushes,
+splits, horizons, branch points inside chunks and rebuilt runs, and no object-store errors. This table is from its
+prototype, which could also collect garbage during a rebuild.
 
 | Code | Seeds | Wrong answers | Seeds with an error |
 |---|---|---|---|
@@ -53,3 +54,20 @@ Two cases remain. Both need a damaged run that spans the horizon, which in gener
 
 Cuts and boots in up to 256 KiB of log above the horizon then fail with `no chunk covers`, and no repair starts.
 If the branch's log ends in that range, its ingest cannot resume either.
+
+### The permanent test
+
+It runs 16 seeds in under 15 s of CPU time. A seed fixes the actions and the log, but not the timing of compaction.
+
+| Code | Failed runs | Failure |
+|---|---|---|
+| d91c9ab | 0 of 120 | |
+| Without its change to `publish.rs` | 5 of 5 | A compaction thread panics on versions out of order |
+| Without its changes to `publish.rs` and `manifest.rs` | 5 of 5 | `no chunk covers` |
+| d91c9ab, if a rebuild may also use batches of 1 to 4 records | 1 of 48 | `TimeExpired` for a retained time |
+
+The last row matches a limit of the search. A summary keeps the commit-time entry of a chunk that a rebuild then
+splits, and the search reads at most 64 chunks back from that entry. A chunk of 200 records that was rebuilt in
+batches of 1, 2 or 3 records gave this error with each of four logs; batches of 4 or 20 did not. A page node rebuilds
+from archive blocks of about 1 MiB or log reads of about 2 MiB, and a chunk covers 256 KiB, so it should not reach the
+limit. That is argued, not tested. The limit remains, and the test's rebuilds use batches of up to 20 or 200 records.

@@ -14,6 +14,8 @@ use types::{
     TenantId, Timestamp,
 };
 
+pub const TENANT: TenantId = TenantId(1);
+
 pub fn load_template(server: &StockPostgres) -> Arc<TemplateState> {
     let template = Template {
         info: TemplateInfo {
@@ -133,16 +135,17 @@ pub struct Storage {
 
 impl Storage {
     pub fn new(template: &StockPostgres) -> Self {
-        Self::open(ObjectClient::in_memory(), load_template(template))
+        let (objects, template) = (ObjectClient::in_memory(), load_template(template));
+        Self::open(objects, template, StoreOptions::default())
     }
 
-    fn open(objects: ObjectClient, template: Arc<TemplateState>) -> Self {
+    pub fn open(
+        objects: ObjectClient,
+        template: Arc<TemplateState>,
+        options: StoreOptions,
+    ) -> Self {
         let cache_directory = TempDir::new().unwrap();
-        let store = Store::new(
-            objects.clone(),
-            cache_directory.path(),
-            StoreOptions::default(),
-        );
+        let store = Store::new(objects.clone(), cache_directory.path(), options);
         Self {
             objects,
             store: store.unwrap(),
@@ -153,7 +156,8 @@ impl Storage {
 
     /// Returns the same layers with nothing in memory or on disk.
     pub fn reopen(&self) -> Self {
-        Self::open(self.objects.clone(), self.template.clone())
+        let (objects, template) = (self.objects.clone(), self.template.clone());
+        Self::open(objects, template, StoreOptions::default())
     }
 
     pub fn open_root(&self, start: LogPoint, shard_count: u8) -> TestBranch {
@@ -173,34 +177,48 @@ impl Storage {
         parent: Option<&TestBranch>,
     ) -> TestBranch {
         let open_shard = |index| {
-            let (shard, template) = (ShardId { index, count }, self.template.clone());
-            let layers = self.store.open_branch(BranchOptions {
-                key: BranchKey {
-                    tenant: TenantId(1),
-                    branch,
-                },
-                shard,
-                start_lsn: start.lsn,
-                parent: parent.map(|parent| parent.shards[usize::from(index)].0.clone()),
-                assignment_generation: 1,
-                materializer: Arc::new(PostgresMaterializer {
-                    template: template.clone(),
-                    shard,
-                }),
-            });
-            (
-                layers.clone(),
-                Arc::new(BranchReader::new(layers, template, shard, start)),
-            )
+            let parent = parent.map(|parent| &parent.shards[usize::from(index)]);
+            self.open_shard(branch, ShardId { index, count }, start, parent, 1)
         };
         TestBranch {
             shards: (0..count).map(open_shard).collect(),
         }
     }
+
+    pub fn open_shard(
+        &self,
+        branch: BranchId,
+        shard: ShardId,
+        start: LogPoint,
+        parent: Option<&TestShard>,
+        assignment_generation: u32,
+    ) -> TestShard {
+        let template = self.template.clone();
+        let layers = self.store.open_branch(BranchOptions {
+            key: BranchKey {
+                tenant: TENANT,
+                branch,
+            },
+            shard,
+            start_lsn: start.lsn,
+            parent: parent.map(|(layers, _)| layers.clone()),
+            assignment_generation,
+            materializer: Arc::new(PostgresMaterializer {
+                template: template.clone(),
+                shard,
+            }),
+        });
+        (
+            layers.clone(),
+            Arc::new(BranchReader::new(layers, template, shard, start)),
+        )
+    }
 }
 
+pub type TestShard = (layers::Branch, Arc<BranchReader>);
+
 pub struct TestBranch {
-    pub shards: Vec<(layers::Branch, Arc<BranchReader>)>,
+    pub shards: Vec<TestShard>,
 }
 
 impl TestBranch {

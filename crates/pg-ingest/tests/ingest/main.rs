@@ -7,4 +7,5 @@ mod history;
 mod invalid_records;
 mod many_relations;
 mod oracle;
+mod randomized_cuts;
 mod stock_recovery;
