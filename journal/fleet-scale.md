@@ -168,3 +168,58 @@ that loaded their busy tenant. Linux counts a closed receive window against that
 backpressure closes it. That is the likely cause; it was not reproduced. The product's own relay is not
 affected: a `COPY` in each direction survived a stall of 25 s. With loads on connections without the
 timeout, all eight clients loaded a busy tenant at once and reported.
+
+## The third run
+
+Commit 8d4d2dc has a new relay and memory budgets on page and log nodes.
+
+| Machines | tps |
+|---|---|
+| 12 | 22,390, 22,384, 21,938, 21,303 |
+| 96 | 143,421, 141,454, 140,342, 144,181 |
+
+That is 81% of linear, but no change can claim the gain: the machines were different ones, and the earlier
+build did not run on them. Three sets of machines have now given 76–79%, 70–76% and 80–82%.
+
+Loading the active tenants does not scale like their commits: one client's 375 take about 9 s, and eight
+clients' 3,000 take 27 s. The first attempt missed its `--start-at` for that reason. The cause was not sought.
+
+### Polling in the relay
+
+The relay's first version polled whenever a thread's messages were frequent, which doubled relayed selects
+on one machine. Alternating runs of 10 s on 12 machines, with only the proxies replaced:
+
+| Relay | tps | CPU of a proxy process, of one core |
+|---|---|---|
+| The earlier one | 21,642, 17,736, 22,099 | 51–57% |
+| A thread for each core, without polling | 23,688, 18,590, 20,084 | 56–64% |
+| The same, polling for 300 µs | 16,378, 21,121, 16,443 | 107–142% |
+
+Many slow sessions also make messages frequent, but a wake-up is a negligible part of their round trip.
+Since commit 3e4bbbd only a session with short round trips causes polling, and a proxy is back at 56–60%.
+
+### A flood across machines
+
+A quiet tenant's commit p99 beside a flood had been 1.5–2.8 times its idle value. The first nine runs of
+8d4d2dc gave 1.5, 8.8, 111, 17, 20, 31, 17, 23 and 1.7. The first guess was one slow machine: the hypervisor
+took up to 25% of the proxy's CPU time. The last three runs used another proxy and client, and two still missed.
+
+So a build from before the relay and the budgets alternated with 8d4d2dc on the same machines. The short runs
+use `--duration 4s --accounts 50000`. In brackets is the share of CPU time that the hypervisor took from the
+proxy's machine around the flood.
+
+| Build | Full runs | Short runs |
+|---|---|---|
+| The earlier one | 1.65, 1.49, 1.47 | 1.60 (14%), 1.58 (7%), 1.32 (3%), 1.26 (1%) |
+| 8d4d2dc with the earlier proxy | | 1.61 (5%), 1.49 (9%), 1.81 (11%), 1.47 (8%) |
+| 8d4d2dc without polling | | 1.29 (2%), 1.83 (14%), 2.17 (17%), 1.62 (5%) |
+| 8d4d2dc | 8.27, 2.54, 1.66 | 1.39 (2%), 1.36 (4%), 13.9 (23%), 1.73 (8%) |
+
+With the earlier proxy, the memory budgets show no miss. The relay is undecided. The new one exceeded 2× in
+4 of these 11 runs and the earlier one in none of 11, but the two short misses also had the most stolen time,
+and at equal shares the ratios are close. A plausible mechanism, not tested: a session now stays on one thread,
+so no other thread takes over while the hypervisor has descheduled that thread's core. Dedicated machines
+would decide it.
+
+The very large ratios are queueing in the client. Eight connections at 500 tps have 16 ms for each commit,
+and this network took 7–13 ms of that before the flood began.
