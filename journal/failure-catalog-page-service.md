@@ -67,7 +67,7 @@ It runs 16 seeds in under 15 s of CPU time. A seed fixes the actions and the log
 | d91c9ab, if a rebuild may also use batches of 1 to 4 records | 1 of 48 | `TimeExpired` for a retained time |
 
 The last row matches a limit of the search. A summary keeps the commit-time entry of a chunk that a rebuild then
-splits, and the search reads at most 64 chunks back from that entry. A chunk of 200 records that was rebuilt in
-batches of 1, 2 or 3 records gave this error with each of four logs; batches of 4 or 20 did not. A page node rebuilds
-from archive blocks of about 1 MiB or log reads of about 2 MiB, and a chunk covers 256 KiB, so it should not reach the
-limit. That is argued, not tested. The limit remains, and the test's rebuilds use batches of up to 20 or 200 records.
+splits, and the search read at most 64 chunks back from that entry. A chunk of 200 records that was rebuilt in
+batches of 1, 2 or 3 records gave this error with each of four logs; batches of 4 or 20 did not. The test was first
+narrowed to larger batches, but a quiet tenant's archive objects can be that small. The search now ends only after
+it has also passed 512 KiB of log, and the test rebuilds in batches as small as one record.

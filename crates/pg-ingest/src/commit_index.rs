@@ -9,7 +9,7 @@
 //! The entries only shorten the search. The answer comes from the record index.
 
 use crate::key::{self, Kind};
-use crate::record_index::ChunkReader;
+use crate::record_index::{CHUNK_WAL_BYTES, ChunkReader};
 use crate::{BranchReader, Error, Result};
 use layers::{Batch, VersionKind};
 use types::{Key, LogPoint, Lsn, Timestamp};
@@ -20,9 +20,11 @@ const BUCKET_SHIFTS: [u32; 6] = [20, 28, 36, 44, 52, 63];
 /// The new maximum commit time (8) and the end of the chunk's last commit (8), little-endian.
 const ENTRY_BYTES: usize = 16;
 
-/// An entry leads to the right chunk, or to a neighbour if a repair moved the chunk boundaries.
-/// Without an entry, because it expired, the search would read the whole record index.
+/// Without an entry, because it expired, the search would read the whole record index. It ends once
+/// it has passed both limits: an entry leads to within one chunk's length of the cut, but a repair
+/// may have split that chunk into any number of smaller ones.
 const CHUNK_READS_MAX: usize = 64;
+const SEARCHED_WAL_BYTES_MAX: u64 = 2 * CHUNK_WAL_BYTES;
 
 fn build_bucket_key(shift: u32, time: Timestamp) -> Key {
     Kind::CommitIndex.build_key(u128::from(shift) << 64 | (time.0.max(0) >> shift) as u128)
@@ -85,13 +87,19 @@ impl BranchReader {
 
     /// Returns the cut for `time`, given the result `lsn` of [`Self::estimate_cut`].
     pub async fn refine_cut(&self, time: Timestamp, mut lsn: Lsn) -> Result<LogPoint> {
-        for _ in 0..CHUNK_READS_MAX {
+        let (mut read_count, mut searched_bytes) = (0, 0);
+        while read_count < CHUNK_READS_MAX || searched_bytes <= SEARCHED_WAL_BYTES_MAX {
             if lsn <= self.start.lsn {
                 return Ok(self.start);
             }
             let value = self.read_value(key::RECORD_INDEX, lsn).await?;
             let chunk = ChunkReader::new(&value)?;
             if chunk.cursor.point.max_commit_time > time {
+                read_count += 1;
+                // A chunk's last record can have any length.
+                searched_bytes += lsn
+                    .bytes_since(chunk.cursor.point.lsn)
+                    .clamp(1, CHUNK_WAL_BYTES);
                 lsn = chunk.cursor.point.lsn;
                 continue;
             }

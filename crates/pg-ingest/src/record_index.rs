@@ -15,7 +15,7 @@ use pg_wal::layout;
 use types::{LogPoint, Lsn, Timestamp, encoding::append_value};
 
 /// Bounds the entries that one lookup replays.
-const CHUNK_WAL_BYTES: u64 = 256 << 10;
+pub(crate) const CHUNK_WAL_BYTES: u64 = 256 << 10;
 const COMMIT_BIT: u64 = 1;
 
 fn take_value<T: serde::de::DeserializeOwned>(input: &mut &[u8]) -> Result<T> {

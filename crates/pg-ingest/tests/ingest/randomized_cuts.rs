@@ -20,9 +20,8 @@ const BRANCH_COUNT_MAX: usize = 7;
 const SHARD_COUNT_MAX: u8 = 8;
 /// Each ingest chooses one of these as its maximum number of records in a batch.
 const INGEST_BATCH_LIMITS: &[usize] = &[4, 20, 200];
-/// A page node rebuilds in batches of about 1 MiB or more. A limit of 4 could split one chunk of the
-/// record index into more than the 64 that a search reads (`journal/failure-catalog-page-service.md`).
-const REBUILD_BATCH_LIMITS: &[usize] = &[20, 200];
+/// Single records split one chunk of the record index into hundreds.
+const REBUILD_BATCH_LIMITS: &[usize] = &[1, 4, 20, 200];
 const FIRST_XID: u32 = 1000;
 const FIRST_COMMIT_TIME: Timestamp = Timestamp(1_800_000_000_000_000);
 
