@@ -217,8 +217,8 @@ proxy's machine around the flood.
 
 With the earlier proxy, the memory budgets show no miss. The relay is undecided. The new one exceeded 2× in
 4 of these 11 runs and the earlier one in none of 11, but the two short misses also had the most stolen time,
-and at equal shares the ratios are close. A plausible mechanism, not tested: a session now stays on one thread,
-so no other thread takes over while the hypervisor has descheduled that thread's core. Dedicated machines
+and at equal shares the ratios are close. A plausible mechanism, not tested: a session stays on one thread,
+and with a thread on every core instead of every second one, each core that the hypervisor deschedules stalls some. Dedicated machines
 would decide it.
 
 The very large ratios are queueing in the client. Eight connections at 500 tps have 16 ms for each commit,

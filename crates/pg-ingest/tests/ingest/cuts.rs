@@ -170,3 +170,21 @@ async fn gap_in_the_record_index_is_an_error() {
         assert!(error.to_string().contains("no chunk covers"), "{error}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn finds_the_cut_among_hundreds_of_small_chunks() {
+    let template = StockPostgres::initialize("");
+    let (storage, start) = (Storage::new(&template), template.read_log_end());
+    let (branch, mut log) = (storage.open_root(start, 1), SyntheticLog::new(start));
+    let first = log.append_commit(1000, Timestamp::now());
+    for index in 1..300 {
+        log.append_commit(
+            1000 + index,
+            Timestamp(first.max_commit_time.0 + i64::from(index)),
+        );
+        branch.ingest(log.take_wal()).await;
+    }
+    // An estimate is this far off if a repair has split the chunk that its entry describes.
+    let cut = (branch.get_reader()).refine_cut(first.max_commit_time, log.point.lsn);
+    assert_eq!(cut.await.unwrap(), first);
+}
