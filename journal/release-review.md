@@ -68,7 +68,7 @@ that since 15.7, and a compute host requires 15.13.
 
 ## The last changes
 
-Every product change from `0380e6b` to `d91c9ab` was read for deadlocks under the memory limits, lost
+Every product change from `0380e6b` to `945f9d7` was read for deadlocks under the memory limits, lost
 wake-ups, durability and fencing.
 
 | Finding | Result |
@@ -89,6 +89,7 @@ PostgreSQL was already installed, so its installation by `make` was not exercise
 | A certificate and a key with other line endings, encodings and white space | 10 of 11 variants of each work. An empty file is refused by name |
 | A repair script, likewise | Four variants changed data silently before the fix, and none after it |
 | `make test` on `d91c9ab` as an ordinary user | 536 of 537 |
+| The same on `d73b718`, with that test corrected | 537 of 537 |
 
 The failure was in `owner_that_resumes_a_compaction_after_a_takeover_changes_nothing`, which then failed in 4
 of 400 runs. Once, as in the suite, garbage remained: an old owner's upload had landed after the test's only
