@@ -90,7 +90,7 @@ attempts. Aimed at the tenant's record it interrupted 2 in 5, so a single run ca
 
 ## Runs
 
-Release builds. One machine is a shared 32-core virtual machine that ran all four clusters at once. The last column counts promotions, undeletions, rotations and history listings.
+Release builds; `945f9d7` has the last fix. One machine is a shared 32-core virtual machine that ran all four clusters at once. The last column counts promotions, undeletions, rotations and history listings.
 
 | Commit | Run | Acknowledged commits | Reads | Copies | Compute restarts | Violations | Operations |
 |---|---|---|---|---|---|---|---|
@@ -103,6 +103,11 @@ Release builds. One machine is a shared 32-core virtual machine that ran all fou
 | `d91c9ab` | All 35 with `BUNTING_ALWAYS_RELAY=true` | 114,403 | 77,791 | 577 | 451 | None | 92, 143, 38, 50 |
 | `d91c9ab` | `--tenants 10 --rate 500 --rounds 0 --restarts 1000` | 95,976 | 135,958 | 675 | 1,222 | None | 58, 90, 22, 66 |
 | `d91c9ab` | The same | 88,118 | 128,268 | 652 | 1,230 | None | 65, 88, 22, 78 |
+| `945f9d7` | All 36 scenarios, `--tenants 5 --rate 600` | 206,421 | 125,910 | 915 | 661 | None | 127, 187, 50, 68 |
+| `945f9d7` | All 36 with `BUNTING_ALWAYS_RELAY=true` | 162,671 | 88,306 | 777 | 531 | None | 132, 172, 50, 69 |
+| `945f9d7` | `--tenants 10 --rate 500 --rounds 0 --restarts 1000` | 61,358 | 75,045 | 495 | 1,218 | None | 58, 84, 22, 46 |
+| `945f9d7` | The same | 62,681 | 77,680 | 536 | 1,210 | None | 63, 73, 22, 58 |
+| `945f9d7` | Separate machines | 82,872 | 57,495 | 326 | 174 | None | 51, 64, 19, 30 |
 
 The separate machines were 11 virtual machines of 2 to 4 cores, with TLS and a relaying proxy. They ran
 `--tenants 4 --rate 400 --observe 265s --retention 60s --clock-tolerance 100ms` through these faults:
@@ -115,9 +120,12 @@ The separate machines were 11 virtual machines of 2 to 4 cores, with TLS and a r
 - a log node destroyed, power loss on another and on every compute host, then `node remove`;
 - a compute host, a page node and a controller destroyed.
 
+Their longest commit gaps were 15.8 and 16.4 s, which includes the faults themselves. The two partitions without a quorum were
+added to each record before its check.
+
 ## Trials
 
-Scripted with the command line on a local cluster, at `8d4d2dc`.
+Scripted with the command line on a local cluster, with the same results at `8d4d2dc` and `945f9d7`.
 
 | | Trial | Result |
 |---|---|---|
