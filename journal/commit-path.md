@@ -119,6 +119,7 @@ A later profile on an idle machine agreed: PostgreSQL 70%, page faults 7%, reads
 - A backend that had exited but was not yet reaped counted no CPU time, so one server seemed to need 4 µs for a transaction. The benchmark now waits before it samples.
 - In one series of 4 s runs, 128 clients reached only 0.85, 1.24 and 1.05 times the peer. During the first, the virtual CPUs waited heavily for the physical machine. During the others the page node used 46 to 60 µs a commit instead of 3 to 9, probably to compact the initial load. Twelve later runs without that work reached 24,500 to 35,300 tps, against 20,500 and 23,200.
 - That series, at 25767ec, also had worse runs than those published for checkpoints and for 32 tenants. Across checkpoints, simple-update reached 0.63, 1.64 and 1.83 times the peer at 32 clients and 1.08, 2.25 and 2.44 at 128; tpcb-like reached 0.73, 1.64 and 1.76, and 1.28, 2.09 and 2.09. The tenants reached 1.9, 4.6 and 4.0. Its ten-minute run gave 38,833 tps at a p99 of 8.6 ms, with 3.6 GB on the page node.
+- Series differ by more than the misses that I had tried to close. From 7feb566 to 8d4d2dc, with runs of 5 and 4 s on different machines, tpcb-like fell from 1.35 to 1.24 times the peer at 32 clients and from 1.40 to 1.25 at 128. The unchanged `baseline` went from 1.37 to 1.35 and from 1.34 to 1.29, so the second series cannot exclude a small regression at 32 clients. CREATE INDEX rose from 0.98 to 1.06, with no change aimed at it.
 
 ## Left undone
 

@@ -41,7 +41,7 @@ on the whole row did not count as an index on the updated column (fixed in 8b333
 ## Result
 
 Commit 25767ec, 32 cores, medians of three runs. [commit.md](../docs/performance/commit.md#early-lock-release)
-has every run and the commands.
+has the commands and later runs.
 
 | Round trip | Release | Writers alone, tps | Their p99 | With 8 readers: reads a second | Read p50 | Read p99 |
 |---|---|---|---|---|---|---|
@@ -56,7 +56,8 @@ ran at 1,703 tps with the feature and 1,580 without, so its bookkeeping costs no
 
 ## Limits
 
-- The measured readers choose rows uniformly. A reader of the hot row itself waits for up to one commit
-  latency on most reads. That was not measured, and is the reason to keep the switch.
+- Those readers choose rows uniformly. At 8d4d2dc, eight readers of the hot row itself fell from 26,485 to 7,501
+  reads a second with the feature, and from 32,042 to 5,726 with a 1 ms round trip. That is the reason to keep the
+  switch.
 - An interactive transaction is never released early, because its successor would wait at its next reply
   instead. pgbench's tpcb-like script therefore gains nothing.
