@@ -146,3 +146,10 @@ Scripted with the command line on a local cluster, with the same results at `8d4
 - The stated exceptions: a frozen `CLOCK_BOOTTIME`, and the previous password on a host that has lost its disk while no
   controller has a current record.
 - A race as narrow as the promotion's can survive many clean runs. It appeared once in about 670 promotions before its fix.
+
+## Benchmarks beside a test suite
+
+The first failover and restore benchmarks of `945f9d7` ran by mistake beside a full build and test suite. Commit
+p99 was 46 to 308 ms before any fault, 219 ms during 50 restores through the API, 4.8 s with 50 client processes,
+and 5.7 s while a lost log node was replaced. A paused log node left a gap of 34 ms. Takeover and repair times
+hardly changed. The published figures are from one repetition on the idle machine.
