@@ -54,9 +54,8 @@ impl BranchCore {
             state.frozen.front().cloned()
         };
         while let Some(frozen) = self.update_state(peek_frozen) {
-            while !self.can_stage(&self.state.lock()) {
-                let changed = self.wait_until(|state| self.can_stage(state));
-                let _ = tokio::time::timeout(RETRY_DELAY, changed).await;
+            if self.wait_for_staging_capacity().await.is_err() {
+                return;
             }
             let run = match &frozen.memtable {
                 Some(memtable) => self.encode_memtable(memtable, &frozen).await.map(Some),
@@ -79,6 +78,17 @@ impl BranchCore {
             }
             // Freeing a large memtable takes tens of milliseconds.
             self.store.cache.pool.spawn_task(move || drop(frozen));
+        }
+    }
+
+    /// Fails if the branch is closed. Polls as well, because neither a stalled upload nor the spill
+    /// files of other branches signal a change.
+    async fn wait_for_staging_capacity(&self) -> Result<()> {
+        loop {
+            let wait = self.wait_until(|state| self.can_stage(state));
+            if let Ok(result) = tokio::time::timeout(RETRY_DELAY, wait).await {
+                return result;
+            }
         }
     }
 

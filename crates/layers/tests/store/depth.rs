@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use layers::{Geometry, StoreOptions};
+use layers::{Error, Geometry, StoreOptions};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use types::Lsn;
@@ -138,6 +138,30 @@ async fn flushes_wait_for_compaction_at_the_depth_bound() {
         assert!(layer_count <= layer_count_max, "{layer_count} layers");
     }
     log.check_read(&branch, 0..20_000, log.get_end_lsn()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn branch_closes_while_its_flush_waits_at_the_depth_bound() {
+    let (mut log, mut random) = (Log::default(), StdRng::seed_from_u64(1));
+    let options = StoreOptions {
+        has_inline_workers: true,
+        ..create_small_options()
+    };
+    let history_runs_max = options.geometry.history_runs_max;
+    let node = Bucket::default().start_node(1, options);
+    // A compaction job reads its output back, and a flush does not.
+    node.connection.faults.lock().paused_prefix = Some("GET layers/");
+    let branch = node.open_root();
+    for first_key in (0..20_000).step_by(20) {
+        log.push_deltas(&mut random, first_key..first_key + 20);
+    }
+    let result = tokio::time::timeout(LATENCY, log.ingest(&branch, 1)).await;
+    assert!(result.is_err(), "ingest must wait for compaction");
+    assert!(branch.get_statistics().layer_count > history_runs_max);
+
+    branch.close().await;
+    let result = branch.flush().await;
+    assert!(matches!(result, Err(Error::Closed { .. })), "{result:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
