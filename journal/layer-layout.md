@@ -116,3 +116,18 @@ were random, and only those just before a kill are affected.
 The repair of a run had the same flaw where an epoch starts within the run, and now starts an append there. A chunk
 that ends before the requested LSN is now an error, so any other gap cannot shorten a cut. The model test used to
 require that the new owner is never closed; it now permits that only if the stored manifest is further ahead.
+
+## A close under backpressure
+
+The model test timed out once in a full suite, at step 155 of seed 18, and its process then did not exit. A slow
+machine would explain the first and not the second, so a thread had to be blocked or busy. The first guesses, a
+spawn under the state lock and a permit held by an unpolled future, were wrong.
+
+A flush at the depth bound polled `wait_until` under a timeout and discarded both results. On a closed branch
+`wait_until` fails at once, so the loop never yielded, and cancellation takes effect only where a task yields. The
+compaction that it waited for had been cancelled. On a page node, moving or fencing a shard whose compaction lagged
+would have taken a runtime thread until the next restart.
+
+The unchanged test, repeated on four cores, failed at the same seed and step, with one thread in that loop. The wait now
+returns the error. `branch_closes_while_its_flush_waits_at_the_depth_bound` builds the state on a paused clock, and
+hangs without the fix.

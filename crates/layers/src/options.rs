@@ -98,6 +98,21 @@ pub struct Geometry {
 }
 
 impl Geometry {
+    /// For tests: a few kilobytes fill several objects, index levels and epochs.
+    pub const SMALL: Self = Self {
+        object_bytes: 4096,
+        block_bytes: 256,
+        node_entries_max: 5,
+        batch_bytes: 2048,
+        chain_deltas_max: 16,
+        chain_bytes_max: 4096,
+        merge_fanout: 3,
+        tier_bytes_min: 512,
+        history_runs_max: 12,
+        epoch_bytes_min: 4096,
+        segment_run_count: 10,
+    };
+
     /// Returns the assumed stored size of an image that no run holds yet. `chain_bytes_max` is the
     /// size of eight images, and they compress 2:1.
     pub(crate) fn estimate_image_bytes(&self) -> u32 {

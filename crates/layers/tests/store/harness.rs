@@ -247,19 +247,7 @@ pub fn create_small_options() -> StoreOptions {
         disk_cache_size: ByteSize::mib(16),
         layer_spill_size: ByteSize::mib(64),
         layer_deletion_grace: Duration::ZERO,
-        geometry: Geometry {
-            object_bytes: 4096,
-            block_bytes: 256,
-            node_entries_max: 5,
-            batch_bytes: 2048,
-            chain_deltas_max: 16,
-            chain_bytes_max: 4096,
-            merge_fanout: 3,
-            tier_bytes_min: 512,
-            history_runs_max: 12,
-            epoch_bytes_min: 4096,
-            segment_run_count: 10,
-        },
+        geometry: Geometry::SMALL,
     }
 }
 

@@ -188,17 +188,8 @@ fn create_store_options(seed: u64) -> StoreOptions {
         // Longer than the test, so that no owner deletes a run that another one reads.
         layer_deletion_grace: Duration::from_secs(3600),
         geometry: Geometry {
-            object_bytes: 4096,
-            block_bytes: 256,
-            node_entries_max: 5,
-            batch_bytes: 2048,
-            chain_deltas_max: 16,
-            chain_bytes_max: 4096,
-            merge_fanout: 3,
-            tier_bytes_min: 512,
-            history_runs_max: 12,
             epoch_bytes_min: [4096, 1 << 30][seed as usize % 2],
-            segment_run_count: 10,
+            ..Geometry::SMALL
         },
         ..StoreOptions::default()
     }
