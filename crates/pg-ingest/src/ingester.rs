@@ -6,9 +6,10 @@ use crate::history::{self, OpenTransactions, Recorder};
 use crate::translator::{DatabaseCopy, Translator};
 use crate::{BranchReader, Error, Result, commit_index, key};
 use bytes::{Buf, Bytes};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use layers::{Batch, VersionKind};
 use std::sync::Arc;
+use tokio_util::task::AbortOnDropHandle;
 use types::envelope::Format;
 use types::{FileId, Key, LogPoint, Lsn, PAGE_BYTES, RelationId, ShardId, Timestamp};
 
@@ -193,7 +194,10 @@ impl Ingester {
     }
 }
 
-async fn append_translation(reader: &BranchReader, mut translation: Translation) -> Result<()> {
+async fn append_translation(
+    reader: &Arc<BranchReader>,
+    mut translation: Translation,
+) -> Result<()> {
     let end = translation.end;
     if let Some(copy) = &translation.copy {
         copy_pages(reader, copy, end.lsn, &mut translation.batch).await?;
@@ -206,7 +210,7 @@ async fn append_translation(reader: &BranchReader, mut translation: Translation)
 
 /// A block has the same shard in both databases, so each shard copies its own blocks.
 async fn copy_pages(
-    reader: &BranchReader,
+    reader: &Arc<BranchReader>,
     copy: &DatabaseCopy,
     lsn: Lsn,
     batch: &mut Batch,
@@ -234,11 +238,16 @@ async fn copy_pages(
                         )
                     })
             });
-    let mut reads = (stream::iter(key_pairs).chunks(COPY_PAGES_PER_READ))
-        .map(|key_pairs| async move {
+    // A read retains memtables, so it must continue while an append waits for their memory.
+    let spawn_read = |key_pairs: Vec<(Key, Key)>| {
+        let (reader, source_lsn) = (reader.clone(), copy.source_lsn);
+        AbortOnDropHandle::new(tokio::spawn(async move {
             let (sources, targets): (Vec<Key>, Vec<Key>) = key_pairs.into_iter().unzip();
-            (targets, reader.read_values(&sources, copy.source_lsn).await)
-        })
+            (targets, reader.read_values(&sources, source_lsn).await)
+        }))
+    };
+    let mut reads = (stream::iter(key_pairs).chunks(COPY_PAGES_PER_READ))
+        .map(spawn_read)
         .buffered(COPY_READS_IN_FLIGHT)
         .boxed();
     let mut images = Vec::new();
@@ -247,7 +256,7 @@ async fn copy_pages(
             batch.push(key, lsn, VersionKind::Image, &page);
         }
     };
-    while let Some((targets, pages)) = reads.next().await {
+    while let Some((targets, pages)) = reads.try_next().await.map_err(layers::Error::from)? {
         images.extend((targets.into_iter().zip(pages?)).filter(|(_, page)| !page.is_empty()));
         if images.len() * PAGE_BYTES >= COPY_BATCH_BYTES {
             let mut part = Batch::default();

@@ -128,7 +128,7 @@ impl SyntheticLog {
 /// The layers of one tenant in an object store in memory.
 pub struct Storage {
     objects: ObjectClient,
-    store: Store,
+    pub store: Store,
     template: Arc<TemplateState>,
     _cache_directory: TempDir,
 }

@@ -1,6 +1,7 @@
 //! Ingest into real layers, checked against stock PostgreSQL and against synthetic logs.
 
 mod cuts;
+mod database_copy;
 mod deferred_effects;
 mod harness;
 mod history;
