@@ -92,8 +92,8 @@ impl Router {
         }
     }
 
-    /// Returns once the host of `spec` is silent and the branch has another writer. A session with
-    /// the old one can then neither commit nor read.
+    /// Returns once the host of `spec` is silent and the branch has another writer or is deleted.
+    /// A session with the old writer can then neither commit nor read.
     pub async fn wait_until_abandoned(&self, route: &Route, spec: &ComputeSpec) {
         let mut silence = self.hosts.watch_silence(&spec.host.address);
         loop {
@@ -104,10 +104,10 @@ impl Router {
                 .get(route)
                 .filter(|cached| !is_same_writer(cached, spec));
             if cached.is_some()
-                || self
-                    .get_spec(route, None)
-                    .await
-                    .is_ok_and(|current| !is_same_writer(&current, spec))
+                || match self.get_spec(route, None).await {
+                    Ok(current) => !is_same_writer(&current, spec),
+                    Err(error) => error.kind == ErrorKind::NotFound,
+                }
             {
                 return;
             }

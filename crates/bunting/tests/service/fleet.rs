@@ -100,6 +100,18 @@ async fn relayed_session_ends_once_its_paused_host_is_replaced() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn relayed_session_with_a_paused_host_ends_once_its_branch_is_deleted() {
+    let builder = TestCluster::builder().with_environment("BUNTING_ALWAYS_RELAY", "true");
+    let cluster = builder.start().await;
+    let main = cluster.create_tenant("shop").await;
+    let session = cluster.create_branch(&main, "child").await.connect().await;
+    cluster.pause_node("compute-1");
+    cluster.run(&["branch", "delete", "shop", "child"]).await;
+    wait_until("the session is closed", async || session.is_closed()).await;
+    cluster.resume_node("compute-1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn only_suspended_and_new_computes_avoid_an_overloaded_host() {
     let cluster = TestCluster::start().await;
     cluster.stop_node("compute-1").await;
