@@ -68,16 +68,17 @@ impl BranchCore {
             };
             state.claims.add(&job);
             let work = self.clone().run_job(job.clone(), state.manifest.clone());
-            self.spawn_job(state, work, move |state| state.claims.remove(&job));
+            self.spawn_job(state, work, move |state, _| state.claims.remove(&job));
         }
     }
 
-    /// Runs `work` in the background, and calls `release` when it may be planned again.
+    /// Runs `work` in the background, and tells `release` whether it succeeded once it may be
+    /// planned again.
     fn spawn_job(
         self: &Arc<Self>,
         state: &mut State,
         work: BoxFuture<'static, Result<()>>,
-        release: impl FnOnce(&mut State) + Send + 'static,
+        release: impl FnOnce(&mut State, bool) + Send + 'static,
     ) {
         state.running_job_count += 1;
         let branch = self.clone();
@@ -101,7 +102,7 @@ impl BranchCore {
                     Ok(()) => state.running_job_count -= 1,
                     Err(_) => _ = state.job_errors.pop_front(),
                 }
-                release(state);
+                release(state, result.is_ok());
                 branch.start_jobs(state);
             });
         });
@@ -211,12 +212,10 @@ impl BranchCore {
         let mut state = self.state.lock();
         if !self.is_temporary && !std::mem::replace(&mut state.is_inheriting, true) {
             let branch = self.clone();
-            let work = Box::pin(async move {
-                let result = branch.inherit_ancestors().await;
-                branch.state.lock().is_inheriting = result.is_ok();
-                result
+            let work = Box::pin(async move { branch.inherit_ancestors().await });
+            self.spawn_job(&mut state, work, |state, has_succeeded| {
+                state.is_inheriting &= has_succeeded;
             });
-            self.spawn_job(&mut state, work, |_| {});
         }
     }
 

@@ -122,6 +122,40 @@ async fn read_through_a_chain_of_100_branches_consults_at_most_8() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn reads_repeat_a_failed_inherited_summary_only_after_a_delay() {
+    let (mut log, mut random) = (Log::default(), StdRng::seed_from_u64(1));
+    let options = StoreOptions {
+        has_inline_workers: true,
+        ..create_scaled_options()
+    };
+    let node = Bucket::default().start_node(1, options);
+    let mut branch = node.open_root();
+    for id in 1..=6 {
+        log.push_deltas(&mut random, [u128::from(id)]);
+        log.ingest(&branch, 1).await.unwrap();
+        branch.flush().await.unwrap();
+        branch = node.open_child(id, log.get_end_lsn(), &branch);
+    }
+    let read_and_compact = async || {
+        log.check_read(&branch, 0..8, log.get_end_lsn()).await;
+        let result = branch.wait_for_compaction().await;
+        (
+            result.is_ok(),
+            node.connection.statistics.lock().written_bytes,
+        )
+    };
+    node.connection.faults.lock().corrupts_layers = true;
+    let (is_written, written_bytes) = read_and_compact().await;
+    assert!(!is_written);
+    assert_eq!(read_and_compact().await, (false, written_bytes));
+
+    node.connection.faults.lock().corrupts_layers = false;
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    assert!(read_and_compact().await.0);
+    assert_eq!(branch.get_statistics().layer_count, 1);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn flushes_wait_for_compaction_at_the_depth_bound() {
     let (mut log, mut random) = (Log::default(), StdRng::seed_from_u64(1));
