@@ -6,9 +6,11 @@ use crate::{
     store::{STORE_TIMEOUT, Snapshot},
     stored::Entry,
 };
+use futures::FutureExt;
 use parking_lot::Mutex;
 use std::{
     collections::{HashMap, hash_map},
+    panic::AssertUnwindSafe,
     sync::Arc,
     time::Instant,
 };
@@ -60,7 +62,10 @@ impl Catalog {
 
     async fn write_queued_updates(self: Arc<Self>, name: String) {
         while let Some(updates) = self.take_queued_updates(&name) {
-            let outcomes = self.write_updates(&name, &updates).await;
+            // A panic must not end this task, because no other would take over the queue.
+            let write = AssertUnwindSafe(self.write_updates(&name, &updates)).catch_unwind();
+            let outcomes = (write.await)
+                .unwrap_or_else(|_| Err(Error::Unavailable("an update panicked".into())));
             for (index, update) in updates.into_iter().enumerate() {
                 let outcome = match &outcomes {
                     Ok((record, results)) => match &results[index] {

@@ -7,6 +7,7 @@ use crate::{
     server::Server,
     sharing::{CpuMonitor, SAMPLE_INTERVAL, Sample},
 };
+use futures::FutureExt;
 use rpc::{
     ErrorKind,
     compute::StopMode,
@@ -14,6 +15,7 @@ use rpc::{
 };
 use std::{
     convert::Infallible,
+    panic::AssertUnwindSafe,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -48,13 +50,15 @@ pub async fn run_compute(host: Arc<Host>, compute: Arc<Compute>, crash_count: u3
     let initial_spec = compute.get_spec();
     let result = match LogSender::start(&host.log_threads, &initial_spec) {
         Ok(log) => {
-            Run {
+            let run = Run {
                 host: &host,
                 compute: &compute,
                 log,
-            }
-            .run_server()
-            .await
+            };
+            // After a panic, too, the compute must be released, or its branch could not start again.
+            (AssertUnwindSafe(run.run_server()).catch_unwind().await).unwrap_or_else(|_| {
+                Err(ErrorKind::Internal.with_message("the compute's task panicked"))
+            })
         }
         Err(error) => Err(ErrorKind::Internal.with_message(error)),
     };

@@ -5,7 +5,8 @@ use crate::{
     page_client::PageClient,
 };
 use block_cache::{BlockCache, LockTimeout, MESSAGE_BYTES_MAX, ToHost, ToWorker, encode_message};
-use std::{io, path::PathBuf, sync::Arc, time::Duration};
+use futures::FutureExt;
+use std::{io, panic::AssertUnwindSafe, path::PathBuf, sync::Arc, time::Duration};
 use tokio::{
     net::UnixDatagram,
     sync::{Notify, Semaphore},
@@ -41,13 +42,20 @@ pub async fn retry_on_timeout<T>(mut operation: impl FnMut() -> Result<T, LockTi
 }
 
 impl Compute {
-    /// Runs `task` until it ends or the compute stops.
+    /// Runs `task` until it ends or the compute stops. A panic stops PostgreSQL, whose processes
+    /// would otherwise wait for the task without a timeout.
     pub fn spawn_task<F>(self: &Arc<Self>, task: impl FnOnce(Arc<Self>) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
     {
         let cancellation = self.cancellation.clone();
         let task = cancellation.run_until_cancelled_owned(task(self.clone()));
+        let compute = self.clone();
+        let task = AssertUnwindSafe(task).catch_unwind().map(move |result| {
+            if result.is_err() {
+                compute.close_socket();
+            }
+        });
         self.tasks.spawn_on(task, &self.host.handle);
     }
 

@@ -3,10 +3,11 @@
 use crate::{Controller, error::Result, placement::compute_hash};
 use api::ErrorCode;
 use catalog::Visit;
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
+    panic::AssertUnwindSafe,
     sync::Arc,
     time::Duration,
 };
@@ -33,7 +34,9 @@ pub async fn run(controller: Arc<Controller>) {
             if running.len() < CONCURRENT_VISITS_MAX && running.insert(name.clone()) {
                 let (controller, visited_tenants) = (controller.clone(), visited_tenants.clone());
                 tokio::spawn(async move {
-                    if let Err(error) = controller.complete_visits(&name, &visits).await {
+                    // After a panic, too, the tenant must leave `visited_tenants`.
+                    let visit = AssertUnwindSafe(controller.complete_visits(&name, &visits));
+                    if let Ok(Err(error)) = visit.catch_unwind().await {
                         tracing::warn!(tenant = name, %error, "cannot reschedule maintenance");
                     }
                     visited_tenants.lock().remove(&name);

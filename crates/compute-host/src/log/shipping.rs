@@ -3,10 +3,12 @@
 use super::{clock::StepDetector, framing::Framer, observer::Observer, rate_limit::RateLimiter};
 use crate::readiness::register_descriptor;
 use compute_storage::ComputeStorage;
+use futures::FutureExt;
 use log_client::LogWriter;
 use rpc::ErrorKind;
 use std::{
     convert::Infallible,
+    panic::AssertUnwindSafe,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -39,7 +41,10 @@ enum Pause {
 
 impl Shipper {
     pub async fn run(mut self) {
-        let Err(error) = self.ship_until_failure().await;
+        let shipping = AssertUnwindSafe(self.ship_until_failure()).catch_unwind();
+        let Err(error) = shipping
+            .await
+            .unwrap_or_else(|_| anyhow::bail!("WAL shipping panicked"));
         self.observer
             .report_failure(ErrorKind::Internal.with_message(error));
     }

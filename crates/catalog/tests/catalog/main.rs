@@ -1,0 +1,5 @@
+//! The catalog on an object store in memory.
+
+mod fixture;
+mod records;
+mod updates;
