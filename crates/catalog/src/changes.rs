@@ -1,9 +1,11 @@
 //! The changes of a tenant's record. No I/O.
 //!
 //! Each change checks before it modifies, so a refused one leaves the record as it was. Each is
-//! also idempotent, because it is applied again after a write whose outcome is unknown.
+//! applied again after a write whose outcome is unknown, so it is idempotent or runs in `apply_once`.
 
-use crate::{BranchRecord, BranchState, Horizon, OperationId, TenantRecord, TokenHash};
+use crate::{
+    BranchRecord, BranchState, Horizon, OperationId, OwnerCredentials, TenantRecord, TokenHash,
+};
 use std::sync::Arc;
 use types::{BranchId, LogConfiguration, LogPoint, NodeAddress, Timestamp};
 
@@ -279,6 +281,18 @@ impl TenantRecord {
             return Err(Refusal::Outdated);
         }
         Ok(())
+    }
+
+    /// Also marks the log of each live branch, so that a writer can tell a spec from before this
+    /// write. A deleted branch needs no mark, because such a spec has a revoked writer generation.
+    pub fn rotate_password(&mut self, owner: &OwnerCredentials) {
+        self.owner = owner.clone();
+        for branch in self.branches.values_mut() {
+            if branch.state == BranchState::Live {
+                let configuration = &mut Arc::make_mut(branch).log_configuration;
+                configuration.raise_credentials_version(self.version + 1);
+            }
+        }
     }
 
     pub fn set_expiry(&mut self, id: BranchId, time: Option<Timestamp>) -> Result<(), Refusal> {

@@ -1,6 +1,9 @@
 //! One run of PostgreSQL on a branch, under one term, as the rest of the host sees it.
 
-use crate::postgres::{self, CLIENT_SOCKET_DIRECTORY, DataDirectory, SOCKET_FILE_NAME};
+use crate::{
+    postgres::{self, CLIENT_SOCKET_DIRECTORY, DataDirectory, SOCKET_FILE_NAME},
+    verifiers::OwnerVerifier,
+};
 use commit_channel::OPERATOR_SOCKET_DIRECTORY;
 use parking_lot::Mutex;
 use rpc::{
@@ -22,6 +25,8 @@ const VERIFIER_TIMEOUT: Duration = Duration::from_secs(15);
 pub struct Compute {
     /// The spec with the highest catalog version seen.
     spec: watch::Sender<Arc<ComputeSpec>>,
+    /// From the host's disk. It can be newer than several successive specs.
+    stored_verifier: Option<OwnerVerifier>,
     /// A spec with another value revokes this run.
     writer_generation: u32,
     phase: watch::Sender<Phase>,
@@ -74,8 +79,7 @@ impl Endpoint {
     ) -> rpc::Result<()> {
         let apply = async {
             let mut stored_verifier = self.owner_verifier.lock().await;
-            let spec = compute.get_spec();
-            let verifier = &spec.owner_scram_verifier;
+            let verifier = &compute.get_owner_verifier().scram_verifier;
             if stored_verifier.as_ref() != Some(verifier) {
                 *stored_verifier = None;
                 let socket_directory = self
@@ -95,8 +99,9 @@ impl Endpoint {
 }
 
 impl Compute {
-    pub fn new(spec: ComputeSpec) -> Self {
+    pub fn new(spec: ComputeSpec, stored_verifier: Option<OwnerVerifier>) -> Self {
         Self {
+            stored_verifier,
             writer_generation: spec.writer_generation,
             spec: watch::Sender::new(Arc::new(spec)),
             phase: watch::Sender::new(Phase::Starting),
@@ -112,6 +117,13 @@ impl Compute {
 
     pub fn get_spec(&self) -> Arc<ComputeSpec> {
         self.spec.borrow().clone()
+    }
+
+    pub fn get_owner_verifier(&self) -> OwnerVerifier {
+        let from_spec = OwnerVerifier::from_spec(&self.get_spec());
+        (self.stored_verifier.clone())
+            .filter(|stored| stored.catalog_version > from_spec.catalog_version)
+            .unwrap_or(from_spec)
     }
 
     pub fn watch_spec(&self) -> watch::Receiver<Arc<ComputeSpec>> {

@@ -220,7 +220,8 @@ impl Host {
                 ErrorKind::Unavailable.with_message("the compute is moving to another host")
             );
         }
-        let compute = Arc::new(Compute::new(self.verifiers.copy_with_latest_verifier(spec)));
+        let stored_verifier = self.verifiers.read_verifier(spec.branch.log.key.tenant);
+        let compute = Arc::new(Compute::new(spec.clone(), stored_verifier));
         registry
             .computes
             .insert(spec.branch.log.key, compute.clone());

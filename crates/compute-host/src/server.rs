@@ -46,6 +46,12 @@ impl Server {
         let directory = create_directory(host, &compute.get_spec()).map_err(internal)?;
         let start = log.wait_until_elected().await?;
         let election_time = start_time.elapsed();
+        if compute.get_owner_verifier().catalog_version < log.get_credentials_version() {
+            return Err(ErrorKind::Superseded.with_message(
+                "the cached catalog record predates a password rotation; the compute starts once a \
+                 controller has read the current record",
+            ));
+        }
 
         let (spec, term) = (compute.get_spec(), start.term);
         let is_new_copy =

@@ -1,6 +1,6 @@
 //! The handlers of `rpc::compute`.
 
-use crate::{host::Host, ingress, template::build_template};
+use crate::{host::Host, ingress, template::build_template, verifiers::OwnerVerifier};
 use rpc::{
     ErrorKind, Router,
     compute::{
@@ -29,8 +29,7 @@ pub fn create_router(host: &Arc<Host>) -> Router {
                 let store = tokio::task::spawn_blocking(move || {
                     host.verifiers.store_verifier(
                         spec.branch.log.key.tenant,
-                        spec.branch.catalog_version,
-                        &spec.owner_scram_verifier,
+                        &OwnerVerifier::from_spec(&spec),
                     )
                 });
                 (store.await.unwrap_or_else(|error| Err(error.into())))

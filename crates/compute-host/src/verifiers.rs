@@ -18,6 +18,22 @@ const FORMAT: Format = Format {
     version: 1,
 };
 
+#[derive(Clone)]
+#[cfg_attr(test, derive(Debug, PartialEq))]
+pub struct OwnerVerifier {
+    pub catalog_version: u64,
+    pub scram_verifier: String,
+}
+
+impl OwnerVerifier {
+    pub fn from_spec(spec: &ComputeSpec) -> Self {
+        Self {
+            catalog_version: spec.branch.catalog_version,
+            scram_verifier: spec.owner_scram_verifier.clone(),
+        }
+    }
+}
+
 pub struct VerifierStore {
     directory: PathBuf,
     /// Makes the comparison of versions and the replacement of a file atomic.
@@ -39,40 +55,28 @@ impl VerifierStore {
     }
 
     /// Blocks until `verifier`, or one of a later catalog version, is on disk.
-    pub fn store_verifier(
-        &self,
-        tenant: TenantId,
-        catalog_version: u64,
-        verifier: &str,
-    ) -> anyhow::Result<()> {
+    pub fn store_verifier(&self, tenant: TenantId, verifier: &OwnerVerifier) -> anyhow::Result<()> {
         let _guard = self.write_lock.lock();
         if self
             .read_verifier(tenant)
-            .is_none_or(|(version, _)| version < catalog_version)
+            .is_none_or(|stored| stored.catalog_version < verifier.catalog_version)
         {
             let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
-            file.write_all(&FORMAT.encode(&(catalog_version, verifier)))?;
+            file.write_all(&FORMAT.encode(&(verifier.catalog_version, &verifier.scram_verifier)))?;
             file.as_file().sync_all()?;
             file.persist(self.directory.join(tenant.to_string()))?;
         }
         (File::open(&self.directory)?.sync_all()).context("cannot flush the verifiers' directory")
     }
 
-    pub fn copy_with_latest_verifier(&self, spec: &ComputeSpec) -> ComputeSpec {
-        let mut spec = spec.clone();
-        if let Some((version, verifier)) = self.read_verifier(spec.branch.log.key.tenant)
-            && version > spec.branch.catalog_version
-        {
-            spec.owner_scram_verifier = verifier;
-        }
-        spec
-    }
-
     /// The disk is a cache, so a damaged file counts as absent.
-    fn read_verifier(&self, tenant: TenantId) -> Option<(u64, String)> {
-        FORMAT
-            .decode(&fs::read(self.directory.join(tenant.to_string())).ok()?)
-            .ok()
+    pub fn read_verifier(&self, tenant: TenantId) -> Option<OwnerVerifier> {
+        let bytes = fs::read(self.directory.join(tenant.to_string())).ok()?;
+        let (catalog_version, scram_verifier) = FORMAT.decode(&bytes).ok()?;
+        Some(OwnerVerifier {
+            catalog_version,
+            scram_verifier,
+        })
     }
 }
 
@@ -89,10 +93,17 @@ mod tests {
             b"BVER\x01\x00\x07\x06stored\x18\xfcY\x22",
         )
         .unwrap();
-        store.store_verifier(tenant, 6, "older").unwrap();
-        assert_eq!(store.read_verifier(tenant), Some((7, "stored".into())));
-        store.store_verifier(tenant, 8, "newer").unwrap();
-        assert_eq!(store.read_verifier(tenant), Some((8, "newer".into())));
+        let [older, stored, newer] =
+            [(6, "older"), (7, "stored"), (8, "newer")].map(|(catalog_version, text)| {
+                OwnerVerifier {
+                    catalog_version,
+                    scram_verifier: text.into(),
+                }
+            });
+        store.store_verifier(tenant, &older).unwrap();
+        assert_eq!(store.read_verifier(tenant), Some(stored));
+        store.store_verifier(tenant, &newer).unwrap();
+        assert_eq!(store.read_verifier(tenant), Some(newer));
         assert_eq!(store.read_verifier(TenantId(2)), None);
     }
 }

@@ -205,8 +205,13 @@ impl Controller {
             .collect();
         let update_branch = |id| {
             self.run_or_fence(tenant.clone(), id, move |tenant| async move {
-                self.update_compute(&tenant, tenant.get_branch(id)?, true)
-                    .await
+                let branch = tenant.get_branch(id)?;
+                self.update_compute(&tenant, branch, true).await?;
+                // The host may lose its disk. A query stores the marked configuration on a quorum.
+                if !self.is_quorum_destroyed(branch) {
+                    self.reach_head(&tenant, branch).await?;
+                }
+                Ok(())
             })
         };
         futures::stream::iter(ids)

@@ -232,7 +232,7 @@ impl Controller {
         let tenant = self.get_current_tenant(name).await?;
         let owner = generate_owner_credentials().await;
         let update = self.update_once(&tenant, operation, None, move |record| {
-            record.owner = owner.clone();
+            record.rotate_password(&owner);
             Ok(())
         });
         let tenant = update.await?;

@@ -108,6 +108,13 @@ impl LogWriter {
             .update_session(|session| session.proposer.request_lease(get_now()));
     }
 
+    /// After the start, covers every configuration that a quorum had stored before the election.
+    pub fn get_credentials_version(&self) -> u64 {
+        (self.session).inspect_proposer(|proposer| {
+            proposer.get_spec().configuration.get_credentials_version()
+        })
+    }
+
     /// Ignores a configuration that is not newer than the writer's.
     pub fn update_spec(&self, spec: LogSpec) {
         self.session

@@ -104,7 +104,26 @@ pub struct LogConfiguration {
     pub initial_incarnations: Vec<Incarnation>,
 }
 
+/// A configuration's generation has this many bits below its credentials version.
+const MEMBERSHIP_STEP_BITS: u32 = 4;
+/// Leaves half of all generations to membership changes.
+const CREDENTIALS_VERSION_MAX: u32 = u32::MAX >> (MEMBERSHIP_STEP_BITS + 1);
+
 impl LogConfiguration {
+    /// Returns the lowest catalog version from which a compute may take the owner's password.
+    ///
+    /// Membership changes can carry into it. Each of their steps is a catalog write, so it never
+    /// exceeds the version of the record that holds this configuration.
+    pub fn get_credentials_version(&self) -> u64 {
+        (self.generation >> MEMBERSHIP_STEP_BITS).into()
+    }
+
+    /// Raises the generation and keeps the members.
+    pub fn raise_credentials_version(&mut self, catalog_version: u64) {
+        let version = catalog_version.min(CREDENTIALS_VERSION_MAX.into()) as u32;
+        self.generation = self.generation.max(version << MEMBERSHIP_STEP_BITS);
+    }
+
     /// Iterates over the members of both lists, without duplicates.
     pub fn iter_members(&self) -> impl Iterator<Item = &LogMember> {
         let next_members = self.next_members.iter().flatten();

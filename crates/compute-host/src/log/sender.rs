@@ -101,6 +101,10 @@ impl LogSender {
         checkpoint_end
     }
 
+    pub fn get_credentials_version(&self) -> u64 {
+        self.writer.get_credentials_version()
+    }
+
     pub fn update_spec(&self, spec: &ComputeSpec) {
         self.writer.update_spec(spec.branch.log.clone());
     }
