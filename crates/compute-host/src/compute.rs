@@ -1,6 +1,7 @@
 //! One run of PostgreSQL on a branch, under one term, as the rest of the host sees it.
 
 use crate::{
+    log::Lease,
     postgres::{self, CLIENT_SOCKET_DIRECTORY, DataDirectory, SOCKET_FILE_NAME},
     verifiers::OwnerVerifier,
 };
@@ -21,6 +22,8 @@ use types::ComputeSpec;
 
 /// Bounds the wait of a connection for a password change, which needs a log quorum.
 const VERIFIER_TIMEOUT: Duration = Duration::from_secs(15);
+/// Exceeds the time in which a host that is cut off from the log nodes loses its branches.
+const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Compute {
     /// The spec with the highest catalog version seen.
@@ -55,18 +58,20 @@ pub struct Endpoint {
     status: ComputeStatus,
     directory: Arc<DataDirectory>,
     socket_path: PathBuf,
+    lease: Lease,
     /// The verifier that the server is known to have stored.
     owner_verifier: tokio::sync::Mutex<Option<String>>,
 }
 
 impl Endpoint {
-    pub fn new(status: ComputeStatus, directory: Arc<DataDirectory>) -> Self {
+    pub fn new(status: ComputeStatus, directory: Arc<DataDirectory>, lease: Lease) -> Self {
         let socket_directory = directory.get_short_path().join(CLIENT_SOCKET_DIRECTORY);
         let socket_path = socket_directory.join(SOCKET_FILE_NAME);
         Self {
             status,
             directory,
             socket_path,
+            lease,
             owner_verifier: None.into(),
         }
     }
@@ -182,6 +187,21 @@ impl Compute {
         };
         guard.endpoint.apply_owner_verifier(self, false).await?;
         Ok(Some(guard))
+    }
+
+    /// Like `acquire_guard`, but renews an expired lease first. An idle writer learns of a fence only
+    /// from that renewal, and the proxy can route a client elsewhere only before its admission.
+    pub async fn acquire_client_guard(self: &Arc<Self>) -> rpc::Result<Option<ComputeGuard>> {
+        let Some(guard) = self.acquire_guard().await? else {
+            return Ok(None);
+        };
+        // After the timeout the client waits in its backend, where it holds no permit of the proxy.
+        let renewal = tokio::time::timeout(LEASE_TIMEOUT, guard.endpoint.lease.wait_until_valid());
+        tokio::select! {
+            biased;
+            result = self.wait_until_released() => result.map(|()| None),
+            _ = renewal => Ok(Some(guard)),
+        }
     }
 
     /// Returns once the server has the latest spec's password, or has stopped.

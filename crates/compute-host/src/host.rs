@@ -102,7 +102,7 @@ impl Host {
     pub async fn acquire_compute(self: &Arc<Self>, spec: ComputeSpec) -> rpc::Result<ComputeGuard> {
         loop {
             let compute = self.get_or_start_compute(&spec, 0)?;
-            if let Some(guard) = compute.acquire_guard().await? {
+            if let Some(guard) = compute.acquire_client_guard().await? {
                 return Ok(guard);
             }
         }
@@ -127,7 +127,7 @@ impl Host {
     pub async fn find_compute(&self, spec: &ComputeSpec) -> rpc::Result<Option<ComputeGuard>> {
         let compute = self.accept_spec(&mut self.registry.lock(), spec)?;
         match compute {
-            Some(compute) => compute.acquire_guard().await,
+            Some(compute) => compute.acquire_client_guard().await,
             None => Ok(None),
         }
     }

@@ -103,7 +103,7 @@ impl Server {
             pid,
             term,
         };
-        let endpoint = Arc::new(Endpoint::new(status, Arc::new(directory)));
+        let endpoint = Arc::new(Endpoint::new(status, Arc::new(directory), log.get_lease()));
         // The self-test is a real commit. The shim aborts if one passes without the quorum.
         endpoint
             .apply_owner_verifier(compute, build.needs_self_test || prepared.must_commit)

@@ -19,7 +19,7 @@ async fn create_branches(cluster: &TestCluster) -> (Branch, Branch) {
 }
 
 async fn read_label(branch: &Branch) -> String {
-    query_text(&branch.wait_for_connection().await, "TABLE label").await
+    query_text(&branch.connect().await, "TABLE label").await
 }
 
 async fn list_branches(cluster: &TestCluster, options: &[&str]) -> Vec<String> {

@@ -6,11 +6,13 @@
 
 mod clock;
 mod framing;
+mod lease;
 mod observer;
 mod rate_limit;
 mod sender;
 mod shipping;
 mod threads;
 
+pub use lease::Lease;
 pub use sender::LogSender;
 pub use threads::{LogThreads, start_log_threads};

@@ -4,13 +4,15 @@ use commit_channel::HostEnd;
 use log_client::{StopReason, WriterObserver};
 use rpc::ErrorKind;
 use std::time::Duration;
-use tokio::sync::{Notify, SetOnce};
+use tokio::sync::{Notify, SetOnce, watch};
 use types::Lsn;
 
 pub struct Observer {
     pub channel: HostEnd,
     pub committed: Notify,
     pub stalled: Notify,
+    /// On `CLOCK_BOOTTIME`.
+    pub lease_expiry: watch::Sender<Duration>,
     pub failure: SetOnce<rpc::Error>,
 }
 
@@ -20,6 +22,7 @@ impl Observer {
             channel,
             committed: Notify::new(),
             stalled: Notify::new(),
+            lease_expiry: watch::Sender::default(),
             failure: SetOnce::new(),
         }
     }
@@ -39,6 +42,7 @@ impl WriterObserver for Observer {
 
     fn on_lease(&self, expiry: Duration) {
         self.channel.set_lease(expiry.as_nanos() as u64);
+        (self.lease_expiry).send_modify(|latest| *latest = expiry.max(*latest));
     }
 
     fn on_stop(&self, reason: StopReason) {

@@ -3,6 +3,7 @@
 use super::{
     clock::{StepDetector, wait_for_commit_time},
     framing::Framer,
+    lease::Lease,
     observer::{Observer, convert_stop_reason},
     shipping::{Shipper, Throttle},
     threads::{LogThread, LogThreads},
@@ -99,6 +100,14 @@ impl LogSender {
             .runtime
             .spawn(self.closed.clone().run_until_cancelled_owned(shipper.run()));
         checkpoint_end
+    }
+
+    pub fn get_lease(&self) -> Lease {
+        Lease {
+            writer: self.writer.clone(),
+            observer: self.observer.clone(),
+            step_detector: self.step_detector,
+        }
     }
 
     pub fn get_credentials_version(&self) -> u64 {

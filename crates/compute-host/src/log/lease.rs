@@ -1,0 +1,30 @@
+//! Renews a compute's read lease on behalf of a client that is not admitted yet.
+
+use super::{clock::StepDetector, observer::Observer};
+use commit_channel::get_boot_time_nanoseconds;
+use log_client::LogWriter;
+use rpc::ErrorKind;
+use std::{sync::Arc, time::Duration};
+
+pub struct Lease {
+    pub(super) writer: Arc<LogWriter>,
+    pub(super) observer: Arc<Observer>,
+    pub(super) step_detector: StepDetector,
+}
+
+impl Lease {
+    /// Never returns if the lease has expired and the writer has stopped.
+    pub async fn wait_until_valid(&self) {
+        let now = Duration::from_nanos(get_boot_time_nanoseconds());
+        let mut expiries = self.observer.lease_expiry.subscribe();
+        if *expiries.borrow() > now {
+            return;
+        }
+        match self.step_detector.check_clock() {
+            Ok(()) => self.writer.request_lease(),
+            Err(error) => (self.observer).report_failure(ErrorKind::Internal.with_message(error)),
+        }
+        // `self` holds the sender, so the channel stays open.
+        let _ = expiries.wait_for(|expiry| *expiry > now).await;
+    }
+}
