@@ -141,3 +141,26 @@ pub struct LogSpec {
     pub start: LogPoint,
     pub configuration: LogConfiguration,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn credentials_version_outlasts_membership_changes_and_never_lowers_the_generation() {
+        let mut configuration = LogConfiguration {
+            generation: 1,
+            members: Vec::new(),
+            next_members: None,
+            initial_incarnations: Vec::new(),
+        };
+        configuration.raise_credentials_version(7);
+        configuration.generation += 15;
+        assert_eq!(configuration.get_credentials_version(), 7);
+        configuration.raise_credentials_version(u64::MAX);
+        configuration.generation += 1 << 31;
+        let expected = configuration.clone();
+        configuration.raise_credentials_version(u64::MAX);
+        assert_eq!(configuration, expected);
+    }
+}

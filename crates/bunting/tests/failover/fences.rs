@@ -1,6 +1,9 @@
 //! No client keeps or gets a writer that the catalog no longer names.
 
-use rpc::controller::{BranchSelector, GetComputeSpec};
+use rpc::{
+    compute::StartCompute,
+    controller::{BranchSelector, GetComputeSpec},
+};
 use test_cluster::{Branch, TestCluster, try_connect, wait_until};
 use tokio_postgres::{Client, error::SqlState};
 
@@ -13,13 +16,17 @@ struct InterruptedMove {
     session: Client,
 }
 
+fn create_client(cluster: &TestCluster) -> rpc::Client {
+    let local_cluster = cluster.open_local_cluster();
+    rpc::Client::new(rpc::Credentials::from_secret(local_cluster.get_cluster_secret()).unwrap())
+}
+
 async fn get_spec(
     cluster: &TestCluster,
     controller: &str,
     branch: BranchSelector,
 ) -> types::ComputeSpec {
     let local_cluster = cluster.open_local_cluster();
-    let credentials = rpc::Credentials::from_secret(local_cluster.get_cluster_secret()).unwrap();
     let address = local_cluster
         .get_node(controller)
         .unwrap()
@@ -29,7 +36,7 @@ async fn get_spec(
         branch,
         failed_version: None,
     };
-    rpc::Client::new(credentials)
+    create_client(cluster)
         .call(&address.to_string(), &request)
         .await
         .unwrap()
@@ -84,7 +91,7 @@ async fn previous_writer_is_shown_until_a_visit_fences_it() {
         session.batch_execute("TABLE items").await.is_err()
     })
     .await;
-    let successor = main.wait_for_connection().await;
+    let successor = main.connect().await;
     successor.batch_execute("TABLE items").await.unwrap();
     assert_ne!(get_host().await.as_str().unwrap(), previous_host);
 }
@@ -111,10 +118,27 @@ async fn rotation_fences_the_previous_writer() {
     } = interrupt_move().await;
     cluster.run(&["tenant", "rotate-password", "shop"]).await;
     session.batch_execute("TABLE items").await.unwrap_err();
-    wait_until("the previous password is refused", async || {
-        try_connect(&main.url).await.unwrap_err().code() == Some(&SqlState::INVALID_PASSWORD)
-    })
-    .await;
+    let error = try_connect(&main.url).await.unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::INVALID_PASSWORD));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn second_outdated_spec_does_not_bring_the_previous_password_back() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let selector = BranchSelector::Name("main".into());
+    let first_spec = get_spec(&cluster, "controller-1", selector.clone()).await;
+    cluster.create_branch(&main, "copy").await;
+    let second_spec = get_spec(&cluster, "controller-1", selector).await;
+    main.connect().await;
+    cluster.suspend_compute(&main).await;
+    cluster.run(&["tenant", "rotate-password", "shop"]).await;
+    for spec in [first_spec, second_spec] {
+        let (client, address) = (create_client(&cluster), spec.host.address.clone());
+        client.call(&address, &StartCompute { spec }).await.unwrap();
+    }
+    let error = try_connect(&main.url).await.unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::INVALID_PASSWORD));
 }
 
 #[tokio::test(flavor = "multi_thread")]

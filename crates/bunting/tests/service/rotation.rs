@@ -32,11 +32,8 @@ async fn rotation_fences_the_compute_of_a_paused_host() {
     cluster.pause_node(host);
     cluster.run(&["tenant", "rotate-password", "shop"]).await;
     cluster.resume_node(host);
-    let is_refused = async || {
-        let error = try_connect(&main.url).await.unwrap_err();
-        error.code() == Some(&SqlState::INVALID_PASSWORD)
-    };
-    wait_until("the previous password is refused", is_refused).await;
+    let error = try_connect(&main.url).await.unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::INVALID_PASSWORD));
 }
 
 #[tokio::test(flavor = "multi_thread")]
