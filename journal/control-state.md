@@ -25,7 +25,48 @@ later decision needed was held in one process's memory, or nowhere.
 | Repetition | Refuse if the password or branch differs from what the request first read | Not built. A request that waited in a socket buffer first reads the newer state, and would delete a branch or tenant that has taken the name |
 | | **The record lists its last 1,000 requests** | Chosen. One function serves every such call. A tombstone hands the deletion's ID to the next tenant of that name, but not to the one after it |
 | Password | Refuse a start from a spec that predates the host's process | Not built. No compute could start on a restarted host during an outage of the object store |
-| | **The host stores the verifier of each rotation on its disk** | Chosen. A lost disk still forgets it |
+| | **The host stores the verifier of each rotation on its disk** | Chosen. A lost disk forgets it, so [the log records it too](#a-rotation-and-a-lost-disk) |
+
+A promotion, a deletion and a drain run their fence at once, and record it in the background. Waiting for that
+write would add a compare-and-swap to each command, and the stored visit covers its loss.
+
+## A rotation and a lost disk
+
+A host with an empty disk and a proxy with a route from before the rotation accepted the previous password. The only
+other state that every start reads is the log quorum's.
+
+| Option | Verdict |
+|---|---|
+| A rotation increments each writer generation, and fences | Not built. It ends open sessions, and no cached route could wake a compute after a rotation |
+| A host with a new disk refuses every cached record | Not built. It stops tenants that never rotated |
+| The rotation commits its version in the database | Not built. It would wake every suspended branch |
+| Log nodes store the verifier | Not built. It needs a new journal format, or its own rules for membership changes and rolled-back disks. It alone would let the new password work in this state |
+| **The rotation raises the configuration generation to 16 times its catalog version** | Chosen. The protocol already carries that number through elections, repairs and rollbacks, and no format changes |
+
+The factor tells a rotation from a repair, which adds 2: a route that has missed up to seven repairs still wakes its
+compute. The costs:
+
+- A rotation needs the log quorum of every live branch, and makes a membership change in progress start again.
+- In the state that leaked, the branch does not start for any role until a controller has read the catalog. So it is
+  after an interrupted rotation that has reached the log but not the host.
+- The mark stops rising after 134 million writes of a tenant's record. Then only the host's disk knows of a rotation.
+
+Reading this code showed a second leak, with no disk lost. The host copied its stored verifier into the first spec, and
+a newer spec that still predated the rotation replaced it. A compute now keeps the two apart.
+
+## The first connection after a late fence
+
+A fence from a visit reaches only the log nodes, and an idle writer sends them nothing. Its host therefore admitted the
+next client. That client's first request renewed the lease, the reply killed PostgreSQL, and the proxy had given the
+socket away. The tests hid this by retrying; without the retry, three of them failed.
+
+| Option | Verdict |
+|---|---|
+| The fence also stops the compute | Not built. It misses a host that is paused or cut off at that moment |
+| Idle writers renew their leases | Not built. It costs messages for every idle compute |
+| **The host renews an expired lease before it admits a client** | Chosen. The backend would have waited for the same round trip |
+
+A connection that is admitted while a fence waits for the lease to end is still closed, like any other session.
 
 ## Names
 

@@ -62,11 +62,7 @@ impl TenantRecord {
         branch: Option<BranchId>,
         change: impl FnOnce(&mut Self) -> Result<(), Refusal>,
     ) -> Result<(), Refusal> {
-        if self
-            .recent_operations
-            .iter()
-            .all(|(applied, _)| *applied != operation)
-        {
+        if self.find_operation(operation).is_none() {
             change(self)?;
             if self.recent_operations.len() >= RECENT_OPERATION_COUNT_MAX {
                 self.recent_operations.remove(0);
@@ -83,10 +79,14 @@ impl TenantRecord {
         operation: OperationId,
         find: impl FnOnce(&Self) -> Result<&BranchRecord, Refusal>,
     ) -> Result<BranchId, Refusal> {
-        match (self.recent_operations.iter()).find(|(applied, _)| *applied == operation) {
+        match self.find_operation(operation) {
             Some((_, Some(id))) => Ok(*id),
             _ => Ok(find(self)?.id),
         }
+    }
+
+    fn find_operation(&self, operation: OperationId) -> Option<&(OperationId, Option<BranchId>)> {
+        (self.recent_operations.iter()).find(|(applied, _)| *applied == operation)
     }
 
     pub fn add_branch(&mut self, new: NewBranch) -> Result<(), Refusal> {
@@ -193,9 +193,6 @@ impl TenantRecord {
         replaced: BranchId,
         replaced_name: &str,
     ) -> Result<(), Refusal> {
-        if self.find_promotion(operation).is_some() {
-            return Ok(());
-        }
         self.get_live_branch(promoted)?;
         let name = self.get_live_branch(replaced)?.name.clone();
         self.check_name_is_free(replaced_name)?;

@@ -201,7 +201,7 @@ impl Controller {
                 "branch {promoted_name:?} cannot replace itself"
             )));
         }
-        let tenant = self.get_current_tenant(name).await?;
+        let mut tenant = self.get_current_tenant(name).await?;
         if tenant.find_promotion(operation).is_none() {
             // A promotion that cannot fence must not begin, and one that begins must end fenced.
             let (promoted, replaced) = (
@@ -220,23 +220,20 @@ impl Controller {
                 self.release_name(&tenant, &replaced_name),
                 self.schedule_fences(name),
             )?;
+            let prefix = &replaced_name[..replaced_name.len().min(REPLACED_NAME_PREFIX_BYTES_MAX)];
+            let base = format!("{prefix}-before-{}", format_compact_time(Timestamp::now()));
+            let update = self.update_once(&tenant, operation, None, move |record| {
+                let promoted = record.find_live_branch(&promoted_name)?.id;
+                let replaced = record.find_live_branch(&replaced_name)?.id;
+                record.promote_branch(
+                    operation,
+                    promoted,
+                    replaced,
+                    &record.choose_free_name(&base),
+                )
+            });
+            tenant = update.await?;
         }
-        let prefix = &replaced_name[..replaced_name.len().min(REPLACED_NAME_PREFIX_BYTES_MAX)];
-        let base = format!("{prefix}-before-{}", format_compact_time(Timestamp::now()));
-        let update = self.update_once(&tenant, operation, None, move |record| {
-            if record.find_promotion(operation).is_some() {
-                return Ok(());
-            }
-            let promoted = record.find_live_branch(&promoted_name)?.id;
-            let replaced = record.find_live_branch(&replaced_name)?.id;
-            record.promote_branch(
-                operation,
-                promoted,
-                replaced,
-                &record.choose_free_name(&base),
-            )
-        });
-        let tenant = update.await?;
         let (promoted, replaced) = tenant.find_promotion(operation).ok_or(Refusal::Outdated)?;
         let fences = tokio::try_join!(
             self.revoke_writer(&tenant, replaced),

@@ -138,7 +138,9 @@ impl Controller {
         let topology = self.get_topology();
         match ask_host(&branch.compute_host).await {
             None if branch.is_fence_pending() => {
-                let computes = join_all(topology.iter_live_compute_hosts().map(ask_host)).await;
+                let other_hosts = (topology.iter_live_compute_hosts())
+                    .filter(|host| **host != branch.compute_host);
+                let computes = join_all(other_hosts.map(ask_host)).await;
                 computes
                     .into_iter()
                     .flatten()

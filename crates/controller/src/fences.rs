@@ -1,14 +1,16 @@
 //! Ends the writers that the catalog no longer names.
 //!
 //! A successor fences the previous writer only if a client starts it. Until then, cached routes
-//! reach the previous one. A fence therefore stays pending in the record until a visit completes it.
+//! reach the previous one. A fence therefore stays pending in the record until it has
+//! succeeded, and a visit completes those that no request has.
 
 use crate::{
     Controller,
     error::{Error, Result},
     retention::{is_purging, map_branches},
 };
-use catalog::{BranchRecord, TenantRecord};
+use catalog::{BranchRecord, Catalog, TenantRecord};
+use futures::TryFutureExt;
 use rpc::compute::StopMode;
 use std::{sync::Arc, time::Duration};
 use types::BranchId;
@@ -66,13 +68,7 @@ impl Controller {
         let mut updated = tenant.clone();
         let fenced: Vec<_> = results.iter().flatten().copied().collect();
         if !fenced.is_empty() {
-            let update = self.catalog.update_tenant(tenant, move |record| {
-                for (id, generation) in &fenced {
-                    record.record_fence(*id, *generation);
-                }
-                Ok(())
-            });
-            updated = update.await?;
+            updated = store_fences(self.catalog.clone(), updated, fenced).await?;
         }
         results
             .into_iter()
@@ -80,14 +76,35 @@ impl Controller {
         Ok(updated)
     }
 
+    /// Fences `branch`, and records that in the background, where many fences share one write.
+    pub async fn complete_fence(
+        &self,
+        tenant: &Arc<TenantRecord>,
+        branch: &BranchRecord,
+    ) -> Result<()> {
+        if self.needs_fence(branch) {
+            self.fence_log(tenant, branch).await?;
+            let fenced = vec![(branch.id, branch.writer_generation)];
+            let store = store_fences(self.catalog.clone(), tenant.clone(), fenced);
+            tokio::spawn(
+                store.inspect_err(|error| tracing::debug!(%error, "a visit repeats the fence")),
+            );
+        }
+        Ok(())
+    }
+
     /// Returns once no compute of an earlier writer generation can commit or answer a read.
-    pub async fn revoke_writer(&self, tenant: &TenantRecord, id: BranchId) -> Result<()> {
+    pub async fn revoke_writer(&self, tenant: &Arc<TenantRecord>, id: BranchId) -> Result<()> {
         let branch = tenant.get_branch(id)?;
+        if !branch.is_fence_pending() {
+            // A repeated request must not stop the successor.
+            return Ok(());
+        }
         // A clean stop keeps unlogged tables and releases the lease. The fence does not need it.
         if let Err(error) = self.stop_compute(tenant, branch, StopMode::Suspend).await {
             tracing::info!(branch = %id, %error, "fencing a compute that did not stop");
         }
-        self.fence_if_needed(tenant, branch).await
+        self.complete_fence(tenant, branch).await
     }
 
     pub async fn fence_if_needed(
@@ -100,4 +117,19 @@ impl Controller {
             false => Ok(()),
         }
     }
+}
+
+/// `fenced` holds the writer generation with which each branch's log was fenced.
+async fn store_fences(
+    catalog: Arc<Catalog>,
+    tenant: Arc<TenantRecord>,
+    fenced: Vec<(BranchId, u32)>,
+) -> Result<Arc<TenantRecord>> {
+    let update = catalog.update_tenant(&tenant, move |record| {
+        for (id, generation) in &fenced {
+            record.record_fence(*id, *generation);
+        }
+        Ok(())
+    });
+    Ok(update.await?)
 }

@@ -6,7 +6,6 @@ use crate::{
     placement::Topology,
 };
 use catalog::{BranchRecord, TenantRecord};
-use futures::TryFutureExt;
 use log_archive::Archive;
 use log_client::{CatalogLog, Head, LogPosition, MaintenanceError, MemberState};
 use rpc::controller::ReadCurrentLog;
@@ -164,9 +163,11 @@ impl Controller {
         tenant: &TenantRecord,
         branch: &BranchRecord,
     ) -> (Lsn, Timestamp) {
-        let end = (self.get_archived_position(tenant, branch))
-            .or_else(|_| self.read_archive_end(tenant, branch));
-        let (lsn, max_commit_time) = match end.await {
+        let mut end = self.get_archived_position(tenant, branch).await;
+        if end.is_err() && !self.is_quorum_destroyed(branch) {
+            end = self.read_archive_end(tenant, branch).await;
+        }
+        let (lsn, max_commit_time) = match end {
             Ok(end) => (end.lsn, end.max_commit_time),
             Err(_) => (branch.horizon.cut.lsn, branch.horizon.cut.max_commit_time),
         };

@@ -187,7 +187,7 @@ impl Controller {
         let fences = map_branches(iter_moved(), async |branch| {
             // A client may have woken it on the old host in between.
             let _ = self.stop_compute(&tenant, branch, StopMode::Suspend).await;
-            self.fence_log(&updated, updated.get_branch(branch.id)?)
+            self.complete_fence(&updated, updated.get_branch(branch.id)?)
                 .await
         });
         fences.await.into_iter().collect::<Result<()>>()?;
