@@ -55,14 +55,11 @@ After a flush was found to spin on a closed branch, a third review read every as
 | A relayed session with a paused host stayed open after its branch was deleted, and asked a controller four times a second. Only a move ended it | An unknown branch ends it too | `relayed_session_with_a_paused_host_ends_once_its_branch_is_deleted` |
 | A failed inherited summary had no retry delay, so every read started it again | Its flag is reset with the job's claims | `reads_repeat_a_failed_inherited_summary_only_after_a_delay` |
 | A panic in a task left its waiters blocked until the process restarted: a tenant's catalog queue or maintenance, and a compute's supervisor, WAL shipping or page tasks. No cause of such a panic is known | Each catches the panic and fails its work | `change_that_panics_does_not_block_later_changes`. The compute's three were checked with temporarily injected panics: a client timed out without the fix, and reconnected with it. Maintenance was only read |
+| An archiver read the clock twice per round. If its deadline passed in between, it waited without a timer, until another member took over or a restore asked for an upload | One reading | None: found by reading, and a test cannot advance the clock between two statements |
 
-Two lost wake-ups were found by reading, and left:
-
-- If an operator terminates a compute's barrier worker, its successor does not know the pending barriers.
-  The pages behind them are spilled instead of dropped until the compute restarts. Repeating the request
-  would be unsafe, because a reply does not name its epoch.
-- An archiver reads the clock twice per round. If its deadline passes in between, it waits without a
-  timer, until another member takes over or a restore asks for an upload.
+One lost wake-up was found by reading, and left. If an operator terminates a compute's barrier worker, its
+successor does not know the pending barriers. The pages behind them are spilled instead of dropped until the
+compute restarts. Repeating the request would be unsafe, because a reply does not name its epoch.
 
 ## Read without a finding
 

@@ -69,14 +69,17 @@ impl LogArchiver {
         // The exchange that precedes a takeover, which must not delay requested uploads.
         let mut inquiry = JoinSet::new();
         while let Some(progress) = self.refresh_progress() {
+            // One reading per round: a deadline that passed between two would get neither an upload
+            // nor a timer.
+            let now = Instant::now();
             self.start_requested_uploads(&progress);
             if self.is_uploader || progress.requested > self.scheduled_lsn {
-                self.start_background_uploads(&progress);
+                self.start_background_uploads(&progress, now);
             }
-            let is_due = self.is_due(&progress);
+            let is_due = self.is_due(&progress, now);
             if is_due && !self.is_uploader && inquiry.is_empty() {
                 let delay = TAKEOVER_DELAY * self.rank as u32;
-                self.takeover_time.get_or_insert(Instant::now() + delay);
+                self.takeover_time.get_or_insert(now + delay);
             }
             let threshold = Threshold {
                 archived: progress.archived + 1,
@@ -143,11 +146,11 @@ impl LogArchiver {
         Some(progress)
     }
 
-    fn is_due(&self, progress: &Progress) -> bool {
+    fn is_due(&self, progress: &Progress, now: Instant) -> bool {
         progress.commit.bytes_since(self.scheduled_lsn)
             >= self.shared.settings.memory.get_object_wal_bytes()
             || progress.requested > self.scheduled_lsn
-            || Instant::now() >= self.deadline
+            || now >= self.deadline
     }
 
     /// Overlaps the background uploads that are in progress, which are large and so finish later.
@@ -170,8 +173,8 @@ impl LogArchiver {
         }
     }
 
-    fn start_background_uploads(&mut self, progress: &Progress) {
-        while self.is_due(progress) && self.uploads.len() < BACKGROUND_UPLOADS_MAX {
+    fn start_background_uploads(&mut self, progress: &Progress, now: Instant) {
+        while self.is_due(progress, now) && self.uploads.len() < BACKGROUND_UPLOADS_MAX {
             let (start_lsn, length) = (
                 self.scheduled_lsn,
                 self.shared.settings.memory.get_object_wal_bytes(),
