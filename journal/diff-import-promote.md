@@ -74,10 +74,49 @@ owner had revoked one of its own privileges. All are fixed. By reading only, for
 `money` is dumped in the source's format, and `$ 1,50` would load as 150.00. Such a source is refused;
 forcing `lc_monetary=C` would divide a currency without decimal places by 100.
 
-These still fail, with PostgreSQL's message and no tenant left: `pg_stat_statements`, event triggers,
-`SQL_ASCII` data that is not UTF-8, and a materialized view over a table with forced row security.
-`pg_dump` 15 has no option that excludes one extension.
-
 No fault was found in 17 spellings of a time for `restore --at` (each was exact or refused with the
 cause), in the history of the schema changes above, or in importing trusted extensions, a recreated
 `public` schema, unlogged tables and `IntervalStyle = sql_standard`.
+
+## Importing objects that a tenant cannot have
+
+Fourteen of 19 small source databases, written to provoke failures, failed with one PostgreSQL error and
+no remedy: untrusted extensions (`pg_stat_statements`, `postgres_fdw`, `bloom`), an event trigger,
+`SQL_ASCII` text, a comment on `plpgsql`, and materialized views over forced row security or with a function
+that relies on `search_path`, among others. Two that succeeded were wrong. One lost its publications,
+subscription, default privileges and role memberships without a message. In the other, a view showed 2
+of 10 rows in the source, because a policy applied to its owner, and all 10 in the tenant.
+
+| Option | Outcome |
+|---|---|
+| Create these objects as the administrator | Rejected: an event trigger or an untrusted extension crosses the tenant's boundary |
+| `pg_dump --extension` with the trusted ones | Not built: it covers extensions only, and not their dependents |
+| Catalog queries for every object that needs a superuser | Not built: the list is long, and depends on the compute host's extensions and collations |
+| A `--use-list` from a separate schema dump | Not built: entry IDs of two dumps need not agree |
+| **Store the stream's table of contents, restore its pre-data section with errors tolerated, and follow the archive's dependencies from each rejected entry** | Chosen |
+
+`pg_restore --list` exits after the table of contents, which delimits the prefix without a parser for the
+format. The server decides what is possible and gives the reason. The privileges now come from the same
+prefix, and so from the same snapshot, instead of a second dump. The price is parsing `pg_restore`'s messages;
+the count of parsed errors must equal its own, and a lost connection is never an omission. Before, an import
+whose proxy was down in the last step exited with 0, and only a note said that `TimeZone` was not copied.
+
+An extension or event trigger is omitted with a note. Tables, views and functions need
+`--skip-unsupported`, because an application would break. The archive's dependencies had three gaps:
+
+- The rows of an extension's configuration table depend on no entry. A catalog query links them.
+- A view in a dependency cycle is first created as a placeholder that returns nulls. If its rule is omitted, the import is refused.
+- A table with a missing access method was created as a heap table, and its rows were omitted. Importing
+  the database of PostgreSQL's regression tests found this. Such a table now keeps its rows.
+
+Materialized views are refreshed through psql, after the settings and before `ENABLE ROW LEVEL SECURITY`.
+`pg_restore --enable-row-security` was not used, because it would store only the rows that `owner` sees.
+
+`SQL_ASCII` rows are scanned first with a regular expression, to name all columns before the copy. With the
+scan, one million rows took 3.4 s in a development build, against 2.5 s for the previous release build (one run
+each). The first version converted a mix of UTF-8 and Latin-1 with a note, and stored `Ã©`; it is now refused.
+
+Sources on PostgreSQL 9.6 and 12 gave the same results for event triggers, row security and the `SQL_ASCII` refusals.
+
+A constraint whose function relies on `search_path` still fails, as in any `pg_restore`. Restoring with the
+source's path could bind the dump's unqualified built-in names to a user's overloads.

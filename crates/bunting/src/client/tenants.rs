@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use reqwest::Method;
 
-use super::{Group, Service, branches::print_branch, import::import_tenant};
+use super::import::{ImportOptions, import_tenant};
+use super::{Group, Service, branches::print_branch};
 use crate::output::{Output, format_fields, format_table};
 
 #[derive(clap::Subcommand)]
@@ -13,12 +14,7 @@ pub enum TenantCommand {
     /// Create a tenant with the branch main
     Create { name: String },
     /// Create a tenant from an existing database. Runs pg_dump and pg_restore on this machine
-    Import {
-        name: String,
-        /// The source; its password may also come from PGPASSWORD or ~/.pgpass
-        #[arg(long, value_name = "POSTGRES_URL")]
-        from: String,
-    },
+    Import(ImportOptions),
     /// List the tenants
     List,
     /// Show a tenant and its settings
@@ -116,7 +112,7 @@ pub async fn run_tenant_command(
                 .await?,
             output,
         ),
-        TenantCommand::Import { name, from } => import_tenant(service, name, &from, output).await,
+        TenantCommand::Import(options) => import_tenant(service, options, output).await,
         TenantCommand::List => {
             let list: api::TenantList = service.get(&["tenants"]).await?;
             let rows = list.tenants.iter().map(|tenant| [tenant.tenant.clone()]);

@@ -27,6 +27,37 @@ pub fn start_source(setup: &str) -> (StockPostgres, String) {
     )
 }
 
+/// Imports the tenant `shop`, and connects to it. Each of `expected_notes` must be on stderr.
+async fn run_import(
+    cluster: &TestCluster,
+    arguments: &[&str],
+    expected_notes: &[&str],
+) -> tokio_postgres::Client {
+    let mut command = cluster.build_command();
+    command.args(["--json", "tenant", "import", "shop"]);
+    let output = command.args(arguments).output().await.unwrap();
+    let (stdout, stderr) = (
+        String::from_utf8(output.stdout).unwrap(),
+        String::from_utf8(output.stderr).unwrap(),
+    );
+    assert!(output.status.success(), "{stdout}{stderr}");
+    for expected in expected_notes {
+        assert!(stderr.contains(expected), "{expected:?} is not in {stderr}");
+    }
+    Branch::from(serde_json::from_str::<Value>(&stdout).unwrap())
+        .connect()
+        .await
+}
+
+/// Asserts that the import fails with each of `expected_texts` in its message.
+async fn expect_refusal(cluster: &TestCluster, arguments: &[&str], expected_texts: &[&str]) {
+    let arguments = [&["tenant", "import", "shop"], arguments].concat();
+    let failure = cluster.expect_failure(&arguments).await;
+    for expected in expected_texts {
+        assert!(failure.get_message().contains(expected), "{failure:?}");
+    }
+}
+
 #[tokio::test]
 async fn copies_rows_definitions_and_privileges() {
     let (source, url) = start_source(
@@ -37,35 +68,20 @@ async fn copies_rows_definitions_and_privileges() {
            CREATE POLICY visible ON "Säles".orders TO "Web App" USING (id > 0); GRANT SELECT ON totals TO "Web App";
            CREATE FUNCTION restricted() RETURNS int SECURITY DEFINER RETURN 1; REVOKE ALL ON FUNCTION restricted FROM PUBLIC;
            GRANT EXECUTE ON FUNCTION pg_reload_conf TO "Web App";
-           CREATE ROLE author; CREATE TABLE ledger AS SELECT 1.5::money; ALTER TABLE ledger OWNER TO author;
+           CREATE ROLE author IN ROLE "Web App"; CREATE TABLE ledger AS SELECT 1.5::money; ALTER TABLE ledger OWNER TO author;
            REVOKE DELETE ON ledger FROM author; GRANT SELECT ON ledger TO "Web App";
            ALTER DATABASE source SET search_path = "Säles", public; ALTER DATABASE source SET TimeZone = 'Asia/Tokyo';
            ALTER DATABASE source SET DateStyle = 'ISO, DMY'; ALTER DATABASE source SET work_mem = '5MB';
            SELECT lo_from_bytea(70000, 'large'); GRANT SELECT ON LARGE OBJECT 70000 TO PUBLIC; ANALYZE"#,
     );
     let cluster = TestCluster::start().await;
-    let mut command = cluster.build_command();
-    let output = command
-        .args(["--json", "tenant", "import", "shop", "--from", &url])
-        .output()
-        .await
-        .unwrap();
-    let (stdout, stderr) = (
-        String::from_utf8(output.stdout).unwrap(),
-        String::from_utf8(output.stderr).unwrap(),
-    );
-    assert!(output.status.success(), "{stdout}{stderr}");
-    for expected in [
+    let expected_notes = [
         "Copying about 50,001 rows",
         "without LOGIN or a password: Web App, author",
         "settings were not copied: work_mem",
         "pg_reload_conf",
-    ] {
-        assert!(stderr.contains(expected), "{stderr}");
-    }
-    let client = Branch::from(serde_json::from_str::<Value>(&stdout).unwrap())
-        .connect()
-        .await;
+    ];
+    let client = run_import(&cluster, &["--from", &url], &expected_notes).await;
     for query in [
         r#"SELECT md5(convert_to(string_agg(orders::text, '' ORDER BY id), 'UTF8')) FROM "Säles".orders"#,
         r#"SELECT nextval('"Säles".orders_id_seq')"#,
@@ -76,6 +92,7 @@ async fn copies_rows_definitions_and_privileges() {
         "SELECT has_table_privilege('Web App', 'ledger', 'SELECT')",
         "SELECT digest(lo_get(70000), 'sha1')",
         "SELECT (has_table_privilege('Web App', 'totals', 'SELECT'), has_function_privilege('Web App', 'restricted()', 'EXECUTE'))",
+        "SELECT has_table_privilege('author', 'totals', 'SELECT')",
         "SELECT roles FROM pg_policies",
         "SELECT privilege_type FROM pg_largeobject_metadata, aclexplode(lomacl) WHERE grantee = 0",
     ] {
@@ -94,9 +111,144 @@ async fn copies_rows_definitions_and_privileges() {
 }
 
 #[tokio::test]
+async fn lists_unsupported_objects_and_omits_essential_ones_only_on_request() {
+    let (source, url) = start_source(
+        "CREATE TABLE orders AS SELECT generate_series(1, 100) id;
+         CREATE EXTENSION pg_stat_statements; CREATE EXTENSION file_fdw; CREATE SERVER files FOREIGN DATA WRAPPER file_fdw;
+         CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END';
+         CREATE EVENT TRIGGER audit ON ddl_command_end EXECUTE FUNCTION log_ddl();
+         CREATE PUBLICATION feed FOR TABLE orders;
+         CREATE SUBSCRIPTION mirror CONNECTION 'host=/nonexistent' PUBLICATION feed WITH (connect = false);
+         ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC",
+    );
+    let cluster = TestCluster::start().await;
+    let expected_notes = [
+        "EXTENSION pg_stat_statements: permission denied",
+        "SERVER files: depends on EXTENSION file_fdw",
+        "EVENT TRIGGER audit:",
+        "PUBLICATION feed:",
+        "subscriptions were not copied: mirror",
+        "DEFAULT PRIVILEGES FOR TABLES:",
+    ];
+    let client = run_import(&cluster, &["--from", &url], &expected_notes).await;
+    let query = "SELECT sum(id) FROM orders";
+    assert_eq!(query_text(&client, query).await, "5050");
+    cluster.run(&["tenant", "delete", "shop"]).await;
+
+    // `jobs` is an extension's configuration table. The rows of `zones` end the archive, so
+    // pg_restore exits before pg_dump.
+    source.run_sql(
+        "\\c source
+         CREATE VIEW slow_queries AS SELECT query FROM pg_stat_statements;
+         CREATE FUNCTION get_one() RETURNS int LEAKPROOF RETURN 1;
+         CREATE TABLE jobs AS SELECT 1 id; ALTER EXTENSION file_fdw ADD TABLE jobs;
+         UPDATE pg_extension SET extconfig = ARRAY['jobs'::regclass], extcondition = ARRAY[''] WHERE extname = 'file_fdw';
+         CREATE ACCESS METHOD columnar TYPE TABLE HANDLER heap_tableam_handler; ALTER TABLE orders SET ACCESS METHOD columnar;
+         CREATE EXTENSION bloom; CREATE INDEX signature ON orders USING bloom (id);
+         CREATE EXTENSION earthdistance CASCADE; CREATE TABLE zones AS SELECT NULL::earth, repeat('x', 4000000)",
+    );
+    let expected_lines = [
+        "VIEW public slow_queries: depends on EXTENSION pg_stat_statements",
+        "FUNCTION public get_one(): only superuser",
+        "TABLE DATA public jobs: depends on EXTENSION file_fdw",
+        "INDEX public signature: depends on EXTENSION bloom",
+        "TABLE public zones: depends on EXTENSION earthdistance",
+    ];
+    expect_refusal(&cluster, &["--from", &url], &expected_lines).await;
+    let arguments = ["--from", &url, "--skip-unsupported"];
+    let client = run_import(&cluster, &arguments, &expected_lines).await;
+    assert_eq!(query_text(&client, query).await, "5050");
+    cluster.run(&["tenant", "delete", "shop"]).await;
+
+    // The view depends on the primary key, so pg_dump defines it after the rows.
+    source.run_sql(
+        "\\c source
+         CREATE TABLE users (id int PRIMARY KEY, name text);
+         CREATE VIEW totals AS SELECT name, get_one() FROM users GROUP BY id",
+    );
+    expect_refusal(&cluster, &arguments, &["VIEW public totals depends on"]).await;
+}
+
+#[tokio::test]
+async fn views_under_row_security_neither_lose_nor_expose_rows() {
+    let (source, url) = start_source(
+        "CREATE ROLE web; ALTER DATABASE source SET TimeZone = 'Asia/Tokyo';
+         CREATE TABLE orders AS SELECT generate_series(1, 10) id; CREATE TABLE users AS TABLE orders;
+         ALTER TABLE orders ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; ALTER TABLE users ENABLE ROW LEVEL SECURITY;
+         CREATE POLICY visible ON orders USING (id < 3); GRANT SELECT ON orders, users TO web;
+         CREATE FUNCTION count_users() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM users';
+         CREATE MATERIALIZED VIEW totals AS SELECT count(*), count_users(), to_timestamp(0)::time FROM orders;
+         CREATE MATERIALIZED VIEW report AS TABLE totals;
+         CREATE MATERIALIZED VIEW web_orders AS TABLE orders; ALTER TABLE web_orders OWNER TO web;
+         CREATE VIEW web_users AS TABLE users; ALTER VIEW web_users OWNER TO web;
+         CREATE VIEW own_users WITH (security_invoker) AS TABLE users; ALTER VIEW own_users OWNER TO web;
+         GRANT SELECT ON web_users, own_users TO PUBLIC; ALTER ROLE reader NOBYPASSRLS",
+    );
+    let cluster = TestCluster::start().await;
+    expect_refusal(
+        &cluster,
+        &["--from", &url],
+        &["hides rows of public.orders, public.users"],
+    )
+    .await;
+    source.run_sql("ALTER ROLE reader BYPASSRLS");
+    let expected_notes = [
+        "in the next REFRESH: public.orders",
+        "MATERIALIZED VIEW DATA public web_orders: row security",
+        "ACL public TABLE web_users: row security",
+    ];
+    let client = run_import(&cluster, &["--from", &url], &expected_notes).await;
+    for (query, expected) in [
+        ("SELECT report FROM report", "(10,10,09:00:00)"),
+        ("SELECT count(*) FROM orders", "2"),
+        (
+            "SELECT matviewname FROM pg_matviews WHERE NOT ispopulated",
+            "web_orders",
+        ),
+        (
+            "SELECT has_table_privilege('web', 'web_users', 'SELECT')",
+            "f",
+        ),
+        (
+            "SELECT has_table_privilege('web', 'own_users', 'SELECT')",
+            "t",
+        ),
+    ] {
+        assert_eq!(query_text(&client, query).await, expected, "{query}");
+    }
+}
+
+#[tokio::test]
+async fn converts_sql_ascii_from_one_declared_encoding() {
+    let (source, url) = start_source(
+        r#"CREATE DATABASE source_ascii ENCODING SQL_ASCII TEMPLATE template0;
+           \c source_ascii
+           CREATE TABLE menu AS SELECT E'caf\xe9 \x80' name, ARRAY[E'\xed\xa0\x80'] tags, '\xe9'::bytea image,
+             E'\xc3\xa9\xe2\x82\xac\xf0\x9f\x98\x80' remark;
+           COMMENT ON TABLE menu IS E'men\xfc'"#,
+    );
+    let url = format!("{url}_ascii");
+    let cluster = TestCluster::start().await;
+    let expected_texts = [
+        "of public.menu.name, public.menu.tags are not UTF-8",
+        "--source-encoding",
+    ];
+    expect_refusal(&cluster, &["--from", &url], &expected_texts).await;
+    let arguments = ["--from", &url, "--source-encoding", "windows-1252"];
+    expect_refusal(&cluster, &arguments, &["of public.menu.remark are UTF-8"]).await;
+    source.run_sql("\\c source_ascii\nUPDATE menu SET remark = NULL");
+    let client = run_import(&cluster, &arguments, &[]).await;
+    let query = "SELECT concat_ws(',', name, tags[1], image, obj_description(tableoid)) FROM menu";
+    assert_eq!(
+        query_text(&client, query).await,
+        "café €,í\u{a0}€,\\xe9,menü"
+    );
+}
+
+#[tokio::test]
 async fn a_failed_import_leaves_no_tenant() {
     let (_source, url) = start_source(
-        "CREATE EXTENSION file_fdw; CREATE TABLE t AS SELECT generate_series(1, 500000)",
+        "CREATE TABLE t AS SELECT generate_series(1, 500000); ALTER TABLE t ADD CHECK (current_database() = 'source')",
     );
     let cluster = TestCluster::start().await;
     for (url, exit_code, expected) in [
@@ -106,7 +258,7 @@ async fn a_failed_import_leaves_no_tenant() {
             1,
             "password authentication failed",
         ),
-        (url.clone(), 1, "permission denied to create extension"),
+        (url.clone(), 1, "violates check constraint"),
     ] {
         let failure = cluster
             .expect_failure(&["tenant", "import", "shop", "--from", &url])

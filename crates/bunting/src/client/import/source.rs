@@ -1,74 +1,103 @@
 //! Reads the properties of the source database, and refuses one that cannot be copied exactly.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::ensure;
 use serde::Deserialize;
 use types::POSTGRES_MAJOR_VERSION;
 
-use super::run_psql;
-
-/// The roles are those that privileges and policies name, including an owner that lacks one of its
-/// default privileges. The copied settings are those that change the results of queries.
-const INSPECT_SOURCE: &str = "
-WITH source AS (SELECT oid AS id, * FROM pg_database WHERE datname = current_database()),
-copied_settings AS (
-  SELECT name, setting FROM pg_settings WHERE source <> 'default' AND name IN (
-    'search_path', 'TimeZone', 'DateStyle', 'IntervalStyle', 'extra_float_digits', 'bytea_output',
-    'standard_conforming_strings', 'default_text_search_config', 'default_transaction_isolation'))
-SELECT json_build_object(
-  'major_version', current_setting('server_version_num')::int / 10000,
-  'collation', (SELECT coalesce('ICU ' || (to_json(source) ->> 'daticulocale'), datcollate::text) FROM source),
-  'character_type', (SELECT datctype FROM source),
-  'money_sample', (
-    SELECT (-1234.5)::money::text
-    WHERE EXISTS (SELECT FROM pg_attribute WHERE atttypid IN ('money'::regtype, 'money[]'::regtype))
-       OR EXISTS (SELECT FROM pg_type WHERE typbasetype IN ('money'::regtype, 'money[]'::regtype))),
-  'settings', (SELECT coalesce(json_object_agg(name, setting), '{}') FROM copied_settings),
-  'omitted_settings', ARRAY(
-    SELECT split_part(entry, '=', 1) FROM source JOIN pg_db_role_setting ON setdatabase = id, unnest(setconfig) entry
-    WHERE setrole = 0 EXCEPT SELECT name FROM copied_settings ORDER BY 1),
-  'estimated_row_count', (
-    SELECT coalesce(sum(CASE WHEN reltuples > 0 THEN reltuples::bigint ELSE n_live_tup END), 0)::bigint
-    FROM pg_stat_user_tables JOIN pg_class c ON c.oid = relid WHERE relkind = 'r'),
-  'roles', ARRAY(
-    SELECT DISTINCT rolname FROM pg_shdepend JOIN pg_roles r ON r.oid = refobjid
-    WHERE deptype IN ('a', 'r') AND rolname !~ '^pg_'
-      AND dbid = (SELECT id FROM source)
-    UNION
-    SELECT pg_get_userbyid(role_id) FROM (
-      SELECT oid, relowner, relacl, CASE relkind WHEN 'S' THEN 's' ELSE 'r' END FROM pg_class
-      UNION ALL SELECT oid, proowner, proacl, 'f' FROM pg_proc
-      UNION ALL SELECT oid, nspowner, nspacl, 'n' FROM pg_namespace
-    ) objects (object_id, role_id, acl, kind), unnest(acldefault(kind::\"char\", role_id)) item
-    -- System objects have OIDs below 16384, and an item that starts with = is for PUBLIC.
-    WHERE object_id >= 16384 AND item::text !~ '^=' AND NOT acl @> item
-    ORDER BY 1))";
+use super::encoding::SourceEncoding;
+use super::programs::run_psql;
+use crate::output::escape_controls;
 
 /// The value -1234.5 as a tenant formats `money`. A dump holds this type in the source's format.
 const MONEY_SAMPLE: &str = "-$1,234.50";
 
-#[derive(Deserialize)]
+/// An old server returns no field for a feature that it lacks.
+#[derive(Default, Deserialize)]
+#[serde(default)]
 pub struct Source {
     major_version: u32,
-    pub collation: String,
-    pub character_type: String,
+    collation: String,
+    character_type: String,
     /// `None` if no column or domain has the type `money`.
     money_sample: Option<String>,
     pub settings: BTreeMap<String, String>,
-    pub omitted_settings: Vec<String>,
+    omitted_settings: Vec<String>,
     pub estimated_row_count: u64,
-    pub roles: Vec<String>,
+    /// Each role to create, with those among them that it is a member of.
+    pub roles: BTreeMap<String, Vec<String>>,
+    /// Quoted, qualified names by OID.
+    pub materialized_views: BTreeMap<u32, String>,
+    /// The views and materialized views that would show more rows under the owner role.
+    pub filtered_view_ids: BTreeSet<u32>,
+    /// The extension's OID for each "SCHEMA NAME OWNER" of a configuration table or sequence.
+    pub extension_relations: BTreeMap<String, u32>,
+    forced_policy_tables: Vec<String>,
+    /// The tables whose policies apply to the source URL's role.
+    unreadable_tables: Vec<String>,
+    subscriptions: Vec<String>,
+    tablespaces: Vec<String>,
+    #[serde(skip)]
+    pub encoding: SourceEncoding,
 }
 
-pub async fn inspect_source(url: &str) -> anyhow::Result<Source> {
-    let source: Source = serde_json::from_slice(&run_psql(url, INSPECT_SOURCE, &[]).await?)?;
+impl Source {
+    /// Returns notes on the properties that a tenant does not share.
+    pub fn list_differences(&self) -> Vec<String> {
+        let lists = [
+            (
+                "these database settings were not copied",
+                &self.omitted_settings,
+            ),
+            ("these subscriptions were not copied", &self.subscriptions),
+            (
+                "the contents of these tablespaces are in the default tablespace",
+                &self.tablespaces,
+            ),
+            (
+                "all rows of these tables were copied, but their forced policies apply to the role owner, also in views and in the next REFRESH",
+                &self.forced_policy_tables,
+            ),
+        ];
+        let mut notes: Vec<String> = lists
+            .iter()
+            .filter(|(_, names)| !names.is_empty())
+            .map(|(message, names)| format!("{message}: {}", escape_controls(&names.join(", "))))
+            .collect();
+        if matches!(&*self.character_type, "C" | "POSIX") {
+            notes.push("upper(), lower() and ILIKE apply to all Unicode letters here, also in generated columns, and only to ASCII in the source".to_owned());
+        }
+        if !matches!(self.collation.split('.').next(), Some("C" | "POSIX")) {
+            let collation = escape_controls(&self.collation);
+            notes.push(format!(
+                "text sorts by code point (C.UTF-8) here, and by {collation} in the source"
+            ));
+        }
+        notes
+    }
+}
+
+pub async fn inspect_source(url: &str, declared_encoding: Option<&str>) -> anyhow::Result<Source> {
+    let encoding = SourceEncoding::read_from(url, declared_encoding).await?;
+    let variables = [("encoding", encoding.text_encoding.as_str())];
+    let output = run_psql(url, include_str!("source.sql"), &variables).await;
+    let mut source: Source =
+        serde_json::from_slice(&output.map_err(|error| encoding.add_hint(error))?)?;
     let version = source.major_version;
     ensure!(
         version <= POSTGRES_MAJOR_VERSION,
         "it runs PostgreSQL {version}, and a dump of it cannot be loaded into PostgreSQL {POSTGRES_MAJOR_VERSION}"
     );
     check_money_format(source.money_sample.as_deref())?;
+    ensure!(
+        source.unreadable_tables.is_empty(),
+        "row security hides rows of {} from the role in --from; use a role with BYPASSRLS, \
+         or the tables' owner after ALTER TABLE ... NO FORCE ROW LEVEL SECURITY",
+        escape_controls(&source.unreadable_tables.join(", "))
+    );
+    encoding.check_columns(url).await?;
+    source.encoding = encoding;
     Ok(source)
 }
 

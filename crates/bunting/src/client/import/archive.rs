@@ -1,0 +1,305 @@
+//! Restores selected entries of a `pg_dump` archive that arrives through a pipe.
+//!
+//! The archive starts with its table of contents, which holds every definition. Only that prefix is
+//! stored in a file, from which `pg_restore` can restore any entry that has no rows.
+
+use std::io::Write;
+use std::process::Output;
+
+use anyhow::{Context, ensure};
+use tempfile::NamedTempFile;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::process::{ChildStdout, Command};
+
+use super::programs::{build_command, check_output, find_server_error, spawn_command};
+use super::progress::Progress;
+use crate::output::escape_controls;
+
+const RELAY_BUFFER_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum EntryKind {
+    /// A table, its rows, a function or any other object that queries use directly.
+    Essential,
+    /// An extension, or the definition of a foreign server.
+    Auxiliary,
+    Comment,
+    Privileges,
+    /// Enables row security on a table.
+    RowSecurity,
+    /// Populates a materialized view.
+    ViewData,
+    /// Never restored, for the given reason.
+    Unsupported(&'static str),
+}
+
+impl EntryKind {
+    /// The listing does not delimit the type, so the catalog's OID distinguishes `DEFAULT ACL` from
+    /// a `DEFAULT` in the schema `ACL`.
+    fn classify_entry(catalog_id: u32, text: &str) -> Self {
+        const DEFAULT_ACL_CATALOG_ID: u32 = 826;
+        match text.split(' ').collect::<Vec<_>>()[..] {
+            ["EXTENSION" | "SERVER", ..] | ["FOREIGN", "DATA", ..] | ["USER", "MAPPING", ..] => {
+                Self::Auxiliary
+            }
+            ["COMMENT", ..] => Self::Comment,
+            ["ACL", ..] => Self::Privileges,
+            ["ROW", "SECURITY", ..] => Self::RowSecurity,
+            ["MATERIALIZED", "VIEW", "DATA", ..] if catalog_id == 0 => Self::ViewData,
+            ["EVENT", "TRIGGER", ..] => Self::Unsupported("an event trigger needs a superuser"),
+            ["PUBLICATION", ..] => Self::Unsupported("logical replication is not supported"),
+            ["SECURITY", "LABEL", ..] => Self::Unsupported("no label provider is loaded"),
+            _ if catalog_id == DEFAULT_ACL_CATALOG_ID => Self::Unsupported(
+                "it applies to a role of the source; run ALTER DEFAULT PRIVILEGES as owner",
+            ),
+            _ => Self::Essential,
+        }
+    }
+}
+
+pub struct Entry {
+    pub id: u32,
+    /// The OID of the object's system catalog, or 0.
+    catalog_id: u32,
+    /// The OID in the source, or 0.
+    pub object_id: u32,
+    pub kind: EntryKind,
+    /// "TYPE SCHEMA NAME OWNER", without quotes. An absent schema is "-", and an absent owner is empty.
+    pub text: String,
+    pub dependency_ids: Vec<u32>,
+}
+
+impl Entry {
+    /// Parses "ID; CATALOG_OID OID TEXT".
+    fn parse_line(line: &str) -> Option<Self> {
+        let (id, fields) = line.split_once("; ")?;
+        let (catalog_id, fields) = fields.split_once(' ')?;
+        let (object_id, text) = fields.split_once(' ')?;
+        let catalog_id = catalog_id.parse().ok()?;
+        Some(Self {
+            catalog_id,
+            id: id.parse().ok()?,
+            object_id: object_id.parse().ok()?,
+            kind: EntryKind::classify_entry(catalog_id, text),
+            text: text.to_owned(),
+            dependency_ids: Vec::new(),
+        })
+    }
+
+    pub fn is_table(&self) -> bool {
+        const RELATION_CATALOG_ID: u32 = 1259;
+        self.catalog_id == RELATION_CATALOG_ID && self.text.starts_with("TABLE ")
+    }
+
+    /// Returns the type, the schema and the name.
+    pub fn format_name(&self) -> String {
+        let (name, _owner) = self.text.rsplit_once(' ').unwrap_or((&self.text, ""));
+        escape_controls(&name.replacen(" - ", " ", 1))
+    }
+}
+
+pub struct Archive {
+    prefix_file: NamedTempFile,
+    /// Each entry follows its dependencies.
+    pub entries: Vec<Entry>,
+}
+
+impl Archive {
+    /// Reads `stream` to the end of the table of contents, or slightly further.
+    pub async fn read_contents(stream: &mut ChildStdout, target_url: &str) -> anyhow::Result<Self> {
+        let mut prefix_file = NamedTempFile::new()?;
+        let mut command = build_restore_command(target_url);
+        command.args(["--list", "--verbose"]);
+        let output =
+            relay_input(&mut command, stream, |bytes| prefix_file.write_all(bytes)).await?;
+        let entries = parse_listing(&String::from_utf8_lossy(&check_output(output)?))?;
+        Ok(Self {
+            prefix_file,
+            entries,
+        })
+    }
+
+    /// Restores the rows, indexes, constraints and triggers among `entries`. `stream` is the rest of
+    /// the archive.
+    pub async fn restore_data(
+        &self,
+        target_url: &str,
+        entries: &[&Entry],
+        stream: ChildStdout,
+        progress: &mut Progress,
+    ) -> anyhow::Result<()> {
+        let list_file = write_list(entries)?;
+        let mut command = build_restore_command(target_url);
+        command.args([
+            "--exit-on-error",
+            "--section=data",
+            "--section=post-data",
+            "--use-list",
+        ]);
+        let input = tokio::fs::File::from(self.prefix_file.reopen()?).chain(stream);
+        let output = relay_input(command.arg(list_file.path()), input, |bytes| {
+            // The archive is not compressed, and holds one line per row.
+            progress.add_rows(bytes.iter().filter(|byte| **byte == b'\n').count() as u64);
+            if bytes.is_empty() {
+                progress.start_step("Building indexes and constraints");
+            }
+            Ok(())
+        });
+        check_output(output.await?).map(drop)
+    }
+
+    /// Restores `entries`, which have no rows, and fails at the first error.
+    pub async fn restore_definitions(
+        &self,
+        target_url: &str,
+        entries: &[&Entry],
+    ) -> anyhow::Result<()> {
+        check_output(
+            self.restore_prefix(target_url, entries, &["--exit-on-error"])
+                .await?,
+        )
+        .map(drop)
+    }
+
+    /// Restores `entries`, and returns the ID and the error of each one that the server rejected.
+    pub async fn try_definitions(
+        &self,
+        target_url: &str,
+        entries: &[&Entry],
+        options: &[&str],
+    ) -> anyhow::Result<Vec<(u32, String)>> {
+        let options = [options, &["--verbose"]].concat();
+        let output = self.restore_prefix(target_url, entries, &options).await?;
+        if output.status.success() {
+            return Ok(Vec::new());
+        }
+        parse_failures(&String::from_utf8_lossy(&output.stderr))
+            .with_context(|| format!("pg_restore failed ({})", output.status))
+    }
+
+    async fn restore_prefix(
+        &self,
+        target_url: &str,
+        entries: &[&Entry],
+        options: &[&str],
+    ) -> anyhow::Result<Output> {
+        let list_file = write_list(entries)?;
+        let mut command = build_restore_command(target_url);
+        command
+            .args(options)
+            .arg("--use-list")
+            .args([list_file.path(), self.prefix_file.path()]);
+        Ok(spawn_command(&mut command)?.wait_with_output().await?)
+    }
+}
+
+fn build_restore_command(target_url: &str) -> Command {
+    let mut command = build_command("pg_restore", target_url);
+    // `parse_failures` needs untranslated, plain messages.
+    command.env("LC_ALL", "C").env_remove("PG_COLOR");
+    command.args(["--no-owner", "--no-tablespaces", "--no-table-access-method"]);
+    command
+}
+
+fn write_list(entries: &[&Entry]) -> std::io::Result<NamedTempFile> {
+    let lines: Vec<String> = entries.iter().map(|entry| entry.id.to_string()).collect();
+    let mut list_file = NamedTempFile::new()?;
+    list_file.write_all(lines.join("\n").as_bytes())?;
+    Ok(list_file)
+}
+
+/// Runs `command` on `input` until either ends. `on_read` gets the result of every read, which is
+/// empty at the end of `input`.
+async fn relay_input(
+    command: &mut Command,
+    mut input: impl tokio::io::AsyncRead + Unpin,
+    mut on_read: impl FnMut(&[u8]) -> std::io::Result<()>,
+) -> anyhow::Result<Output> {
+    let mut child = spawn_command(command)?;
+    let mut writer = child.stdin.take().expect("stdin is piped");
+    let relay = async move {
+        let mut buffer = vec![0; RELAY_BUFFER_BYTES];
+        loop {
+            let length = input.read(&mut buffer).await?;
+            on_read(&buffer[..length])?;
+            // A write fails once the program has exited, and its status is the result.
+            if length == 0 || writer.write_all(&buffer[..length]).await.is_err() {
+                return Ok(());
+            }
+        }
+    };
+    Ok(tokio::try_join!(relay, child.wait_with_output())?.1)
+}
+
+/// Parses the output of `pg_restore --list --verbose`.
+fn parse_listing(listing: &str) -> anyhow::Result<Vec<Entry>> {
+    let mut entries: Vec<Entry> = Vec::new();
+    for line in listing.lines() {
+        if let (Some(ids), Some(entry)) = (line.strip_prefix(";\tdepends on:"), entries.last_mut())
+        {
+            entry.dependency_ids = ids
+                .split_whitespace()
+                .map(str::parse)
+                .collect::<Result<_, _>>()?;
+        } else if !line.starts_with(';') {
+            entries.push(
+                Entry::parse_line(line)
+                    .with_context(|| format!("pg_restore listed the malformed entry {line:?}"))?,
+            );
+        }
+    }
+    Ok(entries)
+}
+
+/// Parses the stderr of a failed `pg_restore --verbose`. Fails unless that program reached its end,
+/// and each of its errors is a statement that the server rejected.
+fn parse_failures(stderr: &str) -> anyhow::Result<Vec<(u32, String)>> {
+    let mut failures = Vec::new();
+    for report in stderr.split("\npg_restore: from TOC entry ").skip(1) {
+        let id = report.split(';').next().unwrap_or_default().parse()?;
+        let error_line = report
+            .lines()
+            .find(|line| line.starts_with("pg_restore: error: "))
+            .unwrap_or(report);
+        failures.push((
+            id,
+            find_server_error(error_line).with_context(|| escape_controls(error_line))?,
+        ));
+    }
+    let last_message = stderr
+        .rsplit("pg_restore: ")
+        .next()
+        .unwrap_or_default()
+        .trim();
+    ensure!(
+        last_message == format!("warning: errors ignored on restore: {}", failures.len()),
+        "{}",
+        escape_controls(last_message)
+    );
+    Ok(failures)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_rejected_statement_counts_as_an_unsupported_entry() {
+        let format_stderr = |error: &str, error_count: u32| {
+            format!(
+                "pg_restore: while PROCESSING TOC:\npg_restore: from TOC entry 7; 1259 16400 TABLE t app\n\
+                 pg_restore: error: could not execute query: {error}\nCommand was: CREATE TABLE t ();\n\
+                 pg_restore: warning: errors ignored on restore: {error_count}\n"
+            )
+        };
+        let failures = parse_failures(&format_stderr("ERROR:  permission denied", 1)).unwrap();
+        assert_eq!(failures, [(7, "permission denied".to_owned())]);
+        for stderr in [
+            &format_stderr("no connection to the server", 1),
+            &format_stderr("ERROR:  permission denied", 2),
+            "pg_restore: creating TABLE \"public.t\"\n",
+        ] {
+            assert!(parse_failures(stderr).is_err(), "{stderr}");
+        }
+    }
+}
