@@ -70,7 +70,7 @@ A connection that is admitted while a fence waits for the lease to end is still 
 
 ## Names
 
-A route is a name, and a proxy caches it. Three more faults let a new session reach a branch that no longer had
+A route is a name, and a proxy caches it. These faults let a new session reach a branch that no longer had
 its name, where its writes would have been lost to the user.
 
 | Fault | Fix |
@@ -78,6 +78,11 @@ its name, where its writes would have been lost to the user.
 | A controller resolved the name in a record from before a promotion. A failover then returned the current record, and with it the replaced branch's new generation, which no fence stops | The name is resolved in the record from which the spec is built |
 | A deletion's fence was interrupted, and a new branch took the name before the visit had repeated it | A deleted branch holds its name until the record shows its fence. Whoever needs the name runs that fence first |
 | The same after a promotion, which frees the promoted branch's name. Writes for a new branch of that name reached `main` | Both branches reserve their previous names in the same way |
+| The same for a tenant: its tombstone was written before its computes were stopped, and the new tenant's URL reached the deleted one | A deletion increments every writer generation, and the tombstone follows the fences |
+
+The check that found the last one found two more. A repeated `tenant delete` answered `not_found`, because it
+looked for the tenant before its own request ID. And a host answered an outdated route with "the log is deleted", which
+the proxy took as final although the name had a new tenant. That error now makes the proxy ask again.
 
 ## The wrong guess
 

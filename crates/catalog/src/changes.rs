@@ -85,7 +85,10 @@ impl TenantRecord {
         }
     }
 
-    fn find_operation(&self, operation: OperationId) -> Option<&(OperationId, Option<BranchId>)> {
+    pub(crate) fn find_operation(
+        &self,
+        operation: OperationId,
+    ) -> Option<&(OperationId, Option<BranchId>)> {
         (self.recent_operations.iter()).find(|(applied, _)| *applied == operation)
     }
 
@@ -168,6 +171,14 @@ impl TenantRecord {
             branch.writer_generation += 1;
         }
         Ok(())
+    }
+
+    /// Also revokes the routes of every branch.
+    pub fn delete_tenant(&mut self) {
+        self.is_deleted = true;
+        for branch in self.branches.values_mut() {
+            Arc::make_mut(branch).writer_generation += 1;
+        }
     }
 
     pub fn undelete_branch(&mut self, id: BranchId, name: &str) -> Result<(), Refusal> {

@@ -1,7 +1,7 @@
 //! Cached reads of tenant records, and the creation and deletion of tenants.
 
 use crate::{
-    Refusal, TenantRecord,
+    OperationId, Refusal, TenantRecord,
     stored::{self, Entry},
     update::UpdateQueues,
 };
@@ -147,7 +147,8 @@ impl Catalog {
     }
 
     /// Stores `record`, whose only branch identifies the operation. If an earlier attempt of that
-    /// operation created the tenant, returns that tenant.
+    /// operation created the tenant, returns that tenant. Refuses with `Outdated` while the
+    /// deletion of a previous tenant of that name is unfinished.
     pub async fn create_tenant(&self, record: TenantRecord) -> Result<Arc<TenantRecord>, Error> {
         let name = record.name.clone();
         let operation = record.iter_branches().next().map(|branch| branch.creation);
@@ -159,7 +160,7 @@ impl Catalog {
         };
         loop {
             match snapshot.get_record() {
-                Some(existing) if existing.is_deleted => self.finish_deletion(&name).await?,
+                Some(existing) if existing.is_deleted => return Err(Refusal::Outdated.into()),
                 Some(existing) => {
                     return match operation.and_then(|id| existing.find_created_branch(id)) {
                         Some(_) => Ok(existing.clone()),
@@ -190,12 +191,37 @@ impl Catalog {
         }
     }
 
-    /// If the tenant is marked as deleted, queues it for purging and frees its name.
-    pub async fn finish_deletion(&self, name: &str) -> Result<(), Error> {
+    /// Returns the record of a tenant that is marked as deleted and still holds `name`.
+    pub async fn read_unfinished_deletion(
+        &self,
+        name: &str,
+    ) -> Result<Option<Arc<TenantRecord>>, Error> {
+        let snapshot = self.read_snapshot(name).await?;
+        Ok(snapshot
+            .get_record()
+            .filter(|record| record.is_deleted)
+            .cloned())
+    }
+
+    /// Returns whether the deletion request `operation` has deleted a tenant called `name`.
+    pub async fn is_deleted_by(&self, name: &str, operation: OperationId) -> Result<bool, Error> {
+        Ok(match self.read_snapshot(name).await?.stored {
+            Some((Entry::Tombstone { deletion, .. }, _)) => deletion == Some(operation),
+            Some((Entry::Tenant(record), _)) => record.find_operation(operation).is_some(),
+            None => false,
+        })
+    }
+
+    /// If tenant `id` is marked as deleted, queues it for purging and frees its name. The caller has
+    /// fenced its writers.
+    pub async fn finish_deletion(&self, name: &str, id: TenantId) -> Result<(), Error> {
         let deadline = Instant::now() + STORE_TIMEOUT;
         while Instant::now() < deadline {
             let snapshot = self.read_snapshot(name).await?;
-            let Some(record) = snapshot.get_record().filter(|record| record.is_deleted) else {
+            let Some(record) = snapshot
+                .get_record()
+                .filter(|record| record.is_deleted && record.id == id)
+            else {
                 return Ok(());
             };
             let deleted = DELETED_FORMAT.encode(&DeletedTenant {

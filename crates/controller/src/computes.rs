@@ -70,7 +70,13 @@ impl Controller {
             tenant = self.get_current_tenant(name).await?;
         }
         let id = select_branch(&tenant, &request.branch)?.id;
-        let mut tenant = self.fail_over(tenant, Some(id)).await?;
+        let mut tenant = match self.fail_over(tenant, Some(id)).await {
+            // The cached tenant is deleted, and another may have its name.
+            Err(error) if error.0.code == api::ErrorCode::NotFound => {
+                self.get_current_tenant(name).await?
+            }
+            result => result?,
+        };
         if is_wake {
             tenant = self.leave_overloaded_host(tenant, id).await;
             let (controller, name) = (self.clone(), name.clone());

@@ -175,7 +175,7 @@ impl Controller {
             .min(RETRY_DELAY_MAX);
         let next_delay = match self.get_current_tenant(name).await {
             Err(error) if error.0.code == ErrorCode::NotFound => {
-                self.catalog.finish_deletion(name).await?;
+                self.finish_deletion(name).await?;
                 None
             }
             tenant => self.apply_retention(tenant?).await.unwrap_or_else(|error| {

@@ -215,7 +215,7 @@ impl Controller {
         ))
     }
 
-    async fn kill_running_computes(&self, tenant: TenantId) -> Result<()> {
+    pub async fn kill_running_computes(&self, tenant: TenantId) -> Result<()> {
         let topology = self.get_topology();
         let hosts = topology
             .iter_role(Role::ComputeHost)

@@ -3,7 +3,9 @@
 use crate::{
     Controller,
     error::{Error, Result},
+    retention::map_branches,
 };
+use api::ErrorCode;
 use catalog::{NewBranch, OperationId, OwnerCredentials, Refusal, TenantRecord};
 use node::Role;
 use rand::distr::{Alphanumeric, SampleString};
@@ -156,32 +158,65 @@ impl Controller {
             log_configuration: topology.choose_log_configuration(branch_id)?,
             compute_host: topology.choose_compute_host(branch_id)?.record.node.clone(),
         })?;
+        match self.catalog.create_tenant(record.clone()).await {
+            Err(catalog::Error::Refused(Refusal::Outdated)) => self.finish_deletion(name).await?,
+            result => return Ok(result?),
+        }
         Ok(self.catalog.create_tenant(record).await?)
     }
 
     /// Returns once the tenant is unreachable. Its objects are removed in the background.
-    pub async fn delete_tenant(self: &Arc<Self>, name: &str, operation: OperationId) -> Result<()> {
+    pub async fn delete_tenant(&self, name: &str, operation: OperationId) -> Result<()> {
+        match self.mark_deleted(name, operation).await {
+            Ok(()) => {}
+            Err(error)
+                if error.0.code == ErrorCode::NotFound
+                    && self.catalog.is_deleted_by(name, operation).await? => {}
+            Err(error) => return Err(error),
+        }
+        self.finish_deletion(name).await
+    }
+
+    async fn mark_deleted(&self, name: &str, operation: OperationId) -> Result<()> {
         let tenant = self.get_current_tenant(name).await?;
         // The visit finishes the deletion if this controller stops after the next step.
         self.schedule_visit(name, Timestamp::now() + Duration::from_secs(30))
             .await?;
         let update = self.update_once(&tenant, operation, None, |record| {
-            record.is_deleted = true;
+            record.delete_tenant();
             Ok(())
         });
-        let tenant = match update.await {
-            Err(catalog::Error::Refused(Refusal::UnknownTenant { .. })) => tenant,
-            // This tenant has succeeded the one that `operation` deleted.
-            Ok(successor) if !successor.is_deleted => return Ok(()),
-            result => result?,
+        update.await?;
+        Ok(())
+    }
+
+    /// If tenant `name` is marked as deleted, frees that name once no cached route or token of the
+    /// tenant works.
+    pub async fn finish_deletion(&self, name: &str) -> Result<()> {
+        let Some(tenant) = self.catalog.read_unfinished_deletion(name).await? else {
+            return Ok(());
         };
-        self.catalog.finish_deletion(name).await?;
-        if let Err(error) = self.stop_tenant(&tenant).await {
-            tracing::warn!(tenant = name, %error, "a deleted tenant will be stopped later");
+        // A killed compute releases its lease, for whose end the fence would otherwise wait.
+        if let Err(error) = self.kill_running_computes(tenant.id).await {
+            tracing::info!(tenant = name, %error, "fencing computes that did not stop");
+        }
+        let fences = map_branches(tenant.iter_branches(), |branch| {
+            self.fence_if_needed(&tenant, branch)
+        });
+        // A log is deleted only after another attempt has completed every fence.
+        let mut errors = fences.await.into_iter().filter_map(Result::err);
+        if let Some(error) = errors.find(|error| error.0.code != ErrorCode::NotFound) {
+            return Err(Error::unavailable(format!(
+                "tenant {name:?} is deleted, but keeps its connections and its name until its log nodes answer: {error}"
+            )));
         }
         if !tenant.token_hashes.is_empty() {
             // Until then, another controller would accept these tokens for a new tenant of this name.
             tokio::time::sleep(RECORD_AGE_MAX).await;
+        }
+        self.catalog.finish_deletion(name, tenant.id).await?;
+        if let Err(error) = self.stop_tenant(&tenant).await {
+            tracing::warn!(tenant = name, %error, "a deleted tenant will be stopped later");
         }
         Ok(())
     }

@@ -93,6 +93,14 @@ impl TestCluster {
         node["name"].as_str().unwrap().to_owned()
     }
 
+    /// Starts `controller-1` once `compute-1` has failed to start a compute.
+    pub async fn start_controller_after_failed_start(&self) {
+        let metric = "bunting_compute_start_failures_total";
+        let has_failed = async || self.read_metric("compute-1", metric).await > 0.0;
+        crate::wait_until("a compute start has failed", has_failed).await;
+        self.start_node("controller-1").await;
+    }
+
     pub fn read_log(&self, name: &str) -> String {
         self.open_local_cluster().read_log_tail(name, usize::MAX)
     }

@@ -180,3 +180,16 @@ async fn failover_from_an_outdated_record_does_not_route_to_a_replaced_branch() 
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn route_to_a_deleted_tenant_does_not_deny_its_successor() {
+    let cluster = TestCluster::start().await;
+    cluster.create_tenant("shop").await.connect().await;
+    cluster.run(&["tenant", "delete", "shop"]).await;
+    let successor = cluster.create_tenant("shop").await;
+    cluster.kill_node("controller-1");
+    tokio::join!(
+        successor.connect(),
+        cluster.start_controller_after_failed_start()
+    );
+}

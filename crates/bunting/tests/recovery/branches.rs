@@ -262,6 +262,17 @@ async fn a_reused_name_does_not_reach_an_unfenced_deleted_branch() {
 }
 
 #[tokio::test]
+async fn a_reused_name_does_not_reach_an_unfenced_deleted_tenant() {
+    let cluster = TestCluster::start().await;
+    let (main, _) = create_branches(&cluster).await;
+    let previous_session = interrupt_fence(&cluster, &main, &["tenant", "delete", "shop"]).await;
+    let successor = cluster.create_tenant("shop").await.connect().await;
+    let table_count = "SELECT count(*) FROM pg_tables WHERE tablename = 'label'";
+    assert_eq!(query_i64(&successor, table_count).await, 0);
+    previous_session.batch_execute("SELECT").await.unwrap_err();
+}
+
+#[tokio::test]
 async fn a_reused_name_does_not_reach_an_unfenced_promoted_branch() {
     let cluster = TestCluster::start().await;
     let (main, repaired) = create_branches(&cluster).await;

@@ -66,18 +66,14 @@ async fn host_with_an_empty_disk_does_not_accept_the_previous_password() {
     cluster.start_node("compute-1").await;
     unchanged.connect().await;
 
-    let start_controller = async {
-        wait_until("the host has refused a start", async || {
-            let metric = "bunting_compute_start_failures_total";
-            cluster.read_metric("compute-1", metric).await > 0.0
-        })
-        .await;
-        cluster.start_node("controller-1").await;
-    };
     let check_previous_password = async {
         let error = try_connect(&rotated.url).await.unwrap_err();
         assert_eq!(error.code(), Some(&SqlState::INVALID_PASSWORD));
     };
     let current = Branch::from(rotation["branches"][0].clone());
-    tokio::join!(check_previous_password, current.connect(), start_controller);
+    tokio::join!(
+        check_previous_password,
+        current.connect(),
+        cluster.start_controller_after_failed_start()
+    );
 }

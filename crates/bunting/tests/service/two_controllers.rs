@@ -81,6 +81,17 @@ async fn late_repetition_undoes_no_later_request() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn repeated_tenant_deletion_succeeds_and_another_does_not() {
+    let cluster = start_cluster().await;
+    for index in [0, 1] {
+        let response = call_controller(&cluster, index, "DELETE ", &json!({})).await;
+        assert_eq!(response, (200, json!({ "tenant": "shop" })));
+    }
+    let failure = cluster.expect_failure(&["tenant", "delete", "shop"]).await;
+    assert_eq!(failure.get_code(), "not_found");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn outdated_record_gives_no_wrong_answer_during_an_outage() {
     let cluster = start_cluster().await;
     let call = async |index, request| call_controller(&cluster, index, request, &json!({})).await;

@@ -33,7 +33,10 @@ async fn write_fixture() {
     for tenant in [build_tenant("live", false), build_tenant("deleted", true)] {
         catalog.create_tenant(tenant).await.unwrap();
     }
-    catalog.finish_deletion("deleted").await.unwrap();
+    catalog
+        .finish_deletion("deleted", TenantId(22))
+        .await
+        .unwrap();
     let change = |record: &mut ClusterRecord| {
         *record = ClusterRecord {
             version: record.version,

@@ -57,10 +57,10 @@ impl WriterObserver for Observer {
 
 pub fn convert_stop_reason(reason: StopReason) -> rpc::Error {
     let kind = match reason {
-        StopReason::Fenced { .. } | StopReason::ConfigurationSuperseded { .. } => {
-            ErrorKind::Superseded
-        }
-        StopReason::Deleted => ErrorKind::NotFound,
+        // The name of a deleted log may belong to another by now, which only a controller can tell.
+        StopReason::Deleted
+        | StopReason::Fenced { .. }
+        | StopReason::ConfigurationSuperseded { .. } => ErrorKind::Superseded,
         StopReason::ClockSkew | StopReason::ElectionAbandoned { .. } | StopReason::Closed => {
             ErrorKind::Unavailable
         }
