@@ -45,15 +45,26 @@ prototype, which could also collect garbage during a rebuild.
 | Without its changes to `publish.rs` and `manifest.rs` | 132 | 0 | 61 |
 | d91c9ab, with garbage collection during rebuilds | 186 | 0 | 1 |
 
-Two cases remain. Both need a damaged run that spans the horizon, which in general cannot be rebuilt anyway:
+### Rebuilds across the horizon
 
-- The horizon moves into a run during its rebuild, and the summary there is written from the old run. The rebuilt
-  chunk that spans the horizon is then hidden. The last row's error matches this.
-- A branch's first run and the summary inside it are both lost, after the run's upper part was rewritten. This is
-  argued, not reproduced.
+That review left two cases. In both, cuts and boots in up to 256 KiB of log above the horizon failed with
+`no chunk covers`, no repair started, and ingest could not resume if the log ended there.
+`crates/pg-ingest/tests/ingest/rebuilds.rs` reproduces each, and fails with that error without its fix.
 
-Cuts and boots in up to 256 KiB of log above the horizon then fail with `no chunk covers`, and no repair starts.
-If the branch's log ends in that range, its ingest cannot resume either.
+| Case | Cause | Fix |
+|---|---|---|
+| The horizon moves into a run during its rebuild | The summary there has the old run's chunk, and the rebuilt chunk that spans the horizon is hidden | Garbage collection waits for the rebuild, which first fences the previous owner |
+| A branch's first run and the summary inside it are both lost, after the run's upper part was rewritten | The recomputed summary has a rebuilt chunk, which ends before the upper part's first chunk starts | The rebuild also stores the chunk that starts one record below the boundary. No ingest's spanning chunk can end later |
+
+The first attempt at the first test passed without the fix. The run was intact, so compaction rewrote its upper
+part before the rebuild finished. The case needs damage that the rewrite meets and the summary does not.
+
+| Other option | Verdict |
+|---|---|
+| Check the boundaries when the rebuilt run is published, and start again if they changed | No: once the horizon is inside a run, a second rebuild is refused unless it is the branch's first run |
+| Rebuild the upper part too, with a chunk that starts at the boundary | No: a later summary or a thinned pin within the old chunk can depend on that chunk, and cannot be rebuilt |
+| Refuse to recompute a summary from a rebuilt run | No: that loses the branch instead of 256 KiB |
+| Fill a gap from the log during a read | No: a pin outlives its log |
 
 ### The permanent test
 

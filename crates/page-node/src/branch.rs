@@ -39,7 +39,6 @@ struct Activity {
 pub(crate) struct Branch {
     pub identity: BranchIdentity,
     pub registry: Arc<Registry>,
-    pub template: Arc<TemplateState>,
     pub parent: Option<Arc<Branch>>,
     pub layers: layers::Branch,
     pub reader: Arc<BranchReader>,
@@ -96,15 +95,9 @@ impl Branch {
             materializer: Arc::new(materializer),
         });
         Arc::new(Self {
-            reader: Arc::new(BranchReader::new(
-                layers.clone(),
-                template.clone(),
-                shard,
-                start,
-            )),
+            reader: Arc::new(BranchReader::new(layers.clone(), template, shard, start)),
             identity,
             registry,
-            template,
             parent,
             layers,
             demand: watch::Sender::default(),

@@ -4,7 +4,7 @@ use crate::branch::Branch;
 use crate::error::{convert_error, convert_log_error};
 use crate::ingest::open_log;
 use layers::{Rebuild, RunId};
-use pg_ingest::{BranchReader, Ingester};
+use pg_ingest::RebuildIngester;
 use rpc::ErrorKind;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
@@ -115,35 +115,24 @@ impl Branch {
         let _guard = lease.repair_lock.lock().await;
         (self.wait_until_readable(self.identity.start.lsn).await).map_err(RebuildError::Other)?;
         if let Some(rebuild) = self.layers.begin_rebuild(run).await? {
-            self.ingest_again(&rebuild).await?;
-            rebuild.finish().await?;
+            self.ingest_again(rebuild).await?;
         }
         Ok(())
     }
 
-    async fn ingest_again(&self, rebuild: &Rebuild) -> Result<(), RebuildError> {
-        let (shard, start) = (self.identity.shard, self.identity.start);
-        let reader = BranchReader::new(rebuild.branch.clone(), self.template.clone(), shard, start);
-        let mut ingester = Ingester::open(Arc::new(reader)).await?;
+    async fn ingest_again(&self, rebuild: Rebuild) -> Result<(), RebuildError> {
+        let end_lsn = rebuild.end_lsn;
+        let mut ingester = RebuildIngester::open(&self.reader, rebuild).await?;
         let mut log = open_log(self, ingester.get_lsn());
-        log.get_control().request_lsn(rebuild.end_lsn);
-        while ingester.get_lsn() < rebuild.end_lsn {
+        log.get_control().request_lsn(end_lsn);
+        while ingester.get_lsn() < end_lsn {
             let chunk = log.read_chunk().await.map_err(|error| match error {
                 log_reader::Error::Missing { .. } => ErrorKind::Corrupt.with_message(error),
                 _ => convert_log_error(error),
             });
-            let mut wal = chunk.map_err(RebuildError::Other)?.wal;
-            wal.truncate(rebuild.end_lsn.bytes_since(ingester.get_lsn()) as usize);
-            for &floor in &rebuild.epoch_floors {
-                let lsn = ingester.get_lsn();
-                if lsn < floor && floor < lsn + wal.len() as u64 {
-                    ingester = ingester
-                        .ingest_wal(wal.split_to(floor.bytes_since(lsn) as usize))
-                        .await?;
-                }
-            }
-            ingester = ingester.ingest_wal(wal).await?;
+            let wal = chunk.map_err(RebuildError::Other)?.wal;
+            ingester = ingester.ingest_wal(&wal).await?;
         }
-        Ok(())
+        Ok(ingester.finish_rebuild().await?)
     }
 }

@@ -36,13 +36,13 @@ const COPY_BATCH_BYTES: usize = 32 << 20;
 /// A branch has at most one. It is consumed by an error; the next one resumes at the last append.
 pub struct Ingester {
     reader: Arc<BranchReader>,
-    translator: Box<Translator>,
+    pub(crate) translator: Box<Translator>,
     expired_time: Option<Timestamp>,
 }
 
 /// A translated range of WAL that is not appended yet.
-struct Translation {
-    batch: Batch,
+pub(crate) struct Translation {
+    pub batch: Batch,
     end: LogPoint,
     state: Bytes,
     copy: Option<DatabaseCopy>,
@@ -160,7 +160,7 @@ impl Ingester {
         }
     }
 
-    async fn translate_batch(mut self, wal: Bytes) -> Result<(Self, Translation)> {
+    pub(crate) async fn translate_batch(mut self, wal: Bytes) -> Result<(Self, Translation)> {
         let is_small = wal.len() <= INLINE_WAL_BYTES;
         let translate = move || {
             let byte_count = wal.len().min(BATCH_WAL_BYTES as usize);
@@ -194,7 +194,7 @@ impl Ingester {
     }
 }
 
-async fn append_translation(
+pub(crate) async fn append_translation(
     reader: &Arc<BranchReader>,
     mut translation: Translation,
 ) -> Result<()> {

@@ -35,7 +35,7 @@ pub(crate) fn encode_empty_chunk(start: &Cursor) -> Vec<u8> {
 pub(crate) struct ChunkWriter {
     start: LogPoint,
     previous: Cursor,
-    value: Vec<u8>,
+    pub value: Vec<u8>,
 }
 
 impl ChunkWriter {
@@ -50,6 +50,15 @@ impl ChunkWriter {
     /// `cursor` is the state after the next record.
     #[inline]
     pub fn add_record(&mut self, cursor: &Cursor, batch: &mut Batch) {
+        self.push_entry(cursor);
+        if cursor.point.lsn.bytes_since(self.start.lsn) >= CHUNK_WAL_BYTES {
+            self.finish_chunk(batch);
+        }
+    }
+
+    /// Like [`Self::add_record`], but never finishes the chunk.
+    #[inline(always)]
+    pub fn push_entry(&mut self, cursor: &Cursor) {
         let word_count = cursor.point.lsn.bytes_since(self.previous.point.lsn) / 8;
         let is_commit = cursor.last_commit.lsn == cursor.point.lsn;
         let has_changes = is_commit || cursor.counters != self.previous.counters;
@@ -58,9 +67,6 @@ impl ChunkWriter {
             self.push_changes(cursor, is_commit);
         }
         self.previous = *cursor;
-        if cursor.point.lsn.bytes_since(self.start.lsn) >= CHUNK_WAL_BYTES {
-            self.finish_chunk(batch);
-        }
     }
 
     fn push_changes(&mut self, cursor: &Cursor, is_commit: bool) {

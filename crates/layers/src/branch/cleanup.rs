@@ -31,6 +31,7 @@ impl Branch {
         let (core, mut pins) = (self.core.clone(), pins.to_vec());
         pins.sort_unstable();
         let collect = async move {
+            let _horizon_guard = core.horizon_lock.read().await;
             core.publish(|manifest| {
                 let previous = (manifest.horizon, manifest.pins.clone());
                 manifest.restrict_reads(horizon, &pins);

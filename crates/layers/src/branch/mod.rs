@@ -88,6 +88,8 @@ pub(crate) struct BranchCore {
     stored_version: tokio::sync::Mutex<Option<object_client::Version>>,
     /// Serializes changes to sealed epochs and segments.
     sealed_lock: tokio::sync::Mutex<()>,
+    /// Shared by garbage collections, and held exclusively by a [`Rebuild`].
+    horizon_lock: Arc<tokio::sync::RwLock<()>>,
     readahead: Mutex<ReadaheadDetector>,
     cancellation: CancellationToken,
     tasks: TaskTracker,
@@ -199,6 +201,7 @@ impl Branch {
             append_lock: Mutex::default(),
             stored_version: tokio::sync::Mutex::default(),
             sealed_lock: tokio::sync::Mutex::default(),
+            horizon_lock: Arc::default(),
             readahead: Mutex::default(),
             cancellation: CancellationToken::new(),
             tasks: TaskTracker::new(),

@@ -1,9 +1,10 @@
 //! Finding damaged runs, and replacing them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
+use tokio::sync::OwnedRwLockWriteGuard;
 use types::Lsn;
 
 use super::cleanup::EpochChanges;
@@ -32,10 +33,13 @@ pub struct Rebuild {
     pub branch: Branch,
     /// Call [`Self::finish`] once `branch` has ingested this LSN or a later one.
     pub end_lsn: Lsn,
-    /// Ascending. An epoch reads the run only above each of these, so an append must start there.
-    pub epoch_floors: Vec<Lsn>,
+    /// Where an epoch starts or ends within the run. Reads combine the rebuilt versions on one side
+    /// of such an LSN with those of an earlier ingest on the other.
+    pub epoch_boundaries: BTreeSet<Lsn>,
     target: Branch,
     damaged: Arc<Run>,
+    /// Garbage collection waits, because it could add an epoch boundary.
+    horizon_guard: OwnedRwLockWriteGuard<()>,
 }
 
 impl Branch {
@@ -116,15 +120,19 @@ impl Branch {
         let (core, target) = (self.core.clone(), self.clone());
         let generation = core.load().await?;
         core.check_ownership().await?;
+        let horizon_guard = core.horizon_lock.clone().write_owned().await;
         let recompute = async move { core.recompute_run(id).await };
-        let references = self.core.run_detached(recompute).await?;
-        let Some(damaged) = references.first().cloned() else {
+        let Some(damaged) = self.core.run_detached(recompute).await? else {
             return Ok(None);
         };
         let core = &self.core;
         let checkpoint = (damaged.rebuild_checkpoint.clone())
             .filter(|start| start.lsn >= core.get_manifest().horizon || start.lsn == core.start_lsn)
             .ok_or_else(|| core.report_irreplaceable(id))?;
+        // A previous owner could otherwise add an epoch boundary too.
+        core.run_detached(core.clone().take_over()).await?;
+        let mut epoch_boundaries = core.list_epoch_boundaries().await?;
+        epoch_boundaries.retain(|&lsn| checkpoint.lsn < lsn && lsn < damaged.lsns.ceiling);
         let options = BranchOptions {
             key: core.key,
             shard: core.shard,
@@ -136,9 +144,10 @@ impl Branch {
         Ok(Some(Rebuild {
             branch: Self::create(core.store.clone(), options, Some((checkpoint, generation))),
             end_lsn: damaged.lsns.ceiling,
-            epoch_floors: references.iter().map(|run| run.lsns.floor).collect(),
+            epoch_boundaries,
             target,
             damaged,
+            horizon_guard,
         }))
     }
 }
@@ -177,7 +186,7 @@ impl Rebuild {
                 .write_merged_run(RunKind::Merge, &inputs, lsns, Retention::All)
                 .await?;
             target.replace_run(&self.damaged, run).await?;
-            drop(self.branch);
+            drop((self.branch, self.horizon_guard));
             target.retire_runs(inputs).await
         };
         self.target.core.run_detached(replace).await
@@ -192,34 +201,40 @@ impl BranchCore {
         ))
     }
 
-    /// Returns each epoch's reference to a history run. A summary is recomputed from the epoch
+    /// Returns every epoch of `manifest`, oldest first.
+    async fn load_epochs(&self, manifest: &Manifest) -> Result<Vec<Epoch>> {
+        let segments = self.load_segments(&manifest.segments).await?;
+        let packed = segments.iter().flat_map(|segment| &segment.epochs);
+        let epochs = packed.chain(&manifest.sealed).chain([&manifest.current]);
+        Ok(epochs.cloned().collect())
+    }
+
+    async fn list_epoch_boundaries(&self) -> Result<BTreeSet<Lsn>> {
+        let epochs = self.load_epochs(&self.get_manifest()).await?;
+        let get_boundaries = |epoch: &Epoch| [epoch.start_lsn, epoch.end_lsn];
+        Ok(epochs.iter().flat_map(get_boundaries).collect())
+    }
+
+    /// Returns the run `id` if it is a live history run. A summary is recomputed from the epoch
     /// that it sealed, and an inherited summary is dropped until a read asks for it again.
-    async fn recompute_run(self: &Arc<Self>, id: RunId) -> Result<Vec<Arc<Run>>> {
+    async fn recompute_run(self: &Arc<Self>, id: RunId) -> Result<Option<Arc<Run>>> {
         let manifest = self.get_manifest();
         if let Some(run) = manifest.inherited.clone().filter(|run| run.id == id) {
             self.publish(|manifest| manifest.inherited.take_if(|run| run.id == id).is_some())
                 .await?;
             self.state.lock().is_inheriting = false;
             self.retire_runs(vec![run]).await?;
-            return Ok(Vec::new());
+            return Ok(None);
         }
-        let segments = self.load_segments(&manifest.segments).await?;
-        let sealed = segments
-            .iter()
-            .flat_map(|segment| &segment.epochs)
-            .chain(&manifest.sealed);
-        let epochs: Vec<&Epoch> = sealed.chain([&manifest.current]).collect();
+        let epochs = self.load_epochs(&manifest).await?;
         let find_run = |runs: &[Arc<Run>]| runs.iter().find(|run| run.id == id).cloned();
         let Some(damaged) = epochs.iter().find_map(|epoch| find_run(&epoch.summaries)) else {
-            return Ok(epochs
-                .iter()
-                .filter_map(|epoch| find_run(&epoch.history))
-                .collect());
+            return Ok(epochs.iter().find_map(|epoch| find_run(&epoch.history)));
         };
         let lsns = damaged.lsns;
         let is_source =
-            |epoch: &&&Epoch| epoch.end_lsn == lsns.ceiling && epoch.thinned_to.is_none();
-        let epoch = *epochs
+            |epoch: &&Epoch| epoch.end_lsn == lsns.ceiling && epoch.thinned_to.is_none();
+        let epoch = epochs
             .iter()
             .find(is_source)
             .ok_or_else(|| self.report_irreplaceable(id))?;
@@ -228,7 +243,7 @@ impl BranchCore {
             .await?;
         let summary = self.write_summary(view, lsns).await?;
         self.replace_run(&damaged, summary).await?;
-        Ok(Vec::new())
+        Ok(None)
     }
 
     /// Points every reference to `damaged` at `replacement`, which covers at least the same LSNs.

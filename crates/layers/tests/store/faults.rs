@@ -252,7 +252,7 @@ async fn rebuild_names_the_horizon_at_which_an_epoch_starts_within_its_run() {
     let newest_run = branch.verify().await.unwrap().damaged_runs.pop().unwrap();
     let rebuild = branch.begin_rebuild(newest_run).await.unwrap().unwrap();
     assert_eq!(rebuild.branch.get_ingested_lsn(), START_LSN);
-    assert_eq!(rebuild.epoch_floors, [horizon]);
+    assert_eq!(rebuild.epoch_boundaries, [horizon].into());
 }
 
 #[tokio::test(flavor = "multi_thread")]

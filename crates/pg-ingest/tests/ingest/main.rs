@@ -9,4 +9,5 @@ mod invalid_records;
 mod many_relations;
 mod oracle;
 mod randomized_cuts;
+mod rebuilds;
 mod stock_recovery;

@@ -5,10 +5,11 @@ use crate::harness::{Storage, SyntheticLog, TENANT, TestShard, load_template};
 use bytes::Bytes;
 use layers::{Geometry, RunId, StoreOptions};
 use object_client::ObjectClient;
-use pg_ingest::{BranchReader, Error, Ingester, Result, TemplateState};
+use pg_ingest::{BranchReader, Error, Ingester, RebuildIngester, Result, TemplateState};
 use pg_wal::CheckPoint;
 use rand::prelude::*;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use stock_postgres::StockPostgres;
@@ -95,32 +96,42 @@ impl BranchModel {
         self.wal.extend(self.log.take_wal());
     }
 
-    /// Ingests the log through `end_lsn` in batches of random sizes.
-    async fn ingest_log(
-        &self,
-        reader: &Arc<BranchReader>,
-        end_lsn: Lsn,
-        batch_limits: &[usize],
-        random: &mut StdRng,
-    ) -> Result<()> {
+    /// Ingests the rest of the log in batches of random sizes.
+    async fn ingest_log(&self, reader: &Arc<BranchReader>, random: &mut StdRng) -> Result<()> {
         let mut ingester = Ingester::open(reader.clone()).await?;
         if random.random() {
             ingester.expire_times(self.get_horizon().max_commit_time);
         }
-        let record_count_max = *batch_limits.choose(random).unwrap();
-        let get_offset = |lsn: Lsn| lsn.bytes_since(self.get_start().lsn) as usize;
-        while ingester.get_lsn() < end_lsn {
-            let batch_start = ingester.get_lsn();
-            let first_index = self
-                .boundaries
-                .partition_point(|boundary| boundary.point.lsn <= batch_start);
-            let last_index = first_index + random.random_range(0..record_count_max);
-            let last_boundary = self.boundaries[last_index.min(self.boundaries.len() - 1)];
-            let batch_end = last_boundary.point.lsn.min(end_lsn);
-            let wal = &self.wal[get_offset(batch_start)..get_offset(batch_end)];
+        for wal in self.split_log(
+            ingester.get_lsn()..self.log.point.lsn,
+            INGEST_BATCH_LIMITS,
+            random,
+        ) {
             ingester = ingester.ingest_wal(Bytes::copy_from_slice(wal)).await?;
         }
         Ok(())
+    }
+
+    fn split_log(
+        &self,
+        mut lsns: Range<Lsn>,
+        batch_limits: &[usize],
+        random: &mut StdRng,
+    ) -> Vec<&[u8]> {
+        let record_count_max = *batch_limits.choose(random).unwrap();
+        let get_offset = |lsn: Lsn| lsn.bytes_since(self.get_start().lsn) as usize;
+        let mut batches = Vec::new();
+        while !lsns.is_empty() {
+            let first_index = self
+                .boundaries
+                .partition_point(|boundary| boundary.point.lsn <= lsns.start);
+            let last_index = first_index + random.random_range(0..record_count_max);
+            let last_boundary = self.boundaries[last_index.min(self.boundaries.len() - 1)];
+            let batch_end = last_boundary.point.lsn.min(lsns.end);
+            batches.push(&self.wal[get_offset(lsns.start)..get_offset(batch_end)]);
+            lsns.start = batch_end;
+        }
+        batches
     }
 
     async fn check_boundary(&self, reader: &BranchReader, boundary_index: usize) -> Result<()> {
@@ -294,14 +305,7 @@ impl<'a> Scenario<'a> {
                 self.assignment_generation,
             );
             owner.shards.push((layers, reader.clone()));
-            model
-                .ingest_log(
-                    &reader,
-                    model.log.point.lsn,
-                    INGEST_BATCH_LIMITS,
-                    &mut self.io_random,
-                )
-                .await?;
+            model.ingest_log(&reader, &mut self.io_random).await?;
         }
         Ok(())
     }
@@ -316,14 +320,7 @@ impl<'a> Scenario<'a> {
         let model = &mut self.branches[branch_index];
         let (_, reader) = &self.owner.shards[branch_index];
         model.append_records(&mut self.action_random);
-        model
-            .ingest_log(
-                reader,
-                model.log.point.lsn,
-                INGEST_BATCH_LIMITS,
-                &mut self.io_random,
-            )
-            .await?;
+        model.ingest_log(reader, &mut self.io_random).await?;
         self.record_event(Event::Ingest);
         Ok(())
     }
@@ -453,7 +450,7 @@ impl<'a> Scenario<'a> {
 
     async fn rebuild_run(&mut self, branch_index: usize, run: RunId) -> Result<()> {
         let model = &self.branches[branch_index];
-        let (layers, _) = &self.owner.shards[branch_index];
+        let (layers, reader) = &self.owner.shards[branch_index];
         let rebuild = match layers.begin_rebuild(run).await {
             Err(layers::Error::Invalid(reason))
                 if model.horizon_index > 0 && reason.contains("before the retention window") =>
@@ -465,18 +462,13 @@ impl<'a> Scenario<'a> {
         let Some(rebuild) = rebuild else {
             return Ok(());
         };
-        let reader = Arc::new(BranchReader::new(
-            rebuild.branch.clone(),
-            self.template.clone(),
-            self.shard,
-            model.get_start(),
-        ));
-        for &end_lsn in rebuild.epoch_floors.iter().chain([&rebuild.end_lsn]) {
-            model
-                .ingest_log(&reader, end_lsn, REBUILD_BATCH_LIMITS, &mut self.io_random)
-                .await?;
+        let end_lsn = rebuild.end_lsn;
+        let mut ingester = RebuildIngester::open(reader, rebuild).await?;
+        let lsns = ingester.get_lsn()..end_lsn;
+        for wal in model.split_log(lsns, REBUILD_BATCH_LIMITS, &mut self.io_random) {
+            ingester = ingester.ingest_wal(wal).await?;
         }
-        rebuild.finish().await?;
+        ingester.finish_rebuild().await?;
         self.record_event(Event::Rebuild);
         Ok(())
     }
