@@ -76,6 +76,29 @@ not show the cost of returning memory.
 At 8d4d2dc, the ten-minute run from the top of this page reached 100 MB/s, and the page node peaked at 2,521 MB
 of its 3,221 MB.
 
+### Cached reads behind stalled ones
+
+The turns made one queue for all tenants. In an outage, reads that waited for the object store filled its
+budget, and a cached scan then waited 2 s for each read ahead of it.
+
+| Option | Verdict |
+|---|---|
+| Release the reservation while a read waits for the store | Not built. The read keeps the blocks that it has decoded, so memory would have no bound |
+| Cancel a read that has held its turn for some time | Not built. Each stalled read still delays the queue by that time, and a slow store would make no progress |
+| Try every read against the caches first | Not built. Every cold read would search its indexes twice |
+| **Only a read that finds the budget full tries the caches first, in a separate eighth of it** | Chosen. A miss frees that memory at once and joins the queue. Uncontended reads do no more work |
+
+One run each of a development build on a shared machine, with 512 MiB and 96 tenants of 8 MB. Layer downloads
+failed, 95 tenants started cold scans, and 3 s later another scanned a table that the page node had cached:
+
+| The cache-only attempt | Cached scan | Peak MiB |
+|---|---|---|
+| Disabled | Not finished after 20 s | 382 |
+| Enabled | 42 ms | 383 |
+
+That run takes 90 s and is timed, so the permanent tests cover the admission and the cache-only read separately.
+A tenant's own stalled reads still fill its share. Letting cached reads pass those too would let a busy tenant exceed its share.
+
 ## The log node
 
 Only its cache had a configured size, 128 MiB. The peak was 258 to 416 MB in ten minutes of full load, and 557 MiB while the archive caught up after an outage. Reading the code showed worse cases that no run had reached:

@@ -92,7 +92,7 @@ wake-ups, durability and fencing.
 |---|---|
 | After an interrupted promotion, a new branch could take the promoted branch's previous name, and its writes reached `main`. A second promotion also left the first one's replaced branch reachable | Both reproduced and fixed ([control-state.md](control-state.md)) |
 | One paused page node could hold all of a log node's response memory, and idle streams allocated a buffer at each poll | Found by reading, and fixed |
-| In an outage, many tenants' stalled reads can delay scans of cached pages | Found by reading. Not fixed; `docs/guarantees.md` states it |
+| In an outage, many tenants' stalled reads can delay scans of cached pages | Found by reading. Later [reproduced and fixed](memory-budget.md#cached-reads-behind-stalled-ones) |
 | If both an epoch's history run and the summary after it are lost, their rebuild may leave a gap of up to 256 kB in the record index. Cuts there fail, and are never wrong | Found by reading. Later [reproduced and fixed](failure-catalog-page-service.md#rebuilds-across-the-horizon) |
 
 ## As a new user

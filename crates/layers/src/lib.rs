@@ -35,7 +35,7 @@ mod view;
 mod workers;
 
 pub use batch::Batch;
-pub use branch::{Branch, BranchOptions, BranchStatistics, Rebuild, VerifyReport};
+pub use branch::{Branch, BranchOptions, BranchStatistics, MissPolicy, Rebuild, VerifyReport};
 pub use chain::VersionKind;
 pub use error::{Error, Result};
 pub use manifest::Checkpoint;

@@ -5,6 +5,8 @@
 //! in flight, and always one request, so within its share it waits for no other tenant. Small reads
 //! are counted apart from bulk reads, and never queue behind a scan. Requests that are larger than
 //! their tenant's share also take turns within one budget, which bounds their memory for any `n`.
+//! Reads that wait for the object store can fill that budget, so a part of it is kept for reads that
+//! only the caches serve.
 
 use log_reader::{ReadBudget, ReadReservation};
 use parking_lot::Mutex;
@@ -15,6 +17,8 @@ use tokio::time::Instant;
 use types::{PAGE_BYTES, TenantId};
 
 const SMALL_READ_PAGES_MAX: u64 = 16;
+/// Cache-only reads get one in this many bytes of the budget for oversized reads.
+const CACHE_ONLY_BUDGET_DIVISOR: u64 = 8;
 /// A tenant may read this far ahead of its rate.
 const READ_BURST: Duration = Duration::from_secs(1);
 /// A read that would wait longer is refused at no charge, well before its caller's timeout.
@@ -34,15 +38,18 @@ pub(crate) struct Admission {
 struct Queues {
     tenants: Mutex<HashMap<TenantId, Queue>>,
     oversized_read_budget: ReadBudget,
+    /// For oversized reads that find `oversized_read_budget` full.
+    cache_only_budget: ReadBudget,
 }
 
 impl Queues {
     fn new(pages_in_flight_max: u32) -> Self {
+        let byte_count = u64::from(pages_in_flight_max) * PAGE_BYTES as u64;
+        let cache_only_bytes = byte_count / CACHE_ONLY_BUDGET_DIVISOR;
         Self {
             tenants: Mutex::default(),
-            oversized_read_budget: ReadBudget::new(
-                u64::from(pages_in_flight_max) * PAGE_BYTES as u64,
-            ),
+            oversized_read_budget: ReadBudget::new(byte_count - cache_only_bytes),
+            cache_only_budget: ReadBudget::new(cache_only_bytes),
         }
     }
 }
@@ -57,6 +64,8 @@ pub(crate) struct ReadPermit<'a> {
     tenant: TenantId,
     _permit: Option<OwnedSemaphorePermit>,
     _reservation: ReadReservation,
+    /// The size of the reservation, if it is from `cache_only_budget`.
+    cache_only_bytes: Option<u64>,
 }
 
 impl Admission {
@@ -92,7 +101,8 @@ impl Admission {
         Ok(now + delay)
     }
 
-    /// Waits until `tenant` may start a read of `page_count` pages. Cancel-safe.
+    /// Waits until `tenant` may start a read of `page_count` pages, which must begin with
+    /// [`ReadPermit::try_cached_read`]. Cancel-safe.
     pub async fn admit_read(&self, tenant: TenantId, page_count: u64) -> ReadPermit<'_> {
         let queues = match page_count <= SMALL_READ_PAGES_MAX {
             true => &self.small_reads,
@@ -112,14 +122,39 @@ impl Admission {
             tenant,
             _permit: None,
             _reservation: ReadReservation::default(),
+            cache_only_bytes: None,
         };
         let cost = (page_count * tenant_count).min(self.pages_in_flight_max.into());
         read._permit = permits.acquire_many_owned(cost as u32).await.ok();
         if page_count * tenant_count > cost {
             let byte_count = page_count * PAGE_BYTES as u64;
-            read._reservation = queues.oversized_read_budget.reserve_bytes(byte_count).await;
+            let reserve = queues.oversized_read_budget.reserve_bytes(byte_count);
+            let reserve_cache_only = queues.cache_only_budget.reserve_bytes(byte_count);
+            (read._reservation, read.cache_only_bytes) = tokio::select! {
+                biased;
+                reservation = reserve => (reservation, None),
+                reservation = reserve_cache_only => (reservation, Some(byte_count)),
+            };
         }
         read
+    }
+}
+
+impl ReadPermit<'_> {
+    /// Runs `read_cached`, which must not wait for the object store, if the permit allows nothing
+    /// else. Returns its value, or else `None` once the permit allows any read.
+    pub async fn try_cached_read<T, E, F>(&mut self, read_cached: impl FnOnce() -> F) -> Option<T>
+    where
+        F: Future<Output = Result<T, E>>,
+    {
+        let byte_count = self.cache_only_bytes.take()?;
+        if let Ok(value) = read_cached().await {
+            return Some(value);
+        }
+        drop(std::mem::take(&mut self._reservation));
+        let budget = &self.queues.oversized_read_budget;
+        self._reservation = budget.reserve_bytes(byte_count).await;
+        None
     }
 }
 
@@ -139,6 +174,9 @@ impl Drop for ReadPermit<'_> {
 mod tests {
     use super::*;
     use futures::FutureExt;
+    use futures::future::{join_all, ready};
+    use std::ops::Range;
+    use tokio::task::unconstrained;
 
     const PAGES_IN_FLIGHT_MAX: u32 = 16_384;
     const BULK_PAGE_COUNT: u64 = 1024;
@@ -174,15 +212,38 @@ mod tests {
         assert!(schedule(2).unwrap() <= Instant::now());
     }
 
+    async fn start_read(admission: &Admission, id: u64, is_cached: bool) -> ReadPermit<'_> {
+        let mut permit = admission.admit_read(TenantId(id), BULK_PAGE_COUNT).await;
+        let read_cached = || ready(is_cached.then_some(()).ok_or(()));
+        permit.try_cached_read(read_cached).await;
+        permit
+    }
+
+    /// Returns the permits of the tenants among `ids` whose read starts without waiting.
+    fn start_reads(admission: &Admission, ids: Range<u64>, is_cached: bool) -> Vec<ReadPermit<'_>> {
+        ids.filter_map(|id| unconstrained(start_read(admission, id, is_cached)).now_or_never())
+            .collect()
+    }
+
     #[tokio::test(start_paused = true)]
     async fn bounds_the_reads_of_many_tenants_and_admits_one_beside_stalled_reads() {
         let admission = Admission::new(PAGES_IN_FLIGHT_MAX);
-        let admit_read = |id| admission.admit_read(TenantId(id), BULK_PAGE_COUNT);
-        let reads: Vec<_> = (0..100)
-            .filter_map(|id| tokio::task::unconstrained(admit_read(id)).now_or_never())
-            .collect();
-        assert_eq!(reads.len(), 32);
-        admit_read(100).await;
+        let stalled_reads = start_reads(&admission, 0..100, false);
+        assert_eq!(stalled_reads.len(), 30);
+        start_read(&admission, 100, false).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn cached_reads_pass_stalled_and_queued_reads_within_the_memory_bound() {
+        let admission = Admission::new(PAGES_IN_FLIGHT_MAX);
+        let stalled_reads = start_reads(&admission, 0..100, false);
+        let queued_reads = (100..110).map(|id| start_read(&admission, id, false));
+        let mut queued_reads = unconstrained(join_all(queued_reads));
+        assert!((&mut queued_reads).now_or_never().is_none());
+        for _ in 0..3 {
+            let cached_reads = start_reads(&admission, 200..300, true);
+            assert_eq!((stalled_reads.len(), cached_reads.len()), (30, 2));
+        }
     }
 
     #[test]

@@ -4,6 +4,7 @@ use crate::branch::Branch;
 use crate::error::convert_error;
 use crate::registry::Registry;
 use bytes::Bytes;
+use layers::MissPolicy;
 use rpc::page::{
     BootState, CloseBranches, CollectGarbage, FindCut, FlushBranch, GetBootState, GetPages,
     IngestStatus, OpenBranch, PAGES_PER_REQUEST_MAX, ResolveLsn, VerifyBranch, VerifyReport,
@@ -92,10 +93,17 @@ async fn get_pages(registry: Arc<Registry>, request: GetPages) -> Result<Bytes> 
         )
         .await;
     }
-    let _permit = registry.admission.admit_read(key.tenant, page_count).await;
+    let mut permit = registry.admission.admit_read(key.tenant, page_count).await;
     metrics::counter!("bunting_page_reads_total").increment(page_count);
     branch.start_slru_prefetch(&ranges, lsn);
-    let pages = (branch.run_with_repair(|| branch.reader.read_pages(&ranges, lsn))).await?;
+    let read_pages = |policy| branch.reader.read_pages_with_policy(&ranges, lsn, policy);
+    let pages = match permit
+        .try_cached_read(|| read_pages(MissPolicy::Fail))
+        .await
+    {
+        Some(pages) => pages,
+        None => (branch.run_with_repair(|| read_pages(MissPolicy::Download))).await?,
+    };
     // Waits with the permit, so a compute host that receives slowly starts no further reads.
     rpc::reserve_response_memory(pages.len() as u64).await;
     Ok(pages)

@@ -5,7 +5,7 @@ use crate::directory::{self, BUCKET_COUNT, ForkId};
 use crate::record_index::ChunkReader;
 use crate::{Error, Result, TemplateState, key};
 use bytes::Bytes;
-use layers::Branch;
+use layers::{Branch, MissPolicy};
 use std::sync::Arc;
 use types::{BlockRange, Key, LogPoint, Lsn, PAGE_BYTES, ShardId, Timestamp};
 
@@ -34,7 +34,19 @@ impl BranchReader {
 
     /// Returns the pages of `ranges`, concatenated. A block that the log never wrote is zeros.
     pub async fn read_pages(&self, ranges: &[BlockRange], lsn: Lsn) -> Result<Bytes> {
-        let mut pages = self.read_values(&self.list_page_keys(ranges)?, lsn).await?;
+        self.read_pages_with_policy(ranges, lsn, MissPolicy::Download)
+            .await
+    }
+
+    pub async fn read_pages_with_policy(
+        &self,
+        ranges: &[BlockRange],
+        lsn: Lsn,
+        policy: MissPolicy,
+    ) -> Result<Bytes> {
+        let keys = self.list_page_keys(ranges)?;
+        let values = self.layers.read_with_policy(&keys, lsn, policy).await?;
+        let mut pages: Vec<Bytes> = values.into_iter().map(Option::unwrap_or_default).collect();
         for page in &mut pages {
             match page.len() {
                 0 => *page = Bytes::from_static(&[0; PAGE_BYTES]),

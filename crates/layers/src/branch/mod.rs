@@ -35,6 +35,7 @@ use crate::store::StoreCore;
 use crate::{Checkpoint, Error, Geometry, Materializer, Result};
 
 pub(crate) use ingest::FROZEN_MEMTABLES_MAX;
+pub use read::MissPolicy;
 pub use repair::{Rebuild, VerifyReport};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);

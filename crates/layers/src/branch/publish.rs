@@ -256,6 +256,7 @@ impl BranchCore {
         if let Some(segment) = cache.get(cache_key).filter(|_| access != Access::Uncached) {
             return Ok(segment);
         }
+        access.check_download_allowed()?;
         let key = get_segment_key(self.key, reference.id);
         let invalid =
             |reason: &dyn std::fmt::Display| Error::Invalid(format!("object {key}: {reason}"));

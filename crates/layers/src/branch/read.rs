@@ -23,14 +23,36 @@ const KEYS_PER_TASK: usize = 128;
 const SCAN_KEYS_MIN: usize = 32;
 const TASKS_PER_READ_MAX: usize = 32;
 
+/// What a read does about data that neither the memory cache nor the disk cache holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MissPolicy {
+    Download,
+    /// Returns [`Error::Unavailable`] without waiting for the object store.
+    Fail,
+}
+
 impl Branch {
     /// Returns the value of each of `keys` at `lsn`. Consecutive keys are cheapest.
     ///
     /// Does not wait for ingest, of this branch or of an ancestor. At or below the start LSN it
     /// does not wait for this branch's manifest either.
     pub async fn read(&self, keys: &[Key], lsn: Lsn) -> Result<Vec<Option<Bytes>>> {
+        self.read_with_policy(keys, lsn, MissPolicy::Download).await
+    }
+
+    /// Like [`Self::read`]. With either `policy` it waits for a manifest that is not loaded yet.
+    pub async fn read_with_policy(
+        &self,
+        keys: &[Key],
+        lsn: Lsn,
+        policy: MissPolicy,
+    ) -> Result<Vec<Option<Bytes>>> {
+        let mut access = match policy {
+            MissPolicy::Download => Access::Foreground,
+            MissPolicy::Fail => Access::CacheOnly,
+        };
         let mut view = self.core.create_view();
-        self.core.extend_view(&mut view, lsn, true).await?;
+        self.core.extend_view(&mut view, lsn, true, access).await?;
         metrics::histogram!("bunting_page_read_branches").record(view.branch_floors.len() as f64);
         if view.branch_floors.len() > LINEAGE_BRANCHES_MIN && lsn >= self.core.start_lsn {
             self.core.start_inheritance();
@@ -39,10 +61,9 @@ impl Branch {
         let is_consecutive = |run: &[Key]| {
             run[SCAN_KEYS_MIN - 1].0.wrapping_sub(run[0].0) == SCAN_KEYS_MIN as u128 - 1
         };
-        let access = match keys.windows(SCAN_KEYS_MIN).any(is_consecutive) {
-            true => Access::Scan,
-            false => Access::Foreground,
-        };
+        if policy == MissPolicy::Download && keys.windows(SCAN_KEYS_MIN).any(is_consecutive) {
+            access = Access::Scan;
+        }
         if keys.len() <= KEYS_PER_TASK {
             return view.read(keys, access).await?.into_iter().collect();
         }
@@ -63,7 +84,10 @@ impl Branch {
     /// Downloads what a read of `ranges` at `lsn` needs. Errors are left to that read.
     pub async fn prefetch(&self, ranges: &[RangeInclusive<Key>], lsn: Lsn) {
         let mut view = self.core.create_view();
-        if self.core.extend_view(&mut view, lsn, true).await.is_ok() {
+        let extend = self
+            .core
+            .extend_view(&mut view, lsn, true, Access::Foreground);
+        if extend.await.is_ok() {
             let keys = ranges.iter().map(|range| (*range.start(), *range.end()));
             view.prefetch(keys.collect()).await;
         }
@@ -74,7 +98,8 @@ impl BranchCore {
     /// Returns the view at `lsn` as long as the runs still hold that state, even below the horizon.
     pub async fn build_internal_view(self: &Arc<Self>, lsn: Lsn) -> Result<View> {
         let mut view = self.create_view();
-        self.extend_view(&mut view, lsn, false).await?;
+        self.extend_view(&mut view, lsn, false, Access::Foreground)
+            .await?;
         Ok(view)
     }
 
@@ -88,7 +113,8 @@ impl BranchCore {
         let mut view = self.create_view();
         view.manifests.push(manifest.clone());
         self.add_runs(&mut view, epoch.iter_runs().rev(), lsn);
-        self.extend_view(&mut view, self.start_lsn, false).await?;
+        self.extend_view(&mut view, self.start_lsn, false, Access::Foreground)
+            .await?;
         Ok(view)
     }
 
@@ -107,12 +133,15 @@ impl BranchCore {
         view: &mut View,
         mut lsn: Lsn,
         mut checks_horizon: bool,
+        access: Access,
     ) -> Result<()> {
         let mut next = Some(self);
         while let Some(branch) = next {
             let source_count = view.sources.len();
             if lsn > branch.start_lsn {
-                branch.add_own_sources(view, lsn, checks_horizon).await?;
+                branch
+                    .add_own_sources(view, lsn, checks_horizon, access)
+                    .await?;
                 lsn = branch.start_lsn;
             }
             if lsn == branch.start_lsn {
@@ -137,6 +166,7 @@ impl BranchCore {
         view: &mut View,
         lsn: Lsn,
         checks_horizon: bool,
+        access: Access,
     ) -> Result<()> {
         self.load().await?;
         let manifest = {
@@ -159,9 +189,7 @@ impl BranchCore {
             .segments
             .partition_point(|segment| segment.end_lsn <= lsn);
         let segment = match manifest.segments.get(segment_index) {
-            Some(reference) => {
-                Some(Box::pin(self.load_segment(reference, Access::Foreground)).await?)
-            }
+            Some(reference) => Some(Box::pin(self.load_segment(reference, access)).await?),
             None => None,
         };
         let epochs = segment

@@ -199,6 +199,9 @@ impl Cache {
             .flat_map(split)
             .map(&mut read_cached)
             .collect();
+        if !missing_indexes.is_empty() {
+            access.check_download_allowed()?;
+        }
         let _permit = match !access.is_foreground() && !missing_indexes.is_empty() {
             true => self.background_permits.acquire().await.ok(),
             false => None,

@@ -22,6 +22,8 @@ pub(crate) enum Access {
     /// A foreground read that keeps blocks out of the memory cache, where they would replace those
     /// that are read repeatedly.
     Scan,
+    /// Like `Scan`, but fails where it would wait for the object store.
+    CacheOnly,
     /// Keeps blocks out of the memory cache.
     Background,
     /// Bypasses every cache, to learn what the object store holds.
@@ -31,7 +33,16 @@ pub(crate) enum Access {
 impl Access {
     /// Returns whether a client waits for the read.
     pub fn is_foreground(self) -> bool {
-        matches!(self, Self::Foreground | Self::Scan)
+        matches!(self, Self::Foreground | Self::Scan | Self::CacheOnly)
+    }
+
+    pub fn check_download_allowed(self) -> Result<()> {
+        match self {
+            Self::CacheOnly => Err(Error::Unavailable(
+                "a cache-only read missed the cache".into(),
+            )),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -250,6 +261,7 @@ impl RunReader {
                 return Ok(contents);
             }
             self.cache.evict_ranges(&self.run, &ranges);
+            access.check_download_allowed()?;
         }
         let contents = self.read_uncached(&ranges).await?;
         match find_mismatch(&contents) {

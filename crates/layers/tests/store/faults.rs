@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use layers::{Batch, Branch, Error, VersionKind};
+use layers::{Batch, Branch, Error, MissPolicy, VersionKind};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use types::{Key, Lsn};
@@ -366,4 +366,28 @@ async fn memtables_of_closed_branches_do_not_block_other_appends() {
     }
     log.check_history(&closed[98], 0..KEY_COUNT, START_LSN, 7)
         .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cache_only_read_never_waits_for_the_object_store() {
+    let (bucket, log) = create_history().await;
+    let keys: Vec<Key> = (0..4).map(Key).collect();
+    // The first LSN needs a segment of the manifest, and the second only its root.
+    for lsn in [START_LSN + 800, log.get_end_lsn()] {
+        let node = bucket.start_node(1, layers::StoreOptions::default());
+        let branch = node.open_root();
+        branch.get_checkpoint().await.unwrap();
+        let read_in_outage = async || {
+            node.connection.faults.lock().paused_prefix = Some("GET ");
+            let result = branch.read_with_policy(&keys, lsn, MissPolicy::Fail).await;
+            node.connection.faults.lock().paused_prefix = None;
+            result
+        };
+        let error = read_in_outage().await.unwrap_err();
+        assert_eq!(error.to_string(), "a cache-only read missed the cache");
+        assert_eq!(node.connection.statistics.lock().paused_request_count, 0);
+        log.check_read(&branch, 0..4, lsn).await;
+        let expected = keys.iter().map(|&key| log.get_value(key, lsn)).collect();
+        assert_eq!(read_in_outage().await, Ok(expected));
+    }
 }
