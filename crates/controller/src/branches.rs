@@ -122,6 +122,7 @@ impl Controller {
         })
     }
 
+    /// Returns once the branch is unreachable. A visit completes a fence that fails.
     pub async fn delete_branch(
         &self,
         name: &str,
@@ -139,10 +140,12 @@ impl Controller {
             record.delete_branch(id, now)
         });
         let tenant = update.await?;
-        if tenant.get_live_branch(id).is_err()
-            && let Err(error) = self.revoke_writer(&tenant, id).await
-        {
-            tracing::warn!(branch = %id, %error, "a deleted branch will be fenced later");
+        if tenant.get_live_branch(id).is_err() {
+            self.revoke_writer(&tenant, id).await.map_err(|error| {
+                Error::unavailable(format!(
+                    "branch {branch_name:?} is deleted, but stays reachable until its log nodes answer: {error}"
+                ))
+            })?;
         }
         Ok(self.describe_branch(&tenant, tenant.get_branch(id)?))
     }

@@ -248,6 +248,18 @@ async fn a_deletion_is_fenced_after_its_controller_has_died() {
 }
 
 #[tokio::test]
+async fn a_deletion_that_cannot_fence_does_not_report_success() {
+    let cluster = TestCluster::start().await;
+    create_branches(&cluster).await;
+    cluster.kill_node("log-1");
+    cluster.kill_node("log-2");
+    let command = ["branch", "delete", "shop", "repaired"];
+    let failure = cluster.expect_failure(&command).await;
+    assert_eq!(failure.get_code(), "unavailable");
+    assert_eq!(list_branches(&cluster, &[]).await, ["main"]);
+}
+
+#[tokio::test]
 async fn a_reused_name_does_not_reach_an_unfenced_deleted_branch() {
     let cluster = TestCluster::start().await;
     let (main, repaired) = create_branches(&cluster).await;
