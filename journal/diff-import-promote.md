@@ -120,3 +120,16 @@ Sources on PostgreSQL 9.6 and 12 gave the same results for event triggers, row s
 
 A constraint whose function relies on `search_path` still fails, as in any `pg_restore`. Restoring with the
 source's path could bind the dump's unqualified built-in names to a user's overloads.
+
+## Roles that gained rows in an import
+
+Comparing each role's privileges in the source and in the tenant showed six ways in which a role gained access.
+
+| In the source | In the tenant | Fix |
+|---|---|---|
+| A `SECURITY DEFINER` function whose owner is subject to policies | It ran as `owner`, for `PUBLIC` | Only `owner` may call it. A body's tables are unknown, so any table that its owner cannot read in full counts |
+| A grant by a role other than the object's owner | `SET SESSION AUTHORIZATION` failed, which rolled back the same entry's `REVOKE ... FROM PUBLIC` | A separate step revokes the default privileges that the source lacks |
+| A `NOINHERIT` member | It inherited | The attribute is copied |
+| A restrictive policy that applies through a role with no grant of its own | The chain of memberships was broken | Every role's ancestors are copied |
+| A member of an ordinary role named `owner` | It had the privileges of the tenant's owner | That membership is omitted and reported |
+| A restrictive policy that calls an unsupported function | `--skip-unsupported` kept only the permissive policies | Refused |

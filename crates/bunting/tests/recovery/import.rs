@@ -219,6 +219,67 @@ async fn views_under_row_security_neither_lose_nor_expose_rows() {
 }
 
 #[tokio::test]
+async fn no_role_gains_access_to_rows() {
+    let (source, url) = start_source(
+        "CREATE ROLE web; CREATE ROLE author; CREATE ROLE gateway NOINHERIT IN ROLE author;
+         CREATE ROLE contractors; CREATE ROLE team IN ROLE contractors; CREATE ROLE intern IN ROLE team;
+         CREATE ROLE owner; CREATE ROLE customer IN ROLE owner;
+         CREATE TABLE salaries AS SELECT generate_series(1, 10) id; ALTER TABLE salaries ENABLE ROW LEVEL SECURITY;
+         CREATE POLICY visible ON salaries USING (id < 6); GRANT SELECT ON salaries TO author, intern;
+         CREATE POLICY limited ON salaries AS RESTRICTIVE TO contractors USING (id < 3);
+         CREATE FUNCTION count_visible() RETURNS bigint SECURITY DEFINER LANGUAGE sql AS 'SELECT count(*) FROM public.salaries';
+         CREATE FUNCTION count_granted() RETURNS bigint SECURITY DEFINER RETURN (SELECT count(*) FROM salaries);
+         ALTER FUNCTION count_visible OWNER TO author; ALTER FUNCTION count_granted OWNER TO author;
+         GRANT EXECUTE ON FUNCTION count_granted TO web;
+         CREATE FUNCTION count_all(salaries) RETURNS bigint SECURITY DEFINER RETURN (SELECT count(*) FROM salaries);
+         CREATE FUNCTION count_all() RETURNS bigint SECURITY DEFINER RETURN 0;
+         REVOKE ALL ON FUNCTION count_all(salaries) FROM PUBLIC; REVOKE ALL ON SCHEMA public FROM PUBLIC;
+         GRANT ALL ON FUNCTION count_all(salaries) TO author WITH GRANT OPTION;
+         GRANT USAGE ON SCHEMA public TO author, gateway, owner, customer WITH GRANT OPTION;
+         SET ROLE author; GRANT ALL ON FUNCTION count_all(salaries) TO intern; GRANT USAGE ON SCHEMA public TO intern",
+    );
+    let cluster = TestCluster::start().await;
+    let expected_notes = [
+        "check their owners here, then grant EXECUTE: public.count_granted(), public.count_visible()",
+        "ACL public FUNCTION count_granted(): its owner",
+        "members of the source's role owner are not members of the tenant's: customer",
+    ];
+    let client = run_import(&cluster, &["--from", &url], &expected_notes).await;
+    for (function, expected) in [
+        ("count_visible()", "f"),
+        ("count_granted()", "f"),
+        ("count_all(salaries)", "f"),
+        ("count_all()", "t"),
+    ] {
+        let query = format!("SELECT has_function_privilege('web', '{function}', 'EXECUTE')");
+        assert_eq!(query_text(&client, &query).await, expected, "{query}");
+    }
+    for query in [
+        "SELECT has_table_privilege('gateway', 'salaries', 'SELECT')",
+        "SELECT has_table_privilege('customer', 'salaries', 'SELECT')",
+        "SELECT pg_has_role('intern', 'contractors', 'USAGE')",
+        "SELECT has_schema_privilege('web', 'public', 'USAGE')",
+    ] {
+        let expected = source.run_sql(&format!("\\c source\n{query}"));
+        assert_eq!(query_text(&client, query).await, expected, "{query}");
+    }
+    cluster.run(&["tenant", "delete", "shop"]).await;
+
+    source.run_sql(
+        "\\c source
+         CREATE FUNCTION get_limit() RETURNS int LEAKPROOF RETURN 3;
+         ALTER POLICY limited ON salaries USING (id < get_limit())",
+    );
+    let arguments = ["--from", &url, "--skip-unsupported"];
+    expect_refusal(
+        &cluster,
+        &arguments,
+        &["POLICY public salaries limited is restrictive"],
+    )
+    .await;
+}
+
+#[tokio::test]
 async fn converts_sql_ascii_from_one_declared_encoding() {
     let (source, url) = start_source(
         r#"CREATE DATABASE source_ascii ENCODING SQL_ASCII TEMPLATE template0;

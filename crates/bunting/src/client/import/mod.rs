@@ -26,11 +26,21 @@ use progress::Progress;
 use source::{Source, inspect_source};
 
 const CREATE_ROLES: &str = "
-SELECT format('CREATE ROLE %I NOLOGIN', name) FROM json_object_keys(:'roles') name
-WHERE name NOT IN (SELECT rolname FROM pg_roles) \\gexec
+SELECT format('CREATE ROLE %I NOLOGIN %s', name, CASE WHEN :'noinherit_roles'::jsonb ? name THEN 'NOINHERIT' END)
+FROM json_object_keys(:'roles') name WHERE name NOT IN (SELECT rolname FROM pg_roles) \\gexec
 SELECT format('GRANT %I TO %I', parent.rolname, member.rolname)
 FROM json_each(:'roles') roles, json_array_elements_text(roles.value) parent_name, pg_roles parent, pg_roles member
-WHERE parent.rolname = parent_name AND member.rolname = roles.key AND NOT (parent.rolsuper OR member.rolsuper) \\gexec";
+WHERE parent.rolname = parent_name AND member.rolname = roles.key AND NOT (parent.rolsuper OR member.rolsuper)
+  AND parent.rolname <> current_user \\gexec";
+
+const REVOKE_FROM_PUBLIC: &str = "
+SET search_path = pg_catalog;
+SELECT format('REVOKE ALL ON %s %s FROM PUBLIC', kind, identity) FROM (
+  SELECT 'ROUTINE', tableoid, oid, proowner FROM pg_proc UNION ALL SELECT 'SCHEMA', tableoid, oid, nspowner FROM pg_namespace
+) objects (kind, catalog_id, id, role_id), pg_identify_object(catalog_id, id, 0)
+WHERE pg_has_role(role_id, 'USAGE') AND :'names'::jsonb ? identity \\gexec";
+/// Keeps an argument of psql below the kernel's limit of 128 KiB.
+const NAMES_PER_SCRIPT_MAX: usize = 100;
 
 /// `FROM CURRENT` keeps the quoting of a list such as `search_path`.
 const COPY_SETTING: &str = "
@@ -112,7 +122,13 @@ async fn copy_database(
         run_psql(
             target_url,
             CREATE_ROLES,
-            &[("roles", &serde_json::to_string(&source.roles)?)],
+            &[
+                ("roles", &serde_json::to_string(&source.roles)?),
+                (
+                    "noinherit_roles",
+                    &serde_json::to_string(&source.noinherit_roles)?,
+                ),
+            ],
         )
         .await?;
         let roles = escape_controls(&Vec::from_iter(source.roles.keys().cloned()).join(", "));
@@ -138,6 +154,11 @@ async fn copy_database(
     let entries = omissions.select_entries(&archive, &[EntryKind::Privileges]);
     let failures = archive.try_definitions(target_url, &entries, &[]).await?;
     omissions.add_entries(&archive, failures);
+    // An omitted or rejected entry also holds the object's REVOKE statements.
+    for names in source.private_objects.chunks(NAMES_PER_SCRIPT_MAX) {
+        let names = serde_json::to_string(names)?;
+        run_psql(target_url, REVOKE_FROM_PUBLIC, &[("names", &names)]).await?;
+    }
     notes.extend(source.list_differences());
     notes.extend(omissions.format_note(&archive));
     Ok(notes)
@@ -188,6 +209,7 @@ async fn copy_objects(
         omissions.add_entries(&archive, failures);
         if skip_unsupported {
             omissions.check_placeholder_views(&archive)?;
+            omissions.check_restrictive_policies(&archive, source)?;
         } else {
             omissions.check_essential_entries(&archive)?;
         }

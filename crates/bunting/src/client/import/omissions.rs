@@ -32,6 +32,11 @@ impl Omissions {
             .filter(|entry| entry.kind == EntryKind::ViewData || entry.text.starts_with("VIEW "))
             .map(|entry| entry.id)
             .collect();
+        let elevated_ids: HashSet<u32> = entries
+            .clone()
+            .filter(|entry| source.elevated_functions.contains_key(&entry.object_id))
+            .map(|entry| entry.id)
+            .collect();
         let reasons = entries.clone().filter_map(|entry| {
             let reason = match entry.kind {
                 EntryKind::Unsupported(reason) => reason.to_owned(),
@@ -40,6 +45,9 @@ impl Omissions {
                 }
                 EntryKind::Privileges if entry.dependency_ids.iter().any(|id| filtered_ids.contains(id)) => {
                     format!("{FILTERED_VIEW_REASON}; change its owner here, then repeat the grants")
+                }
+                EntryKind::Privileges if entry.dependency_ids.iter().any(|id| elevated_ids.contains(id)) => {
+                    "its owner in the source has fewer privileges than owner".to_owned()
                 }
                 _ => return None,
             };
@@ -107,6 +115,23 @@ impl Omissions {
              Change them in the source, or pass --skip-unsupported to import everything else",
             self.format_list(archive)
         );
+        Ok(())
+    }
+
+    /// Fails if a restrictive policy is omitted, because the other policies would expose its rows.
+    pub fn check_restrictive_policies(
+        &self,
+        archive: &Archive,
+        source: &Source,
+    ) -> anyhow::Result<()> {
+        for entry in &archive.entries {
+            ensure!(
+                !(self.contains_entry(entry.id)
+                    && source.restrictive_policy_ids.contains(&entry.object_id)),
+                "{} is restrictive and depends on an unsupported object, and --skip-unsupported cannot omit it; change it in the source",
+                entry.format_name()
+            );
+        }
         Ok(())
     }
 

@@ -27,6 +27,14 @@ pub struct Source {
     pub estimated_row_count: u64,
     /// Each role to create, with those among them that it is a member of.
     pub roles: BTreeMap<String, Vec<String>>,
+    pub noinherit_roles: Vec<String>,
+    owner_members: Vec<String>,
+    /// The `SECURITY DEFINER` functions that could read more rows under the owner role, by OID.
+    pub elevated_functions: BTreeMap<u32, String>,
+    /// The functions and schemas on which `PUBLIC` must lose its default privilege, as
+    /// `pg_identify_object` names them.
+    pub private_objects: Vec<String>,
+    pub restrictive_policy_ids: BTreeSet<u32>,
     /// Quoted, qualified names by OID.
     pub materialized_views: BTreeMap<u32, String>,
     /// The views and materialized views that would show more rows under the owner role.
@@ -45,7 +53,17 @@ pub struct Source {
 impl Source {
     /// Returns notes on the properties that a tenant does not share.
     pub fn list_differences(&self) -> Vec<String> {
+        let mut elevated_functions = Vec::from_iter(self.elevated_functions.values().cloned());
+        elevated_functions.sort();
         let lists = [
+            (
+                "only owner may call these SECURITY DEFINER functions, because their owners in the source cannot read every row; check their owners here, then grant EXECUTE",
+                &elevated_functions,
+            ),
+            (
+                "these members of the source's role owner are not members of the tenant's",
+                &self.owner_members,
+            ),
             (
                 "these database settings were not copied",
                 &self.omitted_settings,

@@ -1,15 +1,15 @@
 -- Returns the fields of `Source` as one JSON object. The variable `encoding` is that of the stored text.
 SELECT current_setting('server_version_num')::int >= 90500 AS has_row_security,
-       current_setting('server_version_num')::int >= 100000 AS has_subscriptions \gset
+       current_setting('server_version_num')::int >= 100000 AS is_version_10_or_later \gset
 
-WITH source AS (SELECT oid AS id, * FROM pg_database WHERE datname = current_database()),
+WITH RECURSIVE source AS (SELECT oid AS id, * FROM pg_database WHERE datname = current_database()),
 -- The settings that change the results of queries.
 copied_settings AS (
   SELECT name, setting FROM pg_settings WHERE source <> 'default' AND name IN (
     'search_path', 'TimeZone', 'DateStyle', 'IntervalStyle', 'extra_float_digits', 'bytea_output',
     'standard_conforming_strings', 'default_text_search_config', 'default_transaction_isolation')),
 -- The roles that privileges and policies name, including an owner that lacks one of its default privileges.
-copied_roles AS (
+named_roles AS (
   SELECT DISTINCT rolname FROM pg_shdepend JOIN pg_roles r ON r.oid = refobjid
   WHERE deptype IN ('a', 'r') AND dbid = (SELECT id FROM source)
   UNION
@@ -20,9 +20,25 @@ copied_roles AS (
   ) objects (object_id, role_id, acl, kind), unnest(acldefault(kind::"char", role_id)) item
   -- System objects have OIDs below 16384, and an item that starts with = is for PUBLIC.
   WHERE object_id >= 16384 AND item::text !~ '^=' AND NOT acl @> item),
+-- A restrictive policy also applies through a chain of memberships.
+copied_roles AS (
+  SELECT oid AS id, rolname FROM pg_roles JOIN named_roles USING (rolname)
+  UNION
+  SELECT r.oid, r.rolname FROM copied_roles JOIN pg_auth_members ON member = id JOIN pg_roles r ON r.oid = roleid
+  WHERE r.rolname !~ '^pg_'),
 relations AS (
   SELECT c.oid AS id, format('%I.%I', nspname, relname) AS name, nspname, c.*
-  FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relpersistence <> 't')
+  FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relpersistence <> 't'),
+-- The owners of SECURITY DEFINER functions that cannot read every row.
+limited_definers AS (
+  SELECT r.oid FROM pg_roles r WHERE NOT rolsuper AND r.oid IN (SELECT proowner FROM pg_proc WHERE prosecdef) AND EXISTS (
+    SELECT FROM relations WHERE id >= 16384 AND relkind IN ('r', 'p') AND (NOT has_table_privilege(r.oid, id, 'SELECT')
+\if :has_row_security
+      OR relrowsecurity AND NOT rolbypassrls AND NOT pg_has_role(r.oid, relowner, 'USAGE')
+\endif
+    ))),
+functions AS (
+  SELECT oid AS id, prosecdef AND proowner IN (TABLE limited_definers) AS is_elevated FROM pg_proc WHERE oid >= 16384)
 \if :has_row_security
 -- The views whose rows are filtered by the policies that apply to a view's owner.
 , filtered_views AS (
@@ -55,7 +71,8 @@ SELECT convert_from(convert(convert_to(json_build_object(
       EXCEPT SELECT unnest(extconfig) FROM pg_extension)
     ORDER BY 1),
 \endif
-\if :has_subscriptions
+\if :is_version_10_or_later
+  'restrictive_policy_ids', ARRAY(SELECT oid::bigint FROM pg_policy WHERE NOT polpermissive),
   'subscriptions', ARRAY(SELECT subname FROM pg_subscription JOIN source ON subdbid = id ORDER BY 1),
 \endif
   'major_version', current_setting('server_version_num')::int / 10000,
@@ -77,8 +94,19 @@ SELECT convert_from(convert(convert_to(json_build_object(
   'extension_relations', (
     SELECT coalesce(json_object_agg(concat_ws(' ', nspname, relname, pg_get_userbyid(relowner)), e.oid::bigint), '{}')
     FROM pg_extension e JOIN relations ON id = ANY (extconfig)),
+  'elevated_functions', (
+    SELECT coalesce(json_object_agg(id, (pg_identify_object('pg_proc'::regclass, id, 0)).identity), '{}')
+    FROM functions WHERE is_elevated),
+  'private_objects', ARRAY(
+    SELECT (pg_identify_object('pg_proc'::regclass, id, 0)).identity FROM functions
+    WHERE is_elevated OR NOT has_function_privilege('public', id, 'EXECUTE')
+    UNION ALL
+    SELECT 'public' FROM pg_namespace WHERE nspname = 'public' AND NOT has_schema_privilege('public', oid, 'USAGE')),
+  'noinherit_roles', ARRAY(SELECT rolname FROM copied_roles JOIN pg_roles USING (rolname) WHERE NOT rolinherit),
+  'owner_members', ARRAY(
+    SELECT rolname FROM copied_roles JOIN pg_auth_members ON member = id WHERE pg_get_userbyid(roleid) = 'owner' ORDER BY 1),
   'roles', (
     SELECT coalesce(json_object_agg(rolname, ARRAY(
-      SELECT pg_get_userbyid(roleid) FROM pg_auth_members WHERE member = r.oid INTERSECT TABLE copied_roles)), '{}')
-    FROM copied_roles JOIN pg_roles r USING (rolname) WHERE rolname !~ '^pg_')
+      SELECT pg_get_userbyid(roleid) FROM pg_auth_members WHERE member = id INTERSECT SELECT rolname FROM copied_roles)), '{}')
+    FROM copied_roles WHERE rolname !~ '^pg_')
 )::text, getdatabaseencoding()), :'encoding', 'UTF8'), 'UTF8')
