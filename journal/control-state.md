@@ -51,6 +51,10 @@ compute. The costs:
   after an interrupted rotation that has reached the log but not the host.
 - The mark stops rising after 134 million writes of a tenant's record. Then only the host's disk knows of a rotation.
 
+The first version marked each log right after its compute's update, and stopped at the first error. With 600 branches and
+two of five log nodes down, 9 of 13 computes that had a quorum kept the previous password through two failed rotations.
+All computes are now updated before any log is marked.
+
 Reading this code showed a second leak, with no disk lost. The host copied its stored verifier into the first spec, and
 a newer spec that still predated the rotation replaced it. A compute now keeps the two apart.
 

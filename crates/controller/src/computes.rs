@@ -3,6 +3,7 @@
 use crate::{
     Controller,
     error::{Error, Result},
+    retention::try_for_each_branch,
     tenants::RECORD_AGE_MAX,
 };
 use catalog::{BranchRecord, BranchState, TenantRecord};
@@ -213,19 +214,25 @@ impl Controller {
             .collect();
         let update_branch = |id| {
             self.run_or_fence(tenant.clone(), id, move |tenant| async move {
-                let branch = tenant.get_branch(id)?;
-                self.update_compute(&tenant, branch, true).await?;
-                // The host may lose its disk. A query stores the marked configuration on a quorum.
-                if !self.is_quorum_destroyed(branch) {
-                    self.reach_head(&tenant, branch).await?;
-                }
-                Ok(())
+                self.update_compute(&tenant, tenant.get_branch(id)?, true)
+                    .await
             })
         };
         futures::stream::iter(ids)
             .map(Ok)
             .try_for_each_concurrent(CONCURRENT_UPDATES_MAX, update_branch)
-            .await
+            .await?;
+        // Last, so that a log without a quorum does not keep the password from other computes.
+        self.store_rotation_marks(&tenant.name).await
+    }
+
+    /// A host may lose its disk. A query stores a branch's marked configuration on its log quorum.
+    async fn store_rotation_marks(&self, name: &str) -> Result<()> {
+        let tenant = self.get_current_tenant(name).await?;
+        let branches = (tenant.iter_branches()).filter(|branch| {
+            branch.state == BranchState::Live && !self.is_quorum_destroyed(branch)
+        });
+        try_for_each_branch(branches, |branch| self.reach_head(&tenant, branch)).await
     }
 
     /// Runs `operation` on the compute of branch `id` unless its host is down, and fences all earlier

@@ -71,6 +71,19 @@ pub async fn map_branches<'a, T, F: Future<Output = Result<T>>>(
         .await
 }
 
+/// Like `map_branches`, but stops at the first error, so that timeouts do not add up.
+pub async fn try_for_each_branch<'a, T, F: Future<Output = Result<T>>>(
+    branches: impl Iterator<Item = &'a BranchRecord>,
+    work: impl Fn(&'a BranchRecord) -> F,
+) -> Result<()> {
+    let futures: Vec<F> = branches.map(work).collect();
+    let mut results = futures::stream::iter(futures).buffer_unordered(CONCURRENT_BRANCHES_MAX);
+    while let Some(result) = results.next().await {
+        result?;
+    }
+    Ok(())
+}
+
 impl Controller {
     /// Returns the delay until the next visit, if one is needed.
     pub async fn apply_retention(&self, tenant: Arc<TenantRecord>) -> Result<Option<Duration>> {

@@ -3,7 +3,7 @@
 use crate::{
     Controller,
     error::{Error, Result},
-    retention::map_branches,
+    retention::try_for_each_branch,
 };
 use api::ErrorCode;
 use catalog::{NewBranch, OperationId, OwnerCredentials, Refusal, TenantRecord};
@@ -167,14 +167,14 @@ impl Controller {
 
     /// Returns once the tenant is unreachable. Its objects are removed in the background.
     pub async fn delete_tenant(&self, name: &str, operation: OperationId) -> Result<()> {
-        match self.mark_deleted(name, operation).await {
-            Ok(()) => {}
-            Err(error)
-                if error.0.code == ErrorCode::NotFound
-                    && self.catalog.is_deleted_by(name, operation).await? => {}
-            Err(error) => return Err(error),
-        }
-        self.finish_deletion(name).await
+        let result = match self.mark_deleted(name, operation).await {
+            Err(error) if error.0.code != ErrorCode::NotFound => return Err(error),
+            Err(_) if self.catalog.is_deleted_by(name, operation).await? => Ok(()),
+            result => result,
+        };
+        // A tenant that another request has marked is not absent while it has connections.
+        self.finish_deletion(name).await?;
+        result
     }
 
     async fn mark_deleted(&self, name: &str, operation: OperationId) -> Result<()> {
@@ -200,12 +200,14 @@ impl Controller {
         if let Err(error) = self.kill_running_computes(tenant.id).await {
             tracing::info!(tenant = name, %error, "fencing computes that did not stop");
         }
-        let fences = map_branches(tenant.iter_branches(), |branch| {
-            self.fence_if_needed(&tenant, branch)
+        let fences = try_for_each_branch(tenant.iter_branches(), async |branch| {
+            match self.fence_if_needed(&tenant, branch).await {
+                // A log is deleted only after another attempt has completed every fence.
+                Err(error) if error.0.code == ErrorCode::NotFound => Ok(()),
+                result => result,
+            }
         });
-        // A log is deleted only after another attempt has completed every fence.
-        let mut errors = fences.await.into_iter().filter_map(Result::err);
-        if let Some(error) = errors.find(|error| error.0.code != ErrorCode::NotFound) {
+        if let Err(error) = fences.await {
             return Err(Error::unavailable(format!(
                 "tenant {name:?} is deleted, but keeps its connections and its name until its log nodes answer: {error}"
             )));

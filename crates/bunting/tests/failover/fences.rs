@@ -193,3 +193,15 @@ async fn route_to_a_deleted_tenant_does_not_deny_its_successor() {
         cluster.start_controller_after_failed_start()
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn second_deletion_does_not_report_an_unfenced_tenant_as_absent() {
+    let cluster = TestCluster::start().await;
+    cluster.create_tenant("shop").await;
+    cluster.kill_node("log-1");
+    cluster.kill_node("log-2");
+    for _ in 0..2 {
+        let failure = cluster.expect_failure(&["tenant", "delete", "shop"]).await;
+        assert_eq!(failure.get_code(), "unavailable");
+    }
+}

@@ -1,6 +1,7 @@
 //! Password rotation while nodes fail.
 
-use test_cluster::{Branch, TestCluster, try_connect, wait_until};
+use std::time::Duration;
+use test_cluster::{Branch, TestCluster, try_connect, wait_for_value, wait_until};
 use tokio_postgres::error::SqlState;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -76,4 +77,38 @@ async fn host_with_an_empty_disk_does_not_accept_the_previous_password() {
         current.connect(),
         cluster.start_controller_after_failed_start()
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn branches_without_a_quorum_do_not_keep_the_new_password_from_others() {
+    /// A rotation handles this many branches at once, in the order of their IDs.
+    const CONCURRENT_BRANCH_COUNT: usize = 64;
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let create_branch = async |index: usize| {
+        let branch = cluster.create_branch(&main, &format!("copy-{index}")).await;
+        cluster.show_branch(&branch).await
+    };
+    let mut branches = futures::future::join_all((0..96).map(create_branch)).await;
+    branches.sort_by_key(|details| details["branch_id"].to_string());
+    let last_concurrent_id = branches[CONCURRENT_BRANCH_COUNT - 1]["branch_id"].as_str();
+    for _ in 0..2 {
+        cluster.add_node("log-node").await;
+    }
+    let (mut index, timeout) = (branches.len(), Duration::from_secs(120));
+    let available = wait_for_value("a later branch avoids log-1", timeout, async || {
+        index += 1;
+        let details = create_branch(index).await;
+        let is_available = !details["log_nodes"].to_string().contains("log-1");
+        (is_available && details["branch_id"].as_str() > last_concurrent_id)
+            .then(|| Branch::from(details))
+    })
+    .await;
+    available.connect().await;
+    cluster.kill_node("log-1");
+    cluster.kill_node("log-2");
+    let failure = (cluster.expect_failure(&["tenant", "rotate-password", "shop"])).await;
+    assert_eq!(failure.get_code(), "unavailable");
+    let error = try_connect(&available.url).await.unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::INVALID_PASSWORD));
 }
