@@ -33,12 +33,13 @@ FROM json_each(:'roles') roles, json_array_elements_text(roles.value) parent_nam
 WHERE parent.rolname = parent_name AND member.rolname = roles.key AND NOT (parent.rolsuper OR member.rolsuper)
   AND parent.rolname <> current_user \\gexec";
 
+/// Compares names without quotes, because the keywords that need them differ between versions.
 const REVOKE_FROM_PUBLIC: &str = "
 SET search_path = pg_catalog;
 SELECT format('REVOKE ALL ON %s %s FROM PUBLIC', kind, identity) FROM (
   SELECT 'ROUTINE', tableoid, oid, proowner FROM pg_proc UNION ALL SELECT 'SCHEMA', tableoid, oid, nspowner FROM pg_namespace
 ) objects (kind, catalog_id, id, role_id), pg_identify_object(catalog_id, id, 0)
-WHERE pg_has_role(role_id, 'USAGE') AND :'names'::jsonb ? identity \\gexec";
+WHERE pg_has_role(role_id, 'USAGE') AND :'names'::jsonb ? replace(identity, '\"', '') \\gexec";
 /// Keeps an argument of psql below the kernel's limit of 128 KiB.
 const NAMES_PER_SCRIPT_MAX: usize = 100;
 

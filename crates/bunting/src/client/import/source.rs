@@ -32,7 +32,7 @@ pub struct Source {
     /// The `SECURITY DEFINER` functions that could read more rows under the owner role, by OID.
     pub elevated_functions: BTreeMap<u32, String>,
     /// The functions and schemas on which `PUBLIC` must lose its default privilege, as
-    /// `pg_identify_object` names them.
+    /// `pg_identify_object` names them but without quotes.
     pub private_objects: Vec<String>,
     pub restrictive_policy_ids: BTreeSet<u32>,
     /// Quoted, qualified names by OID.

@@ -98,7 +98,7 @@ SELECT convert_from(convert(convert_to(json_build_object(
     SELECT coalesce(json_object_agg(id, (pg_identify_object('pg_proc'::regclass, id, 0)).identity), '{}')
     FROM functions WHERE is_elevated),
   'private_objects', ARRAY(
-    SELECT (pg_identify_object('pg_proc'::regclass, id, 0)).identity FROM functions
+    SELECT replace((pg_identify_object('pg_proc'::regclass, id, 0)).identity, '"', '') FROM functions
     WHERE is_elevated OR NOT has_function_privilege('public', id, 'EXECUTE')
     UNION ALL
     SELECT 'public' FROM pg_namespace WHERE nspname = 'public' AND NOT has_schema_privilege('public', oid, 'USAGE')),
