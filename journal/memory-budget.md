@@ -96,7 +96,8 @@ failed, 95 tenants started cold scans, and 3 s later another scanned a table tha
 | Disabled | Not finished after 20 s | 382 |
 | Enabled | 42 ms | 383 |
 
-That run takes 90 s and is timed, so the permanent tests cover the admission and the cache-only read separately.
+That run takes 90 s and is timed, so the permanent tests cover the admission and the cache-only read separately,
+and check only the answers of both together.
 A tenant's own stalled reads still fill its share. Letting cached reads pass those too would let a busy tenant exceed its share.
 
 ## The log node

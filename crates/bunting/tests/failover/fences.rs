@@ -1,9 +1,7 @@
 //! No client keeps or gets a writer that the catalog no longer names.
 
-use rpc::{
-    compute::StartCompute,
-    controller::{BranchSelector, GetComputeSpec},
-};
+use crate::internal_api::{create_client, get_spec};
+use rpc::{compute::StartCompute, controller::BranchSelector};
 use test_cluster::{Branch, TestCluster, try_connect, wait_until};
 use tokio_postgres::{Client, error::SqlState};
 
@@ -16,32 +14,6 @@ struct InterruptedMove {
     session: Client,
 }
 
-fn create_client(cluster: &TestCluster) -> rpc::Client {
-    let local_cluster = cluster.open_local_cluster();
-    rpc::Client::new(rpc::Credentials::from_secret(local_cluster.get_cluster_secret()).unwrap())
-}
-
-async fn get_spec(
-    cluster: &TestCluster,
-    controller: &str,
-    branch: BranchSelector,
-) -> types::ComputeSpec {
-    let local_cluster = cluster.open_local_cluster();
-    let address = local_cluster
-        .get_node(controller)
-        .unwrap()
-        .get_internal_address();
-    let request = GetComputeSpec {
-        tenant_name: "shop".into(),
-        branch,
-        failed_version: None,
-    };
-    create_client(cluster)
-        .call(&address.to_string(), &request)
-        .await
-        .unwrap()
-}
-
 async fn interrupt_move() -> InterruptedMove {
     let cluster = configure_cluster("--compute-hosts 2").start().await;
     let main = cluster.create_tenant("shop").await;
@@ -52,7 +24,7 @@ async fn interrupt_move() -> InterruptedMove {
     let selector = BranchSelector::Id(details["branch_id"].as_str().unwrap().parse().unwrap());
     cluster.pause_node(&previous_host);
     wait_until("the catalog names the other host", async || {
-        get_spec(&cluster, "controller-1", selector.clone())
+        get_spec(&cluster, "controller-1", "shop", selector.clone())
             .await
             .host
             .name
@@ -127,9 +99,9 @@ async fn second_outdated_spec_does_not_bring_the_previous_password_back() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     let selector = BranchSelector::Name("main".into());
-    let first_spec = get_spec(&cluster, "controller-1", selector.clone()).await;
+    let first_spec = get_spec(&cluster, "controller-1", "shop", selector.clone()).await;
     cluster.create_branch(&main, "copy").await;
-    let second_spec = get_spec(&cluster, "controller-1", selector).await;
+    let second_spec = get_spec(&cluster, "controller-1", "shop", selector).await;
     main.connect().await;
     cluster.suspend_compute(&main).await;
     cluster.run(&["tenant", "rotate-password", "shop"]).await;
@@ -150,7 +122,13 @@ async fn failover_from_an_outdated_record_does_not_route_to_a_replaced_branch() 
     let copy = cluster.create_branch(&main, "copy").await;
     let details = cluster.show_branch(&copy).await;
     let copy_id = details["branch_id"].as_str().unwrap().parse().unwrap();
-    get_spec(&cluster, "controller-2", BranchSelector::Id(copy_id)).await;
+    get_spec(
+        &cluster,
+        "controller-2",
+        "shop",
+        BranchSelector::Id(copy_id),
+    )
+    .await;
     cluster.pause_node("controller-2");
     cluster.run(&["branch", "promote", "shop", "copy"]).await;
     // A read this slow falls back to the cached record, while a compare-and-swap still succeeds.
@@ -171,6 +149,7 @@ async fn failover_from_an_outdated_record_does_not_route_to_a_replaced_branch() 
         let spec = get_spec(
             &cluster,
             "controller-2",
+            "shop",
             BranchSelector::Name("main".into()),
         )
         .await;

@@ -3,8 +3,10 @@
 mod computes;
 mod control;
 mod fences;
+mod internal_api;
 mod log_repair;
 mod lost_log;
 mod maintenance;
 mod partial_failures;
+mod stalled_reads;
 mod workload;
