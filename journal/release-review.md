@@ -123,4 +123,5 @@ only if the stored position has advanced. It passed 1,264 runs of 1,264.
 - Each change of an expiry leaves an empty object until its due time, bounded only by the request rate.
 - Each deletion of a branch now causes a maintenance visit of its tenant, at most one per 10 s.
 - A local cluster's `cluster.json` and the restart record in shared memory have a version and no checksum.
-- Many public methods are one verb whose noun is their type, as in `Cache::insert`. Private ones were renamed in part.
+- Constructors, and methods that act on the whole value, are one verb whose noun is their type, as in `Branch::open`
+  and `Frame::encode`.

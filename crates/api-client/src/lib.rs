@@ -46,7 +46,7 @@ pub struct Service {
 }
 
 impl ServiceOptions {
-    pub fn connect(&self) -> anyhow::Result<Service> {
+    pub fn connect_service(&self) -> anyhow::Result<Service> {
         let token = std::env::var("BUNTING_API_TOKEN")
             .ok()
             .filter(|token| !token.trim().is_empty());
@@ -118,27 +118,28 @@ fn parse_url(text: &str) -> anyhow::Result<Url> {
 }
 
 impl Service {
-    pub async fn get<T: DeserializeOwned>(&self, path: &[&str]) -> anyhow::Result<T> {
-        self.query(path, &[] as &[(); 0]).await
+    pub async fn get_resource<T: DeserializeOwned>(&self, path: &[&str]) -> anyhow::Result<T> {
+        self.query_resource(path, &[] as &[(); 0]).await
     }
 
     /// Sends GET with `parameters` as the query string.
-    pub async fn query<T: DeserializeOwned>(
+    pub async fn query_resource<T: DeserializeOwned>(
         &self,
         path: &[&str],
         parameters: &impl Serialize,
     ) -> anyhow::Result<T> {
-        self.send(Method::GET, path, |request| request.query(parameters))
+        self.send_request(Method::GET, path, |request| request.query(parameters))
             .await
     }
 
-    pub async fn call<T: DeserializeOwned>(
+    pub async fn call_endpoint<T: DeserializeOwned>(
         &self,
         method: Method,
         path: &[&str],
         body: &impl Serialize,
     ) -> anyhow::Result<T> {
-        self.send(method, path, |request| request.json(body)).await
+        self.send_request(method, path, |request| request.json(body))
+            .await
     }
 
     pub async fn call_without_body<T: DeserializeOwned>(
@@ -146,7 +147,7 @@ impl Service {
         method: Method,
         path: &[&str],
     ) -> anyhow::Result<T> {
-        self.send(method, path, |request| request).await
+        self.send_request(method, path, |request| request).await
     }
 
     /// Returns a successful response whose body is still to be read.
@@ -156,7 +157,7 @@ impl Service {
         path: &[&str],
         body: &impl Serialize,
     ) -> anyhow::Result<reqwest::Response> {
-        self.exchange(
+        self.exchange_request(
             method,
             path,
             |request| request.json(body),
@@ -165,7 +166,7 @@ impl Service {
         .await
     }
 
-    async fn send<T: DeserializeOwned>(
+    async fn send_request<T: DeserializeOwned>(
         &self,
         method: Method,
         path: &[&str],
@@ -174,13 +175,13 @@ impl Service {
         let read = async |response: reqwest::Response| {
             Ok((response.url().join("/"), response.bytes().await?))
         };
-        let (base, body) = self.exchange(method, path, complete, read).await?;
+        let (base, body) = self.exchange_request(method, path, complete, read).await?;
         let base = base?;
         serde_json::from_slice(&body).with_context(|| format!("{base} is not a Bunting API"))
     }
 
     /// `path` holds the segments after `/v1`. Every attempt carries the same idempotency key.
-    async fn exchange<T>(
+    async fn exchange_request<T>(
         &self,
         method: Method,
         path: &[&str],
@@ -240,7 +241,7 @@ impl Service {
         let probes = self
             .urls
             .iter()
-            .map(|url| Box::pin(async move { self.probe(url).await.map(|()| url) }));
+            .map(|url| Box::pin(async move { self.probe_controller(url).await.map(|()| url) }));
         futures::future::select_ok(probes)
             .await
             .map_or(&self.urls[0], |(url, _)| url)
@@ -251,7 +252,7 @@ impl Service {
         loop {
             tokio::time::sleep(Duration::from_secs(1)).await;
             if self
-                .probe(base)
+                .probe_controller(base)
                 .await
                 .is_err_and(|error| error.is_timeout())
             {
@@ -260,7 +261,7 @@ impl Service {
         }
     }
 
-    async fn probe(&self, base: &Url) -> reqwest::Result<()> {
+    async fn probe_controller(&self, base: &Url) -> reqwest::Result<()> {
         self.http
             .get(build_url(base, &["health"]))
             .timeout(PROBE_TIMEOUT)

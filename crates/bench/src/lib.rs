@@ -106,30 +106,34 @@ struct Setup {
     faults: FaultRule,
 }
 
-pub async fn run(mut options: Options) -> anyhow::Result<Report> {
+pub async fn run_benchmark(mut options: Options) -> anyhow::Result<Report> {
     use scenarios::{cold, main_job, pgbench, wake};
     match &mut options.scenario {
-        None => measure_systems(&options.main_job, main_job::run).await,
-        Some(Scenario::Cold(options)) => measure_systems(options, cold::run).await,
+        None => measure_systems(&options.main_job, main_job::run_scenario).await,
+        Some(Scenario::Cold(options)) => measure_systems(options, cold::run_scenario).await,
         Some(Scenario::Failover(options)) => {
             scenarios::failover::add_spare_nodes(&mut options.setup.cluster);
-            measure_systems(options, scenarios::failover::run).await
+            measure_systems(options, scenarios::failover::run_scenario).await
         }
-        Some(Scenario::Fleet(options)) => measure_systems(options, fleet::idle::run).await,
+        Some(Scenario::Fleet(options)) => measure_systems(options, fleet::idle::run_scenario).await,
         Some(Scenario::Neighbours(options)) if options.scenario.uses_running_cluster => {
             (fleet::neighbours::run_on_service(&options.scenario).await).map(Report::from)
         }
         Some(Scenario::Neighbours(options)) => {
-            measure_systems(options, fleet::neighbours::run).await
+            measure_systems(options, fleet::neighbours::run_scenario).await
         }
-        Some(Scenario::Traffic(options)) => fleet::traffic::run(options).await.map(Report::from),
+        Some(Scenario::Traffic(options)) => fleet::traffic::run_scenario(options)
+            .await
+            .map(Report::from),
         Some(Scenario::Shards(options)) => {
             options.scenario.add_page_nodes(&mut options.setup.cluster);
-            measure_systems(options, scenarios::shards::run).await
+            measure_systems(options, scenarios::shards::run_scenario).await
         }
-        Some(Scenario::Ingest(options)) => measure_systems(options, scenarios::ingest::run).await,
-        Some(Scenario::Wake(options)) => measure_systems(options, wake::run).await,
-        Some(Scenario::Pgbench(options)) => measure_systems(options, pgbench::run).await,
+        Some(Scenario::Ingest(options)) => {
+            measure_systems(options, scenarios::ingest::run_scenario).await
+        }
+        Some(Scenario::Wake(options)) => measure_systems(options, wake::run_scenario).await,
+        Some(Scenario::Pgbench(options)) => measure_systems(options, pgbench::run_scenario).await,
     }
 }
 
@@ -159,7 +163,7 @@ async fn measure_systems<T: clap::Args>(
 
 /// A URL that requires TLS is checked against the system's certificate authorities, or those in
 /// the file `SSL_CERT_FILE`.
-async fn connect(url: &str) -> anyhow::Result<Client> {
+async fn connect_client(url: &str) -> anyhow::Result<Client> {
     static TLS: LazyLock<Option<MakeRustlsConnect>> =
         LazyLock::new(|| Some(MakeRustlsConnect::with_native_certs().ok()?.0));
     let config: Config = url.parse()?;

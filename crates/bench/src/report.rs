@@ -15,7 +15,7 @@ pub(crate) fn find_percentile(sorted_samples: &[Duration], percent: usize) -> Op
 pub(crate) struct Figures(Vec<(String, f64)>);
 
 impl Figures {
-    pub fn add(&mut self, name: impl Into<String>, value: f64) {
+    pub fn add_figure(&mut self, name: impl Into<String>, value: f64) {
         self.0.push((name.into(), value));
     }
 
@@ -24,7 +24,7 @@ impl Figures {
         samples.sort_unstable();
         for (label, percent) in [("p50", 50), ("p99", 99), ("max", 100)] {
             if let Some(latency) = find_percentile(&samples, percent) {
-                self.add(format!("{name}_{label}_ms"), latency.as_secs_f64() * 1e3);
+                self.add_figure(format!("{name}_{label}_ms"), latency.as_secs_f64() * 1e3);
             }
         }
     }

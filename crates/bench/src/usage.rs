@@ -72,18 +72,18 @@ impl Usage {
     pub fn add_figures(&self, earlier: &Self, count: f64, prefix: &str, figures: &mut Figures) {
         let seconds = (self.sampled_at - earlier.sampled_at).as_secs_f64();
         let log_bytes = (self.wal_position - earlier.wal_position) as f64;
-        figures.add(format!("{prefix}log_mb_per_s"), log_bytes / 1e6 / seconds);
-        figures.add(format!("{prefix}log_bytes_per_txn"), log_bytes / count);
+        figures.add_figure(format!("{prefix}log_mb_per_s"), log_bytes / 1e6 / seconds);
+        figures.add_figure(format!("{prefix}log_bytes_per_txn"), log_bytes / count);
         let mut total_microseconds = 0.0;
         for (name, time) in &self.cpu_times {
             let earlier_time = earlier.cpu_times.get(name).copied().unwrap_or_default();
             let microseconds = time.saturating_sub(earlier_time).as_secs_f64() * 1e6 / count;
             total_microseconds += microseconds;
             if microseconds >= 0.5 {
-                figures.add(format!("{prefix}cpu_us_per_txn.{name}"), microseconds);
+                figures.add_figure(format!("{prefix}cpu_us_per_txn.{name}"), microseconds);
             }
         }
-        figures.add(format!("{prefix}cpu_us_per_txn"), total_microseconds);
+        figures.add_figure(format!("{prefix}cpu_us_per_txn"), total_microseconds);
     }
 }
 
@@ -95,8 +95,8 @@ pub(crate) async fn add_peak_memory(system: &System, figures: &mut Figures) -> a
         {
             let budget_bytes =
                 (system.get_bunting()?).read_metric(&name, "bunting_memory_budget_bytes");
-            figures.add(format!("memory_mb.{name}.peak"), byte_count as f64 / 1e6);
-            figures.add(
+            figures.add_figure(format!("memory_mb.{name}.peak"), byte_count as f64 / 1e6);
+            figures.add_figure(
                 format!("memory_mb.{name}.budget"),
                 budget_bytes.await? / 1e6,
             );

@@ -131,7 +131,7 @@ impl Backend {
     /// Shortens a file. PostgreSQL never extends one this way.
     pub fn truncate_file(&self, file: FileHandle, block_count: u32) -> Result<()> {
         let entry = self.cache.get_live_entry(file).ok_or(Errno::NOENT)?;
-        let _guard = self.retry_on_timeout(|| entry.size_lock.acquire());
+        let _guard = self.retry_on_timeout(|| entry.size_lock.acquire_guard());
         let old_block_count = self.cache.get_block_count(file);
         if block_count >= old_block_count {
             return (block_count == old_block_count)
@@ -233,7 +233,7 @@ impl Backend {
             return self.store_block(name, key, page, kind, is_cancelled);
         }
         let entry = self.cache.get_file_entry(file.get_index());
-        let _guard = self.retry_on_timeout(|| entry.size_lock.acquire());
+        let _guard = self.retry_on_timeout(|| entry.size_lock.acquire_guard());
         if self.cache.get_live_entry(file).is_none() {
             return Ok(());
         }

@@ -88,7 +88,7 @@ impl BlockCache {
     }
 
     pub fn find_file(&self, name: FileName) -> Result<Option<FileHandle>, LockTimeout> {
-        let _guard = self.get_header().file_table_lock.acquire()?;
+        let _guard = self.get_header().file_table_lock.acquire_guard()?;
         Ok(self.get_handle(self.find_file_link(name).load(SeqCst)))
     }
 
@@ -110,7 +110,7 @@ impl BlockCache {
         block_count: u32,
     ) -> Result<Option<FileHandle>, LockTimeout> {
         let header = self.get_header();
-        let _guard = header.file_table_lock.acquire()?;
+        let _guard = header.file_table_lock.acquire_guard()?;
         let link = self.find_file_link(name);
         if let Some(file) = self.get_handle(link.load(SeqCst)) {
             return Ok(Some(file));
@@ -139,7 +139,7 @@ impl BlockCache {
     /// Removes the entry alone. The caller has removed the file's blocks.
     pub(crate) fn remove_file_entry(&self, file: FileHandle) -> Result<(), LockTimeout> {
         let header = self.get_header();
-        let _guard = header.file_table_lock.acquire()?;
+        let _guard = header.file_table_lock.acquire_guard()?;
         if let Some(name) = self.get_file_name(file) {
             let entry = self.get_file_entry(file.get_index());
             let link = self.find_file_link(name);

@@ -30,7 +30,7 @@ pub enum SlotStatus {
 impl SlotSnapshot {
     /// Returns whether `next` follows this slot in both its file and the cache file, and in the
     /// same cluster, whose blocks all have different locks.
-    pub fn precedes(&self, next: &Self) -> bool {
+    pub fn is_followed_by(&self, next: &Self) -> bool {
         (self.key.0 + 1, self.index + 1) == (next.key.0, next.index)
             && !next.key.0.is_multiple_of(CLUSTER_BLOCK_COUNT)
     }
@@ -93,7 +93,7 @@ impl BlockCache {
     /// claim is outdated or locked or the write fails; the caller then uses [`Self::fill_slot`].
     pub fn try_fill_adjacent_slots(&self, claims: &[SlotSnapshot], pages: &[u8]) -> bool {
         assert!(
-            claims.is_sorted_by(SlotSnapshot::precedes),
+            claims.is_sorted_by(SlotSnapshot::is_followed_by),
             "claims must be adjacent"
         );
         assert_eq!(pages.len(), claims.len() * PAGE_BYTES);

@@ -31,7 +31,7 @@ impl Lock {
         self.0.load(Acquire) != UNLOCKED
     }
 
-    pub fn acquire(&self) -> Result<LockGuard<'_>, LockTimeout> {
+    pub fn acquire_guard(&self) -> Result<LockGuard<'_>, LockTimeout> {
         for _ in 0..SPIN_COUNT {
             if self.0.load(Relaxed) == UNLOCKED
                 && (self.0.compare_exchange(UNLOCKED, LOCKED, Acquire, Relaxed)).is_ok()

@@ -171,7 +171,7 @@ impl BlockCache {
 
     pub(crate) fn lock_block(&self, key: BlockKey) -> Result<LockedBlock<'_>, LockTimeout> {
         let bucket = self.get_bucket(key);
-        let guard = bucket.lock.acquire()?;
+        let guard = bucket.lock.acquire_guard()?;
         let mut link = &bucket.head;
         for _ in 0..=self.get_slot_count() {
             let index = link.load(Relaxed);

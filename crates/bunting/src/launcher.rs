@@ -79,8 +79,8 @@ pub async fn start_cluster(options: UpOptions, output: Output) -> anyhow::Result
     }
     eprintln!("The cluster is serving. Press Ctrl-C to stop it.");
     tokio::select! {
-        _ = interrupts.recv() => cluster.stop(true),
-        _ = terminations.recv() => cluster.stop(true),
+        _ = interrupts.recv() => cluster.stop_all_nodes(true),
+        _ = terminations.recv() => cluster.stop_all_nodes(true),
         () = wait_until_stopped(&cluster) => Ok(()),
     }
 }
@@ -93,8 +93,8 @@ async fn wait_until_stopped(cluster: &LocalCluster) {
 
 pub fn stop_cluster(options: &DownOptions, output: Output) -> anyhow::Result<()> {
     let cluster = options.directory.open_cluster()?;
-    cluster.stop(!options.kill)?;
-    output.print(&json!({ "nodes": cluster.get_status() }), || {
+    cluster.stop_all_nodes(!options.kill)?;
+    output.print_result(&json!({ "nodes": cluster.get_status() }), || {
         format!(
             "Stopped the cluster in {}",
             cluster.get_directory().display()
@@ -113,7 +113,7 @@ fn print_cluster(cluster: &LocalCluster, output: Output) -> anyhow::Result<()> {
         "data_dir": cluster.get_directory(),
         "api_url": cluster.get_api_urls().first(),
     });
-    output.print(&status, || format_nodes(&nodes))
+    output.print_result(&status, || format_nodes(&nodes))
 }
 
 fn format_nodes(nodes: &[NodeStatus]) -> String {
@@ -146,7 +146,7 @@ pub async fn run_node_command(command: NodeCommand, output: Output) -> anyhow::R
     };
     let cluster = directory.open_cluster()?;
     let status = cluster.get_node_status(cluster.get_node(&name)?);
-    output.print(&status, || format_nodes(std::slice::from_ref(&status)))
+    output.print_result(&status, || format_nodes(std::slice::from_ref(&status)))
 }
 
 pub async fn change_faults(options: FaultOptions, output: Output) -> anyhow::Result<()> {
@@ -160,7 +160,7 @@ pub async fn change_faults(options: FaultOptions, output: Output) -> anyhow::Res
         admin.inject_faults(&options.rule).await?;
     }
     let rules = admin.get_faults().await?;
-    output.print(&json!({ "faults": rules }), || match rules.is_empty() {
+    output.print_result(&json!({ "faults": rules }), || match rules.is_empty() {
         true => "No faults: the default profile applies".to_owned(),
         false => rules.iter().map(format_rule).collect(),
     })
@@ -180,7 +180,7 @@ fn format_rule(rule: &FaultRule) -> String {
 pub async fn print_statistics(directory: &DataDirectory, output: Output) -> anyhow::Result<()> {
     let admin = directory.open_cluster()?.connect_object_store_admin()?;
     let statistics = admin.get_statistics().await?;
-    output.print(&statistics, || {
+    output.print_result(&statistics, || {
         let rows = statistics.counters.iter().map(|counter| {
             [
                 format!("{:?}", counter.method).to_uppercase(),

@@ -125,25 +125,25 @@ async fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
             client::run_node_command(command, output).await
         }
         Command::ObjectStore(command) => run_object_store_command(command, output).await,
-        Command::LogNode(options) => log_node::run(options).await,
-        Command::PageNode(options) => page_node::run(options).await,
-        Command::ComputeHost(options) => compute_host::run(options).await,
-        Command::Controller(options) => controller::run(options).await,
-        Command::Proxy(options) => proxy::run(options).await,
+        Command::LogNode(options) => log_node::run_node(options).await,
+        Command::PageNode(options) => page_node::run_node(options).await,
+        Command::ComputeHost(options) => compute_host::run_node(options).await,
+        Command::Controller(options) => controller::run_node(options).await,
+        Command::Proxy(options) => proxy::run_node(options).await,
         Command::Bench(options) => {
-            let report = bench::run(options).await?;
-            output.print(&report, || report.format_text())
+            let report = bench::run_benchmark(options).await?;
+            output.print_result(&report, || report.format_text())
         }
         Command::FaultTest(options) => {
-            let report = fault_test::run(options).await?;
+            let report = fault_test::run_fault_test(options).await?;
             anyhow::ensure!(report.is_passed(), "\n{}", report.format_text());
-            output.print(&report, || report.format_text())
+            output.print_result(&report, || report.format_text())
         }
         Command::Completion { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "bunting", &mut script);
             let script = String::from_utf8(script)?;
-            output.print(&serde_json::json!({ "script": script }), || script.clone())
+            output.print_result(&serde_json::json!({ "script": script }), || script.clone())
         }
     }
 }
@@ -158,7 +158,7 @@ async fn run_object_store_command(
             log_format,
         } => {
             node::init_logging(log_format);
-            local_s3::run(options).await
+            local_s3::run_server(options).await
         }
         ObjectStoreCommand::Fault(options) => launcher::change_faults(options, output).await,
         ObjectStoreCommand::Statistics(directory) => {

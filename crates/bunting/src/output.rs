@@ -28,7 +28,7 @@ impl std::fmt::Display for PrintedError {
 
 impl Output {
     /// Prints a command's result on stdout: `value` as one line of JSON, or text for a person.
-    pub fn print(
+    pub fn print_result(
         self,
         value: &impl Serialize,
         format_text: impl FnOnce() -> String,
@@ -53,7 +53,7 @@ impl Output {
         };
         body["message"] = format!("{error:#}").into();
         if self.is_json && !error.is::<PrintedError>() {
-            let _ = self.print(&json!({ "error": body }), String::new);
+            let _ = self.print_result(&json!({ "error": body }), String::new);
         } else {
             eprintln!("error: {error:#}");
         }

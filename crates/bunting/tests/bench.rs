@@ -11,7 +11,7 @@ async fn run_bench(arguments: &str) -> Value {
     let directory_option = format!("--directory={}", directory.display());
     let arguments = ["bench"].into_iter().chain(arguments.split(' '));
     let report = cluster
-        .run(&arguments.chain([&*directory_option]).collect::<Vec<_>>())
+        .run_command(&arguments.chain([&*directory_option]).collect::<Vec<_>>())
         .await;
     assert_eq!(
         directory.read_dir().unwrap().count(),
@@ -148,7 +148,7 @@ async fn traffic_scenario_checks_tenants_through_restarts_and_restores() {
     let cluster = TestCluster::start().await;
     let options = "--tenants=4 --branches=4 --active=4 --rate=300 --duration=4s --parts=2";
     let report = cluster
-        .run(
+        .run_command(
             &format!("bench traffic {options}")
                 .split(' ')
                 .collect::<Vec<_>>(),

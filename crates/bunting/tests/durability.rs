@@ -36,7 +36,7 @@ async fn kill_during_load(
         cluster.kill_node(name);
     }
     // The writers lose their connections, so errors are expected.
-    let _ = load.stop().await;
+    let _ = load.stop_writers().await;
     time
 }
 
@@ -63,7 +63,7 @@ async fn check_loss_of_three_disks(log_node: &str) {
         .unwrap();
     let copy = cluster.restore_branch(&main, time).await;
     ledger
-        .check_copy(&copy.connect().await, time, Depth::Full)
+        .check_copy(&copy.connect_client().await, time, Depth::Full)
         .await
         .unwrap();
 
@@ -115,7 +115,7 @@ async fn commits_survive_the_kill_of_every_process() {
             .unwrap();
         let copy = cluster.restore_branch(&main, time).await;
         ledger
-            .check_copy(&copy.connect().await, time, Depth::Full)
+            .check_copy(&copy.connect_client().await, time, Depth::Full)
             .await
             .unwrap();
     }
@@ -222,14 +222,14 @@ async fn no_commit_is_acknowledged_or_visible_with_two_log_nodes_paused() {
     ];
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
-    let reader = main.connect().await;
+    let reader = main.connect_client().await;
     reader
         .batch_execute("CREATE TABLE items (id integer)")
         .await
         .unwrap();
     let mut writers = Vec::new();
     for (preparation, _, _) in cases {
-        let writer = main.connect().await;
+        let writer = main.connect_client().await;
         writer.batch_execute(preparation).await.unwrap();
         writers.push(writer);
     }

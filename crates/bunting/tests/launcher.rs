@@ -21,7 +21,7 @@ const NODE_NAMES: [&str; 8] = [
 ];
 
 async fn read_status_field(cluster: &TestCluster, field: &str) -> Vec<Value> {
-    let status = cluster.run(&["status"]).await;
+    let status = cluster.run_command(&["status"]).await;
     let nodes = status["nodes"].as_array().unwrap();
     nodes.iter().map(|node| node[field].clone()).collect()
 }
@@ -37,7 +37,7 @@ async fn down_stops_everything_and_up_resumes_with_the_stored_options() {
         format!("127.0.0.1:{}", cluster.get_base_port())
     );
     let main = cluster.create_tenant("shop").await;
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     client
         .batch_execute("CREATE TABLE items AS SELECT 7 AS id")
         .await
@@ -51,15 +51,17 @@ async fn down_stops_everything_and_up_resumes_with_the_stored_options() {
     );
 
     cluster.pause_node("log-2");
-    cluster.run(&["down"]).await;
+    cluster.run_command(&["down"]).await;
     assert!(!processes.iter().any(|process| process.is_alive()));
     assert_eq!(read_status_field(&cluster, "state").await, ["down"; 8]);
-    cluster.run(&["down"]).await;
+    cluster.run_command(&["down"]).await;
 
-    cluster.run(&["up", "--detach", "--log-nodes=5"]).await;
+    cluster
+        .run_command(&["up", "--detach", "--log-nodes=5"])
+        .await;
     assert_eq!(read_status_field(&cluster, "address").await, addresses);
     assert_eq!(
-        query_i64(&main.connect().await, "SELECT id FROM items").await,
+        query_i64(&main.connect_client().await, "SELECT id FROM items").await,
         7
     );
 }
@@ -68,12 +70,12 @@ async fn down_stops_everything_and_up_resumes_with_the_stored_options() {
 async fn down_stops_postgres_that_outlived_its_compute_host() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     let pid = query_i64(&client, "SELECT pg_backend_pid()").await;
     let backend = ProcessId::find(pid as i32).unwrap();
     backend.send_signal(Signal::STOP).unwrap();
     kill_processes(&[cluster.get_process("compute-1")]).unwrap();
-    cluster.run(&["down"]).await;
+    cluster.run_command(&["down"]).await;
     assert!(!backend.is_alive());
     assert_eq!(find_postgres_processes(&cluster.get_data_directory()), []);
 }
@@ -211,14 +213,14 @@ async fn faults_reach_every_partition_of_the_object_store() {
         .start()
         .await;
     let main = cluster.create_tenant("shop").await;
-    main.connect()
+    main.connect_client()
         .await
         .batch_execute("CREATE TABLE items AS SELECT 7 AS id")
         .await
         .unwrap();
     let copy = cluster.create_branch(&main, "copy").await;
     assert_eq!(
-        query_i64(&copy.connect().await, "SELECT id FROM items").await,
+        query_i64(&copy.connect_client().await, "SELECT id FROM items").await,
         7
     );
 
@@ -230,21 +232,23 @@ async fn faults_reach_every_partition_of_the_object_store() {
     for index in 0..12 {
         assert!(
             short_lived
-                .put(&format!("test/{index}"), "x".into())
+                .put_object(&format!("test/{index}"), "x".into())
                 .await
                 .is_err()
         );
     }
-    assert_eq!(objects.list("test").await.unwrap(), []);
+    assert_eq!(objects.list_objects("test").await.unwrap(), []);
     let failure = cluster
         .expect_failure(&["object-store", "fault", "--error-rate=5"])
         .await;
     assert_eq!(failure.exit_code, Some(2));
     assert_eq!(
-        cluster.run(&["object-store", "fault", "--clear"]).await,
+        cluster
+            .run_command(&["object-store", "fault", "--clear"])
+            .await,
         json!({"faults": []})
     );
-    objects.put("test/0", "x".into()).await.unwrap();
+    objects.put_object("test/0", "x".into()).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -28,7 +28,7 @@ async fn wait_for_commits(ledger: &Ledger, commit_count: usize) {
 async fn commit_transactions(ledger: &Ledger, branch: &Branch, commit_count: usize) {
     let load = ledger.start_load(&branch.url, LOAD).await.unwrap();
     wait_for_commits(ledger, commit_count).await;
-    load.stop().await.unwrap();
+    load.stop_writers().await.unwrap();
 }
 
 async fn check_restores_during_load(cluster: &TestCluster) {
@@ -46,7 +46,7 @@ async fn check_restores_during_load(cluster: &TestCluster) {
         let time = choose_instant(oldest, now);
         let copy = cluster.restore_branch(&main, time).await;
         let result = ledger
-            .check_copy(&copy.connect().await, time, Depth::Full)
+            .check_copy(&copy.connect_client().await, time, Depth::Full)
             .await;
         result.unwrap_or_else(|error| panic!("{}: {error:?}", copy.json));
         cluster.suspend_compute(&copy).await;
@@ -55,15 +55,15 @@ async fn check_restores_during_load(cluster: &TestCluster) {
         .buffer_unordered(CONCURRENT_RESTORE_COUNT)
         .count()
         .await;
-    load.stop().await.unwrap();
+    load.stop_writers().await.unwrap();
     // The source is unchanged, as its running compute sees it and as storage does.
     ledger
-        .check_and_reconcile(&main.connect().await)
+        .check_and_reconcile(&main.connect_client().await)
         .await
         .unwrap();
     cluster.suspend_compute(&main).await;
     ledger
-        .check_and_reconcile(&main.connect().await)
+        .check_and_reconcile(&main.connect_client().await)
         .await
         .unwrap();
 }
@@ -77,7 +77,7 @@ async fn restores_during_load_hold_exactly_the_committed_prefix() {
     let server = test_cluster::SeaweedFs::start(&program).await;
     let cluster = TestCluster::builder().with_seaweedfs(&server).start().await;
     check_restores_during_load(&cluster).await;
-    cluster.run(&["verify", "ledger"]).await;
+    cluster.run_command(&["verify", "ledger"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -105,9 +105,9 @@ async fn branches_of_branches_diverge_independently() {
         };
         assert_eq!(child.json["parent"], parent.name);
         let prefixes = parent_ledger
-            .check_copy(&child.connect().await, time, Depth::Full)
+            .check_copy(&child.connect_client().await, time, Depth::Full)
             .await;
-        let child_ledger = parent_ledger.fork(&prefixes.unwrap());
+        let child_ledger = parent_ledger.fork_prefixes(&prefixes.unwrap());
         branches.push((child, child_ledger));
     }
     let loads = branches
@@ -116,7 +116,9 @@ async fn branches_of_branches_diverge_independently() {
     futures::future::join_all(loads).await;
     for (branch, ledger) in &branches {
         cluster.suspend_compute(branch).await;
-        let result = ledger.check_and_reconcile(&branch.connect().await).await;
+        let result = ledger
+            .check_and_reconcile(&branch.connect_client().await)
+            .await;
         result.unwrap_or_else(|error| panic!("{}: {error:?}", branch.name));
     }
 }
@@ -147,13 +149,13 @@ async fn pgbench_at_scale_100_loads_runs_and_restores() {
     run_pgbench(&main, &["--initialize", "--quiet", "--scale=100"]).await;
     run_pgbench(&main, &["--client=16", "--jobs=2", "--transactions=1000"]).await;
     let expected = query_rows(
-        &main.connect().await,
+        &main.connect_client().await,
         "SELECT sum(delta) FROM pgbench_history",
     )
     .await;
     let copy = cluster.restore_branch(&main, get_current_time()).await;
     for branch in [main, copy] {
-        let client = branch.connect().await;
+        let client = branch.connect_client().await;
         assert_eq!(
             query_rows(&client, TOTALS).await,
             vec![expected[0].clone(); 4]
@@ -178,7 +180,7 @@ async fn check_rejects_a_wrong_instant_and_each_kind_of_damage() {
     let before = get_current_time();
     commit_transactions(&ledger, &main, 100).await;
     let after = get_current_time();
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     ledger
         .check_copy(&client, after, Depth::Full)
         .await

@@ -64,12 +64,12 @@ impl Catalog {
     }
 
     async fn read_cluster(&self) -> Result<(ClusterRecord, Option<Version>), Error> {
-        let Some(object) = self.objects.get(KEY).await? else {
+        let Some(object) = self.objects.get_object(KEY).await? else {
             return Ok(Default::default());
         };
         let record = FORMAT
             .decode(&object.bytes)
-            .map_err(|error| Error::corrupt(KEY, error))?;
+            .map_err(|error| Error::new_corrupt_record(KEY, error))?;
         Ok((record, Some(object.version)))
     }
 }

@@ -32,7 +32,7 @@ impl Catalog {
     pub async fn schedule_visit(&self, visit: &Visit) -> Result<(), Error> {
         Ok(self
             .objects
-            .put(&visit.get_key(), Default::default())
+            .put_object(&visit.get_key(), Default::default())
             .await?)
     }
 
@@ -49,6 +49,6 @@ impl Catalog {
     }
 
     pub async fn remove_visit(&self, visit: &Visit) -> Result<(), Error> {
-        Ok(self.objects.delete(&visit.get_key()).await?)
+        Ok(self.objects.delete_object(&visit.get_key()).await?)
     }
 }

@@ -36,7 +36,7 @@ pub enum Error {
 }
 
 impl Error {
-    pub(crate) fn corrupt(key: &str, reason: impl ToString) -> Self {
+    pub(crate) fn new_corrupt_record(key: &str, reason: impl ToString) -> Self {
         let (key, reason) = (key.to_owned(), reason.to_string());
         Self::Corrupt { key, reason }
     }
@@ -139,7 +139,11 @@ impl Catalog {
 
     /// Returns the sorted names of all tenants.
     pub async fn list_tenants(&self) -> Result<Vec<String>, Error> {
-        let objects = self.objects.list(stored::TENANT_PREFIX).await?.into_iter();
+        let objects = self
+            .objects
+            .list_objects(stored::TENANT_PREFIX)
+            .await?
+            .into_iter();
         Ok(objects
             .filter(|object| object.size > stored::TOMBSTONE_BYTES_MAX)
             .map(|object| object.key[stored::TENANT_PREFIX.len()..].to_owned())
@@ -229,7 +233,7 @@ impl Catalog {
                 deleted_at: Timestamp::now(),
             });
             self.objects
-                .put(&get_deleted_key(record.id), deleted.into())
+                .put_object(&get_deleted_key(record.id), deleted.into())
                 .await?;
             let tombstone = Entry::Tombstone {
                 version: record.version + 1,
@@ -244,7 +248,7 @@ impl Catalog {
     }
 
     pub async fn list_deleted_tenants(&self) -> Result<Vec<TenantId>, Error> {
-        let objects = self.objects.list(DELETED_PREFIX).await?.into_iter();
+        let objects = self.objects.list_objects(DELETED_PREFIX).await?.into_iter();
         Ok(objects
             .filter_map(|object| object.key[DELETED_PREFIX.len()..].parse().ok())
             .collect())
@@ -252,15 +256,15 @@ impl Catalog {
 
     pub async fn get_deleted_tenant(&self, id: TenantId) -> Result<Option<DeletedTenant>, Error> {
         let key = get_deleted_key(id);
-        let object = self.objects.get(&key).await?;
+        let object = self.objects.get_object(&key).await?;
         let decoded = object.map(|object| DELETED_FORMAT.decode(&object.bytes));
         decoded
             .transpose()
-            .map_err(|error| Error::corrupt(&key, error))
+            .map_err(|error| Error::new_corrupt_record(&key, error))
     }
 
     pub async fn remove_deleted_tenant(&self, id: TenantId) -> Result<(), Error> {
-        Ok(self.objects.delete(&get_deleted_key(id)).await?)
+        Ok(self.objects.delete_object(&get_deleted_key(id)).await?)
     }
 
     pub(crate) fn get_cached_snapshot(&self, name: &str) -> Option<Snapshot> {
@@ -270,7 +274,7 @@ impl Catalog {
     pub(crate) async fn read_snapshot(&self, name: &str) -> Result<Snapshot, Error> {
         let key = stored::get_tenant_key(name);
         let observed_at = Instant::now();
-        let stored = match self.objects.get(&key).await? {
+        let stored = match self.objects.get_object(&key).await? {
             Some(object) => Some((Entry::decode(&key, &object.bytes)?, object.version)),
             None => None,
         };

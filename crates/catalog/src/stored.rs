@@ -45,9 +45,12 @@ impl Entry {
     }
 
     pub(crate) fn decode(key: &str, bytes: &[u8]) -> Result<Self, Error> {
-        let envelope = zstd::decode_all(bytes).map_err(|error| Error::corrupt(key, error))?;
+        let envelope =
+            zstd::decode_all(bytes).map_err(|error| Error::new_corrupt_record(key, error))?;
         let decoded = TENANT_FORMAT.decode::<(u64, Self)>(&envelope);
-        Ok(decoded.map_err(|error| Error::corrupt(key, error))?.1)
+        Ok(decoded
+            .map_err(|error| Error::new_corrupt_record(key, error))?
+            .1)
     }
 }
 

@@ -41,7 +41,7 @@ pub struct Handoff {
 impl Handoff {
     /// Sends the message as the first data on `postmaster`. Its send buffer is then empty and
     /// larger than the message, so the write is whole.
-    pub fn send(&self, postmaster: BorrowedFd, client: BorrowedFd) -> io::Result<()> {
+    pub fn send_socket(&self, postmaster: BorrowedFd, client: BorrowedFd) -> io::Result<()> {
         let bytes = postcard::to_stdvec(self).map_err(io::Error::other)?;
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let descriptors = [client];
@@ -54,7 +54,7 @@ impl Handoff {
 
     /// Reads the first data on `socket` without blocking, and returns the client's descriptor if
     /// one is attached. Data without a descriptor is a client's own and becomes `initial_bytes`.
-    pub fn receive(socket: BorrowedFd) -> io::Result<(Self, Option<OwnedFd>)> {
+    pub fn receive_socket(socket: BorrowedFd) -> io::Result<(Self, Option<OwnedFd>)> {
         let mut bytes = vec![0; MESSAGE_BYTES_MAX];
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut ancillary = RecvAncillaryBuffer::new(&mut space);

@@ -56,7 +56,7 @@ impl Connection {
             client_address: Some(client_address),
             tls,
         };
-        handoff.send(postmaster.as_fd(), socket.as_fd())?;
+        handoff.send_socket(postmaster.as_fd(), socket.as_fd())?;
         postmaster.read(&mut [0]).await.map(drop)
     }
 }

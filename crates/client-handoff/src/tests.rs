@@ -111,11 +111,12 @@ fn start_echo(server: TlsConnection) -> std::thread::JoinHandle<io::Result<()>> 
     std::thread::spawn(move || {
         let mut buffer = [0; 5000];
         loop {
-            let length = retry_while_blocked(|| session.read(&mut socket, &mut buffer))?;
+            let length = retry_while_blocked(|| session.read_plaintext(&mut socket, &mut buffer))?;
             if length == 0 {
-                return session.close(&mut socket.socket);
+                return session.send_close_notify(&mut socket.socket);
             }
-            let written = retry_while_blocked(|| session.write(&mut socket, &buffer[..length]))?;
+            let written =
+                retry_while_blocked(|| session.write_plaintext(&mut socket, &buffer[..length]))?;
             assert_eq!(written, length);
         }
     })

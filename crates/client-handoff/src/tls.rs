@@ -179,7 +179,11 @@ impl TlsSession {
     }
 
     /// Returns 0 at the end of the stream.
-    pub fn read(&mut self, socket: &mut impl Read, buffer: &mut [u8]) -> io::Result<usize> {
+    pub fn read_plaintext(
+        &mut self,
+        socket: &mut impl Read,
+        buffer: &mut [u8],
+    ) -> io::Result<usize> {
         while self.plaintext.is_empty() && !self.is_input_closed {
             match self.find_record_length()? {
                 Some(length) => self.process_record(length)?,
@@ -232,7 +236,7 @@ impl TlsSession {
     }
 
     /// After `WouldBlock`, the next call must pass data that starts with the same bytes.
-    pub fn write(&mut self, socket: &mut impl Write, data: &[u8]) -> io::Result<usize> {
+    pub fn write_plaintext(&mut self, socket: &mut impl Write, data: &[u8]) -> io::Result<usize> {
         if self.output.is_empty() {
             if std::mem::take(&mut self.is_key_update_requested)
                 || self.server.state.sequence_number >= RECORDS_PER_KEY_MAX
@@ -249,7 +253,7 @@ impl TlsSession {
     }
 
     /// Tells the client that the stream is complete.
-    pub fn close(&mut self, socket: &mut impl Write) -> io::Result<()> {
+    pub fn send_close_notify(&mut self, socket: &mut impl Write) -> io::Result<()> {
         (self.server).append_record(ALERT, &CLOSE_NOTIFY, &mut self.output);
         self.flush_output(socket)
     }

@@ -22,7 +22,7 @@ pub async fn serve_stream(host: Arc<Host>, incoming: IncomingStream) {
 async fn admit_client(host: &Arc<Host>, mut incoming: IncomingStream) -> anyhow::Result<()> {
     let (acceptor, secrets) = SecretRecorder::create_acceptor(incoming.get_tls_acceptor().config());
     *incoming.get_tls_acceptor() = acceptor;
-    let mut stream = incoming.authenticate().await?;
+    let mut stream = incoming.authenticate_peer().await?;
     let request = ingress::read_value(&mut stream).await?;
     let guard = acquire_guard(host, request).await;
     let is_local = is_peer_local(&stream)?;

@@ -26,7 +26,7 @@ use host::Host;
 use node::{Node, Role};
 
 /// Serves until SIGTERM or SIGINT, and then suspends every compute.
-pub async fn run(options: Options) -> anyhow::Result<()> {
+pub async fn run_node(options: Options) -> anyhow::Result<()> {
     let node = Node::start(Role::ComputeHost, options.node).await?;
     let host = Host::start(node.clone(), options.compute, options.storage)?;
     let router = service::create_router(&host);
@@ -34,7 +34,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         node.clone(),
         &[Role::LogNode, Role::PageNode],
     ));
-    node.serve(router, None).await?;
+    node.serve_requests(router, None).await?;
     host.suspend_all().await;
     Ok(())
 }

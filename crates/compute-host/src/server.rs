@@ -88,7 +88,7 @@ impl Server {
         let control_groups = limit_resources(host, &spec, &mut command);
         let (postmaster, pipe) = host
             .launcher
-            .launch(command)
+            .launch_process(command)
             .await
             .map_err(|error| internal(error.into()))?;
         let output = ServerLog::start(pipe);

@@ -17,13 +17,13 @@ pub fn create_router(host: &Arc<Host>) -> Router {
         .route_streams(move |incoming| {
             tokio::spawn(ingress::serve_stream(stream_host.clone(), incoming));
         })
-        .route(host.clone(), |host, request: CancelQuery| async move {
+        .add_route(host.clone(), |host, request: CancelQuery| async move {
             ingress::cancel_query(&host, request).await
         })
-        .route(host.clone(), |host, request: StartCompute| async move {
+        .add_route(host.clone(), |host, request: StartCompute| async move {
             Ok(host.start_compute(request.spec).await?.get_status().clone())
         })
-        .route(host.clone(), |host, request: UpdateCompute| async move {
+        .add_route(host.clone(), |host, request: UpdateCompute| async move {
             if request.is_rotation {
                 let (host, spec) = (host.clone(), request.spec.clone());
                 let store = tokio::task::spawn_blocking(move || {
@@ -37,26 +37,26 @@ pub fn create_router(host: &Arc<Host>) -> Router {
             }
             host.update_compute(&request.spec).await
         })
-        .route(host.clone(), |host, request: StopCompute| async move {
+        .add_route(host.clone(), |host, request: StopCompute| async move {
             host.stop_compute(request.key, request.mode).await;
             Ok(())
         })
-        .route(host.clone(), |host, request: ReleaseCompute| async move {
+        .add_route(host.clone(), |host, request: ReleaseCompute| async move {
             Ok(host.release_compute(&request))
         })
-        .route(host.clone(), |host, request: GetCompute| async move {
+        .add_route(host.clone(), |host, request: GetCompute| async move {
             Ok(host
                 .get_compute(request.key)
                 .and_then(|compute| compute.get_status()))
         })
-        .route(host.clone(), |host, _: ListComputes| async move {
+        .add_route(host.clone(), |host, _: ListComputes| async move {
             Ok(host
                 .list_computes()
                 .iter()
                 .filter_map(|compute| compute.get_status())
                 .collect())
         })
-        .route(host.clone(), |host, _: BuildTemplate| async move {
+        .add_route(host.clone(), |host, _: BuildTemplate| async move {
             build_template(&host)
                 .await
                 .map_err(|error| ErrorKind::Internal.with_message(error))

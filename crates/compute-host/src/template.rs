@@ -73,7 +73,7 @@ pub async fn build_template(host: &Host) -> anyhow::Result<TemplateInfo> {
 }
 
 async fn run_to_completion(host: &Host, command: Command) -> anyhow::Result<()> {
-    let (process, mut pipe) = host.launcher.launch(command).await?;
+    let (process, mut pipe) = host.launcher.launch_process(command).await?;
     let mut output = Vec::new();
     pipe.read_to_end(&mut output).await?;
     let status = process.wait_for_exit().await?;

@@ -61,7 +61,7 @@ impl BootRequest {
         let storage = ComputeStorage { compute };
         if let Some(saved) = saved {
             (checkpoint.control_file).set_unlogged_lsn(saved.unlogged_lsn);
-            saved.restore(&storage.compute, &directory).await?;
+            saved.restore_files(&storage.compute, &directory).await?;
         }
         storage.compute.start_tasks();
         warmup::prefetch_startup_blocks(&storage.compute, &state, &counters).await;

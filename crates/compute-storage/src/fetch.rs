@@ -189,7 +189,7 @@ impl Compute {
                 Source::Missing => retry_on_timeout(|| self.cache.fail_slot(slot)).await,
             }
         }
-        let runs = stored.chunk_by(|(_, first), (_, second)| first.precedes(second));
+        let runs = stored.chunk_by(|(_, first), (_, second)| first.is_followed_by(second));
         let overlay_fetches = join_all(runs.map(|run| self.fetch_from_overlay(run)));
         let logged_fetch = self.fetch_from_page_service(logged, |pages| pages);
         let unlogged_fetch = self.fetch_from_page_service(unlogged, mark_pages_unlogged);
@@ -209,7 +209,7 @@ impl Compute {
         match self.pages.read_pages(&blocks).await.map(convert_pages) {
             Ok(pages) => {
                 let mut remaining = &pages[..];
-                for run in slots.chunk_by(SlotSnapshot::precedes) {
+                for run in slots.chunk_by(SlotSnapshot::is_followed_by) {
                     let pages;
                     (pages, remaining) = remaining.split_at(run.len() * PAGE_BYTES);
                     if run.len() == 1 || !self.cache.try_fill_adjacent_slots(run, pages) {

@@ -38,7 +38,7 @@ pub struct PageObject {
 
 impl PageObject {
     /// Keeps the object beyond this term, for saved state.
-    pub fn retain(&self) {
+    pub fn retain_object(&self) {
         self.is_temporary.store(false, SeqCst);
     }
 }
@@ -49,7 +49,7 @@ impl Drop for PageObject {
             let (objects, key) = (self.objects.clone(), std::mem::take(&mut self.key));
             // After a failure, the branch's next clean stop deletes the object.
             self.runtime
-                .spawn(async move { objects.delete(&key).await });
+                .spawn(async move { objects.delete_object(&key).await });
         }
     }
 }
@@ -63,7 +63,7 @@ pub struct OverlayBlock {
 }
 
 impl OverlayBlock {
-    pub fn precedes(&self, other: &Self) -> bool {
+    pub fn is_followed_by(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.object, &other.object) && self.page_index + 1 == other.page_index
     }
 }

@@ -157,7 +157,9 @@ impl PageClient {
         {
             Err(error) if error.kind == ErrorKind::NotOpen => {
                 let spec = spec.branch.clone();
-                client.call(address, &OpenBranch { spec, shard }).await?;
+                client
+                    .send_request(address, &OpenBranch { spec, shard })
+                    .await?;
                 client
                     .call_with_timeout(address, request, CALL_TIMEOUT)
                     .await
@@ -311,7 +313,7 @@ impl PageClient {
             };
             self.clients
                 .small
-                .call(get_address(spec, shard), &request)
+                .send_request(get_address(spec, shard), &request)
                 .await
         });
         try_join_all(calls).await.map(drop)

@@ -62,7 +62,7 @@ impl SavedState {
     }
 
     /// The cache must have the files of `iter_file_sizes`, and no block yet.
-    pub async fn restore(
+    pub async fn restore_files(
         self,
         compute: &Compute,
         directory: &DataDirectory<'_>,
@@ -185,7 +185,7 @@ impl<'a> StateBuilder<'a> {
     }
 
     fn add_stored_page(&mut self, key: BlockKey, block: &OverlayBlock) {
-        block.object.retain();
+        block.object.retain_object();
         let next_index = self.object_indexes.len() as u32;
         let entry = self.object_indexes.entry(block.object.key.clone());
         let page = SavedPage::Stored {
@@ -197,7 +197,7 @@ impl<'a> StateBuilder<'a> {
     }
 
     /// Returns the object keys and the segments.
-    fn finish(self) -> (Vec<String>, Vec<SavedSegment>) {
+    fn into_parts(self) -> (Vec<String>, Vec<SavedSegment>) {
         let mut pages_by_file = HashMap::<_, BTreeMap<_, _>>::new();
         for (key, page) in self.pages {
             let pages = pages_by_file.entry(key.get_file()).or_default();
@@ -271,7 +271,7 @@ pub async fn save_state(compute: Arc<Compute>) -> anyhow::Result<()> {
     builder.collect_pages().await?;
     let is_irreplaceable =
         (builder.files.values()).any(|(_, content)| *content == Content::Unlogged);
-    let (object_keys, segments) = builder.finish();
+    let (object_keys, segments) = builder.into_parts();
     let state = SavedState {
         stop_lsn,
         unlogged_lsn: control_file.get_unlogged_lsn(),

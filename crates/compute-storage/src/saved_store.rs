@@ -82,7 +82,7 @@ impl SavedStore {
             false => RECOMPUTABLE_LOAD_TIMEOUT,
         });
         let key = format_state_key(branch, stop_lsn);
-        let state = match objects.get(&key).await {
+        let state = match objects.get_object(&key).await {
             Ok(None) => return Ok(None),
             Ok(Some(object)) => decode_state(&object.bytes),
             Err(error) if is_irreplaceable => {
@@ -180,7 +180,7 @@ async fn delete_obsolete_objects(
 ) -> object_client::Result<()> {
     let retained_keys: HashSet<_> = retained_keys.into_iter().collect();
     let first_current_key = format_key(branch, stop_lsn, "");
-    let listing = objects.list(&format_prefix(branch)).await?;
+    let listing = objects.list_objects(&format_prefix(branch)).await?;
     let obsolete_keys: Vec<_> = (listing.into_iter().map(|object| object.key))
         .filter(|key| *key < first_current_key && !retained_keys.contains(key))
         .collect();

@@ -142,7 +142,7 @@ impl Controller {
         let tenant = update.await?;
         if tenant.get_live_branch(id).is_err() {
             self.revoke_writer(&tenant, id).await.map_err(|error| {
-                Error::unavailable(format!(
+                Error::new_unavailable(format!(
                     "branch {branch_name:?} is deleted, but stays reachable until its log nodes answer: {error}"
                 ))
             })?;
@@ -200,7 +200,7 @@ impl Controller {
         operation: OperationId,
     ) -> Result<api::Promotion> {
         if promoted_name == replaced_name {
-            return Err(Error::invalid(format!(
+            return Err(Error::new_invalid_value(format!(
                 "branch {promoted_name:?} cannot replace itself"
             )));
         }
@@ -244,7 +244,7 @@ impl Controller {
         );
         let previous = self.describe_branch(&tenant, tenant.get_branch(replaced)?);
         fences.map_err(|error| {
-            Error::unavailable(format!(
+            Error::new_unavailable(format!(
                 "the branch is promoted, but connections to {:?} stay open until its log nodes answer: {error}",
                 previous.branch
             ))

@@ -289,7 +289,7 @@ impl Controller {
                     is_rotation: false,
                 },
             );
-            if let Err(error) = client.call(&address, &request).await {
+            if let Err(error) = client.send_request(&address, &request).await {
                 tracing::debug!(%error, "a compute host missed a log configuration");
             }
         });

@@ -13,11 +13,11 @@ impl Error {
         Self(code.with_message(message))
     }
 
-    pub fn invalid(message: impl std::fmt::Display) -> Self {
+    pub fn new_invalid_value(message: impl std::fmt::Display) -> Self {
         Self::new(ErrorCode::InvalidValue, message)
     }
 
-    pub fn unavailable(message: impl std::fmt::Display) -> Self {
+    pub fn new_unavailable(message: impl std::fmt::Display) -> Self {
         Self::new(ErrorCode::Unavailable, message)
     }
 }
@@ -58,7 +58,7 @@ impl From<catalog::Error> for Error {
     fn from(error: catalog::Error) -> Self {
         match error {
             catalog::Error::Refused(refusal) => refusal.into(),
-            catalog::Error::Unavailable(_) => Self::unavailable(error),
+            catalog::Error::Unavailable(_) => Self::new_unavailable(error),
             catalog::Error::Corrupt { .. } => Self::new(ErrorCode::Internal, error),
         }
     }
@@ -66,13 +66,13 @@ impl From<catalog::Error> for Error {
 
 impl From<object_client::Error> for Error {
     fn from(error: object_client::Error) -> Self {
-        Self::unavailable(error)
+        Self::new_unavailable(error)
     }
 }
 
 impl From<log_archive::Error> for Error {
     fn from(error: log_archive::Error) -> Self {
-        Self::unavailable(error)
+        Self::new_unavailable(error)
     }
 }
 

@@ -44,7 +44,7 @@ impl Controller {
         self.record_fences(tenant, |branch| branch.reserves_name(name))
             .await
             .map_err(|error| {
-                Error::unavailable(format!(
+                Error::new_unavailable(format!(
                     "the name {name:?} is not free until its previous branch is fenced: {error}"
                 ))
             })

@@ -240,7 +240,7 @@ impl Controller {
                 );
                 refuse_time(time, &reason, latest.min(time))
             }
-            _ => Error::unavailable(format!(
+            _ => Error::new_unavailable(format!(
                 "cannot archive the head of {:?}: {cause}",
                 source.name
             )),
@@ -274,7 +274,7 @@ impl Controller {
                     .call_while_up(&tenant.page_shards[0].node, &request, timeout)
                     .await?)
             }
-            Target::Lsn(lsn) => Err(Error::invalid(format!(
+            Target::Lsn(lsn) => Err(Error::new_invalid_value(format!(
                 "LSN {lsn} is outside the branch's own log, {} to {through_lsn}",
                 branch.start.lsn
             ))),

@@ -88,9 +88,9 @@ struct Controller {
     purges: purge::Purges,
 }
 
-pub async fn run(options: Options) -> anyhow::Result<()> {
+pub async fn run_node(options: Options) -> anyhow::Result<()> {
     anyhow::ensure!(
-        options.api_token.expose().len() >= API_TOKEN_BYTES_MIN,
+        options.api_token.expose_value().len() >= API_TOKEN_BYTES_MIN,
         "--api-token needs at least {API_TOKEN_BYTES_MIN} bytes"
     );
     let node = Node::start(Role::Controller, options.node.clone()).await?;
@@ -110,19 +110,19 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         node: node.clone(),
     });
     let router = rpc::Router::new()
-        .route(controller.clone(), computes::get_compute_spec)
-        .route(controller.clone(), logs::read_current_log);
+        .add_route(controller.clone(), computes::get_compute_spec)
+        .add_route(controller.clone(), logs::read_current_log);
     let background = async {
         check_object_store(&node).await?;
         tokio::spawn(health::watch_nodes(controller.clone()));
         tokio::spawn(tenants::ensure_template(controller.clone()));
         tokio::spawn(repair::watch_topology(controller.clone()));
-        tokio::spawn(maintenance::run(controller.clone()));
-        node.serve(router, None).await
+        tokio::spawn(maintenance::run_maintenance(controller.clone()));
+        node.serve_requests(router, None).await
     };
     let api = async {
         wait_for_discovery(&controller).await;
-        http::serve(controller.clone(), listener, tls).await
+        http::serve_api(controller.clone(), listener, tls).await
     };
     tokio::try_join!(background, api)?;
     Ok(())

@@ -31,7 +31,9 @@ async fn run_with_timeout<T, E: Into<Error>>(
 ) -> Result<T> {
     match tokio::time::timeout(timeout, operation).await {
         Ok(result) => result.map_err(Into::into),
-        Err(_) => Err(Error::unavailable(format!("{failure} within {timeout:?}"))),
+        Err(_) => Err(Error::new_unavailable(format!(
+            "{failure} within {timeout:?}"
+        ))),
     }
 }
 
@@ -94,7 +96,7 @@ impl Controller {
     /// Returns a committed position at or above every commit acknowledged before the call.
     pub async fn reach_head(&self, tenant: &TenantRecord, branch: &BranchRecord) -> Result<Head> {
         if self.is_quorum_destroyed(branch) {
-            return Err(Error::unavailable(format!(
+            return Err(Error::new_unavailable(format!(
                 "most log disks of branch {:?} are lost; restore it to its latest restorable instant, and promote the copy",
                 branch.name
             )));

@@ -18,7 +18,7 @@ const ACTIVITY_POLL_INTERVAL_MAX: Duration = Duration::from_secs(30);
 const CONCURRENT_VISITS_MAX: usize = 32;
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(60);
 
-pub async fn run(controller: Arc<Controller>) {
+pub async fn run_maintenance(controller: Arc<Controller>) {
     tokio::spawn(schedule_active_tenants(controller.clone()));
     tokio::spawn(crate::purge::purge_deleted_tenants(controller.clone()));
     let interval = controller

@@ -29,7 +29,7 @@ fn check_remaining_nodes(topology: &Topology, node: &NodeView) -> Result<()> {
         .filter(|other| other.record.node.name != *name);
     match others.filter(|other| other.accepts_work()).count() {
         count if count >= minimum => Ok(()),
-        count => Err(Error::invalid(format!(
+        count => Err(Error::new_invalid_value(format!(
             "without {name}, {count} nodes of role {} accept work, and {minimum} are needed; add one first",
             role.get_name()
         ))),
@@ -92,7 +92,7 @@ impl Controller {
         let topology = self.get_topology();
         let node = find_node(&topology, name)?;
         if !node.is_down {
-            return Err(Error::invalid(format!(
+            return Err(Error::new_invalid_value(format!(
                 "node {name} is running; drain and stop it first"
             )));
         }
@@ -101,7 +101,7 @@ impl Controller {
             self.update_cluster(|cluster| cluster.destroyed_disks.extend([disk]))
                 .await?;
         }
-        self.node.directory.remove(name).await?;
+        self.node.directory.remove_record(name).await?;
         self.store_draining(name, false).await?;
         Ok(self.describe_node(&topology, node))
     }

@@ -202,7 +202,7 @@ impl Topology {
                     is_overloaded(host),
                 )
             })
-            .ok_or_else(|| Error::unavailable("no compute host is registered"))
+            .ok_or_else(|| Error::new_unavailable("no compute host is registered"))
     }
 
     /// Prefers the node that holds the fewest of `other_shards`.
@@ -219,7 +219,7 @@ impl Topology {
         };
         (self.rank_nodes(Role::PageNode, tenant.0).into_iter())
             .min_by_key(|node| (!node.accepts_work(), !node.is_answering, count_shards(node)))
-            .ok_or_else(|| Error::unavailable("no page node is registered"))
+            .ok_or_else(|| Error::new_unavailable("no page node is registered"))
     }
 
     /// A restore from the archive works without a log quorum, so nodes that are down can be chosen.
@@ -231,7 +231,7 @@ impl Topology {
             .complete_members(Vec::new(), &candidates)
             .ok_or_else(|| {
                 let count = candidates.len();
-                Error::unavailable(format!(
+                Error::new_unavailable(format!(
                     "{count} of {LOG_MEMBER_COUNT} log nodes are registered and not draining"
                 ))
             })?;

@@ -88,7 +88,7 @@ impl Controller {
     /// Returns the delay until the next visit, if one is needed.
     pub async fn apply_retention(&self, tenant: Arc<TenantRecord>) -> Result<Option<Duration>> {
         let now = self.health.get_trusted_time();
-        let now = now.ok_or_else(|| Error::unavailable("no log node confirms the time"))?;
+        let now = now.ok_or_else(|| Error::new_unavailable("no log node confirms the time"))?;
         let horizon_time = now - self.options.retention.get_cleanup_age();
         let fenced = self.complete_fences(&tenant).await;
         let mut tenant = self.fail_over(tenant, None).await?;

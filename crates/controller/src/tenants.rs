@@ -111,7 +111,7 @@ impl Controller {
             if count < minimum {
                 let role = role.get_name();
                 let message = format!("{count} nodes of role {role} answer; {minimum} needed");
-                return Err(Error::unavailable(message));
+                return Err(Error::new_unavailable(message));
             }
         }
         topology.choose_log_configuration(BranchId(0))?;
@@ -208,7 +208,7 @@ impl Controller {
             }
         });
         if let Err(error) = fences.await {
-            return Err(Error::unavailable(format!(
+            return Err(Error::new_unavailable(format!(
                 "tenant {name:?} is deleted, but keeps its connections and its name until its log nodes answer: {error}"
             )));
         }
@@ -276,7 +276,7 @@ impl Controller {
         // Until then, another controller may start a compute from its cached record.
         tokio::time::sleep(RECORD_AGE_MAX * 2).await;
         self.distribute_password(&tenant).await.map_err(|error| {
-            Error::unavailable(format!(
+            Error::new_unavailable(format!(
                 "the password is replaced, but a compute may still accept the previous one; repeat the rotation: {error}"
             ))
         })?;
@@ -285,7 +285,7 @@ impl Controller {
 
     fn get_template(&self) -> Result<TemplateInfo> {
         let template = self.cluster.lock().template;
-        template.ok_or_else(|| Error::unavailable("the database template is not built yet"))
+        template.ok_or_else(|| Error::new_unavailable("the database template is not built yet"))
     }
 
     async fn build_template(&self) -> Result<()> {
@@ -318,7 +318,7 @@ impl Controller {
         if !shard_count.is_power_of_two()
             || !(current_count..=SHARD_COUNT_MAX.into()).contains(&shard_count.into())
         {
-            return Err(Error::invalid(format!(
+            return Err(Error::new_invalid_value(format!(
                 "shard count {shard_count} is not a power of two from {current_count} to {SHARD_COUNT_MAX}"
             )));
         }
@@ -388,7 +388,7 @@ fn check_settings(settings: &api::TenantSettings) -> Result<()> {
             let (minimum, maximum) = range.into_inner();
             let message =
                 format!("{name} is {value}; expected {minimum} to {maximum}, or 0 for the default");
-            return Err(Error::invalid(message));
+            return Err(Error::new_invalid_value(message));
         }
     }
     Ok(())

@@ -23,7 +23,7 @@ impl Controller {
         let token = {
             let key = blake3::derive_key(
                 "bunting tenant token",
-                self.options.node.cluster_secret.expose().as_bytes(),
+                self.options.node.cluster_secret.expose_value().as_bytes(),
             );
             let input = format!("{:?}", (tenant.id, tenant.token_generation, operation));
             format!(

@@ -14,7 +14,11 @@ use std::time::Duration;
 const VERIFY_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 impl Controller {
-    pub async fn verify(&self, name: &str, branch_name: Option<&str>) -> Result<api::Verification> {
+    pub async fn verify_by_name(
+        &self,
+        name: &str,
+        branch_name: Option<&str>,
+    ) -> Result<api::Verification> {
         let tenant = self.get_current_tenant(name).await?;
         let verify = |tenant| self.verify_tenant(tenant, branch_name);
         self.run_with_failover(tenant, None, verify).await
@@ -59,7 +63,7 @@ impl Controller {
     /// Returns what is wrong with the template, which holds every page that the log never changed.
     async fn verify_template(&self, tenant: &TenantRecord) -> Result<Option<String>> {
         let key = tenant.template.get_object_key();
-        let Some(object) = self.node.objects.get(&key).await? else {
+        let Some(object) = self.node.objects.get_object(&key).await? else {
             return Ok(Some(format!("object {key} is missing")));
         };
         let decode = move || -> anyhow::Result<Template> {
@@ -123,7 +127,7 @@ impl Controller {
         let end = self.get_archived_position(tenant, branch).await?.lsn;
         let mut start = branch.horizon.cut.lsn;
         loop {
-            let report = archive.verify(start..end.max(start)).await?;
+            let report = archive.verify_range(start..end.max(start)).await?;
             if !report.problems.is_empty() {
                 let current = self.get_current_tenant(&tenant.name).await?;
                 let horizon = current.get_branch(branch.id)?.horizon.cut.lsn;

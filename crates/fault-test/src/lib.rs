@@ -75,7 +75,7 @@ pub struct Options {
 }
 
 /// Fails only if the test cannot run. Violations are in the report.
-pub async fn run(options: Options) -> anyhow::Result<Report> {
+pub async fn run_fault_test(options: Options) -> anyhow::Result<Report> {
     match (&options.check, options.observe, &options.record) {
         (Some(path), ..) => check_file(path),
         (None, Some(duration), Some(path)) => observe_cluster(&options, duration, path).await,
@@ -108,14 +108,14 @@ async fn finish_workload(workload: Workload, result: anyhow::Result<()>) -> anyh
     match result {
         Ok(()) => {
             report_progress("reading and verifying every branch");
-            workload.finish().await?;
+            workload.finish_tasks().await?;
         }
         Err(error) => {
             (context.recorder).record_failure(Promise::Recovery, format!("{error:#}"));
-            workload.abort();
+            workload.abort_tasks();
         }
     }
-    context.recorder.flush()
+    context.recorder.flush_events()
 }
 
 async fn observe_cluster(
@@ -133,7 +133,7 @@ async fn observe_cluster(
     report_progress("the load is running");
     tokio::time::sleep(duration).await;
     let result = workload.wait_for_commits().await;
-    workload.context.recorder.record(Event::Scenario {
+    workload.context.recorder.record_event(Event::Scenario {
         name: "external faults".to_owned(),
         interval: Interval::end_now(start),
     });

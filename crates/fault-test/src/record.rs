@@ -259,7 +259,7 @@ pub struct ListedMigration {
 
 /// Appends events to a file of JSON lines.
 pub struct Recorder {
-    /// Holds the first write error, which [`Recorder::flush`] reports.
+    /// Holds the first write error, which [`Recorder::flush_events`] reports.
     writer: Mutex<std::io::Result<BufWriter<File>>>,
 }
 
@@ -270,7 +270,7 @@ impl Recorder {
         Ok(Self { writer })
     }
 
-    pub fn record(&self, event: Event) {
+    pub fn record_event(&self, event: Event) {
         let mut line = serde_json::to_vec(&event).expect("events have no map keys to reject");
         line.push(b'\n');
         let mut writer = self.writer.lock();
@@ -281,7 +281,7 @@ impl Recorder {
 
     pub fn record_failure(&self, promise: Promise, message: String) {
         report_progress(&format!("FAILURE: {message}"));
-        self.record(Event::Failure {
+        self.record_event(Event::Failure {
             promise,
             time: get_time(),
             message,
@@ -300,7 +300,7 @@ impl Recorder {
         interval: Interval,
         changes: Vec<(Key, Option<String>)>,
     ) {
-        self.record(Event::Operation(Operation {
+        self.record_event(Event::Operation(Operation {
             kind,
             interval,
             changes,
@@ -308,14 +308,14 @@ impl Recorder {
     }
 
     pub fn record_lookup(&self, key: Key, value: Option<&str>, start: Time) {
-        self.record(Event::Lookup(Lookup {
+        self.record_event(Event::Lookup(Lookup {
             key,
             value: value.map(str::to_owned),
             interval: Interval::end_now(start),
         }));
     }
 
-    pub fn flush(&self) -> anyhow::Result<()> {
+    pub fn flush_events(&self) -> anyhow::Result<()> {
         match &mut *self.writer.lock() {
             Ok(writer) => writer.flush().context("cannot write the record"),
             Err(error) => anyhow::bail!("cannot write the record: {error}"),

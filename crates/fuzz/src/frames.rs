@@ -70,7 +70,7 @@ pub fn check_archived_object(input: &[u8]) {
 pub async fn build_archive_seeds() -> Vec<Vec<u8>> {
     let objects = ObjectClient::in_memory();
     let archive = Archive::new(objects.clone(), KEY);
-    archive.upload(vec![build_frame()]).await.unwrap();
-    let object = objects.get(&OBJECT.get_key(KEY)).await.unwrap();
+    archive.upload_frames(vec![build_frame()]).await.unwrap();
+    let object = objects.get_object(&OBJECT.get_key(KEY)).await.unwrap();
     vec![object.unwrap().bytes.to_vec()]
 }

@@ -32,11 +32,11 @@ impl Batch {
     }
 
     /// Adds a version. Versions of one key at one LSN apply in the order in which they are added.
-    pub fn push(&mut self, key: Key, lsn: Lsn, kind: VersionKind, value: &[u8]) {
+    pub fn push_version(&mut self, key: Key, lsn: Lsn, kind: VersionKind, value: &[u8]) {
         self.push_with(key, lsn, kind, |output| output.extend_from_slice(value));
     }
 
-    /// Like [`Self::push`], with the value that `write_value` appends to its argument.
+    /// Like [`Self::push_version`], with the value that `write_value` appends to its argument.
     pub fn push_with(
         &mut self,
         key: Key,

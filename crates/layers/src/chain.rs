@@ -50,7 +50,7 @@ impl LsnRange {
         Self { floor, ceiling }
     }
 
-    pub fn contains(self, lsn: Lsn) -> bool {
+    pub fn contains_lsn(self, lsn: Lsn) -> bool {
         self.floor < lsn && lsn <= self.ceiling
     }
 
@@ -58,7 +58,7 @@ impl LsnRange {
         self.ceiling <= self.floor
     }
 
-    pub fn intersect(self, other: Self) -> Self {
+    pub fn intersect_range(self, other: Self) -> Self {
         Self::new(self.floor.max(other.floor), self.ceiling.min(other.ceiling))
     }
 }
@@ -96,7 +96,7 @@ pub(crate) fn decode_version<'a>(input: &mut &'a [u8]) -> Option<(u64, &'a [u8])
 impl Chain {
     /// Validates the encoding and keeps the versions in `lsns`, without copying. Every chain that
     /// was read from a run passes through here before [`Self::iter_versions`].
-    pub fn clip(mut self, lsns: LsnRange) -> Result<Option<Self>, FormatError> {
+    pub fn clip_versions(mut self, lsns: LsnRange) -> Result<Option<Self>, FormatError> {
         let mut input = &self.bytes[..];
         let (mut lsn, mut first, mut end) = (self.first_lsn, None, 0);
         while !input.is_empty() {

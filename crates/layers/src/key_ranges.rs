@@ -11,7 +11,7 @@ pub(crate) struct KeyRange {
 }
 
 impl KeyRange {
-    pub fn overlaps(self, other: Self) -> bool {
+    pub fn overlaps_range(self, other: Self) -> bool {
         self.first <= other.last && other.first <= self.last
     }
 }
@@ -65,11 +65,11 @@ impl KeySet {
         &rest[..rest.partition_point(|range| range.first <= keys.last)]
     }
 
-    pub fn contains(&self, key: Key) -> bool {
+    pub fn contains_key(&self, key: Key) -> bool {
         !self.find_overlapping(key.into()).is_empty()
     }
 
-    pub fn subtract(&self, other: &Self) -> Self {
+    pub fn subtract_keys(&self, other: &Self) -> Self {
         let mut output = Vec::new();
         for &range in &self.0 {
             let mut next = Some(range.first);

@@ -22,7 +22,7 @@ pub async fn pad_layer_map(
 ) -> Result<usize> {
     let key = get_manifest_key(branch, ShardId::UNSHARDED);
     let invalid = |reason: &str| Error::Invalid(format!("cannot pad {key}: {reason}"));
-    let object = (objects.get(&key).await?).ok_or_else(|| invalid("it does not exist"))?;
+    let object = (objects.get_object(&key).await?).ok_or_else(|| invalid("it does not exist"))?;
     let mut manifest: Manifest =
         (MANIFEST_FORMAT.decode(&object.bytes)).map_err(|error| invalid(&error.to_string()))?;
     let sealed = std::mem::take(&mut manifest.sealed);

@@ -222,7 +222,7 @@ impl Reservation {
         self.byte_count
     }
 
-    pub fn resize(&mut self, byte_count: u64) {
+    pub fn set_byte_count(&mut self, byte_count: u64) {
         let difference = byte_count.wrapping_sub(self.byte_count);
         self.byte_count = byte_count;
         let (total, gauge) = &*self.usage.0;
@@ -233,6 +233,6 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.resize(0);
+        self.set_byte_count(0);
     }
 }

@@ -34,7 +34,7 @@ impl TombstoneSet {
         set
     }
 
-    pub fn extend(&mut self, tombstones: &[Tombstone]) {
+    pub fn add_tombstones(&mut self, tombstones: &[Tombstone]) {
         self.tombstones.extend_from_slice(tombstones);
         if self.tombstones.len() - self.subtree_last_keys.len() > UNINDEXED_COUNT_MAX {
             self.build_index();
@@ -53,7 +53,9 @@ impl TombstoneSet {
     pub fn visit_overlapping(&self, keys: KeyRange, mut visit: impl FnMut(&Tombstone)) {
         let (indexed, unindexed) = self.tombstones.split_at(self.subtree_last_keys.len());
         visit_subtree(indexed, &self.subtree_last_keys, keys, &mut visit);
-        let unindexed = unindexed.iter().filter(|item| item.keys.overlaps(keys));
+        let unindexed = unindexed
+            .iter()
+            .filter(|item| item.keys.overlaps_range(keys));
         unindexed.for_each(visit);
     }
 
@@ -61,7 +63,7 @@ impl TombstoneSet {
     pub fn find_visible_lsns(&self, key: Key, lsns: LsnRange) -> LsnRange {
         let mut visible = lsns;
         self.visit_overlapping(key.into(), |tombstone| {
-            if lsns.contains(tombstone.lsn) {
+            if lsns.contains_lsn(tombstone.lsn) {
                 visible.floor = visible.floor.max(Lsn(tombstone.lsn.0 - 1));
             }
         });
@@ -98,7 +100,7 @@ fn visit_subtree(
     }
     visit_subtree(&tombstones[..middle], &last_keys[..middle], keys, visit);
     let root = &tombstones[middle];
-    if root.keys.overlaps(keys) {
+    if root.keys.overlaps_range(keys) {
         visit(root);
     }
     if root.keys.first <= keys.last {

@@ -68,7 +68,7 @@ impl Source {
             Layer::Run(reader) => {
                 let selection = Selection::Latest(keys, self.lsns.ceiling);
                 (lookup.locations, lookup.tombstones) = futures::try_join!(
-                    reader.locate(&selection, access),
+                    reader.locate_chains(&selection, access),
                     reader.load_tombstones(access)
                 )?;
             }
@@ -83,7 +83,7 @@ impl Source {
         let mut chains = Vec::with_capacity(lookup.locations.len());
         for chain in reader.load_chains(&lookup.locations, access).await? {
             let lsns = lookup.find_visible_lsns(chain.key, self.lsns);
-            chains.extend(reader.clip(chain, lsns)?);
+            chains.extend(reader.clip_chain(chain, lsns)?);
         }
         Ok(chains)
     }
@@ -98,8 +98,8 @@ impl Lookup {
     /// older source.
     fn resolve_keys(&mut self, pending: &mut KeySet, lsns: LsnRange) {
         self.locations
-            .retain(|location| pending.contains(location.key));
-        self.chains.retain(|chain| pending.contains(chain.key));
+            .retain(|location| pending.contains_key(location.key));
+        self.chains.retain(|chain| pending.contains_key(chain.key));
         let mut resolved: Vec<KeyRange> = Vec::new();
         let chains = self.chains.iter().map(|it| (it.key, it.first_lsn, it.kind));
         let locations = self
@@ -107,19 +107,19 @@ impl Lookup {
             .iter()
             .map(|it| (it.key, it.first_lsn, it.kind));
         for (key, first_lsn, kind) in chains.chain(locations) {
-            if kind.is_base() && lsns.contains(first_lsn) {
+            if kind.is_base() && lsns.contains_lsn(first_lsn) {
                 resolved.push(key.into());
             }
         }
         if let Some(tombstones) = &self.tombstones {
             for &range in pending.get_ranges() {
                 tombstones.visit_overlapping(range, |tombstone| {
-                    resolved.extend(lsns.contains(tombstone.lsn).then_some(tombstone.keys));
+                    resolved.extend(lsns.contains_lsn(tombstone.lsn).then_some(tombstone.keys));
                 });
             }
         }
         if !resolved.is_empty() {
-            *pending = pending.subtract(&resolved.into_iter().collect());
+            *pending = pending.subtract_keys(&resolved.into_iter().collect());
         }
     }
 }
@@ -189,7 +189,7 @@ impl View {
         let mut chains: Vec<Chain> = try_join_all(loads).await?.into_iter().flatten().collect();
         chains.sort_by_key(|chain| chain.key);
         for group in chains.chunk_by_mut(|left, right| left.key == right.key) {
-            if group[0].kind == VersionKind::Delta && !unresolved.contains(group[0].key) {
+            if group[0].kind == VersionKind::Delta && !unresolved.contains_key(group[0].key) {
                 group[0].kind = VersionKind::Initializer;
             }
         }
@@ -197,7 +197,11 @@ impl View {
     }
 
     /// Returns the value of each of `keys`, or why it cannot be materialized.
-    pub async fn read(&self, keys: &[Key], access: Access) -> Result<Vec<Result<Option<Bytes>>>> {
+    pub async fn read_values(
+        &self,
+        keys: &[Key],
+        access: Access,
+    ) -> Result<Vec<Result<Option<Bytes>>>> {
         let key_set = keys.iter().copied().collect();
         let (chains, unresolved) = self.collect_chains(&key_set, access).await?;
         let mut versions = Vec::new();
@@ -209,14 +213,14 @@ impl View {
             versions.extend(chains.iter().flat_map(Chain::iter_versions));
             version_count_max = version_count_max.max(versions.len());
             let base = unresolved
-                .contains(key)
+                .contains_key(key)
                 .then(|| self.materializer.read_template(key));
             match versions[..] {
                 [] => Ok(base.flatten()),
                 [only] if only.kind == VersionKind::Image => {
                     Ok(Some(chains[0].bytes.slice_ref(only.value)))
                 }
-                _ => materialize(
+                _ => materialize_versions(
                     &*self.materializer,
                     key,
                     base.flatten().as_deref(),
@@ -233,12 +237,12 @@ impl View {
     }
 
     /// Brings the blocks that hold `keys` into the disk cache. Errors are left to later reads.
-    pub async fn prefetch(mut self, keys: KeySet) {
+    pub async fn prefetch_keys(mut self, keys: KeySet) {
         self.sources.retain(|source| source.get_reader().is_some());
         if let Ok((lookups, _)) = self.look_up(&keys, Access::Foreground).await {
             let mut downloads = Vec::new();
             for (reader, lookup) in self.iter_readers().zip(&lookups) {
-                downloads.push(reader.prefetch(&lookup.locations));
+                downloads.push(reader.prefetch_chains(&lookup.locations));
             }
             join_all(downloads).await;
         }
@@ -256,7 +260,7 @@ impl View {
                 && let Some(set) = reader.load_tombstones(Access::Background).await?
             {
                 let stored = set.as_slice().iter();
-                tombstones.extend(stored.filter(|item| source.lsns.contains(item.lsn)));
+                tombstones.extend(stored.filter(|item| source.lsns.contains_lsn(item.lsn)));
             }
         }
         Ok(tombstones)
@@ -276,7 +280,7 @@ impl View {
 
 /// Returns the value after `versions`, of which there is at least one and only the first may be a
 /// base. `previous` is the value before them.
-pub(crate) fn materialize(
+pub(crate) fn materialize_versions(
     materializer: &dyn Materializer,
     key: Key,
     previous: Option<&[u8]>,

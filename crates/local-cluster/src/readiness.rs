@@ -61,7 +61,11 @@ impl<'a> Waiter<'a> {
         }
         let key = format!("nodes/{}", node.name);
         let probe_registration = || async {
-            let record = self.objects.with_timeout(PROBE_TIMEOUT).head(&key).await?;
+            let record = self
+                .objects
+                .with_timeout(PROBE_TIMEOUT)
+                .head_object(&key)
+                .await?;
             record.map(drop).context("it has not registered")
         };
         self.poll_nodes(&[node], probe_registration).await

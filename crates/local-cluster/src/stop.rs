@@ -19,7 +19,7 @@ const KILL_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl LocalCluster {
     /// Stops every process of the cluster, PostgreSQL included. Blocks until they have exited.
-    pub fn stop(&self, is_graceful: bool) -> anyhow::Result<()> {
+    pub fn stop_all_nodes(&self, is_graceful: bool) -> anyhow::Result<()> {
         let _lock = lock_directory(&self.directory)?;
         // Another command may have added a node since this value was read.
         let cluster = Self::open(&self.directory)?;

@@ -80,7 +80,7 @@ fn parse_rate(text: &str) -> Result<f64, &'static str> {
 }
 
 impl FaultRule {
-    fn matches(&self, method: Method, keys: &[String]) -> bool {
+    fn matches_request(&self, method: Method, keys: &[String]) -> bool {
         let is_method_selected = self.method.is_none_or(|selected| {
             selected == method || (selected == Method::Get && !method.is_write())
         });
@@ -115,7 +115,9 @@ pub(crate) fn draw_injection(
     keys: &[String],
     is_conditional: bool,
 ) -> Injection {
-    let rules = rules.iter().filter(|rule| rule.matches(method, keys));
+    let rules = rules
+        .iter()
+        .filter(|rule| rule.matches_request(method, keys));
     let latency_ms = rules.clone().filter_map(|rule| rule.latency_ms).max();
     let page_size = rules.clone().filter_map(|rule| rule.list_page_size).min();
     let mut faults = (rules.clone()).filter_map(|rule| draw_fault(rule, method, is_conditional));

@@ -53,6 +53,6 @@ pub struct Options {
 }
 
 /// Serves until the process ends. Every acknowledged write is durable, so no drain is needed.
-pub async fn run(options: Options) -> anyhow::Result<()> {
-    Server::bind(options)?.serve().await
+pub async fn run_server(options: Options) -> anyhow::Result<()> {
+    Server::bind(options)?.serve_requests().await
 }

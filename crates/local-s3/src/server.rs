@@ -59,7 +59,7 @@ impl Server {
     }
 
     /// Dropping the future closes every connection.
-    pub async fn serve(self) -> anyhow::Result<()> {
+    pub async fn serve_requests(self) -> anyhow::Result<()> {
         tracing::info!(address = %self.get_address()?, "serving");
         let mut connections = JoinSet::new();
         loop {

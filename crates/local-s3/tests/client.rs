@@ -31,7 +31,7 @@ impl Store {
         for index in 0..partition_count {
             let server = bind_server(&directory.path().join(index.to_string()));
             endpoints.push(format!("http://{}", server.get_address().unwrap()));
-            servers.spawn(server.serve());
+            servers.spawn(server.serve_requests());
         }
         let options = ObjectStoreOptions::new(endpoints.clone(), "id", "secret");
         Self {
@@ -43,7 +43,7 @@ impl Store {
         }
     }
 
-    async fn inject(&self, configure: impl FnOnce(&mut FaultRule)) {
+    async fn inject_fault(&self, configure: impl FnOnce(&mut FaultRule)) {
         let mut rule = FaultRule::default();
         configure(&mut rule);
         self.admin.inject_faults(&rule).await.unwrap();
@@ -91,7 +91,7 @@ async fn objects_and_versions_survive_a_restart() {
     drop(lock);
     let store = Store::start_in(store.directory, 1);
     for (key, bytes, version) in expected {
-        let object = store.client.get(&key).await.unwrap().unwrap();
+        let object = store.client.get_object(&key).await.unwrap().unwrap();
         assert!(object.bytes == bytes && object.version == version);
         let (start, size) = (bytes.len() / 3, bytes.len() as u64);
         let range = store.client.get_range(&key, start as u64..size).await;
@@ -125,7 +125,7 @@ async fn listing_is_complete_and_ordered_across_pages_and_partitions() {
     let puts = all_keys.map(|key| store.client.put_immutable(key, key.to_owned().into()));
     try_join_all(puts).await.unwrap();
     store
-        .inject(|rule| rule.list_page_size = NonZeroUsize::new(2))
+        .inject_fault(|rule| rule.list_page_size = NonZeroUsize::new(2))
         .await;
     assert_eq!(store.list_keys("p/", None).await, keys);
     assert_eq!(store.list_keys("p/a/b", None).await, ["p/a/b/c/d"]);
@@ -140,11 +140,13 @@ async fn listing_is_complete_and_ordered_across_pages_and_partitions() {
 async fn listing_and_deletion_go_past_1000_keys() {
     let store = Store::start(1);
     let keys: Vec<String> = (0..2100).map(|index| format!("p/{index:04}")).collect();
-    let puts = keys.iter().map(|key| store.client.put(key, Bytes::new()));
+    let puts = keys
+        .iter()
+        .map(|key| store.client.put_object(key, Bytes::new()));
     try_join_all(puts).await.unwrap();
     assert_eq!(store.list_keys("p", None).await, keys);
     assert_eq!(store.client.delete_prefix("p").await.unwrap(), keys.len());
-    assert_eq!(store.client.list("").await.unwrap(), []);
+    assert_eq!(store.client.list_objects("").await.unwrap(), []);
 }
 
 /// Each writer appends its operation IDs to one object. Every `Written` must be in the final
@@ -152,8 +154,12 @@ async fn listing_and_deletion_go_past_1000_keys() {
 #[tokio::test(flavor = "multi_thread")]
 async fn compare_and_swap_outcomes_are_true_under_every_fault() {
     let store = Store::start(1);
-    store.client.put("record", Bytes::new()).await.unwrap();
-    let inject = store.inject(|rule| {
+    store
+        .client
+        .put_object("record", Bytes::new())
+        .await
+        .unwrap();
+    let inject = store.inject_fault(|rule| {
         (rule.error_rate, rule.throttle_rate, rule.conflict_rate) = (0.1, 0.1, 0.1);
         (rule.lost_response_rate, rule.delayed_write_rate) = (0.2, 0.2);
         rule.write_delay_ms = Some(40);
@@ -164,7 +170,7 @@ async fn compare_and_swap_outcomes_are_true_under_every_fault() {
         let mut outcomes = Vec::new();
         for index in 0..40 {
             let id = format!("<{writer}.{index}>");
-            let object = client.get("record").await.unwrap().unwrap();
+            let object = client.get_object("record").await.unwrap().unwrap();
             let bytes = [&object.bytes, id.as_bytes()].concat().into();
             let outcome = client.compare_and_swap("record", Some(&object.version), bytes);
             outcomes.push((id, outcome.await.unwrap()));
@@ -172,7 +178,7 @@ async fn compare_and_swap_outcomes_are_true_under_every_fault() {
         outcomes
     });
     let outcomes = join_all(writers).await.concat();
-    let content = client.get("record").await.unwrap().unwrap().bytes;
+    let content = client.get_object("record").await.unwrap().unwrap().bytes;
     let content = std::str::from_utf8(&content).unwrap();
     assert!(!content.is_empty());
     for (id, outcome) in outcomes {
@@ -191,8 +197,8 @@ async fn compare_and_swap_outcomes_are_true_under_every_fault() {
 #[tokio::test(flavor = "multi_thread")]
 async fn own_write_with_a_lost_response_is_reported_as_written() {
     let store = Store::start(1);
-    let inject =
-        store.inject(|rule| (rule.method, rule.lost_response_rate) = (Some(Method::Put), 0.7));
+    let inject = store
+        .inject_fault(|rule| (rule.method, rule.lost_response_rate) = (Some(Method::Put), 0.7));
     inject.await;
     let client = &store.client;
     let creations = (0..30).map(|index| async move {
@@ -211,7 +217,7 @@ async fn own_write_with_a_lost_response_is_reported_as_written() {
 #[tokio::test(flavor = "multi_thread")]
 async fn status_409_is_retried_and_never_read_as_an_existing_key() {
     let store = Store::start(1);
-    store.inject(|rule| rule.conflict_rate = 0.6).await;
+    store.inject_fault(|rule| rule.conflict_rate = 0.6).await;
     let client = &store.client;
     let creations = (0..30).map(|index| async move {
         let key = format!("key/{index}");
@@ -229,24 +235,24 @@ async fn status_409_is_retried_and_never_read_as_an_existing_key() {
 async fn outage_is_selective_and_never_read_as_absence() {
     let store = Store::start(1);
     store
-        .inject(|rule| (rule.prefix, rule.outage) = (Some("log/".into()), true))
+        .inject_fault(|rule| (rule.prefix, rule.outage) = (Some("log/".into()), true))
         .await;
     let client = store.client.with_timeout(Duration::from_millis(500));
     assert!(matches!(
-        client.get("log/a").await,
+        client.get_object("log/a").await,
         Err(Error::Unavailable { .. })
     ));
     assert!(matches!(
-        client.head("log/a").await,
+        client.head_object("log/a").await,
         Err(Error::Unavailable { .. })
     ));
     assert!(matches!(
-        client.list("log").await,
+        client.list_objects("log").await,
         Err(Error::Unavailable { .. })
     ));
     let outcome = client.compare_and_swap("log/a", None, "x".into()).await;
     assert_eq!(outcome.unwrap(), CasOutcome::Indeterminate);
-    assert_eq!(store.client.get("layers/a").await.unwrap(), None);
+    assert_eq!(store.client.get_object("layers/a").await.unwrap(), None);
     let statistics = store.admin.get_statistics().await.unwrap();
     assert!(statistics.sum_by(None, Some("log"), |counter| counter.fault_count) > 0);
     assert_eq!(
@@ -264,7 +270,7 @@ async fn outage_is_selective_and_never_read_as_absence() {
 #[tokio::test(flavor = "multi_thread")]
 async fn transfer_is_no_faster_than_the_profile() {
     let store = Store::start(1);
-    store.inject(|rule| rule.latency_ms = Some(100)).await;
+    store.inject_fault(|rule| rule.latency_ms = Some(100)).await;
     let bytes = generate_bytes(20_000_000);
     let started_at = Instant::now();
     store.client.put_immutable("key", bytes).await.unwrap();
@@ -284,11 +290,11 @@ async fn wrong_credentials_and_bucket_are_rejected() {
     for options in variants {
         let client = ObjectClient::new(&options).unwrap();
         assert!(matches!(
-            client.get("key").await,
+            client.get_object("key").await,
             Err(Error::Rejected { .. })
         ));
         assert!(matches!(
-            client.put("key", "x".into()).await,
+            client.put_object("key", "x".into()).await,
             Err(Error::Rejected { .. })
         ));
     }
@@ -300,7 +306,9 @@ async fn wrong_credentials_and_bucket_are_rejected() {
 async fn store_that_ignores_preconditions_fails_the_check() {
     let store = Store::start(1);
     store.client.check_conditional_writes().await.unwrap();
-    store.inject(|rule| rule.ignore_preconditions = true).await;
+    store
+        .inject_fault(|rule| rule.ignore_preconditions = true)
+        .await;
     let error = store.client.check_conditional_writes().await.unwrap_err();
     assert!(
         error
@@ -308,5 +316,5 @@ async fn store_that_ignores_preconditions_fails_the_check() {
             .contains("does not support conditional writes"),
         "{error}"
     );
-    assert_eq!(store.client.list("").await.unwrap(), []);
+    assert_eq!(store.client.list_objects("").await.unwrap(), []);
 }

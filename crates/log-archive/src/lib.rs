@@ -98,7 +98,7 @@ impl Archive {
     }
 
     /// Stores `frames` as one object, with the result and the panics of the two steps.
-    pub async fn upload(&self, frames: Vec<Frame>) -> Result<ArchivedObject> {
+    pub async fn upload_frames(&self, frames: Vec<Frame>) -> Result<ArchivedObject> {
         self.upload_encoded(self.encode_frames(frames).await).await
     }
 
@@ -113,7 +113,7 @@ impl Archive {
             // that a delayed write leaves behind is at least as good.
             Err(object_client::Error::AlreadyExists { .. }) => {
                 if self.read_object(object).await.is_err() {
-                    self.objects.put(&object_key, encoded).await?;
+                    self.objects.put_object(&object_key, encoded).await?;
                 }
             }
             result => result?,
@@ -136,7 +136,7 @@ impl Archive {
                 object.get_key(self.key),
                 encoded.clone(),
             );
-            let request = tokio::spawn(async move { objects.put(&key, encoded).await });
+            let request = tokio::spawn(async move { objects.put_object(&key, encoded).await });
             Box::pin(join_task(request))
         });
         select_ok(requests).await?;

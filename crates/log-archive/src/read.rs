@@ -84,7 +84,7 @@ impl Archive {
         is_needed: impl Future<Output = ()>,
     ) -> Result<Vec<WalChunk>> {
         let (key, lsn) = (self.key, object.start_lsn);
-        let stored = self.objects.get(&object.get_key(key)).await?;
+        let stored = self.objects.get_object(&object.get_key(key)).await?;
         let stored = stored.ok_or(Error::Missing { key, lsn })?;
         is_needed.await;
         run_blocking(move || decode_object(key, object, &stored.bytes)).await

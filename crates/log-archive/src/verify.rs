@@ -19,7 +19,7 @@ pub struct VerifyReport {
 
 impl Archive {
     /// Reads and checks every object that overlaps `range`. `Err` means that the store failed.
-    pub async fn verify(&self, range: Range<Lsn>) -> Result<VerifyReport> {
+    pub async fn verify_range(&self, range: Range<Lsn>) -> Result<VerifyReport> {
         let is_within_reach =
             |object: &ArchivedObject| object.end_lsn.bytes_since(range.end) <= OBJECT_WAL_BYTES_MAX;
         let read_object = |object| async move {

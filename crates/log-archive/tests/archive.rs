@@ -29,7 +29,7 @@ async fn upload_range(archive: &Archive, range: Range<u64>) -> ArchivedObject {
         max_commit_time: Timestamp(start as i64),
         payload: build_wal(start..range.end.min(start + 100_000)).into(),
     });
-    archive.upload(frames.collect()).await.unwrap()
+    archive.upload_frames(frames.collect()).await.unwrap()
 }
 
 async fn build_archive(ranges: impl IntoIterator<Item = Range<u64>>) -> (ObjectClient, Archive) {
@@ -53,9 +53,15 @@ async fn read_archive(archive: &Archive, start: u64) -> Result<u64, Error> {
 
 async fn damage_object(objects: &ObjectClient, object: ArchivedObject) {
     let key = object.get_key(KEY);
-    let mut content = objects.get(&key).await.unwrap().unwrap().bytes.to_vec();
+    let mut content = objects
+        .get_object(&key)
+        .await
+        .unwrap()
+        .unwrap()
+        .bytes
+        .to_vec();
     *content.last_mut().unwrap() ^= 1;
-    objects.put(&key, content.into()).await.unwrap();
+    objects.put_object(&key, content.into()).await.unwrap();
 }
 
 #[tokio::test]
@@ -70,7 +76,10 @@ async fn reads_objects_of_several_blocks_from_any_position() {
 async fn listing_continues_past_one_page_and_ignores_foreign_keys() {
     let (objects, archive) = build_archive((0..2500).map(|index| index * 8..index * 8 + 8)).await;
     let foreign_key = format!("log/{KEY}/0000000000000010-notes.txt");
-    objects.put(&foreign_key, Bytes::new()).await.unwrap();
+    objects
+        .put_object(&foreign_key, Bytes::new())
+        .await
+        .unwrap();
     assert_eq!(read_archive(&archive, 0).await.unwrap(), 20_000);
     assert_eq!(archive.delete_below(Lsn(16_000)).await.unwrap(), 1999);
     assert_eq!(read_archive(&archive, 15_984).await.unwrap(), 15_984);
@@ -86,7 +95,11 @@ async fn damaged_object_is_an_error_unless_others_overlap_it() {
         read_archive(&archive, 0).await,
         Err(Error::Corrupt { .. })
     ));
-    let problems = archive.verify(Lsn(0)..Lsn(300)).await.unwrap().problems;
+    let problems = archive
+        .verify_range(Lsn(0)..Lsn(300))
+        .await
+        .unwrap()
+        .problems;
     assert!(problems[0].contains(&damaged.get_key(KEY)), "{problems:?}");
     assert!(
         problems[1].contains("gap from 0/64 to 0/C8"),
@@ -97,7 +110,11 @@ async fn damaged_object_is_an_error_unless_others_overlap_it() {
     // Uploading the range again repairs the object.
     upload_range(&archive, 100..200).await;
     assert_eq!(
-        archive.verify(Lsn(0)..Lsn(300)).await.unwrap().problems,
+        archive
+            .verify_range(Lsn(0)..Lsn(300))
+            .await
+            .unwrap()
+            .problems,
         [""; 0]
     );
 }
@@ -140,7 +157,7 @@ proptest! {
             let (_, archive) = build_archive(ranges.clone()).await;
             assert_eq!(read_archive(&archive, start).await.unwrap(), expected_end);
             assert_eq!(archive.find_contiguous_end(Lsn(start)).await.unwrap(), Lsn(expected_end));
-            let report = archive.verify(Lsn(start)..Lsn(start + length)).await.unwrap();
+            let report = archive.verify_range(Lsn(start)..Lsn(start + length)).await.unwrap();
             assert_eq!(report.problems.len(), expected_gap_count, "{report:?}");
         });
     }

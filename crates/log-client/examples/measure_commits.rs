@@ -56,7 +56,11 @@ async fn start_node(
         .unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    tokio::spawn(service.build_router().serve(listener, credentials.clone()));
+    tokio::spawn(
+        service
+            .build_router()
+            .serve_connections(listener, credentials.clone()),
+    );
     let node = NodeAddress {
         name: name.into(),
         address,
@@ -113,7 +117,7 @@ async fn measure_commits(
         while pending.len() < depth {
             pending.push_back((
                 Instant::now(),
-                writer.append(payload.clone(), Timestamp::now()),
+                writer.append_payload(payload.clone(), Timestamp::now()),
             ));
         }
         let (sent_at, lsn) = pending.pop_front().unwrap();

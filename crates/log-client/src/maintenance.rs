@@ -122,11 +122,11 @@ impl LogClient {
                 if index > 0 {
                     tokio::time::sleep(ARCHIVE_HEDGE_DELAY * index).await;
                 }
-                if let Ok(archived) = client.call(address, request).await {
+                if let Ok(archived) = client.send_request(address, request).await {
                     return Ok(archived);
                 }
                 tokio::time::sleep(ARCHIVE_RETRY_DELAY).await;
-                client.call(address, request).await
+                client.send_request(address, request).await
             })
         });
         Ok(select_ok(attempts).await?.0)

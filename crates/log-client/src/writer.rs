@@ -84,7 +84,7 @@ impl LogWriter {
     /// Sends one frame, and returns its end LSN, or `Lsn::ZERO` if the writer is not running.
     /// `payload` continues the log, ends on a record boundary, and has 1 to
     /// `FRAME_PAYLOAD_BYTES_MAX` bytes.
-    pub fn append(&self, payload: Bytes, max_commit_time: Timestamp) -> Lsn {
+    pub fn append_payload(&self, payload: Bytes, max_commit_time: Timestamp) -> Lsn {
         let end = self
             .session
             .update_session(|session| session.proposer.append_frame(payload, max_commit_time));

@@ -144,7 +144,9 @@ async fn stops_a_writer_whose_commit_time_is_in_the_future() {
     let spec = cluster.build_spec(1, &[0, 1, 2], None);
     let writer = cluster.start_writer(&spec, 1).await;
     let time = Timestamp::now() + Duration::from_secs(3600);
-    writer.writer.append(Bytes::from_static(b"commit"), time);
+    writer
+        .writer
+        .append_payload(Bytes::from_static(b"commit"), time);
     let observed = writer
         .wait_until(|observed| observed.stop_reason.is_some())
         .await;

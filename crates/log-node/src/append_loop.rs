@@ -163,7 +163,7 @@ impl AppendLoop {
     }
 
     /// Blocks in journal writes, so it needs a thread and a single-threaded runtime of its own.
-    pub async fn run(mut self) -> Result<(), Failure> {
+    pub async fn serve_requests(mut self) -> Result<(), Failure> {
         let mut writer = Writer::new(self.shared.segments.clone());
         while !self.is_stopping {
             poll_fn(|context| self.poll_input(context)).await;
@@ -231,7 +231,7 @@ impl AppendLoop {
             Task::AcceptStream(incoming) => {
                 let tasks = self.shared.tasks.clone();
                 tokio::spawn(async move {
-                    match incoming.authenticate().await {
+                    match incoming.authenticate_peer().await {
                         Ok(stream) => drop(tasks.send(Task::AddStream(stream)).await),
                         Err(error) => tracing::debug!(%error, "log stream handshake failed"),
                     }

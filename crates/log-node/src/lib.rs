@@ -96,7 +96,7 @@ fn parse_interval(text: &str) -> anyhow::Result<Duration> {
 
 /// Serves until a signal or a fatal error. If the disk loses its identity, the process executes
 /// itself again, so that nothing in memory outlives that identity.
-pub async fn run(options: Options) -> anyhow::Result<()> {
+pub async fn run_node(options: Options) -> anyhow::Result<()> {
     let memory = MemoryShares::divide_budget(options.memory_budget.as_u64())?;
     // Each thread's partly used huge pages would count in full.
     rustix::thread::disable_transparent_huge_pages(true)?;
@@ -116,7 +116,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     service.check_address(&node.address.address)?;
     node.update_condition(|condition| condition.incarnation = Some(service.get_incarnation()));
     let failure = tokio::select! {
-        result = node.serve(service.build_router(), Some(service.get_disk())) => result.map(|()| None)?,
+        result = node.serve_requests(service.build_router(), Some(service.get_disk())) => result.map(|()| None)?,
         () = publish_status(&node, service.build_monitor()) => None,
         failure = service.wait_for_failure() => Some(failure),
     };

@@ -46,7 +46,7 @@ pub async fn reclaim_segments(
         let durable_sector = *shared.durable_sector.borrow();
         control_file = shared
             .change_files(move || {
-                control_file.update(|control| {
+                control_file.update_control(|control| {
                     (control.start_sector, control.durable_sector) = (end_sector, durable_sector);
                 })?;
                 Ok(control_file)

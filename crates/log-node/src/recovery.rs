@@ -138,7 +138,7 @@ fn recover_journal(
         }
         store.add_recovered_log(key, log);
     }
-    control_file.update(|control| control.durable_sector = end_sector)?;
+    control_file.update_control(|control| control.durable_sector = end_sector)?;
     Ok(Disk {
         store,
         segments,

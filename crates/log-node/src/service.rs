@@ -136,13 +136,13 @@ impl LogService {
         let tasks = shared.tasks.clone();
         rpc::Router::new()
             .limit_response_memory(shared.settings.memory.read_bytes)
-            .route(shared.clone(), |shared, CallAcceptor(request)| async move {
+            .add_route(shared.clone(), |shared, CallAcceptor(request)| async move {
                 (shared.run_task(|sender| Task::Call(Box::new(request), sender))).await
             })
-            .route(shared.clone(), reads::read_committed)
-            .route(shared.clone(), reads::read_stored)
-            .route(shared.clone(), archive::archive_log)
-            .route(shared.clone(), archive::exchange_archived)
+            .add_route(shared.clone(), reads::read_committed)
+            .add_route(shared.clone(), reads::read_stored)
+            .add_route(shared.clone(), archive::archive_log)
+            .add_route(shared.clone(), archive::exchange_archived)
             // A full queue closes the stream, and the writer connects again.
             .route_streams(move |incoming| drop(tasks.try_send(Task::AcceptStream(incoming))))
     }
@@ -218,7 +218,7 @@ fn spawn_append_thread(
             let runtime = runtime.map_err(|error| Failure::Fatal(error.to_string()))?;
             // The loop limits each round itself.
             runtime.block_on(tokio::task::unconstrained(
-                AppendLoop::new(shared.clone(), tasks, restart_record).run(),
+                AppendLoop::new(shared.clone(), tasks, restart_record).serve_requests(),
             ))
         }));
         let panic = |_| Err(Failure::Fatal("the append thread panicked".into()));

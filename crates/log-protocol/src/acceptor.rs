@@ -214,7 +214,7 @@ impl Acceptor {
             }
             Command::RenewLease { term, requested_at } => {
                 self.require_synchronized(term)?;
-                self.lease.grant(term, context.now.monotonic);
+                self.lease.grant_to_term(term, context.now.monotonic);
                 Ok(Answer::LeaseGranted {
                     requested_at,
                     granted_at: context.now.wall,
@@ -223,7 +223,7 @@ impl Acceptor {
             Command::ReleaseLease { term } => {
                 // An unconfirmed member may have forgotten a lease of a higher term.
                 if self.confirmation.is_confirmed() {
-                    self.lease.release(term);
+                    self.lease.release_term(term);
                 }
                 Ok(Answer::LeaseReleased)
             }
@@ -272,7 +272,9 @@ impl Acceptor {
             result => return result.map(|()| Answer::Accepted),
         }
         let state = &mut self.state;
-        if state.commit.lsn >= history.get_archived().lsn && !history.contains(state.commit) {
+        if state.commit.lsn >= history.get_archived().lsn
+            && !history.contains_position(state.commit)
+        {
             return Err(Rejection::StaleHistory);
         }
         match state.history.find_common_position(state.end, &history) {
@@ -295,7 +297,7 @@ impl Acceptor {
         if archived.lsn <= state.get_archived().lsn {
             return;
         }
-        let is_contained = state.history.contains(archived);
+        let is_contained = state.history.contains_position(archived);
         match is_contained {
             true => state.history.advance_archived(archived),
             false => state.history = TermHistory::new(archived),
@@ -323,7 +325,7 @@ impl Acceptor {
         let mut end = state.end;
         for frame in &frames {
             let frame_end = LogPosition::from_frame_end(frame);
-            if frame.start_lsn != end.lsn || !state.history.contains(frame_end) {
+            if frame.start_lsn != end.lsn || !state.history.contains_position(frame_end) {
                 return Err(Rejection::Gap);
             }
             // A recovered frame may be committed already, so only new ones can be refused.

@@ -82,7 +82,7 @@ impl TermHistory {
     }
 
     /// Returns false for a position below the archived one, about which nothing is known.
-    pub fn contains(&self, position: LogPosition) -> bool {
+    pub fn contains_position(&self, position: LogPosition) -> bool {
         if position.lsn <= self.archived.lsn {
             return position == self.archived;
         }
@@ -117,7 +117,9 @@ impl TermHistory {
             .map(|start| start.position)
             .chain([end, self.archived])
             .filter(|&position| {
-                position.lsn <= end.lsn && self.contains(position) && other.contains(position)
+                position.lsn <= end.lsn
+                    && self.contains_position(position)
+                    && other.contains_position(position)
             })
             .max_by_key(|position| position.lsn)
     }

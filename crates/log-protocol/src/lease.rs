@@ -42,7 +42,7 @@ impl GrantedLease {
         }
     }
 
-    pub fn grant(&mut self, term: Term, now: Duration) {
+    pub fn grant_to_term(&mut self, term: Term, now: Duration) {
         self.term = term;
         self.is_holder_unknown = false;
         self.expiry = now + GRANTED_LEASE_DURATION;
@@ -56,7 +56,7 @@ impl GrantedLease {
         }
     }
 
-    pub fn release(&mut self, term: Term) {
+    pub fn release_term(&mut self, term: Term) {
         if self.term <= term {
             *self = Self::default();
         }

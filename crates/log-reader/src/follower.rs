@@ -60,7 +60,7 @@ enum PollOutcome {
 }
 
 impl Follower {
-    pub async fn run(mut self) {
+    pub async fn follow_log(mut self) {
         loop {
             let demand = self.demand.borrow_and_update().clone();
             match demand.configuration {

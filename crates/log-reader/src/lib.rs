@@ -67,7 +67,7 @@ impl LogReader {
         Self {
             chunks,
             control: ReaderControl { demand },
-            _follower: AbortOnDropHandle::new(tokio::spawn(follower.run())),
+            _follower: AbortOnDropHandle::new(tokio::spawn(follower.follow_log())),
         }
     }
 

@@ -65,12 +65,12 @@ impl Directory {
 
     /// Returns the nodes of `role`, from a listing at most a second old if the store answers.
     pub async fn get_recent_nodes(&self, role: Role) -> Vec<NodeRecord> {
-        self.refresh().await;
+        self.refresh_records().await;
         self.get_known_nodes_of(role)
     }
 
     /// Lists the nodes again, unless that was tried within the last second.
-    pub async fn refresh(&self) {
+    pub async fn refresh_records(&self) {
         let mut refreshed_at = self.refreshed_at.lock().await;
         if refreshed_at.is_some_and(|time| time.elapsed() < LISTING_AGE_MAX) {
             return;
@@ -82,9 +82,9 @@ impl Directory {
     }
 
     /// Removes the record of a node that is gone for good.
-    pub async fn remove(&self, name: &str) -> object_client::Result<()> {
+    pub async fn remove_record(&self, name: &str) -> object_client::Result<()> {
         let key = format!("{PREFIX}{name}");
-        self.objects.delete(&key).await?;
+        self.objects.delete_object(&key).await?;
         self.state.lock().records.remove(&key);
         Ok(())
     }
@@ -104,9 +104,13 @@ impl Directory {
         }
     }
 
-    pub(crate) async fn register(self, record: NodeRecord) {
+    pub(crate) async fn register_node(self, record: NodeRecord) {
         let key = format!("{PREFIX}{}", record.node.name);
-        while let Err(error) = self.objects.put(&key, FORMAT.encode(&record).into()).await {
+        while let Err(error) = self
+            .objects
+            .put_object(&key, FORMAT.encode(&record).into())
+            .await
+        {
             tracing::warn!(%error, "cannot register this node yet");
             tokio::time::sleep(REGISTRATION_RETRY_DELAY).await;
         }
@@ -126,7 +130,7 @@ impl Directory {
         let known = self.state.lock().records.clone();
         let reads = self
             .objects
-            .list(PREFIX)
+            .list_objects(PREFIX)
             .await?
             .into_iter()
             .map(async |info| {
@@ -134,7 +138,7 @@ impl Directory {
                     Some((modified_at, record)) if *modified_at == info.modified_at => {
                         record.clone()
                     }
-                    _ => match self.objects.get(&info.key).await? {
+                    _ => match self.objects.get_object(&info.key).await? {
                         Some(object) => FORMAT.decode(&object.bytes)?,
                         None => return anyhow::Ok(None),
                     },

@@ -68,7 +68,7 @@ impl Node {
     /// Sets up logging and metrics, locks the data directory and binds the listeners.
     pub async fn start(role: Role, options: NodeOptions) -> anyhow::Result<Self> {
         init_logging(options.log_format);
-        let credentials = rpc::Credentials::from_secret(options.cluster_secret.expose())?
+        let credentials = rpc::Credentials::from_secret(options.cluster_secret.expose_value())?
             .with_loopback_encryption(options.encrypt_loopback);
         let (data_directory, lock_file) = lock_data_directory(&options.data_directory)?;
         let listener = bind_listener(options.listen)?;
@@ -114,7 +114,11 @@ impl Node {
 
     /// Serves `router` and pings, registers the node in the background, and returns once
     /// `shutdown` is cancelled. Calls are served until the process exits, so the role can drain.
-    pub async fn serve(&self, router: rpc::Router, disk: Option<DiskId>) -> anyhow::Result<()> {
+    pub async fn serve_requests(
+        &self,
+        router: rpc::Router,
+        disk: Option<DiskId>,
+    ) -> anyhow::Result<()> {
         let listener = self.listener.lock().take();
         let listener = listener.context("Node::serve was called twice")?;
         let record = NodeRecord {
@@ -125,7 +129,7 @@ impl Node {
         };
         let start_id = rand::random();
         let state = (record.clone(), self.clone());
-        let router = router.route(state, move |(record, node), _: Ping| async move {
+        let router = router.add_route(state, move |(record, node), _: Ping| async move {
             Ok(NodeStatus {
                 record,
                 start_id,
@@ -135,8 +139,8 @@ impl Node {
                 condition: node.condition.lock().clone(),
             })
         });
-        tokio::spawn(router.serve(listener, self.credentials.clone()));
-        tokio::spawn(self.directory.clone().register(record));
+        tokio::spawn(router.serve_connections(listener, self.credentials.clone()));
+        tokio::spawn(self.directory.clone().register_node(record));
         tokio::spawn(release_freed_memory());
         self.telemetry.set_healthy(true);
         tracing::info!(

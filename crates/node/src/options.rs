@@ -44,7 +44,7 @@ pub struct NodeOptions {
 pub struct Secret(String);
 
 impl Secret {
-    pub fn expose(&self) -> &str {
+    pub fn expose_value(&self) -> &str {
         &self.0
     }
 }

@@ -13,7 +13,7 @@ const DISCOVERY_INTERVAL: Duration = Duration::from_secs(10);
 pub async fn watch_reachability(node: Node, roles: &[Role]) {
     let discover = async {
         loop {
-            node.directory.refresh().await;
+            node.directory.refresh_records().await;
             tokio::time::sleep(DISCOVERY_INTERVAL).await;
         }
     };

@@ -18,9 +18,9 @@ impl ObjectClient {
         for _ in 0..CHECK_ATTEMPTS_MAX {
             let key = format!("checks/{:032x}", rand::random::<u128>());
             // Gives an unreachable store or wrong credentials their own error.
-            self.get(&key).await?;
+            self.get_object(&key).await?;
             let verdict = self.probe_preconditions(&key).await;
-            self.delete(&key).await?;
+            self.delete_object(&key).await?;
             match verdict {
                 Ok(()) => return Ok(()),
                 Err(Failure::Inconclusive) => continue,
@@ -41,7 +41,7 @@ impl ObjectClient {
             self.expect_refused(key, Some(&first), "If-Match with an outdated ETag"),
         );
         creation.and(update)?;
-        match self.get(key).await? {
+        match self.get_object(key).await? {
             Some(object) if object.bytes == "second" => Ok(()),
             _ => Err(report_defect("a refused write changed the object")),
         }

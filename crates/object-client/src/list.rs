@@ -13,7 +13,7 @@ const KEYS_PER_REQUEST: usize = 1000;
 
 impl ObjectClient {
     /// Lists every object under `prefix`, in ascending key order.
-    pub async fn list(&self, prefix: &str) -> Result<Vec<ObjectInfo>> {
+    pub async fn list_objects(&self, prefix: &str) -> Result<Vec<ObjectInfo>> {
         self.list_page(prefix, None, usize::MAX).await
     }
 
@@ -59,7 +59,7 @@ impl ObjectClient {
                 listing.take(page_size).try_collect::<Vec<_>>().boxed()
             };
             let request = self.start_request(Method::List, prefix);
-            let page = request.send(attempt).await?;
+            let page = request.send_with_retries(attempt).await?;
             let is_last_page = page.len() < page_size;
             start_after = page.last().map(|meta| meta.location.clone());
             objects.extend(page.into_iter().map(ObjectInfo::from));
@@ -71,7 +71,7 @@ impl ObjectClient {
     }
 
     /// Deletes one object. An absent key is not an error.
-    pub async fn delete(&self, key: &str) -> Result<()> {
+    pub async fn delete_object(&self, key: &str) -> Result<()> {
         self.delete_batch(&[key]).await
     }
 
@@ -102,7 +102,7 @@ impl ObjectClient {
                 Ok(())
             };
             let request = self.start_request(Method::Delete, &batch[0]);
-            request.send(attempt).await?;
+            request.send_with_retries(attempt).await?;
         }
         Ok(())
     }

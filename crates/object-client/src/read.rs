@@ -22,7 +22,7 @@ struct Part {
 
 impl ObjectClient {
     /// Reads a whole object. Returns `None` only if the store answers that the key is absent.
-    pub async fn get(&self, key: &str) -> Result<Option<Object>> {
+    pub async fn get_object(&self, key: &str) -> Result<Option<Object>> {
         let path = parse_key(key)?;
         read_object(self.start_request(Method::Get, &path)).await
     }
@@ -45,12 +45,15 @@ impl ObjectClient {
     }
 
     /// Reads an object's metadata. Returns `None` only if the store answers that it is absent.
-    pub async fn head(&self, key: &str) -> Result<Option<ObjectInfo>> {
+    pub async fn head_object(&self, key: &str) -> Result<Option<ObjectInfo>> {
         let path = parse_key(key)?;
         let store = self.get_partition(&path);
         let request = self.start_request(Method::Get, &path);
         let attempt = || async { map_absence(store.head(&path).await) };
-        Ok(request.send(attempt).await?.map(ObjectInfo::from))
+        Ok(request
+            .send_with_retries(attempt)
+            .await?
+            .map(ObjectInfo::from))
     }
 }
 
@@ -64,7 +67,7 @@ pub(crate) async fn read_object(request: Request<'_>) -> Result<Option<Object>> 
     };
     // Starts again if the object is replaced or deleted between two parts.
     loop {
-        let Some(first) = request.send(attempt).await? else {
+        let Some(first) = request.send_with_retries(attempt).await? else {
             return Ok(None);
         };
         let version = first.version.clone();
@@ -120,7 +123,7 @@ async fn read_part(mut request: Request<'_>, range: Range<u64>) -> Result<Option
             Err(error) => Err(error),
         }
     };
-    request.send(attempt).await
+    request.send_with_retries(attempt).await
 }
 
 /// `object_store` reports a range that starts past the end as a generic error: status 416 from S3,

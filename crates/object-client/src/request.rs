@@ -64,7 +64,7 @@ impl ObjectClient {
 impl Request<'_> {
     /// Runs `attempt` until it succeeds, fails permanently or the deadline passes. `attempt` maps
     /// the statuses that are answers (404, 412) to `Ok`.
-    pub async fn send<T, F>(self, attempt: impl Fn() -> F) -> Result<T>
+    pub async fn send_with_retries<T, F>(self, attempt: impl Fn() -> F) -> Result<T>
     where
         F: Future<Output = object_store::Result<T>>,
     {

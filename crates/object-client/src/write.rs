@@ -26,7 +26,7 @@ pub enum CasOutcome {
 impl ObjectClient {
     /// Writes an object unconditionally. A delayed attempt may take effect after a later write or
     /// delete of the same key, so use this only where any version will do.
-    pub async fn put(&self, key: &str, bytes: Bytes) -> Result<()> {
+    pub async fn put_object(&self, key: &str, bytes: Bytes) -> Result<()> {
         let path = parse_key(key)?;
         let store = self.get_partition(&path);
         let request = Request {
@@ -35,7 +35,7 @@ impl ObjectClient {
             ..self.start_request(Method::Put, &path)
         };
         let attempt = || store.put(&path, bytes.clone().into());
-        request.send(attempt).await?;
+        request.send_with_retries(attempt).await?;
         request.record_bytes(bytes.len());
         Ok(())
     }
@@ -132,7 +132,7 @@ pub(crate) async fn put_conditional(
             Err(error) => Err(error),
         }
     };
-    let result = request.send(attempt).await;
+    let result = request.send_with_retries(attempt).await;
     let is_only_attempt = attempt_count.into_inner() == 1;
     match result {
         Ok(Some(version)) => {

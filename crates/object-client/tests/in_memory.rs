@@ -10,7 +10,10 @@ async fn large_object_is_reassembled_from_parts() {
     // Spawning also proves that the futures are `Send`.
     tokio::spawn(async move {
         client.put_immutable("a/b", bytes.clone()).await.unwrap();
-        assert_eq!(client.get("a/b").await.unwrap().unwrap().bytes, bytes);
+        assert_eq!(
+            client.get_object("a/b").await.unwrap().unwrap().bytes,
+            bytes
+        );
         let range = client.get_range("a/b", 5..6_000_000).await.unwrap();
         assert_eq!(range, bytes.slice(5..6_000_000));
         for range in [6_999_999..7_000_001, 7_000_000..7_000_001] {
@@ -19,8 +22,8 @@ async fn large_object_is_reassembled_from_parts() {
         }
         client.check_conditional_writes().await.unwrap();
         assert_eq!(client.delete_prefix("a").await.unwrap(), 1);
-        assert_eq!(client.head("a/b").await.unwrap(), None);
-        assert_eq!(client.get("a/b").await.unwrap(), None);
+        assert_eq!(client.head_object("a/b").await.unwrap(), None);
+        assert_eq!(client.get_object("a/b").await.unwrap(), None);
     })
     .await
     .unwrap();

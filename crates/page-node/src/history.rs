@@ -32,7 +32,7 @@ pub(crate) async fn list_events(
         registry
             .node
             .client
-            .call(pages.get_address(shard), &request)
+            .send_request(pages.get_address(shard), &request)
             .await
     });
     try_join_all(shards.collect::<Vec<_>>()).await?;
@@ -113,7 +113,7 @@ impl ShardedPages<'_> {
             .registry
             .node
             .client
-            .call(self.get_address(shard), &request)
+            .send_request(self.get_address(shard), &request)
             .await;
         response.map_err(|error| layers::Error::Unavailable(error.to_string()).into())
     }

@@ -52,7 +52,7 @@ async fn wait_until_deactivated(branch: &Branch) {
             continue;
         }
         let flushed = async {
-            branch.layers.flush().await?;
+            branch.layers.flush_memtables().await?;
             branch.layers.wait_for_compaction().await
         };
         if let Err(error) = flushed.await {
@@ -67,7 +67,7 @@ async fn wait_until_deactivated(branch: &Branch) {
 async fn flush_until_fenced(branch: &Branch) {
     loop {
         sleep(branch.registry.timeouts.flush_interval).await;
-        match branch.layers.flush().await.map_err(convert_error) {
+        match branch.layers.flush_memtables().await.map_err(convert_error) {
             Err(error) if error.kind == ErrorKind::Superseded => return,
             Err(error) => tracing::warn!(key = %branch.identity.key, %error, "flush failed"),
             Ok(()) => {}

@@ -47,7 +47,7 @@ pub struct BranchTimeouts {
     pub flush_interval: Duration,
 }
 
-pub async fn run(options: Options) -> anyhow::Result<()> {
+pub async fn run_node(options: Options) -> anyhow::Result<()> {
     let plan = options.memory.divide_budget(options.store)?;
     if !plan.allows_huge_pages {
         rustix::thread::disable_transparent_huge_pages(true)?;
@@ -63,10 +63,10 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     tokio::spawn(evict_idle_tenants(store.clone()));
     let registry = Registry::new(node.clone(), store, options.branches, &plan);
     let preloading_registry = registry.clone();
-    tokio::spawn(async move { preloading_registry.templates.preload().await });
+    tokio::spawn(async move { preloading_registry.templates.preload_templates().await });
     tokio::spawn(node::watch_reachability(node.clone(), &[Role::LogNode]));
     let router = service::build_router(&registry).limit_response_memory(plan.response_bytes);
-    node.serve(router, None).await?;
+    node.serve_requests(router, None).await?;
     if (tokio::time::timeout(SHUTDOWN_FLUSH_TIMEOUT, registry.flush_all()).await).is_err() {
         tracing::warn!("stopping with unflushed versions, which the next owner ingests again");
     }

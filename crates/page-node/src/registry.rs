@@ -91,7 +91,7 @@ impl Registry {
         shard: ShardId,
     ) -> rpc::Result<BranchLease> {
         let generation = self.check_assignment(spec, shard)?;
-        let template = self.templates.load(spec.template).await?;
+        let template = self.templates.load_template(spec.template).await?;
         let lease = self
             .open_lineage(spec, shard, generation, &template)?
             .acquire_lease()?;
@@ -228,7 +228,12 @@ impl Registry {
         let branches: Vec<_> = (self.tenants.lock().values())
             .flat_map(|shards| shards.values().flat_map(TenantShard::iter_branches))
             .collect();
-        join_all(branches.iter().map(|branch| branch.layers.flush())).await;
+        join_all(
+            branches
+                .iter()
+                .map(|branch| branch.layers.flush_memtables()),
+        )
+        .await;
     }
 
     /// Tracks the number of branches that have a task.

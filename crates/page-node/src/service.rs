@@ -21,18 +21,18 @@ const INGEST_POLL_BATCHING_DELAY: Duration = Duration::from_millis(50);
 
 pub(crate) fn build_router(registry: &Arc<Registry>) -> Router {
     Router::new()
-        .route(registry.clone(), open_branch)
-        .route(registry.clone(), get_boot_state)
-        .route(registry.clone(), get_pages)
-        .route(registry.clone(), wait_for_ingest)
-        .route(registry.clone(), find_cut)
-        .route(registry.clone(), resolve_lsn)
-        .route(registry.clone(), flush_branch)
-        .route(registry.clone(), collect_garbage)
-        .route(registry.clone(), verify_branch)
-        .route(registry.clone(), close_branches)
-        .route(registry.clone(), crate::history::list_events)
-        .route(registry.clone(), crate::history::get_activity)
+        .add_route(registry.clone(), open_branch)
+        .add_route(registry.clone(), get_boot_state)
+        .add_route(registry.clone(), get_pages)
+        .add_route(registry.clone(), wait_for_ingest)
+        .add_route(registry.clone(), find_cut)
+        .add_route(registry.clone(), resolve_lsn)
+        .add_route(registry.clone(), flush_branch)
+        .add_route(registry.clone(), collect_garbage)
+        .add_route(registry.clone(), verify_branch)
+        .add_route(registry.clone(), close_branches)
+        .add_route(registry.clone(), crate::history::list_events)
+        .add_route(registry.clone(), crate::history::get_activity)
 }
 
 fn get_first_shard(spec: &BranchSpec) -> ShardId {
@@ -181,7 +181,11 @@ async fn flush_branch(registry: Arc<Registry>, request: FlushBranch) -> Result<I
     let branch = registry.open_branch(&request.spec, request.shard).await?;
     branch.wait_until_readable(request.lsn).await?;
     if branch.layers.get_durable_lsn() < request.lsn {
-        branch.layers.flush().await.map_err(convert_error)?;
+        branch
+            .layers
+            .flush_memtables()
+            .await
+            .map_err(convert_error)?;
     }
     Ok(get_ingest_status(&branch))
 }

@@ -20,7 +20,7 @@ impl Templates {
     }
 
     /// Concurrent calls share one download. A failure is not cached.
-    pub async fn load(&self, id: TemplateId) -> rpc::Result<Arc<TemplateState>> {
+    pub async fn load_template(&self, id: TemplateId) -> rpc::Result<Arc<TemplateState>> {
         let cell = self.states.lock().entry(id).or_default().clone();
         cell.get_or_try_init(|| self.download_template(id))
             .await
@@ -28,11 +28,15 @@ impl Templates {
     }
 
     /// Loads the newest template, which keeps its download off the first request after a start.
-    pub async fn preload(&self) {
-        let objects = self.objects.list("templates/").await.unwrap_or_default();
+    pub async fn preload_templates(&self) {
+        let objects = self
+            .objects
+            .list_objects("templates/")
+            .await
+            .unwrap_or_default();
         let newest = objects.into_iter().max_by_key(|object| object.modified_at);
         if let Some(id) = newest.and_then(|object| object.key.rsplit('/').next()?.parse().ok())
-            && let Err(error) = self.load(id).await
+            && let Err(error) = self.load_template(id).await
         {
             tracing::warn!(%error, "cannot preload the template");
         }
@@ -40,7 +44,7 @@ impl Templates {
 
     async fn download_template(&self, id: TemplateId) -> rpc::Result<Arc<TemplateState>> {
         let key = id.get_object_key();
-        let object = (self.objects.get(&key).await)
+        let object = (self.objects.get_object(&key).await)
             .map_err(|error| ErrorKind::Unavailable.with_message(error))?
             .ok_or_else(|| ErrorKind::Corrupt.with_message(format!("object {key} is missing")))?;
         let decode = move || {

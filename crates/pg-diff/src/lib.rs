@@ -73,13 +73,13 @@ impl Comparison {
     }
 
     /// Sends every entry to `output`, and ends with a summary or an error.
-    pub async fn run(self, mut output: Output) {
+    pub async fn write_differences(self, mut output: Output) {
         let last_entry = match self.compare_branches(&mut output).await {
             Ok(summary) => DiffEntry::Summary(summary),
             Err(error) => DiffEntry::Error(error),
         };
         // The receiver may have gone away.
-        let _ = output.finish(&last_entry).await;
+        let _ = output.write_last_entry(&last_entry).await;
     }
 
     async fn compare_branches(&self, output: &mut Output) -> Result<DiffSummary> {

@@ -65,7 +65,7 @@ pub(crate) enum Pair {
 
 impl Pair {
     /// Returns the kind of change, a row that has the key, and the old and the new row.
-    pub fn split(&self) -> (Change, &Row, Option<&Row>, Option<&Row>) {
+    pub fn get_parts(&self) -> (Change, &Row, Option<&Row>, Option<&Row>) {
         match self {
             Self::Missing(old) => (Change::Missing, old, Some(old), None),
             Self::Changed { old, new } => (Change::Changed, old, Some(old), Some(new)),

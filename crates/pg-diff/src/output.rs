@@ -39,12 +39,12 @@ impl Output {
         serde_json::to_writer(&mut self.buffer, entry).expect("an entry must serialize");
         self.buffer.push(b'\n');
         match self.buffer.len() >= CHUNK_BYTES {
-            true => self.flush().await,
+            true => self.flush_buffer().await,
             false => Ok(()),
         }
     }
 
-    pub(crate) async fn flush(&mut self) -> Result<()> {
+    pub(crate) async fn flush_buffer(&mut self) -> Result<()> {
         if self.buffer.is_empty() {
             return Ok(());
         }
@@ -55,8 +55,8 @@ impl Output {
         })
     }
 
-    pub(crate) async fn finish(mut self, last_entry: &DiffEntry) -> Result<()> {
+    pub(crate) async fn write_last_entry(mut self, last_entry: &DiffEntry) -> Result<()> {
         self.send_entry(last_entry).await?;
-        self.flush().await
+        self.flush_buffer().await
     }
 }

@@ -58,7 +58,7 @@ pub(crate) async fn list_differences(
 }
 
 fn describe_pair(table: &TablePair, pair: &Pair) -> RowDifference {
-    let (change, row, old, new) = pair.split();
+    let (change, row, old, new) = pair.get_parts();
     let (old, new) = (old.map(Row::list_values), new.map(Row::list_values));
     let select_values =
         |values: &[Option<&str>], is_selected: &dyn Fn(usize) -> bool| -> ColumnValues {

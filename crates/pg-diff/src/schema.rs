@@ -45,7 +45,7 @@ pub(crate) async fn compare_schemas(
                 .unwrap_or_default()
                 .to_owned()
         };
-        let (change, row, old, new) = pair.split();
+        let (change, row, old, new) = pair.get_parts();
         let difference = SchemaDifference {
             change,
             object_type: get_field(row, 2),
@@ -56,6 +56,6 @@ pub(crate) async fn compare_schemas(
         output.send_entry(&DiffEntry::Schema(difference)).await?;
         difference_count += 1;
     }
-    output.flush().await?;
+    output.flush_buffer().await?;
     Ok(difference_count)
 }

@@ -18,7 +18,7 @@ impl Databases {
         Self(server)
     }
 
-    async fn connect(&self, database: &str) -> Session {
+    async fn open_session(&self, database: &str) -> Session {
         let stream = UnixStream::connect(self.0.get_socket_directory().join(".s.PGSQL.5432"))
             .await
             .unwrap();
@@ -31,17 +31,21 @@ impl Databases {
         .unwrap()
     }
 
-    async fn compare(&self, tables: &[&str], writes_sql: bool) -> Result<Vec<DiffEntry>, ApiError> {
+    async fn compare_tables(
+        &self,
+        tables: &[&str],
+        writes_sql: bool,
+    ) -> Result<Vec<DiffEntry>, ApiError> {
         let tables: Vec<String> = tables.iter().map(|table| table.to_string()).collect();
         let comparison = Comparison::prepare(
-            self.connect("old").await,
-            self.connect("new").await,
+            self.open_session("old").await,
+            self.open_session("new").await,
             &tables,
             writes_sql,
         )
         .await?;
         let (output, mut receiver) = Output::create_channel();
-        tokio::spawn(comparison.run(output));
+        tokio::spawn(comparison.write_differences(output));
         let mut entries = Vec::new();
         while let Some(chunk) = receiver.recv().await {
             entries.extend(
@@ -57,7 +61,7 @@ impl Databases {
     }
 
     async fn build_script(&self, tables: &[&str]) -> String {
-        let entries = self.compare(tables, true).await.unwrap().into_iter();
+        let entries = self.compare_tables(tables, true).await.unwrap().into_iter();
         entries
             .filter_map(|entry| {
                 if let DiffEntry::Sql(text) = entry {
@@ -96,7 +100,7 @@ async fn lists_rows_by_primary_key() {
         "DELETE FROM t WHERE id = -10 AND region = 'B'; UPDATE t SET note = NULL WHERE id = 100 AND region = 'ä';
          INSERT INTO t VALUES ('', 9, 'new', NULL)",
     );
-    let entries = databases.compare(&["T"], false).await.unwrap();
+    let entries = databases.compare_tables(&["T"], false).await.unwrap();
     let expected = serde_json::json!([
         {"row": {"change": "missing", "table": "public.t", "key": {"id": "-10", "region": "B"}, "old": {"note": "n", "total": "1"}, "new": null}},
         {"row": {"change": "added", "table": "public.t", "key": {"id": "9", "region": "new"}, "old": null, "new": {"note": "", "total": null}}},
@@ -121,15 +125,19 @@ async fn lists_schema_differences() {
          GRANT SELECT ON t TO PUBLIC; DROP EXTENSION citext; GRANT UPDATE (b) ON t TO PUBLIC;
          REVOKE ALL ON FUNCTION f FROM PUBLIC; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC",
     );
-    let differences: Vec<_> = (databases.compare(&[], false).await.unwrap().into_iter())
-        .filter_map(|entry| {
-            if let DiffEntry::Schema(it) = entry {
-                Some((it.change, format!("{} {}", it.object_type, it.name)))
-            } else {
-                None
-            }
-        })
-        .collect();
+    let differences: Vec<_> = (databases
+        .compare_tables(&[], false)
+        .await
+        .unwrap()
+        .into_iter())
+    .filter_map(|entry| {
+        if let DiffEntry::Schema(it) = entry {
+            Some((it.change, format!("{} {}", it.object_type, it.name)))
+        } else {
+            None
+        }
+    })
+    .collect();
     let expected = [
         (Change::Missing, "extension citext"),
         (
@@ -237,7 +245,7 @@ async fn refuses_what_it_cannot_compare_exactly() {
         ("hidden", ErrorCode::Forbidden, "row-level security"),
         ("wide", ErrorCode::LimitExceeded, "longer than 64 MiB"),
     ] {
-        let error = databases.compare(&[table], false).await.unwrap_err();
+        let error = databases.compare_tables(&[table], false).await.unwrap_err();
         assert!(
             error.code == code && error.message.contains(expected),
             "{table}: {error:?}"
@@ -334,7 +342,10 @@ async fn refuses_a_script_only_if_a_new_type_changes_values() {
     }
     let databases = Databases::create(&setup, &damage);
     for (index, (.., is_exact)) in cases.into_iter().enumerate() {
-        match databases.compare(&[&format!("t{index}")], true).await {
+        match databases
+            .compare_tables(&[&format!("t{index}")], true)
+            .await
+        {
             Ok(_) => assert!(is_exact, "t{index}"),
             Err(error) => assert!(
                 !is_exact && error.message.contains("cannot store the old values"),
@@ -348,8 +359,8 @@ async fn refuses_a_script_only_if_a_new_type_changes_values() {
 async fn locks_tables_against_a_rewrite_after_the_snapshot() {
     let databases = Databases::create("CREATE TABLE t (id int PRIMARY KEY)", "");
     let (old, new) = (
-        databases.connect("old").await,
-        databases.connect("new").await,
+        databases.open_session("old").await,
+        databases.open_session("new").await,
     );
     let _comparison = Comparison::prepare(old, new, &["t".to_owned()], false)
         .await

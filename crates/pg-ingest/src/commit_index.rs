@@ -40,7 +40,7 @@ pub(crate) fn push_entry(old_maximum: Timestamp, last_commit: LogPoint, batch: &
         && new_maximum > old_maximum
     {
         let entry = [new_maximum.0.to_le_bytes(), last_commit.lsn.0.to_le_bytes()];
-        batch.push(
+        batch.push_version(
             key,
             last_commit.lsn,
             VersionKind::Delta,

@@ -62,7 +62,7 @@ impl RelationMap {
         mapping.map(|mapping| mapping.1)
     }
 
-    pub fn merge(&mut self, changes: &Self) {
+    pub fn merge_changes(&mut self, changes: &Self) {
         for change in &changes.0 {
             match self.0.iter_mut().find(|mapping| mapping.0 == change.0) {
                 Some(mapping) => *mapping = *change,
@@ -153,7 +153,7 @@ impl Databases {
             } = &pending.effect
                 && *other == database
             {
-                logged_map.merge(changes);
+                logged_map.merge_changes(changes);
             }
         }
         changes.0.retain(|mapping| !logged_map.0.contains(mapping));

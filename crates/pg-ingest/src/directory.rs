@@ -183,7 +183,7 @@ impl Directory {
 
 fn push_entry(relation: RelationId, entry: Entry, lsn: Lsn, batch: &mut Batch) {
     let key = build_bucket_key(get_bucket_index(relation));
-    batch.push(key, lsn, VersionKind::Delta, &entry);
+    batch.push_version(key, lsn, VersionKind::Delta, &entry);
 }
 
 #[cfg(test)]

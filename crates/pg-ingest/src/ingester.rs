@@ -204,7 +204,7 @@ pub(crate) async fn append_translation(
     }
     Ok(reader
         .layers
-        .append(&translation.batch, end.lsn, translation.state)
+        .append_batch(&translation.batch, end.lsn, translation.state)
         .await?)
 }
 
@@ -253,7 +253,7 @@ async fn copy_pages(
     let mut images = Vec::new();
     let push_images = |images: &mut Vec<(Key, Bytes)>, batch: &mut Batch| {
         for (key, page) in images.drain(..) {
-            batch.push(key, lsn, VersionKind::Image, &page);
+            batch.push_version(key, lsn, VersionKind::Image, &page);
         }
     };
     while let Some((targets, pages)) = reads.try_next().await.map_err(layers::Error::from)? {

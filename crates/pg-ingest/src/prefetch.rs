@@ -75,7 +75,7 @@ impl BranchReader {
                 .await;
             Ok(())
         };
-        tokio::join!(self.layers.prefetch(&ranges, lsn), prefetch_statuses).1
+        tokio::join!(self.layers.prefetch_ranges(&ranges, lsn), prefetch_statuses).1
     }
 
     /// Downloads the upper levels of the largest B-trees, through which a first query descends.
@@ -103,7 +103,7 @@ impl BranchReader {
                     .iter()
                     .map(|block| key::build_page_key(file, *block));
                 let ranges: Vec<_> = keys.map(|key| key..=key).collect();
-                self.layers.prefetch(&ranges, lsn).await;
+                self.layers.prefetch_ranges(&ranges, lsn).await;
             }
         }
         Ok(())
@@ -115,7 +115,7 @@ impl BranchReader {
         let radius = SLRU_GROUP_PAGE_COUNT / 2;
         let pages = page.saturating_sub(radius)..page.saturating_add(radius);
         let range = key::build_page_range(FileId::Slru(slru), pages);
-        self.layers.prefetch(&[range], lsn).await;
+        self.layers.prefetch_ranges(&[range], lsn).await;
     }
 }
 

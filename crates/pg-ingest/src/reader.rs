@@ -98,7 +98,7 @@ impl BranchReader {
 
     /// A key without a value yields no bytes.
     pub(crate) async fn read_values(&self, keys: &[Key], lsn: Lsn) -> Result<Vec<Bytes>> {
-        let values = self.layers.read(keys, lsn).await?;
+        let values = self.layers.read_values(keys, lsn).await?;
         Ok(values.into_iter().map(Option::unwrap_or_default).collect())
     }
 

@@ -63,7 +63,7 @@ impl RebuildIngester {
     /// Replaces the damaged run. [`Self::get_lsn`] must have reached the rebuild's `end_lsn`.
     pub async fn finish_rebuild(self) -> Result<()> {
         drop((self.reader, self.ingester));
-        Ok(self.rebuild.finish().await?)
+        Ok(self.rebuild.publish_run().await?)
     }
 
     fn find_pending_boundary(&self) -> Option<Lsn> {
@@ -84,7 +84,12 @@ impl RebuildIngester {
         let mut translation;
         (self.ingester, translation) = self.ingester.translate_batch(last_record).await?;
         if key::is_owned(key::RECORD_INDEX, self.reader.shard) {
-            (translation.batch).push(key::RECORD_INDEX, boundary, VersionKind::Image, &chunk);
+            (translation.batch).push_version(
+                key::RECORD_INDEX,
+                boundary,
+                VersionKind::Image,
+                &chunk,
+            );
         }
         append_translation(&self.reader, translation).await?;
         Ok(self)

@@ -91,7 +91,7 @@ impl ChunkWriter {
             return;
         }
         let lsn = self.start.lsn + 1;
-        batch.push(key::RECORD_INDEX, lsn, VersionKind::Image, &self.value);
+        batch.push_version(key::RECORD_INDEX, lsn, VersionKind::Image, &self.value);
         commit_index::push_entry(self.start.max_commit_time, self.previous.last_commit, batch);
         self.start = self.previous.point;
         self.value.clear();

@@ -81,7 +81,7 @@ impl PatchWriter<'_> {
     fn finish_delta(&mut self) {
         if !self.delta.is_empty() {
             let key = key::build_slru_key(self.slru, self.page_number);
-            (self.batch).push(key, self.lsn, VersionKind::Delta, self.delta);
+            (self.batch).push_version(key, self.lsn, VersionKind::Delta, self.delta);
             self.delta.clear();
         }
     }
@@ -110,7 +110,8 @@ impl SlruWriter<'_> {
 
     pub fn zero_page(&mut self, slru: Slru, page_number: u32) {
         let key = key::build_slru_key(slru, page_number);
-        self.batch.push(key, self.lsn, VersionKind::Image, &[]);
+        self.batch
+            .push_version(key, self.lsn, VersionKind::Image, &[]);
     }
 
     pub fn set_status(&mut self, xids: impl Iterator<Item = u32>, status: TransactionStatus) {

@@ -1,6 +1,6 @@
 //! BRIN pages: the metapage, the range map, and the summaries that it points to.
 
-use crate::error::{Problem, Result, UNEXPECTED_BLOCK, ensure};
+use crate::error::{Problem, Result, UNEXPECTED_BLOCK, check_condition};
 use crate::operation::{DeltaWriter, Operation};
 use crate::page::{self, read_u16, read_u32};
 use crate::record_type::{RecordType, get_block_number};
@@ -62,7 +62,7 @@ fn write_range_map_entry(
 }
 
 fn compile_create(record: &Record, block: &BlockReference, delta: &mut DeltaWriter) -> Result {
-    ensure(block.id == 0, UNEXPECTED_BLOCK.0)?;
+    check_condition(block.id == 0, UNEXPECTED_BLOCK.0)?;
     let blocks_per_range = read_u32(record.main_data, 0)?;
     let version = read_u16(record.main_data, 4)?;
     let fields = [META_MAGIC, version.into(), blocks_per_range, 0];
@@ -83,7 +83,7 @@ fn compile_store(record: &Record, block: &BlockReference, delta: &mut DeltaWrite
                 initialize_page(delta, SUMMARY_PAGE);
             }
             let item = block.data;
-            delta.push(Operation::PutItem { offset, item });
+            delta.push_operation(Operation::PutItem { offset, item });
         }
         1 => {
             let heap_block = read_u32(record.main_data, insertion)?;
@@ -93,7 +93,7 @@ fn compile_store(record: &Record, block: &BlockReference, delta: &mut DeltaWrite
         }
         2 if is_update => {
             let offset = read_u16(record.main_data, 0)?;
-            delta.push(Operation::ReleaseItem { offset });
+            delta.push_operation(Operation::ReleaseItem { offset });
         }
         _ => return Err(UNEXPECTED_BLOCK),
     }
@@ -101,9 +101,9 @@ fn compile_store(record: &Record, block: &BlockReference, delta: &mut DeltaWrite
 }
 
 fn compile_replace(record: &Record, block: &BlockReference, delta: &mut DeltaWriter) -> Result {
-    ensure(block.id == 0, UNEXPECTED_BLOCK.0)?;
+    check_condition(block.id == 0, UNEXPECTED_BLOCK.0)?;
     let (offset, item) = (read_u16(record.main_data, 0)?, block.data);
-    delta.push(Operation::ReplaceItem { offset, item });
+    delta.push_operation(Operation::ReplaceItem { offset, item });
     Ok(())
 }
 
@@ -129,7 +129,7 @@ fn compile_desummarize(record: &Record, block: &BlockReference, delta: &mut Delt
     let offset = read_u16(record.main_data, 8)?;
     match block.id {
         0 => write_range_map_entry(delta, heap_block, blocks_per_range, INVALID_TID)?,
-        1 => delta.push(Operation::ReleaseItem { offset }),
+        1 => delta.push_operation(Operation::ReleaseItem { offset }),
         _ => return Err(UNEXPECTED_BLOCK),
     }
     Ok(())

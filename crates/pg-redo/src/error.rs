@@ -41,6 +41,6 @@ impl From<Truncated> for Problem {
 }
 
 #[inline]
-pub(crate) fn ensure(condition: bool, problem: &'static str) -> Result {
+pub(crate) fn check_condition(condition: bool, problem: &'static str) -> Result {
     condition.then_some(()).ok_or(Problem(problem))
 }

@@ -1,6 +1,6 @@
 //! GiST pages.
 
-use crate::error::{Result, UNEXPECTED_BLOCK, ensure};
+use crate::error::{Result, UNEXPECTED_BLOCK, check_condition};
 use crate::operation::{DeltaWriter, Operation};
 use crate::page::{encode_lsn, join_fields, read_array, read_u8, read_u16, read_u32};
 use crate::record_type::{RecordType, get_block_number};
@@ -47,7 +47,7 @@ pub fn compile_change_after_image(
 
 /// The data lists the offsets to delete and the tuples to append. One of each is a replacement.
 fn compile_update(record: &Record, block: &BlockReference, delta: &mut DeltaWriter) -> Result {
-    ensure(block.id <= 1, UNEXPECTED_BLOCK.0)?;
+    check_condition(block.id <= 1, UNEXPECTED_BLOCK.0)?;
     if block.id == 1 {
         return Ok(());
     }
@@ -56,21 +56,21 @@ fn compile_update(record: &Record, block: &BlockReference, delta: &mut DeltaWrit
         read_u16(record.main_data, 0)?,
         read_u16(record.main_data, 2)?,
     ) {
-        (1, 1) => delta.push(Operation::ReplaceItem {
+        (1, 1) => delta.push_operation(Operation::ReplaceItem {
             offset: fields.read_u16()?,
             item: read_last_index_tuple(fields)?,
         }),
         (delete_count, insert_count) => {
             delta.delete_items(OffsetList::read(&mut fields, delete_count)?);
             let tuples = IndexTuples::parse_counted(fields.read_remaining(), insert_count.into())?;
-            delta.push(Operation::AppendIndexTuples(tuples));
+            delta.push_operation(Operation::AppendIndexTuples(tuples));
         }
     }
     Ok(())
 }
 
 fn compile_delete(record: &Record, block: &BlockReference, delta: &mut DeltaWriter) -> Result {
-    ensure(block.id == 0, UNEXPECTED_BLOCK.0)?;
+    check_condition(block.id == 0, UNEXPECTED_BLOCK.0)?;
     let mut fields = FieldReader::new(record.main_data);
     fields.skip_bytes(4)?;
     let count = fields.read_u16()?;
@@ -82,7 +82,7 @@ fn compile_delete(record: &Record, block: &BlockReference, delta: &mut DeltaWrit
 /// Blocks from 1 on are the resulting pages from left to right, preceded by the root if it split.
 fn compile_split(record: &Record, block: &BlockReference, delta: &mut DeltaWriter) -> Result {
     let page_count = read_u16(record.main_data, 18)?;
-    ensure(u16::from(block.id) <= page_count, UNEXPECTED_BLOCK.0)?;
+    check_condition(u16::from(block.id) <= page_count, UNEXPECTED_BLOCK.0)?;
     if block.id == 0 {
         return Ok(());
     }
@@ -107,7 +107,7 @@ fn compile_split(record: &Record, block: &BlockReference, delta: &mut DeltaWrite
     let mut fields = FieldReader::new(block.data);
     let count = fields.read_u32()? as usize;
     let tuples = IndexTuples::parse_counted(fields.read_remaining(), count)?;
-    delta.push(Operation::AppendIndexTuples(tuples));
+    delta.push_operation(Operation::AppendIndexTuples(tuples));
     Ok(())
 }
 
@@ -119,7 +119,7 @@ fn compile_page_delete(record: &Record, block: &BlockReference, delta: &mut Delt
             delta.set_bits(FLAGS, DELETED);
             delta.write_contents(&read_array::<8>(record.main_data, 0)?);
         }
-        1 => delta.push(Operation::DeleteItem { offset }),
+        1 => delta.push_operation(Operation::DeleteItem { offset }),
         _ => return Err(UNEXPECTED_BLOCK),
     }
     Ok(())

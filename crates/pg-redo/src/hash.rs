@@ -1,7 +1,7 @@
 //! Hash index pages: the metapage, buckets, overflow pages and the bitmaps that allocate them.
 
 use crate::Page;
-use crate::error::{Result, UNEXPECTED_BLOCK, ensure};
+use crate::error::{Result, UNEXPECTED_BLOCK, check_condition};
 use crate::operation::{self, DeltaWriter, Operation::Hash};
 use crate::page::{self, join_fields, read_array, read_u8, read_u16, read_u32};
 use crate::record_type::{RecordType, get_block_number, require_image};
@@ -77,7 +77,7 @@ pub enum Operation {
 }
 
 impl Operation {
-    pub fn apply(self, page: &mut Page) -> Result {
+    pub fn apply_to_page(self, page: &mut Page) -> Result {
         match self {
             Self::AddToTupleCount(amount) => {
                 let field = page::get_field(page, TUPLE_COUNT)?;
@@ -91,7 +91,7 @@ impl Operation {
             }
             Self::RegisterBitmap { block_number } => {
                 let count = read_u32(page, BITMAP_COUNT)?;
-                ensure(count < BITMAP_COUNT_MAX, "the index has too many bitmaps")?;
+                check_condition(count < BITMAP_COUNT_MAX, "the index has too many bitmaps")?;
                 page::write_u32(page, BITMAP_BLOCKS + 4 * count as u16, block_number)?;
                 page::write_u32(page, BITMAP_COUNT, count + 1)
             }
@@ -100,7 +100,7 @@ impl Operation {
 }
 
 fn locate_overflow_count(split_point: u32) -> Result<u16> {
-    ensure(
+    check_condition(
         split_point < SPLIT_POINT_COUNT,
         "a split point is out of range",
     )?;
@@ -110,7 +110,7 @@ fn locate_overflow_count(split_point: u32) -> Result<u16> {
 /// Returns the position and mask of the bitmap bit whose index is `block`'s data.
 fn locate_bitmap_bit(block: &BlockReference) -> Result<(u16, u8)> {
     let index = read_u32(block.data, 0)?;
-    ensure(
+    check_condition(
         index / 8 < BITMAP_BYTES.into(),
         "a bitmap bit is out of range",
     )?;
@@ -143,9 +143,9 @@ fn initialize_page(delta: &mut DeltaWriter, previous: u32, bucket: u32, flags: u
 /// Every bit of a new bitmap says "in use". The main data starts with the bitmap's length.
 fn initialize_bitmap(record: &Record, delta: &mut DeltaWriter) -> Result {
     let length = read_u16(record.main_data, 0)?;
-    ensure(length <= PAGE_CAPACITY_BYTES, "a bitmap is too long")?;
+    check_condition(length <= PAGE_CAPACITY_BYTES, "a bitmap is too long")?;
     initialize_page(delta, INVALID_BLOCK, NO_BUCKET, BITMAP_PAGE);
-    delta.push(operation::Operation::FillBytes {
+    delta.push_operation(operation::Operation::FillBytes {
         position: page::HEADER_BYTES,
         length,
         value: u8::MAX,
@@ -168,7 +168,7 @@ fn compile_new_metapage(
     block: &BlockReference,
     delta: &mut DeltaWriter,
 ) -> Result {
-    ensure(block.id == 0, UNEXPECTED_BLOCK.0)?;
+    check_condition(block.id == 0, UNEXPECTED_BLOCK.0)?;
     let estimated_tuple_count = f64::from_le_bytes(read_array(record.main_data, 0)?);
     let tuples_per_bucket = read_u16(record.main_data, 12)?;
     let (bucket_count, split_point) = size_new_index(estimated_tuple_count, tuples_per_bucket);
@@ -194,7 +194,7 @@ fn compile_new_metapage(
     delta.write_u32(HASH_FUNCTION, read_u32(record.main_data, 8)?);
     delta.write_u16(page::LOWER, META_END);
     // The first bitmap page, which the next record creates.
-    delta.push(Hash(Operation::CountOverflowPage));
+    delta.push_operation(Hash(Operation::CountOverflowPage));
     Ok(())
 }
 
@@ -206,7 +206,7 @@ fn compile_first_bitmap(
     let block_number = get_block_number(record, 0)?;
     match block.id {
         0 => initialize_bitmap(record, delta)?,
-        1 => delta.push(Hash(Operation::RegisterBitmap { block_number })),
+        1 => delta.push_operation(Hash(Operation::RegisterBitmap { block_number })),
         _ => return Err(UNEXPECTED_BLOCK),
     }
     Ok(())
@@ -216,7 +216,7 @@ fn compile_insert(record: &Record, block: &BlockReference, delta: &mut DeltaWrit
     let offset = read_u16(record.main_data, 0)?;
     match block.id {
         0 => delta.insert_item(offset, read_last_index_tuple(FieldReader::new(block.data))?),
-        1 => delta.push(Hash(Operation::AddToTupleCount(1))),
+        1 => delta.push_operation(Hash(Operation::AddToTupleCount(1))),
         _ => return Err(UNEXPECTED_BLOCK),
     }
     Ok(())
@@ -241,11 +241,11 @@ fn compile_add_overflow(
             delta.write_u32(FIRST_FREE, read_u32(block.data, 0)?);
             let is_page_reused = read_u8(record.main_data, 2)? != 0;
             if !is_page_reused {
-                delta.push(Hash(Operation::CountOverflowPage));
+                delta.push_operation(Hash(Operation::CountOverflowPage));
             }
             if let Ok(block_number) = get_block_number(record, 3) {
-                delta.push(Hash(Operation::RegisterBitmap { block_number }));
-                delta.push(Hash(Operation::CountOverflowPage));
+                delta.push_operation(Hash(Operation::RegisterBitmap { block_number }));
+                delta.push_operation(Hash(Operation::CountOverflowPage));
             }
         }
         _ => return Err(UNEXPECTED_BLOCK),
@@ -289,13 +289,13 @@ fn compile_split_start(record: &Record, block: &BlockReference, delta: &mut Delt
 
 /// The main data holds the flags of the old bucket, block 0, and of the new bucket, block 1.
 fn compile_split_end(record: &Record, block: &BlockReference, delta: &mut DeltaWriter) -> Result {
-    ensure(block.id <= 1, UNEXPECTED_BLOCK.0)?;
+    check_condition(block.id <= 1, UNEXPECTED_BLOCK.0)?;
     delta.write_u16(FLAGS, read_u16(record.main_data, 2 * u16::from(block.id))?);
     Ok(())
 }
 
 fn compile_split_cleanup(_: &Record, block: &BlockReference, delta: &mut DeltaWriter) -> Result {
-    ensure(block.id == 0, UNEXPECTED_BLOCK.0)?;
+    check_condition(block.id == 0, UNEXPECTED_BLOCK.0)?;
     delta.clear_bits(FLAGS, NEEDS_SPLIT_CLEANUP);
     Ok(())
 }
@@ -340,7 +340,7 @@ fn compile_free_overflow(
 
 /// Block 0, the bucket's first page, is only locked.
 fn compile_delete(record: &Record, block: &BlockReference, delta: &mut DeltaWriter) -> Result {
-    ensure(block.id <= 1, UNEXPECTED_BLOCK.0)?;
+    check_condition(block.id <= 1, UNEXPECTED_BLOCK.0)?;
     if block.id == 1 {
         delta.delete_items(OffsetList::parse(block.data)?);
         let removes_all_dead_tuples = read_u8(record.main_data, 0)? != 0;
@@ -352,7 +352,7 @@ fn compile_delete(record: &Record, block: &BlockReference, delta: &mut DeltaWrit
 }
 
 fn compile_tuple_count(record: &Record, block: &BlockReference, delta: &mut DeltaWriter) -> Result {
-    ensure(block.id == 0, UNEXPECTED_BLOCK.0)?;
+    check_condition(block.id == 0, UNEXPECTED_BLOCK.0)?;
     delta.write_bytes(TUPLE_COUNT, &read_array::<8>(record.main_data, 0)?);
     Ok(())
 }
@@ -367,7 +367,7 @@ fn compile_vacuum_page(record: &Record, block: &BlockReference, delta: &mut Delt
             delta.delete_items(offsets);
             delta.clear_bits(FLAGS, HAS_DEAD_TUPLES);
         }
-        1 => delta.push(Hash(Operation::AddToTupleCount(-count.cast_signed()))),
+        1 => delta.push_operation(Hash(Operation::AddToTupleCount(-count.cast_signed()))),
         _ => return Err(UNEXPECTED_BLOCK),
     }
     Ok(())

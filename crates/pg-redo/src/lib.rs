@@ -27,7 +27,7 @@ pub use error::RedoError;
 pub use record_type::{RecordType, get_record_types};
 pub use visibility_map::{VisibilityMapTruncation, plan_visibility_map_truncation};
 
-use error::{Problem, ensure};
+use error::{Problem, check_condition};
 use operation::{DeltaWriter, Operation};
 use pg_wal::{BlockReference, Record, ResourceManager};
 use types::{Fork, Lsn, PAGE_BYTES, RelationId};
@@ -108,7 +108,7 @@ fn compile_record(
     for block in record.blocks.iter().filter(is_selected) {
         let mut delta = DeltaWriter::new(buffer);
         compile_block(record, record_type, block, &mut delta)?;
-        delta.emit(block.relation, block.fork, block.block_number, emit);
+        delta.emit_delta(block.relation, block.fork, block.block_number, emit);
     }
     heap::compile_visibility_map_changes(record, buffer, emit)
 }
@@ -120,7 +120,7 @@ fn compile_block(
     delta: &mut DeltaWriter,
 ) -> Result<(), Problem> {
     match block.image.filter(|image| image.replaces_redo) {
-        Some(image) => delta.push(Operation::RestoreImage {
+        Some(image) => delta.push_operation(Operation::RestoreImage {
             before_hole: image.before_hole,
             after_hole: image.after_hole,
         }),
@@ -129,8 +129,8 @@ fn compile_block(
     if record.resource_manager == ResourceManager::Gist {
         gist::compile_change_after_image(record, block, delta);
     }
-    ensure(
-        delta.initializes() || !block.will_initialize,
+    check_condition(
+        delta.initializes_page() || !block.will_initialize,
         "a block is flagged for initialization, but the record type modifies it",
     )
 }

@@ -3,7 +3,7 @@
 //! Deltas are stored in layers, so the order of variants and fields in every operation type is a
 //! persistent format: only append variants.
 
-use crate::error::{Problem, Result, ensure};
+use crate::error::{Problem, Result, check_condition};
 use crate::page::{self, SlottedPage};
 use crate::tuple::{IndexTuples, OffsetList};
 use crate::{Page, PageDelta, btree, gin, hash, heap, spgist, visibility_map};
@@ -103,7 +103,7 @@ pub(crate) fn apply_operations(
         let operation: Operation;
         (operation, delta) = postcard::take_from_bytes(delta)
             .map_err(|_| Problem("an operation is unknown or truncated"))?;
-        operation.apply(page, block_number)?;
+        operation.apply_to_page(page, block_number)?;
         advances_lsn |= operation.advances_lsn();
     }
     // An image can restore a page of zeros, which is valid only while it stays all zeros.
@@ -125,7 +125,7 @@ impl Operation<'_> {
 
     /// Every operation that needs an earlier version opens the page, which rejects a page of zeros.
     #[inline]
-    fn apply(self, page: &mut Page, block_number: u32) -> Result {
+    fn apply_to_page(self, page: &mut Page, block_number: u32) -> Result {
         let open = SlottedPage::open;
         match self {
             Self::RestoreImage {
@@ -173,12 +173,12 @@ impl Operation<'_> {
             Self::DeleteItem { offset } => open(page)?.delete_item(offset)?,
             Self::DeleteItems(offsets) => open(page)?.delete_items(offsets.iter())?,
             Self::ReleaseItem { offset } => open(page)?.release_item(offset)?,
-            Self::Heap(operation) => operation.apply(&mut open(page)?, block_number)?,
-            Self::VisibilityMap(operation) => operation.apply(page)?,
-            Self::Btree(operation) => operation.apply(&mut open(page)?)?,
-            Self::Hash(operation) => operation.apply(open(page)?.bytes)?,
-            Self::Gin(operation) => operation.apply(&mut open(page)?)?,
-            Self::SpGist(operation) => operation.apply(&mut open(page)?)?,
+            Self::Heap(operation) => operation.apply_to_page(&mut open(page)?, block_number)?,
+            Self::VisibilityMap(operation) => operation.apply_to_page(page)?,
+            Self::Btree(operation) => operation.apply_to_page(&mut open(page)?)?,
+            Self::Hash(operation) => operation.apply_to_page(open(page)?.bytes)?,
+            Self::Gin(operation) => operation.apply_to_page(&mut open(page)?)?,
+            Self::SpGist(operation) => operation.apply_to_page(&mut open(page)?)?,
         }
         Ok(())
     }
@@ -186,7 +186,7 @@ impl Operation<'_> {
 
 fn restore_image(page: &mut Page, before_hole: &[u8], after_hole: &[u8]) -> Result {
     let length = before_hole.len() + after_hole.len();
-    ensure(length <= PAGE_BYTES, "an image is larger than a page")?;
+    check_condition(length <= PAGE_BYTES, "an image is larger than a page")?;
     let image = PageImage {
         before_hole,
         after_hole,
@@ -211,12 +211,12 @@ impl<'a> DeltaWriter<'a> {
         }
     }
 
-    pub fn initializes(&self) -> bool {
+    pub fn initializes_page(&self) -> bool {
         self.initializes
     }
 
     #[inline]
-    pub fn push(&mut self, operation: Operation) {
+    pub fn push_operation(&mut self, operation: Operation) {
         self.initializes |= matches!(
             operation,
             Operation::RestoreImage { .. } | Operation::Initialize { .. }
@@ -225,11 +225,11 @@ impl<'a> DeltaWriter<'a> {
     }
 
     pub fn initialize_page(&mut self, special_space: &[u8]) {
-        self.push(Operation::Initialize { special_space });
+        self.push_operation(Operation::Initialize { special_space });
     }
 
     pub fn write_bytes(&mut self, position: u16, bytes: &[u8]) {
-        self.push(Operation::WriteBytes { position, bytes });
+        self.push_operation(Operation::WriteBytes { position, bytes });
     }
 
     pub fn write_u16(&mut self, position: u16, value: u16) {
@@ -248,7 +248,7 @@ impl<'a> DeltaWriter<'a> {
 
     pub fn set_bits(&mut self, position: u16, set: u8) {
         let clear = 0;
-        self.push(Operation::UpdateBits {
+        self.push_operation(Operation::UpdateBits {
             position,
             clear,
             set,
@@ -257,7 +257,7 @@ impl<'a> DeltaWriter<'a> {
 
     pub fn clear_bits(&mut self, position: u16, clear: u8) {
         let set = 0;
-        self.push(Operation::UpdateBits {
+        self.push_operation(Operation::UpdateBits {
             position,
             clear,
             set,
@@ -265,17 +265,17 @@ impl<'a> DeltaWriter<'a> {
     }
 
     pub fn insert_item(&mut self, offset: u16, item: &[u8]) {
-        self.push(Operation::InsertItem { offset, item });
+        self.push_operation(Operation::InsertItem { offset, item });
     }
 
     pub fn delete_items(&mut self, offsets: OffsetList) {
         if !offsets.is_empty() {
-            self.push(Operation::DeleteItems(offsets));
+            self.push_operation(Operation::DeleteItems(offsets));
         }
     }
 
     /// Passes the delta to `emit`, unless it has no operation.
-    pub fn emit(
+    pub fn emit_delta(
         self,
         relation: RelationId,
         fork: Fork,

@@ -5,7 +5,7 @@
 //! operation frees is zeroed, so reconstructed pages compress well.
 
 use crate::Page;
-use crate::error::{Problem, Result, ensure};
+use crate::error::{Problem, Result, check_condition};
 use std::ops::Range;
 use types::{Lsn, PAGE_BYTES};
 
@@ -102,7 +102,7 @@ pub fn is_uninitialized(page: &Page) -> bool {
 
 pub fn initialize_page(page: &mut Page, special_space: &[u8]) -> Result {
     let length = special_space.len().next_multiple_of(8);
-    ensure(length <= PAGE_BYTES / 2, "the special space is too large")?;
+    check_condition(length <= PAGE_BYTES / 2, "the special space is too large")?;
     let special = (PAGE_BYTES - length) as u16;
     page.fill(0);
     write_u16(page, LOWER, HEADER_BYTES)?;
@@ -168,9 +168,9 @@ impl<'a> SlottedPage<'a> {
         let lower = read_u16(bytes, LOWER)?.into();
         let upper = read_u16(bytes, UPPER)?.into();
         let special = read_u16(bytes, SPECIAL)?.into();
-        ensure(upper != 0, "the page has no earlier version")?;
+        check_condition(upper != 0, "the page has no earlier version")?;
         let bounds = [HEADER_BYTES.into(), lower, upper, special, PAGE_BYTES];
-        ensure(bounds.is_sorted(), "the page header is corrupt")?;
+        check_condition(bounds.is_sorted(), "the page header is corrupt")?;
         Ok(Self {
             bytes,
             lower,
@@ -187,7 +187,7 @@ impl<'a> SlottedPage<'a> {
     #[inline]
     fn set_bounds(&mut self, lower: usize, upper: usize) -> Result {
         let bounds = [HEADER_BYTES.into(), lower, upper, self.special];
-        ensure(bounds.is_sorted(), "the page has too little free space")?;
+        check_condition(bounds.is_sorted(), "the page has too little free space")?;
         if lower < self.lower {
             self.bytes[lower..self.lower].fill(0);
         }
@@ -237,7 +237,7 @@ impl<'a> SlottedPage<'a> {
     #[inline]
     fn get_pointer_position(&self, offset: u16) -> Result<u16> {
         let exists = (1..=self.get_item_count()).contains(&offset);
-        ensure(exists, "an offset names no line pointer")?;
+        check_condition(exists, "an offset names no line pointer")?;
         Ok(HEADER_BYTES + (offset - 1) * POINTER_BYTES as u16)
     }
 
@@ -259,7 +259,7 @@ impl<'a> SlottedPage<'a> {
         let (start, length) = (pointer.get_position(), pointer.get_length());
         let is_valid =
             length > 0 && start >= self.upper && start + length.next_multiple_of(8) <= self.special;
-        ensure(is_valid, "a line pointer has no valid item")?;
+        check_condition(is_valid, "a line pointer has no valid item")?;
         Ok(start..start + length)
     }
 
@@ -282,9 +282,9 @@ impl<'a> SlottedPage<'a> {
             lower += POINTER_BYTES;
         } else {
             let is_unused = !self.get_pointer(offset)?.is_used();
-            ensure(is_unused, "a new item's line pointer is in use")?;
+            check_condition(is_unused, "a new item's line pointer is in use")?;
         }
-        ensure(length > 0, "a new item is empty")?;
+        check_condition(length > 0, "a new item is empty")?;
         let end = self.upper;
         let start = end.saturating_sub(length.next_multiple_of(8));
         self.set_bounds(lower, start)?;
@@ -318,7 +318,7 @@ impl<'a> SlottedPage<'a> {
         let start = end.saturating_sub(length.next_multiple_of(8));
         if start != old.start {
             let upper = (self.upper + start).saturating_sub(old.start);
-            ensure(upper >= self.lower, "the page has too little free space")?;
+            check_condition(upper >= self.lower, "the page has too little free space")?;
             self.bytes.copy_within(self.upper..old.start, upper);
             self.set_bounds(self.lower, upper)?;
             for bytes in self.get_pointers_mut() {
@@ -337,7 +337,7 @@ impl<'a> SlottedPage<'a> {
     }
 
     pub fn replace_item(&mut self, offset: u16, item: &[u8]) -> Result {
-        ensure(!item.is_empty(), "a new item is empty")?;
+        check_condition(!item.is_empty(), "a new item is empty")?;
         let start = self.resize_item(offset, item.len())?;
         write_bytes(self.bytes, start as u16, item)
     }
@@ -376,7 +376,7 @@ impl<'a> SlottedPage<'a> {
                 kept_count += 1;
             }
         }
-        ensure(offsets.len() == 0, "offsets are unsorted or out of range")?;
+        check_condition(offsets.len() == 0, "offsets are unsorted or out of range")?;
         self.truncate_pointers(kept_count as u16)?;
         self.compact_items()
     }
@@ -402,7 +402,7 @@ impl<'a> SlottedPage<'a> {
             let start = pointer.get_position();
             let length = pointer.get_length().next_multiple_of(8);
             let is_valid = start + length <= special && old_upper + length <= upper;
-            ensure(is_valid, "a line pointer has no valid item")?;
+            check_condition(is_valid, "a line pointer has no valid item")?;
             if start + length != run.start {
                 copy_run(run.clone(), upper);
                 run.end = start + length;

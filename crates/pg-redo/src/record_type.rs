@@ -1,6 +1,6 @@
 //! The table of record types that belong to page-changing resource managers.
 
-use crate::error::{Problem, Result, UNEXPECTED_BLOCK, ensure};
+use crate::error::{Problem, Result, UNEXPECTED_BLOCK, check_condition};
 use crate::operation::DeltaWriter;
 use crate::{RedoError, brin, btree, gin, gist, hash, heap, spgist, whole_page};
 use pg_wal::{BlockReference, Record, ResourceManager};
@@ -43,7 +43,7 @@ impl RecordType {
         for (index, block) in record.blocks.iter().enumerate() {
             let mut earlier_blocks = record.blocks[..index].iter();
             let is_unique = earlier_blocks.all(|other| get_address(other) != get_address(block));
-            ensure(is_unique, "two block references name the same page")?;
+            check_condition(is_unique, "two block references name the same page")?;
         }
         Ok(())
     }

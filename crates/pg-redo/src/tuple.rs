@@ -1,6 +1,6 @@
 //! Encodings that several access methods share: tuple identifiers, index tuples and offset lists.
 
-use crate::error::{Result, ensure};
+use crate::error::{Result, check_condition};
 use crate::page;
 use pg_wal::FieldReader;
 use serde::{Deserialize, Serialize};
@@ -35,7 +35,7 @@ pub fn read_index_tuple<'a>(fields: &mut FieldReader<'a>) -> Result<&'a [u8]> {
     let info = page::read_u16(fields.get_remaining(), INDEX_TUPLE_INFO)?;
     let length = usize::from(info & INDEX_TUPLE_LENGTH_MASK);
     let is_valid = length >= INDEX_TUPLE_HEADER_BYTES && length.is_multiple_of(8);
-    ensure(is_valid, "an index tuple has an invalid length")?;
+    check_condition(is_valid, "an index tuple has an invalid length")?;
     Ok(fields.read_bytes(length)?)
 }
 
@@ -46,7 +46,7 @@ pub fn read_last_index_tuple<'a>(mut fields: FieldReader<'a>) -> Result<&'a [u8]
 }
 
 pub fn ensure_consumed(fields: FieldReader) -> Result {
-    ensure(fields.is_empty(), "bytes follow the last field")
+    check_condition(fields.is_empty(), "bytes follow the last field")
 }
 
 /// Calls `read` until `bytes` is consumed. Ends after the first error.
@@ -73,7 +73,7 @@ impl<'a> IndexTuples<'a> {
 
     pub fn parse_counted(bytes: &'a [u8], count: usize) -> Result<Self> {
         let tuples = Self::parse(bytes)?;
-        ensure(tuples.iter().count() == count, "a tuple count is wrong")?;
+        check_condition(tuples.iter().count() == count, "a tuple count is wrong")?;
         Ok(tuples)
     }
 
@@ -92,7 +92,7 @@ impl<'a> OffsetList<'a> {
     }
 
     pub fn parse(bytes: &'a [u8]) -> Result<Self> {
-        ensure(bytes.len().is_multiple_of(2), "an offset is truncated")?;
+        check_condition(bytes.len().is_multiple_of(2), "an offset is truncated")?;
         Ok(Self(bytes))
     }
 

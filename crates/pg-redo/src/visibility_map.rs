@@ -1,7 +1,7 @@
 //! Visibility-map pages: two bits for each heap block, after the page header.
 
 use crate::Page;
-use crate::error::{Result, ensure};
+use crate::error::{Result, check_condition};
 use crate::operation::{self, DeltaWriter};
 use crate::page;
 use serde::{Deserialize, Serialize};
@@ -52,7 +52,7 @@ pub(crate) fn locate_entry(heap_block: u32) -> (u32, u16) {
 
 impl Operation {
     pub fn push_to(self, delta: &mut DeltaWriter) {
-        delta.push(operation::Operation::VisibilityMap(self));
+        delta.push_operation(operation::Operation::VisibilityMap(self));
     }
 
     pub fn advances_lsn(&self) -> bool {
@@ -60,13 +60,13 @@ impl Operation {
     }
 
     /// No record creates a map page, so any operation may find zeros.
-    pub fn apply(self, page: &mut Page) -> Result {
+    pub fn apply_to_page(self, page: &mut Page) -> Result {
         if page::is_uninitialized(page) {
             page::initialize_page(page, &[])?;
         }
         let (Self::Set { entry, .. } | Self::Clear { entry, .. } | Self::ClearFrom { entry }) =
             self;
-        ensure(
+        check_condition(
             u32::from(entry) < ENTRIES_PER_PAGE,
             "a map entry is out of range",
         )?;

@@ -1,6 +1,6 @@
 //! Records that need no knowledge of an access method: page images, sequences and generic WAL.
 
-use crate::error::{Result, UNEXPECTED_BLOCK, ensure};
+use crate::error::{Result, UNEXPECTED_BLOCK, check_condition};
 use crate::operation::{DeltaWriter, Operation};
 use crate::record_type::{RecordType, require_image};
 use pg_wal::{BlockReference, FieldReader, Record, xlog_info};
@@ -28,7 +28,7 @@ pub const GENERIC_RECORD_TYPES: &[RecordType] =
     &[RecordType::new(0x00, "GENERIC", &[], compile_generic)];
 
 fn compile_sequence(record: &Record, block: &BlockReference, delta: &mut DeltaWriter) -> Result {
-    ensure(block.id == 0, UNEXPECTED_BLOCK.0)?;
+    check_condition(block.id == 0, UNEXPECTED_BLOCK.0)?;
     let mut fields = FieldReader::new(record.main_data);
     fields.skip_bytes(SEQUENCE_PREFIX_BYTES)?;
     delta.initialize_page(&SEQUENCE_MAGIC.to_le_bytes());
@@ -43,12 +43,12 @@ fn compile_generic(_: &Record, block: &BlockReference, delta: &mut DeltaWriter) 
         let position = fields.read_u16()?;
         let length = fields.read_u16()?.into();
         let is_inside = usize::from(position) + length <= PAGE_BYTES;
-        ensure(is_inside, "a byte range extends past the page")?;
-        delta.push(Operation::PatchBytes {
+        check_condition(is_inside, "a byte range extends past the page")?;
+        delta.push_operation(Operation::PatchBytes {
             position,
             bytes: fields.read_bytes(length)?,
         });
     }
-    delta.push(Operation::ZeroFreeSpace);
+    delta.push_operation(Operation::ZeroFreeSpace);
     Ok(())
 }

@@ -29,18 +29,18 @@ use std::ffi::c_int;
 
 #[used]
 #[unsafe(link_section = ".init_array")]
-static CONSTRUCTOR: extern "C" fn() = initialize;
+static CONSTRUCTOR: extern "C" fn() = initialize_shim;
 
 /// Runs in the postmaster before `main`.
-extern "C" fn initialize() {
+extern "C" fn initialize_shim() {
     if symbols::find_symbol(c"PostmasterMain").is_null() {
         return;
     }
     // Programs that PostgreSQL starts, such as `locale`, must not load the shim.
     // SAFETY: the process has one thread.
     unsafe { std::env::remove_var("LD_PRELOAD") };
-    files::initialize();
-    commit::initialize();
+    files::initialize_storage();
+    commit::initialize_commit_path();
 }
 
 /// Runs in the postmaster when it loads `shared_preload_libraries`.

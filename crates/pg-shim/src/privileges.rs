@@ -90,7 +90,7 @@ unsafe extern "C" fn check_login(port: *mut Port, status: c_int) {
     unsafe {
         let is_superuser = superuser_arg(get_role_oid((*port).user_name, true));
         if is_superuser && !is_operator_socket((*port).socket) {
-            SUPERUSER_LOGIN.raise();
+            SUPERUSER_LOGIN.raise_error();
         }
     }
     crate::commit::register_client();
@@ -119,7 +119,7 @@ unsafe extern "C" fn check_object_access(
         }
         let report = match (access, catalog) {
             // Also for a superuser, because the page service cannot ingest the record.
-            (OAT_POST_CREATE, PG_TABLESPACE_OID) => return TABLESPACE_CREATION.raise(),
+            (OAT_POST_CREATE, PG_TABLESPACE_OID) => return TABLESPACE_CREATION.raise_error(),
             (OAT_DROP | OAT_POST_ALTER, PG_AUTHID_OID)
                 if object == get_role_oid(OWNER_ROLE.as_ptr(), true) =>
             {
@@ -129,7 +129,7 @@ unsafe extern "C" fn check_object_access(
             _ => return,
         };
         if !superuser() {
-            report.raise();
+            report.raise_error();
         }
     }
 }

@@ -29,7 +29,7 @@ impl Report {
     /// # Safety
     ///
     /// Does not return, but jumps over the callers, which must hold no value with a destructor.
-    pub unsafe fn raise(&self) {
+    pub unsafe fn raise_error(&self) {
         let pack_character = |code, character: &u8| code << 6 | c_int::from(character - b'0');
         let code = self.sqlstate.iter().rev().fold(0, pack_character);
         let set_message = resolve_symbol!(libc::RTLD_DEFAULT, errmsg_internal);

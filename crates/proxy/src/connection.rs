@@ -127,12 +127,12 @@ impl Proxy {
             }
         };
         if matches!(client, Connection::Cleartext(_)) && !peer.is_loopback() {
-            return Err(Refusal::rejected(
+            return Err(Refusal::new_rejection(
                 "TLS is required: connect with sslmode=require",
             ));
         }
         let route = startup::parse_route(&startup)?;
-        let admitted = self.router.admit(&route, peer).await?;
+        let admitted = self.router.admit_client(&route, peer).await?;
         Ok(Some(Session {
             startup,
             client_address,

@@ -50,7 +50,7 @@ pub struct Options {
     pub wakes_per_second: NonZeroU32,
 }
 
-pub async fn run(options: Options) -> anyhow::Result<()> {
+pub async fn run_node(options: Options) -> anyhow::Result<()> {
     let node = Node::start(Role::Proxy, options.node).await?;
     let tls = options.tls.load_server_config(options.postgres_listen)?;
     let listener = node::bind_listener(options.postgres_listen)?;
@@ -61,7 +61,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let threads =
         RuntimeThreads::start("clients", thread_count, || BusyPoller::start(poll_duration))?;
     tokio::select! {
-        result = node.serve(rpc::Router::new(), None) => result,
+        result = node.serve_requests(rpc::Router::new(), None) => result,
         () = accept_clients(listener, proxy, threads) => Ok(()),
     }
 }

@@ -18,7 +18,7 @@ impl Refusal {
         Self::new("08P01", message)
     }
 
-    pub fn rejected(message: impl Into<String>) -> Self {
+    pub fn new_rejection(message: impl Into<String>) -> Self {
         Self::new("08004", message)
     }
 

@@ -54,7 +54,7 @@ impl Router {
         }
     }
 
-    pub async fn admit(&self, route: &Route, peer: IpAddr) -> Result<Admitted, Refusal> {
+    pub async fn admit_client(&self, route: &Route, peer: IpAddr) -> Result<Admitted, Refusal> {
         let mut failed_version = None;
         if let Some(spec) = self.specs.get(route) {
             match self.connect_unless_moved(route, &spec, false).await {

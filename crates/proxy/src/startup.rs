@@ -73,19 +73,19 @@ pub fn parse_route(packet: &[u8]) -> Result<Route, Refusal> {
         .chain(parameters)
         .rfind(|(name, _)| name.eq_ignore_ascii_case(ROUTE_PARAMETER))
         .ok_or_else(|| {
-            Refusal::rejected(format!(
+            Refusal::new_rejection(format!(
                 "the connection names no branch: use the whole URL from `bunting branch show`, \
                  or set options to -c{ROUTE_PARAMETER}=TENANT.BRANCH"
             ))
         })?;
     let (tenant, branch) = value.split_once('.').ok_or_else(|| {
-        Refusal::rejected(format!(
+        Refusal::new_rejection(format!(
             "{ROUTE_PARAMETER} is {value:?}, expected TENANT.BRANCH"
         ))
     })?;
     Ok(Route {
-        tenant: node::parse_name(tenant).map_err(Refusal::rejected)?,
-        branch: node::parse_name(branch).map_err(Refusal::rejected)?,
+        tenant: node::parse_name(tenant).map_err(Refusal::new_rejection)?,
+        branch: node::parse_name(branch).map_err(Refusal::new_rejection)?,
     })
 }
 

@@ -90,7 +90,11 @@ impl Client {
     }
 
     /// Sends `request` once and waits up to 10 s. Dropping the future is safe.
-    pub async fn call<R: Request>(&self, address: &str, request: &R) -> Result<R::Response> {
+    pub async fn send_request<R: Request>(
+        &self,
+        address: &str,
+        request: &R,
+    ) -> Result<R::Response> {
         self.call_with_timeout(address, request, DEFAULT_TIMEOUT)
             .await
     }
@@ -113,7 +117,7 @@ impl Client {
 
     /// Opens a connection of its own, on the current runtime, to the node's stream handler.
     pub async fn open_stream(&self, address: &str) -> Result<Stream> {
-        handshake::connect(address, ConnectionKind::Stream, &self.inner.credentials)
+        handshake::connect_stream(address, ConnectionKind::Stream, &self.inner.credentials)
             .await
             .map_err(|error| build_unavailable_error("stream", address, &error.to_string()))
     }
@@ -205,7 +209,7 @@ async fn run_connection(
     queue: mpsc::Receiver<Vec<u8>>,
     calls: &Mutex<Calls>,
 ) -> io::Result<()> {
-    let stream = handshake::connect(address, ConnectionKind::Calls, credentials).await?;
+    let stream = handshake::connect_stream(address, ConnectionKind::Calls, credentials).await?;
     if let Some(byte_count) = window_bytes {
         // The kernel doubles the value.
         socket2::SockRef::from(get_socket(&stream)).set_recv_buffer_size(byte_count / 2)?;

@@ -27,7 +27,7 @@ pub(crate) enum ConnectionKind {
 }
 
 /// An accepted connection that is not yet authenticated and belongs to no runtime, so its handler
-/// can move it to another thread before it calls [`IncomingStream::authenticate`].
+/// can move it to another thread before it calls [`IncomingStream::authenticate_peer`].
 pub struct IncomingStream {
     socket: std::net::TcpStream,
     uses_tls: bool,
@@ -64,7 +64,7 @@ impl IncomingStream {
     }
 
     /// Completes the handshake on the current runtime.
-    pub async fn authenticate(self) -> io::Result<Stream> {
+    pub async fn authenticate_peer(self) -> io::Result<Stream> {
         let handshake = async {
             let socket = TcpStream::from_std(self.socket)?;
             let mut stream = match self.uses_tls {
@@ -81,7 +81,7 @@ impl IncomingStream {
     }
 }
 
-pub(crate) async fn connect(
+pub(crate) async fn connect_stream(
     address: &str,
     kind: ConnectionKind,
     credentials: &Credentials,

@@ -39,7 +39,7 @@ impl Router {
     }
 
     /// Each call runs in a task of its own, to completion, even if the caller has gone away.
-    pub fn route<S, R, F>(
+    pub fn add_route<S, R, F>(
         mut self,
         state: S,
         handler: impl Fn(S, R) -> F + Send + Sync + 'static,
@@ -85,7 +85,7 @@ impl Router {
     }
 
     /// Serves until the future is dropped, which also closes the connections that carry calls.
-    pub async fn serve(self, listener: TcpListener, credentials: Credentials) {
+    pub async fn serve_connections(self, listener: TcpListener, credentials: Credentials) {
         let router = Arc::new(self);
         let mut connections = tokio::task::JoinSet::new();
         loop {
@@ -114,7 +114,9 @@ impl Router {
     ) -> io::Result<()> {
         let (kind, incoming) = IncomingStream::read_preamble(socket, credentials).await?;
         match (kind, &self.stream_handler) {
-            (ConnectionKind::Calls, _) => self.serve_calls(incoming.authenticate().await?).await,
+            (ConnectionKind::Calls, _) => {
+                self.serve_calls(incoming.authenticate_peer().await?).await
+            }
             (ConnectionKind::Stream, Some(handler)) => {
                 handler(incoming);
                 Ok(())

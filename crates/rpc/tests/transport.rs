@@ -24,19 +24,22 @@ async fn start_server(address: &str) -> (String, JoinHandle<()>) {
     let listener = TcpListener::bind(address).await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let router = Router::new()
-        .route((), |(), request: Echo| async move { Ok(request.0) })
-        .route((), |(), _: Hang| std::future::pending())
-        .route((), |(), _: Panic| async { panic!("expected by the test") })
+        .add_route((), |(), request: Echo| async move { Ok(request.0) })
+        .add_route((), |(), _: Hang| std::future::pending())
+        .add_route((), |(), _: Panic| async { panic!("expected by the test") })
         .route_streams(|incoming| {
             tokio::spawn(async move {
-                let mut stream = incoming.authenticate().await?;
+                let mut stream = incoming.authenticate_peer().await?;
                 let value = stream.read_u32().await?;
                 stream.write_u32(value + 1).await?;
                 stream.flush().await
             });
         });
     let credentials = Credentials::from_secret(SECRET).unwrap();
-    (address, tokio::spawn(router.serve(listener, credentials)))
+    (
+        address,
+        tokio::spawn(router.serve_connections(listener, credentials)),
+    )
 }
 
 fn create_client(secret: &str, uses_tls: bool) -> Client {
@@ -52,7 +55,7 @@ async fn matches_concurrent_responses_to_their_calls() {
         let calls = (0..200usize).map(async |index| {
             let payload = Bytes::from(vec![index as u8; index * index * 20]);
             assert_eq!(
-                client.call(&address, &Echo(payload.clone())).await,
+                client.send_request(&address, &Echo(payload.clone())).await,
                 Ok(payload)
             );
         });
@@ -70,7 +73,12 @@ async fn refuses_other_secrets_and_protocols() {
     let (address, _server) = start_server("127.0.0.1:0").await;
     for uses_tls in [false, true] {
         let client = create_client("another secret value", uses_tls);
-        assert!(client.call(&address, &Echo(Bytes::new())).await.is_err());
+        assert!(
+            client
+                .send_request(&address, &Echo(Bytes::new()))
+                .await
+                .is_err()
+        );
         assert!(client.open_stream(&address).await.is_err());
     }
     let mut socket = TcpStream::connect(&address).await.unwrap();
@@ -86,16 +94,25 @@ async fn classifies_failures_and_reconnects() {
     let timed_out = client.call_with_timeout(&address, &Hang, Duration::from_millis(50));
     assert_eq!(timed_out.await.unwrap_err().kind, ErrorKind::Unavailable);
     assert_eq!(
-        client.call(&address, &Panic).await.unwrap_err().kind,
+        client
+            .send_request(&address, &Panic)
+            .await
+            .unwrap_err()
+            .kind,
         ErrorKind::Internal
     );
-    let unrouted = client.call(&address, &Unrouted).await.unwrap_err();
+    let unrouted = client.send_request(&address, &Unrouted).await.unwrap_err();
     assert_eq!(unrouted.message, "this node does not serve Unrouted");
     server.abort();
     assert_eq!(
-        client.call(&address, &Hang).await.unwrap_err().kind,
+        client.send_request(&address, &Hang).await.unwrap_err().kind,
         ErrorKind::Unavailable
     );
     let _server = start_server(&address).await;
-    assert!(client.call(&address, &Echo(Bytes::new())).await.is_ok());
+    assert!(
+        client
+            .send_request(&address, &Echo(Bytes::new()))
+            .await
+            .is_ok()
+    );
 }

@@ -160,8 +160,8 @@ impl StockPostgres {
 
     /// Runs `suite`, with `driver_arguments` for its driver. Every test must pass.
     pub fn run_suite(&self, suite: Suite, driver_arguments: &[&str]) {
-        let suite = suite.install(self.directory.path(), &[]);
-        let result = suite.run(
+        let suite = suite.install_files(self.directory.path(), &[]);
+        let result = suite.run_tests(
             self.build_command(suite.get_program())
                 .args(driver_arguments),
         );

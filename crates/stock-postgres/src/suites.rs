@@ -33,7 +33,7 @@ impl Suite {
 
     /// Copies the suite below `parent_directory`, where a server of any user can read and write it,
     /// and removes `excluded_tests` from its schedule. Downloads the suites on first use.
-    pub fn install(self, parent_directory: &Path, excluded_tests: &[&str]) -> InstalledSuite {
+    pub fn install_files(self, parent_directory: &Path, excluded_tests: &[&str]) -> InstalledSuite {
         let [name, _, schedule_name] = self.get_file_names();
         let source = prepare_test_sources().join(name);
         let directory = parent_directory.join(name);
@@ -76,7 +76,7 @@ impl InstalledSuite {
 
     /// Runs the suite with `driver`, a command of [`Self::get_program`] that is aimed at a server.
     /// Returns the driver's output and the differences as the error if a test fails.
-    pub fn run(&self, driver: &mut Command) -> Result<(), String> {
+    pub fn run_tests(&self, driver: &mut Command) -> Result<(), String> {
         let [_, _, schedule_name] = self.suite.get_file_names();
         for (option, path) in [
             ("--bindir=", &*crate::PROGRAM_DIRECTORY),

@@ -53,8 +53,8 @@ impl From<Value> for Branch {
 
 impl Branch {
     /// Connects once, with no retry.
-    pub async fn connect(&self) -> Client {
-        crate::connect(&self.url).await
+    pub async fn connect_client(&self) -> Client {
+        crate::connect_client(&self.url).await
     }
 
     /// Connects with retries, for use after a fault.
@@ -86,7 +86,7 @@ impl TestCluster {
     }
 
     /// Runs `bunting --json ARGUMENTS`, and returns its output.
-    pub async fn run(&self, arguments: &[&str]) -> Value {
+    pub async fn run_command(&self, arguments: &[&str]) -> Value {
         match self.try_run(arguments).await {
             Ok(output) => output,
             Err(failure) => panic!(
@@ -124,7 +124,7 @@ impl TestCluster {
 
     /// Creates a tenant, and returns its branch `main`.
     pub async fn create_tenant(&self, name: &str) -> Branch {
-        self.run(&["tenant", "create", name]).await.into()
+        self.run_command(&["tenant", "create", name]).await.into()
     }
 
     pub async fn create_branch(&self, parent: &Branch, name: &str) -> Branch {
@@ -136,7 +136,7 @@ impl TestCluster {
             "--from",
             &parent.name,
         ];
-        self.run(&arguments).await.into()
+        self.run_command(&arguments).await.into()
     }
 
     /// Restores `source` as of `time` to a branch with a generated name.
@@ -165,12 +165,12 @@ impl TestCluster {
 
     /// Returns the output of `branch show`.
     pub async fn show_branch(&self, branch: &Branch) -> Value {
-        self.run(&["branch", "show", &branch.tenant, &branch.name])
+        self.run_command(&["branch", "show", &branch.tenant, &branch.name])
             .await
     }
 
     pub async fn suspend_compute(&self, branch: &Branch) {
-        self.run(&["compute", "suspend", &branch.tenant, &branch.name])
+        self.run_command(&["compute", "suspend", &branch.tenant, &branch.name])
             .await;
     }
 }

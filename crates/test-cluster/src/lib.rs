@@ -6,7 +6,7 @@
 //!
 //! let cluster = TestCluster::builder().with_arguments(["--page-nodes", "2"]).start().await;
 //! let main = cluster.create_tenant("shop").await;
-//! let client = main.connect().await;
+//! let client = main.connect_client().await;
 //! cluster.kill_node("page-1");
 //! assert_eq!(query_i64(&client, "SELECT 1").await, 1);
 //! # }
@@ -35,7 +35,9 @@ pub use commands::{Branch, CommandFailure};
 pub use local_cluster::{NodeState, NodeStatus, ProcessId, Signal};
 pub use local_s3::{FaultRule, Method, Statistics};
 pub use seaweedfs::SeaweedFs;
-pub use sql::{connect, get_postgres_program, query_i64, query_rows, query_text, try_connect};
+pub use sql::{
+    connect_client, get_postgres_program, query_i64, query_rows, query_text, try_connect,
+};
 pub use tokio_postgres::Client;
 
 /// Generous, because tests share the machine. A test that passes never waits this long.
@@ -131,7 +133,7 @@ impl TestCluster {
 
     /// Injects faults, given as arguments of `bunting object-store fault`.
     pub async fn inject_faults(&self, arguments: &[&str]) {
-        self.run(&[&["object-store", "fault"], arguments].concat())
+        self.run_command(&[&["object-store", "fault"], arguments].concat())
             .await;
     }
 

@@ -89,7 +89,7 @@ impl TestCluster {
 
     /// Adds a node of `role`, such as `log-node`, and returns its name.
     pub async fn add_node(&self, role: &str) -> String {
-        let node = self.run(&["node", "add", role]).await;
+        let node = self.run_command(&["node", "add", role]).await;
         node["name"].as_str().unwrap().to_owned()
     }
 

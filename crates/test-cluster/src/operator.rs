@@ -19,6 +19,6 @@ impl TestCluster {
 
     /// Connects as the superuser to the database of the branch's URL.
     pub async fn connect_as_operator(&self, branch: &Branch) -> Client {
-        crate::connect(&self.get_operator_url(branch, "app").await).await
+        crate::connect_client(&self.get_operator_url(branch, "app").await).await
     }
 }

@@ -72,7 +72,7 @@ impl SeaweedFs {
         let objects = ObjectClient::new(&options)
             .unwrap()
             .with_timeout(WAIT_TIMEOUT);
-        objects.put("started", "yes".into()).await.unwrap();
+        objects.put_object("started", "yes".into()).await.unwrap();
         server
     }
 

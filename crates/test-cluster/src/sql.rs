@@ -10,7 +10,7 @@ pub async fn try_connect(url: &str) -> Result<Client, Error> {
     Ok(client)
 }
 
-pub async fn connect(url: &str) -> Client {
+pub async fn connect_client(url: &str) -> Client {
     let result = try_connect(url).await;
     result.unwrap_or_else(|error| panic!("cannot connect to {url}: {error:?}"))
 }

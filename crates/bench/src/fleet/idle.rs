@@ -44,7 +44,7 @@ pub(crate) struct Options {
     duration: Duration,
 }
 
-pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Figures> {
+pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::Result<Figures> {
     let (bunting, fleet) = (system.get_bunting()?, &Fleet::connect_local(system)?);
     let (population, mut figures) = (&options.population, Figures::default());
     let fresh_memory_bytes = measure_memory(bunting, "fresh", &mut figures);
@@ -56,7 +56,7 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
         .into_iter()
         .enumerate()
     {
-        figures.add(
+        figures.add_figure(
             name,
             (full[index] - empty[index]) / 1e3 / f64::from(population.tenant_count),
         );
@@ -65,7 +65,7 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
     measure_restarts(bunting, fleet, population, &mut figures).await?;
     // Caches and the allocator keep memory after activity. What remains now, the tenants need.
     let memory_bytes = measure_memory(bunting, "restarted", &mut figures) - fresh_memory_bytes;
-    figures.add(
+    figures.add_figure(
         "restarted.memory_kb_per_tenant",
         memory_bytes / 1e3 / f64::from(population.tenant_count),
     );
@@ -95,7 +95,7 @@ async fn measure_latencies(
     let start = Timestamp::now();
     sleep(options.duration).await;
     let end = Timestamp::now();
-    load.stop().await?;
+    load.stop_writers().await?;
     let commits = ledger.find_commits(start, end);
     figures.add_latencies(
         &format!("{label}.commit"),
@@ -111,7 +111,7 @@ async fn measure_latencies(
         fleet.suspend_compute(&main).await?;
         let wake = async {
             ledger
-                .check_first_query(&crate::connect(&main.url).await?, Timestamp::MAX)
+                .check_first_query(&crate::connect_client(&main.url).await?, Timestamp::MAX)
                 .await
         };
         wakes.push(measure_time(wake).await?.1);
@@ -130,7 +130,7 @@ fn list_nodes(bunting: &Bunting) -> Vec<(String, ProcessId)> {
 fn measure_memory(bunting: &Bunting, label: &str, figures: &mut Figures) -> f64 {
     let measure = |(name, process): (String, ProcessId)| {
         let byte_count = process.read_private_memory_bytes().unwrap_or_default() as f64;
-        figures.add(format!("{label}.memory_mb.{name}"), byte_count / 1e6);
+        figures.add_figure(format!("{label}.memory_mb.{name}"), byte_count / 1e6);
         byte_count
     };
     list_nodes(bunting).into_iter().map(measure).sum()
@@ -161,11 +161,11 @@ async fn measure_idle_cost(
     let before = sample().await?;
     sleep(options.duration).await;
     let (after, seconds) = (sample().await?, options.duration.as_secs_f64());
-    figures.add(
+    figures.add_figure(
         format!("{label}.idle_cpu_percent"),
         (after.0 - before.0).as_secs_f64() * 100.0 / seconds,
     );
-    figures.add(
+    figures.add_figure(
         format!("{label}.idle_requests_per_s"),
         (after.1 - before.1) as f64 / seconds,
     );
@@ -173,9 +173,9 @@ async fn measure_idle_cost(
     let objects = bunting
         .connect_object_store()?
         .with_timeout(Duration::from_secs(600))
-        .list("")
+        .list_objects("")
         .await?;
-    figures.add(format!("{label}.objects"), objects.len() as f64);
+    figures.add_figure(format!("{label}.objects"), objects.len() as f64);
     Ok([
         memory_bytes,
         objects.iter().map(|object| object.size).sum::<u64>() as f64,
@@ -198,7 +198,7 @@ async fn measure_restarts(
         let wake_time = population
             .check_tenant(fleet, rand::random_range(0..population.tenant_count))
             .await?;
-        figures.add(
+        figures.add_figure(
             format!("restart_ms.{name}"),
             (start_time + wake_time).as_secs_f64() * 1e3,
         );
@@ -230,7 +230,7 @@ async fn measure_many_branches(
             .await?;
         if let Some((branch, _)) = created.last() {
             ledger
-                .check_and_reconcile(&crate::connect(&branch.url).await?)
+                .check_and_reconcile(&crate::connect_client(&branch.url).await?)
                 .await?;
         }
         figures.add_latencies(label, created.into_iter().map(|(_, time)| time).collect());

@@ -72,7 +72,7 @@ impl Fleet {
         };
         Ok(self
             .service
-            .call::<api::Branch>(Method::POST, &["tenants"], &body)
+            .call_endpoint::<api::Branch>(Method::POST, &["tenants"], &body)
             .await?
             .into())
     }
@@ -89,7 +89,7 @@ impl Fleet {
     async fn get_branch(&self, tenant: &str, name: &str) -> anyhow::Result<Branch> {
         Ok(self
             .service
-            .get::<api::Branch>(&["tenants", tenant, "branches", name, "url"])
+            .get_resource::<api::Branch>(&["tenants", tenant, "branches", name, "url"])
             .await?
             .into())
     }
@@ -104,7 +104,7 @@ impl Fleet {
         );
         Ok(self
             .service
-            .call::<api::Branch>(Method::POST, &path, &body)
+            .call_endpoint::<api::Branch>(Method::POST, &path, &body)
             .await?
             .into())
     }
@@ -118,7 +118,7 @@ impl Fleet {
         let path = ["tenants", &source.tenant, "restores"];
         Ok(self
             .service
-            .call::<api::Branch>(Method::POST, &path, &body)
+            .call_endpoint::<api::Branch>(Method::POST, &path, &body)
             .await?
             .into())
     }
@@ -139,7 +139,7 @@ impl Fleet {
         ];
         let body = api::RestartCompute { kill };
         self.service
-            .call::<api::ComputeState>(Method::POST, &path, &body)
+            .call_endpoint::<api::ComputeState>(Method::POST, &path, &body)
             .await
             .map(drop)
     }
@@ -154,7 +154,7 @@ impl Fleet {
         settings: &api::TenantSettings,
     ) -> anyhow::Result<()> {
         self.service
-            .call::<api::Tenant>(Method::PATCH, &["tenants", tenant, "settings"], settings)
+            .call_endpoint::<api::Tenant>(Method::PATCH, &["tenants", tenant, "settings"], settings)
             .await
             .map(drop)
     }
@@ -168,7 +168,7 @@ impl Fleet {
     ) -> anyhow::Result<Duration> {
         let open = async {
             let copy = self.restore_branch(source, time).await?;
-            let client = crate::connect(&copy.url).await?;
+            let client = crate::connect_client(&copy.url).await?;
             ledger.check_first_query(&client, time).await?;
             Ok((copy, client))
         };

@@ -69,12 +69,12 @@ async fn create_tenant(
     Ok(Tenant { main, ledger })
 }
 
-pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Figures> {
+pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::Result<Figures> {
     measure_phases(&Fleet::connect_local(system)?, options).await
 }
 
 pub(crate) async fn run_on_service(options: &Options) -> anyhow::Result<Figures> {
-    let service = options.service.connect()?;
+    let service = options.service.connect_service()?;
     measure_phases(&Fleet { service }, options).await
 }
 
@@ -94,7 +94,7 @@ async fn measure_phases(fleet: &Fleet, options: &Options) -> anyhow::Result<Figu
     let noisy = create_tenant(fleet, "noisy", options.account_count, limits).await?;
     writer
         .ledger
-        .check_and_reconcile(&crate::connect(&writer.main.url).await?)
+        .check_and_reconcile(&crate::connect_client(&writer.main.url).await?)
         .await?;
     let measure = async |label| measure_quiet_tenants(&writer, &reader, options, label).await;
     let mut figures = Figures::default();
@@ -106,7 +106,7 @@ async fn measure_phases(fleet: &Fleet, options: &Options) -> anyhow::Result<Figu
     }
     let (scan, scan_rate) =
         tokio::try_join!(measure("scan"), repeat_cold_scan(fleet, &noisy, options))?;
-    figures.add("scan.noisy_mb_per_s", scan_rate / 1e6);
+    figures.add_figure("scan.noisy_mb_per_s", scan_rate / 1e6);
     alone.keep_lower(measure("alone").await?);
 
     let load = noisy
@@ -115,8 +115,8 @@ async fn measure_phases(fleet: &Fleet, options: &Options) -> anyhow::Result<Figu
         .await?;
     let flood = measure("flood").await?;
     let transaction_count = noisy.ledger.count_acknowledged();
-    load.stop().await?;
-    figures.add(
+    load.stop_writers().await?;
+    figures.add_figure(
         "flood.noisy_tps",
         transaction_count as f64 / options.duration.as_secs_f64(),
     );
@@ -128,11 +128,11 @@ async fn measure_phases(fleet: &Fleet, options: &Options) -> anyhow::Result<Figu
             let ratio = latencies
                 .get_p99(index)
                 .div_duration_f64(alone.get_p99(index));
-            figures.add(format!("{label}.{operation}_p99_ratio"), ratio);
+            figures.add_figure(format!("{label}.{operation}_p99_ratio"), ratio);
         }
     }
     for tenant in [&writer, &noisy] {
-        let client = crate::connect(&tenant.main.url).await?;
+        let client = crate::connect_client(&tenant.main.url).await?;
         tenant
             .ledger
             .check_copy(&client, Timestamp::MAX, Depth::Full)
@@ -150,7 +150,7 @@ async fn repeat_cold_scan(fleet: &Fleet, noisy: &Tenant, options: &Options) -> a
     while started_at.elapsed() < options.duration {
         // Each start has an empty cache, so every page comes from the page node.
         fleet.control_compute(&noisy.main, "restart", true).await?;
-        let client = crate::connect(&noisy.main.url).await?;
+        let client = crate::connect_client(&noisy.main.url).await?;
         let row_count: i64 = client
             .query_one("SELECT count(balance) FROM accounts", &[])
             .await?
@@ -191,7 +191,7 @@ async fn measure_quiet_tenants(
     label: &str,
 ) -> anyhow::Result<Latencies> {
     eprintln!("measuring the quiet tenants ({label})");
-    let client = crate::connect(&reader.main.url).await?;
+    let client = crate::connect_client(&reader.main.url).await?;
     let load = writer
         .ledger
         .start_load(&writer.main.url, QUIET_LOAD)
@@ -206,7 +206,7 @@ async fn measure_quiet_tenants(
         );
         tokio::time::sleep(READ_INTERVAL).await;
     }
-    load.stop().await?;
+    load.stop_writers().await?;
     let commits = writer.ledger.find_commits(start, Timestamp::now());
     let mut latencies = Latencies([commits.iter().map(get_latency).collect(), reads]);
     latencies

@@ -74,8 +74,8 @@ impl Population {
             .try_collect()
             .await?;
         let (tenant_times, branch_times): (Vec<_>, Vec<_>) = times.into_iter().flatten().unzip();
-        figures.add("created_tenants", tenant_times.len() as f64);
-        figures.add("creation_seconds", started_at.elapsed().as_secs_f64());
+        figures.add_figure("created_tenants", tenant_times.len() as f64);
+        figures.add_figure("creation_seconds", started_at.elapsed().as_secs_f64());
         figures.add_latencies("create_tenant", tenant_times);
         figures.add_latencies("create_branch", branch_times.concat());
         Ok(())
@@ -92,7 +92,7 @@ impl Population {
             Err(error) if has_code(&error, api::ErrorCode::AlreadyExists) => return Ok(None),
             result => result?,
         };
-        let client = crate::connect(&main.url).await?;
+        let client = crate::connect_client(&main.url).await?;
         client
             .batch_execute("CREATE TABLE notes (id integer PRIMARY KEY, body text NOT NULL)")
             .await?;
@@ -118,7 +118,7 @@ impl Population {
         };
         let branch = fleet.get_branch(&self.format_name(index), &name).await?;
         let read = async {
-            let client = crate::connect(&branch.url).await?;
+            let client = crate::connect_client(&branch.url).await?;
             Ok(client
                 .query_typed("SELECT body FROM notes ORDER BY id", &[])
                 .await?)

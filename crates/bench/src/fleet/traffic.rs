@@ -185,13 +185,13 @@ impl Tenant {
 
     /// Returns when the first query was answered, which precedes the check of the rows.
     async fn reconcile_ledger(&self, depth: Depth) -> anyhow::Result<Timestamp> {
-        let client = crate::connect(&self.main.url).await?;
+        let client = crate::connect_client(&self.main.url).await?;
         // A backend whose proxy was lost may still be committing.
         let terminate = "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity
                          WHERE usename = current_user AND pid <> pg_backend_pid()";
         client.batch_execute(terminate).await?;
         let answered_at = Timestamp::now();
-        self.ledger.reconcile(&client, depth).await?;
+        self.ledger.reconcile_database(&client, depth).await?;
         Ok(answered_at)
     }
 }
@@ -254,9 +254,9 @@ async fn create_active_tenants(
         .await
 }
 
-pub(crate) async fn run(options: &Options) -> anyhow::Result<Figures> {
+pub(crate) async fn run_scenario(options: &Options) -> anyhow::Result<Figures> {
     let fleet = &Fleet {
-        service: options.service.connect()?,
+        service: options.service.connect_service()?,
     };
     let (population, mut figures) = (&options.population, Figures::default());
     if !options.populated {
@@ -347,7 +347,7 @@ pub(crate) async fn run(options: &Options) -> anyhow::Result<Figures> {
                 .iter()
                 .flat_map(|tenant| tenant.ledger.find_commits(start, start + length));
             let latencies: Vec<_> = commits.map(|commit| get_latency(&commit)).collect();
-            figures.add(
+            figures.add_figure(
                 format!("{label}{kind}tps"),
                 latencies.len() as f64 / length.as_secs_f64(),
             );
@@ -358,7 +358,7 @@ pub(crate) async fn run(options: &Options) -> anyhow::Result<Figures> {
                 .iter()
                 .filter(|(time, _)| (start..start + length).contains(time));
             let times: Vec<_> = samples.map(|(_, time)| *time).collect();
-            figures.add(format!("{label}{name}_count"), times.len() as f64);
+            figures.add_figure(format!("{label}{name}_count"), times.len() as f64);
             figures.add_latencies(&format!("{label}{name}"), times);
         }
     }

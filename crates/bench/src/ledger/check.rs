@@ -89,10 +89,14 @@ impl Ledger {
     /// Checks every row of a database that has no running writer, and records the outcome of the
     /// transactions that got no answer, so that a new load can continue the history.
     pub async fn check_and_reconcile(&self, client: &Client) -> anyhow::Result<()> {
-        self.reconcile(client, Depth::Full).await
+        self.reconcile_database(client, Depth::Full).await
     }
 
-    pub(crate) async fn reconcile(&self, client: &Client, depth: Depth) -> anyhow::Result<()> {
+    pub(crate) async fn reconcile_database(
+        &self,
+        client: &Client,
+        depth: Depth,
+    ) -> anyhow::Result<()> {
         let prefixes = self.check_copy(client, Timestamp::MAX, depth).await?;
         for (commits, length) in self.commits.iter().zip(prefixes) {
             let mut commits = commits.lock();

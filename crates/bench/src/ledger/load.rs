@@ -70,9 +70,9 @@ impl Ledger {
                 let connect = |writer| Writer::connect(&ledger, &url, writer, options);
                 let writers = try_join_all(writers.into_iter().map(connect)).await?;
                 let _ = connected_sender.send(());
-                let tasks = writers
-                    .into_iter()
-                    .map(|writer| tokio::spawn(writer.run(batch_size, is_stopping.clone())));
+                let tasks = writers.into_iter().map(|writer| {
+                    tokio::spawn(writer.run_transfers(batch_size, is_stopping.clone()))
+                });
                 join_all(tasks)
                     .await
                     .into_iter()
@@ -87,7 +87,7 @@ impl Ledger {
         }
         match try_join_all(connections).await {
             Ok(_) => Ok(load),
-            Err(error) => load.stop().await.and(Err(error.into())),
+            Err(error) => load.stop_writers().await.and(Err(error.into())),
         }
     }
 
@@ -101,7 +101,7 @@ impl Ledger {
         let run = async |writer| {
             Writer::connect(self, url, writer, options)
                 .await?
-                .run(1, is_stopping.clone())
+                .run_transfers(1, is_stopping.clone())
                 .await
         };
         // `try_join_all` of many futures reports an error only after those before it have ended.
@@ -112,7 +112,7 @@ impl Ledger {
 
 impl Load {
     /// Waits for the transactions in progress. Returns the first error of any writer.
-    pub async fn stop(mut self) -> anyhow::Result<()> {
+    pub async fn stop_writers(mut self) -> anyhow::Result<()> {
         self.is_stopping.store(true, Ordering::Relaxed);
         let results = join_all(std::mem::take(&mut self.results)).await;
         results.into_iter().try_for_each(|result| result?)
@@ -141,7 +141,7 @@ impl Writer {
         id: i32,
         options: LoadOptions,
     ) -> anyhow::Result<Self> {
-        let client = crate::connect(url).await?;
+        let client = crate::connect_client(url).await?;
         let texts = match options.is_interactive {
             true => vec![UPDATE.to_owned(), INSERT.to_owned()],
             false => vec![format!("WITH updated AS ({UPDATE}) {INSERT}")],
@@ -156,7 +156,11 @@ impl Writer {
         })
     }
 
-    async fn run(self, batch_size: usize, is_stopping: Arc<AtomicBool>) -> anyhow::Result<()> {
+    async fn run_transfers(
+        self,
+        batch_size: usize,
+        is_stopping: Arc<AtomicBool>,
+    ) -> anyhow::Result<()> {
         let account_count = self.ledger.account_count;
         let ranks = Zipf::new(f64::from(account_count), self.options.zipf_exponent)?;
         let writer_count = self.ledger.commits.len() as f64;

@@ -75,7 +75,7 @@ impl Ledger {
             clock_tolerance: 0,
             commits: (0..writer_count).map(|_| Mutex::default()).collect(),
         };
-        let client = crate::connect(url).await?;
+        let client = crate::connect_client(url).await?;
         client.batch_execute(SCHEMA).await?;
         let loaders = (0..LOADER_COUNT)
             .map(|index| tokio::spawn(ledger.clone().copy_accounts(url.to_owned(), index)));
@@ -90,7 +90,7 @@ impl Ledger {
     }
 
     async fn copy_accounts(self, url: String, loader_index: usize) -> anyhow::Result<()> {
-        let client = crate::connect(&url).await?;
+        let client = crate::connect_client(&url).await?;
         let sink = client.copy_in("COPY accounts FROM STDIN BINARY").await?;
         let types = [Type::INT4, Type::INT4, Type::INT8, Type::INT8, Type::BYTEA];
         let mut rows = pin!(BinaryCopyInWriter::new(sink, &types));
@@ -119,7 +119,7 @@ impl Ledger {
 
     /// Returns a copy of the history that holds each writer's first `prefixes[writer]`
     /// transactions and then diverges, as a branch does.
-    pub fn fork(&self, prefixes: &[usize]) -> Self {
+    pub fn fork_prefixes(&self, prefixes: &[usize]) -> Self {
         let commits = self.commits.iter().zip(prefixes);
         let commits = commits.map(|(commits, length)| commits.lock()[..*length].to_vec().into());
         Self {

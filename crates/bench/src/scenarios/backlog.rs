@@ -49,7 +49,7 @@ impl BacklogMeasurement {
             page_nodes.push(process);
         }
         Ok(Self {
-            client: crate::connect(&database.url).await?,
+            client: crate::connect_client(&database.url).await?,
             page_nodes,
             controllers: (cluster.get_nodes().iter())
                 .filter(|node| node.role == Role::Controller)
@@ -87,13 +87,13 @@ impl BacklogMeasurement {
         send_signal(&self.controllers, Signal::CONT)?;
 
         let megabytes = end_lsn.bytes_since(start_lsn) as f64 / 1e6;
-        figures.add(format!("{name}.log_mb"), megabytes);
+        figures.add_figure(format!("{name}.log_mb"), megabytes);
         for (figure, duration) in [
             ("mb_per_s", elapsed),
             ("mb_per_cpu_s", durable_cpu_time),
             ("mb_per_cpu_s_after_compaction", final_cpu_time),
         ] {
-            figures.add(
+            figures.add_figure(
                 format!("{name}.{figure}"),
                 megabytes / duration.as_secs_f64(),
             );

@@ -41,17 +41,17 @@ pub(crate) struct Options {
     only_restores: bool,
 }
 
-pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Figures> {
+pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::Result<Figures> {
     let bunting = system.get_bunting()?;
     let (source, ledger) = options.ledger.create_ledger(system).await?;
-    options.shape.apply(bunting, &source).await?;
+    options.shape.apply_to_database(bunting, &source).await?;
     eprintln!("committing for {:?}", options.ledger.duration);
     let load = ledger
         .start_load(&source.url, options.ledger.get_load_options())
         .await?;
     let start = Timestamp::now();
     tokio::time::sleep(options.ledger.duration).await;
-    load.stop().await?;
+    load.stop_writers().await?;
     let end = Timestamp::now();
     tokio::time::sleep(options.idle_time).await;
     let key = bunting.get_spec(&source).await?.branch.log.key;
@@ -62,7 +62,7 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
         bunting.wipe_nodes(&CACHING_ROLES, Signal::TERM).await?;
         let objects = bunting.connect_object_store()?;
         let root_bytes = layers::pad_layer_map(&objects, key, run_count).await?;
-        figures.add("manifest_root_kb", root_bytes as f64 / 1e3);
+        figures.add_figure("manifest_root_kb", root_bytes as f64 / 1e3);
         bunting.start_nodes(&CACHING_ROLES).await?;
     }
     system.finish_loading().await?;
@@ -91,7 +91,7 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
         }
         add_restore_figures(&mut figures, name, &restores);
         let requests_per_restore = request_count as f64 / restores.len() as f64;
-        figures.add(format!("{name}_object_requests"), requests_per_restore);
+        figures.add_figure(format!("{name}_object_requests"), requests_per_restore);
     }
     if options.only_restores {
         return Ok(figures);
@@ -100,7 +100,7 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
     empty_caches().await?;
     let copy = OpenCopy::restore(system, &source, &ledger, choose_time()).await?;
     let table_bytes = measure_scan(&copy.client, options, "cold_scan", &mut figures).await?;
-    figures.add("table_mb", table_bytes as f64 / 1e6);
+    figures.add_figure("table_mb", table_bytes as f64 / 1e6);
     // New copies of the same instant have empty computes, and a page node that has read the layers.
     let (time, accounts) = (copy.time, sample_accounts(&copy.client).await?);
     copy.check_and_delete(system, &ledger, Depth::Full).await?;
@@ -114,7 +114,7 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
     empty_caches().await?;
     let copy = OpenCopy::restore(system, &source, &ledger, time).await?;
     let duration = measure_index_scan(&copy.client, &accounts).await?;
-    figures.add(
+    figures.add_figure(
         "cold_index_scan_rows_per_s",
         accounts.len() as f64 / duration.as_secs_f64(),
     );
@@ -138,7 +138,7 @@ async fn measure_scan(
         row_count == expected,
         "the scan found {row_count} rows, expected {expected}"
     );
-    figures.add(
+    figures.add_figure(
         format!("{name}_mb_per_s"),
         table_bytes as f64 / 1e6 / seconds,
     );

@@ -38,7 +38,7 @@ pub(crate) struct Options {
     oldest_percent: u8,
 }
 
-pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Figures> {
+pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::Result<Figures> {
     let (restore_count, burst_size) = match system.is_peer() {
         true => (options.peer_restore_count, 1),
         false => (options.restore_count, options.burst_size),
@@ -49,7 +49,7 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
         system.enable_restores(&source).await?;
     }
     system.finish_loading().await?;
-    let clients = [crate::connect(&source.url).await?];
+    let clients = [crate::connect_client(&source.url).await?];
     eprintln!(
         "committing for {duration:?}, with {} restores",
         restore_count * burst_size
@@ -65,7 +65,7 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
         let (before, start) = (Usage::sample(system, &clients).await?, Timestamp::now());
         let lags = sample_ingest_lag(system, source, &clients[0], duration).await?;
         let (end, after) = (Timestamp::now(), Usage::sample(system, &clients).await?);
-        load.stop().await?;
+        load.stop_writers().await?;
         anyhow::Ok((start, end, before, after, lags))
     };
     let cold_lock = &tokio::sync::Mutex::new(());
@@ -97,7 +97,7 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
 
     let mut figures = Figures::default();
     let commits = ledger.find_commits(start, end);
-    figures.add(
+    figures.add_figure(
         "tps",
         commits.len() as f64 / end.duration_since(start).as_secs_f64(),
     );
@@ -117,7 +117,7 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
     let (first_half, second_half) = lags.split_at(lags.len() / 2);
     for (name, lags) in [("first_half", first_half), ("second_half", second_half)] {
         if let Some(lag) = lags.iter().max() {
-            figures.add(format!("ingest_lag_max_mb.{name}"), *lag as f64 / 1e6);
+            figures.add_figure(format!("ingest_lag_max_mb.{name}"), *lag as f64 / 1e6);
         }
     }
 
@@ -126,7 +126,7 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
         // The time of this restore shows how far the page service is behind.
         let copy = OpenCopy::restore(system, source, ledger, end).await?;
         let [.., time] = copy.check_and_delete(system, ledger, Depth::Full).await?;
-        figures.add("restore_of_end_ms", time.as_secs_f64() * 1e3);
+        figures.add_figure("restore_of_end_ms", time.as_secs_f64() * 1e3);
     }
     ledger.check_and_reconcile(&clients[0]).await?;
     add_peak_memory(system, &mut figures).await?;
@@ -159,7 +159,7 @@ async fn sample_ingest_lag(
             let sql = "SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint";
             let end_lsn = client.query_one(sql, &[]).await?.get::<_, i64>(0) as u64;
             // A scenario may have killed the page node.
-            if let Ok(status) = nodes.call(address, &request).await {
+            if let Ok(status) = nodes.send_request(address, &request).await {
                 lags.push(end_lsn.saturating_sub(status.ingested_lsn.0));
             }
             sleep(LAG_SAMPLE_INTERVAL).await;

@@ -83,9 +83,9 @@ impl OpenCopy {
         time: Timestamp,
     ) -> anyhow::Result<Self> {
         let started_at = Instant::now();
-        let database = system.restore(source, time).await?;
+        let database = system.restore_database(source, time).await?;
         let response_time = started_at.elapsed();
-        let client = crate::connect(&database.url).await?;
+        let client = crate::connect_client(&database.url).await?;
         let connection_time = started_at.elapsed();
         ledger.check_first_query(&client, time).await?;
         Ok(Self {
@@ -119,13 +119,13 @@ fn add_restore_figures(
     if restores.is_empty() {
         return;
     }
-    figures.add(format!("{name}_count"), restores.len() as f64);
+    figures.add_figure(format!("{name}_count"), restores.len() as f64);
     figures.add_latencies(name, restores.iter().map(|ends| ends[2]).collect());
     let mut previous_mean = 0.0;
     for (index, phase) in ["request", "connect", "query"].into_iter().enumerate() {
         let total: Duration = restores.iter().map(|ends| ends[index]).sum();
         let mean = total.as_secs_f64() * 1e3 / restores.len() as f64;
-        figures.add(format!("{name}_mean_ms.{phase}"), mean - previous_mean);
+        figures.add_figure(format!("{name}_mean_ms.{phase}"), mean - previous_mean);
         previous_mean = mean;
     }
 }

@@ -83,7 +83,7 @@ pub(crate) struct Options {
     usage: bool,
 }
 
-pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Figures> {
+pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::Result<Figures> {
     ensure!(
         matches!(
             options.reader_script,
@@ -107,12 +107,12 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
         .await
     }))
     .await?;
-    figures.add("initialize_s", started_at.elapsed().as_secs_f64());
+    figures.add_figure("initialize_s", started_at.elapsed().as_secs_f64());
     system.finish_loading().await?;
     let clients = try_join_all(
         databases
             .iter()
-            .map(|database| crate::connect(&database.url)),
+            .map(|database| crate::connect_client(&database.url)),
     )
     .await?;
     let run = Run {
@@ -128,8 +128,10 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
         }
     }
     if !system.is_peer() {
-        let copy = system.restore(&databases[0], Timestamp::now()).await?;
-        let totals = read_totals(&crate::connect(&copy.url).await?).await?;
+        let copy = system
+            .restore_database(&databases[0], Timestamp::now())
+            .await?;
+        let totals = read_totals(&crate::connect_client(&copy.url).await?).await?;
         let expected = read_totals(&clients[0]).await?;
         ensure!(
             totals == expected,
@@ -219,7 +221,7 @@ impl Run<'_> {
                 summary.transaction_count,
             )?;
         }
-        figures.add(
+        figures.add_figure(
             format!("{name}.tps"),
             summaries.iter().map(|summary| summary.tps).sum(),
         );
@@ -244,7 +246,7 @@ impl Run<'_> {
         let log_directory = tempfile::tempdir_in(self.system.get_directory())?;
         let (database, path) = (&self.databases[0], log_directory.path());
         let run = self.run_pgbench(database, self.options.reader_script, reader_count, path);
-        figures.add(format!("{name}.readers.tps"), run.await?.tps);
+        figures.add_figure(format!("{name}.readers.tps"), run.await?.tps);
         figures.add_latencies(&format!("{name}.readers.latency"), read_latencies(path)?);
         Ok(())
     }
@@ -312,7 +314,7 @@ impl Run<'_> {
         for (name, sql) in statements {
             let started_at = Instant::now();
             client.batch_execute(sql).await?;
-            figures.add(name, started_at.elapsed().as_secs_f64());
+            figures.add_figure(name, started_at.elapsed().as_secs_f64());
         }
         let expected = read_totals(client).await?;
         let dump_path = self.system.get_directory().join("dump");
@@ -330,7 +332,7 @@ impl Run<'_> {
                 .arg(&dump_path),
         )
         .await?;
-        figures.add("pg_restore_s", started_at.elapsed().as_secs_f64());
+        figures.add_figure("pg_restore_s", started_at.elapsed().as_secs_f64());
         let totals = read_totals(client).await?;
         ensure!(
             totals == expected,

@@ -37,7 +37,7 @@ impl Options {
     }
 }
 
-pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Figures> {
+pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::Result<Figures> {
     let (bunting, mut figures) = (system.get_bunting()?, Figures::default());
     for shard_count in options.shard_counts.iter().map(u8::to_string) {
         let (name, tenant) = (
@@ -45,12 +45,12 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
             format!("shards-{shard_count}"),
         );
         let database = system.create_database(&tenant).await?;
-        (bunting.run(&["tenant", "split", &tenant, "--shards", &shard_count])).await?;
+        (bunting.run_command(&["tenant", "split", &tenant, "--shards", &shard_count])).await?;
         let measurement = BacklogMeasurement::new(system, &database).await?;
         pin_to_cores(&measurement.page_nodes)?;
         measurement.client.batch_execute(&build_schema()).await?;
         let clients =
-            try_join_all((0..SESSION_COUNT).map(|_| crate::connect(&database.url))).await?;
+            try_join_all((0..SESSION_COUNT).map(|_| crate::connect_client(&database.url))).await?;
         let insert_rows = async |first_id: u32, last_id: u32| {
             let inserts = clients.iter().enumerate().map(async |(session, client)| {
                 let sql = format!(
@@ -71,7 +71,7 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
             scan_rates.push(measure_scan(system, &database, options.row_count.into()).await?);
         }
         scan_rates.sort_by(f64::total_cmp);
-        figures.add(format!("{name}.scan_mb_per_s"), scan_rates[SCAN_COUNT / 2]);
+        figures.add_figure(format!("{name}.scan_mb_per_s"), scan_rates[SCAN_COUNT / 2]);
         bunting.suspend_compute(&database).await?;
     }
     Ok(figures)
@@ -112,8 +112,8 @@ fn pin_to_cores(processes: &[ProcessId]) -> anyhow::Result<()> {
 
 /// Returns the MB/s of a parallel scan of a new copy.
 async fn measure_scan(system: &System, source: &Database, row_count: i64) -> anyhow::Result<f64> {
-    let copy = system.restore(source, Timestamp::now()).await?;
-    let client = crate::connect(&copy.url).await?;
+    let copy = system.restore_database(source, Timestamp::now()).await?;
+    let client = crate::connect_client(&copy.url).await?;
     let sql = format!("SET max_parallel_workers_per_gather = {SESSION_COUNT}");
     client.batch_execute(&sql).await?;
     let sql = "SELECT sum(pg_relation_size(relid))::bigint FROM pg_partition_tree('items')";

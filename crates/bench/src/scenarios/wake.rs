@@ -19,7 +19,7 @@ pub(crate) struct Options {
     wake_count: u32,
 }
 
-pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Figures> {
+pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::Result<Figures> {
     let bunting = system.get_bunting()?;
     let (database, ledger) = options.ledger.create_ledger(system).await?;
     eprintln!("committing for {:?}", options.ledger.duration);
@@ -27,13 +27,13 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
         .start_load(&database.url, options.ledger.get_load_options())
         .await?;
     tokio::time::sleep(options.ledger.duration).await;
-    load.stop().await?;
+    load.stop_writers().await?;
     system.finish_loading().await?;
     let (mut connection_times, mut wake_times) = (Vec::new(), Vec::new());
     for _ in 0..options.wake_count {
         bunting.suspend_compute(&database).await?;
         let started_at = Instant::now();
-        let client = crate::connect(&database.url).await?;
+        let client = crate::connect_client(&database.url).await?;
         connection_times.push(started_at.elapsed());
         ledger.check_first_query(&client, Timestamp::MAX).await?;
         wake_times.push(started_at.elapsed());

@@ -39,14 +39,18 @@ impl Shape {
         u32::try_from(page_count).context("--sparse-size exceeds PostgreSQL's limit of 32 TiB")
     }
 
-    pub async fn apply(&self, bunting: &Bunting, database: &Database) -> anyhow::Result<()> {
+    pub async fn apply_to_database(
+        &self,
+        bunting: &Bunting,
+        database: &Database,
+    ) -> anyhow::Result<()> {
         let creators = (0..TABLE_CREATOR_COUNT).map(|index| self.create_tables(database, index));
         try_join_all(creators).await?;
         let page_count = self.get_sparse_page_count()?;
         if page_count == 0 && self.transaction_id == 0 {
             return Ok(());
         }
-        let client = crate::connect(&database.url).await?;
+        let client = crate::connect_client(&database.url).await?;
         let sql = "CREATE TABLE sparse (id bigint NOT NULL) WITH (autovacuum_enabled = off)";
         client.batch_execute(sql).await?;
         let sql = "SELECT oid, pg_relation_filenode('sparse'), txid_current(),
@@ -72,7 +76,7 @@ impl Shape {
             format!("CREATE TABLE t{id} (id integer PRIMARY KEY); INSERT INTO t{id} VALUES ({id});")
         };
         let statements: Vec<String> = ids.map(format_statements).collect();
-        let client = crate::connect(&database.url).await?;
+        let client = crate::connect_client(&database.url).await?;
         for statements in statements.chunks(TABLES_PER_TRANSACTION) {
             client.batch_execute(&statements.concat()).await?;
         }

@@ -194,15 +194,22 @@ impl SyntheticLog {
         }
         self.writer.wait_for_space().await;
         let payload = std::mem::take(&mut self.frame).into();
-        let end_lsn = self.writer.append(payload, self.max_commit_time);
+        let end_lsn = self.writer.append_payload(payload, self.max_commit_time);
         anyhow::ensure!(end_lsn == self.encoder.boundary, "the log writer stopped");
         while end_lsn.bytes_since(self.ingested_lsn) > INGEST_LAG_BYTES_MAX {
             let (spec, shard) = (self.spec.clone(), ShardId::UNSHARDED);
             let (key, lsn) = (spec.log.key, Lsn(end_lsn.0 - INGEST_LAG_BYTES_MAX / 2));
             let address = self.get_page_address();
-            (self.client.call(address, &OpenBranch { spec, shard })).await?;
+            (self
+                .client
+                .send_request(address, &OpenBranch { spec, shard }))
+            .await?;
             let request = WaitForIngest { key, shard, lsn };
-            self.ingested_lsn = self.client.call(address, &request).await?.ingested_lsn;
+            self.ingested_lsn = self
+                .client
+                .send_request(address, &request)
+                .await?
+                .ingested_lsn;
         }
         Ok(())
     }

@@ -65,7 +65,7 @@ impl Bunting {
         })
     }
 
-    pub async fn run(&self, arguments: &[&str]) -> anyhow::Result<Value> {
+    pub async fn run_command(&self, arguments: &[&str]) -> anyhow::Result<Value> {
         let mut command = Command::new(&self.launcher.binary);
         command
             .env_remove("BUNTING_API_URL")
@@ -78,7 +78,7 @@ impl Bunting {
     }
 
     async fn create_branch(&self, arguments: &[&str]) -> anyhow::Result<Database> {
-        let branch = self.run(arguments).await?;
+        let branch = self.run_command(arguments).await?;
         let get_field = |name: &str| {
             let field = branch[name].as_str().map(str::to_owned);
             field.with_context(|| format!("the branch object has no {name}"))
@@ -94,7 +94,7 @@ impl Bunting {
         self.create_branch(&["tenant", "create", name]).await
     }
 
-    pub async fn restore(
+    pub async fn restore_database(
         &self,
         source: &Database,
         name: &str,
@@ -111,7 +111,7 @@ impl Bunting {
             ..Default::default()
         };
         let path = ["tenants", &source.source, "restores"];
-        let branch: api::Branch = service.call(Method::POST, &path, &body).await?;
+        let branch: api::Branch = service.call_endpoint(Method::POST, &path, &body).await?;
         Ok(Database {
             source: branch.tenant,
             name: branch.branch,
@@ -120,7 +120,7 @@ impl Bunting {
     }
 
     pub async fn suspend_compute(&self, database: &Database) -> anyhow::Result<()> {
-        self.run(&["compute", "suspend", &database.source, &database.name])
+        self.run_command(&["compute", "suspend", &database.source, &database.name])
             .await
             .map(drop)
     }
@@ -204,8 +204,8 @@ impl Bunting {
         };
         let address = self.list_nodes(&[Role::Controller])[0].get_internal_address();
         let client = self.connect_nodes()?;
-        let spec = client.call(&address.to_string(), &request).await?;
-        crate::connect(&database.url).await?;
+        let spec = client.send_request(&address.to_string(), &request).await?;
+        crate::connect_client(&database.url).await?;
         Ok(spec)
     }
 

@@ -122,18 +122,22 @@ impl System {
             .map_or(start, |oldest| oldest.max(start))
     }
 
-    pub async fn restore(&self, source: &Database, time: Timestamp) -> anyhow::Result<Database> {
+    pub async fn restore_database(
+        &self,
+        source: &Database,
+        time: Timestamp,
+    ) -> anyhow::Result<Database> {
         let name = format!("copy{:08x}", rand::random::<u32>());
         match &self.kind {
-            Kind::Bunting(bunting) => bunting.restore(source, &name, time).await,
-            Kind::Postgres(postgres) => postgres.restore(source, &name, time).await,
+            Kind::Bunting(bunting) => bunting.restore_database(source, &name, time).await,
+            Kind::Postgres(postgres) => postgres.restore_database(source, &name, time).await,
         }
     }
 
     pub async fn delete_copy(&self, copy: Database) -> anyhow::Result<()> {
         match &self.kind {
             Kind::Bunting(bunting) => bunting
-                .run(&["branch", "delete", &copy.source, &copy.name])
+                .run_command(&["branch", "delete", &copy.source, &copy.name])
                 .await
                 .map(drop),
             Kind::Postgres(postgres) => postgres.delete_server(&copy.name).await,

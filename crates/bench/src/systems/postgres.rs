@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::process::Command;
 
 use super::{CERTIFICATE_FILE, Database, KEY_FILE, delay};
-use crate::{Setup, connect, run_program};
+use crate::{Setup, connect_client, run_program};
 
 /// `nobody`. PostgreSQL refuses to run as root.
 const UNPRIVILEGED_ID: u32 = 65534;
@@ -189,7 +189,7 @@ impl Postgres {
             self.start_server(&primary.name, &name, "standbys", "SELECT true")
                 .await?;
         }
-        let client = connect(&primary.url).await?;
+        let client = connect_client(&primary.url).await?;
         client
             .batch_execute("ALTER SYSTEM SET synchronous_standby_names = 'ANY 1 (s1, s2)'")
             .await?;
@@ -239,14 +239,14 @@ impl Postgres {
             .await
     }
 
-    pub async fn restore(
+    pub async fn restore_database(
         &self,
         source: &Database,
         name: &str,
         time: Timestamp,
     ) -> anyhow::Result<Database> {
         // Replay finds its target at the first commit after `time`, so there must be one.
-        let client = connect(&source.url).await?;
+        let client = connect_client(&source.url).await?;
         client.batch_execute("SELECT pg_current_xact_id()").await?;
         client.batch_execute("SELECT pg_switch_wal()").await?;
         let backup = self.get_data_directory(&format!("{}-backup", source.name));
@@ -301,7 +301,7 @@ impl Postgres {
         let mut client = None;
         loop {
             if client.is_none() {
-                client = connect(&url).await.ok();
+                client = connect_client(&url).await.ok();
             }
             if let Some(client) = &client
                 && client

@@ -118,7 +118,10 @@ pub async fn restore_branch(
         expires_at: options.origin.expires_at,
     };
     let path = ["tenants", &options.tenant, "restores"];
-    print_branch(&service.call(Method::POST, &path, &body).await?, output)
+    print_branch(
+        &service.call_endpoint(Method::POST, &path, &body).await?,
+        output,
+    )
 }
 
 pub async fn run_branch_command(
@@ -141,17 +144,18 @@ pub async fn run_branch_command(
             };
             print_branch(
                 &service
-                    .call(Method::POST, &["tenants", &tenant, "branches"], &body)
+                    .call_endpoint(Method::POST, &["tenants", &tenant, "branches"], &body)
                     .await?,
                 output,
             )
         }
-        BranchCommand::Show(branch) => {
-            print_details(&service.get(&branch.build_path(&[])).await?, output)
-        }
+        BranchCommand::Show(branch) => print_details(
+            &service.get_resource(&branch.build_path(&[])).await?,
+            output,
+        ),
         BranchCommand::List { tenant, deleted } => {
             let list = service
-                .query(
+                .query_resource(
                     &["tenants", &tenant, "branches"],
                     &api::ListBranches { deleted },
                 )
@@ -166,7 +170,7 @@ pub async fn run_branch_command(
                 tenant,
                 branch: name,
             } = name;
-            output.print(&branch, || {
+            output.print_result(&branch, || {
                 format!("Deleted {name}. To recover it: bunting branch undelete {tenant} {name}")
             })
         }
@@ -174,7 +178,7 @@ pub async fn run_branch_command(
             let path = branch.build_path(&["undelete"]);
             print_branch(
                 &service
-                    .call(Method::POST, &path, &api::Undelete { name })
+                    .call_endpoint(Method::POST, &path, &api::Undelete { name })
                     .await?,
                 output,
             )
@@ -184,9 +188,9 @@ pub async fn run_branch_command(
                 replace: Some(replace),
             };
             let promotion: api::Promotion = service
-                .call(Method::POST, &branch.build_path(&["promote"]), &body)
+                .call_endpoint(Method::POST, &branch.build_path(&["promote"]), &body)
                 .await?;
-            output.print(&promotion, || {
+            output.print_result(&promotion, || {
                 let (name, previous) = (&promotion.branch.branch, &promotion.previous.branch);
                 format!(
                     "{} is now {name}, at the same URL. The previous {name} is kept as {previous}.",
@@ -198,7 +202,7 @@ pub async fn run_branch_command(
             let body = api::SetExpiry { expires_at: at };
             print_branch(
                 &service
-                    .call(Method::PUT, &branch.build_path(&["expiry"]), &body)
+                    .call_endpoint(Method::PUT, &branch.build_path(&["expiry"]), &body)
                     .await?,
                 output,
             )
@@ -215,7 +219,7 @@ pub async fn run_compute_command(
         ComputeCommand::Restart { branch, kill } => {
             let path = branch.build_path(&["compute", "restart"]);
             service
-                .call(Method::POST, &path, &api::RestartCompute { kill })
+                .call_endpoint(Method::POST, &path, &api::RestartCompute { kill })
                 .await?
         }
         ComputeCommand::Suspend(branch) => {
@@ -224,7 +228,7 @@ pub async fn run_compute_command(
                 .await?
         }
     };
-    output.print(&state, || {
+    output.print_result(&state, || {
         format!(
             "{} is {}",
             state.branch,
@@ -256,7 +260,7 @@ fn list_fields(branch: &api::Branch) -> Vec<(&'static str, Option<String>)> {
 }
 
 pub fn print_branch(branch: &api::Branch, output: Output) -> anyhow::Result<()> {
-    output.print(branch, || format_fields(list_fields(branch)))
+    output.print_result(branch, || format_fields(list_fields(branch)))
 }
 
 fn print_details(details: &api::BranchDetails, output: Output) -> anyhow::Result<()> {
@@ -278,7 +282,7 @@ fn print_details(details: &api::BranchDetails, output: Output) -> anyhow::Result
         ("Page nodes", Some(details.page_nodes.join(", "))),
         ("Compute", Some(format_compute(details.compute.as_ref()))),
     ]);
-    output.print(details, || format_fields(fields))
+    output.print_result(details, || format_fields(fields))
 }
 
 fn print_branches(list: &api::BranchList, output: Output) -> anyhow::Result<()> {
@@ -293,7 +297,7 @@ fn print_branches(list: &api::BranchList, output: Output) -> anyhow::Result<()> 
             format_optional(&branch.deleted_at),
         ]
     });
-    output.print(list, || {
+    output.print_result(list, || {
         format_table(
             ["BRANCH", "PARENT", "LSN", "CREATED", "EXPIRES", "DELETED"],
             rows,

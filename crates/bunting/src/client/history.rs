@@ -37,7 +37,7 @@ pub async fn list_history(
     } = options;
     let path = ["tenants", &tenant, "branches", &branch, "history"];
     let history = service
-        .query(
+        .query_resource(
             &path,
             &api::ListHistory {
                 since,
@@ -47,7 +47,7 @@ pub async fn list_history(
             },
         )
         .await?;
-    output.print(&history, || format_history(&history))
+    output.print_result(&history, || format_history(&history))
 }
 
 fn format_history(history: &api::History) -> String {

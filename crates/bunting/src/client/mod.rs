@@ -49,24 +49,27 @@ pub enum Command {
 }
 
 impl<T: clap::Args> Call<T> {
-    async fn run(
+    async fn run_command(
         self,
         output: Output,
         run: impl AsyncFnOnce(&Service, T, Output) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        run(&self.service.connect()?, self.arguments, output).await
+        run(&self.service.connect_service()?, self.arguments, output).await
     }
 }
 
 pub async fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
     match command {
-        Command::Tenant(call) => call.run(output, tenants::run_tenant_command).await,
-        Command::Branch(call) => call.run(output, branches::run_branch_command).await,
-        Command::Restore(call) => call.run(output, branches::restore_branch).await,
-        Command::History(call) => call.run(output, history::list_history).await,
-        Command::Diff(call) => call.run(output, diff::compare_branches).await,
-        Command::Compute(call) => call.run(output, branches::run_compute_command).await,
-        Command::Psql(call) => call.run(output, psql::open_psql).await,
-        Command::Verify(call) => call.run(output, tenants::verify_tenant).await,
+        Command::Tenant(call) => call.run_command(output, tenants::run_tenant_command).await,
+        Command::Branch(call) => call.run_command(output, branches::run_branch_command).await,
+        Command::Restore(call) => call.run_command(output, branches::restore_branch).await,
+        Command::History(call) => call.run_command(output, history::list_history).await,
+        Command::Diff(call) => call.run_command(output, diff::compare_branches).await,
+        Command::Compute(call) => {
+            call.run_command(output, branches::run_compute_command)
+                .await
+        }
+        Command::Psql(call) => call.run_command(output, psql::open_psql).await,
+        Command::Verify(call) => call.run_command(output, tenants::verify_tenant).await,
     }
 }

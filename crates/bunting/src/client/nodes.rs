@@ -42,7 +42,7 @@ pub async fn run_node_command(command: NodeCommand, output: Output) -> anyhow::R
         let path = [&["nodes", &call.arguments.name], suffix].concat();
         print_node(
             call.service
-                .connect()?
+                .connect_service()?
                 .call_without_body(Method::DELETE, &path)
                 .await?,
             output,
@@ -50,19 +50,19 @@ pub async fn run_node_command(command: NodeCommand, output: Output) -> anyhow::R
     };
     match command {
         NodeCommand::List(service) => {
-            let list: api::NodeList = service.connect()?.get(&["nodes"]).await?;
+            let list: api::NodeList = service.connect_service()?.get_resource(&["nodes"]).await?;
             let note = match list.is_repair_pending {
                 true => "\nRepair is in progress: keep the log nodes running",
                 false => "",
             };
-            output.print(&list, || format_nodes(&list.nodes) + note)
+            output.print_result(&list, || format_nodes(&list.nodes) + note)
         }
-        NodeCommand::Drain(call) => call.run(output, drain_node).await,
+        NodeCommand::Drain(call) => call.run_command(output, drain_node).await,
         NodeCommand::Undrain(call) => delete(call, &["drain"]).await,
         NodeCommand::Remove(call) => delete(call, &[]).await,
         NodeCommand::Rebalance(service) => {
             let result: api::Rebalancing = service
-                .connect()?
+                .connect_service()?
                 .call_without_body(Method::POST, &["rebalance"])
                 .await?;
             let api::Rebalancing {
@@ -75,7 +75,7 @@ pub async fn run_node_command(command: NodeCommand, output: Output) -> anyhow::R
                 failed_tenant_count == 0,
                 "{summary}; {failed_tenant_count} failed, so run it again"
             );
-            output.print(&result, || format!("Rebalancing {summary}"))
+            output.print_result(&result, || format!("Rebalancing {summary}"))
         }
     }
 }
@@ -97,7 +97,7 @@ async fn drain_node(
 }
 
 fn print_node(node: api::Node, output: Output) -> anyhow::Result<()> {
-    output.print(&node, || format_nodes(std::slice::from_ref(&node)))
+    output.print_result(&node, || format_nodes(std::slice::from_ref(&node)))
 }
 
 fn format_nodes(nodes: &[api::Node]) -> String {

@@ -38,7 +38,10 @@ pub async fn open_psql(
         &options.branch,
         "url",
     ];
-    let mut command = build_client_command("psql", &service.get::<api::Branch>(&path).await?.url);
+    let mut command = build_client_command(
+        "psql",
+        &service.get_resource::<api::Branch>(&path).await?.url,
+    );
     Err(command.args(&options.arguments).exec())
         .with_context(|| format!("cannot run {}", command.get_program().display()))
 }

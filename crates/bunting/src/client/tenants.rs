@@ -108,30 +108,30 @@ pub async fn run_tenant_command(
     match group.command {
         TenantCommand::Create { name } => print_branch(
             &service
-                .call(Method::POST, &["tenants"], &api::CreateTenant { name })
+                .call_endpoint(Method::POST, &["tenants"], &api::CreateTenant { name })
                 .await?,
             output,
         ),
         TenantCommand::Import(options) => import_tenant(service, options, output).await,
         TenantCommand::List => {
-            let list: api::TenantList = service.get(&["tenants"]).await?;
+            let list: api::TenantList = service.get_resource(&["tenants"]).await?;
             let rows = list.tenants.iter().map(|tenant| [tenant.tenant.clone()]);
-            output.print(&list, || format_table(["TENANT"], rows))
+            output.print_result(&list, || format_table(["TENANT"], rows))
         }
         TenantCommand::Show { name } => {
-            print_tenant(&service.get(&["tenants", &name]).await?, output)
+            print_tenant(&service.get_resource(&["tenants", &name]).await?, output)
         }
         TenantCommand::Delete { name } => {
             let tenant: api::TenantName = service
                 .call_without_body(Method::DELETE, &["tenants", &name])
                 .await?;
-            output.print(&tenant, || format!("Deleted tenant {name}"))
+            output.print_result(&tenant, || format!("Deleted tenant {name}"))
         }
         TenantCommand::Set { name, settings } => {
             let body = api::TenantSettings::from(settings);
             print_tenant(
                 &service
-                    .call(Method::PATCH, &["tenants", &name, "settings"], &body)
+                    .call_endpoint(Method::PATCH, &["tenants", &name, "settings"], &body)
                     .await?,
                 output,
             )
@@ -142,7 +142,7 @@ pub async fn run_tenant_command(
             };
             print_tenant(
                 &service
-                    .call(Method::PUT, &["tenants", &name, "shards"], &body)
+                    .call_endpoint(Method::PUT, &["tenants", &name, "shards"], &body)
                     .await?,
                 output,
             )
@@ -150,12 +150,12 @@ pub async fn run_tenant_command(
         TenantCommand::CreateToken { name } => {
             let path = ["tenants", &name, "tokens"];
             let token: api::TenantToken = service.call_without_body(Method::POST, &path).await?;
-            output.print(&token, || token.token.clone())
+            output.print_result(&token, || token.token.clone())
         }
         TenantCommand::RevokeTokens { name } => {
             let path = ["tenants", &name, "tokens"];
             let tenant: api::TenantName = service.call_without_body(Method::DELETE, &path).await?;
-            output.print(&tenant, || format!("Revoked the API tokens of {name}"))
+            output.print_result(&tenant, || format!("Revoked the API tokens of {name}"))
         }
         TenantCommand::RotatePassword { name } => {
             let path = ["tenants", &name, "rotate-password"];
@@ -164,7 +164,7 @@ pub async fn run_tenant_command(
                 .branches
                 .iter()
                 .map(|branch| [branch.branch.clone(), branch.url.clone()]);
-            output.print(&list, || format_table(["BRANCH", "URL"], rows))
+            output.print_result(&list, || format_table(["BRANCH", "URL"], rows))
         }
     }
 }
@@ -180,8 +180,8 @@ pub async fn verify_tenant(
             branch: options.branch,
         },
     );
-    let verification: api::Verification = service.call(Method::POST, &path, &body).await?;
-    output.print(&verification, || {
+    let verification: api::Verification = service.call_endpoint(Method::POST, &path, &body).await?;
+    output.print_result(&verification, || {
         let (objects, branches) = (verification.object_count, verification.branch_count);
         format!(
             "No problems in {objects} objects ({}) of {branches} branches",
@@ -231,5 +231,5 @@ fn print_tenant(tenant: &api::Tenant, output: Output) -> anyhow::Result<()> {
             settings.early_lock_release.map(|value| value.to_string()),
         ),
     ];
-    output.print(tenant, || format_fields(fields))
+    output.print_result(tenant, || format_fields(fields))
 }

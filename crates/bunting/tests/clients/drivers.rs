@@ -22,7 +22,11 @@ async fn check_program(command: &mut Command, table: &str, expected_row_count: i
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     run_command(command.env("DATABASE_URL", &main.url)).await;
-    let copy = cluster.create_branch(&main, "copy").await.connect().await;
+    let copy = cluster
+        .create_branch(&main, "copy")
+        .await
+        .connect_client()
+        .await;
     let row_count = query_i64(&copy, &format!("SELECT count(*) FROM {table}")).await;
     assert_eq!(row_count, expected_row_count);
 }

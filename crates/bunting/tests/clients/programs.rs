@@ -75,9 +75,13 @@ async fn parallel_dump_and_restore_copy_a_database_with_extensions() {
     )
     .await;
 
-    let expected = query_rows(&source.connect().await, DIGEST_QUERIES).await;
+    let expected = query_rows(&source.connect_client().await, DIGEST_QUERIES).await;
     // A branch reads every page from the page service.
-    let copy = cluster.create_branch(&target, "copy").await.connect().await;
+    let copy = cluster
+        .create_branch(&target, "copy")
+        .await
+        .connect_client()
+        .await;
     assert_eq!(query_rows(&copy, DIGEST_QUERIES).await, expected);
     let counts = query_rows(&copy, EXTENSION_QUERIES).await.concat();
     assert_eq!(counts, ["1", "1", "200"]);
@@ -86,7 +90,7 @@ async fn parallel_dump_and_restore_copy_a_database_with_extensions() {
 #[tokio::test]
 async fn owner_creates_every_trusted_extension() {
     let cluster = TestCluster::start().await;
-    let owner = cluster.create_tenant("shop").await.connect().await;
+    let owner = cluster.create_tenant("shop").await.connect_client().await;
     let query = "SELECT DISTINCT quote_ident(name) FROM pg_available_extension_versions
         WHERE trusted AND name NOT LIKE '%plperl%' AND name <> 'pltcl'";
     let names = query_rows(&owner, query).await.concat();
@@ -123,7 +127,7 @@ async fn psql_copies_listens_reconnects_and_cancels() {
         .kill_on_drop(true)
         .spawn()
         .unwrap();
-    let observer = main.connect().await;
+    let observer = main.connect_client().await;
     let query = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
     wait_until("the query runs", async || {
         query_i64(&observer, query).await == 1

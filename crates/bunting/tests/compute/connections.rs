@@ -85,7 +85,7 @@ async fn each_data_path_carries_large_transfers_with_and_without_tls() {
 async fn relayed_client_may_stop_reading_for_a_long_time() {
     let builder = TestCluster::builder().with_environment("BUNTING_ALWAYS_RELAY", true);
     let cluster = builder.start().await;
-    let client = cluster.create_tenant("shop").await.connect().await;
+    let client = cluster.create_tenant("shop").await.connect_client().await;
     let sql = "COPY (SELECT repeat('x', 999) FROM generate_series(1, 100000)) TO STDOUT";
     let output = client.copy_out(sql).await.unwrap();
     tokio::time::sleep(Duration::from_secs(20)).await;
@@ -97,7 +97,7 @@ async fn relayed_client_may_stop_reading_for_a_long_time() {
 async fn passed_session_can_be_cancelled_and_outlives_its_proxy() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
-    let (client, monitor) = (main.connect().await, main.connect().await);
+    let (client, monitor) = (main.connect_client().await, main.connect_client().await);
     let cancel = async {
         let sql = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
         wait_until("the query runs", async || {

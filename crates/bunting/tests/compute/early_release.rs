@@ -28,7 +28,7 @@ const READ_HOT_ROW: &str = "SELECT count(*) FROM counters WHERE id = 1 AND value
 
 async fn create_tables(cluster: &TestCluster, tenant: &str) -> Branch {
     let main = cluster.create_tenant(tenant).await;
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     client.batch_execute(SCHEMA).await.unwrap();
     client.batch_execute("VACUUM ANALYZE").await.unwrap();
     main
@@ -36,12 +36,12 @@ async fn create_tables(cluster: &TestCluster, tenant: &str) -> Branch {
 
 async fn set_log_rate(cluster: &TestCluster, branch: &Branch, rate: &str) {
     let command = ["tenant", "set", &branch.tenant, "--log-rate", rate];
-    cluster.run(&command).await;
+    cluster.run_command(&command).await;
 }
 
 /// The task returns the first value of the result, or the error's text.
 async fn start_query(branch: &Branch, sql: &str) -> JoinHandle<String> {
-    let (client, sql) = (branch.connect().await, sql.to_owned());
+    let (client, sql) = (branch.connect_client().await, sql.to_owned());
     tokio::spawn(async move {
         let messages = match client.simple_query(&sql).await {
             Ok(messages) => messages,
@@ -73,7 +73,7 @@ async fn start_contended_writes(
     main: &Branch,
     write: &str,
 ) -> (Client, [JoinHandle<String>; 2]) {
-    let reader = main.connect().await;
+    let reader = main.connect_client().await;
     let setting = "SET statement_timeout = '2s'";
     reader.batch_execute(setting).await.unwrap();
     set_log_rate(cluster, main, "1").await;
@@ -267,11 +267,11 @@ async fn every_observed_value_of_a_hot_row_survives_a_crash() {
     let cluster = TestCluster::start().await;
     let main = create_tables(&cluster, "shop").await;
     for _ in 0..3 {
-        let monitor = main.connect().await;
+        let monitor = main.connect_client().await;
         let target = query_i64(&monitor, QUERIES[2]).await + 500;
         let mut clients = Vec::new();
         for sql in QUERIES.repeat(6) {
-            let client = main.connect().await;
+            let client = main.connect_client().await;
             clients.push(tokio::spawn(async move {
                 let mut highest_value = 0;
                 while let Ok(row) = client.query_one(sql, &[]).await {

@@ -3,7 +3,7 @@
 use std::os::unix::process::CommandExt;
 use std::{fs, os::unix::fs::MetadataExt, process::Command};
 
-use test_cluster::{TestCluster, connect, query_i64, query_text};
+use test_cluster::{TestCluster, connect_client, query_i64, query_text};
 
 use crate::{format_url, get_connection_error, get_error_message};
 
@@ -56,14 +56,14 @@ async fn tenant_cannot_gain_superuser_read_files_or_run_programs() {
     let main = cluster.create_tenant("shop").await;
     let path = cluster.get_scratch_directory().join("file");
     fs::write(&path, "unchanged").unwrap();
-    let owner = main.connect().await;
+    let owner = main.connect_client().await;
     // This role has every privilege that the owner can give.
     let setup =
         "CREATE ROLE administrator LOGIN CREATEDB CREATEROLE PASSWORD 'secret' IN ROLE owner,
         pg_read_all_data, pg_write_all_data, pg_monitor, pg_signal_backend, pg_checkpoint;
         CREATE EXTENSION pgcrypto";
     owner.batch_execute(setup).await.unwrap();
-    let administrator = connect(&format_url(&main, "administrator", "secret")).await;
+    let administrator = connect_client(&format_url(&main, "administrator", "secret")).await;
     for client in [&owner, &administrator] {
         for template in FORBIDDEN_STATEMENTS {
             let sql = template.replace("{path}", path.to_str().unwrap());

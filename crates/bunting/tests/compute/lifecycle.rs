@@ -21,7 +21,7 @@ async fn compute_suspends_only_without_clients_and_wakes_on_connect() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     configure_tenant(&cluster, &main, &["--idle-timeout", "500ms"]).await;
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     let sql = "CREATE TABLE items AS SELECT 1 AS id; CREATE UNLOGGED TABLE cache AS SELECT 2 AS id";
     client.batch_execute(sql).await.unwrap();
     sleep(Duration::from_secs(2)).await;
@@ -31,7 +31,7 @@ async fn compute_suspends_only_without_clients_and_wakes_on_connect() {
     let has_no_process = async || cluster.get_process_tree("compute-1").len() == 1;
     wait_until("no PostgreSQL process is left", has_no_process).await;
 
-    let clients = futures::future::join_all((0..20).map(|_| main.connect())).await;
+    let clients = futures::future::join_all((0..20).map(|_| main.connect_client())).await;
     for client in clients {
         assert_eq!(
             query_i64(&client, "SELECT i.id + c.id FROM items i, cache c").await,
@@ -45,14 +45,14 @@ async fn connection_that_races_a_suspension_is_served() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     configure_tenant(&cluster, &main, &["--idle-timeout", "1ms"]).await;
-    main.connect()
+    main.connect_client()
         .await
         .batch_execute("CREATE TABLE items (id integer)")
         .await
         .unwrap();
     for index in 1..=30 {
         let sql = "INSERT INTO items VALUES (1); SELECT count(*) FROM items";
-        assert_eq!(query_i64(&main.connect().await, sql).await, index);
+        assert_eq!(query_i64(&main.connect_client().await, sql).await, index);
         sleep(Duration::from_millis(rand::random_range(0..100))).await;
     }
 }
@@ -64,7 +64,9 @@ async fn compute_without_a_first_client_suspends_before_its_idle_timeout() {
     let main = cluster.create_tenant("shop").await;
     let pid = cluster.get_postmaster_pid(&main).await;
     let copy = cluster.create_branch(&main, "copy").await;
-    cluster.run(&["compute", "restart", "shop", "copy"]).await;
+    cluster
+        .run_command(&["compute", "restart", "shop", "copy"])
+        .await;
     wait_until_suspended(&cluster, &copy).await;
     assert_eq!(find_postmaster(&cluster, &main).await, Some(pid));
 }
@@ -73,14 +75,14 @@ async fn compute_without_a_first_client_suspends_before_its_idle_timeout() {
 async fn compute_restarts_after_a_crash_of_its_postmaster_or_a_backend() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
-    main.connect()
+    main.connect_client()
         .await
         .batch_execute("CREATE TABLE items (id integer)")
         .await
         .unwrap();
     for (index, kills_backend) in [false, true].into_iter().enumerate() {
         let postmaster_pid = cluster.get_postmaster_pid(&main).await;
-        let client = main.connect().await;
+        let client = main.connect_client().await;
         client
             .batch_execute("INSERT INTO items VALUES (1)")
             .await
@@ -102,7 +104,7 @@ async fn compute_restarts_after_a_crash_of_its_postmaster_or_a_backend() {
         })
         .await;
         assert!(client.batch_execute("COMMIT").await.is_err());
-        let sum = query_i64(&main.connect().await, "SELECT sum(id) FROM items").await;
+        let sum = query_i64(&main.connect_client().await, "SELECT sum(id) FROM items").await;
         assert_eq!(sum, index as i64 + 1);
     }
 }

@@ -34,7 +34,7 @@ async fn connections_past_the_limit_are_refused() {
     }
     let message = get_connection_error(&limited.url).await;
     assert!(message.contains("connection slots"), "{message}");
-    clients.extend(futures::future::join_all((0..200).map(|_| neighbor.connect())).await);
+    clients.extend(futures::future::join_all((0..200).map(|_| neighbor.connect_client())).await);
     for client in &clients {
         assert_eq!(query_i64(client, "SELECT 1").await, 1);
     }
@@ -44,7 +44,7 @@ async fn connections_past_the_limit_are_refused() {
 async fn log_rate_stays_below_the_limit() {
     let cluster = TestCluster::start().await;
     let [limited, _] = create_tenants(&cluster, &["--log-rate", "2MB"]).await;
-    let client = limited.connect().await;
+    let client = limited.connect_client().await;
     let position_sql = "SELECT pg_current_wal_lsn() - '0/0'";
     let (start_position, start_time) = (query_i64(&client, position_sql).await, Instant::now());
     let sql = "CREATE TABLE items AS SELECT md5(i::text) FROM generate_series(1, 80000) i";
@@ -59,7 +59,7 @@ async fn log_rate_stays_below_the_limit() {
 async fn cpu_time_stays_below_the_limit() {
     let cluster = TestCluster::start().await;
     let [limited, _] = create_tenants(&cluster, &["--cpu-millicores", "200"]).await;
-    let client = limited.connect().await;
+    let client = limited.connect_client().await;
     let backend = ProcessId::find(query_i64(&client, "SELECT pg_backend_pid()").await as i32);
     let get_cpu_time = || backend.unwrap().read_cpu_times().unwrap().0;
     let (start_cpu_time, start_time) = (get_cpu_time(), Instant::now());
@@ -77,7 +77,10 @@ async fn compute_past_its_memory_limit_restarts_and_keeps_its_commits() {
     const ALLOCATION: &str = "SELECT length(repeat(md5(random()::text), 12000000))";
     let cluster = TestCluster::start().await;
     let [limited, neighbor] = create_tenants(&cluster, &["--memory-limit", "192MiB"]).await;
-    let (client, neighbor) = (limited.connect().await, neighbor.connect().await);
+    let (client, neighbor) = (
+        limited.connect_client().await,
+        neighbor.connect_client().await,
+    );
     client
         .batch_execute("CREATE TABLE items AS SELECT 1 AS id")
         .await

@@ -11,7 +11,7 @@ use test_cluster::{Branch, Client, TestCluster, try_connect};
 /// Runs `bunting tenant set`, and restarts the compute so that every setting applies.
 async fn configure_tenant(cluster: &TestCluster, branch: &Branch, arguments: &[&str]) {
     let command = [&["tenant", "set", &branch.tenant], arguments].concat();
-    cluster.run(&command).await;
+    cluster.run_command(&command).await;
     cluster.suspend_compute(branch).await;
 }
 

@@ -85,12 +85,12 @@ async fn write_log(server: &OperatorSocket) -> Vec<(&'static str, Range<Lsn>)> {
 /// Only the log matters here. Another test checks the suites' results.
 async fn run_suites(cluster: &TestCluster, server: &OperatorSocket) {
     for suite in [Suite::Regression, Suite::Isolation] {
-        let suite = suite.install(
+        let suite = suite.install_files(
             cluster.get_scratch_directory(),
             &["tablespace", "create_role"],
         );
         let mut driver = server.build_command(suite.get_program().to_str().unwrap());
-        _ = tokio::task::block_in_place(|| suite.run(driver.as_std_mut()));
+        _ = tokio::task::block_in_place(|| suite.run_tests(driver.as_std_mut()));
     }
 }
 
@@ -198,7 +198,7 @@ async fn check_branch(
         .await?;
     let written = compute_digests(&server).await?;
     let arguments = ["compute", "restart", &branch.tenant, &branch.name, "--kill"];
-    cluster.run(&arguments).await;
+    cluster.run_command(&arguments).await;
     let server = connect_operator(cluster, branch).await;
     let after_restart = |error| format!("after writes and a restart: {error}");
     compare_digests(&compute_digests(&server).await?, &written).map_err(after_restart)?;
@@ -233,10 +233,12 @@ async fn check_cut(
     }
     let (name, lsn) = (format!("cut-{index}"), cut.lsn.to_string());
     let arguments = ["branch", "create", "source", &name, "--lsn", &lsn];
-    let branch = Branch::from(cluster.run(&arguments).await);
+    let branch = Branch::from(cluster.run_command(&arguments).await);
     assert_eq!(branch.json["lsn"], lsn);
     let result = check_branch(cluster, &branch, &stock).await;
-    cluster.run(&["branch", "delete", "source", &name]).await;
+    cluster
+        .run_command(&["branch", "delete", "source", &name])
+        .await;
     result
 }
 
@@ -274,7 +276,7 @@ async fn branch_at_any_cut_equals_stock_recovery_and_accepts_writes() {
     let seed = read_variable("BUNTING_TEST_SEED").unwrap_or(1);
     let cluster = start_cluster().await;
     let main = cluster.create_tenant("source").await;
-    let _session_against_suspension = main.connect().await;
+    let _session_against_suspension = main.connect_client().await;
     let server = connect_operator(&cluster, &main).await;
     let statements = write_log(&server).await;
     if random_count.is_some() {
@@ -312,7 +314,7 @@ async fn branches_across_wraparound_and_at_slru_boundaries_equal_stock_recovery(
         &format!("{FREEZE_ALL_DATABASES} CHECKPOINT; CALL create_multixacts(100)"),
     ] {
         cluster
-            .run(&["compute", "restart", "source", "main", "--kill"])
+            .run_command(&["compute", "restart", "source", "main", "--kill"])
             .await;
         let server = connect_operator(&cluster, &main).await;
         server.run_script("app", script).await.unwrap();

@@ -6,7 +6,7 @@ use test_cluster::{TestCluster, get_current_time, query_i64, wait_until};
 async fn tenant_cannot_write_a_record_that_ingest_refuses() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
-    let owner = main.connect().await;
+    let owner = main.connect_client().await;
     (owner
         .batch_execute("CREATE TABLE items AS SELECT 1 AS id")
         .await)
@@ -76,7 +76,11 @@ async fn tenant_cannot_write_a_record_that_ingest_refuses() {
     ] {
         owner.batch_execute(statement).await.unwrap();
     }
-    let copy = cluster.create_branch(&main, "copy").await.connect().await;
+    let copy = cluster
+        .create_branch(&main, "copy")
+        .await
+        .connect_client()
+        .await;
     assert_eq!(query_i64(&copy, "SELECT count(*) FROM items").await, 1);
     let errors = cluster.read_log("page-1");
     assert!(!errors.contains("ingest has stopped"), "{errors}");
@@ -93,7 +97,7 @@ async fn undecodable_record_stops_only_its_own_branch() {
     let create_table = "CREATE TABLE items AS SELECT generate_series(1, 1000) AS id";
     for branch in [&main, &neighbor] {
         branch
-            .connect()
+            .connect_client()
             .await
             .batch_execute(create_table)
             .await
@@ -122,7 +126,7 @@ async fn undecodable_record_stops_only_its_own_branch() {
     assert!(failure.get_message().contains(reason), "{failure:?}");
     let earlier = cluster.restore_branch(&main, valid_time).await;
     for branch in [&earlier, &sibling, &neighbor] {
-        let client = branch.connect().await;
+        let client = branch.connect_client().await;
         client
             .batch_execute("DELETE FROM items WHERE id > 10")
             .await
@@ -131,7 +135,7 @@ async fn undecodable_record_stops_only_its_own_branch() {
             .create_branch(branch, &format!("{}-copy", branch.name))
             .await;
         assert_eq!(
-            query_i64(&copy.connect().await, "SELECT count(*) FROM items").await,
+            query_i64(&copy.connect_client().await, "SELECT count(*) FROM items").await,
             10
         );
     }

@@ -12,8 +12,8 @@ use types::{BranchKey, Lsn, PAGE_BYTES};
 use crate::psql::SUPERUSER;
 
 async fn download_template(objects: &ObjectClient) -> Template {
-    let key = &objects.list("templates/").await.unwrap()[0].key;
-    let object = objects.get(key).await.unwrap().unwrap();
+    let key = &objects.list_objects("templates/").await.unwrap()[0].key;
+    let object = objects.get_object(key).await.unwrap().unwrap();
     let envelope = zstd::decode_all(&object.bytes[..]).unwrap();
     TEMPLATE_FORMAT.decode(&envelope).unwrap()
 }
@@ -40,7 +40,10 @@ pub async fn move_template_near_wraparound(cluster: &TestCluster) {
     }
     let envelope = TEMPLATE_FORMAT.encode(&Template { info, files });
     let object = zstd::encode_all(&envelope[..], 1).unwrap();
-    (objects.put(&info.id.get_object_key(), object.into()).await).unwrap();
+    (objects
+        .put_object(&info.id.get_object_key(), object.into())
+        .await)
+        .unwrap();
     cluster.restart_node("page-1").await;
 }
 

@@ -17,7 +17,7 @@ async fn compute_moves_off_a_killed_host_and_off_a_stopped_one() {
     let first_host = workload.get_compute_host().await;
     let load = workload.start_load().await;
     cluster.kill_node(&first_host);
-    assert!(load.stop().await.is_err());
+    assert!(load.stop_writers().await.is_err());
     workload.check_branch().await;
     let second_host = workload.get_compute_host().await;
     assert_ne!(second_host, first_host);
@@ -25,13 +25,19 @@ async fn compute_moves_off_a_killed_host_and_off_a_stopped_one() {
     // Only a clean stop keeps the rows of an unlogged table.
     cluster.start_node(&first_host).await;
     let sql = "CREATE UNLOGGED TABLE sessions AS SELECT generate_series(1, 100)";
-    (workload.main.connect().await.batch_execute(sql).await).unwrap();
+    (workload
+        .main
+        .connect_client()
+        .await
+        .batch_execute(sql)
+        .await)
+        .unwrap();
     let load = workload.start_load().await;
     cluster.stop_node(&second_host).await;
-    assert!(load.stop().await.is_err());
+    assert!(load.stop_writers().await.is_err());
     workload.check_branch().await;
     assert_eq!(workload.get_compute_host().await, first_host);
-    let client = workload.main.connect().await;
+    let client = workload.main.connect_client().await;
     let row_count = query_i64(&client, "SELECT count(*) FROM sessions").await;
     assert_eq!(row_count, 100);
     workload.check_new_commits().await;
@@ -59,7 +65,7 @@ async fn check_returning_writer(delivery: TailDelivery) {
     let workload = Workload::start(configure_cluster("--compute-hosts 2")).await;
     let (cluster, main) = (&workload.cluster, &workload.main);
     let old_host = workload.get_compute_host().await;
-    let [diverged, reader, writer] = [(); 3].map(|()| main.connect());
+    let [diverged, reader, writer] = [(); 3].map(|()| main.connect_client());
     let (diverged, reader, writer) = tokio::join!(diverged, reader, writer);
     let sql = "CREATE TABLE markers (name text)";
     reader.batch_execute(sql).await.unwrap();
@@ -95,7 +101,7 @@ async fn check_returning_writer(delivery: TailDelivery) {
         }
         TailDelivery::AfterElection => cluster.kill_node("log-1"),
     }
-    let successor = main.connect().await;
+    let successor = main.connect_client().await;
     let sql = "INSERT INTO markers VALUES ('successor')";
     successor.batch_execute(sql).await.unwrap();
     let new_host = workload.get_compute_host().await;
@@ -134,14 +140,14 @@ async fn check_returning_writer(delivery: TailDelivery) {
     assert!(read.is_err(), "the old writer answered a read");
     assert!(write.is_err(), "the old writer committed");
     assert!(diverged_commit.await.unwrap().is_err());
-    assert!(load.stop().await.is_err());
+    assert!(load.stop_writers().await.is_err());
 
     // log-1 is now part of every quorum, so it must have replaced its tail.
     cluster.kill_node("log-2");
     cluster
-        .run(&["compute", "restart", "ledger", "main", "--kill"])
+        .run_command(&["compute", "restart", "ledger", "main", "--kill"])
         .await;
-    let rows = test_cluster::query_rows(&main.connect().await, "TABLE markers").await;
+    let rows = test_cluster::query_rows(&main.connect_client().await, "TABLE markers").await;
     assert_eq!(rows, [["successor"]]);
     workload.check_branch().await;
     workload.check_new_commits().await;
@@ -170,7 +176,7 @@ async fn compute_moves_off_a_host_whose_clock_jumps() {
             details["compute"]["host"] != *host
         })
         .await;
-        let _ = load.stop().await;
+        let _ = load.stop_writers().await;
         workload.check_branch().await;
         assert_ne!(workload.get_compute_host().await, host);
         clock.set_offset(SignedDuration::ZERO);
@@ -183,16 +189,16 @@ async fn compute_moves_off_a_host_whose_clock_jumps() {
 async fn shard_moves_off_a_killed_page_node_and_off_a_paused_one() {
     let workload = Workload::start(configure_cluster("--page-nodes 2")).await;
     let (cluster, main) = (&workload.cluster, &workload.main);
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     for table in ["first", "second"] {
         let sql = format!("CREATE TABLE {table} AS SELECT generate_series(1, 50000) id");
         client.batch_execute(&sql).await.unwrap();
     }
     // The new compute has neither table in its cache.
     cluster
-        .run(&["compute", "restart", "ledger", "main", "--kill"])
+        .run_command(&["compute", "restart", "ledger", "main", "--kill"])
         .await;
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     let expected_sum = 50_000 * 50_001 / 2;
     let load = workload.start_load().await;
 
@@ -213,7 +219,7 @@ async fn shard_moves_off_a_killed_page_node_and_off_a_paused_one() {
     cluster.resume_node(&second_node);
     workload.wait_for_commits().await;
     cluster.stop_node(&second_node).await;
-    load.stop().await.unwrap();
+    load.stop_writers().await.unwrap();
     cluster.stop_node(&first_node).await;
     cluster.wipe_node(&first_node);
     cluster.start_node(&first_node).await;
@@ -231,20 +237,20 @@ async fn compute_restarts_during_an_object_store_outage() {
     let load = workload.start_load().await;
     let postmaster = ProcessId::find(pid.try_into().unwrap()).unwrap();
     postmaster.send_signal(Signal::KILL).unwrap();
-    let _ = load.stop().await;
+    let _ = load.stop_writers().await;
     workload.check_branch().await;
 
     let load = workload.start_load().await;
     cluster
-        .run(&["compute", "restart", "ledger", "main", "--kill"])
+        .run_command(&["compute", "restart", "ledger", "main", "--kill"])
         .await;
-    assert!(load.stop().await.is_err());
+    assert!(load.stop_writers().await.is_err());
     workload.check_branch().await;
 
     let load = workload.start_load().await;
     let time_in_outage = get_current_time();
     cluster.restart_node("compute-1").await;
-    assert!(load.stop().await.is_err());
+    assert!(load.stop_writers().await.is_err());
     workload.check_branch().await;
 
     cluster.clear_faults().await;

@@ -27,7 +27,9 @@ async fn first_request_succeeds_after_a_controller_or_a_proxy_is_lost() {
         let copy = cluster.restore_branch(&workload.main, time).await;
         // Waking the suspended copy needs a controller too.
         cluster.suspend_compute(&copy).await;
-        let client = route_through(&workload, &copy, "proxy-2").connect().await;
+        let client = route_through(&workload, &copy, "proxy-2")
+            .connect_client()
+            .await;
         (workload.ledger.check_first_query(&client, time).await).unwrap();
     };
     cluster.kill_node("controller-1");
@@ -38,13 +40,13 @@ async fn first_request_succeeds_after_a_controller_or_a_proxy_is_lost() {
 
     // Sessions and known routes need no controller at all.
     let main = route_through(&workload, &workload.main, "proxy-2");
-    main.connect().await;
+    main.connect_client().await;
     cluster.kill_node("controller-1");
     cluster.kill_node("controller-2");
     workload.wait_for_commits().await;
-    load.stop().await.unwrap();
+    load.stop_writers().await.unwrap();
     cluster.restart_node("compute-1").await;
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     workload.ledger.check_and_reconcile(&client).await.unwrap();
 }
 
@@ -54,12 +56,14 @@ async fn api_requests_succeed_right_after_their_node_fails() {
     let cluster = &workload.cluster;
     let first_host = workload.get_compute_host().await;
     cluster.pause_node(&first_host);
-    cluster.run(&["compute", "restart", "ledger", "main"]).await;
+    cluster
+        .run_command(&["compute", "restart", "ledger", "main"])
+        .await;
     cluster.resume_node(&first_host);
     cluster.kill_node(&workload.get_compute_host().await);
     cluster.suspend_compute(&workload.main).await;
     cluster.kill_node(&workload.get_page_node().await);
-    cluster.run(&["verify", "ledger"]).await;
+    cluster.run_command(&["verify", "ledger"]).await;
     workload.check_branch().await;
 }
 
@@ -81,5 +85,5 @@ async fn controller_with_an_outdated_record_does_not_deny_a_new_branch_during_an
         tokio::time::sleep(std::time::Duration::from_secs(3)).await;
         cluster.clear_faults().await;
     };
-    tokio::join!(child.connect(), end_outage);
+    tokio::join!(child.connect_client(), end_outage);
 }

@@ -17,7 +17,7 @@ struct InterruptedMove {
 async fn interrupt_move() -> InterruptedMove {
     let cluster = configure_cluster("--compute-hosts 2").start().await;
     let main = cluster.create_tenant("shop").await;
-    let session = main.connect().await;
+    let session = main.connect_client().await;
     let details = cluster.show_branch(&main).await;
     let previous_host = details["compute"]["host"].as_str().unwrap().to_owned();
     // Unlike a request by name, this one starts no compute.
@@ -63,7 +63,7 @@ async fn previous_writer_is_shown_until_a_visit_fences_it() {
         session.batch_execute("TABLE items").await.is_err()
     })
     .await;
-    let successor = main.connect().await;
+    let successor = main.connect_client().await;
     successor.batch_execute("TABLE items").await.unwrap();
     assert_ne!(get_host().await.as_str().unwrap(), previous_host);
 }
@@ -88,7 +88,9 @@ async fn rotation_fences_the_previous_writer() {
         session,
         ..
     } = interrupt_move().await;
-    cluster.run(&["tenant", "rotate-password", "shop"]).await;
+    cluster
+        .run_command(&["tenant", "rotate-password", "shop"])
+        .await;
     session.batch_execute("TABLE items").await.unwrap_err();
     let error = try_connect(&main.url).await.unwrap_err();
     assert_eq!(error.code(), Some(&SqlState::INVALID_PASSWORD));
@@ -102,12 +104,17 @@ async fn second_outdated_spec_does_not_bring_the_previous_password_back() {
     let first_spec = get_spec(&cluster, "controller-1", "shop", selector.clone()).await;
     cluster.create_branch(&main, "copy").await;
     let second_spec = get_spec(&cluster, "controller-1", "shop", selector).await;
-    main.connect().await;
+    main.connect_client().await;
     cluster.suspend_compute(&main).await;
-    cluster.run(&["tenant", "rotate-password", "shop"]).await;
+    cluster
+        .run_command(&["tenant", "rotate-password", "shop"])
+        .await;
     for spec in [first_spec, second_spec] {
         let (client, address) = (create_client(&cluster), spec.host.address.clone());
-        client.call(&address, &StartCompute { spec }).await.unwrap();
+        client
+            .send_request(&address, &StartCompute { spec })
+            .await
+            .unwrap();
     }
     let error = try_connect(&main.url).await.unwrap_err();
     assert_eq!(error.code(), Some(&SqlState::INVALID_PASSWORD));
@@ -130,7 +137,9 @@ async fn failover_from_an_outdated_record_does_not_route_to_a_replaced_branch() 
     )
     .await;
     cluster.pause_node("controller-2");
-    cluster.run(&["branch", "promote", "shop", "copy"]).await;
+    cluster
+        .run_command(&["branch", "promote", "shop", "copy"])
+        .await;
     // A read this slow falls back to the cached record, while a compare-and-swap still succeeds.
     cluster
         .inject_faults(&[
@@ -163,12 +172,12 @@ async fn failover_from_an_outdated_record_does_not_route_to_a_replaced_branch() 
 #[tokio::test(flavor = "multi_thread")]
 async fn route_to_a_deleted_tenant_does_not_deny_its_successor() {
     let cluster = TestCluster::start().await;
-    cluster.create_tenant("shop").await.connect().await;
-    cluster.run(&["tenant", "delete", "shop"]).await;
+    cluster.create_tenant("shop").await.connect_client().await;
+    cluster.run_command(&["tenant", "delete", "shop"]).await;
     let successor = cluster.create_tenant("shop").await;
     cluster.kill_node("controller-1");
     tokio::join!(
-        successor.connect(),
+        successor.connect_client(),
         cluster.start_controller_after_failed_start()
     );
 }

@@ -25,7 +25,7 @@ pub async fn get_spec(
         failed_version: None,
     };
     create_client(cluster)
-        .call(&address.to_string(), &request)
+        .send_request(&address.to_string(), &request)
         .await
         .unwrap()
 }

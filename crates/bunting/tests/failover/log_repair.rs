@@ -86,7 +86,7 @@ async fn wiped_corrupt_and_rolled_back_nodes_are_repaired_in_turn_with_no_failed
     cluster.kill_node("log-1");
 
     workload.wait_for_commits().await;
-    load.stop().await.unwrap();
+    load.stop_writers().await.unwrap();
     workload.discard_caches().await;
     workload.check_branch().await;
     cluster.clear_faults().await;
@@ -117,10 +117,10 @@ async fn all_three_log_nodes_are_replaced_under_load_with_no_failed_commit() {
     let load = workload.start_load().await;
     replace_every_log_node(&workload).await;
     workload.wait_for_commits().await;
-    load.stop().await.unwrap();
+    load.stop_writers().await.unwrap();
     // The page node has not restarted, so it must have learned of the new members.
     let arguments = ["compute", "restart", "ledger", "main", "--kill"];
-    workload.cluster.run(&arguments).await;
+    workload.cluster.run_command(&arguments).await;
     workload.check_branch().await;
     workload.cluster.clear_faults().await;
     workload.check_new_commits().await;
@@ -129,7 +129,7 @@ async fn all_three_log_nodes_are_replaced_under_load_with_no_failed_commit() {
 #[tokio::test(flavor = "multi_thread")]
 async fn all_three_log_nodes_of_a_suspended_branch_are_replaced() {
     let workload = start_with_spare_log_nodes().await;
-    workload.start_load().await.stop().await.unwrap();
+    workload.start_load().await.stop_writers().await.unwrap();
     workload.cluster.suspend_compute(&workload.main).await;
     replace_every_log_node(&workload).await;
     let details = workload.cluster.show_branch(&workload.main).await;
@@ -149,7 +149,7 @@ async fn rolled_back_node_does_not_vote_while_another_is_cut_off() {
     workload.block_archiving().await;
     cluster.kill_node("log-3");
     let old_journal = copy_journal(cluster, "log-1");
-    workload.start_load().await.stop().await.unwrap();
+    workload.start_load().await.stop_writers().await.unwrap();
     cluster.pause_node("log-2");
     cluster.kill_node("log-1");
     workload.discard_caches().await;
@@ -173,7 +173,7 @@ async fn suspended_branch_survives_a_rollback_and_the_later_loss_of_another_node
     let (cluster, main) = (&workload.cluster, &workload.main);
     workload.block_archiving().await;
     let old_journal = copy_journal(cluster, "log-1");
-    workload.start_load().await.stop().await.unwrap();
+    workload.start_load().await.stop_writers().await.unwrap();
     cluster.suspend_compute(main).await;
     cluster.kill_node("log-1");
     replace_directory(&old_journal, &get_journal_directory(cluster, "log-1"));
@@ -195,7 +195,7 @@ async fn writer_continues_with_a_node_that_reboots_while_another_is_down() {
     workload.cluster.kill_node("log-3");
     reboot_log_node(&workload.cluster, "log-1").await;
     workload.wait_for_commits().await;
-    load.stop().await.unwrap();
+    load.stop_writers().await.unwrap();
     workload.discard_caches().await;
     workload.check_branch().await;
 }
@@ -204,7 +204,7 @@ async fn writer_continues_with_a_node_that_reboots_while_another_is_down() {
 async fn suspended_branch_wakes_after_killed_log_nodes_restart_while_another_is_down() {
     let workload = Workload::start(configure_cluster("")).await;
     let cluster = &workload.cluster;
-    workload.start_load().await.stop().await.unwrap();
+    workload.start_load().await.stop_writers().await.unwrap();
     cluster.suspend_compute(&workload.main).await;
     cluster.kill_node("log-3");
     for name in ["log-1", "log-2"] {
@@ -249,7 +249,7 @@ async fn branch_created_during_a_short_restart_survives_the_loss_of_another_node
     cluster.clear_faults().await;
     wait_for_repair_state(&cluster, false).await;
     cluster.kill_node("log-2");
-    child.connect().await;
+    child.connect_client().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -278,7 +278,7 @@ async fn removing_a_destroyed_node_releases_a_branch_that_waits_for_it() {
     let workload = Workload::start(configure_cluster("--log-nodes 4")).await;
     let (cluster, main) = (&workload.cluster, &workload.main);
     workload.block_archiving().await;
-    workload.start_load().await.stop().await.unwrap();
+    workload.start_load().await.stop_writers().await.unwrap();
     let members = workload.list_log_nodes().await;
     workload.discard_caches().await;
     cluster.kill_node(&members[0]);
@@ -299,7 +299,7 @@ async fn removing_a_destroyed_node_releases_a_branch_that_waits_for_it() {
     })
     .await;
 
-    cluster.run(&["node", "remove", &members[0]]).await;
+    cluster.run_command(&["node", "remove", &members[0]]).await;
     // The repair must first end the election that the failed start has abandoned.
     wait_for_three_log_copies(cluster, main).await;
     workload.check_branch().await;
@@ -315,7 +315,11 @@ async fn repair_keeps_to_its_rate_and_survives_the_loss_of_its_controller() {
     let cluster = builder.start().await;
     let main = cluster.create_tenant("shop").await;
     let sql = "CREATE TABLE items AS SELECT generate_series(1, 100)";
-    main.connect().await.batch_execute(sql).await.unwrap();
+    main.connect_client()
+        .await
+        .batch_execute(sql)
+        .await
+        .unwrap();
     let mut branches = vec![main.clone()];
     for index in 1..BRANCH_COUNT {
         branches.push(cluster.create_branch(&main, &format!("b{index}")).await);
@@ -335,7 +339,8 @@ async fn repair_keeps_to_its_rate_and_survives_the_loss_of_its_controller() {
     };
     let timeout = test_cluster::WAIT_TIMEOUT;
     cluster.kill_node(test_cluster::wait_for_value("repair starts", timeout, find_repairer).await);
-    let is_pending = async || cluster.run(&["node", "list"]).await["is_repair_pending"] == true;
+    let is_pending =
+        async || cluster.run_command(&["node", "list"]).await["is_repair_pending"] == true;
 
     wait_until("repair is complete", async || !is_pending().await).await;
     // Each controller starts its first change at once.
@@ -348,7 +353,8 @@ async fn repair_keeps_to_its_rate_and_survives_the_loss_of_its_controller() {
 
     cluster.kill_node("log-2");
     for branch in [&branches[0], &branches[branches.len() - 1]] {
-        let row_count = query_i64(&branch.connect().await, "SELECT count(*) FROM items").await;
+        let row_count =
+            query_i64(&branch.connect_client().await, "SELECT count(*) FROM items").await;
         assert_eq!(row_count, 100);
     }
 }
@@ -357,7 +363,7 @@ async fn repair_keeps_to_its_rate_and_survives_the_loss_of_its_controller() {
 async fn disk_is_refused_at_another_address_and_kept() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
-    main.connect().await;
+    main.connect_client().await;
     wait_for_three_log_copies(&cluster, &main).await;
     cluster.stop_node("log-1").await;
     let address = format!("127.0.0.1:{}", cluster.get_base_port() + 80);

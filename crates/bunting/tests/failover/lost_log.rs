@@ -8,7 +8,7 @@ use crate::workload::configure_cluster;
 async fn copy_from_the_archive_replaces_a_branch_whose_log_is_lost() {
     let cluster = configure_cluster("--log-nodes 3").start().await;
     let main = cluster.create_tenant("shop").await;
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     for sql in [
         "CREATE TABLE items AS SELECT generate_series(1, 100)",
         "CREATE TABLE last_commit ()",
@@ -32,7 +32,7 @@ async fn copy_from_the_archive_replaces_a_branch_whose_log_is_lost() {
 
     let latest = cluster.show_branch(&main).await["latest_restorable"].take();
     cluster
-        .run(&[
+        .run_command(&[
             "restore",
             "shop",
             "--at",
@@ -41,9 +41,13 @@ async fn copy_from_the_archive_replaces_a_branch_whose_log_is_lost() {
             "copy",
         ])
         .await;
-    let promotion = cluster.run(&["branch", "promote", "shop", "copy"]).await;
+    let promotion = cluster
+        .run_command(&["branch", "promote", "shop", "copy"])
+        .await;
     let previous = promotion["previous"]["branch"].as_str().unwrap();
-    cluster.run(&["branch", "delete", "shop", previous]).await;
+    cluster
+        .run_command(&["branch", "delete", "shop", previous])
+        .await;
 
     let client = main.wait_for_connection().await;
     client
@@ -51,10 +55,12 @@ async fn copy_from_the_archive_replaces_a_branch_whose_log_is_lost() {
         .await
         .unwrap();
     assert_eq!(query_i64(&client, "SELECT count(*) FROM items").await, 101);
-    cluster.run(&["verify", "shop"]).await;
-    cluster.run(&["tenant", "rotate-password", "shop"]).await;
+    cluster.run_command(&["verify", "shop"]).await;
+    cluster
+        .run_command(&["tenant", "rotate-password", "shop"])
+        .await;
     wait_until("repair is complete", async || {
-        cluster.run(&["node", "list"]).await["is_repair_pending"] == false
+        cluster.run_command(&["node", "list"]).await["is_repair_pending"] == false
     })
     .await;
 }

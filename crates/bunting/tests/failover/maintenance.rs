@@ -18,7 +18,7 @@ async fn rolling_restart_of_the_storage_and_control_nodes_fails_no_commit() {
         cluster.start_node(name).await;
     }
     let time = get_current_time();
-    load.stop().await.unwrap();
+    load.stop_writers().await.unwrap();
     workload.check_branch().await;
     workload.check_restore(time).await;
     for name in ["log-1", "log-2", "log-3"] {
@@ -33,7 +33,9 @@ async fn drained_nodes_can_be_killed_with_no_effect() {
     let workload = Workload::start(configure_cluster(arguments)).await;
     let (cluster, main) = (&workload.cluster, &workload.main);
     let drain_and_kill = async |name: &str| {
-        cluster.run(&["node", "drain", name, "--wait"]).await;
+        cluster
+            .run_command(&["node", "drain", name, "--wait"])
+            .await;
         cluster.kill_node(name);
     };
     let load = workload.start_load().await;
@@ -42,11 +44,13 @@ async fn drained_nodes_can_be_killed_with_no_effect() {
     assert!(!workload.list_log_nodes().await.contains(&log_nodes[0]));
     wait_for_three_log_copies(cluster, main).await;
     let page_node = workload.get_page_node().await;
-    cluster.run(&["node", "drain", &page_node, "--wait"]).await;
+    cluster
+        .run_command(&["node", "drain", &page_node, "--wait"])
+        .await;
     assert_ne!(workload.get_page_node().await, page_node);
     cluster.kill_node(&page_node);
     workload.wait_for_commits().await;
-    load.stop().await.unwrap();
+    load.stop_writers().await.unwrap();
 
     let failure = cluster
         .expect_failure(&["node", "drain", &log_nodes[1]])
@@ -58,9 +62,17 @@ async fn drained_nodes_can_be_killed_with_no_effect() {
 
     // The drain stops the compute cleanly, which keeps the rows of an unlogged table.
     let sql = "CREATE UNLOGGED TABLE sessions AS SELECT generate_series(1, 100)";
-    main.connect().await.batch_execute(sql).await.unwrap();
+    main.connect_client()
+        .await
+        .batch_execute(sql)
+        .await
+        .unwrap();
     drain_and_kill(&workload.get_compute_host().await).await;
-    let row_count = query_i64(&main.connect().await, "SELECT count(*) FROM sessions").await;
+    let row_count = query_i64(
+        &main.connect_client().await,
+        "SELECT count(*) FROM sessions",
+    )
+    .await;
     assert_eq!(row_count, 100);
     workload.check_branch().await;
     workload.check_new_commits().await;
@@ -90,7 +102,7 @@ async fn cluster_serves_again_after_every_node_stops_at_the_same_instant() {
     let nodes = cluster.open_local_cluster().get_status();
     nodes.iter().for_each(|node| cluster.pause_node(&node.name));
     nodes.iter().for_each(|node| cluster.kill_node(&node.name));
-    assert!(load.stop().await.is_err());
+    assert!(load.stop_writers().await.is_err());
     for name in ["compute-1", "page-1"] {
         discard_unsynchronized_data(&cluster.get_node(name).data_dir);
     }

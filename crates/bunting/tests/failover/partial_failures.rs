@@ -54,9 +54,9 @@ async fn shard_moves_off_a_page_node_that_is_cut_off_from_the_log_nodes() {
     })
     .await;
     assert!(cluster.read_log("controller-1").contains("Partition"));
-    load.stop().await.unwrap();
+    load.stop_writers().await.unwrap();
     cluster
-        .run(&["compute", "restart", "ledger", "main", "--kill"])
+        .run_command(&["compute", "restart", "ledger", "main", "--kill"])
         .await;
     workload.check_branch().await;
 }
@@ -98,7 +98,7 @@ async fn log_nodes_with_a_stalled_disk_or_a_wrong_clock_are_replaced_with_no_fai
     wait_for_removal(&members[0]).await;
     clock.set_offset(SignedDuration::from_secs(-60));
     wait_for_removal(&members[1]).await;
-    load.stop().await.unwrap();
+    load.stop_writers().await.unwrap();
     workload.check_branch().await;
     workload.check_new_commits().await;
 }
@@ -116,7 +116,7 @@ async fn paused_postgres_is_replaced_while_its_host_runs() {
         !processes.iter().copied().any(ProcessId::is_alive)
     })
     .await;
-    assert!(load.stop().await.is_err());
+    assert!(load.stop_writers().await.is_err());
     workload.check_branch().await;
 }
 
@@ -127,7 +127,7 @@ async fn start_that_waits_for_a_paused_page_node_continues_on_another() {
     let page_node = workload.get_page_node().await;
     cluster.pause_node(&page_node);
     cluster
-        .run(&["compute", "restart", "ledger", "main", "--kill"])
+        .run_command(&["compute", "restart", "ledger", "main", "--kill"])
         .await;
     assert_ne!(workload.get_page_node().await, page_node);
     workload.check_branch().await;

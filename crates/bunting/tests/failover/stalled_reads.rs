@@ -12,7 +12,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// Returns the requests that flush and read the table of a new, suspended tenant.
 async fn create_table(cluster: &TestCluster, tenant_name: &str) -> (FlushBranch, GetPages) {
     let main = cluster.create_tenant(tenant_name).await;
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     let load = "CREATE TABLE items AS SELECT random() FROM generate_series(1, 10000)";
     client.batch_execute(load).await.unwrap();
     let query = "SELECT oid, pg_relation_filenode('items'), pg_current_wal_flush_lsn()

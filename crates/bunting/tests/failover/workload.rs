@@ -56,7 +56,7 @@ impl Workload {
     /// Checks every row of a copy as of `time`.
     pub async fn check_restore(&self, time: jiff::Timestamp) {
         let copy = self.cluster.restore_branch(&self.main, time).await;
-        let client = copy.connect().await;
+        let client = copy.connect_client().await;
         (self.ledger.check_copy(&client, time, Depth::Full).await).unwrap();
     }
 
@@ -64,7 +64,7 @@ impl Workload {
     pub async fn check_new_commits(&self) {
         let load = self.start_load().await;
         let time = get_current_time();
-        load.stop().await.unwrap();
+        load.stop_writers().await.unwrap();
         self.check_restore(time).await;
     }
 

@@ -20,7 +20,11 @@ async fn a_cold_copy_fetches_few_pages_and_batches_its_misses() {
     let count_misses =
         || cluster.read_metric("compute-1", "bunting_compute_page_miss_seconds_count");
 
-    let client = cluster.restore_branch(&main, time).await.connect().await;
+    let client = cluster
+        .restore_branch(&main, time)
+        .await
+        .connect_client()
+        .await;
     let sql = "SELECT length(payload) FROM items WHERE id = 31337";
     assert_eq!(query_i64(&client, sql).await, 960);
     // Without the start-up prefetch there are about 55.

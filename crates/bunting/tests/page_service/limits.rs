@@ -11,7 +11,7 @@ const PAGES_PER_SECOND: f64 = 1000.0;
 
 /// Returns the table's page count.
 async fn scan_table(branch: &Branch) -> i64 {
-    let client = branch.connect().await;
+    let client = branch.connect_client().await;
     let row_count = query_i64(&client, "SELECT count(payload) FROM items").await;
     assert_eq!(row_count, i64::from(ROW_COUNT));
     query_i64(&client, "SELECT pg_relation_size('items') / 8192").await
@@ -23,7 +23,7 @@ async fn the_read_limit_covers_all_branches_of_a_tenant() {
     let main = cluster.create_tenant("limited").await;
     create_table(&main, ROW_COUNT).await;
     let rate = PAGES_PER_SECOND.to_string();
-    (cluster.run(&["tenant", "set", "limited", "--page-read-rate", &rate])).await;
+    (cluster.run_command(&["tenant", "set", "limited", "--page-read-rate", &rate])).await;
     let first = cluster.create_branch(&main, "first").await;
     let second = cluster.create_branch(&main, "second").await;
 
@@ -43,7 +43,7 @@ async fn commits_continue_while_the_page_node_is_paused() {
         .start()
         .await;
     let main = cluster.create_tenant("shop").await;
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     client
         .batch_execute("CREATE TABLE notes (body text)")
         .await
@@ -60,7 +60,7 @@ async fn commits_continue_while_the_page_node_is_paused() {
     cluster.resume_node("page-1");
     let copy = cluster.create_branch(&main, "copy").await;
     assert_eq!(
-        query_i64(&copy.connect().await, "SELECT count(*) FROM notes").await,
+        query_i64(&copy.connect_client().await, "SELECT count(*) FROM notes").await,
         24_000
     );
 }
@@ -75,7 +75,7 @@ async fn backpressure_bounds_the_lag_of_a_slow_page_node() {
         .start()
         .await;
     let main = cluster.create_tenant("shop").await;
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     let faults = ["--latency-ms=1500", "--method=PUT", "--prefix=layers/"];
     cluster.inject_faults(&faults).await;
     let write = async {

@@ -40,5 +40,10 @@ async fn create_table(branch: &Branch, row_count: u32) {
          SELECT id, repeat(md5(id::text), 30) AS payload FROM generate_series(1, {row_count}) id;
          ALTER TABLE items ADD PRIMARY KEY (id)"
     );
-    branch.connect().await.batch_execute(&sql).await.unwrap();
+    branch
+        .connect_client()
+        .await
+        .batch_execute(&sql)
+        .await
+        .unwrap();
 }

@@ -25,11 +25,11 @@ async fn splits_keep_every_instant_of_a_running_tenant() {
     cluster.suspend_compute(&idle_copy).await;
     for count in ["2", "8"] {
         let arguments = ["tenant", "split", "ledger", "--shards", count];
-        cluster.run(&arguments).await;
+        cluster.run_command(&arguments).await;
         times.push(wait_for_commits(&ledger, 1500).await);
     }
     // No writer saw an error.
-    load.stop().await.unwrap();
+    load.stop_writers().await.unwrap();
     let page_nodes = &cluster.show_branch(&main).await["page_nodes"];
     for name in PAGE_NODES {
         assert!(
@@ -38,15 +38,19 @@ async fn splits_keep_every_instant_of_a_running_tenant() {
         );
         assert!(cluster.read_metric(name, "bunting_page_reads_total").await > 0.0);
     }
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     ledger.check_and_reconcile(&client).await.unwrap();
 
     empty_caches(&cluster, &PAGE_NODES).await;
     let client = idle_copy.wait_for_connection().await;
     (ledger.check_copy(&client, times[0], Depth::Full).await).unwrap();
     for time in times {
-        let client = cluster.restore_branch(&main, time).await.connect().await;
+        let client = cluster
+            .restore_branch(&main, time)
+            .await
+            .connect_client()
+            .await;
         ledger.check_copy(&client, time, Depth::Full).await.unwrap();
     }
-    cluster.run(&["verify", "ledger"]).await;
+    cluster.run_command(&["verify", "ledger"]).await;
 }

@@ -19,13 +19,13 @@ async fn create_branches(cluster: &TestCluster) -> (Branch, Branch) {
 }
 
 async fn read_label(branch: &Branch) -> String {
-    query_text(&branch.connect().await, "TABLE label").await
+    query_text(&branch.connect_client().await, "TABLE label").await
 }
 
 async fn list_branches(cluster: &TestCluster, options: &[&str]) -> Vec<String> {
     list_fields(
         &cluster
-            .run(&[&["branch", "list", "shop"], options].concat())
+            .run_command(&[&["branch", "list", "shop"], options].concat())
             .await["branches"],
         "branch",
     )
@@ -38,7 +38,8 @@ async fn no_write_reaches_the_previous_branch_after_a_promotion() {
         .start()
         .await;
     let (main, repaired) = create_branches(&cluster).await;
-    let (idle_client, repaired_client) = (main.connect().await, repaired.connect().await);
+    let (idle_client, repaired_client) =
+        (main.connect_client().await, repaired.connect_client().await);
     idle_client
         .batch_execute("BEGIN; INSERT INTO writes VALUES (-1)")
         .await
@@ -78,7 +79,7 @@ async fn no_write_reaches_the_previous_branch_after_a_promotion() {
     let promote = async {
         wait_for_writes().await;
         let promotion = cluster
-            .run(&["branch", "promote", "shop", "repaired"])
+            .run_command(&["branch", "promote", "shop", "repaired"])
             .await;
         let first_later_id = next_id.load(Ordering::SeqCst);
         wait_for_writes().await;
@@ -103,7 +104,7 @@ async fn no_write_reaches_the_previous_branch_after_a_promotion() {
             .map(|write| write.0)
             .collect();
         let row = branch
-            .connect()
+            .connect_client()
             .await
             .query_one("SELECT count(*) FROM writes WHERE id = ANY($1)", &[&ids])
             .await
@@ -114,10 +115,13 @@ async fn no_write_reaches_the_previous_branch_after_a_promotion() {
         );
     }
     let count_later = format!("SELECT count(*) FROM writes WHERE id >= {first_later_id} OR id < 0");
-    assert_eq!(query_i64(&previous.connect().await, &count_later).await, 0);
+    assert_eq!(
+        query_i64(&previous.connect_client().await, &count_later).await,
+        0
+    );
 
     cluster
-        .run(&["branch", "promote", "shop", &previous.name])
+        .run_command(&["branch", "promote", "shop", &previous.name])
         .await;
     assert_eq!(read_label(&main).await, "original");
 }
@@ -129,14 +133,14 @@ async fn a_promotion_fences_a_paused_compute_host() {
         .start()
         .await;
     let (main, _) = create_branches(&cluster).await;
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     let host = cluster.show_branch(&main).await["compute"]["host"]
         .as_str()
         .unwrap()
         .to_owned();
     cluster.pause_node(&host);
     let promotion = cluster
-        .run(&["branch", "promote", "shop", "repaired"])
+        .run_command(&["branch", "promote", "shop", "repaired"])
         .await;
     cluster.resume_node(&host);
 
@@ -158,7 +162,7 @@ async fn a_cached_route_cannot_reach_the_previous_branch_without_a_controller() 
     let cluster = TestCluster::start().await;
     let (main, _) = create_branches(&cluster).await;
     let promotion = cluster
-        .run(&["branch", "promote", "shop", "repaired"])
+        .run_command(&["branch", "promote", "shop", "repaired"])
         .await;
     assert_eq!(
         read_label(&promotion["previous"].clone().into()).await,
@@ -183,7 +187,7 @@ async fn interrupt_fence(
     branch: &Branch,
     command: &[&str],
 ) -> tokio_postgres::Client {
-    let client = branch.connect().await;
+    let client = branch.connect_client().await;
     let record_key = "catalog/tenants/shop";
     let read_record = || std::fs::read(cluster.get_object_path(record_key)).unwrap();
     let record = read_record();
@@ -278,7 +282,7 @@ async fn a_reused_name_does_not_reach_an_unfenced_deleted_tenant() {
     let cluster = TestCluster::start().await;
     let (main, _) = create_branches(&cluster).await;
     let previous_session = interrupt_fence(&cluster, &main, &["tenant", "delete", "shop"]).await;
-    let successor = cluster.create_tenant("shop").await.connect().await;
+    let successor = cluster.create_tenant("shop").await.connect_client().await;
     let table_count = "SELECT count(*) FROM pg_tables WHERE tablename = 'label'";
     assert_eq!(query_i64(&successor, table_count).await, 0);
     previous_session.batch_execute("SELECT").await.unwrap_err();
@@ -305,7 +309,9 @@ async fn a_promotion_fences_the_branch_that_an_interrupted_one_replaced() {
     let (main, repaired) = create_branches(&cluster).await;
     cluster.create_branch(&repaired, "second").await;
     interrupt_fence(&cluster, &main, &["branch", "promote", "shop", "repaired"]).await;
-    cluster.run(&["branch", "promote", "shop", "second"]).await;
+    cluster
+        .run_command(&["branch", "promote", "shop", "second"])
+        .await;
     assert_eq!(read_label(&main).await, "repaired");
 }
 
@@ -329,7 +335,7 @@ async fn a_promotion_without_a_log_quorum_changes_nothing() {
     assert_eq!(list_branches(&cluster, &[]).await, ["main", "repaired"]);
     cluster.start_all_nodes().await;
     cluster
-        .run(&["branch", "promote", "shop", "repaired"])
+        .run_command(&["branch", "promote", "shop", "repaired"])
         .await;
     assert_eq!(read_label(&main).await, "repaired");
 }
@@ -338,12 +344,12 @@ async fn a_promotion_without_a_log_quorum_changes_nothing() {
 async fn an_expired_branch_is_deleted_and_can_be_recovered() {
     let cluster = TestCluster::start().await;
     let (main, repaired) = create_branches(&cluster).await;
-    let client = repaired.connect().await;
+    let client = repaired.connect_client().await;
     cluster
-        .run(&["branch", "create", "shop", "kept", "--expires-at", "1 hour"])
+        .run_command(&["branch", "create", "shop", "kept", "--expires-at", "1 hour"])
         .await;
     cluster
-        .run(&[
+        .run_command(&[
             "branch",
             "create",
             "shop",
@@ -353,7 +359,7 @@ async fn an_expired_branch_is_deleted_and_can_be_recovered() {
         ])
         .await;
     let promotion = cluster
-        .run(&["branch", "promote", "shop", "promoted", "--replace", "kept"])
+        .run_command(&["branch", "promote", "shop", "promoted", "--replace", "kept"])
         .await;
     assert!(promotion["expires_at"].is_null() && promotion["previous"]["expires_at"].is_null());
     let failure = cluster
@@ -362,7 +368,7 @@ async fn an_expired_branch_is_deleted_and_can_be_recovered() {
     assert_eq!(failure.exit_code, Some(2));
 
     cluster
-        .run(&["branch", "expire", "shop", "repaired", "--at", "2 seconds"])
+        .run_command(&["branch", "expire", "shop", "repaired", "--at", "2 seconds"])
         .await;
     cluster.restart_node("controller-1").await;
     wait_until("the branch has expired", async || {
@@ -385,7 +391,7 @@ async fn an_expired_branch_is_deleted_and_can_be_recovered() {
         "{failure:?}"
     );
     let recovered: Branch = cluster
-        .run(&[
+        .run_command(&[
             "branch",
             "undelete",
             "shop",
@@ -400,9 +406,13 @@ async fn an_expired_branch_is_deleted_and_can_be_recovered() {
     assert_eq!(read_label(&recovered).await, "repaired");
     assert_eq!(read_label(&successor).await, "original");
 
-    cluster.run(&["branch", "delete", "shop", "main"]).await;
+    cluster
+        .run_command(&["branch", "delete", "shop", "main"])
+        .await;
     assert_eq!(
-        cluster.run(&["branch", "undelete", "shop", "main"]).await["url"],
+        cluster
+            .run_command(&["branch", "undelete", "shop", "main"])
+            .await["url"],
         main.url
     );
     assert_eq!(read_label(&main).await, "original");
@@ -424,7 +434,7 @@ async fn an_expiry_that_passes_before_its_catalog_write_takes_effect() {
         ])
         .await;
     cluster
-        .run(&[
+        .run_command(&[
             "branch",
             "create",
             "shop",
@@ -445,7 +455,7 @@ async fn a_distant_expiry_does_not_postpone_cleanup() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     cluster
-        .run(&[
+        .run_command(&[
             "branch",
             "create",
             "shop",
@@ -454,10 +464,10 @@ async fn a_distant_expiry_does_not_postpone_cleanup() {
             "300 days",
         ])
         .await;
-    main.connect().await;
+    main.connect_client().await;
     let objects = cluster.connect_object_store();
     wait_until("a cleanup is scheduled beside the expiry", async || {
-        objects.list("catalog/due").await.unwrap().len() >= 2
+        objects.list_objects("catalog/due").await.unwrap().len() >= 2
     })
     .await;
 }

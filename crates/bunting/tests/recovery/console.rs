@@ -30,8 +30,12 @@ async fn locate_element(browser: &Browser, selector: &str) -> (f64, f64) {
 async fn finish_restore(cluster: &TestCluster, browser: &Browser, name: &str) -> i64 {
     browser.submit_text("#restore-name", name).await;
     browser.wait_for_texts("#branch-name", &[name]).await;
-    let branch = Branch::from(cluster.run(&["branch", "show", "shop", name]).await);
-    query_i64(&branch.connect().await, "SELECT count(*) FROM orders").await
+    let branch = Branch::from(cluster.run_command(&["branch", "show", "shop", name]).await);
+    query_i64(
+        &branch.connect_client().await,
+        "SELECT count(*) FROM orders",
+    )
+    .await
 }
 
 #[tokio::test]

@@ -14,7 +14,7 @@ async fn a_script_puts_the_rows_back_and_keeps_later_ones() {
     cluster.suspend_compute(&main).await;
 
     let arguments = ["diff", "shop", "before", "main", "--table", "t"];
-    let diff = cluster.run(&arguments).await;
+    let diff = cluster.run_command(&arguments).await;
     assert_eq!(list_fields(&diff["schema"], "name"), ["public.t_note_idx"]);
     assert_eq!(
         list_fields(&diff["rows"], "change")[..3],
@@ -25,13 +25,13 @@ async fn a_script_puts_the_rows_back_and_keeps_later_ones() {
 
     let arguments = [&arguments[..], &["--sql"]].concat();
     let script = run_for_text(&cluster, &arguments).await;
-    assert!(cluster.run(&arguments).await["sql"] == script);
+    assert!(cluster.run_command(&arguments).await["sql"] == script);
     run_sql(&main, &script).await;
     let checksum = "SELECT md5(string_agg(t::text, '' ORDER BY id)) FROM t WHERE id > 0";
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     assert_eq!(
         query_text(&client, checksum).await,
-        query_text(&before.connect().await, checksum).await
+        query_text(&before.connect_client().await, checksum).await
     );
     assert_eq!(query_i64(&client, "SELECT count(*) FROM t").await, 20_001);
 }
@@ -40,7 +40,7 @@ async fn a_script_puts_the_rows_back_and_keeps_later_ones() {
 async fn a_script_restores_the_same_values_after_an_editor_has_saved_it() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     let expected = "E'é \na\r\nb\\n\t\x1bf";
     run_sql(&main, "CREATE TABLE t (id int PRIMARY KEY, note text)").await;
     let insertion = "INSERT INTO t VALUES (1, $1)";
@@ -136,7 +136,7 @@ async fn an_unfinished_comparison_is_reported_and_released() {
     }
     assert_eq!(open_stream().await.status(), 429);
     responses.truncate(1);
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     let count_sessions =
         "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'bunting diff'";
     wait_until("the abandoned comparisons have ended", async || {
@@ -145,7 +145,7 @@ async fn an_unfinished_comparison_is_reported_and_released() {
     .await;
 
     cluster
-        .run(&["compute", "restart", "shop", "main", "--kill"])
+        .run_command(&["compute", "restart", "shop", "main", "--kill"])
         .await;
     let text = responses.remove(0).text().await.unwrap();
     assert!(

@@ -15,9 +15,9 @@ async fn the_instant_before_an_event_restores_every_earlier_commit() {
         .await;
     let main = cluster.create_tenant("shop").await;
     cluster
-        .run(&["tenant", "split", "shop", "--shards", "4"])
+        .run_command(&["tenant", "split", "shop", "--shards", "4"])
         .await;
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     for sql in [
         CREATE_ORDERS,
         "INSERT INTO orders VALUES (0)",
@@ -29,7 +29,7 @@ async fn the_instant_before_an_event_restores_every_earlier_commit() {
     }
     cluster.suspend_compute(&main).await;
 
-    let events = cluster.run(&["history", "shop"]).await["events"].take();
+    let events = cluster.run_command(&["history", "shop"]).await["events"].take();
     assert_eq!(
         list_fields(&events, "kind"),
         ["drop_table", "truncate", "delete", "create_table"]
@@ -41,7 +41,11 @@ async fn the_instant_before_an_event_restores_every_earlier_commit() {
         .into_iter()
         .zip([0, 1001, 5001])
     {
-        let copy = cluster.restore_branch(&main, time).await.connect().await;
+        let copy = cluster
+            .restore_branch(&main, time)
+            .await
+            .connect_client()
+            .await;
         assert_eq!(
             query_i64(&copy, "SELECT count(*) FROM orders").await,
             expected
@@ -50,7 +54,7 @@ async fn the_instant_before_an_event_restores_every_earlier_commit() {
 
     let delete_time = events[2]["commit_time"].as_str().unwrap();
     let later = cluster
-        .run(&[
+        .run_command(&[
             "history",
             "shop",
             "--since",
@@ -76,7 +80,7 @@ async fn the_instant_before_an_event_restores_every_earlier_commit() {
 async fn catalog_rewrites_during_a_transaction_do_not_change_its_events() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
-    let (migration, maintenance) = (main.connect().await, main.connect().await);
+    let (migration, maintenance) = (main.connect_client().await, main.connect_client().await);
     // Their dead rows make the first rewrite shrink the catalogs.
     let tables: String = (0..300)
         .map(|index| format!("CREATE TABLE t{index} ();"))
@@ -96,7 +100,7 @@ async fn catalog_rewrites_during_a_transaction_do_not_change_its_events() {
         query_rows(&maintenance, "VACUUM FULL pg_class, pg_attribute").await;
     }
     query_rows(&migration, "COMMIT").await;
-    let events = cluster.run(&["history", "shop"]).await["events"].take();
+    let events = cluster.run_command(&["history", "shop"]).await["events"].take();
     assert_eq!(
         list_fields(&events, "kind"),
         [
@@ -123,13 +127,17 @@ async fn a_branch_lists_only_its_own_lineage() {
     run_sql(&main, "DELETE FROM orders").await;
     run_sql(&child, "UPDATE orders SET id = -id").await;
     for (branch, expected) in [("main", "delete"), ("child", "update")] {
-        let history = cluster.run(&["history", "shop", "--branch", branch]).await;
+        let history = cluster
+            .run_command(&["history", "shop", "--branch", branch])
+            .await;
         assert_eq!(
             list_fields(&history["events"], "kind"),
             [expected, "create_table"]
         );
     }
-    cluster.run(&["branch", "delete", "shop", "main"]).await;
+    cluster
+        .run_command(&["branch", "delete", "shop", "main"])
+        .await;
     let request = cluster.build_api_request(
         "GET",
         "/v1/tenants/shop/branches/child/activity?intervals=1",
@@ -157,17 +165,17 @@ async fn a_row_count_survives_the_loss_of_the_page_node() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     run_sql(&main, CREATE_ORDERS).await;
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     query_rows(&client, "BEGIN; DELETE FROM orders WHERE id <= 1500").await;
     // This commit carries the open transaction's records to the page node.
     run_sql(&main, "CREATE TABLE \"\u{1b}[2J\" ()").await;
-    cluster.run(&["history", "shop"]).await;
+    cluster.run_command(&["history", "shop"]).await;
     cluster.stop_node("page-1").await;
     cluster.wipe_node("page-1");
     cluster.start_node("page-1").await;
     query_rows(&client, "DELETE FROM orders WHERE id <= 2000; COMMIT").await;
     assert_eq!(
-        cluster.run(&["history", "shop"]).await["events"][0]["row_count"],
+        cluster.run_command(&["history", "shop"]).await["events"][0]["row_count"],
         2000
     );
     assert!(
@@ -201,17 +209,21 @@ async fn events_leave_with_the_retention_window_while_cleanup_runs() {
         .start()
         .await;
     let main = cluster.create_tenant("shop").await;
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     query_rows(&client, CREATE_ORDERS).await;
     cluster.create_branch(&main, "child").await;
-    let first_objects = cluster.connect_object_store().list("log/").await.unwrap();
+    let first_objects = cluster
+        .connect_object_store()
+        .list_objects("log/")
+        .await
+        .unwrap();
     assert!(!first_objects.is_empty());
     let mut index = 0;
     wait_until("cleanup has deleted the first log objects", async || {
         index += 1;
         query_rows(&client, &format!("ALTER TABLE orders ADD c{index} int")).await;
         let events = cluster
-            .run(&[
+            .run_command(&[
                 "history",
                 "shop",
                 "--since",
@@ -229,7 +241,7 @@ async fn events_leave_with_the_retention_window_while_cleanup_runs() {
     .await;
     for branch in ["main", "child"] {
         let history = cluster
-            .run(&["history", "shop", "--branch", branch, "--limit", "10000"])
+            .run_command(&["history", "shop", "--branch", branch, "--limit", "10000"])
             .await;
         assert!(!list_fields(&history["events"], "kind").contains(&"create_table".to_owned()));
     }

@@ -45,7 +45,7 @@ async fn run_import(
         assert!(stderr.contains(expected), "{expected:?} is not in {stderr}");
     }
     Branch::from(serde_json::from_str::<Value>(&stdout).unwrap())
-        .connect()
+        .connect_client()
         .await
 }
 
@@ -133,7 +133,7 @@ async fn lists_unsupported_objects_and_omits_essential_ones_only_on_request() {
     let client = run_import(&cluster, &["--from", &url], &expected_notes).await;
     let query = "SELECT sum(id) FROM orders";
     assert_eq!(query_text(&client, query).await, "5050");
-    cluster.run(&["tenant", "delete", "shop"]).await;
+    cluster.run_command(&["tenant", "delete", "shop"]).await;
 
     // `jobs` is an extension's configuration table. The rows of `zones` end the archive, so
     // pg_restore exits before pg_dump.
@@ -158,7 +158,7 @@ async fn lists_unsupported_objects_and_omits_essential_ones_only_on_request() {
     let arguments = ["--from", &url, "--skip-unsupported"];
     let client = run_import(&cluster, &arguments, &expected_lines).await;
     assert_eq!(query_text(&client, query).await, "5050");
-    cluster.run(&["tenant", "delete", "shop"]).await;
+    cluster.run_command(&["tenant", "delete", "shop"]).await;
 
     // The view depends on the primary key, so pg_dump defines it after the rows.
     source.run_sql(
@@ -263,7 +263,7 @@ async fn no_role_gains_access_to_rows() {
         let expected = source.run_sql(&format!("\\c source\n{query}"));
         assert_eq!(query_text(&client, query).await, expected, "{query}");
     }
-    cluster.run(&["tenant", "delete", "shop"]).await;
+    cluster.run_command(&["tenant", "delete", "shop"]).await;
 
     source.run_sql(
         "\\c source
@@ -330,7 +330,10 @@ async fn a_failed_import_leaves_no_tenant() {
         );
         assert!(!format!("{failure:?}").contains("w%2Frd"));
         assert_eq!(
-            list_fields(&cluster.run(&["tenant", "list"]).await["tenants"], "tenant"),
+            list_fields(
+                &cluster.run_command(&["tenant", "list"]).await["tenants"],
+                "tenant"
+            ),
             [""; 0]
         );
     }
@@ -341,7 +344,7 @@ async fn an_interrupted_import_leaves_no_tenant() {
     let (source, url) = start_source("CREATE TABLE t ()");
     // The dump waits for this lock.
     let socket_directory = source.get_socket_directory().display();
-    let locker = test_cluster::connect(&format!(
+    let locker = test_cluster::connect_client(&format!(
         "host={socket_directory} user=postgres dbname=source"
     ))
     .await;

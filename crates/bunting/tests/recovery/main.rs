@@ -46,7 +46,9 @@ fn list_fields(array: &Value, name: &str) -> Vec<String> {
 }
 
 async fn create_token(cluster: &TestCluster, tenant: &str) -> String {
-    cluster.run(&["tenant", "create-token", tenant]).await["token"]
+    cluster
+        .run_command(&["tenant", "create-token", tenant])
+        .await["token"]
         .as_str()
         .unwrap()
         .to_owned()

@@ -21,7 +21,7 @@ async fn time_command(cluster: &TestCluster, label: &str, arguments: &[&str]) ->
             .count_requests(None, None)
     };
     let (earlier_count, started_at) = (count_requests().await, Instant::now());
-    let output = cluster.run(arguments).await;
+    let output = cluster.run_command(arguments).await;
     let (seconds, count) = (
         started_at.elapsed().as_secs_f64(),
         count_requests().await - earlier_count,
@@ -54,7 +54,7 @@ async fn lists_the_history_of_seven_days() {
     )
     .await;
     for step in 1..=step_count {
-        cluster.run(&["down"]).await;
+        cluster.run_command(&["down"]).await;
         // The last step puts the first transaction, and only that, outside the window.
         clock.set_offset(SignedDuration::from_mins(
             ((WINDOW_HOURS * 60 + 10) * step / step_count) as i64,
@@ -193,7 +193,7 @@ async fn imports_compares_and_promotes() {
     )
     .await;
     assert_eq!(
-        query_i64(&main.connect().await, "SELECT count(*) FROM orders").await as u64,
+        query_i64(&main.connect_client().await, "SELECT count(*) FROM orders").await as u64,
         row_count
     );
 }

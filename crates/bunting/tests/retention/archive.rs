@@ -88,7 +88,7 @@ async fn archive_has_no_gap_after_failed_lost_and_reordered_uploads_and_killed_u
         .await;
     let database = Database::create(&cluster, select_size(2000, 20_000), 16).await;
     let (client, probe) = (
-        database.branch.connect().await,
+        database.branch.connect_client().await,
         TrimProbe::new(&cluster, &database),
     );
     let faults = "--method=PUT --prefix=log/ --error-rate=0.2 --throttle-rate=0.05 --lost-response-rate=0.1 --delayed-write-rate=0.1";
@@ -110,7 +110,7 @@ async fn archive_has_no_gap_after_failed_lost_and_reordered_uploads_and_killed_u
             sleep_randomly(Duration::from_secs(1)).await;
             cluster.start_node(name).await;
         }
-        load.stop().await.unwrap();
+        load.stop_writers().await.unwrap();
         let (elapsed, end_lsn) = (start.elapsed(), read_flushed_lsn(&client).await);
         let is_archived = async || database.find_archive_end(&cluster).await >= end_lsn;
         wait_until("the archive has no gap", is_archived).await;
@@ -135,7 +135,7 @@ async fn archive_has_no_gap_after_failed_lost_and_reordered_uploads_and_killed_u
         achieved_rate / MEGABYTE
     );
     cluster.clear_faults().await;
-    cluster.run(&["verify", "ledger"]).await;
+    cluster.run_command(&["verify", "ledger"]).await;
 
     // Without layers, every page comes from the archive.
     stop_and_wipe_caches(&cluster);
@@ -174,5 +174,5 @@ async fn segment_switches_are_archived_and_restorable() {
     wipe_caches(&cluster).await;
     database.check_head().await;
     database.check_restores(&cluster, times).await;
-    cluster.run(&["verify", "ledger"]).await;
+    cluster.run_command(&["verify", "ledger"]).await;
 }

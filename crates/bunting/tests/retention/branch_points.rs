@@ -13,7 +13,7 @@ async fn branch_holds_commits_that_its_page_node_had_neither_ingested_nor_upload
         .inject_faults(&["--outage", "--method=PUT", "--prefix=layers/"])
         .await;
     let database = Database::create(&cluster, 200, 2).await;
-    let client = database.branch.connect().await;
+    let client = database.branch.connect_client().await;
     client
         .batch_execute("CREATE TABLE markers AS SELECT 1 AS number")
         .await
@@ -35,8 +35,11 @@ async fn branch_holds_commits_that_its_page_node_had_neither_ingested_nor_upload
     assert_eq!(database.list_objects(&cluster, "layers").await, []);
     cluster.start_all_nodes().await;
     database.check_copy(&child, get_current_time()).await;
-    let last =
-        test_cluster::query_i64(&child.connect().await, "SELECT max(number) FROM markers").await;
+    let last = test_cluster::query_i64(
+        &child.connect_client().await,
+        "SELECT max(number) FROM markers",
+    )
+    .await;
     assert_eq!(last, 3);
 }
 

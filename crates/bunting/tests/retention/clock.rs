@@ -41,7 +41,7 @@ async fn check_jump(names: &[&str], restarts_controller: bool) {
     // A deletion schedules a cleanup for the end of the window, which the jump passes.
     let deleted = cluster.create_branch(&database.branch, "deleted").await;
     cluster
-        .run(&["branch", "delete", "ledger", "deleted"])
+        .run_command(&["branch", "delete", "ledger", "deleted"])
         .await;
     cluster.suspend_compute(&database.branch).await;
     let keys = list_history_keys(&cluster).await;
@@ -59,7 +59,7 @@ async fn check_jump(names: &[&str], restarts_controller: bool) {
     assert!(list_history_keys(&cluster).await.is_superset(&keys));
     wipe_caches(&cluster).await;
     cluster
-        .run(&["branch", "undelete", "ledger", "deleted"])
+        .run_command(&["branch", "undelete", "ledger", "deleted"])
         .await;
     database.check_copy(&deleted, times[2]).await;
     database.check_restores(&cluster, times).await;

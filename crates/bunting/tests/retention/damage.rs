@@ -75,7 +75,7 @@ async fn verify_names_a_gap_in_the_archive_and_each_damaged_object() {
     }
     flush_and_stop(&cluster, &database).await;
     cluster.start_all_nodes().await;
-    cluster.run(&["verify", "ledger"]).await;
+    cluster.run_command(&["verify", "ledger"]).await;
     let manifests = database.list_objects(&cluster, "manifests").await;
     let log_objects = database.list_objects(&cluster, "log").await;
     let templates = list_objects(&cluster, "templates").await;
@@ -84,7 +84,7 @@ async fn verify_names_a_gap_in_the_archive_and_each_damaged_object() {
         let problems = expect_problems(&cluster).await;
         assert!(problems.contains(&object.key), "{problems}");
         flip_bit(&cluster, &object.key);
-        cluster.run(&["verify", "ledger", "main"]).await;
+        cluster.run_command(&["verify", "ledger", "main"]).await;
     }
 
     // Objects may overlap, so the gap needs every one that holds some position.
@@ -95,7 +95,11 @@ async fn verify_names_a_gap_in_the_archive_and_each_damaged_object() {
         .filter(|range| (range.0..range.1).contains(&lsn))
     {
         let key = format!("log/{}/{end:016x}-{start:016x}", database.infix);
-        cluster.connect_object_store().delete(&key).await.unwrap();
+        cluster
+            .connect_object_store()
+            .delete_object(&key)
+            .await
+            .unwrap();
     }
     let problems = expect_problems(&cluster).await;
     assert!(problems.contains("has a gap from"), "{problems}");
@@ -113,8 +117,8 @@ async fn lost_layer_from_before_the_window_is_an_error_and_never_zeros() {
     let objects = cluster.connect_object_store();
     let mut contents = Vec::new();
     for layer in &layers {
-        contents.push(objects.get(&layer.key).await.unwrap().unwrap().bytes);
-        objects.delete(&layer.key).await.unwrap();
+        contents.push(objects.get_object(&layer.key).await.unwrap().unwrap().bytes);
+        objects.delete_object(&layer.key).await.unwrap();
     }
     cluster.start_all_nodes().await;
     let read = async {
@@ -134,10 +138,10 @@ async fn lost_layer_from_before_the_window_is_an_error_and_never_zeros() {
 
     // The failure changed nothing, so the objects can be put back from a backup.
     for (layer, bytes) in layers.iter().zip(contents) {
-        objects.put(&layer.key, bytes).await.unwrap();
+        objects.put_object(&layer.key, bytes).await.unwrap();
     }
     database.check_head().await;
-    cluster.run(&["verify", "ledger"]).await;
+    cluster.run_command(&["verify", "ledger"]).await;
 
     flush_and_stop(&cluster, &database).await;
     objects.delete_prefix("manifests").await.unwrap();

@@ -9,7 +9,7 @@ use crate::support::*;
 async fn create_written_child(cluster: &TestCluster, parent: &Database, name: &str) -> Database {
     let branch = cluster.create_branch(&parent.branch, name).await;
     let prefixes = parent.check_copy(&branch, get_current_time()).await;
-    let child = Database::new(cluster, branch, parent.ledger.fork(&prefixes)).await;
+    let child = Database::new(cluster, branch, parent.ledger.fork_prefixes(&prefixes)).await;
     child.write_log(MEGABYTE).await;
     child
 }
@@ -21,7 +21,9 @@ async fn deleted_branch_is_recoverable_with_its_history_after_every_restart() {
     let child = create_written_child(&cluster, &main, "child").await;
     let time = get_current_time();
     child.write_log(0.2 * MEGABYTE).await;
-    cluster.run(&["branch", "delete", "ledger", "child"]).await;
+    cluster
+        .run_command(&["branch", "delete", "ledger", "child"])
+        .await;
     cluster.kill_node("controller-1");
     wipe_caches(&cluster).await;
     assert!(test_cluster::try_connect(&child.branch.url).await.is_err());
@@ -31,7 +33,7 @@ async fn deleted_branch_is_recoverable_with_its_history_after_every_restart() {
     assert_eq!(failure.get_code(), "not_found");
 
     cluster
-        .run(&["branch", "undelete", "ledger", "child"])
+        .run_command(&["branch", "undelete", "ledger", "child"])
         .await;
     child.check_head().await;
     child.check_restores(&cluster, vec![time]).await;
@@ -46,7 +48,9 @@ async fn deleted_branch_is_purged_after_the_window_and_after_its_last_child() {
     let sibling = create_written_child(&cluster, &main, "sibling").await;
     parent.write_log(MEGABYTE).await;
     for name in ["parent", "sibling"] {
-        cluster.run(&["branch", "delete", "ledger", name]).await;
+        cluster
+            .run_command(&["branch", "delete", "ledger", name])
+            .await;
     }
     wait_until_deleted(&cluster, &sibling.infix).await;
     let failure = cluster
@@ -56,11 +60,13 @@ async fn deleted_branch_is_purged_after_the_window_and_after_its_last_child() {
     wipe_caches(&cluster).await;
     child.check_head().await;
 
-    cluster.run(&["branch", "delete", "ledger", "child"]).await;
+    cluster
+        .run_command(&["branch", "delete", "ledger", "child"])
+        .await;
     wait_until_deleted(&cluster, &parent.infix).await;
     wait_until_deleted(&cluster, &child.infix).await;
     main.check_head().await;
-    cluster.run(&["verify", "ledger"]).await;
+    cluster.run_command(&["verify", "ledger"]).await;
 }
 
 /// The deletion races with writers, new branches, delayed uploads and a log node that is down.
@@ -91,12 +97,12 @@ async fn deleting_a_busy_tenant_leaves_none_of_its_objects() {
     };
     let delete = async {
         sleep_randomly(Duration::from_millis(500)).await;
-        cluster.run(&["tenant", "delete", "ledger"]).await;
+        cluster.run_command(&["tenant", "delete", "ledger"]).await;
         cluster.restart_node("controller-1").await;
         cluster.start_node("log-2").await;
     };
     tokio::join!(restore_until_deleted(), restore_until_deleted(), delete);
-    load.stop().await.unwrap_err();
+    load.stop_writers().await.unwrap_err();
 
     let (tenant_id, _) = main.infix.split_once('/').unwrap();
     wait_until_deleted(&cluster, tenant_id).await;

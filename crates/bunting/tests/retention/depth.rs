@@ -51,7 +51,11 @@ async fn hot_page_is_read_within_the_bounds_on_each_of_seven_days() {
              END LOOP;
          END $$"
     );
-    main.connect().await.batch_execute(&schema).await.unwrap();
+    main.connect_client()
+        .await
+        .batch_execute(&schema)
+        .await
+        .unwrap();
     let mut instants = Vec::new();
     for day in 0..7 {
         // The last step leaves the first day a few minutes inside the window.
@@ -66,7 +70,11 @@ async fn hot_page_is_read_within_the_bounds_on_each_of_seven_days() {
         }
         cluster.suspend_compute(&main).await;
     }
-    let size = query_i64(&main.connect().await, "SELECT pg_relation_size('counter')").await;
+    let size = query_i64(
+        &main.connect_client().await,
+        "SELECT pg_relation_size('counter')",
+    )
+    .await;
     println!("{} updates on {} pages", updates_per_day * 7, size / 8192);
 
     cluster.stop_node("page-1").await;
@@ -74,7 +82,7 @@ async fn hot_page_is_read_within_the_bounds_on_each_of_seven_days() {
     let (mut layer_count, mut version_count) = (0.0_f64, 0.0_f64);
     for (time, expected) in &instants {
         let copy = cluster.restore_branch(&main, time).await;
-        let value = query_i64(&copy.connect().await, "SELECT value FROM counter").await;
+        let value = query_i64(&copy.connect_client().await, "SELECT value FROM counter").await;
         assert_eq!(value, *expected, "at {time}");
         cluster.suspend_compute(&copy).await;
         let [layers, versions, _] = check_read_bounds(&cluster, 2.0).await;
@@ -108,7 +116,7 @@ async fn hot_page_is_read_within_the_bounds_on_each_of_seven_days() {
     assert_eq!(failure.exit_code, Some(3));
     let nearest = failure.error["nearest_reachable"].as_str().unwrap();
     let copy = cluster.restore_branch(&main, nearest).await;
-    let value = query_i64(&copy.connect().await, "SELECT value FROM counter").await;
+    let value = query_i64(&copy.connect_client().await, "SELECT value FROM counter").await;
     assert_eq!(value, instants[1].1);
 }
 
@@ -118,14 +126,24 @@ async fn read_at_the_end_of_a_long_chain_of_branches_is_within_the_bounds() {
     let cluster = configure_cleanup(Duration::from_secs(3600)).start().await;
     let mut branch = cluster.create_tenant("chain").await;
     let schema = "CREATE TABLE links (number integer); CREATE TABLE unchanged AS SELECT 7 AS value";
-    branch.connect().await.batch_execute(schema).await.unwrap();
+    branch
+        .connect_client()
+        .await
+        .batch_execute(schema)
+        .await
+        .unwrap();
     for number in 1..=chain_length {
         let child = cluster
             .create_branch(&branch, &format!("link-{number}"))
             .await;
         cluster.suspend_compute(&branch).await;
         let insert = format!("INSERT INTO links VALUES ({number})");
-        child.connect().await.batch_execute(&insert).await.unwrap();
+        child
+            .connect_client()
+            .await
+            .batch_execute(&insert)
+            .await
+            .unwrap();
         branch = child;
     }
     let is_idle = async || {

@@ -62,7 +62,7 @@ async fn write_log(
     for payload in wal.chunks_mut(length) {
         generator.fill(&mut payload[..length / 2]);
         writer.wait_for_space().await;
-        writer.append(payload.to_vec().into(), Timestamp::now());
+        writer.append_payload(payload.to_vec().into(), Timestamp::now());
     }
     let end_lsn = spec.start.lsn + wal.len() as u64;
     commit.wait_for(|lsn| *lsn >= end_lsn).await.unwrap();
@@ -132,7 +132,12 @@ async fn many_logs_slow_readers_and_backlogs_stay_within_the_budget() {
         failed_version: None,
     };
     let address = controller.get_internal_address().to_string();
-    let template = client.call(&address, &request).await.unwrap().branch.log;
+    let template = client
+        .send_request(&address, &request)
+        .await
+        .unwrap()
+        .branch
+        .log;
 
     cluster.inject_faults(&["--outage"]).await;
     cluster.pause_node("log-3");
@@ -166,7 +171,8 @@ async fn many_logs_slow_readers_and_backlogs_stay_within_the_budget() {
     };
     let slow_reads = (0..SLOW_READER_COUNT).map(async |_| {
         let relay_address = start_stalling_relay(address.clone()).await;
-        join_all((0..READS_PER_SLOW_READER).map(|_| client.call(&relay_address, &request))).await
+        join_all((0..READS_PER_SLOW_READER).map(|_| client.send_request(&relay_address, &request)))
+            .await
     });
     assert!(
         join_all(slow_reads)
@@ -175,7 +181,7 @@ async fn many_logs_slow_readers_and_backlogs_stay_within_the_budget() {
             .flatten()
             .all(Result::is_err)
     );
-    let outcome = client.call(address, &request).await.unwrap();
+    let outcome = client.send_request(address, &request).await.unwrap();
     assert!(matches!(outcome, ReadOutcome::Wal { wal, .. } if logs[0].wal.starts_with(&wal)));
     check_peak_memory(&cluster, "slow readers");
 

@@ -56,11 +56,13 @@ async fn expect_unavailable_restore(
 /// Kills the compute under `load`, and then restarts it cleanly.
 async fn restart_compute(cluster: &TestCluster, database: &Database, load: bench::ledger::Load) {
     cluster
-        .run(&["compute", "restart", "ledger", "main", "--kill"])
+        .run_command(&["compute", "restart", "ledger", "main", "--kill"])
         .await;
-    load.stop().await.unwrap_err();
+    load.stop_writers().await.unwrap_err();
     database.check_head().await;
-    cluster.run(&["compute", "restart", "ledger", "main"]).await;
+    cluster
+        .run_command(&["compute", "restart", "ledger", "main"])
+        .await;
 }
 
 async fn check_outage(duration: Duration, log_rate: f64) {
@@ -78,7 +80,7 @@ async fn check_outage(duration: Duration, log_rate: f64) {
     let archived_time = get_current_time();
     database.wait_for_log(log_rate / 10.0).await;
     cluster.show_branch(&database.branch).await;
-    let start_lsn = read_flushed_lsn(&database.branch.connect().await).await;
+    let start_lsn = read_flushed_lsn(&database.branch.connect_client().await).await;
     cluster.inject_faults(&["--outage"]).await;
     let (start, start_time) = (Instant::now(), get_current_time());
 
@@ -91,7 +93,7 @@ async fn check_outage(duration: Duration, log_rate: f64) {
         sleep(duration / 2)
     );
     database.wait_for_log(log_rate).await;
-    let client = database.branch.connect().await;
+    let client = database.branch.connect_client().await;
     // No load ran during the restarts, so the outage lasts until that log is made up for.
     let expected_lsn = start_lsn + (log_rate * duration.as_secs_f64()) as u64;
     while read_flushed_lsn(&client).await < expected_lsn {
@@ -113,7 +115,7 @@ async fn check_outage(duration: Duration, log_rate: f64) {
         catch_up_rate / MEGABYTE,
         catch_up_rate / write_rate
     );
-    load.stop().await.unwrap();
+    load.stop_writers().await.unwrap();
     for (name, limit) in MEMORY_LIMITS {
         let peak_bytes = cluster.get_process(name).read_peak_memory_bytes().unwrap();
         let (cpu_time, _) = cluster.get_process(name).read_cpu_times().unwrap();
@@ -126,7 +128,7 @@ async fn check_outage(duration: Duration, log_rate: f64) {
             "{name} used {peak_bytes} bytes; the limit is {limit}"
         );
     }
-    let branches = cluster.run(&["branch", "list", "ledger"]).await;
+    let branches = cluster.run_command(&["branch", "list", "ledger"]).await;
     assert_eq!(
         branches["branches"].as_array().unwrap().len(),
         1,
@@ -136,7 +138,7 @@ async fn check_outage(duration: Duration, log_rate: f64) {
     database.check_head().await;
     let times = (0..4).map(|_| choose_instant(start_time, end_time));
     database.check_restores(&cluster, times.collect()).await;
-    cluster.run(&["verify", "ledger"]).await;
+    cluster.run_command(&["verify", "ledger"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -162,7 +164,7 @@ async fn full_log_disk_stalls_the_writer_and_loses_nothing() {
     let database = Database::create(&cluster, 1000, 4).await;
     let start_time = get_current_time();
     cluster.inject_faults(&["--outage", "--method=PUT"]).await;
-    let start_lsn = read_flushed_lsn(&database.branch.connect().await).await;
+    let start_lsn = read_flushed_lsn(&database.branch.connect_client().await).await;
     let load = database.start_load(20.0 * MEGABYTE).await;
     database.wait_for_log(BUDGET_BYTES as f64 / 3.0).await;
     wait_for_value("commits stall", LONG_TIMEOUT, async || {
@@ -184,12 +186,12 @@ async fn full_log_disk_stalls_the_writer_and_loses_nothing() {
 
     cluster.clear_faults().await;
     database.wait_for_log(BUDGET_BYTES as f64 / 2.0).await;
-    load.stop().await.unwrap();
+    load.stop_writers().await.unwrap();
     wipe_caches(&cluster).await;
     database.check_head().await;
     let times = vec![choose_instant(start_time, stall_time), stall_time];
     database.check_restores(&cluster, times).await;
-    cluster.run(&["verify", "ledger"]).await;
+    cluster.run_command(&["verify", "ledger"]).await;
 }
 
 fn sum_file_bytes(path: &std::path::Path) -> u64 {

@@ -11,7 +11,7 @@ const DIGEST_QUERY: &str =
 
 /// Returns the digest of `row_count` rows of 1.6 kB, which compress about 2:1.
 async fn load_rows(branch: &Branch, row_count: u32) -> String {
-    let client = branch.connect().await;
+    let client = branch.connect_client().await;
     let sql = format!(
         "CREATE TABLE items AS SELECT id, (
             SELECT string_agg(to_hex(hashint8extended(id, part)), '') FROM generate_series(1, 100) part

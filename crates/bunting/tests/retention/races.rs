@@ -63,7 +63,7 @@ async fn create_sources(cluster: &TestCluster) -> (Vec<Source>, Vec<Load>) {
         let child = cluster.restore_branch(&database.branch, time).await;
         let ledger = database
             .ledger
-            .fork(&database.check_copy(&child, time).await);
+            .fork_prefixes(&database.check_copy(&child, time).await);
         database = Database::new(cluster, child, ledger).await;
     }
 }
@@ -80,7 +80,7 @@ impl Race {
 
     /// Never returns.
     async fn record_positions(&self, source: &Source) {
-        let client = source.database.branch.connect().await;
+        let client = source.database.branch.connect_client().await;
         loop {
             let time = get_current_time();
             let lsn = query_text(&client, "SELECT pg_current_wal_flush_lsn()").await;
@@ -292,7 +292,7 @@ async fn branches_at_the_edge_of_the_window_stay_exact_while_cleanup_runs_and_is
     cluster.clear_faults().await;
     cluster.start_all_nodes().await;
     for load in loads {
-        load.stop().await.unwrap();
+        load.stop_writers().await.unwrap();
     }
     println!("{:#?}", race.outcome_counts.lock().unwrap());
 
@@ -305,7 +305,7 @@ async fn branches_at_the_edge_of_the_window_stay_exact_while_cleanup_runs_and_is
     futures::future::join_all(expiries).await;
     sleep(retention * 3 / 2).await;
     wipe_caches(cluster).await;
-    let mut listing = cluster.run(&["branch", "list", "ledger"]).await;
+    let mut listing = cluster.run_command(&["branch", "list", "ledger"]).await;
     let listed = listing["branches"]
         .as_array_mut()
         .unwrap()
@@ -320,6 +320,6 @@ async fn branches_at_the_edge_of_the_window_stay_exact_while_cleanup_runs_and_is
         .for_each_concurrent(concurrency, |branch| race.check_branch(branch))
         .await;
     println!("{} branches are exact at the end", listed.len());
-    cluster.run(&["verify", "ledger"]).await;
+    cluster.run_command(&["verify", "ledger"]).await;
     delete_tenant(cluster, &race.sources[0].database).await;
 }

@@ -56,7 +56,7 @@ async fn check_space(seconds: u64, log_rate: f64, account_count: i32) {
         .start()
         .await;
     let database = Database::create(&cluster, account_count, 16).await;
-    let client = database.branch.connect().await;
+    let client = database.branch.connect_client().await;
     let load = database.start_load(log_rate).await;
     let (start, mut samples) = (Instant::now(), Vec::new());
     for index in 0..=WINDOW_COUNT * SAMPLES_PER_WINDOW {
@@ -98,9 +98,9 @@ async fn check_space(seconds: u64, log_rate: f64, account_count: i32) {
         },
     )
     .await;
-    load.stop().await.unwrap();
+    load.stop_writers().await.unwrap();
     wipe_caches(&cluster).await;
     database.check_head().await;
-    cluster.run(&["verify", "ledger"]).await;
+    cluster.run_command(&["verify", "ledger"]).await;
     delete_tenant(&cluster, &database).await;
 }

@@ -91,7 +91,7 @@ impl Database {
     pub async fn write_log(&self, byte_count: f64) {
         let load = self.start_load(4.0 * MEGABYTE).await;
         self.wait_for_log(byte_count).await;
-        load.stop().await.unwrap();
+        load.stop_writers().await.unwrap();
     }
 
     /// Checks every row, while no load runs.
@@ -175,7 +175,11 @@ pub async fn read_flushed_lsn(client: &Client) -> u64 {
 }
 
 pub async fn list_objects(cluster: &TestCluster, prefix: &str) -> Vec<ObjectInfo> {
-    cluster.connect_object_store().list(prefix).await.unwrap()
+    cluster
+        .connect_object_store()
+        .list_objects(prefix)
+        .await
+        .unwrap()
 }
 
 /// Restarts every page node and compute host on an empty disk.
@@ -199,7 +203,7 @@ pub fn stop_and_wipe_caches(cluster: &TestCluster) {
 pub async fn delete_tenant(cluster: &TestCluster, database: &Database) {
     let (tenant_id, _) = database.infix.split_once('/').unwrap();
     cluster
-        .run(&["tenant", "delete", &database.branch.tenant])
+        .run_command(&["tenant", "delete", &database.branch.tenant])
         .await;
     wait_until_deleted(cluster, tenant_id).await;
 }

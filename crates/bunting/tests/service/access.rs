@@ -10,7 +10,7 @@ use std::{
 use test_cluster::{Branch, TestCluster, get_current_time, try_connect};
 use tokio_postgres::error::SqlState;
 
-use crate::rest_api::send;
+use crate::rest_api::send_request;
 
 const OPERATOR_ONLY_OPERATIONS: [&str; 4] = [
     "create_tenant",
@@ -33,7 +33,9 @@ fn build_request(
 }
 
 async fn create_token(cluster: &TestCluster, tenant: &str) -> String {
-    let response = cluster.run(&["tenant", "create-token", tenant]).await;
+    let response = cluster
+        .run_command(&["tenant", "create-token", tenant])
+        .await;
     response["token"].as_str().unwrap().to_owned()
 }
 
@@ -45,7 +47,8 @@ async fn every_operation_checks_the_token_and_its_tenant() {
     cluster.create_tenant("other").await;
     let token = create_token(&cluster, "own").await;
     let relabelled = token.replace("own.", "other.");
-    let (_, document) = send(build_request(&cluster, "GET", "/v1/openapi.json", None)).await;
+    let (_, document) =
+        send_request(build_request(&cluster, "GET", "/v1/openapi.json", None)).await;
     let mut operation_count = 0;
     for (template, operations) in document["paths"].as_object().unwrap() {
         for (method, operation) in operations.as_object().unwrap() {
@@ -58,7 +61,9 @@ async fn every_operation_checks_the_token_and_its_tenant() {
                     .replace("{tenant}", tenant)
                     .replace("{branch}", "main")
                     .replace("{node}", "log-1");
-                send(build_request(&cluster, &method, &path, token)).await.0
+                send_request(build_request(&cluster, &method, &path, token))
+                    .await
+                    .0
             };
             if name == "get_health" {
                 continue;
@@ -104,7 +109,9 @@ async fn every_operation_checks_the_token_and_its_tenant() {
     );
     let at_lsn = ["branch", "create", "own", "copy", "--lsn", "0/2000000"];
     assert_eq!(run_as_tenant(&at_lsn).await["error"]["code"], "forbidden");
-    cluster.run(&["tenant", "revoke-tokens", "own"]).await;
+    cluster
+        .run_command(&["tenant", "revoke-tokens", "own"])
+        .await;
     assert_eq!(
         run_as_tenant(&["tenant", "list"]).await["error"]["code"],
         "unauthorized"
@@ -135,18 +142,23 @@ async fn token_cannot_create_a_successor_during_its_revocation() {
             "200",
         ])
         .await;
-    let revocation = tokio::spawn(send(
+    let revocation = tokio::spawn(send_request(
         client.delete(&urls[0]).bearer_auth(local.get_api_token()),
     ));
     while !revocation.is_finished() {
-        let (_, response) = send(client.post(&urls[1]).bearer_auth(&token)).await;
+        let (_, response) = send_request(client.post(&urls[1]).bearer_auth(&token)).await;
         if let Some(successor) = response["token"].as_str() {
             token = successor.to_owned();
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
     assert_eq!(revocation.await.unwrap().0, 200);
-    assert_eq!(send(client.post(&urls[1]).bearer_auth(&token)).await.0, 401);
+    assert_eq!(
+        send_request(client.post(&urls[1]).bearer_auth(&token))
+            .await
+            .0,
+        401
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -163,7 +175,9 @@ async fn request_whose_body_arrives_after_the_revocation_is_refused() {
         body.len()
     );
     stream.write_all(header.as_bytes()).unwrap();
-    cluster.run(&["tenant", "revoke-tokens", "shop"]).await;
+    cluster
+        .run_command(&["tenant", "revoke-tokens", "shop"])
+        .await;
     stream.write_all(body.as_bytes()).unwrap();
     let response = std::io::read_to_string(stream).unwrap();
     assert!(response.starts_with("HTTP/1.1 401"), "{response}");
@@ -182,7 +196,7 @@ async fn loopback_traffic_ignores_a_proxy_in_the_environment() {
         .with_environment("no_proxy", "")
         .start()
         .await;
-    cluster.create_tenant("shop").await.connect().await;
+    cluster.create_tenant("shop").await.connect_client().await;
     assert!(proxy.accept().is_err(), "the proxy received a connection");
 }
 
@@ -195,7 +209,7 @@ async fn too_frequent_requests_are_refused_for_that_caller_only() {
         tokens.push(create_token(&cluster, name).await);
     }
     let request = build_request(&cluster, "GET", "/v1/tenants", None);
-    let call = |token: &str| send(request.try_clone().unwrap().bearer_auth(token));
+    let call = |token: &str| send_request(request.try_clone().unwrap().bearer_auth(token));
     for token in [&*tokens[0], "busy.guess"] {
         let responses = stream::iter(0..100_000)
             .map(|_| call(token))
@@ -206,7 +220,7 @@ async fn too_frequent_requests_are_refused_for_that_caller_only() {
             .await;
         assert_eq!(refusal.unwrap().1["error"]["code"], "limit_exceeded");
         assert_eq!(call(&tokens[1]).await.0, 200);
-        cluster.run(&["tenant", "list"]).await;
+        cluster.run_command(&["tenant", "list"]).await;
     }
 }
 
@@ -216,16 +230,18 @@ async fn rotated_password_comes_back_on_no_branch_and_in_no_log() {
     let cluster = environment.start().await;
     let main = cluster.create_tenant("shop").await;
     let token = create_token(&cluster, "shop").await;
-    main.connect()
+    main.connect_client()
         .await
         .batch_execute("CREATE TABLE items ()")
         .await
         .unwrap();
     let suspended = cluster.create_branch(&main, "suspended").await;
-    suspended.connect().await;
+    suspended.connect_client().await;
     cluster.suspend_compute(&suspended).await;
     let before = get_current_time();
-    let rotated = cluster.run(&["tenant", "rotate-password", "shop"]).await;
+    let rotated = cluster
+        .run_command(&["tenant", "rotate-password", "shop"])
+        .await;
     let mut branches: Vec<Branch> = rotated["branches"]
         .as_array()
         .unwrap()
@@ -254,13 +270,13 @@ async fn rotated_password_comes_back_on_no_branch_and_in_no_log() {
             branch.name
         );
         branch
-            .connect()
+            .connect_client()
             .await
             .batch_execute("TABLE items")
             .await
             .unwrap();
     }
-    send(build_request(&cluster, "GET", "/v1/tenants", Some(&token))).await;
+    send_request(build_request(&cluster, "GET", "/v1/tenants", Some(&token))).await;
     let local = cluster.open_local_cluster();
     let store_secret = local.get_object_store_options().secret_access_key;
     let secrets = [
@@ -289,13 +305,13 @@ async fn nodes_answer_only_with_the_cluster_secret_also_over_tls() {
         .start()
         .await;
     let main = cluster.create_tenant("shop").await;
-    main.connect()
+    main.connect_client()
         .await
         .batch_execute("CREATE TABLE items ()")
         .await
         .unwrap();
     let copy = cluster.restore_branch(&main, "now").await;
-    copy.connect()
+    copy.connect_client()
         .await
         .batch_execute("TABLE items")
         .await
@@ -316,7 +332,7 @@ async fn nodes_answer_only_with_the_cluster_secret_also_over_tls() {
                     .unwrap()
                     .with_loopback_encryption(uses_tls);
                 let response = rpc::Client::new(credentials)
-                    .call(&address, &node::Ping)
+                    .send_request(&address, &node::Ping)
                     .await;
                 assert_eq!(response.is_ok(), is_accepted, "{}: {response:?}", node.name);
             }
@@ -328,7 +344,7 @@ async fn nodes_answer_only_with_the_cluster_secret_also_over_tls() {
     };
     let error = object_client::ObjectClient::new(&options)
         .unwrap()
-        .get("catalog/cluster")
+        .get_object("catalog/cluster")
         .await
         .err();
     assert!(
@@ -357,7 +373,7 @@ async fn api_serves_tls_and_the_client_checks_its_certificate() {
         .await;
     assert!(cluster.open_local_cluster().get_api_urls()[0].starts_with("https://"));
     cluster
-        .run(&["tenant", "create", "shop", "--api-ca", &certificate])
+        .run_command(&["tenant", "create", "shop", "--api-ca", &certificate])
         .await;
     let failure = cluster
         .expect_failure(&["tenant", "list", "--api-ca", &unrelated])
@@ -413,7 +429,7 @@ async fn proxy_refuses_bad_startup_messages_and_too_many_wakes() {
         .start()
         .await;
     let main = cluster.create_tenant("shop").await;
-    let _session = main.connect().await;
+    let _session = main.connect_client().await;
     for (message, cause) in [
         (&b"\x7f\xff\xff\xff\0\x03\0\0"[..], "10000"),
         (b"GET / HTTP/1.1\r\n\r\n", "10000"),
@@ -439,5 +455,5 @@ async fn proxy_refuses_bad_startup_messages_and_too_many_wakes() {
     };
     test_cluster::wait_until("wakes are refused", is_limited).await;
     // A branch that runs needs no wake.
-    main.connect().await;
+    main.connect_client().await;
 }

@@ -18,7 +18,7 @@ struct Commit {
 }
 
 async fn read_xids(branch: &Branch) -> BTreeSet<u32> {
-    let rows = query_rows(&branch.connect().await, "SELECT xid FROM commits").await;
+    let rows = query_rows(&branch.connect_client().await, "SELECT xid FROM commits").await;
     rows.iter().map(|row| row[0].parse().unwrap()).collect()
 }
 
@@ -82,7 +82,7 @@ async fn check_restores_around(
 
 async fn create_source(cluster: &TestCluster) -> Branch {
     let main = cluster.create_tenant("cuts").await;
-    main.connect()
+    main.connect_client()
         .await
         .batch_execute(CREATE_TABLE)
         .await
@@ -91,7 +91,7 @@ async fn create_source(cluster: &TestCluster) -> Branch {
 }
 
 async fn insert_rows(branch: &Branch, row_count: usize) {
-    let client = branch.connect().await;
+    let client = branch.connect_client().await;
     for _ in 0..row_count {
         client.batch_execute(INSERT).await.unwrap();
     }
@@ -135,7 +135,7 @@ async fn each_commit_appears_at_its_own_microsecond_across_writer_terms() {
     for stop in [&["restart", "--kill"][..], &["suspend"], &["restart"]] {
         insert_rows(&main, 2).await;
         // This transaction is in the log, and is still open when its term ends.
-        let open = main.connect().await;
+        let open = main.connect_client().await;
         open.batch_execute(&format!("BEGIN; {INSERT}"))
             .await
             .unwrap();
@@ -146,7 +146,7 @@ async fn each_commit_appears_at_its_own_microsecond_across_writer_terms() {
                 .unwrap(),
         );
         cluster
-            .run(&[&["compute"], stop, &["cuts", "main"]].concat())
+            .run_command(&[&["compute"], stop, &["cuts", "main"]].concat())
             .await;
         times_without_writer.push(get_time());
     }

@@ -42,7 +42,7 @@ async fn write_fixture(path: &Path) {
     clock.set_offset(SignedDuration::from_hours(-5 * 365 * 24));
     let cluster = TestCluster::builder().with_clock(&clock).prepare();
     cluster
-        .run(&[
+        .run_command(&[
             "up",
             "--detach",
             "--base-port",
@@ -52,7 +52,7 @@ async fn write_fixture(path: &Path) {
         ])
         .await;
     let main = cluster.create_tenant("shop").await;
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     let sql = "CREATE TABLE orders (id integer PRIMARY KEY, total integer);
                INSERT INTO orders SELECT id, id FROM generate_series(1, 1000) id";
     client.batch_execute(sql).await.unwrap();
@@ -63,7 +63,12 @@ async fn write_fixture(path: &Path) {
         .unwrap();
     let child = cluster.create_branch(&main, "child").await;
     let sql = "UPDATE orders SET total = 1; CREATE UNLOGGED TABLE carts AS SELECT 'saved'::text";
-    child.connect().await.batch_execute(sql).await.unwrap();
+    child
+        .connect_client()
+        .await
+        .batch_execute(sql)
+        .await
+        .unwrap();
     cluster.suspend_compute(&child).await;
     cluster.stop_node("page-1").await;
     cluster.start_node("page-1").await;
@@ -73,7 +78,7 @@ async fn write_fixture(path: &Path) {
         .unwrap();
     cluster.kill_node("object-store");
     client.batch_execute("COMMIT").await.unwrap();
-    cluster.run(&["down", "--kill"]).await;
+    cluster.run_command(&["down", "--kill"]).await;
 
     let directory = cluster.get_data_directory();
     fs::write(directory.join(TIME_FILE), time).unwrap();
@@ -113,8 +118,8 @@ async fn check_fixture(path: &Path) {
     }
     cluster.start_all_nodes().await;
     let get_branch =
-        async |name| Branch::from(cluster.run(&["branch", "show", "shop", name]).await);
-    let read = async |branch: &Branch, sql| query_text(&branch.connect().await, sql).await;
+        async |name| Branch::from(cluster.run_command(&["branch", "show", "shop", name]).await);
+    let read = async |branch: &Branch, sql| query_text(&branch.connect_client().await, sql).await;
     let (main, child) = (get_branch("main").await, get_branch("child").await);
     assert_eq!(read(&main, SUMMARY).await, "101 5057");
     assert_eq!(read(&child, SUMMARY).await, "100 100");
@@ -127,11 +132,11 @@ async fn check_fixture(path: &Path) {
         .await;
     assert_eq!(read(&copy, SUMMARY).await, "1000 500500");
     let history = cluster
-        .run(&["history", "shop", "--since", "2020-01-01T00:00:00Z"])
+        .run_command(&["history", "shop", "--since", "2020-01-01T00:00:00Z"])
         .await;
     assert_eq!(history["events"][0]["row_count"], 900, "{history}");
     assert_eq!(history["events"][1]["kind"], "create_table", "{history}");
-    cluster.run(&["verify", "shop"]).await;
+    cluster.run_command(&["verify", "shop"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

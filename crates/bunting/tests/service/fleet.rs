@@ -8,7 +8,11 @@ use test_cluster::{Branch, TestCluster, WAIT_TIMEOUT, query_i64, wait_until};
 async fn create_tenant(cluster: &TestCluster, number: i64) -> Branch {
     let main = cluster.create_tenant(&format!("tenant-{number}")).await;
     let sql = format!("CREATE TABLE numbers AS SELECT {number} AS number");
-    main.connect().await.batch_execute(&sql).await.unwrap();
+    main.connect_client()
+        .await
+        .batch_execute(&sql)
+        .await
+        .unwrap();
     main
 }
 
@@ -33,7 +37,7 @@ async fn added_nodes_get_their_share_and_each_log_stays_in_three_zones() {
             .map(|main| cluster.suspend_compute(main)),
     )
     .await;
-    let session = tenants[0].connect().await;
+    let session = tenants[0].connect_client().await;
     for role in [
         "log-node",
         "log-node",
@@ -45,7 +49,7 @@ async fn added_nodes_get_their_share_and_each_log_stays_in_three_zones() {
     }
     let list_zones = async || -> BTreeMap<String, String> {
         let list: api::NodeList =
-            serde_json::from_value(cluster.run(&["node", "list"]).await).unwrap();
+            serde_json::from_value(cluster.run_command(&["node", "list"]).await).unwrap();
         list.nodes
             .into_iter()
             .map(|node| (node.name, node.zone))
@@ -55,7 +59,7 @@ async fn added_nodes_get_their_share_and_each_log_stays_in_three_zones() {
         list_zones().await.len() == 12
     })
     .await;
-    cluster.run(&["node", "rebalance"]).await;
+    cluster.run_command(&["node", "rebalance"]).await;
     session
         .batch_execute("UPDATE numbers SET number = number")
         .await
@@ -63,7 +67,7 @@ async fn added_nodes_get_their_share_and_each_log_stays_in_three_zones() {
     let (zones, mut used) = (list_zones().await, BTreeSet::new());
     for (number, main) in (0..).zip(&tenants) {
         assert_eq!(
-            query_i64(&main.connect().await, "TABLE numbers").await,
+            query_i64(&main.connect_client().await, "TABLE numbers").await,
             number
         );
         let log_nodes = get_node_names(&cluster, main, "log_nodes").await;
@@ -90,12 +94,15 @@ async fn relayed_session_ends_once_its_paused_host_is_replaced() {
         .start()
         .await;
     let main = create_tenant(&cluster, 7).await;
-    let session = main.connect().await;
+    let session = main.connect_client().await;
     let host = get_host_name(&cluster, &main).await;
     cluster.pause_node(&host);
     let result = tokio::time::timeout(WAIT_TIMEOUT, session.batch_execute("TABLE numbers")).await;
     assert!(result.unwrap().unwrap_err().is_closed());
-    assert_eq!(query_i64(&main.connect().await, "TABLE numbers").await, 7);
+    assert_eq!(
+        query_i64(&main.connect_client().await, "TABLE numbers").await,
+        7
+    );
     cluster.resume_node(&host);
 }
 
@@ -104,9 +111,15 @@ async fn relayed_session_with_a_paused_host_ends_once_its_branch_is_deleted() {
     let builder = TestCluster::builder().with_environment("BUNTING_ALWAYS_RELAY", "true");
     let cluster = builder.start().await;
     let main = cluster.create_tenant("shop").await;
-    let session = cluster.create_branch(&main, "child").await.connect().await;
+    let session = cluster
+        .create_branch(&main, "child")
+        .await
+        .connect_client()
+        .await;
     cluster.pause_node("compute-1");
-    cluster.run(&["branch", "delete", "shop", "child"]).await;
+    cluster
+        .run_command(&["branch", "delete", "shop", "child"])
+        .await;
     wait_until("the session is closed", async || session.is_closed()).await;
     cluster.resume_node("compute-1");
 }
@@ -121,15 +134,20 @@ async fn only_suspended_and_new_computes_avoid_an_overloaded_host() {
         .await;
     let (busy, suspended) = tokio::join!(create_tenant(&cluster, 0), create_tenant(&cluster, 1));
     let sql = "CREATE UNLOGGED TABLE drafts AS SELECT 5 AS number";
-    suspended.connect().await.batch_execute(sql).await.unwrap();
+    suspended
+        .connect_client()
+        .await
+        .batch_execute(sql)
+        .await
+        .unwrap();
     cluster.suspend_compute(&suspended).await;
-    let session = busy.connect().await;
+    let session = busy.connect_client().await;
     let query =
         tokio::spawn(async move { session.batch_execute("DO 'BEGIN LOOP END LOOP; END'").await });
     let added_host = cluster.add_node("compute-host").await;
     wait_until("both hosts report their load", async || {
         let list: api::NodeList =
-            serde_json::from_value(cluster.run(&["node", "list"]).await).unwrap();
+            serde_json::from_value(cluster.run_command(&["node", "list"]).await).unwrap();
         let percents: Vec<_> = list
             .nodes
             .iter()
@@ -139,7 +157,7 @@ async fn only_suspended_and_new_computes_avoid_an_overloaded_host() {
     })
     .await;
 
-    for client in join_all((0..8).map(|_| suspended.connect())).await {
+    for client in join_all((0..8).map(|_| suspended.connect_client())).await {
         assert_eq!(query_i64(&client, "TABLE drafts").await, 5);
     }
     for branch in [suspended, create_tenant(&cluster, 2).await] {
@@ -147,8 +165,8 @@ async fn only_suspended_and_new_computes_avoid_an_overloaded_host() {
     }
     // Without its cached route, the proxy asks a controller, as it does for a wake.
     cluster.restart_node("proxy-1").await;
-    busy.connect().await;
-    cluster.run(&["node", "rebalance"]).await;
+    busy.connect_client().await;
+    cluster.run_command(&["node", "rebalance"]).await;
     assert_eq!(get_host_name(&cluster, &busy).await, "compute-1");
     assert!(!query.is_finished());
 }

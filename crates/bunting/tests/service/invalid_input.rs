@@ -10,8 +10,8 @@ async fn bad_names_and_times_change_nothing() {
     cluster.create_branch(&main, "copy").await;
     let read_state = async || {
         (
-            cluster.run(&["tenant", "list"]).await,
-            cluster.run(&["branch", "list", "shop"]).await,
+            cluster.run_command(&["tenant", "list"]).await,
+            cluster.run_command(&["branch", "list", "shop"]).await,
         )
     };
     let state = read_state().await;
@@ -125,7 +125,7 @@ async fn bad_names_and_times_change_nothing() {
 async fn every_spelling_of_a_time_restores_the_same_instant() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     client
         .batch_execute("CREATE TABLE items AS SELECT 1 id; SET timezone = 'Asia/Kolkata'")
         .await
@@ -148,7 +148,7 @@ async fn every_spelling_of_a_time_restores_the_same_instant() {
     ] {
         let copy = cluster.restore_branch(&main, &text).await;
         assert_eq!(
-            query_i64(&copy.connect().await, "SELECT count(*) FROM items").await,
+            query_i64(&copy.connect_client().await, "SELECT count(*) FROM items").await,
             1,
             "{text}"
         );
@@ -162,7 +162,12 @@ async fn psql_takes_its_own_options_with_or_without_a_branch() {
     let copy = cluster.create_branch(&main, "copy").await;
     for (branch, value) in [(&main, 1), (&copy, 2)] {
         let sql = format!("CREATE TABLE items AS SELECT {value}");
-        branch.connect().await.batch_execute(&sql).await.unwrap();
+        branch
+            .connect_client()
+            .await
+            .batch_execute(&sql)
+            .await
+            .unwrap();
     }
     for (arguments, expected) in [
         ("shop|-XAtc|TABLE items", "1\n"),

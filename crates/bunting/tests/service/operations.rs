@@ -44,7 +44,7 @@ async fn every_role_logs_json_and_stops_on_sigterm() {
         .await;
     let main = cluster.create_tenant("shop").await;
     assert!(
-        main.connect()
+        main.connect_client()
             .await
             .batch_execute("SELECT 1 / 0")
             .await
@@ -56,7 +56,7 @@ async fn every_role_logs_json_and_stops_on_sigterm() {
         cluster.read_metrics("controller-1").await.contains(series)
     })
     .await;
-    let nodes = cluster.run(&["node", "list"]).await;
+    let nodes = cluster.run_command(&["node", "list"]).await;
     let is_down = |node: &&serde_json::Value| node["state"] == "down";
     assert!(
         nodes["nodes"]

@@ -10,7 +10,11 @@ const COUNT: &str = "SELECT count(*) FROM items";
 async fn create_source(cluster: &TestCluster) -> Branch {
     let main = cluster.create_tenant("shop").await;
     let sql = "CREATE TABLE items AS SELECT generate_series(1, 10) id";
-    main.connect().await.batch_execute(sql).await.unwrap();
+    main.connect_client()
+        .await
+        .batch_execute(sql)
+        .await
+        .unwrap();
     main
 }
 
@@ -21,7 +25,11 @@ async fn expect_refusal(
     time: impl ToString,
     cause: &str,
 ) -> Timestamp {
-    let list_branches = async || cluster.run(&["branch", "list", &source.tenant]).await;
+    let list_branches = async || {
+        cluster
+            .run_command(&["branch", "list", &source.tenant])
+            .await
+    };
     let branches = list_branches().await;
     let failure = cluster.try_restore_branch(source, time).await.unwrap_err();
     assert_eq!(
@@ -40,7 +48,11 @@ async fn expect_refusal(
 
 async fn count_rows_at(cluster: &TestCluster, source: &Branch, time: Timestamp) -> i64 {
     query_i64(
-        &cluster.restore_branch(source, time).await.connect().await,
+        &cluster
+            .restore_branch(source, time)
+            .await
+            .connect_client()
+            .await,
         COUNT,
     )
     .await
@@ -63,7 +75,11 @@ async fn times_in_the_future_and_before_the_tenant_are_refused() {
     for time in ["1 hour ago", "8 days ago", "0001-01-01T00:00:00Z"] {
         let nearest = expect_refusal(&cluster, &main, time, "was created").await;
         assert!((start..loaded).contains(&nearest));
-        let client = cluster.restore_branch(&main, nearest).await.connect().await;
+        let client = cluster
+            .restore_branch(&main, nearest)
+            .await
+            .connect_client()
+            .await;
         assert_eq!(
             query_i64(&client, "SELECT count(to_regclass('items'))").await,
             0
@@ -99,7 +115,7 @@ async fn time_outside_the_window_is_refused() {
 async fn time_past_the_archived_point_is_refused_while_uploads_fail() {
     let cluster = TestCluster::start().await;
     let main = create_source(&cluster).await;
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     client
         .batch_execute("INSERT INTO items VALUES (11)")
         .await
@@ -132,7 +148,7 @@ async fn without_a_log_quorum_only_archived_times_are_restored() {
     let cluster = TestCluster::start().await;
     let main = create_source(&cluster).await;
     let loaded = get_current_time();
-    main.connect()
+    main.connect_client()
         .await
         .batch_execute("DELETE FROM items")
         .await

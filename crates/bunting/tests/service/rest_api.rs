@@ -12,7 +12,7 @@ pub fn create_http_client() -> reqwest::Client {
         .unwrap()
 }
 
-pub async fn send(request: reqwest::RequestBuilder) -> (u16, Value) {
+pub async fn send_request(request: reqwest::RequestBuilder) -> (u16, Value) {
     let response = request.send().await.unwrap();
     (response.status().as_u16(), response.json().await.unwrap())
 }
@@ -45,7 +45,7 @@ async fn repeated_creating_calls_create_one_object_despite_lost_responses() {
             let request = http
                 .post(format!("{url}/v1/{path}"))
                 .bearer_auth(local.get_api_token());
-            send(
+            send_request(
                 request
                     .header("idempotency-key", "same for every path")
                     .json(&body),
@@ -61,7 +61,7 @@ async fn repeated_creating_calls_create_one_object_despite_lost_responses() {
             "{path}: {responses:?}"
         );
     }
-    let list = cluster.run(&["branch", "list", "shop"]).await;
+    let list = cluster.run_command(&["branch", "list", "shop"]).await;
     assert_eq!(list["branches"].as_array().unwrap().len(), 3, "{list}");
 }
 
@@ -85,9 +85,9 @@ async fn concurrent_requests_for_one_name_have_one_winner() {
 async fn deleted_tenant_is_gone_and_its_name_starts_empty() {
     let cluster = TestCluster::start().await;
     let old = cluster.create_tenant("shop").await;
-    let client = old.connect().await;
+    let client = old.connect_client().await;
     client.batch_execute("CREATE TABLE items ()").await.unwrap();
-    cluster.run(&["tenant", "delete", "shop"]).await;
+    cluster.run_command(&["tenant", "delete", "shop"]).await;
     assert!(
         client
             .batch_execute("INSERT INTO items DEFAULT VALUES")
@@ -95,12 +95,15 @@ async fn deleted_tenant_is_gone_and_its_name_starts_empty() {
             .is_err()
     );
     assert_eq!(
-        cluster.run(&["tenant", "list"]).await,
+        cluster.run_command(&["tenant", "list"]).await,
         json!({ "tenants": [] })
     );
     let new = cluster.create_tenant("shop").await;
-    let count =
-        test_cluster::query_i64(&new.connect().await, "SELECT count(to_regclass('items'))").await;
+    let count = test_cluster::query_i64(
+        &new.connect_client().await,
+        "SELECT count(to_regclass('items'))",
+    )
+    .await;
     assert_eq!(count, 0);
     assert!(test_cluster::try_connect(&old.url).await.is_err());
 }
@@ -147,7 +150,7 @@ async fn malformed_and_oversized_requests_get_an_error_body() {
         ("GET", "/v2/tenants", "", 404, "openapi.json"),
         ("PUT", "/v1/tenants", "", 404, "PUT /v1/tenants"),
     ] {
-        let (actual, response) = send(
+        let (actual, response) = send_request(
             cluster
                 .build_api_request(method, path)
                 .body(body.to_owned()),
@@ -161,7 +164,7 @@ async fn malformed_and_oversized_requests_get_an_error_body() {
     }
     let body = "\u{feff}{\r\n\"name\": \"shop\"\r\n}\r\n";
     assert_eq!(
-        send(cluster.build_api_request("POST", "/v1/tenants").body(body))
+        send_request(cluster.build_api_request("POST", "/v1/tenants").body(body))
             .await
             .0,
         200

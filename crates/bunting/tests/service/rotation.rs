@@ -8,7 +8,7 @@ use tokio_postgres::error::SqlState;
 async fn rotation_fails_while_a_compute_may_keep_the_previous_password() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
-    let _session = main.connect().await;
+    let _session = main.connect_client().await;
     let command = ["tenant", "rotate-password", "shop"];
     cluster.pause_node("compute-1");
     let failure = cluster.expect_failure(&command).await;
@@ -27,11 +27,13 @@ async fn rotation_fences_the_compute_of_a_paused_host() {
         .start()
         .await;
     let main = cluster.create_tenant("shop").await;
-    let _session = main.connect().await;
+    let _session = main.connect_client().await;
     let details = cluster.show_branch(&main).await;
     let host = details["compute"]["host"].as_str().unwrap();
     cluster.pause_node(host);
-    cluster.run(&["tenant", "rotate-password", "shop"]).await;
+    cluster
+        .run_command(&["tenant", "rotate-password", "shop"])
+        .await;
     cluster.resume_node(host);
     let error = try_connect(&main.url).await.unwrap_err();
     assert_eq!(error.code(), Some(&SqlState::INVALID_PASSWORD));
@@ -41,15 +43,17 @@ async fn rotation_fences_the_compute_of_a_paused_host() {
 async fn cached_route_does_not_bring_the_previous_password_back() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
-    main.connect().await;
+    main.connect_client().await;
     cluster.suspend_compute(&main).await;
-    let rotation = cluster.run(&["tenant", "rotate-password", "shop"]).await;
+    let rotation = cluster
+        .run_command(&["tenant", "rotate-password", "shop"])
+        .await;
     cluster.restart_node("compute-1").await;
     cluster.kill_node("controller-1");
     let error = try_connect(&main.url).await.unwrap_err();
     assert_eq!(error.code(), Some(&SqlState::INVALID_PASSWORD));
     Branch::from(rotation["branches"][0].clone())
-        .connect()
+        .connect_client()
         .await;
 }
 
@@ -58,14 +62,16 @@ async fn host_with_an_empty_disk_does_not_accept_the_previous_password() {
     let cluster = TestCluster::start().await;
     let rotated = cluster.create_tenant("shop").await;
     let unchanged = cluster.create_tenant("blog").await;
-    tokio::join!(rotated.connect(), unchanged.connect());
+    tokio::join!(rotated.connect_client(), unchanged.connect_client());
     cluster.suspend_compute(&rotated).await;
-    let rotation = cluster.run(&["tenant", "rotate-password", "shop"]).await;
+    let rotation = cluster
+        .run_command(&["tenant", "rotate-password", "shop"])
+        .await;
     cluster.kill_node("controller-1");
     cluster.kill_node("compute-1");
     cluster.wipe_node("compute-1");
     cluster.start_node("compute-1").await;
-    unchanged.connect().await;
+    unchanged.connect_client().await;
 
     let check_previous_password = async {
         let error = try_connect(&rotated.url).await.unwrap_err();
@@ -74,7 +80,7 @@ async fn host_with_an_empty_disk_does_not_accept_the_previous_password() {
     let current = Branch::from(rotation["branches"][0].clone());
     tokio::join!(
         check_previous_password,
-        current.connect(),
+        current.connect_client(),
         cluster.start_controller_after_failed_start()
     );
 }
@@ -104,7 +110,7 @@ async fn branches_without_a_quorum_do_not_keep_the_new_password_from_others() {
             .then(|| Branch::from(details))
     })
     .await;
-    available.connect().await;
+    available.connect_client().await;
     cluster.kill_node("log-1");
     cluster.kill_node("log-2");
     let failure = (cluster.expect_failure(&["tenant", "rotate-password", "shop"])).await;

@@ -4,7 +4,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 use test_cluster::TestCluster;
 
-use crate::rest_api::send;
+use crate::rest_api::send_request;
 
 async fn start_cluster() -> TestCluster {
     let cluster = TestCluster::builder()
@@ -30,7 +30,7 @@ async fn call_controller(
         .request(method.parse::<Method>().unwrap(), url)
         .bearer_auth(local.get_api_token())
         .header("idempotency-key", "repeated");
-    send(request.json(body)).await
+    send_request(request.json(body)).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -38,8 +38,8 @@ async fn late_repetition_undoes_no_later_request() {
     let cluster = start_cluster().await;
     let read_state = async || {
         (
-            cluster.run(&["branch", "list", "shop"]).await,
-            cluster.run(&["tenant", "show", "shop"]).await,
+            cluster.run_command(&["branch", "list", "shop"]).await,
+            cluster.run_command(&["tenant", "show", "shop"]).await,
         )
     };
     for (request, body, later_command) in [
@@ -72,7 +72,9 @@ async fn late_repetition_undoes_no_later_request() {
     ] {
         let first = call_controller(&cluster, 0, request, &body).await;
         assert_eq!(first.0, 200, "{request}: {first:?}");
-        cluster.run(&Vec::from_iter(later_command.split(' '))).await;
+        cluster
+            .run_command(&Vec::from_iter(later_command.split(' ')))
+            .await;
         let expected = read_state().await;
         let repetition = call_controller(&cluster, 1, request, &body).await;
         assert_eq!(repetition.0, 200, "{request}: {repetition:?}");

@@ -104,7 +104,7 @@ async fn cursors_keep_their_view_in_random_transactions() {
     let (_cluster, main, _operator) = start_cluster().await;
     let sessions = (0..SESSION_COUNT).map(async |index| {
         let mut session = Session {
-            client: main.connect().await,
+            client: main.connect_client().await,
             index,
             random: SmallRng::seed_from_u64(index),
             cursors: Vec::new(),
@@ -121,7 +121,7 @@ async fn cursors_keep_their_view_in_random_transactions() {
 #[tokio::test]
 async fn cursors_see_rows_whose_deletion_looks_settled() {
     let (_cluster, main, _operator) = start_cluster().await;
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     for [first_change, deletion] in [
         [
             "INSERT INTO items VALUES (-1)",

@@ -5,8 +5,8 @@ use std::os::unix::fs::MetadataExt;
 use bench::ledger::{Ledger, LoadOptions};
 use futures::StreamExt;
 use test_cluster::{
-    Branch, TestCluster, WAIT_TIMEOUT, connect, query_i64, query_rows, query_text, wait_for_value,
-    wait_until,
+    Branch, TestCluster, WAIT_TIMEOUT, connect_client, query_i64, query_rows, query_text,
+    wait_for_value, wait_until,
 };
 use tokio_postgres::AsyncMessage;
 
@@ -32,7 +32,10 @@ async fn check_disk_use(cluster: &TestCluster, branch: &Branch) {
 }
 
 async fn count_spilled_bytes(cluster: &TestCluster) -> u64 {
-    let objects = cluster.connect_object_store().list("compute/").await;
+    let objects = cluster
+        .connect_object_store()
+        .list_objects("compute/")
+        .await;
     objects.unwrap().iter().map(|object| object.size).sum()
 }
 
@@ -53,8 +56,8 @@ async fn zipfian_load_on_ten_times_the_budget_is_exact() {
         (ledger.count_acknowledged() >= account_count as usize / 2).then_some(())
     })
     .await;
-    load.stop().await.unwrap();
-    let client = main.connect().await;
+    load.stop_writers().await.unwrap();
+    let client = main.connect_client().await;
     let size = query_i64(&client, "SELECT pg_total_relation_size('accounts')").await;
     assert!(size as u64 >= (10 * get_budget_mebibytes()) << 20);
     ledger.check_and_reconcile(&client).await.unwrap();
@@ -90,7 +93,7 @@ async fn one_transaction_loads_ten_times_the_budget() {
 async fn idle_transaction_keeps_its_view_while_others_write() {
     let cluster = configure_small_computes().start().await;
     let (main, client) = create_tenant(&cluster).await;
-    let idle = main.connect().await;
+    let idle = main.connect_client().await;
     // Updating its own rows gives them combo command IDs, which exist only in this backend.
     let sql = "CREATE TABLE own (id integer, version integer);
         COMMIT; BEGIN;
@@ -178,7 +181,7 @@ async fn upserts_and_vacuum_race_under_continuous_eviction() {
     execute_sql(&client, sql).await;
     let (writer_count, round_count, batch_size) = (4, 30, 500);
     let writers = (0..writer_count).map(async |_| {
-        let writer = main.connect().await;
+        let writer = main.connect_client().await;
         for round in 0..round_count {
             let sql = format!(
                 "INSERT INTO counters
@@ -270,7 +273,7 @@ async fn database_copies_survive_continuous_eviction() {
     for strategy in ["file_copy", "wal_log"] {
         let sql = format!("CREATE DATABASE {strategy} TEMPLATE app STRATEGY {strategy}");
         execute_sql(&client, &sql).await;
-        let copy = connect(&main.url.replace("/app", &format!("/{strategy}"))).await;
+        let copy = connect_client(&main.url.replace("/app", &format!("/{strategy}"))).await;
         check_table(&copy, "logged", 8000).await;
         check_table(&copy, "unlogged", 500).await;
     }
@@ -287,12 +290,12 @@ async fn database_copy_keeps_an_unlogged_index_that_a_crash_reset() {
     execute_sql(&client, sql).await;
     let client = crash_compute(&cluster, &main).await;
     // An open transaction stalls the barrier, so that eviction does not wait for the copy to end.
-    let blocker = connect(&main.url.replace("/app", "/postgres")).await;
+    let blocker = connect_client(&main.url.replace("/app", "/postgres")).await;
     execute_sql(&blocker, "BEGIN; SELECT pg_current_xact_id()").await;
     let sql = "INSERT INTO items SELECT id, make_payload(id) FROM generate_series(1, 8000) id";
     execute_sql(&client, sql).await;
     execute_sql(&client, "CREATE DATABASE second TEMPLATE app").await;
-    let copy = connect(&main.url.replace("/app", "/second")).await;
+    let copy = connect_client(&main.url.replace("/app", "/second")).await;
     check_table(&copy, "items", 8000).await;
     // The loss depends on the timing of the sweep, and its cause does not.
     let sql = "CREATE EXTENSION pageinspect;

@@ -47,7 +47,7 @@ async fn execute_sql(client: &Client, sql: &str) {
 /// Creates a tenant that has `make_payload`, and connects to it.
 async fn create_tenant(cluster: &TestCluster) -> (Branch, Client) {
     let main = cluster.create_tenant("shop").await;
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     execute_sql(&client, PAYLOAD_FUNCTION).await;
     (main, client)
 }
@@ -85,7 +85,7 @@ async fn read_compute_metric(cluster: &TestCluster, name: &str) -> f64 {
 /// Kills the compute, and connects to its successor.
 async fn crash_compute(cluster: &TestCluster, branch: &Branch) -> Client {
     let arguments = ["compute", "restart", &branch.tenant, &branch.name, "--kill"];
-    cluster.run(&arguments).await;
+    cluster.run_command(&arguments).await;
     branch.wait_for_connection().await
 }
 

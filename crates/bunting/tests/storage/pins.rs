@@ -45,7 +45,7 @@ async fn speculative_insertion_keeps_its_token() {
         CREATE UNIQUE INDEX ON items (get_key(id));
         SELECT pg_advisory_lock(1)";
     execute_sql(&client, sql).await;
-    let loser = main.connect().await;
+    let loser = main.connect_client().await;
     let upsert = "INSERT INTO items VALUES (1, 'loser') ON CONFLICT DO NOTHING";
     tokio::join!(execute_sql(&loser, upsert), async {
         wait_for_wait_event(&client, "advisory").await;
@@ -80,11 +80,11 @@ async fn split_during_vacuum_keeps_its_cycle_id() {
     let size_query = "SELECT pg_indexes_size('items')";
     let index_size = query_i64(&client, size_query).await;
     // An index-only scan keeps its leaf page pinned, which stops VACUUM at that block.
-    let reader = main.connect().await;
+    let reader = main.connect_client().await;
     let sql = "SET enable_seqscan = off; SET enable_bitmapscan = off; BEGIN;
         DECLARE scan CURSOR FOR SELECT id FROM items WHERE id >= 50000 ORDER BY id; FETCH scan";
     execute_sql(&reader, sql).await;
-    let vacuum_client = main.connect().await;
+    let vacuum_client = main.connect_client().await;
     tokio::join!(execute_sql(&vacuum_client, vacuum), async {
         wait_for_wait_event(&client, "BufferPin").await;
         let sql = "INSERT INTO items SELECT generate_series(80001, 80009)";

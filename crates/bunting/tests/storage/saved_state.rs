@@ -41,10 +41,12 @@ async fn unlogged_tables_survive_clean_stops_only() {
     add_shapes(&client).await;
 
     cluster.suspend_compute(&main).await;
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     add_shapes(&client).await;
-    cluster.run(&["compute", "restart", "shop", "main"]).await;
-    let client = main.connect().await;
+    cluster
+        .run_command(&["compute", "restart", "shop", "main"])
+        .await;
+    let client = main.connect_client().await;
     add_shapes(&client).await;
     let client = move_to_empty_host(&cluster, &main).await;
     check_table(&client, "items", row_count).await;
@@ -52,8 +54,12 @@ async fn unlogged_tables_survive_clean_stops_only() {
     assert_eq!(query_i64(&client, "SELECT max(id) FROM shapes").await, 9000);
 
     cluster.suspend_compute(&main).await;
-    let copy = cluster.create_branch(&main, "copy").await.connect().await;
-    assert_eq!(count_shapes(&main.connect().await).await, 9000);
+    let copy = cluster
+        .create_branch(&main, "copy")
+        .await
+        .connect_client()
+        .await;
+    assert_eq!(count_shapes(&main.connect_client().await).await, 9000);
     for client in [copy, crash_compute(&cluster, &main).await] {
         check_table(&client, "items", 0).await;
         assert_eq!(count_shapes(&client).await, 0);
@@ -62,7 +68,7 @@ async fn unlogged_tables_survive_clean_stops_only() {
     }
     // The state of the earlier clean stops must not come back.
     cluster.suspend_compute(&main).await;
-    let client = main.connect().await;
+    let client = main.connect_client().await;
     check_table(&client, "items", 0).await;
     assert_eq!(count_shapes(&client).await, 3000);
 }
@@ -102,7 +108,7 @@ async fn statistics_free_space_and_sequences_survive_a_clean_stop() {
     assert_eq!(query_i64(&client, "SELECT nextval('numbers')").await, 2);
     let copy = cluster.create_branch(&main, "copy").await;
     assert!(is_free_space_reused(&client).await);
-    assert!(is_free_space_reused(&copy.connect().await).await);
+    assert!(is_free_space_reused(&copy.connect_client().await).await);
 }
 
 #[tokio::test]
@@ -116,7 +122,7 @@ async fn free_space_reaches_branches_and_survives_a_crash() {
         // A branch ends at its source's last commit.
         execute_sql(&client, "SELECT pg_current_xact_id()").await;
         let copy = cluster.create_branch(&main, &names.next().unwrap()).await;
-        is_free_space_reused(&copy.connect().await).await
+        is_free_space_reused(&copy.connect_client().await).await
     })
     .await;
     assert!(is_free_space_reused(&crash_compute(&cluster, &main).await).await);
@@ -127,7 +133,7 @@ async fn unlogged_tables_survive_a_restart_of_the_cluster() {
     let cluster = TestCluster::start().await;
     let (main, client) = create_tenant(&cluster).await;
     load_table(&client, "UNLOGGED", "items", 6000).await;
-    cluster.run(&["down"]).await;
+    cluster.run_command(&["down"]).await;
     cluster.start_all_nodes().await;
     check_table(&main.wait_for_connection().await, "items", 6000).await;
 }
@@ -169,14 +175,14 @@ async fn autovacuum_runs_on_a_tenant_that_suspends_often() {
     drop(client);
     for round in 0..3 {
         let sql = format!("DELETE FROM items WHERE id % 100 = {round}");
-        execute_sql(&main.connect().await, &sql).await;
+        execute_sql(&main.connect_client().await, &sql).await;
         wait_until_suspended(&cluster, &main).await;
     }
     // On a loaded machine, a worker may miss one run.
     let sql = "SELECT autovacuum_count, n_dead_tup FROM pg_stat_user_tables";
     wait_until("autovacuum has removed the dead rows", async || {
         wait_until_suspended(&cluster, &main).await;
-        query_rows(&main.connect().await, sql).await == [["1", "0"]]
+        query_rows(&main.connect_client().await, sql).await == [["1", "0"]]
     })
     .await;
 }

@@ -1,6 +1,6 @@
 //! A sequence never repeats a value that a commit stored, also after a command has copied it.
 
-use test_cluster::{connect, query_i64};
+use test_cluster::{connect_client, query_i64};
 
 use crate::*;
 
@@ -16,7 +16,7 @@ async fn check_sequence_after(table_kind: &str, command: &str, database: &str) {
     execute_sql(&client, &sql).await;
     execute_sql(&client, command).await;
     let insert_row = async |branch: &Branch| {
-        let client = connect(&branch.url.replace("/app", &format!("/{database}"))).await;
+        let client = connect_client(&branch.url.replace("/app", &format!("/{database}"))).await;
         query_i64(&client, insertion).await
     };
     assert_eq!(insert_row(&main).await, 2);

@@ -16,18 +16,22 @@ async fn check_suite(suite: Suite) {
         .start()
         .await;
     let main = cluster.create_tenant("suite").await;
-    let installed = suite.install(cluster.get_scratch_directory(), EXCLUDED_TESTS);
+    let installed = suite.install_files(cluster.get_scratch_directory(), EXCLUDED_TESTS);
     let pid = cluster.get_postmaster_pid(&main).await;
     let mut driver = Command::new(installed.get_program());
     driver.arg(format!("--host=/proc/{pid}/cwd/operator"));
     driver.args(["--port=5432", "--user=bunting_admin"]);
-    let run = tokio::task::spawn_blocking(move || installed.run(&mut driver));
+    let run = tokio::task::spawn_blocking(move || installed.run_tests(&mut driver));
     if let Err(report) = run.await.unwrap() {
         panic!("{report}");
     }
     assert_eq!(cluster.get_postmaster_pid(&main).await, pid);
     // Spill objects would hide a page node that had stopped ingesting.
-    cluster.create_branch(&main, "copy").await.connect().await;
+    cluster
+        .create_branch(&main, "copy")
+        .await
+        .connect_client()
+        .await;
     for name in ["pages_evicted_total", "pages_fetched_total"] {
         let count = read_compute_metric(&cluster, name).await;
         println!("{name}: {count}");

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use stock_postgres::{prepare_test_sources, run_command};
-use test_cluster::{connect, query_i64, query_rows};
+use test_cluster::{connect_client, query_i64, query_rows};
 
 use crate::*;
 
@@ -50,7 +50,7 @@ async fn check_rows(client: &Client, step_count: u64) {
 /// Freezing every database lets PostgreSQL truncate the SLRUs and move its wraparound limits.
 async fn freeze_databases(cluster: &TestCluster, branch: &Branch) {
     for database in ["template0", "template1", "postgres", "app"] {
-        let client = connect(&cluster.get_operator_url(branch, database).await).await;
+        let client = connect_client(&cluster.get_operator_url(branch, database).await).await;
         execute_sql(&client, "VACUUM FREEZE").await;
     }
 }

@@ -45,8 +45,8 @@ async fn write_fixture() {
     };
     catalog.update_cluster(change).await.unwrap();
     let mut objects = BTreeMap::new();
-    for entry in client.list("").await.unwrap() {
-        let object = client.get(&entry.key).await.unwrap().unwrap();
+    for entry in client.list_objects("").await.unwrap() {
+        let object = client.get_object(&entry.key).await.unwrap().unwrap();
         objects.insert(entry.key, object.bytes.to_vec());
     }
     std::fs::write(FIXTURE_PATH, postcard::to_stdvec(&objects).unwrap()).unwrap();
@@ -61,7 +61,7 @@ async fn reads_format_version_1() {
         postcard::from_bytes(&std::fs::read(FIXTURE_PATH).unwrap()).unwrap();
     let client = ObjectClient::in_memory();
     for (key, bytes) in objects {
-        client.put(&key, bytes.into()).await.unwrap();
+        client.put_object(&key, bytes.into()).await.unwrap();
     }
     let catalog = Catalog::new(&client);
     assert_eq!(catalog.get_cluster().await.unwrap(), build_cluster());

@@ -86,7 +86,7 @@ impl LogSender {
         let checkpoint_end = start.end.lsn + checkpoint_wal.len() as u64;
         self.get_channel().set_start_lsn(checkpoint_end.0);
         self.writer
-            .append(checkpoint_wal, start.end.max_commit_time);
+            .append_payload(checkpoint_wal, start.end.max_commit_time);
         let observer = self.observer.clone();
         storage.track_committed_lsn(Arc::new(move || Lsn(observer.channel.get_durable_lsn())));
         let shipper = Shipper {
@@ -96,9 +96,11 @@ impl LogSender {
             step_detector: self.step_detector,
             throttle: Throttle::new(self.bytes_per_second.clone(), storage, ingest_lag_max),
         };
-        self.thread
-            .runtime
-            .spawn(self.closed.clone().run_until_cancelled_owned(shipper.run()));
+        self.thread.runtime.spawn(
+            self.closed
+                .clone()
+                .run_until_cancelled_owned(shipper.ship_log()),
+        );
         checkpoint_end
     }
 

@@ -40,7 +40,7 @@ enum Pause {
 }
 
 impl Shipper {
-    pub async fn run(mut self) {
+    pub async fn ship_log(mut self) {
         let shipping = AssertUnwindSafe(self.ship_until_failure()).catch_unwind();
         let Err(error) = shipping
             .await
@@ -107,7 +107,7 @@ impl Shipper {
         if let Some((payload, max_commit_time)) = self.framer.take_frame()? {
             // After the read, so that it covers every timestamp in the frame.
             self.step_detector.check_clock()?;
-            self.writer.append(payload, max_commit_time);
+            self.writer.append_payload(payload, max_commit_time);
         }
         Ok(byte_count)
     }

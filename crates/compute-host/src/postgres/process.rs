@@ -126,7 +126,7 @@ impl Launcher {
     }
 
     /// Returns the process and the pipe that carries its stdout and stderr.
-    pub async fn launch(&self, command: Command) -> io::Result<(Process, pipe::Receiver)> {
+    pub async fn launch_process(&self, command: Command) -> io::Result<(Process, pipe::Receiver)> {
         let (reply, response) = oneshot::channel();
         self.0
             .send((command, reply))
@@ -371,7 +371,7 @@ mod tests {
         command
             .inherit_descriptor(File::open("/").unwrap().as_fd())
             .unwrap();
-        let (process, mut output) = launcher.launch(command).await.unwrap();
+        let (process, mut output) = launcher.launch_process(command).await.unwrap();
         let mut text = String::new();
         output.read_to_string(&mut text).await.unwrap();
         assert_eq!(text, "a b,\n0\n1\n2\n3\n");
@@ -384,7 +384,7 @@ mod tests {
         let command = Command::new("/missing/program".into(), None);
         let error = Launcher::start()
             .unwrap()
-            .launch(command)
+            .launch_process(command)
             .await
             .err()
             .unwrap();

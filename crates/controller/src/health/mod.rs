@@ -88,7 +88,7 @@ impl Controller {
 /// Keeps one ping task running for each registered node.
 pub async fn watch_nodes(controller: Arc<Controller>) {
     loop {
-        controller.node.directory.refresh().await;
+        controller.node.directory.refresh_records().await;
         let records = controller.node.directory.get_known_nodes();
         update_observations(&controller, records);
         controller.health.get_trusted_time();

@@ -65,7 +65,7 @@ impl RateLimits {
 }
 
 /// Stores the [`Caller`] in the request, or refuses it.
-pub async fn authenticate(
+pub async fn authenticate_request(
     axum::extract::State(controller): State,
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
     request: Request,
@@ -92,7 +92,7 @@ pub async fn authenticate(
 /// A tenant's token is `NAME.SECRET`. Only hashes are compared, so timing reveals no token.
 async fn identify_caller(controller: &Controller, token: &str, address: IpAddr) -> Result<Caller> {
     let hash = hash_token(token);
-    if hash == hash_token(controller.options.api_token.expose()) {
+    if hash == hash_token(controller.options.api_token.expose_value()) {
         return Ok(Caller::Operator);
     }
     let refusal = || Error::new(ErrorCode::Unauthorized, "the API token is not valid");

@@ -60,9 +60,11 @@ async fn create_branch(
 ) -> Result<Json<api::Branch>> {
     let clock = controller.start_request_clock().await;
     let target = match &body.lsn {
-        Some(lsn) => {
-            require_operator(&caller).and(lsn.parse().map(Target::Lsn).map_err(Error::invalid))?
-        }
+        Some(lsn) => require_operator(&caller).and(
+            lsn.parse()
+                .map(Target::Lsn)
+                .map_err(Error::new_invalid_value),
+        )?,
         None => Target::Head,
     };
     let request = ForkRequest {

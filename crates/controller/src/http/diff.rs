@@ -86,7 +86,7 @@ impl Controller {
         .await?;
         ingress::read_value::<rpc::Result<Admission>>(&mut stream).await??;
         let address = ingress::get_socket(&stream).local_addr();
-        ingress::start_relay(&mut stream, address.map_err(Error::unavailable)?).await?;
+        ingress::start_relay(&mut stream, address.map_err(Error::new_unavailable)?).await?;
         let mut config = pg_diff::Config::new();
         config
             .user(OWNER_ROLE)
@@ -114,7 +114,7 @@ async fn compare_branches(
         .chain([database])
         .any(|name| name.contains('\0'))
     {
-        return Err(Error::invalid(
+        return Err(Error::new_invalid_value(
             "a table or database name contains a NUL character",
         ));
     }
@@ -129,7 +129,7 @@ async fn compare_branches(
     };
     let comparison =
         (tokio::time::timeout(PREPARATION_TIMEOUT, prepare).await).map_err(|_| {
-            Error::unavailable(format!(
+            Error::new_unavailable(format!(
                 "the branches did not answer within {PREPARATION_TIMEOUT:?}"
             ))
         })??;
@@ -137,7 +137,7 @@ async fn compare_branches(
     let closed = output.wait_until_closed();
     tokio::spawn(async move {
         tokio::select! {
-            () = comparison.run(output) => {}
+            () = comparison.write_differences(output) => {}
             () = closed => {}
         }
         drop(permit);

@@ -20,7 +20,7 @@ const BODY_BYTES_MAX: usize = 64 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn check_name(name: &str) -> Result<String> {
-    node::parse_name(name).map_err(Error::invalid)
+    node::parse_name(name).map_err(Error::new_invalid_value)
 }
 
 pub fn check_branch_name(name: Option<&str>) -> Result<String> {
@@ -44,7 +44,7 @@ fn get_caller(parts: &Parts) -> &Caller {
 async fn parse_path<T: DeserializeOwned + Send>(parts: &mut Parts) -> Result<T> {
     let path = Path::<T>::from_request_parts(parts, &()).await;
     path.map(|path| path.0)
-        .map_err(|rejection| Error::invalid(rejection.body_text()))
+        .map_err(|rejection| Error::new_invalid_value(rejection.body_text()))
 }
 
 /// Proof that the caller is the operator.
@@ -153,7 +153,7 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Parameters<T> {
         let query = Query::try_from_uri(&parts.uri);
         query
             .map(|query| Self(query.0))
-            .map_err(|rejection| Error::invalid(rejection.body_text()))
+            .map_err(|rejection| Error::new_invalid_value(rejection.body_text()))
     }
 }
 
@@ -163,12 +163,12 @@ pub async fn receive_body(request: Request) -> Result<Request> {
     let read = tokio::time::timeout(BODY_TIMEOUT, axum::body::to_bytes(body, BODY_BYTES_MAX));
     let bytes = (read.await)
         .map_err(|_| {
-            Error::invalid(format!(
+            Error::new_invalid_value(format!(
                 "the request body took longer than {BODY_TIMEOUT:?}"
             ))
         })?
         .map_err(|error| {
-            Error::invalid(format!(
+            Error::new_invalid_value(format!(
                 "cannot read the request body: {error}; a body has at most {BODY_BYTES_MAX} bytes"
             ))
         })?;
@@ -183,7 +183,7 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
 
     async fn from_request(request: Request, state: &S) -> Result<Self> {
         let bytes = Bytes::from_request(request, state).await;
-        let bytes = bytes.map_err(|rejection| Error::invalid(rejection.body_text()))?;
+        let bytes = bytes.map_err(|rejection| Error::new_invalid_value(rejection.body_text()))?;
         let json = match bytes
             .strip_prefix("\u{feff}".as_bytes())
             .unwrap_or(&bytes)
@@ -194,6 +194,6 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
         };
         let body = serde_json::from_slice(json);
         body.map(Self)
-            .map_err(|error| Error::invalid(format!("invalid request body: {error}")))
+            .map_err(|error| Error::new_invalid_value(format!("invalid request body: {error}")))
     }
 }

@@ -49,7 +49,7 @@ impl Controller {
         if let (Some(since), Some(until)) = (since, until)
             && since > until
         {
-            return Err(Error::invalid(format!(
+            return Err(Error::new_invalid_value(format!(
                 "since ({since}) is after until ({until})"
             )));
         }
@@ -74,7 +74,7 @@ fn check_range<T: PartialOrd + std::fmt::Debug>(
 ) -> Result<T> {
     match range.contains(&value) {
         true => Ok(value),
-        false => Err(Error::invalid(format!(
+        false => Err(Error::new_invalid_value(format!(
             "{name} is {value:?}, expected {:?} to {:?}",
             range.start(),
             range.end()

@@ -58,7 +58,7 @@ impl IntoResponse for Error {
     }
 }
 
-pub async fn serve(
+pub async fn serve_api(
     controller: Arc<Controller>,
     listener: TcpListener,
     tls: Option<Arc<rustls::ServerConfig>>,
@@ -97,7 +97,7 @@ fn build_router(controller: Arc<Controller>) -> axum::Router {
         .merge(nodes::build_routes())
         .route_layer(middleware::from_fn_with_state(
             controller.clone(),
-            access::authenticate,
+            access::authenticate_request,
         ))
         .routes(routes!(get_health))
         .split_for_parts();

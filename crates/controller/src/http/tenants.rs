@@ -209,7 +209,7 @@ async fn verify_tenant(
     Body(body): Body<api::Verify>,
 ) -> Result<Json<api::Verification>> {
     let verification = controller
-        .verify(&path.tenant, body.branch.as_deref())
+        .verify_by_name(&path.tenant, body.branch.as_deref())
         .await?;
     let problem_count = verification.problems.len();
     if problem_count == 0 {

@@ -97,7 +97,8 @@ impl Controller {
                 writer_generation: branch.writer_generation,
                 cpu_percent_min: topology.get_overload_percent(),
             };
-            let is_released = (self.node.client).call(&branch.compute_host.address, &request);
+            let is_released =
+                (self.node.client).send_request(&branch.compute_host.address, &request);
             let computes = is_released.await.ok()?.then(|| vec![planned])?;
             self.apply_moves(tenant.clone(), Vec::new(), computes)
                 .await
@@ -157,13 +158,13 @@ impl Controller {
             // A task of its own, because a later pass would not repeat the steps after the update.
             true => tokio::spawn(self.clone().hand_over(tenant, shards, computes))
                 .await
-                .map_err(Error::unavailable)??,
+                .map_err(Error::new_unavailable)??,
             false => tenant,
         };
         let mut nodes = (tenant.page_shards.iter().map(|shard| &shard.node))
             .chain(tenant.iter_branches().map(|branch| &branch.compute_host));
         match nodes.find(|node| topology.is_draining(node)) {
-            Some(node) => Err(Error::unavailable(format!(
+            Some(node) => Err(Error::new_unavailable(format!(
                 "no node can take over from {}",
                 node.name
             ))),

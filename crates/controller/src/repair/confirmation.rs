@@ -48,7 +48,7 @@ impl Controller {
         for (member, state) in members.iter().zip(&states) {
             if *state == MemberState::Unreachable && topology.is_member_available(member) {
                 let name = &member.node.name;
-                return Err(Error::unavailable(format!(
+                return Err(Error::new_unavailable(format!(
                     "{name} answers pings, but no query"
                 )));
             }
@@ -64,7 +64,7 @@ impl Controller {
                     restarted_nodes,
                     unreachable_nodes,
                 };
-                Err(Error::unavailable(format!("{}: {error}", branch.name)))
+                Err(Error::new_unavailable(format!("{}: {error}", branch.name)))
             }
         }
     }

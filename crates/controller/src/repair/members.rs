@@ -48,7 +48,7 @@ fn plan_joint_configuration(
         joint.next_members = Some(members);
     }
     let refuse = |reason| {
-        Err(Error::unavailable(format!(
+        Err(Error::new_unavailable(format!(
             "log of {}: {reason}",
             branch.name
         )))

@@ -165,7 +165,7 @@ impl Controller {
             sleep(retry_delay).await;
             retry_delay = (retry_delay * 2).min(RETRY_DELAY_MAX);
         }
-        Err(Error::unavailable(format!(
+        Err(Error::new_unavailable(format!(
             "{} tenants remain",
             names.len()
         )))

@@ -94,7 +94,7 @@ impl<'a> ChainHistory<'a> {
         )
     }
 
-    pub fn contains(&self, forest: &Forest, id: TransactionId) -> bool {
+    pub fn contains_transaction(&self, forest: &Forest, id: TransactionId) -> bool {
         let index = forest.get_depth(id).checked_sub(1);
         let transaction = index.and_then(|index| self.path.get(index));
         transaction.map_or(NO_TRANSACTION, |transaction| transaction.id) == id
@@ -132,7 +132,7 @@ impl<'a> ChainHistory<'a> {
             (pairs.take(history.inherited_depth)).for_each(|(time, source)| *time = *source);
         }
         for seen in observations.iter().filter(|seen| !seen.is_from_copy) {
-            if seen.head != NO_TRANSACTION && history.contains(forest, seen.head) {
+            if seen.head != NO_TRANSACTION && history.contains_transaction(forest, seen.head) {
                 let time = &mut history.confirmation_times[forest.get_depth(seen.head) - 1];
                 *time = seen.time.min(*time);
             }
@@ -157,7 +157,7 @@ impl<'a> ChainHistory<'a> {
             if id != NO_TRANSACTION && forest.find_node(id).is_none() {
                 let message = format!("{branch}: transaction {id} is visible without a COMMIT");
                 report.add_violation(Promise::Atomicity, seen.time, message);
-            } else if !self.contains(forest, id) {
+            } else if !self.contains_transaction(forest, id) {
                 let (promise, evidence) = match seen.is_from_copy {
                     true => (Promise::ExactCopies, "is in a copy"),
                     false => (Promise::Durability, "was acknowledged or read"),

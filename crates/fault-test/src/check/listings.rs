@@ -24,7 +24,9 @@ pub(super) fn check_listings(
             if !listed_ids.insert(id) {
                 report_problem(id, "is listed twice");
             }
-            let Some(chain_index) = chains.iter().position(|chain| chain.contains(forest, id))
+            let Some(chain_index) = chains
+                .iter()
+                .position(|chain| chain.contains_transaction(forest, id))
             else {
                 report_problem(id, "is listed, but the branch did not commit it");
                 continue;

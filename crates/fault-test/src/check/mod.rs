@@ -88,7 +88,7 @@ impl<'a> EventIndex<'a> {
 }
 
 pub fn check_record(events: &[Event]) -> Report {
-    let mut report = Report::summarize(events);
+    let mut report = Report::summarize_events(events);
     let index = index_events(events, &mut report);
     let forest = Forest::build(&index);
     let histories = Histories::build(&index, &forest, &mut report);

@@ -49,7 +49,7 @@ pub struct Violations {
 }
 
 impl Report {
-    pub(super) fn summarize(events: &[Event]) -> Self {
+    pub(super) fn summarize_events(events: &[Event]) -> Self {
         let mut report = Self::default();
         let mut pending_transactions = HashMap::new();
         let mut computes_by_branch: HashMap<_, HashSet<_>> = HashMap::new();

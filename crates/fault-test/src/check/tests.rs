@@ -37,8 +37,10 @@ impl RecordBuilder {
         let (branch, interval) = (MAIN.to_owned(), build_interval(0, 1));
         let tenant = Tenant { branch, interval };
         let events = vec![Event::Settings(settings), Event::Tenant(tenant)];
-        let builder = Self { events }.commit(MAIN, 1, 0).commit(MAIN, 2, 0);
-        builder.commit(MAIN, 3, 1).commit(MAIN, 4, 2)
+        let builder = Self { events }
+            .add_commit(MAIN, 1, 0)
+            .add_commit(MAIN, 2, 0);
+        builder.add_commit(MAIN, 3, 1).add_commit(MAIN, 4, 2)
     }
 
     fn add_event(mut self, event: Event) -> Self {
@@ -60,12 +62,12 @@ impl RecordBuilder {
         }))
     }
 
-    fn commit(self, branch: &str, id: TransactionId, previous_id: TransactionId) -> Self {
+    fn add_commit(self, branch: &str, id: TransactionId, previous_id: TransactionId) -> Self {
         let time = (id as Time * 10 + 2) * SECOND;
         (self.send_commit(branch, id, previous_id)).add_event(Event::Acknowledgement { id, time })
     }
 
-    fn read(self, branch: &str, kind: ReadKind, time: Time, ids: &[TransactionId]) -> Self {
+    fn add_read(self, branch: &str, kind: ReadKind, time: Time, ids: &[TransactionId]) -> Self {
         let mut heads = vec![NO_TRANSACTION; CHAIN_COUNT];
         for &id in ids {
             heads[usize::from(id.is_multiple_of(2))] = id;
@@ -99,11 +101,11 @@ impl RecordBuilder {
     /// Copies `MAIN` to `COPY` at second 45.
     fn copy_main(self, restore_time: Option<Time>, ids: &[TransactionId]) -> Self {
         self.request_copy((MAIN, COPY), 45, restore_time, CopyOutcome::Created)
-            .read(COPY, ReadKind::First, 46, ids)
+            .add_read(COPY, ReadKind::First, 46, ids)
     }
 
     /// Refuses a restore at second 200.
-    fn refuse(self, restore_time: Time, nearest: Option<Time>) -> Self {
+    fn add_refusal(self, restore_time: Time, nearest: Option<Time>) -> Self {
         let nearest_reachable = nearest.map(|time| time * SECOND);
         let outcome = CopyOutcome::Refused { nearest_reachable };
         self.request_copy((MAIN, COPY), 200, Some(restore_time), outcome)
@@ -160,13 +162,13 @@ fn build_record() -> RecordBuilder {
 #[test]
 fn accepts_a_correct_record_and_counts_its_events() {
     let record = build_record()
-        .read(MAIN, Ordinary, 31, &[1, 2])
-        .read(MAIN, Ordinary, 31, &[1, 2, 3])
+        .add_read(MAIN, Ordinary, 31, &[1, 2])
+        .add_read(MAIN, Ordinary, 31, &[1, 2, 3])
         .copy_main(Some(25), &[1, 2])
-        .commit(COPY, 5, 1)
-        .commit(MAIN, 7, 3)
-        .read(COPY, Last, 80, &[1, 2, 5])
-        .read(MAIN, Last, 80, &[1, 2, 3, 4, 7]);
+        .add_commit(COPY, 5, 1)
+        .add_commit(MAIN, 7, 3)
+        .add_read(COPY, Last, 80, &[1, 2, 5])
+        .add_read(MAIN, Last, 80, &[1, 2, 3, 4, 7]);
     let report = check_record(&record.events);
     assert_eq!(report.acknowledged_commit_count, 6);
     assert_eq!(report.compute_restart_count, 2);
@@ -177,45 +179,48 @@ fn accepts_a_correct_record_and_counts_its_events() {
 fn accepts_either_outcome_of_an_unacknowledged_commit() {
     for ids in [&[1, 2, 3, 4][..], &[1, 2, 3, 4, 5]] {
         let record = build_record().send_commit(MAIN, 5, 3);
-        record.read(MAIN, Last, 60, ids).expect_violations(&[]);
+        record.add_read(MAIN, Last, 60, ids).expect_violations(&[]);
     }
 }
 
 #[test]
 fn detects_a_lost_last_commit() {
-    let record = build_record().read(MAIN, Last, 60, &[1, 2, 3]);
+    let record = build_record().add_read(MAIN, Last, 60, &[1, 2, 3]);
     record.expect_violations(&[Durability]);
 }
 
 #[test]
 fn detects_a_commit_that_a_new_writer_overwrote() {
-    (build_record().commit(MAIN, 5, 1)).expect_violations(&[Durability]);
+    (build_record().add_commit(MAIN, 5, 1)).expect_violations(&[Durability]);
 }
 
 #[test]
 fn detects_the_loss_of_an_unacknowledged_commit_that_was_read() {
     build_record()
         .send_commit(MAIN, 5, 3)
-        .read(MAIN, Ordinary, 55, &[1, 2, 3, 4, 5])
-        .commit(MAIN, 7, 3)
+        .add_read(MAIN, Ordinary, 55, &[1, 2, 3, 4, 5])
+        .add_commit(MAIN, 7, 3)
         .expect_violations(&[Durability]);
 }
 
 #[test]
 fn detects_a_stale_read() {
-    let record = build_record().read(MAIN, Ordinary, 33, &[1, 2]);
+    let record = build_record().add_read(MAIN, Ordinary, 33, &[1, 2]);
     record.expect_violations(&[FreshReads]);
 }
 
 #[test]
 fn detects_a_stale_read_inside_a_transaction() {
-    (build_record().send_commit(MAIN, 5, 1).commit(MAIN, 7, 3)).expect_violations(&[FreshReads]);
+    (build_record()
+        .send_commit(MAIN, 5, 1)
+        .add_commit(MAIN, 7, 3))
+    .expect_violations(&[FreshReads]);
 }
 
 #[test]
 fn detects_a_partial_transaction() {
     build_record()
-        .read(MAIN, Last, 60, &[1, 2, 3, 4])
+        .add_read(MAIN, Last, 60, &[1, 2, 3, 4])
         .edit_last_event(|event| match event {
             Event::Read(read) => read.digest = Some(build_digest(&[1, 2, 3])),
             _ => unreachable!(),
@@ -225,7 +230,7 @@ fn detects_a_partial_transaction() {
 
 #[test]
 fn detects_a_transaction_that_was_never_committed() {
-    let record = build_record().read(MAIN, Ordinary, 5, &[9]);
+    let record = build_record().add_read(MAIN, Ordinary, 5, &[9]);
     record.expect_violations(&[Atomicity]);
 }
 
@@ -275,8 +280,8 @@ fn detects_a_copy_of_a_commit_that_the_source_discarded() {
     build_record()
         .send_commit(MAIN, 5, 3)
         .request_copy((MAIN, COPY), 55, None, CopyOutcome::Created)
-        .read(COPY, First, 56, &[1, 2, 3, 4, 5])
-        .commit(MAIN, 7, 3)
+        .add_read(COPY, First, 56, &[1, 2, 3, 4, 5])
+        .add_commit(MAIN, 7, 3)
         .expect_violations(&[ExactCopies]);
 }
 
@@ -285,7 +290,7 @@ fn detects_a_restore_that_shrinks_when_repeated() {
     build_record()
         .copy_main(Some(31), &[1, 2, 3])
         .request_copy((MAIN, "shop/second"), 50, Some(31), CopyOutcome::Created)
-        .read("shop/second", First, 51, &[1, 2])
+        .add_read("shop/second", First, 51, &[1, 2])
         .expect_violations(&[ExactCopies]);
 }
 
@@ -300,14 +305,14 @@ fn checks_a_restore_of_a_copy_against_the_copys_lineage() {
     ] {
         build_record()
             .copy_main(Some(25), &[1, 2])
-            .commit(COPY, 5, 1)
+            .add_commit(COPY, 5, 1)
             .request_copy(
                 (COPY, "shop/x"),
                 60,
                 Some(restore_time),
                 CopyOutcome::Created,
             )
-            .read("shop/x", First, 61, ids)
+            .add_read("shop/x", First, 61, ids)
             .expect_violations(expected);
     }
 }
@@ -316,8 +321,8 @@ fn checks_a_restore_of_a_copy_against_the_copys_lineage() {
 fn detects_a_write_that_crosses_branches() {
     let build_copy = || build_record().copy_main(None, &[1, 2, 3, 4]);
     for (writer, reader) in [(COPY, MAIN), (MAIN, COPY)] {
-        (build_copy().commit(writer, 5, 3))
-            .read(reader, Last, 60, &[1, 2, 3, 4, 5])
+        (build_copy().add_commit(writer, 5, 3))
+            .add_read(reader, Last, 60, &[1, 2, 3, 4, 5])
             .expect_violations(&[Independence]);
     }
 }
@@ -342,7 +347,7 @@ fn detects_a_wrong_refusal() {
         (300, Some(150), &[Refusals]),
         (150, Some(149), &[Refusals]),
     ] {
-        (build_record().refuse(restore_time, nearest)).expect_violations(expected);
+        (build_record().add_refusal(restore_time, nearest)).expect_violations(expected);
     }
 }
 
@@ -350,7 +355,7 @@ fn detects_a_wrong_refusal() {
 fn excuses_a_refusal_during_a_fault_unless_the_service_named_that_instant() {
     let build_refusal = || {
         let (name, interval) = ("fault".to_owned(), build_interval(140, 210));
-        (build_record().add_event(Event::Scenario { name, interval })).refuse(150, Some(140))
+        (build_record().add_event(Event::Scenario { name, interval })).add_refusal(150, Some(140))
     };
     build_refusal().expect_violations(&[]);
     build_refusal()

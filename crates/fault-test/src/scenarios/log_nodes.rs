@@ -33,7 +33,7 @@ impl Injector<'_> {
         let start = get_time();
         self.sleep_randomly(3000..5000).await;
         let interval = Interval::end_now(start);
-        (self.workload.context.recorder).record(Event::QuorumOutage { interval });
+        (self.workload.context.recorder).record_event(Event::QuorumOutage { interval });
         // Either node restores the quorum, although the killed one lacks recent commits.
         if self.rng.random() {
             drop(paused);

@@ -53,7 +53,7 @@ impl Administrator {
     }
 
     /// Returns the copier for the tenant's final checks.
-    pub async fn run(mut self, stop: CancellationToken) -> Copier {
+    pub async fn run_operations(mut self, stop: CancellationToken) -> Copier {
         let context = self.main.context.clone();
         for step_index in (1..).take_while(|_| !stop.is_cancelled()) {
             let result = match step_index % ROTATION_STEP_INTERVAL == 0 {

@@ -45,17 +45,17 @@ impl ClientKind {
             Self::RowReader => session.read_all_rows(ReadKind::Ordinary).await.map(drop),
             Self::Maintainer => {
                 let statement = MAINTENANCE_STATEMENTS.choose(&mut rand::rng());
-                session.execute(statement.unwrap_or(&"")).await
+                session.execute_sql(statement.unwrap_or(&"")).await
             }
         }
     }
 
-    async fn connect(self, branch: Arc<Branch>) -> anyhow::Result<Session> {
+    async fn open_session(self, branch: Arc<Branch>) -> anyhow::Result<Session> {
         let session = Session::connect(branch).await?;
         match self {
             // An acknowledged commit is durable whatever the client sets.
-            Self::Writer { chain_index: 0 } => session.execute("SET synchronous_commit = off"),
-            Self::Maintainer => session.execute("SET lock_timeout = '100ms'"),
+            Self::Writer { chain_index: 0 } => session.execute_sql("SET synchronous_commit = off"),
+            Self::Maintainer => session.execute_sql("SET lock_timeout = '100ms'"),
             _ => return Ok(session),
         }
         .await?;
@@ -97,7 +97,7 @@ async fn run_client(branch: Arc<Branch>, kind: ClientKind, mean_interval: Durati
         let request = spawn_request(&branch, async move {
             let session = match session {
                 Some(session) => session,
-                None => kind.connect(target).await?,
+                None => kind.open_session(target).await?,
             };
             kind.send_request(&session).await.map(|()| session)
         });
@@ -152,7 +152,7 @@ async fn probe_compute(branch: &Arc<Branch>) -> anyhow::Result<()> {
     if is_superseded(&last_commit) {
         let (recorder, branch) = (&branch.context.recorder, branch.id.clone());
         let time = get_time();
-        recorder.record(Event::StaleWriterProbe { branch, time });
+        recorder.record_event(Event::StaleWriterProbe { branch, time });
     } else {
         let _ = timeout(STALL_TIMEOUT_MIN, async {
             tokio::join!(commit, read, write)

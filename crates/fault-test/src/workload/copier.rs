@@ -47,7 +47,7 @@ impl Copier {
         }
     }
 
-    pub async fn run(mut self, mean_interval: Duration, stop: CancellationToken) -> Self {
+    pub async fn create_copies(mut self, mean_interval: Duration, stop: CancellationToken) -> Self {
         loop {
             let delay = tokio::time::sleep(mean_interval.mul_f64(random_range(0.0..2.0)));
             if stop.run_until_cancelled(delay).await.is_none() {
@@ -188,7 +188,7 @@ impl Copier {
         };
         self.context
             .recorder
-            .record(Event::CopyRequest(CopyRequest {
+            .record_event(Event::CopyRequest(CopyRequest {
                 source: source.id.clone(),
                 branch: format!("{}/{name}", source.tenant),
                 restore_time,
@@ -228,7 +228,7 @@ impl Copier {
     }
 
     /// With no fault and no other client, every request must succeed.
-    pub async fn finish(mut self) -> anyhow::Result<()> {
+    pub async fn finish_copies(mut self) -> anyhow::Result<()> {
         let retention = self.context.settings.retention;
         for offset in [-2 * retention, -retention / 2, 0, 100 * SECOND] {
             let attempt = || async {

@@ -33,7 +33,7 @@ pub(super) async fn list_migrations(branch: &Branch) -> anyhow::Result<Vec<Liste
     branch
         .context
         .recorder
-        .record(Event::HistoryListing(listing));
+        .record_event(Event::HistoryListing(listing));
     Ok(migrations)
 }
 

@@ -54,7 +54,7 @@ pub struct Context {
 
 impl Context {
     pub fn new(service: Service, recorder: Recorder, settings: Settings) -> Arc<Self> {
-        recorder.record(Event::Settings(settings));
+        recorder.record_event(Event::Settings(settings));
         Arc::new(Self {
             service,
             recorder,
@@ -266,12 +266,15 @@ impl Workload {
         let (stop_clients, stop_copiers) = (CancellationToken::new(), CancellationToken::new());
         let administrator =
             Administrator::start(loaded_branches.remove(tenant_count), &stop_clients);
-        let mut copiers = vec![tokio::spawn(administrator.await?.run(stop_copiers.clone()))];
+        let mut copiers = vec![tokio::spawn(
+            administrator.await?.run_operations(stop_copiers.clone()),
+        )];
         // All tenants together request about two copies a second.
         let copy_interval = Duration::from_millis(500) * tenant_count as u32;
         for branch in &loaded_branches {
             clients::start_clients(branch, commit_rate / tenant_count as f64, &stop_clients);
-            let copier = Copier::new(branch.clone()).run(copy_interval, stop_copiers.clone());
+            let copier =
+                Copier::new(branch.clone()).create_copies(copy_interval, stop_copiers.clone());
             copiers.push(tokio::spawn(copier));
         }
         Ok(Self {
@@ -306,21 +309,21 @@ impl Workload {
     }
 
     /// Stops the clients. Then restores and reads every branch once more, and verifies its objects.
-    pub async fn finish(self) -> anyhow::Result<()> {
+    pub async fn finish_tasks(self) -> anyhow::Result<()> {
         self.stop_copiers.cancel();
         let mut copiers = try_join_all(self.copiers).await?;
         self.stop_clients.cancel();
         self.context.pending_requests.close();
         self.context.pending_requests.wait().await;
         copiers.push(Copier::new(self.idle_branch));
-        for result in join_all(copiers.into_iter().map(Copier::finish)).await {
+        for result in join_all(copiers.into_iter().map(Copier::finish_copies)).await {
             self.context.recorder.record_recovery_failure(result);
         }
         Ok(())
     }
 
     /// Stops the clients of a cluster that does not serve.
-    pub fn abort(self) {
+    pub fn abort_tasks(self) {
         self.stop_clients.cancel();
         self.copiers.iter().for_each(JoinHandle::abort);
     }
@@ -341,7 +344,7 @@ async fn create_tenant(context: &Arc<Context>, prefix: &str) -> anyhow::Result<A
         }
     };
     retry_until_success("creating the tables", RECOVERY_TIMEOUT, attempt).await?;
-    context.recorder.record(Event::Tenant(Tenant {
+    context.recorder.record_event(Event::Tenant(Tenant {
         branch: branch.id.clone(),
         interval: Interval::end_now(start),
     }));

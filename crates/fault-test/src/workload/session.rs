@@ -75,7 +75,7 @@ impl Session {
             client,
             _connection,
         };
-        session.execute(SESSION_SETTINGS).await?;
+        session.execute_sql(SESSION_SETTINGS).await?;
         if session.records_lookups && session.branch.name == "main" {
             let result = session.client.query_one(READ_IDENTITY, &[]).await;
             let row = result.inspect_err(|error| record_error(&session.branch, error))?;
@@ -87,7 +87,7 @@ impl Session {
     /// Stores the branch's ID in its database, where clients find it after a promotion.
     pub async fn write_identity(&self) -> anyhow::Result<()> {
         let sql = format!("COMMENT ON TABLE heads IS '{}'", self.branch.id);
-        self.execute(&sql).await
+        self.execute_sql(&sql).await
     }
 
     /// Records which branch answered a request that was sent at `start`.
@@ -98,7 +98,7 @@ impl Session {
         }
     }
 
-    pub async fn execute(&self, sql: &str) -> anyhow::Result<()> {
+    pub async fn execute_sql(&self, sql: &str) -> anyhow::Result<()> {
         self.query_integers(sql).await.map(drop)
     }
 
@@ -134,7 +134,7 @@ impl Session {
              INSERT INTO heads SELECT generate_series(0, {CHAIN_COUNT} - 1);
              INSERT INTO accounts SELECT generate_series(1, {ACCOUNT_COUNT})"
         );
-        self.execute(&sql).await
+        self.execute_sql(&sql).await
     }
 
     /// Begins a transaction that extends chain `chain_index`, and executes all of it but COMMIT.
@@ -200,10 +200,10 @@ impl Session {
         let recorder = &self.branch.context.recorder;
         let (id, compute_id, sent_at) = (transaction.id, transaction.compute_id, get_time());
         transaction.commit_sent_at = sent_at;
-        recorder.record(Event::Transaction(transaction));
-        self.execute("COMMIT").await?;
+        recorder.record_event(Event::Transaction(transaction));
+        self.execute_sql("COMMIT").await?;
         let time = get_time();
-        recorder.record(Event::Acknowledgement { id, time });
+        recorder.record_event(Event::Acknowledgement { id, time });
         self.record_route(sent_at);
         let interval = Interval {
             start: sent_at,
@@ -220,7 +220,7 @@ impl Session {
     pub async fn extend_chain(&self, chain_index: usize) -> anyhow::Result<()> {
         if random_bool(0.03) {
             self.begin_transaction(chain_index, true).await?;
-            self.execute("ROLLBACK").await?;
+            self.execute_sql("ROLLBACK").await?;
         }
         let transaction = self.begin_transaction(chain_index, true).await?;
         self.commit_transaction(transaction).await
@@ -228,7 +228,7 @@ impl Session {
 
     /// Commits a new version of one row, with the same content. A repetition reads no other page.
     pub async fn commit_on_cached_pages(&self) -> anyhow::Result<()> {
-        let update = self.execute("UPDATE heads SET sequence = sequence WHERE chain = 0");
+        let update = self.execute_sql("UPDATE heads SET sequence = sequence WHERE chain = 0");
         tokio::time::timeout(crate::wait::RECOVERY_TIMEOUT, update).await?
     }
 
@@ -266,7 +266,7 @@ impl Session {
 
     fn record_read(&self, kind: ReadKind, start: Time, heads: &[i64], digest: Option<Digest>) {
         self.record_route(start);
-        self.branch.context.recorder.record(Event::Read(Read {
+        self.branch.context.recorder.record_event(Event::Read(Read {
             branch: self.branch_id.clone(),
             kind,
             interval: Interval::end_now(start),
@@ -360,7 +360,7 @@ fn record_error(branch: &Branch, error: &tokio_postgres::Error) {
     // Maintenance statements time out on their locks by design.
     let error = error.as_db_error();
     if let Some(error) = error.filter(|error| *error.code() != SqlState::LOCK_NOT_AVAILABLE) {
-        branch.context.recorder.record(Event::SqlError {
+        branch.context.recorder.record_event(Event::SqlError {
             branch: branch.id.clone(),
             time: get_time(),
             sqlstate: error.code().code().to_owned(),

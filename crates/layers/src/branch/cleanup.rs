@@ -32,7 +32,7 @@ impl Branch {
         pins.sort_unstable();
         let collect = async move {
             let _horizon_guard = core.horizon_lock.read().await;
-            core.publish(|manifest| {
+            core.publish_edit(|manifest| {
                 let previous = (manifest.horizon, manifest.pins.clone());
                 manifest.restrict_reads(horizon, &pins);
                 // A branch that has never flushed has nothing to protect, and gets no manifest.
@@ -70,7 +70,7 @@ impl BranchCore {
                 &tombstones,
                 self.get_geometry(),
             )?;
-            state.claims.add(&job);
+            state.claims.add_job(&job);
             Some((job, state.manifest.clone()))
         });
         let Some((job, manifest)) = planned else {
@@ -78,7 +78,7 @@ impl BranchCore {
         };
         let result = self.clone().run_job(job.clone(), manifest).await;
         self.update_state(|state| {
-            state.claims.remove(&job);
+            state.claims.remove_job(&job);
             self.start_jobs(state);
         });
         result
@@ -182,7 +182,7 @@ impl BranchCore {
                 replacements.insert(segment.id, replacement);
             }
         }
-        self.publish(|manifest| {
+        self.publish_edit(|manifest| {
             let previous = manifest.clone();
             let replace =
                 |it: &SegmentReference| replacements.get(&it.id).copied().unwrap_or(Some(*it));
@@ -207,7 +207,7 @@ impl BranchCore {
         if epochs.iter().flat_map(Epoch::iter_runs).count() >= self.get_geometry().segment_run_count
         {
             let reference = self.write_segment(epochs.clone()).await?;
-            self.publish(|manifest| {
+            self.publish_edit(|manifest| {
                 let is_current = manifest.sealed.starts_with(&epochs);
                 if is_current {
                     manifest.sealed.drain(..epochs.len());

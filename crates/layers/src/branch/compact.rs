@@ -27,7 +27,7 @@ impl Branch {
     /// Waits until no compaction job is running, and returns the error of one that failed.
     pub async fn wait_for_compaction(&self) -> Result<()> {
         let core = &self.core;
-        core.load().await?;
+        core.load_manifest_once().await?;
         core.update_state(|state| core.start_jobs(state));
         core.wait_until(|state| state.running_job_count == 0)
             .await?;
@@ -66,9 +66,9 @@ impl BranchCore {
             let Some(job) = summary.or_else(|| plan::plan_merge(manifest, claims, geometry)) else {
                 return;
             };
-            state.claims.add(&job);
+            state.claims.add_job(&job);
             let work = self.clone().run_job(job.clone(), state.manifest.clone());
-            self.spawn_job(state, work, move |state, _| state.claims.remove(&job));
+            self.spawn_job(state, work, move |state, _| state.claims.remove_job(&job));
         }
     }
 
@@ -85,7 +85,7 @@ impl BranchCore {
         let running_jobs = metrics::gauge!("bunting_page_compaction_jobs");
         running_jobs.increment(1);
         let running = scopeguard::guard(running_jobs, |gauge| gauge.decrement(1));
-        self.spawn(async move {
+        self.spawn_task(async move {
             let result = work.await;
             drop(running);
             if let Err(error) = &result {
@@ -162,7 +162,7 @@ impl BranchCore {
         output: &Run,
         edit: impl FnMut(&mut Manifest) -> bool,
     ) -> Result<bool> {
-        let is_published = self.publish(edit).await?;
+        let is_published = self.publish_edit(edit).await?;
         if !is_published {
             self.schedule_deletion(output.list_object_keys(self.key).collect());
         }
@@ -220,7 +220,7 @@ impl BranchCore {
     }
 
     async fn inherit_ancestors(self: &Arc<Self>) -> Result<()> {
-        self.load().await?;
+        self.load_manifest_once().await?;
         if self.get_manifest().inherited.is_some() {
             return Ok(());
         }
@@ -244,7 +244,7 @@ impl BranchCore {
             .filter(|_| child.start_lsn > lsns.floor)
         {
             if parent.get_durable_lsn() < child.start_lsn {
-                parent.flush().await?;
+                parent.flush_memtables().await?;
             }
             child = &parent.core;
         }
@@ -338,7 +338,7 @@ impl BranchCore {
         id: RunId,
         keys: &mut Vec<String>,
     ) -> Result<Run> {
-        let mut output = rewrite.start(self, id);
+        let mut output = rewrite.start_output(self, id);
         let mut uploads = JoinSet::new();
         while let Some(bytes) = output.next_object().await? {
             if uploads.len() == PARALLEL_UPLOADS_MAX

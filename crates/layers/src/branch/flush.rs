@@ -22,8 +22,8 @@ const PARALLEL_UPLOADS_MAX: usize = 16;
 
 impl Branch {
     /// Returns once published runs hold all that was appended. Waits through an outage.
-    pub async fn flush(&self) -> Result<()> {
-        self.core.flush().await
+    pub async fn flush_memtables(&self) -> Result<()> {
+        self.core.flush_memtables().await
     }
 }
 
@@ -34,8 +34,8 @@ impl State {
 }
 
 impl BranchCore {
-    pub(super) async fn flush(self: &Arc<Self>) -> Result<()> {
-        self.load().await?;
+    pub(super) async fn flush_memtables(self: &Arc<Self>) -> Result<()> {
+        self.load_manifest_once().await?;
         let lsn = self.state.lock().ingested.lsn;
         self.freeze_memtable();
         self.wait_until(|state| state.manifest.durable.lsn >= lsn)
@@ -44,7 +44,7 @@ impl BranchCore {
 
     pub(super) fn start_encoding(self: &Arc<Self>, state: &mut State) {
         if !std::mem::replace(&mut state.is_encoding, true) {
-            self.spawn(self.clone().encode_memtables());
+            self.spawn_task(self.clone().encode_memtables());
         }
     }
 
@@ -68,7 +68,7 @@ impl BranchCore {
                     state.staged.push_back(StagedRun { run, end });
                     if state.upload_start.is_none() {
                         state.upload_start = Some(Instant::now());
-                        self.spawn(self.clone().upload_staged_runs());
+                        self.spawn_task(self.clone().upload_staged_runs());
                     }
                 }),
                 Err(error) => {
@@ -129,7 +129,7 @@ impl BranchCore {
             tombstones,
             base_view: base_view.flatten(),
         };
-        let mut output = rewrite.start(self, self.generate_run_id());
+        let mut output = rewrite.start_output(self, self.generate_run_id());
         let mut staged = StagedObjects::default();
         while let Some(object) = output.next_object().await? {
             let store = self.store.clone();
@@ -176,7 +176,7 @@ impl BranchCore {
             .buffer_unordered(PARALLEL_UPLOADS_MAX)
             .boxed();
         uploads.try_collect::<()>().await?;
-        self.publish(|manifest| {
+        self.publish_edit(|manifest| {
             for staged in staged_runs {
                 manifest.add_flushed(staged.run.as_ref().map(|(run, _)| run), &staged.end);
             }

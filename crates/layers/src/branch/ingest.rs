@@ -23,15 +23,15 @@ impl Branch {
     ///
     /// Every LSN in `batch` must be above the ingested LSN and at most `end_lsn`. `state` is
     /// returned with `end_lsn` when ingest resumes there. It is stored with each run, so keep it small.
-    pub async fn append(&self, batch: &Batch, end_lsn: Lsn, state: Bytes) -> Result<()> {
+    pub async fn append_batch(&self, batch: &Batch, end_lsn: Lsn, state: Bytes) -> Result<()> {
         let core = &self.core;
-        core.load().await?;
+        core.load_manifest_once().await?;
         core.wait_for_memory().await?;
         let append_guard = core.append_lock.lock();
         let floor = core.validate_batch(batch, end_lsn)?;
         let memtable = (!batch.is_empty()).then(|| core.get_active_memtable());
         if let Some(memtable) = &memtable {
-            memtable.insert(batch);
+            memtable.insert_batch(batch);
         }
         core.update_state(|branch| {
             if end_lsn > floor {
@@ -55,7 +55,7 @@ impl Branch {
     }
 
     /// Adds part of a change that is too large for one batch. It is neither visible nor durable
-    /// until the next [`Self::append`], whose `end_lsn` must cover it. Values beyond one memtable
+    /// until the next [`Self::append_batch`], whose `end_lsn` must cover it. Values beyond one memtable
     /// go to disk. Only images are accepted, so repeating a part is harmless.
     pub async fn append_partial(&self, batch: &Batch) -> Result<()> {
         let core = &self.core;
@@ -64,7 +64,7 @@ impl Branch {
                 "a partial append accepts only images".into(),
             ));
         }
-        core.load().await?;
+        core.load_manifest_once().await?;
         core.wait_for_memory().await?;
         let _append_guard = core.append_lock.lock();
         core.validate_batch(batch, Lsn::MAX)?;
@@ -74,7 +74,7 @@ impl Branch {
         if core.is_full(&memtable) {
             memtable.insert_spilled(batch, &core.store.directory)?;
         } else {
-            memtable.insert(batch);
+            memtable.insert_batch(batch);
         }
         Ok(())
     }
@@ -136,7 +136,7 @@ impl BranchCore {
         let byte_count = batch.get_byte_count();
         let reason = if end_lsn < ingested_lsn {
             format!("end_lsn {end_lsn} is below the ingested LSN {ingested_lsn}")
-        } else if let Some(lsn) = batch.iter_lsns().find(|&lsn| !lsns.contains(lsn)) {
+        } else if let Some(lsn) = batch.iter_lsns().find(|&lsn| !lsns.contains_lsn(lsn)) {
             format!("LSN {lsn} is outside ({ingested_lsn}, {end_lsn}]")
         } else if byte_count > BATCH_BYTES_MAX {
             format!("the batch has {byte_count} bytes, and the limit is {BATCH_BYTES_MAX}")
@@ -163,7 +163,7 @@ impl BranchCore {
 
     fn start_imaging(self: &Arc<Self>) {
         if !std::mem::replace(&mut self.state.lock().is_imaging, true) {
-            self.spawn(self.clone().write_requested_images());
+            self.spawn_task(self.clone().write_requested_images());
         }
     }
 
@@ -173,7 +173,9 @@ impl BranchCore {
             for (key, lsn) in requests {
                 let read = async {
                     let view = self.build_internal_view(lsn).await?;
-                    view.read(&[key], Access::Background).await?.remove(0)
+                    view.read_values(&[key], Access::Background)
+                        .await?
+                        .remove(0)
                 };
                 let value = tokio::time::timeout(IMAGE_TIMEOUT, read).await;
                 let memtable = {

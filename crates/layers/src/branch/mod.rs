@@ -171,7 +171,9 @@ impl Branch {
         let branch = Self::create(store, options, None);
         let core = branch.core.clone();
         // A failure is retried, and reported, by the first call that needs the manifest.
-        branch.core.spawn(async move { _ = core.load().await });
+        branch
+            .core
+            .spawn_task(async move { _ = core.load_manifest_once().await });
         branch
     }
 
@@ -216,7 +218,7 @@ impl Branch {
 
     /// Waits for the manifest, and returns where ingest resumes.
     pub async fn get_checkpoint(&self) -> Result<Checkpoint> {
-        self.core.load().await?;
+        self.core.load_manifest_once().await?;
         self.core.check_open()?;
         Ok(self.core.state.lock().ingested.clone())
     }
@@ -247,7 +249,7 @@ impl Branch {
 
     pub async fn wait_for_ingest(&self, lsn: Lsn) -> Result<()> {
         if lsn > self.core.start_lsn {
-            self.core.load().await?;
+            self.core.load_manifest_once().await?;
         }
         self.core
             .wait_until(|state| state.ingested.lsn >= lsn)
@@ -332,7 +334,7 @@ impl BranchCore {
 
     /// Runs `task` until it ends or the branch is closed. A panic closes the branch, so that
     /// nothing waits for work that will not happen.
-    fn spawn<T: Send + 'static>(
+    fn spawn_task<T: Send + 'static>(
         &self,
         task: impl Future<Output = T> + Send + 'static,
     ) -> tokio::task::JoinHandle<Option<T>> {
@@ -351,7 +353,7 @@ impl BranchCore {
         &self,
         task: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
-        (self.spawn(task).await?).unwrap_or_else(|| Err(self.get_close_reason()))
+        (self.spawn_task(task).await?).unwrap_or_else(|| Err(self.get_close_reason()))
     }
 }
 

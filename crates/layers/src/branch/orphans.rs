@@ -27,14 +27,16 @@ impl BranchCore {
         if (self.state.lock().last_orphan_sweep).is_some_and(|last| last.elapsed() < interval) {
             return Ok(());
         }
-        let generation = self.load().await?;
+        let generation = self.load_manifest_once().await?;
         let objects = &self.store.cache.objects;
         let prefixes = [
             format!("layers/{}", self.key),
             format!("manifests/{}", self.key),
         ];
-        let (layers, segments) =
-            futures::try_join!(objects.list(&prefixes[0]), objects.list(&prefixes[1]))?;
+        let (layers, segments) = futures::try_join!(
+            objects.list_objects(&prefixes[0]),
+            objects.list_objects(&prefixes[1])
+        )?;
         let parent_shards: Vec<ShardId> = list_parent_shards(self.shard).collect();
         let mut candidates = Vec::new();
         for object in layers.into_iter().chain(segments) {

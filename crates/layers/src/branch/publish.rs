@@ -31,7 +31,7 @@ pub(super) fn list_parent_shards(shard: ShardId) -> impl Iterator<Item = ShardId
 
 impl BranchCore {
     /// Loads the manifest, unless that has been done.
-    pub(super) async fn load(self: &Arc<Self>) -> Result<Generation> {
+    pub(super) async fn load_manifest_once(self: &Arc<Self>) -> Result<Generation> {
         match self.generation.get() {
             Some(generation) => Ok(*generation),
             None => Box::pin(self.generation.get_or_try_init(|| self.load_manifest()))
@@ -71,14 +71,14 @@ impl BranchCore {
     }
 
     fn start_takeover(self: &Arc<Self>) {
-        self.spawn(self.clone().take_over());
+        self.spawn_task(self.clone().take_over());
     }
 
     /// Fences every earlier owner, unless this handle has already done so.
     pub(super) fn take_over(self: Arc<Self>) -> futures::future::BoxFuture<'static, Result<()>> {
         Box::pin(async move {
             let writer_id = self.writer_id;
-            self.publish(|manifest| manifest.writer_id != writer_id)
+            self.publish_edit(|manifest| manifest.writer_id != writer_id)
                 .await
                 .map(drop)
         })
@@ -120,7 +120,7 @@ impl BranchCore {
 
     pub(super) async fn fetch_manifest(&self, shard: ShardId) -> Result<Option<StoredManifest>> {
         let key = get_manifest_key(self.key, shard);
-        let Some(object) = self.store.cache.objects.get(&key).await? else {
+        let Some(object) = self.store.cache.objects.get_object(&key).await? else {
             return Ok(None);
         };
         match MANIFEST_FORMAT.decode(&object.bytes) {
@@ -132,11 +132,11 @@ impl BranchCore {
     /// Applies `edit` to the latest manifest and writes the result, unless `edit` returns false.
     /// Returns what `edit` returned last. Fails only if the handle is fenced or closed, and the
     /// edit may then have been published all the same. Must run in a task of the branch.
-    pub(super) async fn publish(
+    pub(super) async fn publish_edit(
         self: &Arc<Self>,
         mut edit: impl FnMut(&mut Manifest) -> bool,
     ) -> Result<bool> {
-        let generation = self.load().await?;
+        let generation = self.load_manifest_once().await?;
         let mut stored_version = self.stored_version.lock().await;
         loop {
             self.check_open()?;
@@ -225,7 +225,7 @@ impl BranchCore {
     /// Fails if another owner has taken over. That owner deletes runs that this handle's manifest
     /// still names, so an object that is missing is then no sign of damage.
     pub(super) async fn check_ownership(self: &Arc<Self>) -> Result<()> {
-        let generation = self.load().await?;
+        let generation = self.load_manifest_once().await?;
         match self.fetch_manifest(self.shard).await {
             Ok(Some((stored, _)))
                 if stored.writer_id != self.writer_id && stored.generation >= generation =>
@@ -253,7 +253,10 @@ impl BranchCore {
             &self.store.cache,
             (self.key.tenant, reference.id.nonce, 0, 0),
         );
-        if let Some(segment) = cache.get(cache_key).filter(|_| access != Access::Uncached) {
+        if let Some(segment) = cache
+            .get_item(cache_key)
+            .filter(|_| access != Access::Uncached)
+        {
             return Ok(segment);
         }
         access.check_download_allowed()?;
@@ -262,7 +265,7 @@ impl BranchCore {
             |reason: &dyn std::fmt::Display| Error::Invalid(format!("object {key}: {reason}"));
         let object = cache
             .objects
-            .get(&key)
+            .get_object(&key)
             .await?
             .ok_or_else(|| invalid(&"it does not exist"))?;
         let segment: Arc<Segment> = SEGMENT_FORMAT
@@ -272,7 +275,7 @@ impl BranchCore {
             return Err(invalid(&format_args!("it holds segment {}", segment.id)));
         }
         if access == Access::Foreground {
-            cache.insert(cache_key, segment.clone());
+            cache.insert_item(cache_key, segment.clone());
         }
         Ok(segment)
     }

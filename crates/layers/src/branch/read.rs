@@ -36,7 +36,7 @@ impl Branch {
     ///
     /// Does not wait for ingest, of this branch or of an ancestor. At or below the start LSN it
     /// does not wait for this branch's manifest either.
-    pub async fn read(&self, keys: &[Key], lsn: Lsn) -> Result<Vec<Option<Bytes>>> {
+    pub async fn read_values(&self, keys: &[Key], lsn: Lsn) -> Result<Vec<Option<Bytes>>> {
         self.read_with_policy(keys, lsn, MissPolicy::Download).await
     }
 
@@ -65,13 +65,13 @@ impl Branch {
             access = Access::Scan;
         }
         if keys.len() <= KEYS_PER_TASK {
-            return view.read(keys, access).await?.into_iter().collect();
+            return view.read_values(keys, access).await?.into_iter().collect();
         }
         let view = Arc::new(view);
         let groups: Vec<Vec<Key>> = keys.chunks(KEYS_PER_TASK).map(<[Key]>::to_vec).collect();
         let spawn_read = move |keys: Vec<Key>| {
             let view = view.clone();
-            let read = async move { view.read(&keys, access).await };
+            let read = async move { view.read_values(&keys, access).await };
             AbortOnDropHandle::new(tokio::spawn(read))
         };
         let results = stream::iter(groups)
@@ -82,14 +82,14 @@ impl Branch {
     }
 
     /// Downloads what a read of `ranges` at `lsn` needs. Errors are left to that read.
-    pub async fn prefetch(&self, ranges: &[RangeInclusive<Key>], lsn: Lsn) {
+    pub async fn prefetch_ranges(&self, ranges: &[RangeInclusive<Key>], lsn: Lsn) {
         let mut view = self.core.create_view();
         let extend = self
             .core
             .extend_view(&mut view, lsn, true, Access::Foreground);
         if extend.await.is_ok() {
             let keys = ranges.iter().map(|range| (*range.start(), *range.end()));
-            view.prefetch(keys.collect()).await;
+            view.prefetch_keys(keys.collect()).await;
         }
     }
 }
@@ -168,7 +168,7 @@ impl BranchCore {
         checks_horizon: bool,
         access: Access,
     ) -> Result<()> {
-        self.load().await?;
+        self.load_manifest_once().await?;
         let manifest = {
             let state = self.state.lock();
             if lsn > state.ingested.lsn {
@@ -208,7 +208,7 @@ impl BranchCore {
     fn add_unpublished_sources(&self, view: &mut View, state: &State, lsn: Lsn) {
         let unpublished = LsnRange::new(state.manifest.durable.lsn, lsn);
         let mut add_source = |lsns: LsnRange, create_layer: &dyn Fn() -> Layer| {
-            let lsns = lsns.intersect(unpublished);
+            let lsns = lsns.intersect_range(unpublished);
             if !lsns.is_empty() {
                 view.sources.push(Source {
                     layer: create_layer(),
@@ -246,7 +246,7 @@ impl BranchCore {
         for run in runs.into_iter().filter(|run| run.lsns.floor < lsn) {
             view.sources.push(Source {
                 layer: Layer::Run(self.create_reader(run)),
-                lsns: run.lsns.intersect(LsnRange::new(Lsn::ZERO, lsn)),
+                lsns: run.lsns.intersect_range(LsnRange::new(Lsn::ZERO, lsn)),
             });
         }
     }
@@ -262,7 +262,7 @@ impl BranchCore {
             {
                 let view = view.clone();
                 tokio::spawn(async move {
-                    view.prefetch(KeySet::from_iter([ahead])).await;
+                    view.prefetch_keys(KeySet::from_iter([ahead])).await;
                     drop(permit);
                 });
             }

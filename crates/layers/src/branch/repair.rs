@@ -31,7 +31,7 @@ pub struct VerifyReport {
 pub struct Rebuild {
     /// A temporary child of the damaged branch. Ingest the log into it from its checkpoint.
     pub branch: Branch,
-    /// Call [`Self::finish`] once `branch` has ingested this LSN or a later one.
+    /// Call [`Self::publish_run`] once `branch` has ingested this LSN or a later one.
     pub end_lsn: Lsn,
     /// Where an epoch starts or ends within the run. Reads combine the rebuilt versions on one side
     /// of such an LSN with those of an earlier ingest on the other.
@@ -44,10 +44,10 @@ pub struct Rebuild {
 
 impl Branch {
     /// Reads the manifest and every run of this branch from the object store, and checks them.
-    pub async fn verify(&self) -> Result<VerifyReport> {
+    pub async fn verify_runs(&self) -> Result<VerifyReport> {
         let core = &self.core;
         let mut report = VerifyReport::default();
-        if let Err(error) = core.load().await {
+        if let Err(error) = core.load_manifest_once().await {
             report.record_problem(error)?;
             return Ok(report);
         }
@@ -99,10 +99,10 @@ impl Branch {
         Ok(report)
     }
 
-    /// Like [`Self::verify`], and also requires the runs to reach `lsn`. Without that, a manifest
+    /// Like [`Self::verify_runs`], and also requires the runs to reach `lsn`. Without that, a manifest
     /// that was lost or rolled back would look like that of a branch that has not flushed yet.
     pub async fn verify_through(&self, lsn: Lsn) -> Result<VerifyReport> {
-        let mut report = self.verify().await?;
+        let mut report = self.verify_runs().await?;
         let durable_lsn = self.get_durable_lsn();
         if report.problems.is_empty() && durable_lsn < lsn {
             self.core.check_ownership().await?;
@@ -118,7 +118,7 @@ impl Branch {
     /// needed, a [`Rebuild`] if it needs the log, and an error if it is irreplaceable.
     pub async fn begin_rebuild(&self, id: RunId) -> Result<Option<Rebuild>> {
         let (core, target) = (self.core.clone(), self.clone());
-        let generation = core.load().await?;
+        let generation = core.load_manifest_once().await?;
         core.check_ownership().await?;
         let horizon_guard = core.horizon_lock.clone().write_owned().await;
         let recompute = async move { core.recompute_run(id).await };
@@ -166,7 +166,7 @@ impl VerifyReport {
 }
 
 impl Rebuild {
-    pub async fn finish(self) -> Result<()> {
+    pub async fn publish_run(self) -> Result<()> {
         let (temporary, target) = (self.branch.core.clone(), self.target.core.clone());
         let (branch, lsn, ingested_lsn) =
             (target.key, self.end_lsn, self.branch.get_ingested_lsn());
@@ -177,7 +177,7 @@ impl Rebuild {
                 ingested_lsn,
             });
         }
-        self.branch.flush().await?;
+        self.branch.flush_memtables().await?;
         self.branch.wait_for_compaction().await?;
         let replace = async move {
             let inputs = temporary.get_manifest().current.history.clone();
@@ -220,7 +220,7 @@ impl BranchCore {
     async fn recompute_run(self: &Arc<Self>, id: RunId) -> Result<Option<Arc<Run>>> {
         let manifest = self.get_manifest();
         if let Some(run) = manifest.inherited.clone().filter(|run| run.id == id) {
-            self.publish(|manifest| manifest.inherited.take_if(|run| run.id == id).is_some())
+            self.publish_edit(|manifest| manifest.inherited.take_if(|run| run.id == id).is_some())
                 .await?;
             self.state.lock().is_inheriting = false;
             self.retire_runs(vec![run]).await?;

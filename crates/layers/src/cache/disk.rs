@@ -46,11 +46,11 @@ impl DiskCache {
         })
     }
 
-    pub fn contains(&self, chunk: ChunkId) -> bool {
+    pub fn contains_chunk(&self, chunk: ChunkId) -> bool {
         self.table.lock().indexes.contains_key(&chunk)
     }
 
-    pub fn read(&self, chunk: ChunkId, within: Range<u64>) -> Option<Bytes> {
+    pub fn read_chunk(&self, chunk: ChunkId, within: Range<u64>) -> Option<Bytes> {
         let (index, allocation_count) = {
             let mut table = self.table.lock();
             let index = *table.indexes.get(&chunk)?;
@@ -61,14 +61,14 @@ impl DiskCache {
         let offset = index as u64 * CHUNK_BYTES_MAX + within.start;
         if let Err(error) = self.file.read_exact_at(&mut buffer, offset) {
             tracing::warn!(%error, "cannot read the disk cache");
-            self.remove(chunk);
+            self.remove_chunk(chunk);
             return None;
         }
         let is_reused = self.table.lock().slots[index].allocation_count != allocation_count;
         (!is_reused).then(|| buffer.into())
     }
 
-    pub fn insert(&self, chunk: ChunkId, bytes: &[u8]) {
+    pub fn insert_chunk(&self, chunk: ChunkId, bytes: &[u8]) {
         let Some(index) = self.table.lock().allocate_slot(self.slot_count_max) else {
             return;
         };
@@ -88,7 +88,7 @@ impl DiskCache {
         }
     }
 
-    pub fn remove(&self, chunk: ChunkId) {
+    pub fn remove_chunk(&self, chunk: ChunkId) {
         let mut table = self.table.lock();
         if let Some(index) = table.indexes.remove(&chunk) {
             table.slots[index].chunk = None;

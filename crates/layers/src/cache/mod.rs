@@ -160,11 +160,11 @@ impl Cache {
         })
     }
 
-    pub fn get<T: CacheItem>(&self, key: ItemKey) -> Option<T> {
+    pub fn get_item<T: CacheItem>(&self, key: ItemKey) -> Option<T> {
         self.memory.get(&key).and_then(T::from_item)
     }
 
-    pub fn insert(&self, key: ItemKey, value: impl CacheItem) {
+    pub fn insert_item(&self, key: ItemKey, value: impl CacheItem) {
         self.memory.insert(key, value.into_item());
     }
 
@@ -190,7 +190,7 @@ impl Cache {
         let split = |range: &Range<u64>| split_range(range.clone(), chunk_bytes);
         let mut missing_indexes = Vec::new();
         let mut read_cached = |(index, within)| {
-            let part = self.disk.read((nonce, index), within);
+            let part = self.disk.read_chunk((nonce, index), within);
             missing_indexes.extend(part.is_none().then_some(index));
             part
         };
@@ -217,22 +217,22 @@ impl Cache {
             for (index, within) in split(range) {
                 parts.push(match cached.next().flatten() {
                     Some(part) => part,
-                    None => downloads[&index].read(within).await?,
+                    None => downloads[&index].read_range(within).await?,
                 });
             }
-            contents.push(concatenate(parts));
+            contents.push(concatenate_parts(parts));
         }
         Ok(contents)
     }
 
     /// Downloads the chunks of `ranges` that the disk cache lacks. Errors are left to later reads.
-    pub async fn prefetch(
+    pub async fn prefetch_ranges(
         self: &Arc<Self>,
         reader: &RunReader,
         ranges: impl Iterator<Item = Range<u64>>,
     ) {
         let mut indexes: Vec<u64> = list_chunks(&reader.run, ranges).collect();
-        let is_missing = |index: &u64| !self.disk.contains((reader.run.id.nonce, *index));
+        let is_missing = |index: &u64| !self.disk.contains_chunk((reader.run.id.nonce, *index));
         indexes.dedup();
         indexes.retain(is_missing);
         // A prefetch queues for one group at a time, so a short one does not wait for all of a long one.
@@ -268,7 +268,7 @@ impl Cache {
                 let range = start..run.layout.byte_count.min(start + object_bytes);
                 let (cache, reader) = (self.clone(), reader.clone());
                 tokio::spawn(async move {
-                    cache.prefetch(&reader, std::iter::once(range)).await;
+                    cache.prefetch_ranges(&reader, std::iter::once(range)).await;
                     drop(permit);
                 });
             }
@@ -279,13 +279,13 @@ impl Cache {
     pub fn insert_chunks(&self, run: &Run, offset: u64, bytes: &[u8]) {
         let chunk_bytes = get_chunk_bytes(run);
         for (index, chunk) in (offset / chunk_bytes..).zip(bytes.chunks(chunk_bytes as usize)) {
-            self.disk.insert((run.id.nonce, index), chunk);
+            self.disk.insert_chunk((run.id.nonce, index), chunk);
         }
     }
 
     pub fn evict_ranges(&self, run: &Run, ranges: &[Range<u64>]) {
         for index in list_chunks(run, ranges.iter().cloned()) {
-            self.disk.remove((run.id.nonce, index));
+            self.disk.remove_chunk((run.id.nonce, index));
         }
     }
 
@@ -315,16 +315,18 @@ impl Cache {
                 downloads.insert((nonce, index), Download { response, offset });
             }
             let indexes = group[0]..group[0] + group.len() as u64;
-            tokio::spawn(
-                self.clone()
-                    .download(reader.clone(), indexes, sender, permit.clone()),
-            );
+            tokio::spawn(self.clone().download_chunks(
+                reader.clone(),
+                indexes,
+                sender,
+                permit.clone(),
+            ));
         }
         let get_download = |index| (index, downloads[&(nonce, index)].clone());
         indexes.into_iter().map(get_download).collect()
     }
 
-    async fn download(
+    async fn download_chunks(
         self: Arc<Self>,
         reader: RunReader,
         indexes: Range<u64>,
@@ -364,7 +366,7 @@ impl Cache {
 }
 
 impl Download {
-    async fn read(&self, within: Range<u64>) -> Result<Bytes> {
+    async fn read_range(&self, within: Range<u64>) -> Result<Bytes> {
         let response = self.response.clone().await;
         let bytes =
             response.map_err(|_| Error::Unavailable("a download was cancelled".into()))??;
@@ -381,7 +383,7 @@ fn list_chunks(run: &Run, ranges: impl Iterator<Item = Range<u64>>) -> impl Iter
     ranges.flat_map(move |range| split_range(range, chunk_bytes).map(|(index, _)| index))
 }
 
-pub(crate) fn concatenate(mut parts: Vec<Bytes>) -> Bytes {
+pub(crate) fn concatenate_parts(mut parts: Vec<Bytes>) -> Bytes {
     match parts.len() {
         1 => parts.remove(0),
         _ => parts.concat().into(),

@@ -8,7 +8,7 @@ use types::{Key, Lsn};
 use crate::chain::{Chain, VERSION_HEADER_BYTES_MIN, Version};
 use crate::run::BatchEncoder;
 use crate::tombstones::TombstoneSet;
-use crate::view::materialize;
+use crate::view::materialize_versions;
 use crate::{Geometry, Materializer, VersionKind};
 
 #[derive(Clone, Debug)]
@@ -182,7 +182,7 @@ impl<'a> ImagePlan<'a> {
 
     /// Encodes the batch. `bases` corresponds to `missing_bases`. Where an image cannot be
     /// materialized its deltas are kept, so no version is lost and only reads of that key fail.
-    pub fn encode(
+    pub fn encode_chains(
         &self,
         bases: Vec<PreviousValue>,
         materializer: &dyn Materializer,
@@ -223,10 +223,10 @@ impl<'a> ImagePlan<'a> {
             if let (Action::Replace, PreviousValue::Known(base)) = (self.actions[index], &previous)
             {
                 let chain = &self.versions[chain_start..=index];
-                match materialize(materializer, key, base.as_deref(), chain) {
+                match materialize_versions(materializer, key, base.as_deref(), chain) {
                     Ok(image) => {
                         let (kind, value) = (VersionKind::Image, &image[..]);
-                        encoder.push(
+                        encoder.push_version(
                             key,
                             Version {
                                 kind,
@@ -247,7 +247,7 @@ impl<'a> ImagePlan<'a> {
             let unwritten = &self.versions[unwritten_start..=index];
             unwritten
                 .iter()
-                .for_each(|&version| encoder.push(key, version));
+                .for_each(|&version| encoder.push_version(key, version));
             unwritten_start = index + 1;
         }
     }

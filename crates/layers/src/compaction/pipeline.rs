@@ -109,7 +109,7 @@ async fn plan_batches(
         let mut previous_key = None;
         for leaf in reader.list_leaves(access).await? {
             let (key, lsn) = leaf.first;
-            let is_base = previous_key == Some(key) && reader.run.lsns.contains(lsn);
+            let is_base = previous_key == Some(key) && reader.run.lsns.contains_lsn(lsn);
             leaves.push((
                 (key, if is_base { lsn } else { Lsn::ZERO }),
                 leaf.chain_bytes,
@@ -139,12 +139,12 @@ async fn load_history_batch(
     digest: &AtomicU64,
 ) -> Result<Vec<Chain>> {
     let selection = Selection::Between(batch_starts[0], batch_starts.get(1).copied());
-    let locations = reader.locate(&selection, access).await?;
+    let locations = reader.locate_chains(&selection, access).await?;
     let mut chains = Vec::with_capacity(locations.len());
     let mut batch_digest = 0u64;
     for chain in reader.load_chains(&locations, access).await? {
         batch_digest = batch_digest.wrapping_add(chain.compute_digest());
-        chains.extend(reader.clip(chain, lsns)?);
+        chains.extend(reader.clip_chain(chain, lsns)?);
     }
     digest.fetch_add(batch_digest, Ordering::Relaxed);
     Ok(chains)
@@ -230,7 +230,7 @@ struct RewriteJob {
 }
 
 impl Rewrite {
-    pub fn start(self, branch: &Arc<BranchCore>, id: RunId) -> RunOutput {
+    pub fn start_output(self, branch: &Arc<BranchCore>, id: RunId) -> RunOutput {
         let (tombstones, run_count) = match &self.input {
             Input::Memtable { .. } => (self.tombstones.clone(), 0),
             Input::History { readers, .. } => (self.tombstones.clone(), readers.len()),
@@ -273,8 +273,8 @@ impl RunOutput {
                 return Ok(None);
             }
             match self.batches.try_next().await? {
-                Some(batch) => self.writer.append(batch),
-                None => self.finish()?,
+                Some(batch) => self.writer.append_batch(batch),
+                None => self.finish_run()?,
             }
         }
     }
@@ -284,13 +284,13 @@ impl RunOutput {
         self.run.expect("every object must have been taken")
     }
 
-    fn finish(&mut self) -> Result<()> {
+    fn finish_run(&mut self) -> Result<()> {
         let rewrite = &self.job.rewrite;
         if let Input::History { readers, .. } = &rewrite.input {
             let mut inputs = readers.iter().zip(&self.job.input_digests);
             inputs.try_for_each(|(reader, digest)| check_digest(reader, digest))?;
         }
-        let (layout, sample) = self.writer.finish(&rewrite.tombstones);
+        let (layout, sample) = self.writer.finish_run(&rewrite.tombstones);
         self.run = Some(Run {
             id: self.id,
             lsns: rewrite.lsns,
@@ -311,8 +311,8 @@ impl RewriteJob {
         let plan = ImagePlan::new(&chains, &self.tombstones, &self.rewrite.retention, geometry);
         let bases = self.resolve_bases(&plan.missing_bases).await?;
         let mut encoder = BatchEncoder::new(*geometry);
-        plan.encode(bases, materializer, &mut encoder);
-        Ok(encoder.finish())
+        plan.encode_chains(bases, materializer, &mut encoder);
+        Ok(encoder.finish_batch())
     }
 
     async fn load_batch(&self, index: usize) -> Result<Vec<Chain>> {
@@ -328,7 +328,7 @@ impl RewriteJob {
                 let starts = &batch_starts[index..];
                 let mut loads = Vec::new();
                 for (reader, digest) in readers.iter().zip(&self.input_digests) {
-                    let lsns = reader.run.lsns.intersect(self.rewrite.lsns);
+                    let lsns = reader.run.lsns.intersect_range(self.rewrite.lsns);
                     loads.push(load_history_batch(
                         reader,
                         starts,
@@ -379,7 +379,7 @@ impl RewriteJob {
         let view = self.rewrite.base_view.as_ref().map_err(Error::clone)?;
         let to_previous =
             |value: Result<_>| value.map_or(PreviousValue::Unknown, PreviousValue::Known);
-        let values = view.read(keys, Access::Background).await?;
+        let values = view.read_values(keys, Access::Background).await?;
         Ok(values.into_iter().map(to_previous).collect())
     }
 }

@@ -54,17 +54,17 @@ pub(crate) struct Claims {
 }
 
 impl Claims {
-    pub fn add(&mut self, job: &Job) {
+    pub fn add_job(&mut self, job: &Job) {
         self.runs.extend(job.get_inputs().iter().map(|run| run.id));
         self.is_summarizing |= matches!(job, Job::Summarize { .. });
     }
 
-    pub fn remove(&mut self, job: &Job) {
+    pub fn remove_job(&mut self, job: &Job) {
         (job.get_inputs().iter()).for_each(|run| _ = self.runs.remove(&run.id));
         self.is_summarizing &= !matches!(job, Job::Summarize { .. });
     }
 
-    fn contains(&self, run: &Run) -> bool {
+    fn contains_run(&self, run: &Run) -> bool {
         self.runs.contains(&run.id)
     }
 }
@@ -80,7 +80,7 @@ pub(crate) fn plan_summary(
     let run_count = epoch
         .history
         .iter()
-        .take_while(|run| !claims.contains(run))
+        .take_while(|run| !claims.contains_run(run))
         .count();
     let history = &epoch.history[..run_count];
     let history_bytes = sum_bytes(history);
@@ -119,7 +119,9 @@ pub(crate) fn plan_expiry(
     let history = &epoch.history[..epoch
         .history
         .partition_point(|run| run.lsns.floor < horizon)];
-    if claims.is_summarizing || history.is_empty() || history.iter().any(|run| claims.contains(run))
+    if claims.is_summarizing
+        || history.is_empty()
+        || history.iter().any(|run| claims.contains_run(run))
     {
         return None;
     }
@@ -184,7 +186,7 @@ pub(crate) fn plan_merge(manifest: &Manifest, claims: &Claims, geometry: &Geomet
     let history = &manifest.current.history;
     let get_size = |run: &Arc<Run>| run.layout.chain_bytes.max(geometry.tier_bytes_min);
     let tier_ratio = (geometry.merge_fanout as f64).powf(0.75);
-    for mut rest in history.split(|run| claims.contains(run)) {
+    for mut rest in history.split(|run| claims.contains_run(run)) {
         while let Some(size_max) = rest.iter().map(get_size).max() {
             let is_in_tier = |run| get_size(run) as f64 * tier_ratio >= size_max as f64;
             let tier_length = rest.iter().rposition(is_in_tier)? + 1;
@@ -198,7 +200,7 @@ pub(crate) fn plan_merge(manifest: &Manifest, claims: &Claims, geometry: &Geomet
         let smallest = (history.windows(geometry.merge_fanout)).min_by_key(|runs| sum_bytes(*runs));
         return smallest.map(|runs| Job::Merge(runs.to_vec()));
     }
-    let needs_rewrite = |run: &&Arc<Run>| run.needs_rewrite && !claims.contains(run);
+    let needs_rewrite = |run: &&Arc<Run>| run.needs_rewrite && !claims.contains_run(run);
     (history.iter().find(needs_rewrite)).map(|run| Job::Merge(vec![run.clone()]))
 }
 

@@ -28,7 +28,7 @@ fn create_run(lsns: LsnRange, page_count: Option<u64>, is_summary: bool) -> Arc<
             Some(count) => (Key(index.into()), summary_bytes / count),
             None => (Key((lsns.floor.0 + index).into()), IMAGE_BYTES),
         };
-        sample.add(
+        sample.add_version(
             key,
             VersionKind::Delta,
             byte_count as u32,

@@ -39,7 +39,7 @@ impl Fragment {
         Self::with_storage(version, Storage::Encoded(bytes))
     }
 
-    pub fn spill(version: Version<'_>, file: &mut SpillFile) -> io::Result<Self> {
+    pub fn spill_version(version: Version<'_>, file: &mut SpillFile) -> io::Result<Self> {
         let range = file.append_value(version.value)?;
         Ok(Self::with_storage(version, Storage::Spilled(range)))
     }
@@ -243,14 +243,14 @@ mod tests {
                 expected.insert(expected.partition_point(|other| other.lsn <= version.lsn), version);
             }
             let lsns = LsnRange::new(Lsn(floor), Lsn(ceiling));
-            expected.retain(|version| lsns.contains(version.lsn));
+            expected.retain(|version| lsns.contains_lsn(version.lsn));
             expected.drain(..expected.iter().rposition(|it| it.kind.is_base()).unwrap_or(0));
             let fragments = list.find_last_chain(lsns);
             let chain = fragments.first().and_then(|first| {
                 let mut bytes = Vec::new();
                 concatenate_fragments(fragments, &SpillFile::default(), &mut bytes).unwrap();
                 let (first_lsn, kind) = (first.first_lsn, first.kind);
-                Chain { key: types::Key(0), first_lsn, kind, bytes: bytes.into() }.clip(lsns).unwrap()
+                Chain { key: types::Key(0), first_lsn, kind, bytes: bytes.into() }.clip_versions(lsns).unwrap()
             });
             prop_assert_eq!(Vec::from_iter(chain.iter().flat_map(Chain::iter_versions)), expected);
         }

@@ -61,7 +61,7 @@ impl Memtable {
         self.contents.read().reservation.get_byte_count()
     }
 
-    pub fn insert(&self, batch: &Batch) {
+    pub fn insert_batch(&self, batch: &Batch) {
         let mut contents = self.contents.write();
         for entries in batch.entries.chunks(VERSIONS_PER_LOCK) {
             for entry in entries {
@@ -69,20 +69,21 @@ impl Memtable {
             }
             RwLockWriteGuard::bump(&mut contents);
         }
-        contents.tombstones.extend(&batch.tombstones);
+        contents.tombstones.add_tombstones(&batch.tombstones);
         contents.update_reservation();
     }
 
-    /// Like [`Self::insert`] for a batch of images, with the values in an unnamed file in `directory`.
+    /// Like [`Self::insert_batch`] for a batch of images, with the values in an unnamed file in `directory`.
     pub fn insert_spilled(&self, batch: &Batch, directory: &Path) -> io::Result<()> {
         let mut contents = self.contents.write();
         contents.spill_file.create_if_missing(directory)?;
         for entry in &batch.entries {
-            let fragment = Fragment::spill(batch.get_version(entry), &mut contents.spill_file)?;
+            let fragment =
+                Fragment::spill_version(batch.get_version(entry), &mut contents.spill_file)?;
             contents.insert_fragment(entry.key, fragment);
             RwLockWriteGuard::bump(&mut contents);
         }
-        contents.tombstones.extend(&batch.tombstones);
+        contents.tombstones.add_tombstones(&batch.tombstones);
         contents.update_reservation();
         Ok(())
     }
@@ -124,9 +125,13 @@ impl Memtable {
             let mut output = Vec::new();
             concatenate_fragments(fragments, &contents.spill_file, &mut output)?;
             let chain = build_chain(key, first, output.into());
-            match visible.contains(first.first_lsn) && visible.contains(last.last_lsn) {
+            match visible.contains_lsn(first.first_lsn) && visible.contains_lsn(last.last_lsn) {
                 true => chains.push(chain),
-                false => chains.extend(chain.clip(visible).expect("a fragment must be valid")),
+                false => chains.extend(
+                    chain
+                        .clip_versions(visible)
+                        .expect("a fragment must be valid"),
+                ),
             }
         }
         let mut tombstones = Vec::new();
@@ -217,7 +222,7 @@ impl Contents {
         let byte_count = self.fragment_bytes
             + self.keys.capacity() * size_of::<(Key, KeyVersions)>()
             + self.tombstones.get_byte_count();
-        self.reservation.resize(byte_count as u64);
+        self.reservation.set_byte_count(byte_count as u64);
     }
 }
 

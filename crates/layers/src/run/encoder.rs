@@ -51,7 +51,7 @@ impl BatchEncoder {
     }
 
     /// Versions must ascend by key and LSN, and a base must be the first at its LSN.
-    pub fn push(&mut self, key: Key, version: Version<'_>) {
+    pub fn push_version(&mut self, key: Key, version: Version<'_>) {
         let last_position = (self.chains.last()).map(|chain| (chain.position.0, self.last_lsn));
         if version.kind.is_base() || last_position.is_none_or(|(last_key, _)| last_key != key) {
             assert!(
@@ -73,12 +73,12 @@ impl BatchEncoder {
     pub fn push_chain(&mut self, key: Key, chain: Version<'_>) {
         let mut rest = chain.value;
         let (_, value) = decode_version(&mut rest).expect("a chain must be validated");
-        self.push(key, Version { value, ..chain });
+        self.push_version(key, Version { value, ..chain });
         self.block.extend_from_slice(rest);
         self.chains.last_mut().expect("a chain must be open").length += rest.len() as u32;
     }
 
-    pub fn finish(mut self) -> EncodedBatch {
+    pub fn finish_batch(mut self) -> EncodedBatch {
         if !self.chains.is_empty() {
             self.finish_leaf(None);
         }
@@ -116,7 +116,10 @@ impl BatchEncoder {
             let digest = compute_digest(chain.position, chain.kind, bytes);
             self.output.digest = self.output.digest.wrapping_add(digest);
         }
-        (self.blocks).push(Extent::compress(&self.block, &mut self.output.blocks));
+        (self.blocks).push(Extent::compress_content(
+            &self.block,
+            &mut self.output.blocks,
+        ));
         self.leaf_chain_bytes += self.block.len() as u64;
         self.block.clear();
     }
@@ -148,7 +151,7 @@ impl BatchEncoder {
         self.output.references.push(NodeReference {
             first: self.chains[0].position,
             last_key: previous.0,
-            extent: Extent::serialize(&leaf, &mut self.output.leaves),
+            extent: Extent::serialize_value(&leaf, &mut self.output.leaves),
             blocks_offset,
             chain_bytes: std::mem::take(&mut self.leaf_chain_bytes),
         });
@@ -165,7 +168,12 @@ impl BatchEncoder {
             };
             if Some(last.position.0) != next_key {
                 let byte_count = (length as f32 * compression_ratio) as u32;
-                (self.output.sample).add(last.position.0, last.kind, byte_count, &self.geometry);
+                (self.output.sample).add_version(
+                    last.position.0,
+                    last.kind,
+                    byte_count,
+                    &self.geometry,
+                );
             }
         }
     }

@@ -17,16 +17,18 @@ const KEYS: KeyRange = KeyRange {
 /// Parses `content` as each of the stored structures, and searches what parses.
 pub fn parse_structures(content: &[u8]) {
     let mut stored = Vec::new();
-    let extent = Extent::compress(content, &mut stored);
+    let extent = Extent::compress_content(content, &mut stored);
     search_node(extent, true, &stored);
     search_node(extent, false, &stored);
-    if let Ok(tombstones) = extent.deserialize(&stored) {
+    if let Ok(tombstones) = extent.deserialize_value(&stored) {
         let set = TombstoneSet::new(tombstones);
-        set.visit_overlapping(KEYS, |tombstone| assert!(tombstone.keys.overlaps(KEYS)));
+        set.visit_overlapping(KEYS, |tombstone| {
+            assert!(tombstone.keys.overlaps_range(KEYS))
+        });
         set.find_visible_lsns(KEYS.first, LsnRange::ALL);
     }
     // As a compressed frame.
-    _ = extent.decompress(content);
+    _ = extent.decompress_content(content);
     let chain = Chain {
         key: KEYS.first,
         first_lsn: Lsn(1),
@@ -34,8 +36,8 @@ pub fn parse_structures(content: &[u8]) {
         bytes: content.to_vec().into(),
     };
     let lsns = LsnRange::new(Lsn(2), Lsn(1 << 40));
-    if let Ok(Some(chain)) = chain.clip(lsns) {
-        assert!(chain.iter_versions().all(|it| lsns.contains(it.lsn)));
+    if let Ok(Some(chain)) = chain.clip_versions(lsns) {
+        assert!(chain.iter_versions().all(|it| lsns.contains_lsn(it.lsn)));
     }
     if let Ok(manifest) = postcard::from_bytes::<Manifest>(content) {
         _ = manifest.check_readable(Lsn(5));
@@ -61,8 +63,10 @@ fn search_node(extent: Extent, is_leaf: bool, stored: &[u8]) {
     ] {
         let mut locations = Vec::new();
         match &node {
-            Node::Leaf(leaf) => leaf.locate(&selection, &mut locations),
-            Node::Inner(children) => selection.visit(children, |it| assert!(it < children.len())),
+            Node::Leaf(leaf) => leaf.locate_chains(&selection, &mut locations),
+            Node::Inner(children) => {
+                selection.visit_spans(children, |it| assert!(it < children.len()))
+            }
         }
         for location in locations {
             assert!(location.range.start < location.range.end);
@@ -85,9 +89,9 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
             kind: [VersionKind::Image, VersionKind::Delta][index as usize % 2],
             value: b"value",
         };
-        encoder.push(Key((index / 4).into()), version);
+        encoder.push_version(Key((index / 4).into()), version);
     }
-    let batch = encoder.finish();
+    let batch = encoder.finish_batch();
     let leaf = batch.references[0].extent;
     let stored_leaf = &batch.leaves[..leaf.length as usize];
     let tombstones = [Tombstone {
@@ -97,7 +101,8 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
     let (lsn, state) = (Lsn(9), Some("state".into()));
     vec![
         stored_leaf.to_vec(),
-        leaf.decompress(stored_leaf).expect("a leaf must be valid"),
+        leaf.decompress_content(stored_leaf)
+            .expect("a leaf must be valid"),
         encode_value(&batch.references),
         encode_value(&&tombstones[..]),
         b"\x00\x01a\x02\x02bc\x07\x01d".to_vec(),

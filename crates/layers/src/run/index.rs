@@ -38,7 +38,7 @@ pub(crate) struct Extent {
 
 impl Extent {
     /// Appends `content`, compressed, to `output`, to which the offset is relative.
-    pub fn compress(content: &[u8], output: &mut Vec<u8>) -> Self {
+    pub fn compress_content(content: &[u8], output: &mut Vec<u8>) -> Self {
         let stored = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(content));
         let stored = stored.expect("zstd must compress into a buffer of its own bound");
         output.extend_from_slice(&stored);
@@ -50,9 +50,9 @@ impl Extent {
         }
     }
 
-    pub fn serialize(value: &impl Serialize, output: &mut Vec<u8>) -> Self {
+    pub fn serialize_value(value: &impl Serialize, output: &mut Vec<u8>) -> Self {
         let content = postcard::to_stdvec(value).expect("stored types must serialize");
-        Self::compress(&content, output)
+        Self::compress_content(&content, output)
     }
 
     pub fn get_range(&self) -> Range<u64> {
@@ -63,7 +63,7 @@ impl Extent {
         crc_fast::crc32_iscsi(stored) == self.checksum
     }
 
-    pub fn decompress(&self, stored: &[u8]) -> Result<Vec<u8>, FormatError> {
+    pub fn decompress_content(&self, stored: &[u8]) -> Result<Vec<u8>, FormatError> {
         if self.uncompressed_length > UNCOMPRESSED_BYTES_MAX {
             return Err("an extent exceeds the size limit".into());
         }
@@ -75,8 +75,8 @@ impl Extent {
         }
     }
 
-    pub fn deserialize<T: DeserializeOwned>(&self, stored: &[u8]) -> Result<T, FormatError> {
-        Ok(postcard::from_bytes(&self.decompress(stored)?)?)
+    pub fn deserialize_value<T: DeserializeOwned>(&self, stored: &[u8]) -> Result<T, FormatError> {
+        Ok(postcard::from_bytes(&self.decompress_content(stored)?)?)
     }
 }
 
@@ -143,12 +143,12 @@ impl Node {
     ) -> Result<Self, FormatError> {
         if is_leaf {
             let leaf = Leaf::new(
-                reference.extent.deserialize(stored)?,
+                reference.extent.deserialize_value(stored)?,
                 reference.blocks_offset,
             );
             return Ok(Self::Leaf(leaf.ok_or("an index leaf is inconsistent")?));
         }
-        let children: Vec<NodeReference> = reference.extent.deserialize(stored)?;
+        let children: Vec<NodeReference> = reference.extent.deserialize_value(stored)?;
         let is_valid = !children.is_empty()
             && children.iter().all(|child| child.first.0 <= child.last_key)
             && children.is_sorted_by(|left, right| {
@@ -216,8 +216,8 @@ impl Leaf {
         }
     }
 
-    pub fn locate(&self, selection: &Selection<'_>, output: &mut Vec<ChainLocation>) {
-        selection.visit(&self.entries, |index| output.push(self.get_location(index)));
+    pub fn locate_chains(&self, selection: &Selection<'_>, output: &mut Vec<ChainLocation>) {
+        selection.visit_spans(&self.entries, |index| output.push(self.get_location(index)));
     }
 
     pub fn contains_any(&self, keys: KeyRange) -> bool {
@@ -261,7 +261,7 @@ pub(crate) enum Selection<'a> {
 
 impl Selection<'_> {
     /// Calls `visit` with the index of each of `spans` that may hold a selected chain, ascending.
-    pub(super) fn visit<T: Span>(&self, spans: &[T], mut visit: impl FnMut(usize)) {
+    pub(super) fn visit_spans<T: Span>(&self, spans: &[T], mut visit: impl FnMut(usize)) {
         let find_containing = |position: Position| {
             (spans.partition_point(|span| span.get_first() <= position)).saturating_sub(1)
         };
@@ -282,7 +282,7 @@ impl Selection<'_> {
                     let mut index = find_containing((range.first, lsn)).max(next_index);
                     while index < spans.len() && spans[index].get_first() <= (range.last, lsn) {
                         let answered = find_answered_keys(&spans[index], spans.get(index + 1), lsn);
-                        if answered.is_some_and(|answered| answered.overlaps(range)) {
+                        if answered.is_some_and(|answered| answered.overlaps_range(range)) {
                             visit(index);
                             next_index = index + 1;
                         }

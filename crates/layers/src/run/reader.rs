@@ -9,7 +9,7 @@ use types::{BranchKey, Key, Lsn};
 
 pub(crate) use super::index::Selection;
 use super::{ChainLocation, Extent, Node, NodeReference, Run, StagedObjects};
-use crate::cache::{Cache, CacheItem, concatenate};
+use crate::cache::{Cache, CacheItem, concatenate_parts};
 use crate::chain::{Chain, LsnRange};
 use crate::error::FormatError;
 use crate::key_ranges::KeyRange;
@@ -67,7 +67,7 @@ impl RunReader {
     }
 
     /// Returns the selected chains in ascending order.
-    pub async fn locate(
+    pub async fn locate_chains(
         &self,
         selection: &Selection<'_>,
         access: Access,
@@ -76,7 +76,7 @@ impl RunReader {
         let mut locations = Vec::new();
         for node in self.load_nodes(&references, true, access).await? {
             if let Node::Leaf(leaf) = &*node {
-                leaf.locate(selection, &mut locations);
+                leaf.locate_chains(selection, &mut locations);
             }
         }
         match *selection {
@@ -107,14 +107,14 @@ impl RunReader {
     ) -> Result<Vec<NodeReference>> {
         let mut references = Vec::new();
         if let Some(root) = self.run.layout.root {
-            selection.visit(&[root], |_| references.push(root));
+            selection.visit_spans(&[root], |_| references.push(root));
         }
         for _ in 0..self.run.layout.inner_level_count {
             let nodes = self.load_nodes(&references, false, access).await?;
             references.clear();
             for node in nodes {
                 if let Node::Inner(children) = &*node {
-                    selection.visit(children, |index| references.push(children[index]));
+                    selection.visit_spans(children, |index| references.push(children[index]));
                 }
             }
         }
@@ -145,15 +145,18 @@ impl RunReader {
         let Some(extent) = self.run.layout.tombstones else {
             return Ok(None);
         };
-        let decode =
-            |_, stored: &[u8]| Ok(Arc::new(TombstoneSet::new(extent.deserialize(stored)?)));
+        let decode = |_, stored: &[u8]| {
+            Ok(Arc::new(TombstoneSet::new(
+                extent.deserialize_value(stored)?,
+            )))
+        };
         Ok(self
             .load_extents(&[extent], access, true, decode)
             .await?
             .pop())
     }
 
-    /// Returns the chains at `locations`. Each must pass through [`Self::clip`] before it is used.
+    /// Returns the chains at `locations`. Each must pass through [`Self::clip_chain`] before it is used.
     pub async fn load_chains(
         &self,
         locations: &[ChainLocation],
@@ -161,8 +164,9 @@ impl RunReader {
     ) -> Result<Vec<Chain>> {
         let groups = || locations.chunk_by(|left, right| left.block == right.block);
         let extents: Vec<Extent> = groups().map(|group| group[0].block).collect();
-        let decode =
-            |index: usize, stored: &[u8]| extents[index].decompress(stored).map(Bytes::from);
+        let decode = |index: usize, stored: &[u8]| {
+            extents[index].decompress_content(stored).map(Bytes::from)
+        };
         let is_retained = access == Access::Foreground;
         let blocks = self
             .load_extents(&extents, access, is_retained, decode)
@@ -179,15 +183,17 @@ impl RunReader {
         Ok(chains)
     }
 
-    pub fn clip(&self, chain: Chain, lsns: LsnRange) -> Result<Option<Chain>> {
-        chain.clip(lsns).map_err(|error| self.report_damage(error))
+    pub fn clip_chain(&self, chain: Chain, lsns: LsnRange) -> Result<Option<Chain>> {
+        chain
+            .clip_versions(lsns)
+            .map_err(|error| self.report_damage(error))
     }
 
     /// Brings the blocks at `locations` into the disk cache.
-    pub async fn prefetch(&self, locations: &[ChainLocation]) {
+    pub async fn prefetch_chains(&self, locations: &[ChainLocation]) {
         if self.staged.is_none() {
             let ranges = locations.iter().map(|location| location.block.get_range());
-            self.cache.prefetch(self, ranges).await;
+            self.cache.prefetch_ranges(self, ranges).await;
         }
     }
 
@@ -221,7 +227,11 @@ impl RunReader {
                 extent.checksum,
             )
         };
-        let get_cached = |extent| is_cached.then(|| self.cache.get(get_key(extent))).flatten();
+        let get_cached = |extent| {
+            is_cached
+                .then(|| self.cache.get_item(get_key(extent)))
+                .flatten()
+        };
         let mut items: Vec<Option<T>> = extents.iter().map(get_cached).collect();
         let missing: Vec<usize> = (0..items.len())
             .filter(|&index| items[index].is_none())
@@ -234,7 +244,8 @@ impl RunReader {
             for (index, stored) in missing.into_iter().zip(contents) {
                 let item = decode(index, &stored).map_err(|error| self.report_damage(error))?;
                 if is_cached && is_retained {
-                    self.cache.insert(get_key(&extents[index]), item.clone());
+                    self.cache
+                        .insert_item(get_key(&extents[index]), item.clone());
                 }
                 items[index] = Some(item);
             }
@@ -309,6 +320,6 @@ impl RunReader {
             }
         };
         let parts = try_join_all(self.run.layout.split_by_object(range).map(read_part)).await?;
-        Ok(concatenate(parts))
+        Ok(concatenate_parts(parts))
     }
 }

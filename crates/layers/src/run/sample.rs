@@ -35,13 +35,19 @@ struct SampledKey {
 
 impl KeySample {
     /// `byte_count` is the stored size of the chain's image, or of the whole chain if it has none.
-    pub fn add(&mut self, key: Key, kind: VersionKind, byte_count: u32, geometry: &Geometry) {
+    pub fn add_version(
+        &mut self,
+        key: Key,
+        kind: VersionKind,
+        byte_count: u32,
+        geometry: &Geometry,
+    ) {
         let byte_count = match kind {
             VersionKind::Image => byte_count + INDEX_ENTRY_BYTES,
             _ => (byte_count + INDEX_ENTRY_BYTES).min(geometry.estimate_image_bytes()),
         };
         self.total_bytes += u64::from(byte_count);
-        self.insert(SampledKey {
+        self.insert_entry(SampledKey {
             key,
             kind,
             byte_count,
@@ -54,12 +60,12 @@ impl KeySample {
     }
 
     /// Adds the sample of the next batch of the same run.
-    pub fn extend(&mut self, other: Self) {
+    pub fn merge_sample(&mut self, other: Self) {
         self.total_bytes += other.total_bytes;
-        (other.entries.into_iter()).for_each(|entry| self.insert(entry));
+        (other.entries.into_iter()).for_each(|entry| self.insert_entry(entry));
     }
 
-    fn insert(&mut self, entry: SampledKey) {
+    fn insert_entry(&mut self, entry: SampledKey) {
         let hash = hash_key(entry.key);
         if hash > self.get_hash_limit() {
             return;

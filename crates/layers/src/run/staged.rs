@@ -33,7 +33,7 @@ impl StagedObjects {
     }
 
     pub fn push_in_memory(&mut self, bytes: Bytes, mut reservation: Reservation) {
-        reservation.resize(bytes.len() as u64);
+        reservation.set_byte_count(bytes.len() as u64);
         (self.objects).push((StagedObject::InMemory(bytes), reservation));
     }
 
@@ -50,7 +50,7 @@ impl StagedObjects {
         file.write_all_at(bytes, self.spill_length)?;
         let range = self.spill_length..self.spill_length + bytes.len() as u64;
         self.spill_length = range.end;
-        reservation.resize(bytes.len() as u64);
+        reservation.set_byte_count(bytes.len() as u64);
         let checksum = crc_fast::crc32_iscsi(bytes);
         (self.objects).push((StagedObject::Spilled { range, checksum }, reservation));
         Ok(())

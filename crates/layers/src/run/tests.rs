@@ -22,7 +22,7 @@ fn encode_leaf(positions: impl IntoIterator<Item = (u128, u64)>) -> (NodeReferen
         ..Geometry::default()
     });
     for (key, lsn) in positions {
-        encoder.push(
+        encoder.push_version(
             Key(key),
             Version {
                 lsn: Lsn(lsn),
@@ -31,18 +31,18 @@ fn encode_leaf(positions: impl IntoIterator<Item = (u128, u64)>) -> (NodeReferen
             },
         );
     }
-    let batch = encoder.finish();
+    let batch = encoder.finish_batch();
     let reference = batch.references[0];
     (
         reference,
-        reference.extent.decompress(&batch.leaves).unwrap(),
+        reference.extent.decompress_content(&batch.leaves).unwrap(),
     )
 }
 
 /// Decodes `content` as if its checksum were right.
 fn decode_node(reference: NodeReference, is_leaf: bool, content: &[u8]) -> Option<Node> {
     let mut stored = Vec::new();
-    let extent = Extent::compress(content, &mut stored);
+    let extent = Extent::compress_content(content, &mut stored);
     Node::decode(
         &NodeReference {
             extent,
@@ -75,7 +75,7 @@ proptest! {
         let (reference, content) = encode_leaf(positions.iter().copied());
         let Some(Node::Leaf(leaf)) = decode_node(reference, true, &content) else { panic!("invalid leaf") };
         let (keys, mut locations) = (ranges.into_iter().collect::<KeySet>(), Vec::new());
-        leaf.locate(&Selection::Latest(&keys, Lsn(lsn)), &mut locations);
+        leaf.locate_chains(&Selection::Latest(&keys, Lsn(lsn)), &mut locations);
         let find_last = |key: Key| positions.range((key.0, 0)..=(key.0, lsn)).next_back().copied();
         let expected: Vec<_> = keys.iter_keys().filter_map(find_last).collect();
         let actual: Vec<_> = locations.iter().map(|it| (it.key.0, it.first_lsn.0)).collect();
@@ -91,7 +91,7 @@ proptest! {
         mutate_bytes(&mut content, mutations);
         if let Some(Node::Leaf(leaf)) = decode_node(reference, true, &content) {
             let mut locations = Vec::new();
-            leaf.locate(&Selection::Between((Key(0), Lsn::ZERO), None), &mut locations);
+            leaf.locate_chains(&Selection::Between((Key(0), Lsn::ZERO), None), &mut locations);
             prop_assert!(locations.is_sorted_by_key(|it| (it.key, it.first_lsn)));
             for location in locations {
                 prop_assert!(location.range.start < location.range.end);
@@ -110,7 +110,7 @@ proptest! {
         mutate_bytes(&mut content, mutations);
         if let Some(Node::Inner(children)) = decode_node(children[0], false, &content) {
             let (keys, mut indexes) = (std::iter::once(range).collect(), Vec::new());
-            Selection::Latest(&keys, Lsn(5)).visit(&children, |index| indexes.push(index));
+            Selection::Latest(&keys, Lsn(5)).visit_spans(&children, |index| indexes.push(index));
             prop_assert!(indexes.is_sorted_by(|left, right| left < right));
         }
     }
@@ -124,8 +124,8 @@ proptest! {
     ) {
         let chain = Chain { key: Key(0), first_lsn: Lsn(first_lsn), kind: VersionKind::Image, bytes: bytes.into() };
         let lsns = LsnRange::new(Lsn(floor), Lsn(ceiling));
-        if let Ok(Some(chain)) = chain.clip(lsns) {
-            prop_assert!(chain.iter_versions().all(|version| lsns.contains(version.lsn)));
+        if let Ok(Some(chain)) = chain.clip_versions(lsns) {
+            prop_assert!(chain.iter_versions().all(|version| lsns.contains_lsn(version.lsn)));
             prop_assert_eq!(chain.kind.is_base(), first_lsn > floor);
         }
     }
@@ -135,9 +135,9 @@ proptest! {
         left in prop::collection::vec(generate_range(), 0..8),
         right in prop::collection::vec(generate_range(), 0..8),
     ) {
-        let contains = |ranges: &[KeyRange], key: Key| ranges.iter().any(|range| range.overlaps(key.into()));
+        let contains = |ranges: &[KeyRange], key: Key| ranges.iter().any(|range| range.overlaps_range(key.into()));
         let expected: KeySet = (0..50).map(Key).filter(|&key| contains(&left, key) && !contains(&right, key)).collect();
-        prop_assert_eq!(left.into_iter().collect::<KeySet>().subtract(&right.into_iter().collect()), expected);
+        prop_assert_eq!(left.into_iter().collect::<KeySet>().subtract_keys(&right.into_iter().collect()), expected);
     }
 
     #[test]
@@ -149,10 +149,10 @@ proptest! {
         let tombstones: Vec<_> = (0..).zip(ranges).map(|(lsn, keys)| Tombstone { keys, lsn: Lsn(lsn) }).collect();
         let (indexed, unindexed) = tombstones.split_at(split.index(tombstones.len() + 1));
         let (mut set, mut actual) = (TombstoneSet::new(indexed.to_vec()), Vec::new());
-        set.extend(unindexed);
+        set.add_tombstones(unindexed);
         set.visit_overlapping(query, |&tombstone| actual.push(tombstone));
         actual.sort_by_key(|tombstone| tombstone.lsn);
-        let expected: Vec<_> = tombstones.into_iter().filter(|it| it.keys.overlaps(query)).collect();
+        let expected: Vec<_> = tombstones.into_iter().filter(|it| it.keys.overlaps_range(query)).collect();
         prop_assert_eq!(actual, expected);
     }
 

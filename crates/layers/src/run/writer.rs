@@ -44,7 +44,7 @@ impl RunWriter {
         }
     }
 
-    pub fn append(&mut self, batch: EncodedBatch) {
+    pub fn append_batch(&mut self, batch: EncodedBatch) {
         let first_key = batch.references.first().map(|leaf| leaf.first.0);
         assert!(
             !batch.starts_with_delta || first_key > self.last_key,
@@ -60,7 +60,7 @@ impl RunWriter {
         }
         self.held_leaves.extend_from_slice(&batch.leaves);
         self.digest = self.digest.wrapping_add(batch.digest);
-        self.sample.extend(batch.sample);
+        self.sample.merge_sample(batch.sample);
         if self.held_leaves.len() >= self.geometry.object_bytes as usize / 8 {
             self.write_leaves();
         }
@@ -72,7 +72,7 @@ impl RunWriter {
     }
 
     /// Completes the last object.
-    pub fn finish(&mut self, tombstones: &[Tombstone]) -> (RunLayout, KeySample) {
+    pub fn finish_run(&mut self, tombstones: &[Tombstone]) -> (RunLayout, KeySample) {
         self.write_leaves();
         let mut height = 0;
         while height + 1 < self.levels.len() || self.levels.last().is_some_and(|top| top.len() > 1)
@@ -128,7 +128,7 @@ impl RunWriter {
 
     fn write_value(&mut self, value: &impl serde::Serialize) -> Extent {
         let mut stored = Vec::new();
-        let extent = Extent::serialize(value, &mut stored);
+        let extent = Extent::serialize_value(value, &mut stored);
         let offset = self.write_bytes(&stored);
         Extent { offset, ..extent }
     }

@@ -46,7 +46,7 @@ async fn key_updated_a_million_times_needs_one_short_chain_at_any_age() {
     let branch = node.open_root();
     log.push_deltas(&mut random, [100]);
     (0..1_000_000).for_each(|_| log.push_deltas(&mut random, [200]));
-    log.ingest(&branch, 100).await.unwrap();
+    log.ingest_records(&branch, 100).await.unwrap();
     flush_and_compact(&branch).await;
     branch.close().await;
 
@@ -78,7 +78,7 @@ async fn hot_key_gets_images_before_its_memtable_is_flushed() {
     let node = Bucket::default().start_node(1, options);
     let branch = node.open_root();
     (0..20_000).for_each(|_| log.push_deltas(&mut random, [100]));
-    log.ingest(&branch, 100).await.unwrap();
+    log.ingest_records(&branch, 100).await.unwrap();
     wait_until("the last chain is short", async || {
         node.delta_count_max.store(0, Ordering::Relaxed);
         log.check_read(&branch, [100], log.get_end_lsn()).await;
@@ -97,7 +97,7 @@ async fn read_through_a_chain_of_100_branches_consults_at_most_8() {
         let (mut branch, mut start_lsns) = (node.open_root(), Vec::new());
         for id in 1..=100 {
             log.push_deltas(&mut random, [0, u128::from(id)]);
-            log.ingest(&branch, 1).await.unwrap();
+            log.ingest_records(&branch, 1).await.unwrap();
             if is_each_read {
                 log.check_read(&branch, 0..102, log.get_end_lsn()).await;
             }
@@ -133,8 +133,8 @@ async fn reads_repeat_a_failed_inherited_summary_only_after_a_delay() {
     let mut branch = node.open_root();
     for id in 1..=6 {
         log.push_deltas(&mut random, [u128::from(id)]);
-        log.ingest(&branch, 1).await.unwrap();
-        branch.flush().await.unwrap();
+        log.ingest_records(&branch, 1).await.unwrap();
+        branch.flush_memtables().await.unwrap();
         branch = node.open_child(id, log.get_end_lsn(), &branch);
     }
     let read_and_compact = async || {
@@ -167,7 +167,7 @@ async fn flushes_wait_for_compaction_at_the_depth_bound() {
     let branch = node.open_root();
     for first_key in (0..20_000).step_by(20) {
         log.push_deltas(&mut random, first_key..first_key + 20);
-        log.ingest(&branch, 1).await.unwrap();
+        log.ingest_records(&branch, 1).await.unwrap();
         let layer_count = branch.get_statistics().layer_count;
         assert!(layer_count <= layer_count_max, "{layer_count} layers");
     }
@@ -189,12 +189,12 @@ async fn branch_closes_while_its_flush_waits_at_the_depth_bound() {
     for first_key in (0..20_000).step_by(20) {
         log.push_deltas(&mut random, first_key..first_key + 20);
     }
-    let result = tokio::time::timeout(LATENCY, log.ingest(&branch, 1)).await;
+    let result = tokio::time::timeout(LATENCY, log.ingest_records(&branch, 1)).await;
     assert!(result.is_err(), "ingest must wait for compaction");
     assert!(branch.get_statistics().layer_count > history_runs_max);
 
     branch.close().await;
-    let result = branch.flush().await;
+    let result = branch.flush_memtables().await;
     assert!(matches!(result, Err(Error::Closed { .. })), "{result:?}");
 }
 
@@ -206,7 +206,7 @@ async fn thousands_of_branches_share_one_write_buffer_and_leave_no_task() {
     for id in 1..=3000 {
         let (branch, mut log) = (node.open_child(id, START_LSN, &root), Log::default());
         log.push_deltas(&mut random, 0..10);
-        log.ingest(&branch, 1).await.unwrap();
+        log.ingest_records(&branch, 1).await.unwrap();
         branches.push((branch, log));
     }
     let metrics = tokio::runtime::Handle::current().metrics();

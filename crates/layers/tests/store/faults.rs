@@ -26,7 +26,7 @@ async fn create_history() -> (Bucket, Log) {
     let branch = node.open_root();
     for _ in 0..20 {
         extend_log(&mut log, 100);
-        log.ingest(&branch, 10).await.unwrap();
+        log.ingest_records(&branch, 10).await.unwrap();
         flush_and_compact(&branch).await;
     }
     wait_until_garbage_is_deleted(&bucket, &[&branch]).await;
@@ -34,10 +34,10 @@ async fn create_history() -> (Bucket, Log) {
 }
 
 async fn rebuild_damaged_runs(branch: &Branch, log: &Log) -> layers::Result<()> {
-    for run in branch.verify().await?.damaged_runs {
+    for run in branch.verify_runs().await?.damaged_runs {
         if let Some(rebuild) = branch.begin_rebuild(run).await? {
-            log.ingest(&rebuild.branch, 10).await?;
-            rebuild.finish().await?;
+            log.ingest_records(&rebuild.branch, 10).await?;
+            rebuild.publish_run().await?;
         }
     }
     Ok(())
@@ -52,7 +52,7 @@ async fn owner_that_resumes_a_compaction_after_a_takeover_changes_nothing() {
         old_node.connection.faults.lock().paused_prefix = Some(paused_prefix);
         let (horizon, handle) = (log.get_end_lsn(), old_branch.clone());
         extend_log(&mut log, 300);
-        log.ingest(&old_branch, 10).await.unwrap();
+        log.ingest_records(&old_branch, 10).await.unwrap();
         let cleanup = tokio::spawn(async move { handle.collect_garbage(horizon, &[]).await });
         let is_paused = async || old_node.connection.statistics.lock().paused_request_count > 0;
         wait_until("the old owner is paused", is_paused).await;
@@ -61,7 +61,9 @@ async fn owner_that_resumes_a_compaction_after_a_takeover_changes_nothing() {
         let mut new_branch = new_node.open_root();
         extend_log(&mut log, 2000);
         // An old owner whose reads are paused can still publish a flush before the takeover.
-        while let Err(error) = (log.ingest(&new_branch, 10).await).and(new_branch.flush().await) {
+        while let Err(error) =
+            (log.ingest_records(&new_branch, 10).await).and(new_branch.flush_memtables().await)
+        {
             assert!(matches!(error, Error::Fenced { .. }), "{error}");
             let durable_lsn = new_branch.get_durable_lsn();
             new_branch = new_node.open_root();
@@ -73,9 +75,9 @@ async fn owner_that_resumes_a_compaction_after_a_takeover_changes_nothing() {
         old_node.connection.faults.lock().paused_prefix = None;
         let _ = cleanup.await.unwrap();
         let result = log
-            .ingest(&old_branch, 10)
+            .ingest_records(&old_branch, 10)
             .await
-            .and(old_branch.flush().await);
+            .and(old_branch.flush_memtables().await);
         assert!(matches!(result, Err(Error::Fenced { .. })), "{result:?}");
         old_branch.close().await;
         new_branch.close().await;
@@ -108,7 +110,7 @@ async fn ingest_and_reads_continue_in_an_outage_and_nothing_counts_as_durable() 
     node.connection.faults.lock().error_rate = 1.0;
     // About three times the write buffer, so appends finish only if runs are spilled.
     extend_log(&mut log, 20_000);
-    log.ingest(&branch, 10).await.unwrap();
+    log.ingest_records(&branch, 10).await.unwrap();
     log.check_history(&branch, 0..KEY_COUNT, START_LSN, 3001)
         .await;
     assert_eq!(branch.get_durable_lsn(), START_LSN);
@@ -142,12 +144,12 @@ async fn child_of_a_parent_that_is_behind_refuses_to_read() {
     extend_log(&mut log, 10);
     let parent = node.open_root();
     let child = node.open_child(1, log.get_end_lsn(), &parent);
-    let result = child.read(&[Key(1)], log.get_end_lsn()).await;
+    let result = child.read_values(&[Key(1)], log.get_end_lsn()).await;
     assert!(
         matches!(result, Err(Error::NotIngested { .. })),
         "{result:?}"
     );
-    log.ingest(&parent, 10).await.unwrap();
+    log.ingest_records(&parent, 10).await.unwrap();
     log.check_read(&child, 0..KEY_COUNT, log.get_end_lsn())
         .await;
 }
@@ -160,34 +162,40 @@ async fn each_damaged_or_missing_layer_is_reported_never_misread_and_rebuilt() {
         let (bucket, log) = create_history().await;
         let (objects, client) = (bucket.list_objects("layers").await, bucket.create_client());
         let key = &objects[index % objects.len()].key;
-        let mut bytes = client.get(key).await.unwrap().unwrap().bytes.to_vec();
+        let mut bytes = client
+            .get_object(key)
+            .await
+            .unwrap()
+            .unwrap()
+            .bytes
+            .to_vec();
         let middle = bytes.len() / 2;
         bytes[middle] ^= 1;
         match index % 3 {
-            0 => client.delete(key).await.unwrap(),
+            0 => client.delete_object(key).await.unwrap(),
             1 => client
-                .put(key, bytes[..middle].to_vec().into())
+                .put_object(key, bytes[..middle].to_vec().into())
                 .await
                 .unwrap(),
-            _ => client.put(key, bytes.into()).await.unwrap(),
+            _ => client.put_object(key, bytes.into()).await.unwrap(),
         }
         let node = bucket.start_node(1, create_small_options());
         let branch = node.open_root();
-        let problems = branch.verify().await.unwrap().problems;
+        let problems = branch.verify_runs().await.unwrap().problems;
         assert!(
             problems.len() == 1 && problems[0].contains(key),
             "{key}: {problems:?}"
         );
         for lsn in (START_LSN.0..=log.get_end_lsn().0).step_by(800).map(Lsn) {
             for key in (0..KEY_COUNT).map(Key) {
-                match branch.read(&[key], lsn).await {
+                match branch.read_values(&[key], lsn).await {
                     Ok(values) => assert_eq!(values[0], log.get_value(key, lsn)),
                     Err(error) => assert!(matches!(error, Error::Damaged { .. }), "{error}"),
                 }
             }
         }
         rebuild_damaged_runs(&branch, &log).await.unwrap();
-        assert_eq!(branch.verify().await.unwrap().problems, [""; 0]);
+        assert_eq!(branch.verify_runs().await.unwrap().problems, [""; 0]);
         log.check_history(&branch, 0..KEY_COUNT, START_LSN, 41)
             .await;
     }
@@ -236,20 +244,30 @@ async fn rebuild_names_the_horizon_at_which_an_epoch_starts_within_its_run() {
     let branch = node.open_root();
     extend_log(&mut log, 1000);
     let horizon = log.get_end_lsn() + 8;
-    log.push(Record {
+    log.push_record(Record {
         lsn: horizon,
         deletion: Some(Key(0)..=Key(KEY_COUNT)),
         ..Record::default()
     });
     extend_log(&mut log, 10);
-    log.ingest(&branch, 10).await.unwrap();
+    log.ingest_records(&branch, 10).await.unwrap();
     flush_and_compact(&branch).await;
     branch.collect_garbage(horizon, &[]).await.unwrap();
     flush_and_compact(&branch).await;
     for object in bucket.list_objects("layers").await {
-        bucket.create_client().delete(&object.key).await.unwrap();
+        bucket
+            .create_client()
+            .delete_object(&object.key)
+            .await
+            .unwrap();
     }
-    let newest_run = branch.verify().await.unwrap().damaged_runs.pop().unwrap();
+    let newest_run = branch
+        .verify_runs()
+        .await
+        .unwrap()
+        .damaged_runs
+        .pop()
+        .unwrap();
     let rebuild = branch.begin_rebuild(newest_run).await.unwrap().unwrap();
     assert_eq!(rebuild.branch.get_ingested_lsn(), START_LSN);
     assert_eq!(rebuild.epoch_boundaries, [horizon].into());
@@ -281,19 +299,19 @@ async fn delta_that_cannot_be_applied_fails_only_its_own_key() {
     let node = bucket.start_node(1, create_small_options());
     let branch = node.open_root();
     let versions = vec![(Key(0), VersionKind::Delta, INVALID_DELTA.to_vec())];
-    log.push(Record {
+    log.push_record(Record {
         lsn: START_LSN + 8,
         deletion: None,
         versions,
     });
     extend_log(&mut log, 3000);
-    log.ingest(&branch, 10).await.unwrap();
+    log.ingest_records(&branch, 10).await.unwrap();
     flush_and_compact(&branch).await;
     branch
         .collect_garbage(log.get_end_lsn(), &[])
         .await
         .unwrap();
-    let result = branch.read(&[Key(0)], log.get_end_lsn()).await;
+    let result = branch.read_values(&[Key(0)], log.get_end_lsn()).await;
     assert!(
         matches!(result, Err(Error::Materialize { key: Key(0), .. })),
         "{result:?}"
@@ -310,10 +328,10 @@ async fn partial_append_larger_than_memory_is_invisible_until_it_completes() {
     let create_value = |key: u128| vec![key as u8; 4096];
     for key in 0..500 {
         let mut batch = Batch::default();
-        batch.push(Key(key), lsn + 8, VersionKind::Image, &create_value(key));
+        batch.push_version(Key(key), lsn + 8, VersionKind::Image, &create_value(key));
         branch.append_partial(&batch).await.unwrap();
     }
-    branch.flush().await.unwrap();
+    branch.flush_memtables().await.unwrap();
     assert_eq!(
         (branch.get_ingested_lsn(), branch.get_durable_lsn()),
         (lsn, lsn)
@@ -321,14 +339,14 @@ async fn partial_append_larger_than_memory_is_invisible_until_it_completes() {
     log.check_read(&branch, 0..500, lsn).await;
 
     branch
-        .append(&Batch::default(), lsn + 8, "state".into())
+        .append_batch(&Batch::default(), lsn + 8, "state".into())
         .await
         .unwrap();
     let keys: Vec<Key> = (0..500).map(Key).collect();
     let expected: Vec<_> = (0..500).map(|key| Some(create_value(key).into())).collect();
-    assert_eq!(branch.read(&keys, lsn + 8).await.unwrap(), expected);
+    assert_eq!(branch.read_values(&keys, lsn + 8).await.unwrap(), expected);
     flush_and_compact(&branch).await;
-    assert_eq!(branch.read(&keys, lsn + 8).await.unwrap(), expected);
+    assert_eq!(branch.read_values(&keys, lsn + 8).await.unwrap(), expected);
 }
 
 #[tokio::test]
@@ -337,17 +355,20 @@ async fn append_outside_the_lsn_range_is_rejected_whole() {
     let branch = node.open_root();
     for invalid_lsn in [START_LSN, START_LSN + 9] {
         let mut batch = Batch::default();
-        batch.push(Key(100), START_LSN + 1, VersionKind::Image, b"valid");
-        batch.push(Key(101), invalid_lsn, VersionKind::Image, b"invalid");
-        let result = branch.append(&batch, START_LSN + 8, "".into()).await;
+        batch.push_version(Key(100), START_LSN + 1, VersionKind::Image, b"valid");
+        batch.push_version(Key(101), invalid_lsn, VersionKind::Image, b"invalid");
+        let result = branch.append_batch(&batch, START_LSN + 8, "".into()).await;
         assert!(matches!(result, Err(Error::Invalid(_))), "{result:?}");
     }
     branch
-        .append(&Batch::default(), START_LSN + 8, "".into())
+        .append_batch(&Batch::default(), START_LSN + 8, "".into())
         .await
         .unwrap();
     assert_eq!(
-        branch.read(&[Key(100)], START_LSN + 8).await.unwrap(),
+        branch
+            .read_values(&[Key(100)], START_LSN + 8)
+            .await
+            .unwrap(),
         [None]
     );
 }
@@ -359,7 +380,7 @@ async fn memtables_of_closed_branches_do_not_block_other_appends() {
     extend_log(&mut log, 50);
     for id in 1..100 {
         let branch = node.open_child(id, START_LSN, &root);
-        let ingest = tokio::time::timeout(Duration::from_secs(60), log.ingest(&branch, 50));
+        let ingest = tokio::time::timeout(Duration::from_secs(60), log.ingest_records(&branch, 50));
         ingest.await.unwrap().unwrap();
         branch.close().await;
         closed.push(branch);

@@ -17,7 +17,7 @@ fn create_log() -> Log {
             1 => VersionKind::Initializer,
             _ => VersionKind::Delta,
         };
-        log.push(Record {
+        log.push_record(Record {
             lsn: START_LSN + index,
             deletion: (index % 150 == 0).then_some(Key(1)..=Key(2)),
             versions: vec![(Key((index % 7).into()), kind, index.to_le_bytes().to_vec())],
@@ -36,7 +36,7 @@ async fn write_fixture(log: &Log) {
     let branch = node.open_root();
     for record_count in (50..=600).step_by(50) {
         log.create_prefix(START_LSN + record_count)
-            .ingest(&branch, 10)
+            .ingest_records(&branch, 10)
             .await
             .unwrap();
         flush_and_compact(&branch).await;
@@ -46,7 +46,7 @@ async fn write_fixture(log: &Log) {
     for object in bucket.list_objects("").await {
         let bytes = bucket
             .create_client()
-            .get(&object.key)
+            .get_object(&object.key)
             .await
             .unwrap()
             .unwrap()
@@ -65,7 +65,11 @@ async fn reads_format_version_1() {
     let objects: BTreeMap<String, bytes::Bytes> =
         postcard::from_bytes(&std::fs::read(FIXTURE_PATH).unwrap()).unwrap();
     for (key, bytes) in objects {
-        bucket.create_client().put(&key, bytes).await.unwrap();
+        bucket
+            .create_client()
+            .put_object(&key, bytes)
+            .await
+            .unwrap();
     }
     assert!(
         bucket.list_objects("manifests").await.len() > 1,
@@ -73,6 +77,6 @@ async fn reads_format_version_1() {
     );
     let node = bucket.start_node(1, create_small_options());
     let branch = node.open_root();
-    assert_eq!(branch.verify().await.unwrap().problems, [""; 0]);
+    assert_eq!(branch.verify_runs().await.unwrap().problems, [""; 0]);
     log.check_history(&branch, 0..8, START_LSN, 1).await;
 }

@@ -122,11 +122,11 @@ impl Log {
     pub fn create_prefix(&self, lsn: Lsn) -> Self {
         let mut prefix = Self::default();
         let records = self.records.iter().take_while(|record| record.lsn <= lsn);
-        records.for_each(|record| prefix.push(record.clone()));
+        records.for_each(|record| prefix.push_record(record.clone()));
         prefix
     }
 
-    pub fn push(&mut self, record: Record) {
+    pub fn push_record(&mut self, record: Record) {
         for key in record
             .deletion
             .iter()
@@ -164,7 +164,7 @@ impl Log {
                 random.random::<[u8; 24]>().to_vec(),
             )
         };
-        self.push(Record {
+        self.push_record(Record {
             lsn: self.get_end_lsn() + 8,
             deletion: None,
             versions: keys.into_iter().map(create_delta).collect(),
@@ -172,7 +172,7 @@ impl Log {
     }
 
     /// Appends the records from the branch's checkpoint on, `record_count` at a time.
-    pub async fn ingest(&self, branch: &Branch, record_count: usize) -> layers::Result<()> {
+    pub async fn ingest_records(&self, branch: &Branch, record_count: usize) -> layers::Result<()> {
         let checkpoint = branch.get_checkpoint().await?;
         if let Some(state) = checkpoint.state {
             assert_eq!(
@@ -188,7 +188,7 @@ impl Log {
             let mut batch = Batch::default();
             for record in records {
                 for (key, kind, value) in &record.versions {
-                    batch.push(*key, record.lsn, *kind, value);
+                    batch.push_version(*key, record.lsn, *kind, value);
                 }
                 if let Some(keys) = &record.deletion {
                     batch.delete_range(keys.clone(), record.lsn);
@@ -196,7 +196,7 @@ impl Log {
             }
             let end_lsn = records[records.len() - 1].lsn;
             branch
-                .append(&batch, end_lsn, end_lsn.to_string().into())
+                .append_batch(&batch, end_lsn, end_lsn.to_string().into())
                 .await?;
         }
         Ok(())
@@ -209,7 +209,7 @@ impl Log {
         lsn: Lsn,
     ) {
         let keys: Vec<Key> = keys.into_iter().map(Key).collect();
-        let values = branch.read(&keys, lsn).await.unwrap();
+        let values = branch.read_values(&keys, lsn).await.unwrap();
         assert_eq!(values.len(), keys.len());
         for (key, value) in keys.into_iter().zip(values) {
             assert_eq!(value, self.get_value(key, lsn), "{key:?} at {lsn}");
@@ -260,7 +260,7 @@ impl Bucket {
     }
 
     pub async fn list_objects(&self, prefix: &str) -> Vec<ObjectInfo> {
-        self.create_client().list(prefix).await.unwrap()
+        self.create_client().list_objects(prefix).await.unwrap()
     }
 
     pub async fn sum_layer_bytes(&self) -> u64 {
@@ -342,7 +342,7 @@ impl Node {
 }
 
 pub async fn flush_and_compact(branch: &Branch) {
-    branch.flush().await.unwrap();
+    branch.flush_memtables().await.unwrap();
     branch.wait_for_compaction().await.unwrap();
 }
 
@@ -360,7 +360,7 @@ pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> b
 pub async fn wait_until_garbage_is_deleted(bucket: &Bucket, branches: &[&Branch]) {
     let mut expected_bytes = 0;
     for branch in branches {
-        let report = branch.verify().await.unwrap();
+        let report = branch.verify_runs().await.unwrap();
         assert_eq!(report.problems, [""; 0]);
         expected_bytes += report.byte_count;
     }

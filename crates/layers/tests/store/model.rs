@@ -102,7 +102,7 @@ impl Model {
         let log = &self.branches[index].log;
         for zombie in &self.zombies {
             for handle in zombie.handles.get(index).into_iter().flatten() {
-                let result = log.ingest(handle, 7).await;
+                let result = log.ingest_records(handle, 7).await;
                 assert!(
                     matches!(result, Ok(()) | Err(Error::Fenced { .. })),
                     "{result:?}"
@@ -111,7 +111,7 @@ impl Model {
         }
     }
 
-    async fn ingest(&mut self, index: usize, flushes: bool) {
+    async fn ingest_branch(&mut self, index: usize, flushes: bool) {
         self.ingest_into_zombies(index).await;
         for shard_index in 0..self.shard_count {
             let record_count = self.random.random_range(1..30);
@@ -183,7 +183,10 @@ impl Model {
     async fn check_expired_read(&mut self, index: usize) {
         let branch = &self.branches[index];
         let lsn = Lsn(self.random.random_range(START_LSN.0..=branch.horizon.0));
-        match self.owner.handles[index][0].read(&[Key(0)], lsn).await {
+        match self.owner.handles[index][0]
+            .read_values(&[Key(0)], lsn)
+            .await
+        {
             Ok(values) => assert_eq!(values[0], branch.log.get_value(Key(0), lsn), "at {lsn}"),
             Err(error) => assert!(matches!(error, Error::BelowHorizon { .. }), "{error}"),
         }
@@ -232,7 +235,7 @@ impl Model {
         for index in 0..self.branches.len() {
             self.open_branch(index);
             // A read may fail while a previous owner deletes layers, so a flush fences those owners.
-            self.ingest(index, !self.zombies.is_empty()).await;
+            self.ingest_branch(index, !self.zombies.is_empty()).await;
         }
     }
 
@@ -248,9 +251,9 @@ impl Model {
         loop {
             let handle = self.owner.handles[index][usize::from(shard_index)].clone();
             let ingest_and_flush = async {
-                log.ingest(&handle, record_count).await?;
+                log.ingest_records(&handle, record_count).await?;
                 if flushes {
-                    handle.flush().await?;
+                    handle.flush_memtables().await?;
                     assert_eq!(handle.get_durable_lsn(), log.get_end_lsn());
                 }
                 Ok::<_, Error>(())
@@ -275,9 +278,9 @@ impl Model {
             0..40 => {
                 for _ in 0..self.random.random_range(1..120) {
                     let record = self.generate_record(self.branches[index].log.get_end_lsn());
-                    self.branches[index].log.push(record);
+                    self.branches[index].log.push_record(record);
                 }
-                self.ingest(index, false).await;
+                self.ingest_branch(index, false).await;
             }
             40..70 => {
                 let (first, lsn) = (self.choose_key(), self.choose_retained_lsn(index));
@@ -316,7 +319,7 @@ impl Model {
             }
             for handle in &self.owner.handles[index] {
                 flush_and_compact(handle).await;
-                assert_eq!(handle.verify().await.unwrap().problems, [""; 0]);
+                assert_eq!(handle.verify_runs().await.unwrap().problems, [""; 0]);
             }
         }
     }

@@ -16,13 +16,13 @@ async fn write_updates(branches: &[&Branch], log: &mut Log, record_count: usize)
         log.push_deltas(&mut random, [key]);
     }
     for branch in branches {
-        log.ingest(branch, 20).await.unwrap();
+        log.ingest_records(branch, 20).await.unwrap();
         flush_and_compact(branch).await;
     }
 }
 
 async fn assert_expired(branch: &Branch, lsn: Lsn) {
-    let result = branch.read(&[Key(0)], lsn).await;
+    let result = branch.read_values(&[Key(0)], lsn).await;
     assert!(
         matches!(result, Err(Error::BelowHorizon { .. })),
         "{result:?}"
@@ -94,7 +94,7 @@ async fn deleted_range_is_freed_on_an_idle_branch() {
     let branch = node.open_root();
     write_updates(&[&branch], &mut log, 5000).await;
     let (lsn, deletion) = (log.get_end_lsn() + 8, Some(Key(0)..=Key(KEY_COUNT)));
-    log.push(Record {
+    log.push_record(Record {
         lsn,
         deletion,
         versions: Vec::new(),
@@ -153,7 +153,10 @@ async fn split_shards_share_layers_until_neither_needs_them() {
     let even = open_shard(&node, 0);
     write_updates(&[&even], &mut log, 5000).await;
     even.collect_garbage(log.get_end_lsn(), &[]).await.unwrap();
-    let result = log.ingest(&unsplit, 20).await.and(unsplit.flush().await);
+    let result = log
+        .ingest_records(&unsplit, 20)
+        .await
+        .and(unsplit.flush_memtables().await);
     assert!(matches!(result, Err(Error::Fenced { .. })), "{result:?}");
 
     let other_node = bucket.start_node(1, create_small_options());

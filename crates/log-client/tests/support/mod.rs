@@ -64,7 +64,11 @@ impl TestCluster {
             let service = LogService::start(settings, client.clone(), objects.clone());
             let service = service.await.unwrap();
             let (listener, service_address) = bind_listener().await;
-            tokio::spawn(service.build_router().serve(listener, credentials.clone()));
+            tokio::spawn(
+                service
+                    .build_router()
+                    .serve_connections(listener, credentials.clone()),
+            );
             let (listener, address) = bind_listener().await;
             let (traffic, receiver) = watch::channel(Traffic::Open);
             tokio::spawn(run_relay(listener, service_address, receiver));
@@ -253,7 +257,7 @@ impl TestWriter {
     pub fn append_frame(&mut self, length: usize) {
         let payload = build_payload(self.end_lsn, length);
         self.end_lsn = self.end_lsn + length as u64;
-        self.writer.append(payload, Timestamp::now());
+        self.writer.append_payload(payload, Timestamp::now());
     }
 
     pub async fn commit_frames(&mut self, frame_count: usize, length: usize) {

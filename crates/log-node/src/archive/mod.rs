@@ -31,7 +31,7 @@ pub async fn run_archivers(
     loop {
         tokio::select! {
             Some(key) = unarchived_logs.recv() => {
-                archivers.spawn(LogArchiver::new(shared.clone(), memory.clone(), key).run());
+                archivers.spawn(LogArchiver::new(shared.clone(), memory.clone(), key).schedule_uploads());
             }
             Some(result) = archivers.join_next() => result?,
         }

@@ -65,7 +65,7 @@ impl LogArchiver {
     }
 
     /// Returns when nothing is left that this member knows to be committed.
-    pub async fn run(mut self) {
+    pub async fn schedule_uploads(mut self) {
         // The exchange that precedes a takeover, which must not delay requested uploads.
         let mut inquiry = JoinSet::new();
         while let Some(progress) = self.refresh_progress() {
@@ -215,7 +215,7 @@ impl LogArchiver {
             range: start_lsn..end_lsn,
             priority,
         };
-        self.uploads.spawn(upload.run());
+        self.uploads.spawn(upload.upload_frames());
         self.scheduled_lsn = self.scheduled_lsn.max(end_lsn);
         if end_lsn == progress.commit {
             self.deadline = Instant::now() + self.shared.settings.archive_interval;

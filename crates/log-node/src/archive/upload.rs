@@ -76,7 +76,7 @@ pub struct Upload {
 
 impl Upload {
     /// Retries until the range is uploaded. Returns `None` if other uploads have archived it first.
-    pub async fn run(self) -> Option<Uploaded> {
+    pub async fn upload_frames(self) -> Option<Uploaded> {
         let threshold = Threshold {
             archived: self.range.end,
             ..Threshold::NEVER

@@ -45,7 +45,7 @@ impl ControlFile {
     pub fn create(directory: &Path, control: Control) -> io::Result<()> {
         let path = directory.join("control.tmp");
         let file = File::create(&path)?;
-        Self { file, control }.update(|_| {})?;
+        Self { file, control }.update_control(|_| {})?;
         fs::rename(path, directory.join(FILE_NAME))?;
         sync_directory(directory)
     }
@@ -76,7 +76,7 @@ impl ControlFile {
     }
 
     /// Returns once the change is durable.
-    pub fn update(&mut self, change: impl FnOnce(&mut Control)) -> io::Result<()> {
+    pub fn update_control(&mut self, change: impl FnOnce(&mut Control)) -> io::Result<()> {
         change(&mut self.control);
         let encoded = FORMAT.encode(&self.control);
         let mut copy = [&(encoded.len() as u16).to_le_bytes()[..], &encoded].concat();

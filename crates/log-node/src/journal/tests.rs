@@ -96,7 +96,7 @@ impl TestJournal {
         self.write_sector(number, &sector);
     }
 
-    fn recover(&self, end_sector_min: u64) -> Result<Vec<(u64, Vec<u8>)>> {
+    fn recover_records(&self, end_sector_min: u64) -> Result<Vec<(u64, Vec<u8>)>> {
         let mut bodies = Vec::new();
         let visit_batch = |sector, payload: &[u8]| {
             decode_entries(sector, payload, |_, _, body| {
@@ -111,15 +111,15 @@ impl TestJournal {
     }
 
     fn assert_intact(&self) {
-        assert!(self.recover(self.end_sector).unwrap() == self.expected);
+        assert!(self.recover_records(self.end_sector).unwrap() == self.expected);
     }
 
     fn assert_damaged(&self) {
-        let result = self.recover(0).map(|batches| batches.len());
+        let result = self.recover_records(0).map(|batches| batches.len());
         assert!(matches!(result, Err(Error::Damaged(_))), "{result:?}");
     }
 
-    fn fill(&mut self) -> Range<u64> {
+    fn fill_segments(&mut self) -> Range<u64> {
         for length in [10, 9000, 40_000, 100, 5000] {
             self.append_acknowledged(length);
         }
@@ -160,7 +160,7 @@ fn power_loss_keeps_every_acknowledged_batch_and_the_identity() {
 #[test]
 fn two_torn_writes_at_one_position_do_not_form_a_batch() {
     let mut journal = TestJournal::new(1);
-    journal.fill();
+    journal.fill_segments();
     for lost_parity in [0, 1] {
         let (batch, ..) = journal.build_batch(3000);
         let before = journal.write_batch(&batch);
@@ -176,7 +176,7 @@ fn two_torn_writes_at_one_position_do_not_form_a_batch() {
 #[test]
 fn flipped_bit_in_any_acknowledged_sector_is_damage_even_in_the_last_batch() {
     let mut journal = TestJournal::new(2);
-    for number in journal.fill() {
+    for number in journal.fill_segments() {
         let payload_bit = journal.random.random_range(0..SECTOR_PAYLOAD_BYTES * 8);
         let trailer_bit = (journal.random).random_range(SECTOR_PAYLOAD_BYTES * 8..SECTOR_BYTES * 8);
         for bit_index in [payload_bit, trailer_bit] {
@@ -191,7 +191,7 @@ fn flipped_bit_in_any_acknowledged_sector_is_damage_even_in_the_last_batch() {
 #[test]
 fn flipped_bit_in_unused_space_costs_nothing() {
     let mut journal = TestJournal::new(3);
-    journal.fill();
+    journal.fill_segments();
     journal.open_segments().unwrap().add_segment(0).unwrap();
     for number in journal.end_sector..journal.end_sector + SEGMENT_SECTORS {
         journal.flip_bit(number, 77);
@@ -203,7 +203,7 @@ fn flipped_bit_in_unused_space_costs_nothing() {
 #[test]
 fn lost_write_before_the_last_batch_is_damage() {
     let mut journal = TestJournal::new(4);
-    journal.fill();
+    journal.fill_segments();
     for number in 0..journal.expected.last().unwrap().0 {
         let sector = journal.read_sector(number);
         journal.write_sector(number, &[0; SECTOR_BYTES]);
@@ -215,7 +215,7 @@ fn lost_write_before_the_last_batch_is_damage() {
 #[test]
 fn missing_or_short_segment_is_damage() {
     let mut journal = TestJournal::new(5);
-    journal.fill();
+    journal.fill_segments();
     let path = journal.get_segment_path(0);
     let content = fs::read(&path).unwrap();
     fs::write(&path, &content[..4096]).unwrap();
@@ -224,7 +224,7 @@ fn missing_or_short_segment_is_damage() {
     journal.assert_damaged();
     fs::write(&path, &content).unwrap();
     fs::remove_file(journal.get_segment_path(journal.end_sector - 1)).unwrap();
-    let result = journal.recover(journal.end_sector);
+    let result = journal.recover_records(journal.end_sector);
     assert!(matches!(result, Err(Error::Damaged(_))));
 }
 

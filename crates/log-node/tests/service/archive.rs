@@ -70,7 +70,7 @@ async fn uncommitted_tail_is_neither_archived_nor_read() {
     assert!(
         cluster
             .client
-            .call(&cluster.nodes[0].address, &request)
+            .send_request(&cluster.nodes[0].address, &request)
             .await
             .is_err()
     );
@@ -117,7 +117,9 @@ async fn archived_position_waits_for_an_earlier_upload_that_fails() {
         let (client, address) = (cluster.client.clone(), cluster.nodes[0].address.clone());
         let lsn = log.end_lsn;
         requests.push(tokio::spawn(async move {
-            client.call(&address, &ArchiveLog { key, lsn }).await
+            client
+                .send_request(&address, &ArchiveLog { key, lsn })
+                .await
         }));
         sleep(Duration::from_millis(500)).await;
     }
@@ -167,7 +169,7 @@ async fn no_node_trims_above_the_archive_while_uploads_fail_and_nodes_restart() 
     log.wait_until_archived(&cluster, 0).await;
     let outcome = cluster
         .client
-        .call(&cluster.nodes[0].address, &request)
+        .send_request(&cluster.nodes[0].address, &request)
         .await;
     assert!(outcome.unwrap() == ReadOutcome::Trimmed);
     log.check_archive(&cluster).await;
@@ -233,5 +235,5 @@ async fn member_that_missed_a_deletion_uploads_nothing() {
         }
     })
     .await;
-    assert_eq!(cluster.objects.list("log").await.unwrap(), []);
+    assert_eq!(cluster.objects.list_objects("log").await.unwrap(), []);
 }

@@ -54,7 +54,7 @@ fn start_object_store(data_directory: PathBuf) -> (ObjectClient, AdminClient) {
     });
     let server = server.unwrap();
     let endpoints = vec![format!("http://{}", server.get_address().unwrap())];
-    tokio::spawn(server.serve());
+    tokio::spawn(server.serve_requests());
     let options = ObjectStoreOptions::new(endpoints.clone(), "test", SECRET);
     (
         ObjectClient::new(&options).unwrap(),
@@ -110,7 +110,8 @@ impl LogCluster {
         let service = LogService::start(node.settings.clone(), client, self.objects.clone());
         let service = service.await.unwrap();
         let listener = tokio::net::TcpListener::from_std(node.listener.try_clone().unwrap());
-        let server = (service.build_router()).serve(listener.unwrap(), build_credentials());
+        let server =
+            (service.build_router()).serve_connections(listener.unwrap(), build_credentials());
         node.disk = service.get_disk();
         node.running = Some((service, tokio::spawn(server)));
     }
@@ -195,7 +196,7 @@ impl LogCluster {
         let request = Request::new(spec, spec.configuration.members[index].disk, command);
         (self
             .client
-            .call(&self.nodes[index].address, &CallAcceptor(request)))
+            .send_request(&self.nodes[index].address, &CallAcceptor(request)))
         .await
     }
 

@@ -120,7 +120,7 @@ async fn damage_that_a_read_finds_is_not_served_and_ends_the_identity() {
     assert!(
         cluster
             .client
-            .call(&cluster.nodes[0].address, &request)
+            .send_request(&cluster.nodes[0].address, &request)
             .await
             .is_err()
     );

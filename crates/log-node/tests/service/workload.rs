@@ -84,7 +84,7 @@ impl TestLog {
             .writer
             .as_ref()
             .unwrap()
-            .append(wal.into(), Timestamp::now());
+            .append_payload(wal.into(), Timestamp::now());
     }
 
     pub async fn wait_for_confirmation(&self, cluster: &LogCluster, node_index: usize) {
@@ -162,7 +162,7 @@ impl TestLog {
     /// Checks that the archive alone holds the whole log.
     pub async fn check_archive(&self, cluster: &LogCluster) {
         let archive = cluster.open_archive(&self.spec);
-        let report = archive.verify(START_LSN..self.end_lsn).await.unwrap();
+        let report = archive.verify_range(START_LSN..self.end_lsn).await.unwrap();
         assert_eq!(report.problems, [""; 0]);
         (self.check_reader(&mut self.open_reader(cluster, false, START_LSN), START_LSN)).await;
     }

@@ -197,7 +197,7 @@ impl Replicator {
     }
 
     fn record_status(&mut self, index: usize, status: &Status, now: Now) -> bool {
-        if self.history.contains(status.archived) {
+        if self.history.contains_position(status.archived) {
             self.history.advance_archived(status.archived);
             self.commit.advance_to(status.archived);
             // Only a relay's end can be below the archived position.

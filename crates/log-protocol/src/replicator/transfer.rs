@@ -113,7 +113,7 @@ impl Replicator {
         {
             frames.retain(|frame| {
                 let end = LogPosition::from_frame_end(frame);
-                end.lsn <= self.end.lsn && self.history.contains(end)
+                end.lsn <= self.end.lsn && self.history.contains_position(end)
             });
             if frames.first().map(|frame| frame.start_lsn) == Some(read.start_lsn) {
                 self.send_append(index, frames, outbox);

@@ -151,7 +151,7 @@ impl Translator {
                 Effect::MarkInvalid(mark) => self.apply_invalid_mark(mark, batch)?,
                 Effect::RemapRelations { database, changes } => {
                     if let Some(map) = self.databases.maps.get_mut(database) {
-                        map.merge(changes);
+                        map.merge_changes(changes);
                     }
                 }
             }
@@ -208,7 +208,7 @@ impl Translator {
             history.apply_relation_maps(&self.databases, self.cursor.point);
         }
         let (lsn, value) = (self.cursor.point.lsn, self.databases.encode());
-        batch.push(key::DATABASES, lsn, VersionKind::Image, &value);
+        batch.push_version(key::DATABASES, lsn, VersionKind::Image, &value);
     }
 }
 

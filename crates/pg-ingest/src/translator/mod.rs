@@ -270,6 +270,6 @@ fn push_delta(
             true => VersionKind::Initializer,
             false => VersionKind::Delta,
         };
-        batch.push(key::build_page_key(file, block), lsn, kind, delta.bytes);
+        batch.push_version(key::build_page_key(file, block), lsn, kind, delta.bytes);
     }
 }

@@ -32,11 +32,11 @@ impl History {
                 points.push(log.append_padding(random.random_range(0..1 << length_bits)));
             }
             if random.random_ratio(1, 300) {
-                branch.ingest(log.take_wal()).await;
-                branch.flush().await;
+                branch.ingest_wal(log.take_wal()).await;
+                branch.flush_layers().await;
             }
         }
-        branch.ingest(log.take_wal()).await;
+        branch.ingest_wal(log.take_wal()).await;
         Self {
             start,
             commits,
@@ -127,22 +127,22 @@ async fn finds_the_cut_after_a_previous_owner_has_published_late() {
     let (previous_owner, mut log) = (storage.open_root(start, 1), SyntheticLog::new(start));
     let get_time = |index| Timestamp(start.max_commit_time.0.max(1_800_000_000_000_000) + index);
     log.append_commit(1000, get_time(1));
-    previous_owner.ingest(log.take_wal()).await;
-    previous_owner.flush().await;
+    previous_owner.ingest_wal(log.take_wal()).await;
+    previous_owner.flush_layers().await;
     log.append_commit(1001, get_time(2));
     let late_wal = log.take_wal();
     let expected = log.append_commit(1002, get_time(3));
     let remaining_wal = log.take_wal();
 
     let mut successor = storage.open_root(start, 1);
-    (successor.ingest([&late_wal[..], &remaining_wal].concat().into())).await;
-    previous_owner.ingest(late_wal).await;
-    previous_owner.flush().await;
-    if let Err(error) = successor.shards[0].0.flush().await {
+    (successor.ingest_wal([&late_wal[..], &remaining_wal].concat().into())).await;
+    previous_owner.ingest_wal(late_wal).await;
+    previous_owner.flush_layers().await;
+    if let Err(error) = successor.shards[0].0.flush_memtables().await {
         assert!(matches!(error, layers::Error::Fenced { .. }), "{error}");
         successor = storage.open_root(start, 1);
-        successor.ingest(remaining_wal).await;
-        successor.flush().await;
+        successor.ingest_wal(remaining_wal).await;
+        successor.flush_layers().await;
     }
     let reader = successor.get_reader();
     assert_eq!(
@@ -159,7 +159,7 @@ async fn gap_in_the_record_index_is_an_error() {
     let (branch, lsn) = (storage.open_root(start, 1), start.lsn + 64);
     let (layers, reader) = &branch.shards[0];
     (layers
-        .append(&layers::Batch::default(), lsn, bytes::Bytes::new())
+        .append_batch(&layers::Batch::default(), lsn, bytes::Bytes::new())
         .await)
         .unwrap();
     for result in [
@@ -182,7 +182,7 @@ async fn finds_the_cut_among_hundreds_of_small_chunks() {
             1000 + index,
             Timestamp(first.max_commit_time.0 + i64::from(index)),
         );
-        branch.ingest(log.take_wal()).await;
+        branch.ingest_wal(log.take_wal()).await;
     }
     // An estimate is this far off if a repair has split the chunk that its entry describes.
     let cut = (branch.get_reader()).refine_cut(first.max_commit_time, log.point.lsn);

@@ -36,12 +36,12 @@ async fn copy_completes_while_its_source_exceeds_the_write_buffer() {
     let storage = Storage::open(ObjectClient::in_memory(), template, options);
     let (branch, start_lsn) = (storage.open_root(recording.start, 1), recording.start.lsn);
     branch
-        .ingest(recording.get_wal(start_lsn..source_lsn))
+        .ingest_wal(recording.get_wal(start_lsn..source_lsn))
         .await;
     storage.store.set_memory_deficit(u64::MAX);
 
     let end_lsn = start_lsn + recording.wal.len() as u64;
-    let copy = branch.ingest(recording.get_wal(source_lsn..end_lsn));
+    let copy = branch.ingest_wal(recording.get_wal(source_lsn..end_lsn));
     tokio::time::timeout(DEADLOCK_TIMEOUT, copy).await.unwrap();
     let state = branch.get_reader().read_boot_state(end_lsn).await.unwrap();
     assert!((state.databases.iter()).any(|files| files.database == COPY_DATABASE));

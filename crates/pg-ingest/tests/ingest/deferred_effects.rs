@@ -59,7 +59,7 @@ async fn restart_at(storage: &Storage, parent: &TestBranch, cut: LogPoint) -> Da
     for xid in next_xid - 2..next_xid + 2 {
         log.append_commit(xid, Timestamp::now());
     }
-    child.ingest(log.take_wal()).await;
+    child.ingest_wal(log.take_wal()).await;
     read_state(&child, log.point.lsn).await
 }
 
@@ -74,7 +74,7 @@ async fn check_statement(settings: &str, setup: &str, statement: &str) -> [Datab
     });
     let storage = Storage::new(&recording.template);
     let branch = storage.open_root(recording.start, 1);
-    branch.ingest(recording.wal.clone()).await;
+    branch.ingest_wal(recording.wal.clone()).await;
     let commit = branch
         .get_reader()
         .find_cut(Timestamp::MAX, end_lsn)
@@ -163,7 +163,7 @@ async fn separates_concurrent_map_updates_and_keeps_an_aborted_one() {
         main_data: &[0; 8],
         ..NewRecord::default()
     });
-    branch.ingest(log.take_wal()).await;
+    branch.ingest_wal(log.take_wal()).await;
     for (point, expected) in [
         (second_committed, [original[0], 77]),
         (first_aborted, [77, 77]),

@@ -237,13 +237,13 @@ impl TestBranch {
         Ok(())
     }
 
-    pub async fn ingest(&self, wal: Bytes) {
+    pub async fn ingest_wal(&self, wal: Bytes) {
         self.try_ingest(wal).await.unwrap();
     }
 
-    pub async fn flush(&self) {
+    pub async fn flush_layers(&self) {
         for (layers, _) in &self.shards {
-            layers.flush().await.unwrap();
+            layers.flush_memtables().await.unwrap();
         }
     }
 

@@ -44,10 +44,10 @@ impl History {
         let mut end_lsn = recording.start.lsn;
         for points in recording.list_points().chunks(records_per_restart) {
             let lsn = points[points.len() - 1].lsn;
-            branch.ingest(recording.get_wal(end_lsn..lsn)).await;
+            branch.ingest_wal(recording.get_wal(end_lsn..lsn)).await;
             end_lsn = lsn;
         }
-        branch.flush().await;
+        branch.flush_layers().await;
         let until = Timestamp::now();
         let since = until - Duration::from_secs(7 * 86_400);
         let filter = EventFilter {

@@ -68,8 +68,8 @@ async fn aborts_100_000_creations_with_a_constant_cost_for_each() {
         main_data: &encode_words(header.into_iter().chain(relations)),
         blocks: &[],
     });
-    branch.ingest(log.take_wal()).await;
-    branch.flush().await;
+    branch.ingest_wal(log.take_wal()).await;
+    branch.flush_layers().await;
 
     let initial_count = count_forks(&branch, start.lsn).await;
     let created_count = count_forks(&branch, created_lsn).await - initial_count;

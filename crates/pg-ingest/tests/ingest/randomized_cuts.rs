@@ -328,7 +328,7 @@ impl<'a> Scenario<'a> {
     async fn extend_and_flush_log(&mut self, branch_index: usize) -> Result<()> {
         self.extend_log(branch_index).await?;
         let (layers, _) = &self.owner.shards[branch_index];
-        layers.flush().await?;
+        layers.flush_memtables().await?;
         layers.wait_for_compaction().await?;
         self.record_event(Event::Flush);
         Ok(())
@@ -350,7 +350,7 @@ impl<'a> Scenario<'a> {
     async fn flush_previous_owner(&mut self, previous_owner: Owner) -> Result<()> {
         for (layers, _) in &previous_owner.shards {
             let durable_lsn = layers.get_durable_lsn();
-            match layers.flush().await {
+            match layers.flush_memtables().await {
                 Ok(()) | Err(layers::Error::Fenced { .. }) => layers.close().await,
                 Err(error) => return Err(error.into()),
             }
@@ -404,7 +404,7 @@ impl<'a> Scenario<'a> {
             .iter()
             .rposition(|boundary| boundary.is_cut)
             .unwrap();
-        layers.flush().await?;
+        layers.flush_memtables().await?;
         layers
             .collect_garbage(model.get_horizon().lsn, &model.child_start_lsns)
             .await?;
@@ -433,17 +433,17 @@ impl<'a> Scenario<'a> {
         };
         let prefix = format!("layers/{branch}");
         let mut deleted_objects = Vec::new();
-        for entry in self.objects.list(&prefix).await.unwrap() {
+        for entry in self.objects.list_objects(&prefix).await.unwrap() {
             if self.io_random.random_ratio(1, 5) {
-                let object = self.objects.get(&entry.key).await.unwrap().unwrap();
-                self.objects.delete(&entry.key).await.unwrap();
+                let object = self.objects.get_object(&entry.key).await.unwrap().unwrap();
+                self.objects.delete_object(&entry.key).await.unwrap();
                 deleted_objects.push((entry.key, object.bytes));
             }
         }
         let (layers, _) = &self.owner.shards[branch_index];
-        let report = layers.verify().await;
+        let report = layers.verify_runs().await;
         for (key, bytes) in deleted_objects {
-            self.objects.put(&key, bytes).await.unwrap();
+            self.objects.put_object(&key, bytes).await.unwrap();
         }
         Ok(report?.damaged_runs)
     }

@@ -44,7 +44,7 @@ impl Fixture {
         let batches = fixture.iter_batches(split_index);
         let ingester = Ingester::open(reader).await.unwrap();
         ingester.ingest_chunks(batches).await.unwrap();
-        layers.flush().await.unwrap();
+        layers.flush_memtables().await.unwrap();
         fixture
     }
 
@@ -78,8 +78,8 @@ impl Fixture {
 
     async fn read_objects(&self, prefix: &str) -> Vec<(String, Bytes)> {
         let mut objects = Vec::new();
-        for entry in self.objects.list(prefix).await.unwrap() {
-            let object = self.objects.get(&entry.key).await.unwrap().unwrap();
+        for entry in self.objects.list_objects(prefix).await.unwrap() {
+            let object = self.objects.get_object(&entry.key).await.unwrap().unwrap();
             objects.push((entry.key, object.bytes));
         }
         objects
@@ -87,17 +87,17 @@ impl Fixture {
 
     async fn write_objects(&self, objects: &[(String, Bytes)]) {
         for (key, bytes) in objects {
-            self.objects.put(key, bytes.clone()).await.unwrap();
+            self.objects.put_object(key, bytes.clone()).await.unwrap();
         }
     }
 
     /// Returns the runs that are then damaged.
     async fn delete_objects(&self, objects: &[(String, Bytes)]) -> Vec<RunId> {
         for (key, _) in objects {
-            self.objects.delete(key).await.unwrap();
+            self.objects.delete_object(key).await.unwrap();
         }
         let (_storage, (layers, _)) = self.open_shard();
-        layers.verify().await.unwrap().damaged_runs
+        layers.verify_runs().await.unwrap().damaged_runs
     }
 
     async fn collect_garbage(&self, (layers, _): &TestShard) -> layers::Result<()> {

@@ -30,8 +30,8 @@ async fn check_scripts(
     restarts.sort();
     let mut lsn = recording.start.lsn;
     for end_lsn in restarts {
-        branch.ingest(recording.get_wal(lsn..end_lsn)).await;
-        branch.flush().await;
+        branch.ingest_wal(recording.get_wal(lsn..end_lsn)).await;
+        branch.flush_layers().await;
         lsn = end_lsn;
     }
     drop(branch);

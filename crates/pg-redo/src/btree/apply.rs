@@ -1,7 +1,7 @@
 //! Operations on B-tree pages that depend on the items already there.
 
 use super::{NO_SIBLING, RIGHT_SIBLING, TID_IS_REPURPOSED};
-use crate::error::{Problem, Result, ensure};
+use crate::error::{Problem, Result, check_condition};
 use crate::page::{self, SlottedPage};
 use crate::tuple::{
     INDEX_TUPLE_HEADER_BYTES, INDEX_TUPLE_INFO, INDEX_TUPLE_LENGTH_MASK, IndexTuples, OffsetList,
@@ -50,7 +50,7 @@ pub struct NewItem<'a> {
 }
 
 impl Operation<'_> {
-    pub fn apply(self, page: &mut SlottedPage) -> Result {
+    pub fn apply_to_page(self, page: &mut SlottedPage) -> Result {
         match self {
             Self::LoadReversed(tuples) => {
                 let tuples = tuples.iter().collect::<Result<Vec<_>>>()?;
@@ -98,7 +98,7 @@ impl NewItem<'_> {
             let LeafTuple { key, tids } = LeafTuple::parse(item)?;
             let (list_position, count) = (key.len(), tids.len());
             let index = usize::from(self.posting_index);
-            ensure(index < count, "a posting index is out of range")?;
+            check_condition(index < count, "a posting index is out of range")?;
             let tail = &mut item[list_position..].as_chunks_mut().0[index..count];
             tail.rotate_right(1);
             std::mem::swap(&mut tail[0], &mut tid);
@@ -151,7 +151,7 @@ impl<'a> LeafTuple<'a> {
             }
         };
         let length = output.len();
-        ensure(
+        check_condition(
             length <= INDEX_TUPLE_LENGTH_MASK.into(),
             "a posting list is too long",
         )?;
@@ -182,7 +182,7 @@ fn keep_left_half(
             page.append_item(original.get_item(offset)?)?;
         }
     }
-    ensure(pending.is_none(), "the new item is not in the left half")
+    check_condition(pending.is_none(), "the new item is not in the left half")
 }
 
 fn deduplicate_items(page: &mut SlottedPage, runs: OffsetList) -> Result {
@@ -201,7 +201,7 @@ fn deduplicate_items(page: &mut SlottedPage, runs: OffsetList) -> Result {
         tids.clear();
         for _ in 0..count {
             tids.extend_from_slice(LeafTuple::parse(original.get_item(offset)?)?.tids);
-            ensure(
+            check_condition(
                 tids.len() <= POSTING_COUNT_MASK.into(),
                 "a posting list is too long",
             )?;
@@ -211,7 +211,7 @@ fn deduplicate_items(page: &mut SlottedPage, runs: OffsetList) -> Result {
         LeafTuple { key, tids: &tids }.encode(&mut merged)?;
         page.append_item(&merged)?;
     }
-    ensure(runs.next().is_none(), "runs overlap or are out of range")
+    check_condition(runs.next().is_none(), "runs overlap or are out of range")
 }
 
 fn remove_postings(page: &mut SlottedPage, offset: u16, indexes: OffsetList) -> Result {
@@ -221,7 +221,7 @@ fn remove_postings(page: &mut SlottedPage, offset: u16, indexes: OffsetList) -> 
         .zip(tids)
         .filter(|(index, _)| removed.next_if_eq(index).is_none());
     let tids: Vec<Tid> = kept.map(|(_, tid)| *tid).collect();
-    ensure(removed.len() == 0, "a posting index is out of range")?;
+    check_condition(removed.len() == 0, "a posting index is out of range")?;
     let mut item = Vec::new();
     LeafTuple { key, tids: &tids }.encode(&mut item)?;
     page.replace_item(offset, &item)

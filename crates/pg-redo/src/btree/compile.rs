@@ -2,7 +2,7 @@
 
 use super::apply::{NewItem, Operation};
 use super::{FLAGS, LEFT_SIBLING, NO_SIBLING, RIGHT_SIBLING, TID_IS_REPURPOSED};
-use crate::error::{Result, UNEXPECTED_BLOCK, ensure};
+use crate::error::{Result, UNEXPECTED_BLOCK, check_condition};
 use crate::operation::{DeltaWriter, Operation::Btree};
 use crate::page::{join_fields, read_array, read_u8, read_u16, read_u32};
 use crate::record_type::{RecordType, get_block_number};
@@ -92,7 +92,7 @@ fn compile_insert(record: &Record, block: &BlockReference, delta: &mut DeltaWrit
     let mut fields = FieldReader::new(block.data);
     match block.id {
         0 if record.info == INSERT_IN_POSTING_LIST => {
-            delta.push(Btree(Operation::InsertSplittingPostingList(NewItem {
+            delta.push_operation(Btree(Operation::InsertSplittingPostingList(NewItem {
                 offset,
                 posting_index: fields.read_u16()?,
                 tuple: read_last_index_tuple(fields)?,
@@ -113,7 +113,7 @@ fn compile_split(record: &Record, block: &BlockReference, delta: &mut DeltaWrite
     let right = get_block_number(record, 1)?;
     match block.id {
         0 => {
-            delta.push(Btree(read_left_half(record, block)?));
+            delta.push_operation(Btree(read_left_half(record, block)?));
             delta.write_u32(RIGHT_SIBLING, right);
             // The upper half of the word is the vacuum cycle ID, which matters only locally.
             let flags = u16::from(INCOMPLETE_SPLIT) | get_leaf_flag(level);
@@ -123,7 +123,7 @@ fn compile_split(record: &Record, block: &BlockReference, delta: &mut DeltaWrite
             let left = get_block_number(record, 0)?;
             let sibling = get_block_number(record, 2).unwrap_or(NO_SIBLING);
             initialize_page(delta, left, sibling, level, get_leaf_flag(level));
-            delta.push(Btree(Operation::LoadReversed(IndexTuples::parse(
+            delta.push_operation(Btree(Operation::LoadReversed(IndexTuples::parse(
                 block.data,
             )?)));
         }
@@ -155,18 +155,18 @@ fn read_left_half<'a>(record: &Record, block: &BlockReference<'a>) -> Result<Ope
 }
 
 fn compile_deduplicate(record: &Record, block: &BlockReference, delta: &mut DeltaWriter) -> Result {
-    ensure(block.id == 0, UNEXPECTED_BLOCK.0)?;
+    check_condition(block.id == 0, UNEXPECTED_BLOCK.0)?;
     let mut fields = FieldReader::new(block.data);
     let run_count = usize::from(read_u16(record.main_data, 0)?);
     let runs = OffsetList::read(&mut fields, 2 * run_count)?;
-    delta.push(Btree(Operation::Deduplicate(runs)));
+    delta.push_operation(Btree(Operation::Deduplicate(runs)));
     delta.clear_bits(FLAGS, HAS_DEAD_ITEMS);
     ensure_consumed(fields)
 }
 
 /// The data lists the deleted items, the shrunk posting lists, and each list's removed entries.
 fn compile_delete(record: &Record, block: &BlockReference, delta: &mut DeltaWriter) -> Result {
-    ensure(block.id == 0, UNEXPECTED_BLOCK.0)?;
+    check_condition(block.id == 0, UNEXPECTED_BLOCK.0)?;
     let counts = if record.info == DELETE { 4 } else { 0 };
     let mut fields = FieldReader::new(block.data);
     let deleted = OffsetList::read(&mut fields, read_u16(record.main_data, counts)?)?;
@@ -174,7 +174,7 @@ fn compile_delete(record: &Record, block: &BlockReference, delta: &mut DeltaWrit
     for offset in shrunk.iter() {
         let count = fields.read_u16()?;
         let indexes = OffsetList::read(&mut fields, count)?;
-        delta.push(Btree(Operation::RemovePostings { offset, indexes }));
+        delta.push_operation(Btree(Operation::RemovePostings { offset, indexes }));
     }
     delta.delete_items(deleted);
     delta.clear_bits(FLAGS, HAS_DEAD_ITEMS);
@@ -186,7 +186,7 @@ fn compile_half_dead(record: &Record, block: &BlockReference, delta: &mut DeltaW
     let offset = read_u16(record.main_data, 0)?;
     match block.id {
         0 => rebuild_half_dead_leaf(read_array(record.main_data, 8)?, delta)?,
-        1 => delta.push(Btree(Operation::MergeDownlinks { offset })),
+        1 => delta.push_operation(Btree(Operation::MergeDownlinks { offset })),
         _ => return Err(UNEXPECTED_BLOCK),
     }
     Ok(())
@@ -226,7 +226,7 @@ fn compile_new_root(record: &Record, block: &BlockReference, delta: &mut DeltaWr
                 level,
                 ROOT | get_leaf_flag(level),
             );
-            delta.push(Btree(Operation::LoadReversed(IndexTuples::parse(
+            delta.push_operation(Btree(Operation::LoadReversed(IndexTuples::parse(
                 block.data,
             )?)));
         }

@@ -2,7 +2,7 @@
 
 use super::posting_tree::Operation;
 use super::{COMPRESSED, ENTRIES_START, ENTRY_COUNT, FLAGS, RIGHT_LINK};
-use crate::error::{Result, UNEXPECTED_BLOCK, ensure};
+use crate::error::{Result, UNEXPECTED_BLOCK, check_condition};
 use crate::operation::{self, DeltaWriter, Operation::Gin};
 use crate::page::{self, join_fields, read_array, read_u8, read_u16, read_u32};
 use crate::record_type::{RecordType, require_image};
@@ -44,7 +44,7 @@ fn rebuild_metapage(delta: &mut DeltaWriter, metadata: [u8; METADATA_BYTES]) {
 
 fn append_tuples(block: &BlockReference, count: u32, delta: &mut DeltaWriter) -> Result {
     let tuples = IndexTuples::parse_counted(block.data, count as usize)?;
-    delta.push(operation::Operation::AppendIndexTuples(tuples));
+    delta.push_operation(operation::Operation::AppendIndexTuples(tuples));
     Ok(())
 }
 
@@ -53,10 +53,10 @@ fn compile_new_posting_tree(
     block: &BlockReference,
     delta: &mut DeltaWriter,
 ) -> Result {
-    ensure(block.id == 0, UNEXPECTED_BLOCK.0)?;
+    check_condition(block.id == 0, UNEXPECTED_BLOCK.0)?;
     let mut fields = FieldReader::new(record.main_data);
     let length = fields.read_u32()?;
-    ensure(
+    check_condition(
         length <= (RIGHT_LINK - ENTRIES_START).into(),
         "a posting list is too long",
     )?;
@@ -76,8 +76,8 @@ fn compile_insert(record: &Record, block: &BlockReference, delta: &mut DeltaWrit
     };
     match (block.id, flags & POSTING_TREE, right_half) {
         (0, 0, _) => insert_entry(block, right_half, delta)?,
-        (0, _, None) => delta.push(Gin(Operation::parse_segment_edits(block.data)?)),
-        (0, _, Some(right_half)) => delta.push(Gin(Operation::SplitChild {
+        (0, _, None) => delta.push_operation(Gin(Operation::parse_segment_edits(block.data)?)),
+        (0, _, Some(right_half)) => delta.push_operation(Gin(Operation::SplitChild {
             offset: read_u16(block.data, 0)?,
             left_half: read_array(block.data, 2)?,
             right_half,
@@ -98,14 +98,14 @@ fn insert_entry(
     let [replaces_entry, _] = fields.read_array()?;
     if let Some(right_half) = right_half {
         let downlink: Tid = join_fields(&[&right_half]);
-        delta.push(operation::Operation::WriteItemBytes {
+        delta.push_operation(operation::Operation::WriteItemBytes {
             offset,
             position: 0,
             bytes: &downlink,
         });
     }
     if replaces_entry != 0 {
-        delta.push(operation::Operation::DeleteItem { offset });
+        delta.push_operation(operation::Operation::DeleteItem { offset });
     }
     delta.insert_item(offset, read_last_index_tuple(fields)?);
     Ok(())
@@ -121,8 +121,8 @@ fn compile_split(record: &Record, block: &BlockReference, delta: &mut DeltaWrite
 }
 
 fn compile_vacuum_leaf(_: &Record, block: &BlockReference, delta: &mut DeltaWriter) -> Result {
-    ensure(block.id == 0, UNEXPECTED_BLOCK.0)?;
-    delta.push(Gin(Operation::parse_segment_edits(block.data)?));
+    check_condition(block.id == 0, UNEXPECTED_BLOCK.0)?;
+    delta.push_operation(Gin(Operation::parse_segment_edits(block.data)?));
     Ok(())
 }
 
@@ -134,7 +134,7 @@ fn compile_page_delete(record: &Record, block: &BlockReference, delta: &mut Delt
             delta.set_bits(FLAGS, DELETED);
             delta.write_u32(page::PRUNE_XID, read_u32(record.main_data, 8)?);
         }
-        1 => delta.push(Gin(Operation::DeleteChild { offset })),
+        1 => delta.push_operation(Gin(Operation::DeleteChild { offset })),
         2 => delta.write_u32(RIGHT_LINK, read_u32(record.main_data, 4)?),
         _ => return Err(UNEXPECTED_BLOCK),
     }
@@ -153,7 +153,7 @@ fn compile_pending_append(
         (1, tuple_count) => {
             append_tuples(block, tuple_count, delta)?;
             let position = ENTRY_COUNT;
-            delta.push(operation::Operation::IncrementCounter { position });
+            delta.push_operation(operation::Operation::IncrementCounter { position });
         }
         _ => return Err(UNEXPECTED_BLOCK),
     }
@@ -166,7 +166,7 @@ fn compile_new_pending_page(
     block: &BlockReference,
     delta: &mut DeltaWriter,
 ) -> Result {
-    ensure(block.id == 0, UNEXPECTED_BLOCK.0)?;
+    check_condition(block.id == 0, UNEXPECTED_BLOCK.0)?;
     match read_u32(record.main_data, 0)? {
         INVALID_BLOCK => {
             initialize_page(delta, INVALID_BLOCK, 1, PENDING_LIST | ENDS_WITH_WHOLE_ROW)

@@ -4,7 +4,7 @@
 //! its first TID, a length, and the differences between consecutive TIDs as varints.
 
 use super::{COMPRESSED, ENTRIES_START, ENTRY_COUNT, FLAGS};
-use crate::error::{Problem, Result, ensure};
+use crate::error::{Problem, Result, check_condition};
 use crate::page::{self, SlottedPage};
 use crate::tuple::{Tid, decode_tid, encode_tid, iter_entries};
 use pg_wal::FieldReader;
@@ -50,11 +50,11 @@ impl<'a> Operation<'a> {
         let edits = fields.read_remaining();
         let actual =
             iter_entries(edits, read_edit).try_fold(0, |sum, edit| edit.map(|_| sum + 1))?;
-        ensure(actual == count, "a segment edit count is wrong")?;
+        check_condition(actual == count, "a segment edit count is wrong")?;
         Ok(Self::EditSegments(edits))
     }
 
-    pub fn apply(self, page: &mut SlottedPage) -> Result {
+    pub fn apply_to_page(self, page: &mut SlottedPage) -> Result {
         let entries = page.bytes.get(ENTRIES_START.into()..page.get_lower());
         let entries = entries.ok_or(Problem("the page is not in a posting tree"))?;
         let new_entries = match self {
@@ -77,7 +77,7 @@ impl<'a> Operation<'a> {
             }
             Self::EditSegments(edits) => {
                 let is_compressed = page::read_u8(page.bytes, FLAGS)? & COMPRESSED != 0;
-                ensure(is_compressed, "the leaf has the format of PostgreSQL 9.3")?;
+                check_condition(is_compressed, "the leaf has the format of PostgreSQL 9.3")?;
                 edit_segments(entries, edits)?
             }
         };
@@ -90,7 +90,7 @@ impl<'a> Operation<'a> {
 fn copy_children(entries: &[u8], offset: u16) -> Result<(Vec<Child>, usize)> {
     let (children, _) = entries.as_chunks();
     let index = usize::from(offset).wrapping_sub(1);
-    ensure(index < children.len(), "an offset names no child")?;
+    check_condition(index < children.len(), "an offset names no child")?;
     Ok((children.to_vec(), index))
 }
 
@@ -122,7 +122,7 @@ fn edit_segments(segments: &[u8], edits: &[u8]) -> Result<Vec<u8>> {
     for edit in iter_entries(edits, read_edit) {
         let (segment_index, edit) = edit?;
         let segment_index = usize::from(segment_index);
-        ensure(segment_index >= next_index, "segment edits are unsorted")?;
+        check_condition(segment_index >= next_index, "segment edits are unsorted")?;
         for _ in next_index..segment_index {
             output.extend_from_slice(read_segment(&mut old_segments)?);
         }
@@ -183,7 +183,7 @@ fn encode_segment(values: &[u64], output: &mut Vec<u8>) -> Result {
         types::encoding::append_value(output, &(value - previous));
     }
     let length = output.len() - start - SEGMENT_HEADER_BYTES;
-    ensure(length < PAGE_BYTES, "a posting segment is too long")?;
+    check_condition(length < PAGE_BYTES, "a posting segment is too long")?;
     output.resize(output.len() + length % 2, 0);
     page::write_u16(&mut output[start..], SEGMENT_LENGTH, length as u16)
 }

@@ -3,7 +3,7 @@
 //! WAL omits command IDs and speculative tokens. They matter only to a running transaction, whose
 //! pages the compute does not evict, so tuples get command ID 0.
 
-use crate::error::{Problem, Result, ensure};
+use crate::error::{Problem, Result, check_condition};
 use crate::page::{self, LinePointer, SlottedPage};
 use crate::tuple::{INVALID_BLOCK, OffsetList, Tid, encode_tid};
 use serde::{Deserialize, Serialize};
@@ -140,7 +140,7 @@ pub enum Successor {
 
 impl Operation<'_> {
     #[inline]
-    pub fn apply(self, page: &mut SlottedPage, block_number: u32) -> Result {
+    pub fn apply_to_page(self, page: &mut SlottedPage, block_number: u32) -> Result {
         match self {
             Self::Insert { xmin, tuple } => {
                 let storage =
@@ -191,7 +191,7 @@ impl Operation<'_> {
                 let tuple = get_tuple(page, offset)?;
                 let position = page::read_u8(tuple, DATA_POSITION)?;
                 let has_same_length = usize::from(position) + data.len() == tuple.len();
-                ensure(has_same_length, "an in-place update changes the length")?;
+                check_condition(has_same_length, "an in-place update changes the length")?;
                 page::write_bytes(tuple, position.into(), data)
             }
             Self::Freeze(plans) => plans
@@ -232,12 +232,12 @@ impl OldTuple {
 
 #[inline]
 fn get_tuple<'a>(page: &'a mut SlottedPage, offset: u16) -> Result<&'a mut [u8]> {
-    ensure(
+    check_condition(
         page.get_pointer(offset)?.is_normal(),
         "an offset names no tuple",
     )?;
     let tuple = page.get_item_mut(offset)?;
-    ensure(tuple.len() >= FIXED_HEADER_BYTES, "a tuple is truncated")?;
+    check_condition(tuple.len() >= FIXED_HEADER_BYTES, "a tuple is truncated")?;
     Ok(tuple)
 }
 
@@ -352,7 +352,7 @@ fn derive_tuple<'a>(
     let old = page.get_item_range(old_offset)?;
     let old_data = old.start + usize::from(page::read_u8(&page.bytes[old.clone()], DATA_POSITION)?);
     let is_shared = old_data + prefix_length.max(suffix_length) <= old.end;
-    ensure(
+    check_condition(
         is_shared,
         "an update shares more bytes than the old tuple has",
     )?;

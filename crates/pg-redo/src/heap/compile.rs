@@ -2,7 +2,7 @@
 
 use super::apply::{self, NewTuple, OldTuple, Operation, Successor};
 use crate::PageDelta;
-use crate::error::{Result, UNEXPECTED_BLOCK, ensure};
+use crate::error::{Result, UNEXPECTED_BLOCK, check_condition};
 use crate::operation::{self, DeltaWriter};
 use crate::page::{self, read_u8, read_u16, read_u32};
 use crate::record_type::{RecordType, get_block_number};
@@ -113,7 +113,7 @@ pub fn compile_visibility_map_changes(
         while let Some((_, (_, entry))) = changes.next_if(|(_, (block, _))| *block == map_block) {
             visibility_map::Operation::Clear { entry, bits }.push_to(&mut delta);
         }
-        delta.emit(relation, Fork::VisibilityMap, map_block, emit);
+        delta.emit_delta(relation, Fork::VisibilityMap, map_block, emit);
     }
     Ok(())
 }
@@ -124,8 +124,8 @@ fn push_for_first_block(
     delta: &mut DeltaWriter,
     operation: Operation,
 ) -> Result {
-    ensure(block.id == 0, UNEXPECTED_BLOCK.0)?;
-    delta.push(operation::Operation::Heap(operation));
+    check_condition(block.id == 0, UNEXPECTED_BLOCK.0)?;
+    delta.push_operation(operation::Operation::Heap(operation));
     Ok(())
 }
 
@@ -142,7 +142,7 @@ fn initialize_if_flagged(record: &Record, delta: &mut DeltaWriter) {
 }
 
 fn create_new_tuple(offset: u16, xmax: u32, body: &[u8]) -> Result<NewTuple<'_>> {
-    ensure(
+    check_condition(
         body.len() >= apply::BODY_HEADER_BYTES,
         "a tuple is truncated",
     )?;
@@ -180,7 +180,7 @@ fn compile_multi_insert(
     let mut tuples = FieldReader::new(block.data);
     initialize_if_flagged(record, delta);
     for index in 1..=header.read_u16()? {
-        let offset = match delta.initializes() {
+        let offset = match delta.initializes_page() {
             true => index,
             false => header.read_u16()?,
         };
@@ -235,7 +235,7 @@ fn compile_update(record: &Record, block: &BlockReference, delta: &mut DeltaWrit
         }
         (0, _) => {
             let is_complete = flags & (UPDATE_HAS_PREFIX | UPDATE_HAS_SUFFIX) == 0;
-            ensure(is_complete, "a tuple shares bytes with one on another page")?;
+            check_condition(is_complete, "a tuple shares bytes with one on another page")?;
             initialize_if_flagged(record, delta);
             clear_all_visible(delta, flags & UPDATE_NEW_MAP_CLEARED);
             let tuple = create_new_tuple(offset, new_xmax, block.data)?;
@@ -253,7 +253,7 @@ fn compile_update(record: &Record, block: &BlockReference, delta: &mut DeltaWrit
         }
         _ => return Err(UNEXPECTED_BLOCK),
     };
-    delta.push(operation::Operation::Heap(operation));
+    delta.push_operation(operation::Operation::Heap(operation));
     Ok(())
 }
 
@@ -279,9 +279,9 @@ fn compile_lock(record: &Record, block: &BlockReference, delta: &mut DeltaWriter
 
 /// Confirming a speculative insertion replaces its token with its own TID.
 fn compile_confirm(record: &Record, block: &BlockReference, delta: &mut DeltaWriter) -> Result {
-    ensure(block.id == 0, UNEXPECTED_BLOCK.0)?;
+    check_condition(block.id == 0, UNEXPECTED_BLOCK.0)?;
     let offset = read_u16(record.main_data, 0)?;
-    delta.push(operation::Operation::WriteItemBytes {
+    delta.push_operation(operation::Operation::WriteItemBytes {
         offset,
         position: apply::SUCCESSOR_TID,
         bytes: &encode_tid(block.block_number, offset),
@@ -314,7 +314,7 @@ fn compile_vacuum(record: &Record, block: &BlockReference, delta: &mut DeltaWrit
 
 fn compile_freeze(record: &Record, block: &BlockReference, delta: &mut DeltaWriter) -> Result {
     let length = usize::from(read_u16(record.main_data, 4)?) * apply::FREEZE_PLAN_BYTES;
-    ensure(block.data.len() == length, "a tuple count is wrong")?;
+    check_condition(block.data.len() == length, "a tuple count is wrong")?;
     push_for_first_block(block, delta, Operation::Freeze(block.data))
 }
 
@@ -324,11 +324,11 @@ fn compile_visible(record: &Record, block: &BlockReference, delta: &mut DeltaWri
         0 => {
             let (map_block, entry) = visibility_map::locate_entry(get_block_number(record, 1)?);
             let is_map_page = (block.fork, block.block_number) == (Fork::VisibilityMap, map_block);
-            ensure(is_map_page, "block 0 is not the heap block's map page")?;
+            check_condition(is_map_page, "block 0 is not the heap block's map page")?;
             let bits = read_u8(record.main_data, 4)?;
             visibility_map::Operation::Set { entry, bits }.push_to(delta);
         }
-        1 => delta.push(operation::Operation::Heap(Operation::MarkAllVisible)),
+        1 => delta.push_operation(operation::Operation::Heap(Operation::MarkAllVisible)),
         _ => return Err(UNEXPECTED_BLOCK),
     }
     Ok(())

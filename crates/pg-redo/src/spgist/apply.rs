@@ -1,6 +1,6 @@
 //! Operations on SP-GiST pages, which also maintain the page's tombstone counters.
 
-use crate::error::{Result, ensure};
+use crate::error::{Result, check_condition};
 use crate::page::{self, SlottedPage, join_fields};
 use crate::tuple::{INVALID_TID, OffsetList, Tid, read_index_tuple};
 use pg_wal::FieldReader;
@@ -74,12 +74,12 @@ pub enum Operation<'a> {
 }
 
 impl Operation<'_> {
-    pub fn apply(self, page: &mut SlottedPage) -> Result {
+    pub fn apply_to_page(self, page: &mut SlottedPage) -> Result {
         match self {
             Self::StoreTuple { offset, tuple } => {
                 if offset <= page.get_item_count() {
                     let state = page::read_u8(page.get_item(offset)?, 0)? & STATE_MASK;
-                    ensure(
+                    check_condition(
                         state == STATE_PLACEHOLDER,
                         "a reused offset is not a placeholder",
                     )?;
@@ -179,7 +179,7 @@ fn link_node(tuple: &mut [u8], node_index: u16, target: Tid) -> Result {
 fn expire_redirect(page: &mut SlottedPage, offset: u16) -> Result {
     let tuple = page.get_item_mut(offset)?;
     let [state] = page::get_field(tuple, 0)?;
-    ensure(
+    check_condition(
         *state & STATE_MASK == STATE_REDIRECT,
         "an offset names no redirect",
     )?;

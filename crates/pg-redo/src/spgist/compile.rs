@@ -1,7 +1,7 @@
 //! SP-GiST records. All their data is main data, so each block picks out its own part.
 
 use super::apply::{Operation, Tombstone};
-use crate::error::{Problem, Result, UNEXPECTED_BLOCK, ensure};
+use crate::error::{Problem, Result, UNEXPECTED_BLOCK, check_condition};
 use crate::operation::{self, DeltaWriter, Operation::SpGist};
 use crate::page::{read_u8, read_u16, read_u32};
 use crate::record_type::{RecordType, get_block_number};
@@ -39,7 +39,7 @@ fn read_flag(header: &[u8], position: u16) -> Result<bool> {
 
 fn read_leaf_tuple<'a>(fields: &mut FieldReader<'a>) -> Result<&'a [u8]> {
     let length = read_u32(fields.get_remaining(), 0)? >> 2;
-    ensure(length > 0, "a leaf tuple is empty")?;
+    check_condition(length > 0, "a leaf tuple is empty")?;
     Ok(fields.read_bytes(length as usize)?)
 }
 
@@ -66,12 +66,12 @@ fn initialize_if_new(delta: &mut DeltaWriter, is_new: bool, kind: u16, stores_nu
 }
 
 fn store_tuple(delta: &mut DeltaWriter, offset: u16, tuple: &[u8]) {
-    delta.push(SpGist(Operation::StoreTuple { offset, tuple }));
+    delta.push_operation(SpGist(Operation::StoreTuple { offset, tuple }));
 }
 
 /// Unlike `ReplaceItem`, this moves the item to the free space.
 fn reinsert_tuple(delta: &mut DeltaWriter, offset: u16, tuple: &[u8]) {
-    delta.push(operation::Operation::DeleteItem { offset });
+    delta.push_operation(operation::Operation::DeleteItem { offset });
     delta.insert_item(offset, tuple);
 }
 
@@ -82,7 +82,7 @@ fn remove_tuples(
     others: Tombstone,
 ) {
     if !offsets.is_empty() {
-        delta.push(SpGist(Operation::RemoveTuples {
+        delta.push_operation(SpGist(Operation::RemoveTuples {
             offsets,
             first,
             others,
@@ -92,7 +92,7 @@ fn remove_tuples(
 
 /// `position` holds the parent tuple's offset and node index.
 fn link_parent(delta: &mut DeltaWriter, header: &[u8], position: u16, target: Tid) -> Result {
-    delta.push(SpGist(Operation::LinkNode {
+    delta.push_operation(SpGist(Operation::LinkNode {
         offset: read_u16(header, position)?,
         node_index: read_u16(header, position + 2)?,
         target,
@@ -111,7 +111,7 @@ fn compile_add_leaf(record: &Record, block: &BlockReference, delta: &mut DeltaWr
             initialize_if_new(delta, read_flag(header, 0)?, LEAF, read_flag(header, 1)?);
             store_tuple(delta, offset, tuple);
             if head_offset != 0 {
-                delta.push(SpGist(Operation::LinkLeaf {
+                delta.push_operation(SpGist(Operation::LinkLeaf {
                     offset: head_offset,
                     next_offset: offset,
                 }));
@@ -168,7 +168,7 @@ fn compile_add_node(record: &Record, block: &BlockReference, delta: &mut DeltaWr
     let tuple = read_inner_tuple(&mut fields)?;
     let Ok(new_block) = get_block_number(record, 1) else {
         reinsert_tuple(delta, read_u16(header, 0)?, tuple);
-        return ensure(block.id == 0, UNEXPECTED_BLOCK.0);
+        return check_condition(block.id == 0, UNEXPECTED_BLOCK.0);
     };
     let new_offset = read_u16(header, 2)?;
     let target = encode_tid(new_block, new_offset);
@@ -232,7 +232,7 @@ fn compile_split_chain(record: &Record, block: &BlockReference, delta: &mut Delt
                 LEAF,
                 stores_nulls,
             );
-            if block.id == 0 && !delta.initializes() {
+            if block.id == 0 && !delta.initializes_page() {
                 let first = read_move_tombstone(header, 20, inner)?;
                 remove_tuples(delta, removed, first, Tombstone::Placeholder);
             }
@@ -259,7 +259,7 @@ fn compile_split_chain(record: &Record, block: &BlockReference, delta: &mut Delt
 
 /// A chain's head must keep its offset, so a surviving tuple moves there if the head is removed.
 fn compile_vacuum_leaf(record: &Record, block: &BlockReference, delta: &mut DeltaWriter) -> Result {
-    ensure(block.id == 0, UNEXPECTED_BLOCK.0)?;
+    check_condition(block.id == 0, UNEXPECTED_BLOCK.0)?;
     let (header, mut fields) = split_main_data(record, 16)?;
     let mut read_list =
         |count_position| OffsetList::read(&mut fields, read_u16(header, count_position)?);
@@ -274,7 +274,7 @@ fn compile_vacuum_leaf(record: &Record, block: &BlockReference, delta: &mut Delt
         Tombstone::Placeholder,
     );
     for (offset, other_offset) in move_sources.iter().zip(move_targets.iter()) {
-        delta.push(SpGist(Operation::SwapTuples {
+        delta.push_operation(SpGist(Operation::SwapTuples {
             offset,
             other_offset,
         }));
@@ -286,7 +286,7 @@ fn compile_vacuum_leaf(record: &Record, block: &BlockReference, delta: &mut Delt
         Tombstone::Placeholder,
     );
     for (offset, next_offset) in link_sources.iter().zip(link_targets.iter()) {
-        delta.push(SpGist(Operation::LinkLeaf {
+        delta.push_operation(SpGist(Operation::LinkLeaf {
             offset,
             next_offset,
         }));
@@ -296,7 +296,7 @@ fn compile_vacuum_leaf(record: &Record, block: &BlockReference, delta: &mut Delt
 
 /// Nothing links to the tuples of a root that is a leaf, so they leave no tombstones.
 fn compile_vacuum_root(record: &Record, block: &BlockReference, delta: &mut DeltaWriter) -> Result {
-    ensure(block.id == 0, UNEXPECTED_BLOCK.0)?;
+    check_condition(block.id == 0, UNEXPECTED_BLOCK.0)?;
     let (header, mut fields) = split_main_data(record, 12)?;
     delta.delete_items(OffsetList::read(&mut fields, read_u16(header, 0)?)?);
     ensure_consumed(fields)
@@ -307,13 +307,13 @@ fn compile_vacuum_redirects(
     block: &BlockReference,
     delta: &mut DeltaWriter,
 ) -> Result {
-    ensure(block.id == 0, UNEXPECTED_BLOCK.0)?;
+    check_condition(block.id == 0, UNEXPECTED_BLOCK.0)?;
     let (header, mut fields) = split_main_data(record, 8)?;
     let expired = OffsetList::read(&mut fields, read_u16(header, 0)?)?;
-    delta.push(SpGist(Operation::ExpireRedirects(expired)));
+    delta.push_operation(SpGist(Operation::ExpireRedirects(expired)));
     let first_offset = read_u16(header, 2)?;
     if first_offset != 0 {
-        delta.push(SpGist(Operation::TruncatePlaceholders { first_offset }));
+        delta.push_operation(SpGist(Operation::TruncatePlaceholders { first_offset }));
     }
     ensure_consumed(fields)
 }

@@ -85,7 +85,7 @@ impl Connection {
     fn receive_handoff(&mut self, port: &mut Port) -> io::Result<()> {
         let request = &mut [PollFd::new(&self.socket.0, PollFlags::IN)];
         rustix::io::retry_on_intr(|| rustix::event::poll(request, Some(&HANDOFF_TIMEOUT)))?;
-        let (handoff, client) = Handoff::receive(self.socket.0)?;
+        let (handoff, client) = Handoff::receive_socket(self.socket.0)?;
         if let Some(client) = client {
             // SAFETY: both descriptors are open. The proxy has made the client's non-blocking.
             if unsafe { libc::dup2(client.as_raw_fd(), port.socket) } < 0 {
@@ -105,17 +105,17 @@ impl Connection {
         self.socket.0.as_raw_fd() == socket
     }
 
-    pub fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+    pub fn read_plaintext(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         match &mut self.tls {
             _ if !self.initial_bytes.is_empty() => self.initial_bytes.read(buffer),
-            Some(tls) => tls.read(&mut self.socket, buffer),
+            Some(tls) => tls.read_plaintext(&mut self.socket, buffer),
             None => self.socket.read(buffer),
         }
     }
 
-    pub fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+    pub fn write_plaintext(&mut self, data: &[u8]) -> io::Result<usize> {
         match &mut self.tls {
-            Some(tls) => tls.write(&mut self.socket, data),
+            Some(tls) => tls.write_plaintext(&mut self.socket, data),
             None => self.socket.write(data),
         }
     }
@@ -123,7 +123,7 @@ impl Connection {
     pub fn close(&mut self) {
         if let Some(tls) = &mut self.tls {
             // The client may already have disconnected.
-            let _ = tls.close(&mut self.socket);
+            let _ = tls.send_close_notify(&mut self.socket);
         }
     }
 }

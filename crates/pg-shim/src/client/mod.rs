@@ -65,7 +65,7 @@ unsafe extern "C" fn recv(
         let Some(connection) = get_connection().as_mut().filter(|it| it.has_socket(socket)) else {
             return call_next!(recv(socket: c_int, buffer: *mut c_void, length: usize, flags: c_int) -> isize);
         };
-        let result = connection.read(slice::from_raw_parts_mut(buffer.cast(), length));
+        let result = connection.read_plaintext(slice::from_raw_parts_mut(buffer.cast(), length));
         if matches!(result, Ok(1..)) && !crate::commit::wait_for_lease(socket) {
             return convert_result(Err(io::ErrorKind::ConnectionReset.into()));
         }
@@ -88,7 +88,7 @@ unsafe extern "C" fn send(
         if !crate::commit::hold_reply(length) {
             return convert_result(Err(io::ErrorKind::ConnectionReset.into()));
         }
-        convert_result(connection.write(slice::from_raw_parts(buffer.cast(), length)))
+        convert_result(connection.write_plaintext(slice::from_raw_parts(buffer.cast(), length)))
     }
 }
 

@@ -20,7 +20,7 @@ postgres_variables! {
 
 static CHANNEL: OnceLock<PostgresEnd> = OnceLock::new();
 
-pub fn initialize() {
+pub fn initialize_commit_path() {
     let memory = crate::symbols::take_inherited_descriptor(MEMORY_VARIABLE);
     let wakeup = crate::symbols::take_inherited_descriptor(WAKEUP_VARIABLE);
     if let (Some(memory), Some(wakeup)) = (memory, wakeup) {

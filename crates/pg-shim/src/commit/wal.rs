@@ -13,7 +13,7 @@ postgres_functions! {
 static HAS_UNPUBLISHED_WRITES: AtomicBool = AtomicBool::new(false);
 
 /// Takes the place of a `pwrite` of `bytes` at position `lsn`. The segment file stays sparse.
-pub fn write(lsn: u64, bytes: &[u8]) {
+pub fn write_wal(lsn: u64, bytes: &[u8]) {
     if let Some(channel) = get_channel() {
         channel.write_wal(lsn, bytes);
         HAS_UNPUBLISHED_WRITES.store(true, Relaxed);
@@ -22,7 +22,7 @@ pub fn write(lsn: u64, bytes: &[u8]) {
 
 /// Takes the place of `fsync` or `fdatasync` on a segment. The caller holds `WALWriteLock`, so a
 /// wait here would allow only one flush in flight.
-pub fn sync() {}
+pub fn sync_wal() {}
 
 pub(super) fn has_unpublished_writes() -> bool {
     HAS_UNPUBLISHED_WRITES.load(Relaxed)

@@ -172,7 +172,7 @@ unsafe extern "C" fn pwrite(
             }
             Some(Descriptor::Wal { start_lsn }) => {
                 let bytes = slice::from_raw_parts(buffer.cast(), length);
-                wal::write(start_lsn + offset as u64, bytes);
+                wal::write_wal(start_lsn + offset as u64, bytes);
                 return length as ssize_t;
             }
             Some(Descriptor::Temporary) => {
@@ -260,7 +260,7 @@ unsafe extern "C" fn posix_fadvise(
 #[unsafe(no_mangle)]
 unsafe extern "C" fn fsync(number: c_int) -> c_int {
     match get_descriptor(number) {
-        Some(Descriptor::Wal { .. }) => wal::sync(),
+        Some(Descriptor::Wal { .. }) => wal::sync_wal(),
         _ if BACKEND.get().is_some() => {}
         _ => return unsafe { call_next!(fsync(number: c_int) -> c_int) },
     }

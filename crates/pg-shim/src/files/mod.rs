@@ -23,7 +23,7 @@ const CRASH_EXIT_STATUS: i32 = 2;
 static BACKEND: OnceLock<Backend> = OnceLock::new();
 
 /// Without the host's descriptors, every interposer passes its call on.
-pub fn initialize() {
+pub fn initialize_storage() {
     let variables = [MEMORY_VARIABLE, CACHE_FILE_VARIABLE, SOCKET_VARIABLE];
     if let [Some(memory), Some(cache_file), Some(socket)] = variables.map(take_inherited_descriptor)
     {

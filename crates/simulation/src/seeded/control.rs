@@ -41,7 +41,10 @@ impl Controller {
 
     pub async fn get_record(&self) -> Arc<TenantRecord> {
         let read = self.catalog.get_tenant(TENANT_NAME, Duration::ZERO);
-        self.store.run(read).await.expect("the tenant must exist")
+        self.store
+            .run_operation(read)
+            .await
+            .expect("the tenant must exist")
     }
 
     /// Returns `None` if the change is refused.
@@ -52,7 +55,7 @@ impl Controller {
     ) -> Option<Arc<TenantRecord>> {
         let result = self
             .store
-            .run(self.catalog.update_tenant(record, change))
+            .run_operation(self.catalog.update_tenant(record, change))
             .await;
         let record = result.ok()?;
         for branch in record.iter_branches() {
@@ -100,7 +103,7 @@ impl Controller {
     }
 
     /// Performs random operations until the faults end.
-    pub async fn run(self) {
+    pub async fn run_operations(self) {
         let world = &self.world;
         let mut computes = Vec::new();
         loop {

@@ -360,7 +360,7 @@ pub async fn upload_committed(
         return Ok(());
     };
     let archive = Archive::new(store.objects.clone(), BranchKey { branch, ..LOG_KEY });
-    let result = store.run(archive.upload(frames)).await;
+    let result = store.run_operation(archive.upload_frames(frames)).await;
     require!(result.is_ok(), "the upload was not retried: {result:?}");
     world.record_event("upload", (host, branch, end));
     advance_archived(world, host, branch, end);

@@ -82,14 +82,14 @@ async fn run_scenario(world: Rc<World>, is_complete: Rc<Cell<bool>>) {
     let creation = controller.catalog.create_tenant(build_tenant());
     controller
         .store
-        .run(creation)
+        .run_operation(creation)
         .await
         .expect("the tenant is new");
     let scheduler = &world.scheduler;
     let _tasks = [
         scheduler.spawn_task(compute::run_computes(world.clone(), LOG_KEY.branch)),
-        scheduler.spawn_task(Controller::new(&world).run()),
-        scheduler.spawn_task(Controller::new(&world).run()),
+        scheduler.spawn_task(Controller::new(&world).run_operations()),
+        scheduler.spawn_task(Controller::new(&world).run_operations()),
         scheduler.spawn_task(faults::inject_faults(world.clone())),
     ];
     page_node::run_page_nodes(&world).await;

@@ -86,7 +86,7 @@ pub async fn run_page_nodes(world: &Rc<World>) {
     let mut nodes = Vec::new();
     while world.is_fault_phase() {
         let node = PageNode::start(world).await;
-        nodes.push(world.scheduler.spawn_task(node.run()));
+        nodes.push(world.scheduler.spawn_task(node.run_ingest()));
         world.scheduler.sleep(world.draw_duration(0..5000)).await;
         nodes.retain(|_| world.draw_fault(0.5));
     }
@@ -131,7 +131,7 @@ impl PageNode {
         }
     }
 
-    async fn run(mut self) {
+    async fn run_ingest(mut self) {
         let world = self.world.clone();
         loop {
             world.scheduler.sleep(world.draw_duration(0..200)).await;
@@ -154,13 +154,23 @@ impl PageNode {
         let ingested_lsn = layers.get_ingested_lsn();
         let distance = world.draw_choice(&[0, 1, 4, 16, 64]) * RECORD_BYTES as u64;
         let lsn = Lsn(ingested_lsn.0.saturating_sub(distance)).max(branch.start.lsn);
-        let result = self.controller.store.run(layers.read(&KEYS, lsn)).await;
+        let result = self
+            .controller
+            .store
+            .run_operation(layers.read_values(&KEYS, lsn))
+            .await;
         world.record_event("page read", (branch.id, lsn, result.is_ok()));
         if let Ok(values) = result {
             self.check_values(record, branch, lsn, &values)?;
         }
-        let flush = async { layers.flush().await.and(layers.wait_for_compaction().await) };
-        if self.controller.store.run(flush).await.is_ok() && world.draw_number(0..3) == 0 {
+        let flush = async {
+            layers
+                .flush_memtables()
+                .await
+                .and(layers.wait_for_compaction().await)
+        };
+        if self.controller.store.run_operation(flush).await.is_ok() && world.draw_number(0..3) == 0
+        {
             self.advance_horizon(record, branch, &layers, lsn).await;
         }
         Ok(())
@@ -194,11 +204,14 @@ impl PageNode {
         let (horizon_lsn, pins) = (record.branches[&id].horizon.cut.lsn, record.get_pins(id));
         let store = &self.controller.store;
         store
-            .run(layers.collect_garbage(horizon_lsn, &pins))
+            .run_operation(layers.collect_garbage(horizon_lsn, &pins))
             .await
             .ok()?;
         let archive = Archive::new(store.objects.clone(), record.get_key(branch));
-        store.run(archive.delete_below(horizon_lsn)).await.ok()?;
+        store
+            .run_operation(archive.delete_below(horizon_lsn))
+            .await
+            .ok()?;
         self.world.record_event("cleanup", (id, horizon_lsn));
         Some(())
     }
@@ -232,7 +245,7 @@ impl PageNode {
             let layers = layers.clone();
             self.controller
                 .store
-                .run(self.ingest_branch(record, branch, &layers))
+                .run_operation(self.ingest_branch(record, branch, &layers))
                 .await?;
             parent = Some(layers);
         }
@@ -263,7 +276,7 @@ impl PageNode {
         let mut batch = Batch::default();
         for wal_record in payloads.flat_map(|payload| payload.chunks(RECORD_BYTES)) {
             lsn = lsn + RECORD_BYTES as u64;
-            batch.push(
+            batch.push_version(
                 KEYS[get_key_index(wal_record)],
                 lsn,
                 VersionKind::Delta,
@@ -271,7 +284,7 @@ impl PageNode {
             );
         }
         if !batch.is_empty() {
-            layers.append(&batch, lsn, Bytes::new()).await?;
+            layers.append_batch(&batch, lsn, Bytes::new()).await?;
         }
         Ok(())
     }
@@ -320,7 +333,11 @@ impl PageNode {
                 branch.horizon.cut.lsn,
                 layers.get_ingested_lsn(),
             ] {
-                let values = self.controller.store.run(layers.read(&KEYS, lsn)).await;
+                let values = self
+                    .controller
+                    .store
+                    .run_operation(layers.read_values(&KEYS, lsn))
+                    .await;
                 let values =
                     values.map_err(|error| format!("branch {} at {lsn}: {error}", branch.id))?;
                 self.check_values(&record, branch, lsn, &values)?;

@@ -60,7 +60,7 @@ async fn check_archive(
     let read = async { archive.read_from(start_lsn).try_collect::<Vec<_>>().await };
     let chunks = controller
         .store
-        .run(read)
+        .run_operation(read)
         .await
         .map_err(|error| error.to_string())?;
     let archived: Vec<u8> = chunks.iter().flat_map(|chunk| chunk.wal.to_vec()).collect();

@@ -1,6 +1,6 @@
 //! Runs production code that uses the object store, with faults and interleavings.
 //!
-//! Each client has a Tokio runtime of its own, which runs only inside [`StoreClient::run`], so a
+//! Each client has a Tokio runtime of its own, which runs only inside [`StoreClient::run_operation`], so a
 //! client stands still while the rest of the simulation goes on. Every write waits at a gate until
 //! the runtime is idle, and is then given an outcome.
 
@@ -61,7 +61,7 @@ impl StoreClient {
 
     /// Runs `operation`, which stops for a random time before one of its rounds of writes. Another
     /// round may fail. The simulated duration does not depend on what the operation does.
-    pub async fn run<T>(&self, operation: impl Future<Output = T>) -> T {
+    pub async fn run_operation<T>(&self, operation: impl Future<Output = T>) -> T {
         let world = &self.world;
         let mut delay = Some(world.draw_store_latency());
         let stop_round = world.draw_choice(&[0, 0, 0, 1, 2, 3, 5]);

@@ -54,7 +54,7 @@ impl<'a> Trial<'a> {
         ledger: Ledger,
         duration: Duration,
     ) -> anyhow::Result<Self> {
-        let client = crate::connect(&database.url).await?;
+        let client = crate::connect_client(&database.url).await?;
         (client.batch_execute("CREATE TABLE probes (id integer)")).await?;
         for index in 0..COLD_TABLE_COUNT {
             let sql = format!(
@@ -63,8 +63,8 @@ impl<'a> Trial<'a> {
             client.batch_execute(&sql).await?;
         }
         let (tenant, branch) = (&database.source, &database.name);
-        (bunting.run(&["compute", "restart", tenant, branch, "--kill"])).await?;
-        let client = crate::connect(&database.url).await?;
+        (bunting.run_command(&["compute", "restart", tenant, branch, "--kill"])).await?;
+        let client = crate::connect_client(&database.url).await?;
         ledger.check_and_reconcile(&client).await?;
         Ok(Self {
             bunting,
@@ -107,7 +107,9 @@ impl<'a> Trial<'a> {
 
     async fn show_branch(&self) -> anyhow::Result<Value> {
         let (tenant, branch) = (&self.database.source, &self.database.name);
-        self.bunting.run(&["branch", "show", tenant, branch]).await
+        self.bunting
+            .run_command(&["branch", "show", tenant, branch])
+            .await
     }
 
     fn start_outage(&self, name: String, signal: Signal) -> anyhow::Result<Outage> {
@@ -128,7 +130,9 @@ impl<'a> Trial<'a> {
 
     async fn end_outage(&self, outage: Outage) -> anyhow::Result<()> {
         if outage.paused_processes.is_empty() {
-            self.bunting.run(&["node", "start", &outage.name]).await?;
+            self.bunting
+                .run_command(&["node", "start", &outage.name])
+                .await?;
         }
         for process in outage.paused_processes {
             process.send_signal(Signal::CONT)?;
@@ -189,7 +193,9 @@ impl<'a> Trial<'a> {
             // Deleting it would load the disk, which the other log nodes share.
             let suffix = format!("wiped-{}", start.as_microsecond());
             std::fs::rename(&node.data_dir, node.data_dir.with_extension(suffix))?;
-            self.bunting.run(&["node", "start", &outage.name]).await?;
+            self.bunting
+                .run_command(&["node", "start", &outage.name])
+                .await?;
         }
         while self.show_branch().await?["available_log_node_count"] != 3 {
             sleep(REPAIR_POLL_INTERVAL).await;
@@ -206,7 +212,7 @@ impl<'a> Trial<'a> {
     /// Returns the time from `started_at` to the first commit on a new connection.
     async fn measure_next_commit(&self, url: &str, started_at: Instant) -> Results {
         let commit = async || {
-            let client = crate::connect(url).await?;
+            let client = crate::connect_client(url).await?;
             anyhow::Ok(
                 client
                     .batch_execute("INSERT INTO probes VALUES (1)")
@@ -250,7 +256,7 @@ impl<'a> Trial<'a> {
             "at most {COLD_TABLE_COUNT} page faults fit in one run"
         );
         self.cold_table_index += 1;
-        let client = crate::connect(&self.database.url).await?;
+        let client = crate::connect_client(&self.database.url).await?;
         let start = Timestamp::now();
         let outage = self.start_outage(name, signal)?;
         let sql = format!("SELECT id FROM cold_{index}");
@@ -274,15 +280,17 @@ impl<'a> Trial<'a> {
         .await?;
         let (mut request_time, mut wake_time) = (Duration::ZERO, Duration::ZERO);
         for name in ["controller-1", "controller-2"] {
-            crate::connect(&idle.url).await?;
+            crate::connect_client(&idle.url).await?;
             self.bunting.suspend_compute(&idle).await?;
             let outage = self.start_outage(name.to_owned(), signal)?;
             let request = async {
-                self.bunting.run(&["branch", "list", &idle.source]).await?;
+                self.bunting
+                    .run_command(&["branch", "list", &idle.source])
+                    .await?;
                 anyhow::Ok(outage.started_at.elapsed())
             };
             let wake = async {
-                crate::connect(&idle.url).await?;
+                crate::connect_client(&idle.url).await?;
                 anyhow::Ok(outage.started_at.elapsed())
             };
             let times = tokio::try_join!(request, wake)?;

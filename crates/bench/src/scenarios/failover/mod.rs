@@ -53,7 +53,7 @@ pub(crate) fn add_spare_nodes(cluster: &mut ClusterOptions) {
     cluster.proxies.get_or_insert(2);
 }
 
-pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Figures> {
+pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::Result<Figures> {
     let bunting = system.get_bunting()?;
     let (database, ledger) = options.ledger.create_ledger(system).await?;
     let mut trial = Trial::prepare(bunting, database, ledger, options.ledger.duration).await?;
@@ -70,13 +70,13 @@ pub(crate) async fn run(system: &System, options: &Options) -> anyhow::Result<Fi
         let load = trial.ledger.start_load(url, load_options).await?;
         tokio::time::sleep(WARM_UP_TIME.min(options.ledger.duration)).await;
         for (name, figure) in trial.measure_fault(fault).await? {
-            figures.add(format!("{}.{name}", value.get_name()), figure);
+            figures.add_figure(format!("{}.{name}", value.get_name()), figure);
         }
-        let result = load.stop().await;
+        let result = load.stop_writers().await;
         if !fault.ends_sessions() {
             result?;
         }
-        let client = crate::connect(&trial.database.url).await?;
+        let client = crate::connect_client(&trial.database.url).await?;
         trial.ledger.check_and_reconcile(&client).await?;
     }
     Ok(figures)

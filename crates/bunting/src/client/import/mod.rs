@@ -85,7 +85,9 @@ pub async fn import_tenant(
         signal(SignalKind::terminate())?,
     );
     let request = api::CreateTenant { name: name.clone() };
-    let branch: api::Branch = service.call(Method::POST, &["tenants"], &request).await?;
+    let branch: api::Branch = service
+        .call_endpoint(Method::POST, &["tenants"], &request)
+        .await?;
     let mut progress = Progress::new(source.estimated_row_count);
     let result = tokio::select! {
         result = copy_database(source_url, &source, &branch.url, options.skip_unsupported, &mut progress) => result,
