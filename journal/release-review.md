@@ -119,7 +119,6 @@ only if the stored position has advanced. It passed 1,264 runs of 1,264.
 - The S3 client uses path-style addresses and static keys. It has no session tokens, and no multipart
   upload, because layers and the archive are cut into objects far below the limit of one PUT.
 - The status 409 is recognized by the text of `object_store`'s error. A test of the local store covers it.
-- A compute host that restarts forgets the latest verifier. `docs/security.md` states the limit.
 - Each change of an expiry leaves an empty object until its due time, bounded only by the request rate.
 - Each deletion of a branch now causes a maintenance visit of its tenant, at most one per 10 s.
 - A local cluster's `cluster.json` and the restart record in shared memory have a version and no checksum.
