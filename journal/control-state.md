@@ -47,6 +47,8 @@ The factor tells a rotation from a repair, which adds 2: a route that has missed
 compute. The costs:
 
 - A rotation needs the log quorum of every live branch, and makes a membership change in progress start again.
+  That first waited for the next repair pass, which seemed harmless. The fault test then erased a second log disk
+  3.4 s after the first, and a log that a rotation had deferred lost its quorum. The repair now repeats at once, up to four times.
 - In the state that leaked, the branch does not start for any role until a controller has read the catalog. So it is
   after an interrupted rotation that has reached the log but not the host.
 - The mark stops rising after 134 million writes of a tenant's record. Then only the host's disk knows of a rotation.

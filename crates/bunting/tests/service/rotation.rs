@@ -118,3 +118,28 @@ async fn branches_without_a_quorum_do_not_keep_the_new_password_from_others() {
     let error = try_connect(&available.url).await.unwrap_err();
     assert_eq!(error.code(), Some(&SqlState::INVALID_PASSWORD));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rotation_does_not_defer_a_repair_to_the_next_pass() {
+    let cluster = TestCluster::builder()
+        .with_environment("BUNTING_LOG_REPAIR_RATE", 1)
+        .start()
+        .await;
+    let main = cluster.create_tenant("shop").await;
+    for name in ["first", "second", "third"] {
+        cluster.create_branch(&main, name).await;
+    }
+    cluster.add_node("log-node").await;
+    cluster.run_command(&["node", "drain", "log-1"]).await;
+    let metric = "bunting_controller_membership_changes_total";
+    let count_changes = || cluster.read_metric("controller-1", metric);
+    wait_until("a log has moved", async || count_changes().await >= 1.0).await;
+    cluster
+        .run_command(&["tenant", "rotate-password", "shop"])
+        .await;
+    wait_until("every log has moved", async || count_changes().await >= 4.0).await;
+    let log = cluster.read_log("controller-1");
+    let is_deferral =
+        |line: &&str| line.contains("cannot repair") && line.contains("record changed");
+    assert_eq!(log.lines().find(is_deferral), None);
+}

@@ -11,6 +11,9 @@ use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use std::{num::NonZeroU32, sync::Arc};
 use types::{BranchId, LogConfiguration, LogMember};
 
+/// Keeps a tenant that rotates its password continuously from holding up a pass.
+const ROTATION_RETRY_COUNT: usize = 4;
+
 /// Spaces the starts of membership changes evenly.
 pub struct RepairRate(DefaultDirectRateLimiter);
 
@@ -70,11 +73,28 @@ fn plan_joint_configuration(
 
 impl Controller {
     /// Returns whether any log's members changed.
+    ///
+    /// A password rotation outdates the planned configurations. They are planned again at once,
+    /// because a log lacks a copy until then.
     pub(super) async fn repair_logs(
         &self,
-        tenant: &TenantRecord,
+        mut tenant: Arc<TenantRecord>,
         rebalances: bool,
     ) -> Result<bool> {
+        for _ in 0..ROTATION_RETRY_COUNT {
+            let error = match self.attempt_log_repairs(&tenant, rebalances).await {
+                Ok(is_changed) => return Ok(is_changed),
+                Err(error) => error,
+            };
+            match self.get_current_tenant(&tenant.name).await {
+                Ok(current) if current.owner != tenant.owner => tenant = current,
+                _ => return Err(error),
+            }
+        }
+        self.attempt_log_repairs(&tenant, rebalances).await
+    }
+
+    async fn attempt_log_repairs(&self, tenant: &TenantRecord, rebalances: bool) -> Result<bool> {
         let topology = self.get_topology();
         let branches = tenant.iter_branches().filter(|branch| !is_purging(branch));
         let results = map_branches(branches, async |branch| {

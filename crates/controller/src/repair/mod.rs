@@ -238,7 +238,7 @@ impl Controller {
             tenant => tenant?,
         };
         let (logs, assignments) = tokio::join!(
-            self.repair_logs(&tenant, rebalances),
+            self.repair_logs(tenant.clone(), rebalances),
             self.move_assignments(tenant.clone(), rebalances)
         );
         Ok(logs? | assignments?)
