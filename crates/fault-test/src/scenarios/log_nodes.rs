@@ -119,8 +119,9 @@ impl Injector<'_> {
         try_join_all(waits).await.map(drop)
     }
 
-    /// Waits until every branch commits on the log node `name` and one other, while the third is
-    /// paused. Until then, the loss of another disk would exceed what is promised.
+    /// Waits until every written branch commits on the log node `name` and one other, while the third
+    /// is paused, and until all other logs are repaired. Until then, the loss of another disk would
+    /// exceed what is promised.
     pub(super) async fn wait_for_redundancy(&mut self, name: &str) -> anyhow::Result<()> {
         let workload = self.workload;
         let nodes = self.shuffle_nodes::<3>(Role::LogNode).await?;
@@ -138,7 +139,8 @@ impl Injector<'_> {
             });
             try_join_all(commits).await.map(drop)
         })
-        .await
+        .await?;
+        self.wait_for_repair().await
     }
 
     pub(super) async fn replace_log_nodes(&mut self) -> anyhow::Result<()> {
@@ -160,7 +162,8 @@ impl Injector<'_> {
         self.destroy_node(&node)?;
         self.add_log_node().await?;
         self.overlap_faults(false).await?;
-        self.wait_for_replacement(&node.name).await
+        self.wait_for_replacement(&node.name).await?;
+        self.wait_for_repair().await
     }
 
     /// The old log nodes keep running, so the returning writer can still reach all that it knows.
