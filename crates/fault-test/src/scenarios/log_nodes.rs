@@ -143,12 +143,19 @@ impl Injector<'_> {
         self.wait_for_repair().await
     }
 
+    /// A log with a rebooted member that is not yet confirmed would need `node remove` afterwards,
+    /// which is the scenario `remove-log-node`.
+    async fn replace_log_node(&mut self, node: &NodeStatus) -> anyhow::Result<()> {
+        self.wait_for_repair().await?;
+        self.destroy_node(node)?;
+        self.add_log_node().await
+    }
+
     pub(super) async fn replace_log_nodes(&mut self) -> anyhow::Result<()> {
         let idle_branch = &self.workload.idle_branch;
         idle_branch.commit_and_suspend().await?;
         for node in self.shuffle_nodes::<3>(Role::LogNode).await? {
-            self.destroy_node(&node)?;
-            self.add_log_node().await?;
+            self.replace_log_node(&node).await?;
             self.wait_for_replacement(&node.name).await?;
             self.wait_for_repair().await?;
         }
@@ -159,8 +166,7 @@ impl Injector<'_> {
 
     pub(super) async fn replace_log_node_during_faults(&mut self) -> anyhow::Result<()> {
         let node = self.choose_node(Role::LogNode).await?;
-        self.destroy_node(&node)?;
-        self.add_log_node().await?;
+        self.replace_log_node(&node).await?;
         self.overlap_faults(false).await?;
         self.wait_for_replacement(&node.name).await?;
         self.wait_for_repair().await
