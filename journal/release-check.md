@@ -28,14 +28,14 @@ to promises by their names, and did not run them. The trials are described [belo
 | An unreachable time is refused with a restorable nearest instant | Requirements, guarantees, cli | `Refusals` |
 | Recovery and repair need no operator; commits continue in an object-store outage | guarantees, operations | `Recovery` |
 | All this holds through 2,000 compute restarts | Requirements | Every rule, with `--restarts` |
-| After a promotion the URL reaches only the promoted branch, both writers are revoked, and the expiry is gone | recovery | `Routing`; trial 1 |
+| After a promotion the URL reaches only the promoted branch, both writers are revoked, and the expiry is gone | recovery | `Routing`; trials 1 and 8 |
 | The replaced branch stays whole, and a promotion can be undone | recovery | `Durability`, `Independence`, `Routing` |
 | A promotion whose controller dies is fenced later | recovery | `Recovery` and `Routing` in `interrupt-promotion` |
 | A promotion without a quorum changes nothing | recovery | `recovery/branches.rs` |
 | A deleted branch is recoverable for the retention window, with its commits and past instants | recovery, cli | `Undeletion`, `Durability`, `ExactCopies`; trial 2 |
 | A branch expires, and not early | recovery | `Recovery`, `Routing` |
-| A reused name reaches only the new branch or tenant | Implied by cli | `recovery/branches.rs`, `service/rest_api.rs` |
-| After a rotation only the new password works, on copies too | security | `Passwords` |
+| A reused name reaches only the new branch or tenant | cli | Trials 6 and 7 |
+| After a rotation only the new password works, on copies too | security | `Passwords`; trial 5 |
 | A repeated request changes nothing | cli | `Routing` and `Passwords` in `repeat-operations`; `service/two_controllers.rs` |
 | History lists the schema changes of a branch's lineage, each with the instant before it | recovery | `History`, for `create view`; trial 4; other events and row counts in `recovery/history.rs` |
 | `node remove` releases the branches that wait for a destroyed log node | guarantees, operations | Every rule, in `remove-log-node` and on separate machines |
@@ -45,10 +45,10 @@ to promises by their names, and did not run them. The trials are described [belo
 | A sequence repeats no committed value | guarantees, compatibility | `Atomicity`, through a unique serial column; `storage/sequences.rs` |
 | Unlogged tables and statistics survive a clean stop | compatibility | `storage/saved_state.rs` |
 | PostgreSQL's suites pass, and the listed drivers work | compatibility | `storage/suites.rs`, `clients/` |
-| `diff`, its script, `import`, the console and the walkthrough work as written | recovery | `recovery/` |
-| Tokens, TLS, tenant isolation and request limits | security | `service/access.rs`, `compute/isolation.rs` |
+| `diff`, its script, `import`, the console and the walkthrough work as written | recovery | Trials 9 and 10; `recovery/` |
+| Tokens, TLS, tenant isolation and request limits | security | Trial 6, for tokens; `service/access.rs`, `compute/isolation.rs` |
 | Tenant limits and the nodes' memory budgets | operations, deployment | `compute/limits.rs`, `page_service/limits.rs`, `retention/*_memory.rs` |
-| Damaged objects are named and rebuilt; a deleted tenant leaves none; stored bytes level off | cli, operations | `retention/` |
+| Damaged objects are named and rebuilt; a deleted tenant leaves none; stored bytes level off | cli, operations | Trials 6 and 11; `retention/` |
 | Stored formats stay readable | formats | `service/fixture.rs` |
 | A copy opens within a minute at any size; 15,000 commits a second; 30,000 tenants | Requirements, README | The benchmarks in `docs/performance.md`, not this check |
 
@@ -88,9 +88,40 @@ The test itself had three weaknesses. Its longest commit gap ignored a stall tha
 leave. And the first `interrupt-promotion` delayed the wrong catalog write, and interrupted 1 promotion in 15
 attempts. Aimed at the tenant's record it interrupted 2 in 5, so a single run can still miss.
 
+Trials 6 to 11 were added next, for the promises that no run had yet checked under faults:
+
+| Found | By | Cause | Fixed in |
+|---|---|---|---|
+| A new tenant's URL reached the compute of a deleted tenant of the same name for 3.4 s, and that tenant's sessions still committed | Trial 6 | The name was freed before the fence, and the controller died in between | `98fd70b` |
+| A repeated `tenant delete` answered `not_found`, 7 times in 246 | Trial 6 | The tenant was looked up before the operation ID was compared | `98fd70b` |
+| After a deletion and a creation had returned, the new URL answered `the log is deleted` | Trials 6 and 10 | The other controller's cache held the old tenant, and the proxy took the error as final | `98fd70b` |
+| An import succeeded without its `TimeZone` | Trial 10 | A lost connection became a note, like a refused statement | `974ada0` |
+| After `branch delete` had returned, the branch accepted connections and commits for 7 s | Trial 7, with the controllers cut off on separate machines | A failed fence was only logged | `93a1f7c` |
+
+### Two lost disks in one repair
+
+Three full runs of three then violated `Recovery`: the repair never completed. Each time the administrator's
+`main` had lost two log disks, erased 3.4 to 4.2 s apart by consecutive scenarios, with a password rotation in between.
+One run also reported 2,131 violations of `Passwords`. Its rotation had replaced the password, then apparently waited for that
+branch's compute until the run ended, and so was never recorded.
+
+| Step | Result |
+|---|---|
+| Since `a202dfd`, a rotation restarts a membership change, which then waited for the next pass. `ebb7c68` repeats it at once | Correct, but no cure: two of the three failures came after it |
+| Erase one of three log disks under 16 branches, five of them written, and time the last change from the node's start | 1.8 to 1.9 s in 4 repairs; 3.4 to 3.7 s in 14 with a rotation. Only written branches are late: each change waits for the previous configuration's lease to expire |
+| Read the test | Between disk faults it slept 2 s and probed only its own written branches: not the administrator's, nor unwritten or deleted ones. The promise allows one lost disk between repairs, so the earlier runs had passed by timing |
+| Keep the probe, then wait until `is_repair_pending` is false | Chosen. No rule or fault is removed, and every disk fault now also requires the repair of every log. A second model checked the change, `cff53aa` |
+
+With that change, one run of three violated `Recovery` in its last scenario. That destroyed a log node 0.2 s after the
+previous scenario had rebooted another, and a log whose compute had just been killed was not yet confirmed. It waited for
+`node remove`, the one documented recovery that needs an operator. The run also reported `Passwords` ten times in its last
+1.1 s, which fits a rotation in progress: an aborted run does not record one. The test now waits for the repair before
+it replaces a log node (`389f0af`, also checked by a second model). Waiting after each reboot instead would have spared the next scenario's disk corruption a state that is promised.
+
 ## Runs
 
-Release builds; `945f9d7` has the last fix. One machine is a shared 32-core virtual machine that ran all four clusters at once. The last column counts promotions, undeletions, rotations and history listings.
+Release builds; `ebb7c68` has the last fix of the service, and the later commits here change only the test. `6b684d5` has the code of `857e219`.
+One machine is a shared 32-core virtual machine that ran up to six clusters at once. The last column counts promotions, undeletions, rotations and history listings.
 
 | Commit | Run | Acknowledged commits | Reads | Copies | Compute restarts | Violations | Operations |
 |---|---|---|---|---|---|---|---|
@@ -108,6 +139,25 @@ Release builds; `945f9d7` has the last fix. One machine is a shared 32-core virt
 | `945f9d7` | `--tenants 10 --rate 500 --rounds 0 --restarts 1000` | 61,358 | 75,045 | 495 | 1,218 | None | 58, 84, 22, 46 |
 | `945f9d7` | The same | 62,681 | 77,680 | 536 | 1,210 | None | 63, 73, 22, 58 |
 | `945f9d7` | Separate machines | 82,872 | 57,495 | 326 | 174 | None | 51, 64, 19, 30 |
+| `974ada0` | Separate machines; trials 6 and 7 failed beside it | 83,152 | 59,073 | 321 | 148 | None | 45, 48, 19, 28 |
+| `6b684d5` | All 36 scenarios; stopped in the 19th | 79,402 | 34,911 | 372 | 178 | `Recovery` | 27, 38, 11, 37 |
+| `ebb7c68` | All 36 scenarios, `--tenants 5 --rate 600`; stopped in the 19th | 86,239 | 54,266 | 424 | 225 | `Recovery` | 27, 35, 11, 54 |
+| `ebb7c68` | All 36 with `BUNTING_ALWAYS_RELAY=true`; stopped in the 19th | 52,934 | 29,641 | 306 | 162 | `Recovery`, `Passwords` | 25, 36, 8, 39 |
+| `ebb7c68` | `--tenants 10 --rate 500 --rounds 0 --restarts 1000` | 85,810 | 110,013 | 601 | 1,218 | None | 66, 87, 23, 65 |
+| `ebb7c68` | The same | 77,668 | 101,152 | 588 | 1,239 | None | 65, 86, 22, 61 |
+| `ebb7c68` | `--observe 300s`, beside trials 6 to 11 | 71,139 | 48,988 | 458 | 278 | None | 94, 144, 37, 42 |
+| `ebb7c68` | Separate machines | 72,812 | 51,234 | 314 | 155 | None | 44, 59, 18, 27 |
+| `cff53aa` | All 36 scenarios, `--tenants 5 --rate 600` | 214,662 | 128,409 | 969 | 671 | None | 135, 197, 54, 84 |
+| `cff53aa` | All 36 with `BUNTING_ALWAYS_RELAY=true` | 153,929 | 78,412 | 739 | 560 | None | 141, 185, 51, 61 |
+| `cff53aa` | All 36 scenarios; stopped in the last | 197,952 | 101,102 | 908 | 676 | `Recovery`, `Passwords` | 182, 240, 68, 92 |
+| `389f0af` | Scenarios 1 to 22 | 64,185 | 32,756 | 352 | 281 | None | 56, 87, 22, 28 |
+| `389f0af` | Scenarios 23 to 32 | 77,245 | 36,930 | 329 | 173 | None | 46, 63, 19, 30 |
+| `389f0af` | Scenarios 33 to 36, `--rounds 2` | 60,184 | 29,265 | 235 | 166 | None | 43, 61, 15, 19 |
+| `389f0af` | Scenarios 35 and 36, `--rounds 4` | 54,173 | 28,702 | 269 | 198 | None | 52, 64, 19, 25 |
+
+Each run of `389f0af` had an 8-core machine. Four earlier runs there stopped with `port_in_use`, which counts against `Recovery`:
+those machines' ephemeral ports, 16384 to 32767, include the test's. Two also reported `Routing` in their last 1.1 s, for
+the absence of a branch that the administrator was due to delete next. The runs above used a network namespace with the default range.
 
 The separate machines were 11 virtual machines of 2 to 4 cores, with TLS and a relaying proxy. They ran
 `--tenants 4 --rate 400 --observe 265s --retention 60s --clock-tolerance 100ms` through these faults:
@@ -115,17 +165,24 @@ The separate machines were 11 virtual machines of 2 to 4 cores, with TLS and a r
 - power loss on all ten servers, twice;
 - six partitions: two log nodes from everything, two compute hosts from storage and control, a split with a controller on each
   side, the proxy from the controllers, one direction between log nodes and a host, and a controller and page node from the object store;
+- from `974ada0` on, both controllers cut off from log nodes and compute hosts;
 - a log disk rolled back while the only other node with its commits was cut off and every compute host lost power;
 - two compute hosts' clocks stepped 25 s forward and back;
 - a log node destroyed, power loss on another and on every compute host, then `node remove`;
 - a compute host, a page node and a controller destroyed.
 
-Their longest commit gaps were 15.8 and 16.4 s, which includes the faults themselves. The two partitions without a quorum were
-added to each record before its check.
+Their longest commit gaps were 15.8, 16.4, 16.8 and 13.7 s, which includes the faults themselves. The partition of two log
+nodes and that of the rollback were added to each record as quorum outages. The second is not one for a branch created
+after the rollback, which has two reachable, confirmed members. At `ebb7c68` one such branch committed once, and `Quorum`
+reported it. No older branch did; that row is the check without this interval.
+
+An earlier attempt at `ebb7c68` is void: two load generators wrote the same record. Its plan also added no spare log
+node, so `node remove` refused, and branches waited for the destroyed node for over two minutes.
 
 ## Trials
 
-Scripted with the command line on a local cluster, with the same results at `8d4d2dc` and `945f9d7`.
+Scripted with the command line on a local cluster; the scripts are not in the repository. Trials 1 to 4 gave the same
+results at `8d4d2dc`, `945f9d7` and `ebb7c68`.
 
 | | Trial | Result |
 |---|---|---|
@@ -133,6 +190,20 @@ Scripted with the command line on a local cluster, with the same results at `8d4
 | 2 | Delete a branch, replace all three log nodes, erase the page node and the compute host, and undelete | All 1,500 rows; a restore to before its last insert had the expected 1,000 |
 | 3 | Erase two log disks, then restore, promote, delete, rotate and verify | The branch stopped, and every step succeeded. The copy had 1,003 of 1,004 rows; the documents allow the loss of the last commits here |
 | 4 | `VACUUM FULL pg_class` during an open `DROP TABLE` | The history lists the drop |
+| 5 | Rotate, erase the compute host, stop the controller, and send the previous password | Accepted at `7a23e03`; refused at `ebb7c68` |
+
+In trials 6 to 11, clients record their requests and responses while nodes fail. On one machine, nodes are paused, killed
+or (except log nodes) erased at random for 300 s, and the object store fails; one run has a retention of 1 h and one of 20 s.
+Trials 6 to 10 also ran on the separate machines. These are the totals of the three runs at `ebb7c68`, which had no violation.
+
+| | Trial | Rule | Count |
+|---|---|---|---|
+| 6 | Delete a tenant and reuse its name | The URL reaches only the new, empty tenant. Its predecessor's password and tokens fail, as do revoked tokens. No object remains | 372 tenants |
+| 7 | Delete or expire a branch and reuse its name | The URL reaches only the current branch, and nothing after a deletion | 322 branches |
+| 8 | Promote two branches at once, on different controllers | Both take effect, the URL reaches only the last, and no branch loses a commit | 213 pairs |
+| 9 | `diff` against a written branch, and apply its script | The rows equal a model's, and the script applies wholly or not at all | 369 diffs, 96 scripts; 15 more diffs were refused as unavailable |
+| 10 | Import a written database | One snapshot, with its constraints, privileges and settings. A failed import deletes its tenant, or says that it remains | 210 imports, and 23 that failed |
+| 11 | Flip a bit in layers, truncate or remove them | The head and a restore equal the model, and `verify` passes again. With 1 h the service must rebuild them; with 20 s they are put back after 5 s | 778 damages |
 
 ## Not checked
 
@@ -141,10 +212,12 @@ Scripted with the command line on a local cluster, with the same results at `8d4
 - Amazon S3, disks that tear a 4 KiB block or lie about `fsync`, and a real reboot: after a power loss, the
   run removed the log node's restart record itself.
 - Any promised duration. A stall counts only after two minutes.
-- `diff`, `import`, tokens, tenant deletion, the reuse of a deleted name, and a promotion that overlaps another's fence, under faults and load.
-- Damaged objects and their rebuild under faults and load.
-- The stated exceptions: a frozen `CLOCK_BOOTTIME`, and the previous password on a host that has lost its disk while no
-  controller has a current record.
+- Under faults: damaged objects other than layers, the console, tenant limits, and the import of roles or from a stock PostgreSQL.
+- The stated exception of a frozen `CLOCK_BOOTTIME`.
+- Operations under load on a tenant with two lost log disks. In the failed run above, a rotation did not succeed in three
+  minutes while clients kept starting such a branch.
+- `Routing` and `Passwords` around an operation that is in progress when a run aborts. Their reports above were attributed to that from
+  the record's times, not by reproduction.
 - A race as narrow as the promotion's can survive many clean runs. It appeared once in about 670 promotions before its fix.
 
 ## Benchmarks beside a test suite
