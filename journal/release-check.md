@@ -154,6 +154,7 @@ One machine is a shared 32-core virtual machine that ran up to six clusters at o
 | `389f0af` | Scenarios 23 to 32 | 77,245 | 36,930 | 329 | 173 | None | 46, 63, 19, 30 |
 | `389f0af` | Scenarios 33 to 36, `--rounds 2` | 60,184 | 29,265 | 235 | 166 | None | 43, 61, 15, 19 |
 | `389f0af` | Scenarios 35 and 36, `--rounds 4` | 54,173 | 28,702 | 269 | 198 | None | 52, 64, 19, 25 |
+| `df49d01` | All 36 scenarios, `--tenants 5 --rate 600`, run by an author of the service | 201,235 | 120,909 | 951 | 637 | None | 134, 183, 50, 96 |
 
 Each run of `389f0af` had an 8-core machine. Four earlier runs there stopped with `port_in_use`, which counts against `Recovery`:
 those machines' ephemeral ports, 16384 to 32767, include the test's. Two also reported `Routing` in their last 1.1 s, for
