@@ -41,6 +41,16 @@ async fn create_table(cluster: &TestCluster, tenant_name: &str) -> (FlushBranch,
     (FlushBranch { spec, shard, lsn }, read)
 }
 
+async fn send_request<R: rpc::Request>(
+    cluster: &TestCluster,
+    address: &str,
+    request: &R,
+) -> R::Response {
+    let client = create_client(cluster);
+    let response = client.call_with_timeout(address, request, REQUEST_TIMEOUT);
+    response.await.unwrap()
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn read_beside_a_stalled_one_uses_the_cache_or_waits_for_the_object_store() {
     let builder = TestCluster::builder().with_environment("BUNTING_PAGE_MEMORY_BUDGET", "512MiB");
@@ -51,24 +61,10 @@ async fn read_beside_a_stalled_one_uses_the_cache_or_waits_for_the_object_store(
         create_table(&cluster, "cached")
     );
     let address = &cached.0.spec.page_shards[0].node.address;
-    let flush_branch = async |request: &FlushBranch| {
-        let client = create_client(&cluster);
-        (client
-            .call_with_timeout(address, request, REQUEST_TIMEOUT)
-            .await)
-            .unwrap()
-    };
-    let read_pages = async |request: &GetPages| {
-        let client = create_client(&cluster);
-        (client
-            .call_with_timeout(address, request, REQUEST_TIMEOUT)
-            .await)
-            .unwrap()
-    };
     let mut expected_pages = Vec::new();
     for (flush, read) in [&stalled, &uncached, &cached] {
-        flush_branch(flush).await;
-        expected_pages.push(read_pages(read).await);
+        send_request(&cluster, address, flush).await;
+        expected_pages.push(send_request(&cluster, address, read).await);
     }
     assert!(expected_pages[0] != expected_pages[1]);
     cluster.kill_node("page-1");
@@ -76,9 +72,9 @@ async fn read_beside_a_stalled_one_uses_the_cache_or_waits_for_the_object_store(
     cluster.start_node("page-1").await;
     // A repeated flush only opens the branch.
     for (flush, _) in [&stalled, &uncached, &cached] {
-        flush_branch(flush).await;
+        send_request(&cluster, address, flush).await;
     }
-    read_pages(&cached.1).await;
+    send_request(&cluster, address, &cached.1).await;
 
     (cluster.inject_faults(&["--outage", "--prefix=layers/"])).await;
     let wait_for_admissions = async |request_count: u64| {
@@ -90,15 +86,20 @@ async fn read_beside_a_stalled_one_uses_the_cache_or_waits_for_the_object_store(
     };
     let read_uncached = async {
         wait_for_admissions(2).await;
-        read_pages(&uncached.1).await
+        send_request(&cluster, address, &uncached.1).await
     };
     let read_cached = async {
         wait_for_admissions(3).await;
-        let pages = read_pages(&cached.1).await;
+        let pages = send_request(&cluster, address, &cached.1).await;
         cluster.clear_faults().await;
         pages
     };
-    let pages: [_; 3] = tokio::join!(read_pages(&stalled.1), read_uncached, read_cached).into();
+    let pages: [_; 3] = tokio::join!(
+        send_request(&cluster, address, &stalled.1),
+        read_uncached,
+        read_cached
+    )
+    .into();
     // `assert_eq!` would print 200 MB.
     assert!(expected_pages == pages);
 }
