@@ -25,6 +25,10 @@ pub enum ErrorCode {
     Forbidden,
     NotFound,
     AlreadyExists,
+    /// An undo would overwrite a later change, and has changed nothing.
+    Conflict,
+    /// An undo cannot reverse a schema change of the commits, and has changed nothing.
+    Irreversible,
     TimeOutOfRange,
     LimitExceeded,
     /// The request may have taken effect, and is safe to repeat.
@@ -48,8 +52,8 @@ impl ErrorCode {
             Self::Unauthorized => 401,
             Self::Forbidden => 403,
             Self::NotFound => 404,
-            Self::AlreadyExists => 409,
-            Self::TimeOutOfRange => 422,
+            Self::AlreadyExists | Self::Conflict => 409,
+            Self::TimeOutOfRange | Self::Irreversible => 422,
             Self::LimitExceeded => 429,
             Self::VerificationFailed | Self::Internal => 500,
             Self::Unavailable => 503,

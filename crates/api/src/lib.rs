@@ -7,6 +7,7 @@ mod history;
 mod node;
 mod tenant;
 pub mod time;
+mod undo;
 
 pub use branch::*;
 pub use diff::*;
@@ -14,6 +15,7 @@ pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use history::*;
 pub use node::*;
 pub use tenant::*;
+pub use undo::*;
 
 /// The branch that a new tenant has, and that requests mean when they name none.
 pub const DEFAULT_BRANCH: &str = "main";

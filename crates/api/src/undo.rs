@@ -1,0 +1,108 @@
+//! The reversal of commits. Its response is a stream of JSON lines, one `UndoEntry` each.
+
+use crate::{ApiError, ColumnValues};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The length limit of `UndoResult::conflicts`.
+pub const UNDO_CONFLICTS_LISTED_MAX: usize = 100;
+
+/// Names the commits either by `commits` or by `since`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Undo {
+    /// Defaults to `main`.
+    pub branch: Option<String>,
+    /// Defaults to `app`.
+    pub database: Option<String>,
+    /// The `lsn` of each history event to reverse.
+    pub commits: Vec<String>,
+    /// Reverse the commits stamped after this time.
+    pub since: Option<String>,
+    /// With `since`: reverse no commit stamped after this time. Defaults to now.
+    pub until: Option<String>,
+    /// Reverse only the changes of these tables. Without any, every changed table is covered.
+    pub tables: Vec<String>,
+    /// Reverse only this kind of row change.
+    pub only: Option<RowChangeKind>,
+    /// A row that was written again is no conflict while the columns that the commits changed
+    /// still have the values that they left.
+    pub merge_columns: bool,
+    /// Reverse the rows that do not conflict, except those that depend on a skipped row.
+    pub skip_conflicts: bool,
+    pub mode: UndoMode,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RowChangeKind {
+    Delete,
+    Update,
+    Insert,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum UndoMode {
+    /// Change nothing, and report what `apply` would do.
+    #[default]
+    Preview,
+    /// Reverse the commits in one transaction.
+    Apply,
+    /// Change nothing, and send that transaction as a script.
+    Sql,
+}
+
+/// A complete response ends with `result` or `error`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum UndoEntry {
+    Progress(UndoProgress),
+    /// The next part of the script.
+    Sql(String),
+    Result(UndoResult),
+    Error(ApiError),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct UndoProgress {
+    /// The current step, such as `reading rows`.
+    pub step: String,
+    /// The rows that this step has processed so far.
+    pub row_count: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct UndoResult {
+    pub is_applied: bool,
+    /// The number of commits that the request named.
+    pub commit_count: u64,
+    /// The undo's own schema changes, such as `create table public.orders`.
+    pub schema_changes: Vec<String>,
+    /// The undo's own row changes.
+    pub tables: Vec<UndoTable>,
+    /// The row changes that the undo would also make without `tables` and `only`.
+    pub left_out: Vec<UndoTable>,
+    pub conflict_count: u64,
+    /// The first 100.
+    pub conflicts: Vec<UndoConflict>,
+    /// Has the code `conflict`. Present if there are conflicts and `skip_conflicts` is not set.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<ApiError>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UndoTable {
+    pub table: String,
+    pub inserted: u64,
+    pub updated: u64,
+    pub deleted: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UndoConflict {
+    pub table: String,
+    #[schema(value_type = BTreeMap<String, Option<String>>)]
+    pub key: ColumnValues,
+    pub reason: String,
+}
