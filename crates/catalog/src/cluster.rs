@@ -1,6 +1,6 @@
 //! The cluster's own record. It changes rarely, and no request of a tenant writes it.
 
-use crate::{Catalog, Error, store::STORE_TIMEOUT};
+use crate::{Catalog, Error, store::STORE_TIMEOUT, version_1};
 use object_client::{CasOutcome, Version};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -13,7 +13,7 @@ const KEY: &str = "catalog/cluster";
 const FORMAT: Format = Format {
     name: "cluster record",
     magic: *b"BCLU",
-    version: 1,
+    version: 2,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,7 +68,7 @@ impl Catalog {
             return Ok(Default::default());
         };
         let record = FORMAT
-            .decode(&object.bytes)
+            .decode_or_migrate::<version_1::ClusterRecord, _>(&object.bytes)
             .map_err(|error| Error::new_corrupt_record(KEY, error))?;
         Ok((record, Some(object.version)))
     }

@@ -7,7 +7,9 @@ mod record;
 mod schedule;
 mod store;
 mod stored;
+mod stored_settings;
 mod update;
+mod version_1;
 
 pub use changes::{NewBranch, Refusal};
 pub use cluster::ClusterRecord;

@@ -4,6 +4,7 @@ use crate::{
     OperationId, Refusal, TenantRecord,
     stored::{self, Entry},
     update::UpdateQueues,
+    version_1,
 };
 use object_client::{CasOutcome, ObjectClient, Version};
 use quick_cache::{Weighter, sync::Cache};
@@ -21,7 +22,7 @@ const DELETED_PREFIX: &str = "catalog/deleted/";
 const DELETED_FORMAT: Format = Format {
     name: "deleted tenant",
     magic: *b"BDEL",
-    version: 1,
+    version: 2,
 };
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -257,7 +258,9 @@ impl Catalog {
     pub async fn get_deleted_tenant(&self, id: TenantId) -> Result<Option<DeletedTenant>, Error> {
         let key = get_deleted_key(id);
         let object = self.objects.get_object(&key).await?;
-        let decoded = object.map(|object| DELETED_FORMAT.decode(&object.bytes));
+        let decoded = object.map(|object| {
+            DELETED_FORMAT.decode_or_migrate::<version_1::DeletedTenant, _>(&object.bytes)
+        });
         decoded
             .transpose()
             .map_err(|error| Error::new_corrupt_record(&key, error))

@@ -3,7 +3,7 @@
 //! The key of a name is never deleted, because a delayed DELETE could remove a later tenant of
 //! that name. A deleted tenant leaves a tombstone instead.
 
-use crate::{Error, OperationId, TenantRecord};
+use crate::{Error, OperationId, TenantRecord, version_1};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use types::envelope::Format;
@@ -16,7 +16,7 @@ pub(crate) const TOMBSTONE_BYTES_MAX: u64 = 64;
 const TENANT_FORMAT: Format = Format {
     name: "tenant record",
     magic: *b"BTEN",
-    version: 1,
+    version: 2,
 };
 const COMPRESSION_LEVEL: i32 = 1;
 
@@ -30,6 +30,14 @@ pub(crate) enum Entry {
     Tenant(Arc<TenantRecord>),
 }
 
+/// The body of a tenant's key.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Write {
+    /// Makes the bytes of each write distinct, also between two equal changes.
+    pub id: u64,
+    pub entry: Entry,
+}
+
 impl Entry {
     pub(crate) fn get_version(&self) -> u64 {
         match self {
@@ -38,19 +46,21 @@ impl Entry {
         }
     }
 
-    /// `write_id` makes the bytes of each write distinct, also between two equal changes.
     pub(crate) fn encode(&self, write_id: u64) -> Vec<u8> {
-        let envelope = TENANT_FORMAT.encode(&(write_id, self));
+        let envelope = TENANT_FORMAT.encode(&Write {
+            id: write_id,
+            entry: self.clone(),
+        });
         zstd::bulk::compress(&envelope, COMPRESSION_LEVEL).expect("compression cannot fail")
     }
 
     pub(crate) fn decode(key: &str, bytes: &[u8]) -> Result<Self, Error> {
         let envelope =
             zstd::decode_all(bytes).map_err(|error| Error::new_corrupt_record(key, error))?;
-        let decoded = TENANT_FORMAT.decode::<(u64, Self)>(&envelope);
+        let decoded = TENANT_FORMAT.decode_or_migrate::<version_1::Write, Write>(&envelope);
         Ok(decoded
             .map_err(|error| Error::new_corrupt_record(key, error))?
-            .1)
+            .entry)
     }
 }
 

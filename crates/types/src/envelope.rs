@@ -29,6 +29,22 @@ impl Format {
         output
     }
 
+    /// Like `decode`, but also reads format version 1 as a `Version1` and converts it.
+    pub fn decode_or_migrate<Version1, T>(&self, input: &[u8]) -> Result<T, EnvelopeError>
+    where
+        Version1: DeserializeOwned + Into<T>,
+        T: DeserializeOwned,
+    {
+        match self.decode(input) {
+            Err(EnvelopeError::UnsupportedVersion { version: 1, .. }) => {
+                let version = 1;
+                let format = Self { version, ..*self };
+                format.decode::<Version1>(input).map(Into::into)
+            }
+            result => result,
+        }
+    }
+
     pub fn decode<T: DeserializeOwned>(&self, input: &[u8]) -> Result<T, EnvelopeError> {
         let name = self.name;
         let corrupt = |reason: &str| EnvelopeError::Corrupt {

@@ -1,5 +1,5 @@
 //! Records that an earlier release wrote stay readable, with every variant and optional field.
-//! `BUNTING_WRITE_FIXTURES=1` rewrites them.
+//! `BUNTING_WRITE_FIXTURES=1` writes the fixture of the current version.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -49,7 +49,8 @@ async fn write_fixture() {
         let object = client.get_object(&entry.key).await.unwrap().unwrap();
         objects.insert(entry.key, object.bytes.to_vec());
     }
-    std::fs::write(FIXTURE_PATH, postcard::to_stdvec(&objects).unwrap()).unwrap();
+    let path = FIXTURE_PATH.replace("-v1.bin", "-v2.bin");
+    std::fs::write(path, postcard::to_stdvec(&objects).unwrap()).unwrap();
 }
 
 #[tokio::test]
