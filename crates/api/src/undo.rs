@@ -86,6 +86,10 @@ pub struct UndoResult {
     pub conflict_count: u64,
     /// The first 100.
     pub conflicts: Vec<UndoConflict>,
+    /// Rows that are no conflict, but cannot be reversed without one.
+    pub dependent_row_count: u64,
+    /// Rows that an earlier undo of the same commits has reversed.
+    pub already_reversed_row_count: u64,
     /// Has the code `conflict`. Present if there are conflicts and `skip_conflicts` is not set.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<ApiError>,

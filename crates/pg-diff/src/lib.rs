@@ -11,6 +11,7 @@ mod schema;
 mod script;
 mod session;
 mod table;
+pub mod undo;
 
 pub use output::Output;
 pub use session::Session;

@@ -1,8 +1,9 @@
 //! Sends entries as JSON lines, in chunks and with backpressure.
 
 use crate::Result;
-use api::{DiffEntry, ErrorCode};
+use api::ErrorCode;
 use bytes::Bytes;
+use serde::Serialize;
 use std::time::Duration;
 use tokio::sync::mpsc;
 
@@ -35,7 +36,7 @@ impl Output {
         async move { sender.closed().await }
     }
 
-    pub(crate) async fn send_entry(&mut self, entry: &DiffEntry) -> Result<()> {
+    pub(crate) async fn send_entry(&mut self, entry: &(impl Serialize + Sync)) -> Result<()> {
         serde_json::to_writer(&mut self.buffer, entry).expect("an entry must serialize");
         self.buffer.push(b'\n');
         match self.buffer.len() >= CHUNK_BYTES {
@@ -55,7 +56,7 @@ impl Output {
         })
     }
 
-    pub(crate) async fn write_last_entry(mut self, last_entry: &DiffEntry) -> Result<()> {
+    pub async fn write_last_entry(mut self, last_entry: &(impl Serialize + Sync)) -> Result<()> {
         self.send_entry(last_entry).await?;
         self.flush_buffer().await
     }

@@ -1,0 +1,11 @@
+-- The ledger has one row per undo and table. An undo writes it in its own transaction, so it exists
+-- exactly if the undo committed. pg_dump omits information_schema.
+CREATE TABLE IF NOT EXISTS information_schema.bunting_undo (
+    id pg_catalog.uuid NOT NULL,
+    -- The log positions of the reversed commits.
+    commits pg_catalog.nummultirange NOT NULL,
+    table_oid pg_catalog.oid NOT NULL,
+    -- The reversed changes, numbered in the order in which an undo of `commits` reads them.
+    change_ids pg_catalog.int8multirange NOT NULL
+);
+GRANT SELECT, INSERT, DELETE ON information_schema.bunting_undo TO owner, pg_database_owner;
