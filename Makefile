@@ -7,7 +7,7 @@ export PATH := $(TOOLS)/bin:$(TOOLS)/postgresql/usr/lib/postgresql/15/bin:$(PATH
 FAKETIME := usr/lib/$(shell uname -m)-linux-gnu/faketime/libfaketime.so.1
 export BUNTING_FAKETIME_LIBRARY ?= $(firstword $(wildcard /$(FAKETIME)) $(TOOLS)/faketime/$(FAKETIME))
 
-.PHONY: build demo test test-cuts test-seaweedfs fixture simulate plant-bugs test-retention-full lint postgresql chromium console-tools nextest fault-test faketime
+.PHONY: abi build demo test test-cuts test-seaweedfs fixture simulate plant-bugs test-retention-full lint postgresql chromium console-tools nextest fault-test faketime
 
 build: postgresql
 	cargo build --release --locked --package bunting
@@ -47,8 +47,13 @@ test-retention-full: postgresql
 lint: postgresql console-tools
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+	scripts/generate-abi check
 	scripts/lint-test-clients
 	npm --prefix $(CONSOLE) run --silent lint
+
+# Regenerates the bindings in crates/pg-abi after a change of items.txt or headers.h.
+abi:
+	scripts/generate-abi write
 
 postgresql:
 	@scripts/install-postgresql $(TOOLS)/postgresql

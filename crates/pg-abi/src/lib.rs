@@ -1,0 +1,17 @@
+//! Everything that depends on PostgreSQL's version: structures, node tags, constants and the
+//! server's symbols, under their C names.
+//!
+//! Each major version has a directory. To add an item, add its name to that directory's `items.txt`
+//! and run `make abi`. The result is committed, so a build needs neither headers nor libclang.
+//!
+//! Only the shim may use the functions and variables, which the dynamic linker binds to the
+//! `postgres` binary at load. A minor version may append fields to a structure, so access the
+//! server's structures through pointers, and cover each field in the shim's `self_test`.
+
+#![allow(unsafe_code)]
+
+mod list;
+pub mod v15;
+
+pub use list::iter_list;
+pub use v15::*;
