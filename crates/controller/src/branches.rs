@@ -8,7 +8,7 @@ use crate::{
 };
 use catalog::{BranchRecord, BranchState, OperationId, Refusal, TenantRecord};
 use futures::TryFutureExt;
-use rpc::compute::{DEFAULT_DATABASE, OWNER_ROLE, ROUTE_PARAMETER};
+use rpc::compute::{DEFAULT_DATABASE, OWNER_ROLE};
 use std::{net::SocketAddr, time::Duration};
 use types::Timestamp;
 
@@ -56,7 +56,7 @@ impl Controller {
         }
     }
 
-    /// The route travels in `options`, so the user and the database stay free to change.
+    /// The route is part of the user name, which every client and pooler can send.
     fn build_url(&self, tenant: &TenantRecord, branch: &BranchRecord) -> String {
         let addresses = self.options.proxy_addresses.iter();
         let address = addresses.min_by_key(|address| compute_hash(tenant.id.0, address));
@@ -66,11 +66,11 @@ impl Controller {
                 .parse()
                 .is_ok_and(|address: SocketAddr| address.ip().is_loopback());
         format!(
-            "postgresql://{OWNER_ROLE}:{}@{address}/{DEFAULT_DATABASE}?options=-c{ROUTE_PARAMETER}%3D{}.{}{}",
-            tenant.owner.password,
+            "postgresql://{OWNER_ROLE}.{}.{}:{}@{address}/{DEFAULT_DATABASE}{}",
             tenant.name,
             branch.name,
-            if is_loopback { "" } else { "&sslmode=require" },
+            tenant.owner.password,
+            if is_loopback { "" } else { "?sslmode=require" },
         )
     }
 

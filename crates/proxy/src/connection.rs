@@ -4,6 +4,7 @@ use crate::{
     busy_poll::BusyPoller,
     forward::Session,
     refusal::Refusal,
+    route::extract_route,
     routing::Router,
     startup::{self, Packet},
 };
@@ -131,7 +132,7 @@ impl Proxy {
                 "TLS is required: connect with sslmode=require",
             ));
         }
-        let route = startup::parse_route(&startup)?;
+        let (route, startup) = extract_route(&startup)?;
         let admitted = self.router.admit_client(&route, peer).await?;
         Ok(Some(Session {
             startup,

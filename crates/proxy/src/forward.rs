@@ -5,8 +5,8 @@
 use crate::{
     busy_poll::BusyPoller,
     relay::relay_session,
+    route::Route,
     routing::{Admitted, Router},
-    startup::Route,
 };
 use bytes::Bytes;
 use client_handoff::Connection;

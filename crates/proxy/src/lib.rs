@@ -7,6 +7,7 @@ mod forward;
 mod liveness;
 mod refusal;
 mod relay;
+mod route;
 mod routing;
 mod startup;
 

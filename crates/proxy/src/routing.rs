@@ -4,7 +4,7 @@
 //! Moving, renaming or deleting a branch increments that generation, so an outdated route fails
 //! instead of reaching the wrong branch. A start uses a controller's spec whenever one answers.
 
-use crate::{liveness::HostWatcher, refusal::Refusal, startup::Route};
+use crate::{liveness::HostWatcher, refusal::Refusal, route::Route};
 use governor::{DefaultKeyedRateLimiter, Quota};
 use node::{Node, Role};
 use quick_cache::sync::Cache;

@@ -2,18 +2,12 @@
 
 use crate::refusal::Refusal;
 use bytes::Bytes;
-use rpc::{compute::ROUTE_PARAMETER, ingress::STARTUP_PACKET_BYTES_MAX};
+use rpc::ingress::STARTUP_PACKET_BYTES_MAX;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 const CANCEL_CODE: u32 = 1234 << 16 | 5678;
 const TLS_CODE: u32 = 1234 << 16 | 5679;
 const GSS_CODE: u32 = 1234 << 16 | 5680;
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Route {
-    pub tenant: String,
-    pub branch: String,
-}
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Packet {
@@ -52,76 +46,9 @@ pub async fn read_packet(input: &mut (impl AsyncRead + Unpin)) -> Result<Packet,
     }
 }
 
-/// Finds the route in a startup packet: in `options`, or as a parameter of its own. As in
-/// PostgreSQL, the last value wins, and a parameter overrides `options`.
-pub fn parse_route(packet: &[u8]) -> Result<Route, Refusal> {
-    let text = String::from_utf8_lossy(&packet[8..]);
-    let fields: Vec<&str> = text.split('\0').collect();
-    let parameters = fields
-        .as_chunks()
-        .0
-        .iter()
-        .map(|[name, value]| (*name, *value));
-    let options = (parameters.clone())
-        .filter(|(name, _)| *name == "options")
-        .flat_map(|(_, value)| value.split_ascii_whitespace())
-        .filter_map(|word| {
-            let setting = word.strip_prefix("-c").or(word.strip_prefix("--"));
-            setting.unwrap_or(word).split_once('=')
-        });
-    let (_, value) = options
-        .chain(parameters)
-        .rfind(|(name, _)| name.eq_ignore_ascii_case(ROUTE_PARAMETER))
-        .ok_or_else(|| {
-            Refusal::new_rejection(format!(
-                "the connection names no branch: use the whole URL from `bunting branch show`, \
-                 or set options to -c{ROUTE_PARAMETER}=TENANT.BRANCH"
-            ))
-        })?;
-    let (tenant, branch) = value.split_once('.').ok_or_else(|| {
-        Refusal::new_rejection(format!(
-            "{ROUTE_PARAMETER} is {value:?}, expected TENANT.BRANCH"
-        ))
-    })?;
-    Ok(Route {
-        tenant: node::parse_name(tenant).map_err(Refusal::new_rejection)?,
-        branch: node::parse_name(branch).map_err(Refusal::new_rejection)?,
-    })
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    fn parse_parameters(parameters: &str) -> Result<String, String> {
-        let route = parse_route(format!("12345678{parameters}\0").as_bytes());
-        route
-            .map(|route| format!("{}/{}", route.tenant, route.branch))
-            .map_err(|refusal| refusal.message)
-    }
-
-    #[test]
-    fn finds_the_route_in_every_spelling() {
-        for parameters in [
-            "user\0owner\0options\0-cbunting.route=acme.main\0",
-            "options\0-c work_mem=4MB -c bunting.route=acme.main\0",
-            "options\0-cbunting.route=other.main  --Bunting.Route=acme.main\0",
-            "bunting.route\0acme.main\0options\0-cbunting.route=other.main\0",
-        ] {
-            assert_eq!(parse_parameters(parameters).unwrap(), "acme/main");
-        }
-    }
-
-    #[test]
-    fn names_the_cause_of_a_bad_route() {
-        for (parameters, expected) in [
-            ("user\0bunting.route\0", "names no branch"),
-            ("bunting.route\0acme\0", "expected TENANT.BRANCH"),
-            ("bunting.route\0a/../b.main\0", "invalid name"),
-        ] {
-            assert!(parse_parameters(parameters).unwrap_err().contains(expected));
-        }
-    }
 
     #[tokio::test]
     async fn refuses_oversized_and_unknown_packets() {

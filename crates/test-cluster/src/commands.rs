@@ -52,6 +52,19 @@ impl From<Value> for Branch {
 }
 
 impl Branch {
+    /// Returns the owner's password.
+    pub fn get_password(&self) -> String {
+        let url = reqwest::Url::parse(&self.url).unwrap();
+        url.password().unwrap().to_owned()
+    }
+
+    /// Returns the branch's URL with another role and password.
+    pub fn format_role_url(&self, role: &str, password: &str) -> String {
+        let (_, address) = self.url.split_once('@').unwrap();
+        let Self { tenant, name, .. } = self;
+        format!("postgresql://{role}.{tenant}.{name}:{password}@{address}")
+    }
+
     /// Connects once, with no retry.
     pub async fn connect_client(&self) -> Client {
         crate::connect_client(&self.url).await

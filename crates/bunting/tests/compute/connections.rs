@@ -7,7 +7,7 @@ use test_cluster::{TestCluster, get_postgres_program, query_i64, wait_until};
 use tokio::process::Command;
 use tokio_postgres::{NoTls, error::SqlState};
 
-use crate::{format_url, get_connection_error};
+use crate::get_connection_error;
 
 async fn run_psql(url: &str, commands: &[&str]) -> String {
     let mut psql = Command::new(get_postgres_program("psql"));
@@ -68,7 +68,7 @@ async fn each_data_path_carries_large_transfers_with_and_without_tls() {
             .start_node_with_environment("proxy-1", &environment)
             .await;
         for parameters in ["sslmode=disable", &tls, &tls_1_2] {
-            let url = format!("{}&{parameters}", main.url);
+            let url = format!("{}?{parameters}", main.url);
             assert_eq!(
                 run_psql(&url, &transfer).await,
                 "300000|127.0.0.1",
@@ -120,10 +120,9 @@ async fn refused_connection_names_its_cause() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     let other = cluster.create_tenant("other").await;
-    let (without_route, _) = main.url.split_once('?').unwrap();
     for (url, expected) in [
         (
-            format_url(&main, "owner", "wrong"),
+            main.format_role_url("owner", "wrong"),
             "password authentication failed",
         ),
         (
@@ -131,7 +130,7 @@ async fn refused_connection_names_its_cause() {
             "password authentication failed",
         ),
         (main.url.replace("shop.main", "shop.missing"), "missing"),
-        (without_route.to_owned(), "names no branch"),
+        (main.url.replace(".shop.main", ""), "names no branch"),
     ] {
         let message = get_connection_error(&url).await;
         assert!(message.contains(expected), "{url}: {message}");

@@ -5,7 +5,7 @@ use std::{fs, os::unix::fs::MetadataExt, process::Command};
 
 use test_cluster::{TestCluster, connect_client, query_i64, query_text};
 
-use crate::{format_url, get_connection_error, get_error_message};
+use crate::{get_connection_error, get_error_message};
 
 /// `{path}` stands for a file of the test's own.
 const FORBIDDEN_STATEMENTS: &[&str] = &[
@@ -63,7 +63,7 @@ async fn tenant_cannot_gain_superuser_read_files_or_run_programs() {
         pg_read_all_data, pg_write_all_data, pg_monitor, pg_signal_backend, pg_checkpoint;
         CREATE EXTENSION pgcrypto";
     owner.batch_execute(setup).await.unwrap();
-    let administrator = connect_client(&format_url(&main, "administrator", "secret")).await;
+    let administrator = connect_client(&main.format_role_url("administrator", "secret")).await;
     for client in [&owner, &administrator] {
         for template in FORBIDDEN_STATEMENTS {
             let sql = template.replace("{path}", path.to_str().unwrap());
@@ -91,7 +91,7 @@ async fn tenant_cannot_gain_superuser_read_files_or_run_programs() {
         cluster
             .start_node_with_environment("proxy-1", &environment)
             .await;
-        let message = get_connection_error(&format_url(&main, "bunting_admin", "none")).await;
+        let message = get_connection_error(&main.format_role_url("bunting_admin", "none")).await;
         let reasons = [
             "a superuser cannot log in",
             "password authentication failed",

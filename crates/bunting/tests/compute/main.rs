@@ -34,9 +34,3 @@ fn format_error(error: &tokio_postgres::Error) -> String {
     let message = error.as_db_error().map(|error| error.message().to_owned());
     message.unwrap_or_else(|| error.to_string())
 }
-
-/// Returns the branch's URL with another role.
-fn format_url(branch: &Branch, role: &str, password: &str) -> String {
-    let (_, address) = branch.url.split_once('@').unwrap();
-    format!("postgresql://{role}:{password}@{address}")
-}

@@ -433,7 +433,8 @@ async fn proxy_refuses_bad_startup_messages_and_too_many_wakes() {
     for (message, cause) in [
         (&b"\x7f\xff\xff\xff\0\x03\0\0"[..], "10000"),
         (b"GET / HTTP/1.1\r\n\r\n", "10000"),
-        (b"\0\0\0\x0c\0\x03\0\0user", "names no branch"),
+        (b"\0\0\0\x0c\0\x03\0\0user", "terminated list"),
+        (b"\0\0\0\x10\0\x03\0\0user\0a\0\0", "names no branch"),
     ] {
         let mut socket = tokio::net::TcpStream::connect(cluster.get_node("proxy-1").address)
             .await
