@@ -6,6 +6,7 @@ mod history;
 mod import;
 mod nodes;
 mod psql;
+mod psql_arguments;
 mod tenants;
 
 pub use api_client::{Service, ServiceOptions};

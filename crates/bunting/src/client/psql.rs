@@ -2,15 +2,21 @@
 
 use std::ffi::OsString;
 use std::os::unix::{ffi::OsStringExt, process::CommandExt};
+use std::process::Command;
 
 use anyhow::Context;
-use percent_encoding::percent_decode_str;
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use reqwest::Url;
+use rpc::compute::{DEFAULT_DATABASE, OWNER_ROLE, ROUTE_PARAMETER};
 
 use super::Service;
+use super::psql_arguments::{Database, PsqlArguments, parse_arguments};
 use crate::output::Output;
 
+const DEFAULT_PORT: u16 = 5432;
+
 #[derive(clap::Args)]
+#[command(disable_help_flag = true)]
 pub struct PsqlOptions {
     tenant: String,
     #[arg(default_value = api::DEFAULT_BRANCH, allow_hyphen_values = true)]
@@ -18,6 +24,10 @@ pub struct PsqlOptions {
     /// Arguments for psql, such as -c SQL. They come after this command's own options
     #[arg(allow_hyphen_values = true)]
     arguments: Vec<OsString>,
+    // Without -h, which is psql's host option: it must not end a script's SQL with exit code 0.
+    /// Print help
+    #[arg(long, action = clap::ArgAction::Help)]
+    help: Option<bool>,
 }
 
 /// Replaces this process by psql.
@@ -31,6 +41,7 @@ pub async fn open_psql(
         let argument = std::mem::replace(&mut options.branch, api::DEFAULT_BRANCH.to_owned());
         options.arguments.insert(0, argument.into());
     }
+    let arguments = parse_arguments(options.arguments)?;
     let path = [
         "tenants",
         &options.tenant,
@@ -38,18 +49,62 @@ pub async fn open_psql(
         &options.branch,
         "url",
     ];
-    let mut command = build_client_command(
-        "psql",
-        &service.get_resource::<api::Branch>(&path).await?.url,
-    );
-    Err(command.args(&options.arguments).exec())
-        .with_context(|| format!("cannot run {}", command.get_program().display()))
+    let branch: api::Branch = service.get_resource(&path).await?;
+    let mut command = build_psql_command(&branch, arguments)?;
+    Err(command.exec()).with_context(|| format!("cannot run {}", command.get_program().display()))
+}
+
+/// The branch is in the environment, so it is also the default of a connection string in `--dbname`
+/// or in `\connect`.
+fn build_psql_command(branch: &api::Branch, arguments: PsqlArguments) -> anyhow::Result<Command> {
+    let url = Url::parse(&branch.url)?;
+    let host = url.host_str().context("the branch's URL has no host")?;
+    let route = format!("{}.{}", branch.tenant, branch.branch);
+    let role = arguments.user.as_deref().unwrap_or(OWNER_ROLE);
+    let role = role.strip_suffix(&format!(".{route}")).unwrap_or(role);
+    let mut command = create_command("psql");
+    command
+        // These two take precedence over PGHOST.
+        .env_remove("PGHOSTADDR")
+        .env_remove("PGSERVICE")
+        .env("PGHOST", host.trim_matches(['[', ']']))
+        .env("PGPORT", url.port().unwrap_or(DEFAULT_PORT).to_string())
+        .env("PGUSER", format!("{role}.{route}"))
+        .env("PGDATABASE", DEFAULT_DATABASE);
+    if role == OWNER_ROLE {
+        command.env("PGPASSWORD", url.password().unwrap_or_default());
+    }
+    if let Some((_, mode)) = url.query_pairs().find(|(name, _)| name == "sslmode")
+        && !std::env::var("PGSSLMODE").is_ok_and(|mode| mode.starts_with("verify-"))
+    {
+        command.env("PGSSLMODE", &*mode);
+    }
+    let connection_string = match arguments.database {
+        Database::ConnectionString(text) => text,
+        Database::Name(name) => format_connection_string(&name, &route),
+    };
+    command.args(["--dbname", &connection_string]);
+    command.args(arguments.forwarded);
+    Ok(command)
+}
+
+/// With the route in `options`, `\connect - ROLE` stays on the branch.
+fn format_connection_string(database: &str, route: &str) -> String {
+    let mut options = std::env::var_os("PGOPTIONS").unwrap_or_default();
+    options.push(format!(" -c{ROUTE_PARAMETER}={route}"));
+    let [database, options] = [database.as_bytes(), options.as_encoded_bytes()]
+        .map(|value| percent_encode(value, NON_ALPHANUMERIC));
+    format!("postgresql://?dbname={database}&options={options}")
+}
+
+fn create_command(program: &str) -> Command {
+    let path = local_cluster::find_postgres_program(None, program);
+    Command::new(path.unwrap_or_else(|_| program.into()))
 }
 
 /// Returns a command that runs one of PostgreSQL's client programs on the database at `url`.
-pub fn build_client_command(program: &str, url: &str) -> std::process::Command {
-    let path = local_cluster::find_postgres_program(None, program);
-    let mut command = std::process::Command::new(path.unwrap_or_else(|_| program.into()));
+pub fn build_client_command(program: &str, url: &str) -> Command {
+    let mut command = create_command(program);
     // Other users can read a command line, but not the environment.
     let mut url = url.to_owned();
     if let Ok(mut parsed) = Url::parse(&url)

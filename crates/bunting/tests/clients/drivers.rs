@@ -13,7 +13,7 @@ fn get_source_path(relative_path: &str) -> PathBuf {
 }
 
 /// Returns the directory of the installed driver.
-async fn install_driver(language: &str) -> PathBuf {
+pub async fn install_driver(language: &str) -> PathBuf {
     let script = get_source_path("../../../../scripts/install-test-clients");
     run_command(Command::new(script).arg(language)).await.into()
 }
@@ -47,6 +47,12 @@ async fn psycopg_copies_cancels_and_listens() {
 async fn django_migrates_forward_and_backward() {
     let mut command = build_python_command("python/check_django.py").await;
     check_program(&mut command, "shop_product WHERE slug = lower(name)", 100).await;
+}
+
+#[tokio::test]
+async fn alembic_migrates_and_sqlalchemy_queries_with_asyncpg() {
+    let mut command = build_python_command("python/check_sqlalchemy.py").await;
+    check_program(&mut command, "items", 100).await;
 }
 
 #[tokio::test]

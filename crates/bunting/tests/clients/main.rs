@@ -2,7 +2,10 @@
 //! `scripts/install-test-clients` installs the drivers into `.cache`.
 
 mod drivers;
+mod pooler;
 mod programs;
+mod psql_command;
+mod routes;
 
 use std::process::Stdio;
 

@@ -50,7 +50,7 @@ fn build_command(program: &str, branch: &Branch) -> Command {
     command
 }
 
-fn build_psql_command(branch: &Branch, commands: &[&str]) -> Command {
+pub fn build_psql_command(branch: &Branch, commands: &[&str]) -> Command {
     let mut command = build_command("psql", branch);
     command.args(["-XAtq", "--set=ON_ERROR_STOP=1"]);
     command.args(commands.iter().flat_map(|text| ["--command", text]));

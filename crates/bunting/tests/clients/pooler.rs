@@ -1,0 +1,73 @@
+//! PgBouncer in front of two branches.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+
+use test_cluster::{Branch, TestCluster, connect_client, query_i64, query_rows};
+use tokio::process::Command;
+
+use crate::drivers::install_driver;
+
+const CLIENT_COUNT: usize = 20;
+
+#[tokio::test]
+async fn pgbouncer_pools_each_branch_separately() {
+    let installation = install_driver("pgbouncer").await;
+    let cluster = TestCluster::start().await;
+    // The two user names agree in their first 63 bytes, which is PostgreSQL's limit for a name.
+    let main = cluster.create_tenant(&"t".repeat(52)).await;
+    let sql = "CREATE TABLE writes (backend_pid int DEFAULT pg_backend_pid())";
+    main.connect_client()
+        .await
+        .batch_execute(sql)
+        .await
+        .unwrap();
+    let copy = cluster.create_branch(&main, "main-copy").await;
+
+    let [proxy_port, listen_port] = [0, 80].map(|offset| cluster.get_base_port() + offset);
+    let format_user = |branch: &Branch| format!("owner.{}.{}", branch.tenant, branch.name);
+    let configuration = include_str!("pgbouncer/pgbouncer.ini")
+        .replace("{proxy_port}", &proxy_port.to_string())
+        .replace("{listen_port}", &listen_port.to_string())
+        .replace("{user}", &format_user(&copy))
+        .replace("{password}", &copy.get_password());
+    let users = [&main, &copy]
+        .map(|branch| format!("{:?} {:?}\n", format_user(branch), branch.get_password()));
+    let directory = tempfile::tempdir().unwrap();
+    fs::set_permissions(&directory, Permissions::from_mode(0o755)).unwrap();
+    fs::write(directory.path().join("pgbouncer.ini"), configuration).unwrap();
+    let users = users.concat() + "\"analyst\" \"secret\"\n";
+    fs::write(directory.path().join("users.txt"), users).unwrap();
+    let mut command = Command::new(installation.join("usr/sbin/pgbouncer"));
+    let libraries = format!("usr/lib/{}-linux-gnu", std::env::consts::ARCH);
+    command.env("LD_LIBRARY_PATH", installation.join(libraries));
+    if fs::metadata(&directory).unwrap().uid() == 0 {
+        command.arg("--user=nobody");
+    }
+    command.arg("pgbouncer.ini").current_dir(&directory);
+    let _pgbouncer = command.kill_on_drop(true).spawn().unwrap();
+
+    for (branch, transaction_count) in [(&main, 3), (&copy, 5)] {
+        let [direct, pooled] = [proxy_port, listen_port].map(|port| format!(":{port}/"));
+        let pooled = Branch {
+            url: branch.url.replace(&direct, &pooled),
+            ..branch.clone()
+        };
+        pooled.wait_for_connection().await;
+        let run_client = async |_| {
+            let client = pooled.connect_client().await;
+            for _ in 0..transaction_count {
+                query_rows(&client, "INSERT INTO writes DEFAULT VALUES").await;
+            }
+        };
+        futures::future::join_all((0..CLIENT_COUNT).map(run_client)).await;
+        let client = branch.connect_client().await;
+        let row_count = query_i64(&client, "SELECT count(*) FROM writes").await;
+        assert_eq!(row_count, CLIENT_COUNT as i64 * transaction_count);
+        let sql = "SELECT count(DISTINCT backend_pid) FROM writes";
+        assert!(query_i64(&client, sql).await <= 2);
+    }
+    let url = format!("postgresql://analyst:secret@127.0.0.1:{listen_port}/reports");
+    let client = connect_client(&url).await;
+    assert_eq!(query_i64(&client, "SELECT count(*) FROM writes").await, 100);
+}
