@@ -133,3 +133,33 @@ Comparing each role's privileges in the source and in the tenant showed six ways
 | A restrictive policy that applies through a role with no grant of its own | The chain of memberships was broken | Every role's ancestors are copied |
 | A member of an ordinary role named `owner` | It had the privileges of the tenant's owner | That membership is omitted and reported |
 | A restrictive policy that calls an unsupported function | `--skip-unsupported` kept only the permissive policies | Refused |
+
+## Sort order and grants, by rule instead of by case
+
+Two faults remained in 0.1.0, and each had only a note.
+
+**Sort order.** Every database became `C.UTF-8`, so `apple, Banana` sorted the other way and rows missed their text
+range partitions.
+
+| Option | Result |
+|---|---|
+| Create the database with the source's C library locale | Rejected without a trial. It works until the compute moves to a host without that locale, and then no connection opens |
+| Replace `en_US.UTF-8` with ICU's `en-US` automatically | Rejected. The orders differ in punctuation, so it is the same fault, only rarer |
+| Keep ICU and C; refuse the rest until `--collation` names a replacement | Chosen |
+
+`C` with `WIN1252` is the same kind: the euro sign sorts before `é` by its byte, and after it by its code point.
+PostgreSQL 15 accepts any text as an ICU locale, so the import checks the language against `pg_collation`.
+
+**Grants.** The earlier checks listed unsafe shapes, and each review found another. The docs named row security behind a
+function in a view. A plain view calls its functions as the reader, so that shape by itself is harmless. The ones that
+need an omission are in the test `no_role_gains_rows_through_a_chain_of_objects`: a materialized view over a function
+or `query_to_xml`, a definer function over a filtered view, an aggregate and a trigger (neither checks the caller's
+`EXECUTE`), a rule, a restrictive policy for the view's owner, and a view whose owner lacks the privilege on its table.
+
+`access.sql` now starts from the closed list of what runs with its owner's rights, and keeps a grant only with a proof.
+The alternative was to keep each object's owner. It omits less, but `BYPASSRLS` cannot be copied, so a view could silently
+show fewer rows, and `owner` would have to be a member of every role, which applies their policies to it. It was not built.
+
+The rule costs something. An existing test refreshed a superuser's materialized view over a function with a string body, in
+a database that also had a filtered view. That function could read the filtered view, so the refresh is now omitted and
+listed. The test's function has an SQL-standard body instead, whose references PostgreSQL records.

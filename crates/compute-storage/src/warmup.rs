@@ -10,8 +10,9 @@ use rpc::page::BootState;
 use std::sync::Arc;
 use types::{FileId, Fork, RelationId, Slru};
 
-/// The default database is the last that the template creates, so it has the highest OID below this.
-const FIRST_USER_OID: u32 = 16_384;
+/// The highest OID of a database that `initdb` creates. The default database has the next one in use,
+/// also after an import has recreated it.
+const POSTGRES_DATABASE_OID: u32 = 5;
 
 /// Roles, databases, tablespaces, settings and role memberships, with their indexes.
 const SHARED_CATALOGS: &[u32] = &[
@@ -52,7 +53,7 @@ pub async fn prefetch_startup_blocks(
 /// Yields files and how many of their first blocks to fetch.
 fn list_catalogs(state: &BootState) -> impl Iterator<Item = (FileId, u32)> {
     let databases = state.databases.iter().map(|files| files.database);
-    let database = databases.filter(|oid| *oid < FIRST_USER_OID).max();
+    let database = databases.filter(|oid| *oid > POSTGRES_DATABASE_OID).min();
     let database = database.unwrap_or_default();
     let shared = (SHARED_CATALOGS.iter()).map(|file| (0, *file, CATALOG_BLOCK_COUNT));
     let local = (DATABASE_CATALOGS.iter()).map(|file| (*file, CATALOG_BLOCK_COUNT));

@@ -5,6 +5,7 @@ use serde_json::Value;
 use std::process::Command;
 use stock_postgres::{StockPostgres, run_command};
 use test_cluster::{Branch, TestCluster, query_text, wait_until};
+use tokio_postgres::error::SqlState;
 
 /// Returns a server, and the URL of its database `source` for a role that needs a password.
 pub fn start_source(setup: &str) -> (StockPostgres, String) {
@@ -176,7 +177,7 @@ async fn views_under_row_security_neither_lose_nor_expose_rows() {
          CREATE TABLE orders AS SELECT generate_series(1, 10) id; CREATE TABLE users AS TABLE orders;
          ALTER TABLE orders ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; ALTER TABLE users ENABLE ROW LEVEL SECURITY;
          CREATE POLICY visible ON orders USING (id < 3); GRANT SELECT ON orders, users TO web;
-         CREATE FUNCTION count_users() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM users';
+         CREATE FUNCTION count_users() RETURNS bigint RETURN (SELECT count(*) FROM users);
          CREATE MATERIALIZED VIEW totals AS SELECT count(*), count_users(), to_timestamp(0)::time FROM orders;
          CREATE MATERIALIZED VIEW report AS TABLE totals;
          CREATE MATERIALIZED VIEW web_orders AS TABLE orders; ALTER TABLE web_orders OWNER TO web;
@@ -241,7 +242,7 @@ async fn no_role_gains_access_to_rows() {
     let cluster = TestCluster::start().await;
     let expected_notes = [
         "check their owners here, then grant EXECUTE: public.count_granted(), public.count_visible()",
-        "ACL public FUNCTION count_granted(): its owner",
+        "ACL public FUNCTION count_granted(): row security or privileges",
         "members of the source's role owner are not members of the tenant's: customer",
     ];
     let client = run_import(&cluster, &["--from", &url], &expected_notes).await;
@@ -280,6 +281,114 @@ async fn no_role_gains_access_to_rows() {
 }
 
 #[tokio::test]
+async fn no_role_gains_rows_through_a_chain_of_objects() {
+    let (source, url) = start_source(
+        "CREATE ROLE web; CREATE ROLE author; CREATE ROLE application;
+         CREATE TABLE salaries AS SELECT generate_series(1, 10) id; ALTER TABLE salaries ENABLE ROW LEVEL SECURITY;
+         CREATE POLICY visible ON salaries USING (id < 3);
+         CREATE TABLE orders AS TABLE salaries; ALTER TABLE orders ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+         CREATE POLICY visible ON orders USING (true); CREATE POLICY limited ON orders AS RESTRICTIVE TO author USING (id < 3);
+         CREATE TABLE secrets AS TABLE salaries; CREATE TABLE products AS TABLE salaries; CREATE TABLE requests (id bigint);
+         CREATE TABLE messages (id bigint); ALTER TABLE products OWNER TO application;
+         GRANT SELECT ON salaries, orders, products TO author; GRANT CREATE ON SCHEMA public TO author;
+         CREATE FUNCTION list_salaries() RETURNS TABLE (id int) LANGUAGE sql AS 'TABLE public.salaries';
+         SET ROLE author;
+         CREATE VIEW filtered AS TABLE salaries; CREATE VIEW restricted AS TABLE orders; CREATE VIEW denied AS TABLE secrets;
+         CREATE VIEW catalog AS TABLE products; CREATE VIEW writable AS TABLE products;
+         CREATE MATERIALIZED VIEW behind_function AS SELECT * FROM list_salaries();
+         CREATE MATERIALIZED VIEW behind_xml AS SELECT unnest(xpath('//id', query_to_xml('TABLE public.salaries', true, false, '')))::text;
+         CREATE FUNCTION list_visible() RETURNS TABLE (id int) SECURITY DEFINER LANGUAGE sql AS 'TABLE public.salaries';
+         CREATE FUNCTION add_count(bigint, int) RETURNS bigint SECURITY DEFINER RETURN (SELECT count(*) FROM salaries);
+         CREATE FUNCTION set_count() RETURNS trigger SECURITY DEFINER LANGUAGE plpgsql
+           AS 'BEGIN NEW.id = count(*) FROM public.salaries; RETURN NEW; END';
+         CREATE TABLE commands (id int); CREATE RULE answer AS ON INSERT TO commands DO INSTEAD SELECT count(*) FROM salaries;
+         RESET ROLE;
+         CREATE VIEW nested AS TABLE filtered; CREATE VIEW over_definer AS SELECT * FROM list_visible();
+         CREATE MATERIALIZED VIEW stored_definer AS SELECT * FROM list_visible();
+         CREATE FUNCTION list_filtered() RETURNS TABLE (id int) SECURITY DEFINER LANGUAGE sql AS 'TABLE public.filtered';
+         CREATE VIEW over_wrapper AS SELECT * FROM list_filtered();
+         CREATE AGGREGATE count_salaries(int) (sfunc = add_count, stype = bigint);
+         CREATE TRIGGER set_count BEFORE INSERT ON requests FOR EACH ROW EXECUTE FUNCTION set_count();
+         GRANT SELECT ON ALL TABLES IN SCHEMA public TO web; REVOKE ALL ON salaries, orders, secrets, products FROM web;
+         GRANT INSERT ON requests, commands, messages TO web; GRANT UPDATE (id) ON writable TO web",
+    );
+    let cluster = TestCluster::start().await;
+    let expected_notes = [
+        "MATERIALIZED VIEW DATA public behind_function: row security",
+        "ACL public TABLE over_wrapper: row security",
+        "ACL public TABLE requests: row security",
+        "public.list_filtered()",
+    ];
+    let client = run_import(&cluster, &["--from", &url], &expected_notes).await;
+    let set_role = "GRANT web TO owner; SET ROLE web";
+    client.batch_execute(set_role).await.unwrap();
+    let relations = "filtered restricted behind_function behind_xml nested over_definer stored_definer over_wrapper list_filtered()";
+    let counts = relations.split(' ');
+    let counts = counts.map(|relation| format!("SELECT count(*) FROM {relation}"));
+    let other_queries = [
+        "SELECT count_salaries(1)",
+        "INSERT INTO requests VALUES (0) RETURNING id",
+        "INSERT INTO commands VALUES (0)",
+    ];
+    let expect_denial = async |query: &str| {
+        let error = client.simple_query(query).await.expect_err(query);
+        let code = error.code();
+        assert_eq!(code, Some(&SqlState::INSUFFICIENT_PRIVILEGE), "{query}");
+    };
+    for query in counts.chain(other_queries.map(str::to_owned)) {
+        let source_count = source.run_sql(&format!("\\c source\nSET ROLE web;\n{query}"));
+        assert_eq!(source_count, "2", "{query}");
+        expect_denial(&query).await;
+    }
+    expect_denial("TABLE denied").await;
+    expect_denial("UPDATE writable SET id = 0").await;
+    for query in [
+        "SELECT count(*) FROM catalog",
+        "INSERT INTO messages VALUES (10) RETURNING id",
+    ] {
+        assert_eq!(query_text(&client, query).await, "10", "{query}");
+    }
+}
+
+#[tokio::test]
+async fn keeps_every_grant_of_a_source_with_one_owner() {
+    let (_source, url) = start_source(
+        "CREATE ROLE web; CREATE ROLE application; GRANT CREATE ON SCHEMA public TO application;
+         CREATE EXTENSION pg_stat_statements; SET ROLE application;
+         CREATE TABLE orders AS SELECT generate_series(1, 10) id; ALTER TABLE orders ENABLE ROW LEVEL SECURITY;
+         CREATE FUNCTION count_orders() RETURNS bigint SECURITY DEFINER LANGUAGE sql AS 'SELECT count(*) FROM public.orders';
+         CREATE MATERIALIZED VIEW totals AS SELECT count_orders() total;
+         CREATE VIEW report AS SELECT total + count_orders() FROM totals; GRANT SELECT ON report TO web",
+    );
+    let cluster = TestCluster::start().await;
+    let client = run_import(&cluster, &["--from", &url], &[]).await;
+    let set_role = "GRANT web TO owner; SET ROLE web";
+    client.batch_execute(set_role).await.unwrap();
+    assert_eq!(query_text(&client, "TABLE report").await, "20");
+}
+
+#[tokio::test]
+async fn keeps_an_icu_collation() {
+    let (_source, url) = start_source(
+        r"CREATE DATABASE source_icu ENCODING UTF8 LOCALE_PROVIDER icu ICU_LOCALE 'en-US' TEMPLATE template0;
+          \c source_icu
+          CREATE TABLE fruits (name text PRIMARY KEY) PARTITION BY RANGE (name);
+          CREATE TABLE early_fruits PARTITION OF fruits FOR VALUES FROM ('a') TO ('M');
+          INSERT INTO fruits VALUES ('Banana'), ('apple'), ('Äpfel')",
+    );
+    let url = format!("{url}_icu");
+    let cluster = TestCluster::start().await;
+    let arguments = ["--from", &url, "--collation", "english"];
+    expect_refusal(&cluster, &arguments, &["no ICU locale \"english\""]).await;
+    let client = run_import(&cluster, &["--from", &url], &[]).await;
+    let query = "SELECT string_agg(name, ',' ORDER BY name) FROM fruits";
+    assert_eq!(query_text(&client, query).await, "Äpfel,apple,Banana");
+    let copy = cluster.run_command(&["branch", "create", "shop", "copy"]);
+    let client = Branch::from(copy.await).connect_client().await;
+    assert_eq!(query_text(&client, query).await, "Äpfel,apple,Banana");
+}
+
+#[tokio::test]
 async fn converts_sql_ascii_from_one_declared_encoding() {
     let (source, url) = start_source(
         r#"CREATE DATABASE source_ascii ENCODING SQL_ASCII TEMPLATE template0;
@@ -298,7 +407,9 @@ async fn converts_sql_ascii_from_one_declared_encoding() {
     let arguments = ["--from", &url, "--source-encoding", "windows-1252"];
     expect_refusal(&cluster, &arguments, &["of public.menu.remark are UTF-8"]).await;
     source.run_sql("\\c source_ascii\nUPDATE menu SET remark = NULL");
-    let client = run_import(&cluster, &arguments, &[]).await;
+    expect_refusal(&cluster, &arguments, &["by the bytes of WIN1252"]).await;
+    let arguments = [&arguments[..], &["--collation", "C"]].concat();
+    let client = run_import(&cluster, &arguments, &["sorts by code point here"]).await;
     let query = "SELECT concat_ws(',', name, tags[1], image, obj_description(tableoid)) FROM menu";
     assert_eq!(
         query_text(&client, query).await,

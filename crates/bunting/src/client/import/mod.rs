@@ -5,6 +5,7 @@
 
 mod archive;
 mod encoding;
+mod locale;
 mod omissions;
 mod programs;
 mod progress;
@@ -57,6 +58,9 @@ pub struct ImportOptions {
     /// The encoding of the text in a SQL_ASCII source, such as LATIN1 or WIN1252 [default: UTF8]
     #[arg(long, value_name = "ENCODING")]
     source_encoding: Option<String>,
+    /// Sort text by this ICU locale, such as en-US, or with C by code point [default: as the source does]
+    #[arg(long, value_name = "LOCALE")]
+    collation: Option<String>,
     /// Omit and list the tables, views, functions and other objects that a tenant cannot create
     #[arg(long)]
     skip_unsupported: bool,
@@ -80,6 +84,9 @@ pub async fn import_tenant(
     let source = inspect_source(source_url, options.source_encoding.as_deref())
         .await
         .context("cannot read the source")?;
+    let locale = source
+        .locale
+        .choose_target(&source.encoding.text_encoding, options.collation.as_deref())?;
     let (mut interrupt, mut terminate) = (
         signal(SignalKind::interrupt())?,
         signal(SignalKind::terminate())?,
@@ -89,14 +96,28 @@ pub async fn import_tenant(
         .call_endpoint(Method::POST, &["tenants"], &request)
         .await?;
     let mut progress = Progress::new(source.estimated_row_count);
+    let copy = async {
+        locale.apply_to_database(&branch.url).await?;
+        copy_database(
+            source_url,
+            &source,
+            &branch.url,
+            options.skip_unsupported,
+            &mut progress,
+        )
+        .await
+    };
     let result = tokio::select! {
-        result = copy_database(source_url, &source, &branch.url, options.skip_unsupported, &mut progress) => result,
+        result = copy => result,
         _ = interrupt.recv() => Err(anyhow::anyhow!("interrupted")),
         _ = terminate.recv() => Err(anyhow::anyhow!("terminated")),
     };
     progress.bar.finish_and_clear();
     match result {
-        Ok(notes) => notes.iter().for_each(|note| eprintln!("note: {note}")),
+        Ok(notes) => notes
+            .iter()
+            .chain(&locale.note)
+            .for_each(|note| eprintln!("note: {note}")),
         Err(error) => {
             let deletion = service
                 .call_without_body::<api::TenantName>(Method::DELETE, &["tenants", &name])

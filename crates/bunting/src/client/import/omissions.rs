@@ -7,7 +7,8 @@ use anyhow::ensure;
 use super::archive::{Archive, Entry, EntryKind};
 use super::source::Source;
 
-const FILTERED_VIEW_REASON: &str = "row security filters this view by its owner in the source";
+const UNPROVEN_REASON: &str =
+    "row security or privileges may limit it by an object's owner in the source";
 
 enum Cause {
     Reason(String),
@@ -26,28 +27,26 @@ impl Omissions {
     /// Starts with the entries that are omitted without an attempt to restore them.
     pub fn new(archive: &Archive, source: &Source) -> Self {
         let entries = archive.entries.iter();
-        let filtered_ids: HashSet<u32> = entries
+        let unproven_ids: HashSet<u32> = entries
             .clone()
-            .filter(|entry| source.filtered_view_ids.contains(&entry.object_id))
-            .filter(|entry| entry.kind == EntryKind::ViewData || entry.text.starts_with("VIEW "))
-            .map(|entry| entry.id)
-            .collect();
-        let elevated_ids: HashSet<u32> = entries
-            .clone()
-            .filter(|entry| source.elevated_functions.contains_key(&entry.object_id))
+            .filter(|entry| source.unproven_object_ids.contains(&entry.object_id))
             .map(|entry| entry.id)
             .collect();
         let reasons = entries.clone().filter_map(|entry| {
             let reason = match entry.kind {
                 EntryKind::Unsupported(reason) => reason.to_owned(),
-                EntryKind::ViewData if filtered_ids.contains(&entry.id) => {
-                    format!("{FILTERED_VIEW_REASON}; check its owner here, then run REFRESH MATERIALIZED VIEW")
+                EntryKind::ViewData if unproven_ids.contains(&entry.id) => {
+                    format!(
+                        "{UNPROVEN_REASON}; set the owners here, then run REFRESH MATERIALIZED VIEW"
+                    )
                 }
-                EntryKind::Privileges if entry.dependency_ids.iter().any(|id| filtered_ids.contains(id)) => {
-                    format!("{FILTERED_VIEW_REASON}; change its owner here, then repeat the grants")
-                }
-                EntryKind::Privileges if entry.dependency_ids.iter().any(|id| elevated_ids.contains(id)) => {
-                    "its owner in the source has fewer privileges than owner".to_owned()
+                EntryKind::Privileges
+                    if entry
+                        .dependency_ids
+                        .iter()
+                        .any(|id| unproven_ids.contains(id)) =>
+                {
+                    format!("{UNPROVEN_REASON}; set the owners here, then repeat the grants")
                 }
                 _ => return None,
             };

@@ -7,6 +7,7 @@ use serde::Deserialize;
 use types::POSTGRES_MAJOR_VERSION;
 
 use super::encoding::SourceEncoding;
+use super::locale::SourceLocale;
 use super::programs::run_psql;
 use crate::output::escape_controls;
 
@@ -18,8 +19,7 @@ const MONEY_SAMPLE: &str = "-$1,234.50";
 #[serde(default)]
 pub struct Source {
     major_version: u32,
-    collation: String,
-    character_type: String,
+    pub locale: SourceLocale,
     /// `None` if no column or domain has the type `money`.
     money_sample: Option<String>,
     pub settings: BTreeMap<String, String>,
@@ -29,16 +29,16 @@ pub struct Source {
     pub roles: BTreeMap<String, Vec<String>>,
     pub noinherit_roles: Vec<String>,
     owner_members: Vec<String>,
-    /// The `SECURITY DEFINER` functions that could read more rows under the owner role, by OID.
-    pub elevated_functions: BTreeMap<u32, String>,
+    /// The names of the functions in `unproven_object_ids`, by OID.
+    unproven_functions: BTreeMap<u32, String>,
     /// The functions and schemas on which `PUBLIC` must lose its default privilege, as
     /// `pg_identify_object` names them but without quotes.
     pub private_objects: Vec<String>,
     pub restrictive_policy_ids: BTreeSet<u32>,
     /// Quoted, qualified names by OID.
     pub materialized_views: BTreeMap<u32, String>,
-    /// The views and materialized views that would show more rows under the owner role.
-    pub filtered_view_ids: BTreeSet<u32>,
+    /// The relations and functions that may reach more rows under the owner role (`access.sql`).
+    pub unproven_object_ids: BTreeSet<u32>,
     /// The extension's OID for each "SCHEMA NAME OWNER" of a configuration table or sequence.
     pub extension_relations: BTreeMap<String, u32>,
     forced_policy_tables: Vec<String>,
@@ -53,12 +53,12 @@ pub struct Source {
 impl Source {
     /// Returns notes on the properties that a tenant does not share.
     pub fn list_differences(&self) -> Vec<String> {
-        let mut elevated_functions = Vec::from_iter(self.elevated_functions.values().cloned());
-        elevated_functions.sort();
+        let mut unproven_functions = Vec::from_iter(self.unproven_functions.values().cloned());
+        unproven_functions.sort();
         let lists = [
             (
-                "only owner may call these SECURITY DEFINER functions, because their owners in the source cannot read every row; check their owners here, then grant EXECUTE",
-                &elevated_functions,
+                "only owner may call these functions, because they may reach more rows than in the source; check their owners here, then grant EXECUTE",
+                &unproven_functions,
             ),
             (
                 "these members of the source's role owner are not members of the tenant's",
@@ -78,28 +78,19 @@ impl Source {
                 &self.forced_policy_tables,
             ),
         ];
-        let mut notes: Vec<String> = lists
+        lists
             .iter()
             .filter(|(_, names)| !names.is_empty())
             .map(|(message, names)| format!("{message}: {}", escape_controls(&names.join(", "))))
-            .collect();
-        if matches!(&*self.character_type, "C" | "POSIX") {
-            notes.push("upper(), lower() and ILIKE apply to all Unicode letters here, also in generated columns, and only to ASCII in the source".to_owned());
-        }
-        if !matches!(self.collation.split('.').next(), Some("C" | "POSIX")) {
-            let collation = escape_controls(&self.collation);
-            notes.push(format!(
-                "text sorts by code point (C.UTF-8) here, and by {collation} in the source"
-            ));
-        }
-        notes
+            .collect()
     }
 }
 
 pub async fn inspect_source(url: &str, declared_encoding: Option<&str>) -> anyhow::Result<Source> {
     let encoding = SourceEncoding::read_from(url, declared_encoding).await?;
     let variables = [("encoding", encoding.text_encoding.as_str())];
-    let output = run_psql(url, include_str!("source.sql"), &variables).await;
+    let script = include_str!("source.sql").replace("{access.sql}", include_str!("access.sql"));
+    let output = run_psql(url, &script, &variables).await;
     let mut source: Source =
         serde_json::from_slice(&output.map_err(|error| encoding.add_hint(error))?)?;
     let version = source.major_version;

@@ -1,4 +1,5 @@
 -- Returns the fields of `Source` as one JSON object. The variable `encoding` is that of the stored text.
+-- The caller replaces the file name in braces with that file's text.
 SELECT current_setting('server_version_num')::int >= 90500 AS has_row_security,
        current_setting('server_version_num')::int >= 100000 AS is_version_10_or_later \gset
 
@@ -29,40 +30,9 @@ copied_roles AS (
 relations AS (
   SELECT c.oid AS id, format('%I.%I', nspname, relname) AS name, nspname, c.*
   FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relpersistence <> 't'),
--- The owners of SECURITY DEFINER functions that cannot read every row.
-limited_definers AS (
-  SELECT r.oid FROM pg_roles r WHERE NOT rolsuper AND r.oid IN (SELECT proowner FROM pg_proc WHERE prosecdef) AND EXISTS (
-    SELECT FROM relations WHERE id >= 16384 AND relkind IN ('r', 'p') AND (NOT has_table_privilege(r.oid, id, 'SELECT')
-\if :has_row_security
-      OR relrowsecurity AND NOT rolbypassrls AND NOT pg_has_role(r.oid, relowner, 'USAGE')
-\endif
-    ))),
-functions AS (
-  SELECT oid AS id, prosecdef AND proowner IN (TABLE limited_definers) AS is_elevated FROM pg_proc WHERE oid >= 16384)
-\if :has_row_security
--- The views whose rows are filtered by the policies that apply to a view's owner.
-, filtered_views AS (
-  WITH RECURSIVE readers (id, kind, table_id, role_id) AS (
-    SELECT id, relkind, id, NULL::oid FROM relations WHERE relrowsecurity
-    UNION
-    -- A security_invoker view reads as the current role, which in a refresh is the materialized view's owner.
-    SELECT v.oid, v.relkind, table_id, coalesce(role_id, CASE
-      WHEN v.relkind = 'm' OR readers.id = table_id AND NOT coalesce((
-        SELECT option_value::boolean FROM pg_options_to_table(v.reloptions) WHERE option_name = 'security_invoker'), false)
-      THEN v.relowner END)
-    FROM readers
-    JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = readers.id AND classid = 'pg_rewrite'::regclass
-    JOIN pg_rewrite r ON r.oid = objid AND ev_type = '1'
-    JOIN pg_class v ON v.oid = ev_class
-    WHERE kind <> 'm')
-  SELECT readers.id FROM readers JOIN pg_class t ON t.oid = table_id JOIN pg_roles r ON r.oid = role_id
-  WHERE NOT (rolsuper OR rolbypassrls)
-    -- Forced policies still apply to a plain view in the tenant.
-    AND CASE WHEN relforcerowsecurity THEN kind = 'm' ELSE NOT pg_has_role(role_id, relowner, 'USAGE') END)
-\endif
+{access.sql}
 SELECT convert_from(convert(convert_to(json_build_object(
 \if :has_row_security
-  'filtered_view_ids', ARRAY(SELECT id::bigint FROM filtered_views),
   'forced_policy_tables', ARRAY(SELECT name FROM relations WHERE relrowsecurity AND relforcerowsecurity ORDER BY 1),
   -- Of an extension's tables, pg_dump reads only the configuration tables.
   'unreadable_tables', ARRAY(
@@ -76,8 +46,10 @@ SELECT convert_from(convert(convert_to(json_build_object(
   'subscriptions', ARRAY(SELECT subname FROM pg_subscription JOIN source ON subdbid = id ORDER BY 1),
 \endif
   'major_version', current_setting('server_version_num')::int / 10000,
-  'collation', (SELECT coalesce('ICU ' || (to_json(source) ->> 'daticulocale'), datcollate::text) FROM source),
-  'character_type', (SELECT datctype FROM source),
+  'locale', (
+    SELECT json_build_object('collation', datcollate, 'character_type', datctype, 'icu_locale', to_json(source) ->> 'daticulocale')
+    FROM source),
+  'unproven_object_ids', ARRAY(SELECT id::bigint FROM unproven_objects),
   'money_sample', (
     SELECT (-1234.5)::money::text
     WHERE EXISTS (SELECT FROM pg_attribute WHERE atttypid IN ('money'::regtype, 'money[]'::regtype))
@@ -94,12 +66,12 @@ SELECT convert_from(convert(convert_to(json_build_object(
   'extension_relations', (
     SELECT coalesce(json_object_agg(concat_ws(' ', nspname, relname, pg_get_userbyid(relowner)), e.oid::bigint), '{}')
     FROM pg_extension e JOIN relations ON id = ANY (extconfig)),
-  'elevated_functions', (
+  'unproven_functions', (
     SELECT coalesce(json_object_agg(id, (pg_identify_object('pg_proc'::regclass, id, 0)).identity), '{}')
-    FROM functions WHERE is_elevated),
+    FROM unproven_objects JOIN pg_proc p ON p.oid = id),
   'private_objects', ARRAY(
-    SELECT replace((pg_identify_object('pg_proc'::regclass, id, 0)).identity, '"', '') FROM functions
-    WHERE is_elevated OR NOT has_function_privilege('public', id, 'EXECUTE')
+    SELECT replace((pg_identify_object('pg_proc'::regclass, oid, 0)).identity, '"', '') FROM pg_proc
+    WHERE oid >= 16384 AND (oid IN (TABLE unproven_objects) OR NOT has_function_privilege('public', oid, 'EXECUTE'))
     UNION ALL
     SELECT 'public' FROM pg_namespace WHERE nspname = 'public' AND NOT has_schema_privilege('public', oid, 'USAGE')),
   'noinherit_roles', ARRAY(SELECT rolname FROM copied_roles JOIN pg_roles USING (rolname) WHERE NOT rolinherit),
