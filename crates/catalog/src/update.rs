@@ -6,11 +6,9 @@ use crate::{
     store::{STORE_TIMEOUT, Snapshot},
     stored::Entry,
 };
-use futures::FutureExt;
 use parking_lot::Mutex;
 use std::{
     collections::{HashMap, hash_map},
-    panic::AssertUnwindSafe,
     sync::Arc,
     time::Instant,
 };
@@ -52,7 +50,10 @@ impl Catalog {
             hash_map::Entry::Occupied(queue) => queue.into_mut().push(update),
             hash_map::Entry::Vacant(queue) => {
                 queue.insert(vec![update]);
-                tokio::spawn(self.clone().write_queued_updates(tenant.name.clone()));
+                tasks::spawn_critical_task(
+                    "the catalog update queue",
+                    self.clone().write_queued_updates(tenant.name.clone()),
+                );
             }
         }
         receiver
@@ -63,9 +64,9 @@ impl Catalog {
     async fn write_queued_updates(self: Arc<Self>, name: String) {
         while let Some(updates) = self.take_queued_updates(&name) {
             // A panic must not end this task, because no other would take over the queue.
-            let write = AssertUnwindSafe(self.write_updates(&name, &updates)).catch_unwind();
-            let outcomes = (write.await)
-                .unwrap_or_else(|_| Err(Error::Unavailable("an update panicked".into())));
+            let outcomes = tasks::catch_panic("an update", self.write_updates(&name, &updates))
+                .await
+                .unwrap_or_else(|panic| Err(Error::Unavailable(panic.to_string())));
             for (index, update) in updates.into_iter().enumerate() {
                 let outcome = match &outcomes {
                     Ok((record, results)) => match &results[index] {

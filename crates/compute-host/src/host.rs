@@ -226,11 +226,10 @@ impl Host {
             .computes
             .insert(spec.branch.log.key, compute.clone());
         self.report_load(&registry);
-        tokio::spawn(lifecycle::run_compute(
-            self.clone(),
-            compute.clone(),
-            crash_count,
-        ));
+        tasks::spawn_critical_task(
+            "the lifecycle of a compute",
+            lifecycle::run_compute(self.clone(), compute.clone(), crash_count),
+        );
         Ok(compute)
     }
 

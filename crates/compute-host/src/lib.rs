@@ -30,10 +30,10 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     let node = Node::start(Role::ComputeHost, options.node).await?;
     let host = Host::start(node.clone(), options.compute, options.storage)?;
     let router = service::create_router(&host);
-    tokio::spawn(node::watch_reachability(
-        node.clone(),
-        &[Role::LogNode, Role::PageNode],
-    ));
+    tasks::spawn_critical_loop(
+        "the reachability monitor",
+        node::watch_reachability(node.clone(), &[Role::LogNode, Role::PageNode]),
+    );
     node.serve_requests(router, None).await?;
     host.suspend_all().await;
     Ok(())

@@ -7,7 +7,6 @@ use crate::{
     server::Server,
     sharing::{CpuMonitor, SAMPLE_INTERVAL, Sample},
 };
-use futures::FutureExt;
 use rpc::{
     ErrorKind,
     compute::StopMode,
@@ -15,7 +14,6 @@ use rpc::{
 };
 use std::{
     convert::Infallible,
-    panic::AssertUnwindSafe,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -56,9 +54,9 @@ pub async fn run_compute(host: Arc<Host>, compute: Arc<Compute>, crash_count: u3
                 log,
             };
             // After a panic, too, the compute must be released, or its branch could not start again.
-            (AssertUnwindSafe(run.run_server()).catch_unwind().await).unwrap_or_else(|_| {
-                Err(ErrorKind::Internal.with_message("the compute's task panicked"))
-            })
+            tasks::catch_panic("the compute's task", run.run_server())
+                .await
+                .unwrap_or_else(|panic| Err(ErrorKind::Internal.with_message(panic)))
         }
         Err(error) => Err(ErrorKind::Internal.with_message(error)),
     };

@@ -6,7 +6,7 @@ use crate::{
 };
 use block_cache::{BlockCache, LockTimeout, MESSAGE_BYTES_MAX, ToHost, ToWorker, encode_message};
 use futures::FutureExt;
-use std::{io, panic::AssertUnwindSafe, path::PathBuf, sync::Arc, time::Duration};
+use std::{io, path::PathBuf, sync::Arc, time::Duration};
 use tokio::{
     net::UnixDatagram,
     sync::{Notify, Semaphore},
@@ -51,7 +51,7 @@ impl Compute {
         let cancellation = self.cancellation.clone();
         let task = cancellation.run_until_cancelled_owned(task(self.clone()));
         let compute = self.clone();
-        let task = AssertUnwindSafe(task).catch_unwind().map(move |result| {
+        let task = tasks::catch_panic("a storage task", task).map(move |result| {
             if result.is_err() {
                 compute.close_socket();
             }

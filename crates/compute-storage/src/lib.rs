@@ -129,15 +129,19 @@ impl StorageHost {
             .thread_name("compute-storage")
             .enable_all()
             .build()?;
-        runtime.spawn(saved_store.clone().expire_local_copies());
-        runtime.spawn(node::release_freed_memory());
+        let runtime_guard = runtime.enter();
+        tasks::spawn_critical_loop(
+            "saved state expiry",
+            saved_store.clone().expire_local_copies(),
+        );
+        tasks::spawn_critical_loop("memory release", node::release_freed_memory());
         let is_disk_low = watch::Sender::new(false);
         let (directory, reserve_bytes) = (cache_directory.clone(), options.disk_reserve.as_u64());
-        runtime.spawn(disk_space::monitor_disk(
-            directory,
-            reserve_bytes,
-            is_disk_low.clone(),
-        ));
+        tasks::spawn_critical_loop(
+            "the disk monitor",
+            disk_space::monitor_disk(directory, reserve_bytes, is_disk_low.clone()),
+        );
+        drop(runtime_guard);
         let shared = Arc::new(HostState {
             options,
             clients: page_client::Clients::new(&client),

@@ -114,10 +114,16 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         .add_route(controller.clone(), logs::read_current_log);
     let background = async {
         check_object_store(&node).await?;
-        tokio::spawn(health::watch_nodes(controller.clone()));
-        tokio::spawn(tenants::ensure_template(controller.clone()));
-        tokio::spawn(repair::watch_topology(controller.clone()));
-        tokio::spawn(maintenance::run_maintenance(controller.clone()));
+        tasks::spawn_critical_loop("node discovery", health::watch_nodes(controller.clone()));
+        tasks::spawn_critical_task(
+            "the template build",
+            tenants::ensure_template(controller.clone()),
+        );
+        tasks::spawn_critical_loop("repair", repair::watch_topology(controller.clone()));
+        tasks::spawn_critical_loop(
+            "maintenance",
+            maintenance::run_maintenance(controller.clone()),
+        );
         node.serve_requests(router, None).await
     };
     let api = async {

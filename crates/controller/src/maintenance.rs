@@ -3,11 +3,10 @@
 use crate::{Controller, error::Result, placement::compute_hash};
 use api::ErrorCode;
 use catalog::Visit;
-use futures::{FutureExt, StreamExt};
+use futures::StreamExt;
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
-    panic::AssertUnwindSafe,
     sync::Arc,
     time::Duration,
 };
@@ -19,8 +18,14 @@ const CONCURRENT_VISITS_MAX: usize = 32;
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(60);
 
 pub async fn run_maintenance(controller: Arc<Controller>) {
-    tokio::spawn(schedule_active_tenants(controller.clone()));
-    tokio::spawn(crate::purge::purge_deleted_tenants(controller.clone()));
+    tasks::spawn_critical_loop(
+        "cleanup scheduling",
+        schedule_active_tenants(controller.clone()),
+    );
+    tasks::spawn_critical_loop(
+        "the purge loop",
+        crate::purge::purge_deleted_tenants(controller.clone()),
+    );
     let interval = controller
         .options
         .retention
@@ -35,8 +40,8 @@ pub async fn run_maintenance(controller: Arc<Controller>) {
                 let (controller, visited_tenants) = (controller.clone(), visited_tenants.clone());
                 tokio::spawn(async move {
                     // After a panic, too, the tenant must leave `visited_tenants`.
-                    let visit = AssertUnwindSafe(controller.complete_visits(&name, &visits));
-                    if let Ok(Err(error)) = visit.catch_unwind().await {
+                    let visit = controller.complete_visits(&name, &visits);
+                    if let Ok(Err(error)) = tasks::catch_panic("a visit", visit).await {
                         tracing::warn!(tenant = name, %error, "cannot reschedule maintenance");
                     }
                     visited_tenants.lock().remove(&name);

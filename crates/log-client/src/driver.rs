@@ -120,7 +120,8 @@ impl Driver {
 
     fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
         let shutdown = self.shutdown.clone();
-        self.runtime.spawn(shutdown.run_until_cancelled_owned(task));
+        let _runtime_guard = self.runtime.enter();
+        tasks::spawn_critical_task("the log driver", shutdown.run_until_cancelled_owned(task));
     }
 
     /// Runs `update`, writes what it queued, and then calls the observers.

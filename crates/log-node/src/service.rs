@@ -213,16 +213,20 @@ fn spawn_append_thread(
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let thread = std::thread::Builder::new().name("log-append".into());
     thread.spawn(move || {
-        let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+        let run_loop = || {
             let runtime = builder.enable_all().build();
             let runtime = runtime.map_err(|error| Failure::Fatal(error.to_string()))?;
             // The loop limits each round itself.
-            runtime.block_on(tokio::task::unconstrained(
-                AppendLoop::new(shared.clone(), tasks, restart_record).serve_requests(),
-            ))
-        }));
-        let panic = |_| Err(Failure::Fatal("the append thread panicked".into()));
-        if let Err(failure) = result.unwrap_or_else(panic) {
+            let append_loop = tokio::task::unconstrained(async {
+                AppendLoop::new(shared.clone(), tasks, restart_record)
+                    .serve_requests()
+                    .await
+            });
+            runtime
+                .block_on(tasks::catch_panic("the append thread", append_loop))
+                .map_err(|panic| Failure::Fatal(panic.to_string()))?
+        };
+        if let Err(failure) = run_loop() {
             shared.report_failure(failure);
         }
     })

@@ -139,9 +139,15 @@ impl Node {
                 condition: node.condition.lock().clone(),
             })
         });
-        tokio::spawn(router.serve_connections(listener, self.credentials.clone()));
-        tokio::spawn(self.directory.clone().register_node(record));
-        tokio::spawn(release_freed_memory());
+        tasks::spawn_critical_loop(
+            "the RPC listener",
+            router.serve_connections(listener, self.credentials.clone()),
+        );
+        tasks::spawn_critical_task(
+            "node registration",
+            self.directory.clone().register_node(record),
+        );
+        tasks::spawn_critical_loop("memory release", release_freed_memory());
         self.telemetry.set_healthy(true);
         tracing::info!(
             name = self.address.name,

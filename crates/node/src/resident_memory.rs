@@ -56,7 +56,7 @@ pub fn limit_resident_memory(
             thread::sleep(compute_sample_interval(resident_bytes, target_bytes));
         }
     };
-    (thread::Builder::new().name("memory".into())).spawn(sample_forever)?;
+    tasks::spawn_critical_thread("memory".into(), sample_forever)?;
     Ok(())
 }
 

@@ -80,7 +80,7 @@ impl Telemetry {
             metrics::counter!(*name).increment(0);
         }
         let upkeep_recorder = recorder.clone();
-        tokio::spawn(async move {
+        tasks::spawn_critical_loop("histogram upkeep", async move {
             loop {
                 tokio::time::sleep(HISTOGRAM_UPKEEP_INTERVAL).await;
                 upkeep_recorder.run_upkeep();
@@ -94,7 +94,10 @@ impl Telemetry {
         let router = axum::Router::new()
             .route("/metrics", get(async move || recorder.render()))
             .route("/health", get(get_health));
-        tokio::spawn(axum::serve(listener, router).into_future());
+        tasks::spawn_critical_loop(
+            "the metrics listener",
+            axum::serve(listener, router).into_future(),
+        );
         Ok(telemetry)
     }
 

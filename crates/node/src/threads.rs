@@ -29,9 +29,9 @@ impl<T> RuntimeThreads<T> {
         let start_thread = |index| {
             let runtime = Builder::new_current_thread().enable_all().build()?;
             let handle = runtime.handle().clone();
-            thread::Builder::new()
-                .name(format!("{name}-{index}"))
-                .spawn(move || runtime.block_on(crate::release_freed_memory()))?;
+            tasks::spawn_critical_thread(format!("{name}-{index}"), move || {
+                runtime.block_on(crate::release_freed_memory())
+            })?;
             let _runtime_guard = handle.enter();
             Ok(Arc::new(RuntimeThread {
                 runtime: handle.clone(),

@@ -117,7 +117,10 @@ impl Branch {
         let mut activity = self.activity.lock();
         activity.lease_count += 1;
         if !std::mem::replace(&mut activity.has_task, true) {
-            tokio::spawn(crate::ingest::run_branch(self.clone()));
+            tasks::spawn_critical_task(
+                "the task of a branch",
+                crate::ingest::run_branch(self.clone()),
+            );
         }
         drop(activity);
         let lease = BranchLease(self.clone());

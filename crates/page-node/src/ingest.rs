@@ -7,7 +7,7 @@ use futures::FutureExt;
 use log_reader::{LogReader, ReaderControl};
 use pg_ingest::Ingester;
 use rpc::ErrorKind;
-use std::{future::pending, iter, panic::AssertUnwindSafe, sync::Arc, time::Duration};
+use std::{future::pending, iter, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, sleep_until};
 use types::{Lsn, Timestamp};
 
@@ -77,8 +77,9 @@ async fn flush_until_fenced(branch: &Branch) {
 
 async fn ingest_until_fenced(branch: &Arc<Branch>) {
     loop {
-        let result = (AssertUnwindSafe(follow_log(branch)).catch_unwind().await)
-            .unwrap_or_else(|_| Err(ErrorKind::Internal.with_message("ingest panicked")));
+        let result = tasks::catch_panic("ingest", follow_log(branch))
+            .await
+            .unwrap_or_else(|panic| Err(ErrorKind::Internal.with_message(panic)));
         let Err(error) = result else {
             continue;
         };

@@ -60,11 +60,14 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     node::limit_resident_memory(options.memory.memory_budget.as_u64(), move |byte_count| {
         limited_store.set_memory_deficit(byte_count)
     })?;
-    tokio::spawn(evict_idle_tenants(store.clone()));
+    tasks::spawn_critical_loop("idle tenant eviction", evict_idle_tenants(store.clone()));
     let registry = Registry::new(node.clone(), store, options.branches, &plan);
     let preloading_registry = registry.clone();
     tokio::spawn(async move { preloading_registry.templates.preload_templates().await });
-    tokio::spawn(node::watch_reachability(node.clone(), &[Role::LogNode]));
+    tasks::spawn_critical_loop(
+        "the reachability monitor",
+        node::watch_reachability(node.clone(), &[Role::LogNode]),
+    );
     let router = service::build_router(&registry).limit_response_memory(plan.response_bytes);
     node.serve_requests(router, None).await?;
     if (tokio::time::timeout(SHUTDOWN_FLUSH_TIMEOUT, registry.flush_all()).await).is_err() {

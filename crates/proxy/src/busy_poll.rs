@@ -39,7 +39,7 @@ impl BusyPoller {
             policy: Mutex::new(PollPolicy::new(poll_duration, Instant::now())),
             poll_request: Notify::new(),
         });
-        tokio::spawn(poller.clone().poll_sockets());
+        tasks::spawn_critical_loop("the busy poller", poller.clone().poll_sockets());
         poller
     }
 

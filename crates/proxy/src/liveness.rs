@@ -30,7 +30,10 @@ impl HostWatcher {
         let mut hosts = self.hosts.lock();
         let sender = hosts.entry(address.to_owned()).or_insert_with(|| {
             let sender = watch::Sender::new(false);
-            tokio::spawn(self.clone().ping_host(address.to_owned(), sender.clone()));
+            tasks::spawn_critical_task(
+                "a heartbeat",
+                self.clone().ping_host(address.to_owned(), sender.clone()),
+            );
             sender
         });
         sender.subscribe()

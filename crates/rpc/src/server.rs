@@ -5,11 +5,10 @@ use crate::{
     response_memory::ResponseMemory, wire,
 };
 use bytes::Bytes;
-use futures::{FutureExt, future::BoxFuture};
+use futures::future::BoxFuture;
 use std::{
     collections::HashMap,
     io,
-    panic::AssertUnwindSafe,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -170,6 +169,6 @@ impl Router {
 
 /// Turns a handler's panic into an error, so that the caller does not wait for its timeout.
 async fn run_call(call: Result<BoxFuture<'static, Result<Vec<u8>>>>) -> Result<Vec<u8>> {
-    let outcome = AssertUnwindSafe(call?).catch_unwind().await;
-    outcome.unwrap_or_else(|_| Err(ErrorKind::Internal.with_message("the handler panicked")))
+    let outcome = tasks::catch_panic("the handler", call?).await;
+    outcome.unwrap_or_else(|panic| Err(ErrorKind::Internal.with_message(panic)))
 }

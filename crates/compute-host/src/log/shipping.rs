@@ -3,12 +3,10 @@
 use super::{clock::StepDetector, framing::Framer, observer::Observer, rate_limit::RateLimiter};
 use crate::readiness::register_descriptor;
 use compute_storage::ComputeStorage;
-use futures::FutureExt;
 use log_client::LogWriter;
 use rpc::ErrorKind;
 use std::{
     convert::Infallible,
-    panic::AssertUnwindSafe,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -41,10 +39,8 @@ enum Pause {
 
 impl Shipper {
     pub async fn ship_log(mut self) {
-        let shipping = AssertUnwindSafe(self.ship_until_failure()).catch_unwind();
-        let Err(error) = shipping
-            .await
-            .unwrap_or_else(|_| anyhow::bail!("WAL shipping panicked"));
+        let shipping = tasks::catch_panic("WAL shipping", self.ship_until_failure());
+        let Err(error) = shipping.await.unwrap_or_else(|panic| Err(panic.into()));
         self.observer
             .report_failure(ErrorKind::Internal.with_message(error));
     }

@@ -102,7 +102,10 @@ fn update_observations(controller: &Arc<Controller>, records: Vec<NodeRecord>) {
     nodes.retain(|_, node| records.iter().any(|record| record.node == node.record.node));
     for record in records {
         nodes.entry(record.node.name.clone()).or_insert_with(|| {
-            tokio::spawn(ping_node(controller.clone(), record.node.clone()));
+            tasks::spawn_critical_task(
+                "a heartbeat",
+                ping_node(controller.clone(), record.node.clone()),
+            );
             Observation::new(record)
         });
     }

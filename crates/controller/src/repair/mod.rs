@@ -47,7 +47,10 @@ struct PassOutcome {
 }
 
 pub async fn watch_topology(controller: Arc<Controller>) {
-    tokio::spawn(poll_cluster_record(controller.clone()));
+    tasks::spawn_critical_loop(
+        "cluster record polling",
+        poll_cluster_record(controller.clone()),
+    );
     loop {
         let hash = controller.get_repair_duty();
         let repair = async {
