@@ -4,6 +4,8 @@
 //! any controller serves any request, and background work is safe when two of them run it.
 
 mod branches;
+#[allow(dead_code)]
+mod changes;
 mod cleanup_clock;
 mod computes;
 mod early_start;

@@ -6,9 +6,9 @@ pub(crate) fn convert_error(error: impl Into<pg_ingest::Error>) -> rpc::Error {
     use {layers::Error as Layers, pg_ingest::Error as Ingest};
     let error = error.into();
     let kind = match &error {
-        Ingest::Layers(Layers::BelowHorizon { .. }) | Ingest::TimeExpired(_) => {
-            ErrorKind::BelowHorizon
-        }
+        Ingest::Layers(Layers::BelowHorizon { .. })
+        | Ingest::TimeExpired(_)
+        | Ingest::TransactionExpired(_) => ErrorKind::BelowHorizon,
         Ingest::Layers(Layers::NotIngested { .. } | Layers::Unavailable(_)) => {
             ErrorKind::Unavailable
         }
@@ -17,6 +17,7 @@ pub(crate) fn convert_error(error: impl Into<pg_ingest::Error>) -> rpc::Error {
         | Ingest::InvalidRecord { .. }
         | Ingest::InvalidValue { .. } => ErrorKind::Corrupt,
         Ingest::Layers(Layers::Invalid(_)) => ErrorKind::Internal,
+        Ingest::LimitExceeded(_) => ErrorKind::LimitExceeded,
         Ingest::InvalidRequest(_) => ErrorKind::InvalidRequest,
     };
     kind.with_message(error)

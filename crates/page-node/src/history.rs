@@ -62,7 +62,7 @@ pub(crate) async fn get_activity(
         .await
 }
 
-async fn open_first_shard(
+pub(crate) async fn open_first_shard(
     registry: &Arc<Registry>,
     spec: &BranchSpec,
     lsn: Lsn,

@@ -5,6 +5,7 @@
 
 mod admission;
 mod branch;
+mod changes;
 mod error;
 mod history;
 mod ingest;

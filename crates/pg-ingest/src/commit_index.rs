@@ -12,7 +12,11 @@ use crate::key::{self, Kind};
 use crate::record_index::{CHUNK_WAL_BYTES, ChunkReader};
 use crate::{BranchReader, Error, Result};
 use layers::{Batch, VersionKind};
+use std::time::Duration;
 use types::{Key, LogPoint, Lsn, Timestamp};
+
+/// How far the running maximum of the commit times can be ahead of one commit's own time.
+pub(crate) const COMMIT_REORDERING_MAX: Duration = Duration::from_secs(60);
 
 /// Bucket widths as powers of two of microseconds: 1 s, 4.5 min, 19 h, 204 days, 143 years, all.
 const BUCKET_SHIFTS: [u32; 6] = [20, 28, 36, 44, 52, 63];
@@ -73,6 +77,11 @@ impl BranchReader {
         if through_lsn <= self.start.lsn || time < self.start.max_commit_time {
             return Ok(self.start.lsn);
         }
+        self.read_commit_index(time, through_lsn).await
+    }
+
+    /// Returns a record boundary at or after the lineage's first commit stamped after `time`.
+    pub(crate) async fn read_commit_index(&self, time: Timestamp, through_lsn: Lsn) -> Result<Lsn> {
         let keys = BUCKET_SHIFTS.map(|shift| build_bucket_key(shift, time));
         let buckets = self.read_values(&keys, through_lsn).await?;
         let entries = buckets

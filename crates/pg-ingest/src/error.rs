@@ -17,6 +17,10 @@ pub enum Error {
     InvalidRequest(String),
     #[error("time {0} is older than the commit-time index")]
     TimeExpired(Timestamp),
+    #[error("transaction {0} started before the retention window")]
+    TransactionExpired(u64),
+    #[error("{0}")]
+    LimitExceeded(String),
 }
 
 impl Error {

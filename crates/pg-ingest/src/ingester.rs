@@ -4,7 +4,7 @@ use crate::cursor::Cursor;
 use crate::directory::Directory;
 use crate::history::{self, OpenTransactions, Recorder};
 use crate::translator::{DatabaseCopy, Translator};
-use crate::{BranchReader, Error, Result, commit_index, key};
+use crate::{BranchReader, Error, Result, changes, commit_index, key};
 use bytes::{Buf, Bytes};
 use futures::{StreamExt, TryStreamExt, stream};
 use layers::{Batch, VersionKind};
@@ -170,6 +170,7 @@ impl Ingester {
             if let Some(time) = self.expired_time.take() {
                 commit_index::expire_entries(time, end.lsn, &mut batch);
                 history::expire_history(time, end.lsn, &mut batch);
+                changes::expire_segments(self.reader.layers.get_horizon(), end.lsn, &mut batch);
             }
             let open = (self.translator.history.as_ref()).map(Recorder::get_open_transactions);
             let state = CHECKPOINT_FORMAT

@@ -22,10 +22,11 @@ pub enum Kind {
     RelationPage,
     History,
     Activity,
+    ChangeIndex,
 }
 
 impl Kind {
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 9] = [
         Self::Databases,
         Self::Directory,
         Self::RecordIndex,
@@ -34,6 +35,7 @@ impl Kind {
         Self::RelationPage,
         Self::History,
         Self::Activity,
+        Self::ChangeIndex,
     ];
 
     pub fn from_key(key: Key) -> Option<Self> {

@@ -5,6 +5,7 @@
 //! stored; a key without a version has the value that it has in the [`TemplateState`].
 
 mod boot;
+mod changes;
 mod commit_index;
 mod cursor;
 mod databases;
@@ -26,6 +27,7 @@ mod slru;
 mod template;
 mod translator;
 
+pub use changes::LogSource;
 pub use error::{Error, Result};
 pub use history::PageSource;
 pub use ingester::Ingester;

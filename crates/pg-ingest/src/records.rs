@@ -6,6 +6,8 @@ use pg_wal::{DEFAULT_TABLESPACE, FieldReader, GLOBAL_TABLESPACE, Record};
 use std::ops::Range;
 use types::{RelationId, Timestamp};
 
+pub(crate) const STORAGE_CREATE: u8 = 0x10;
+
 const HAS_SECTION_FLAGS: u8 = 0x80;
 const HAS_DATABASE: u32 = 1 << 0;
 const HAS_SUBTRANSACTIONS: u32 = 1 << 1;

@@ -234,6 +234,11 @@ impl Branch {
         self.core.get_manifest().durable.lsn
     }
 
+    /// Returns the horizon of the last garbage collection.
+    pub fn get_horizon(&self) -> Lsn {
+        self.core.get_manifest().horizon
+    }
+
     pub fn get_statistics(&self) -> BranchStatistics {
         let state = self.core.state.lock();
         let (manifest, current) = (&state.manifest, &state.manifest.current);

@@ -4,15 +4,13 @@ use super::catalogs::{HeadCatalogs, PageSource};
 use super::describe::Describer;
 use super::summary::CommitSummary;
 use super::{SUMMARIES, SUMMARY_INDEX, decode_entries, get_second};
+use crate::commit_index::COMMIT_REORDERING_MAX;
 use crate::{BranchReader, Result};
 use futures::future::try_join_all;
 use rpc::history::{EventFilter, EventPage};
 use std::ops::RangeInclusive;
-use std::time::Duration;
 use types::{Key, Lsn, Timestamp};
 
-/// How far the running maximum of the commit times can be ahead of one commit's own time.
-const COMMIT_REORDERING_MAX: Duration = Duration::from_secs(60);
 const SECONDS_PER_READ: usize = 512;
 const COMMITS_IN_FLIGHT: usize = 1024;
 /// Bounds the work of one request whose filter selects few events.

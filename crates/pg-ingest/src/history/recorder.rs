@@ -5,16 +5,16 @@ use super::catalog_rows::{Catalog, FIRST_USER_OID};
 use super::summary::{
     ALL_RELATIONS, CatalogRowChange, CommitSummary, LargeChange, RowOperation, RowPosition,
 };
-use super::transaction::{
-    CatalogChanges, HeapOperation, OpenTransactions, TransactionChanges, read_inserted_row,
-};
+use super::transaction::{CatalogChanges, OpenTransactions, TransactionChanges, read_inserted_row};
 use super::{SUMMARIES, SUMMARY_INDEX, encode_entry, get_second};
 use crate::databases::Databases;
 use crate::directory::Directory;
+use crate::heap;
 use crate::records::TransactionEnd;
 use crate::slru::TransactionStatus;
 use layers::{Batch, VersionKind};
 use pg_wal::{Record, layout};
+use rpc::changes::{Change, Operation};
 use rpc::history::WriteCounts;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::ops::RangeInclusive;
@@ -107,24 +107,21 @@ impl Recorder {
 
     #[inline]
     pub fn add_heap_record(&mut self, record: &Record) {
-        let (Some(operation), Some(block)) =
-            (HeapOperation::from_record(record), record.blocks.first())
-        else {
-            return;
-        };
-        if let Some(&catalog) = self.catalog_files.get(&block.relation) {
-            return self.add_catalog_record(record, operation, catalog);
-        }
-        let changes = self.open.0.entry(record.xid).or_default();
-        if block.relation.file_number >= FIRST_USER_OID
-            && let Some(counts) = changes.get_counts(block.relation)
-        {
-            operation.count_rows(record, counts);
-        }
+        heap::visit_changes(record, |change| {
+            if let Some(&catalog) = self.catalog_files.get(&change.relation) {
+                return self.add_catalog_change(record, change, catalog);
+            }
+            let changes = self.open.0.entry(record.xid).or_default();
+            if change.relation.file_number >= FIRST_USER_OID
+                && let Some(counts) = changes.get_counts(change.relation)
+            {
+                change.count_rows(counts);
+            }
+        });
     }
 
     #[cold]
-    fn add_catalog_record(&mut self, record: &Record, operation: HeapOperation, catalog: Catalog) {
+    fn add_catalog_change(&mut self, record: &Record, change: Change, catalog: Catalog) {
         let changes = self
             .open
             .0
@@ -132,11 +129,17 @@ impl Recorder {
             .or_default()
             .catalogs
             .get_or_insert_default();
-        let (removed, added) = operation.locate_rows(record);
+        let removed = change
+            .iter_rows()
+            .find_map(|row| row.old.map(RowPosition::from));
+        let added = change
+            .iter_rows()
+            .filter_map(|row| row.new.map(RowPosition::from));
+        let added = Vec::from_iter(added);
         changes.has_column_updates |=
-            (catalog, operation) == (Catalog::Attribute, HeapOperation::Update);
+            catalog == Catalog::Attribute && matches!(change.operation, Operation::Update(_));
         if catalog == Catalog::Class {
-            let inserted = (operation == HeapOperation::Insert)
+            let inserted = (change.operation == Operation::Insert)
                 .then(|| read_inserted_row(record))
                 .flatten();
             let temporary_oid = match &inserted {

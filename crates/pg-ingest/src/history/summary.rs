@@ -1,6 +1,7 @@
 //! The stored form of a notable commit.
 
 use super::catalog_rows::Catalog;
+use rpc::changes::RowVersion;
 use serde::{Deserialize, Serialize};
 use types::{Lsn, RelationId, Timestamp};
 
@@ -45,6 +46,16 @@ pub(super) struct RowPosition {
     pub relation: RelationId,
     pub block_number: u32,
     pub item_number: u16,
+}
+
+impl From<RowVersion> for RowPosition {
+    fn from((relation, position): RowVersion) -> Self {
+        Self {
+            relation,
+            block_number: position.block,
+            item_number: position.item,
+        }
+    }
 }
 
 /// An update is the removal of one version and the addition of another.

@@ -1,25 +1,14 @@
 //! What each open transaction has changed so far.
 
 use super::catalog_rows::{Catalog, CatalogRow};
-use super::summary::{CatalogRowChange, RowPosition};
-use crate::heap;
-use pg_wal::{BlockReference, FieldReader, Record, ResourceManager};
+use super::summary::CatalogRowChange;
+use pg_wal::Record;
 use rpc::history::WriteCounts;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::collections::hash_map::Entry;
 use types::RelationId;
-
-const INSERT: u8 = 0x00;
-const UPDATE: u8 = 0x20;
-const HOT_UPDATE: u8 = 0x40;
-const MULTI_INSERT: u8 = 0x50;
-const INITIALIZES_PAGE: u8 = 0x80;
-
-const DELETE_FLAGS_OFFSET: usize = 7;
-const DELETE_ABORTS_SPECULATION: u8 = 0x08;
-const DELETE_MOVES_PARTITION: u8 = 0x10;
 
 /// A logged tuple starts with five bytes of its header, and then continues at byte 23.
 const LOGGED_HEADER_BYTES: usize = 5;
@@ -51,83 +40,6 @@ pub(super) struct CatalogChanges {
     /// The OIDs of the temporary relations that the transaction created, changed or dropped.
     pub temporary_relations: Vec<u32>,
     pub has_column_updates: bool,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum HeapOperation {
-    Insert,
-    MultiInsert,
-    Update,
-    Delete,
-}
-
-impl HeapOperation {
-    #[inline]
-    pub fn from_record(record: &Record) -> Option<Self> {
-        match (record.resource_manager, record.info & heap::OPERATION_MASK) {
-            (ResourceManager::Heap, INSERT) => Some(Self::Insert),
-            (ResourceManager::Heap, UPDATE | HOT_UPDATE) => Some(Self::Update),
-            (ResourceManager::Heap, heap::DELETE) => Some(Self::Delete),
-            (ResourceManager::Heap2, MULTI_INSERT) => Some(Self::MultiInsert),
-            _ => None,
-        }
-    }
-
-    #[inline]
-    pub fn count_rows(self, record: &Record, counts: &mut WriteCounts) {
-        match self {
-            Self::Insert => counts.inserted_row_count += 1,
-            Self::MultiInsert => counts.inserted_row_count += u64::from(read_u16(record, 2)),
-            Self::Update => counts.updated_row_count += 1,
-            Self::Delete => {
-                let flags = record.main_data.get(DELETE_FLAGS_OFFSET).unwrap_or(&0);
-                if flags & (DELETE_ABORTS_SPECULATION | DELETE_MOVES_PARTITION) == 0 {
-                    return counts.deleted_row_count += 1;
-                }
-                // Either kind is paired with an insert record, of a row that is not new.
-                counts.updated_row_count += u64::from(flags & DELETE_MOVES_PARTITION != 0);
-                counts.inserted_row_count = counts.inserted_row_count.saturating_sub(1);
-            }
-        }
-    }
-
-    /// Returns the row version that `record` removes, and those that it adds.
-    pub fn locate_rows(self, record: &Record) -> (Option<RowPosition>, Vec<RowPosition>) {
-        let locate = |block: Option<&BlockReference>, item_number| {
-            block.map(|block| RowPosition {
-                relation: block.relation,
-                block_number: block.block_number,
-                item_number,
-            })
-        };
-        // An update's first block receives the new version, and its last block holds the old one.
-        let removed = match self {
-            Self::Update | Self::Delete => locate(record.blocks.last(), read_u16(record, 4)),
-            Self::Insert | Self::MultiInsert => None,
-        };
-        let item_numbers = match self {
-            Self::Insert => vec![read_u16(record, 0)],
-            Self::Update => vec![read_u16(record, 12)],
-            Self::Delete => Vec::new(),
-            Self::MultiInsert if record.info & INITIALIZES_PAGE != 0 => {
-                (1..=read_u16(record, 2)).collect()
-            }
-            Self::MultiInsert => (0..usize::from(read_u16(record, 2)))
-                .map(|index| read_u16(record, 4 + 2 * index))
-                .collect(),
-        };
-        let added = item_numbers
-            .into_iter()
-            .filter_map(|number| locate(record.blocks.first(), number));
-        (removed, added.collect())
-    }
-}
-
-/// Page redo has already rejected a record that is too short.
-#[inline]
-fn read_u16(record: &Record, offset: usize) -> u16 {
-    let mut fields = FieldReader::new(record.main_data.get(offset..).unwrap_or_default());
-    fields.read_u16().unwrap_or(0)
 }
 
 /// Returns the row of an insert record.

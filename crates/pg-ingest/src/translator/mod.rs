@@ -3,12 +3,13 @@
 mod database_records;
 mod transaction_records;
 
+use crate::changes::SegmentWriter;
 use crate::cursor::Cursor;
 use crate::databases::Databases;
 use crate::directory::{Directory, ForkId};
 use crate::history::{OpenTransactions, Recorder};
 use crate::record_index::ChunkWriter;
-use crate::records::{check_consumed, check_tablespace, read_relation};
+use crate::records::{STORAGE_CREATE, check_consumed, check_tablespace, read_relation};
 use crate::slru::SlruWriter;
 use crate::{Error, key};
 use anyhow::{Context, Result, bail};
@@ -17,7 +18,6 @@ use pg_redo::PageDelta;
 use pg_wal::{BlockReference, Decoder, FieldReader, Record, ResourceManager};
 use types::{FileId, Fork, Lsn, RelationId, ShardId};
 
-const STORAGE_CREATE: u8 = 0x10;
 const STORAGE_TRUNCATE: u8 = 0x20;
 const TRUNCATES_HEAP: u32 = 1;
 const TRUNCATES_VISIBILITY_MAP: u32 = 2;
@@ -42,6 +42,8 @@ pub(crate) struct Translator {
     record_index: Option<ChunkWriter>,
     /// Present on shard 0.
     pub history: Option<Recorder>,
+    /// Present on shard 0.
+    change_index: Option<SegmentWriter>,
     buffer: Vec<u8>,
 }
 
@@ -60,6 +62,7 @@ impl Translator {
             directory,
             databases,
             record_index: (shard.index == 0).then(|| ChunkWriter::new(cursor)),
+            change_index: (shard.index == 0).then(|| SegmentWriter::new(&cursor)),
             buffer: Vec::new(),
         }
     }
@@ -104,6 +107,9 @@ impl Translator {
         if let Some(history) = &mut self.history {
             history.finish_batch(batch);
         }
+        if let Some(change_index) = &mut self.change_index {
+            change_index.finish_segment(&self.cursor, batch);
+        }
         Ok(copy)
     }
 
@@ -113,6 +119,12 @@ impl Translator {
         record: &Record,
         batch: &mut Batch,
     ) -> Result<Option<DatabaseCopy>> {
+        if let Some(change_index) = &mut self.change_index {
+            if change_index.is_past_key(record) {
+                change_index.finish_segment(&self.cursor, batch);
+            }
+            change_index.add_record(record)?;
+        }
         let source_lsn = self.cursor.point.lsn;
         self.cursor.point.lsn = record.end_lsn;
         self.cursor.point.last_record_lsn = record.start_lsn;

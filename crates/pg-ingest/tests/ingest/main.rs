@@ -1,5 +1,6 @@
 //! Ingest into real layers, checked against stock PostgreSQL and against synthetic logs.
 
+mod changes;
 mod cuts;
 mod database_copy;
 mod deferred_effects;

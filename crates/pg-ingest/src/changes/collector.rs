@@ -1,0 +1,137 @@
+//! Gathers the changes of the selected commits into a [`ChangeSet`], in bounded memory. No I/O.
+
+use super::format::{Effect, Effects, Header};
+use crate::{Error, Result};
+use rpc::changes::{CHANGE_COUNT_MAX, COMMIT_COUNT_MAX, Change, ChangeSet, Commit};
+use rpc::history::WriteCounts;
+use rustc_hash::FxHashSet;
+use std::collections::BTreeMap;
+use types::{Lsn, RelationId};
+
+/// The files that `initdb` gives `pg_statistic`, `pg_statistic_ext_data` and their TOAST tables.
+const STATISTICS_FILE_NUMBERS: [u32; 4] = [2619, 2840, 3429, 3430];
+
+/// A commit whose transaction may have changes before the segment of its commit record.
+pub(super) struct IncompleteCommit {
+    pub index: usize,
+    pub segment_lsn: Lsn,
+    pub full_xids: Vec<u64>,
+}
+
+struct CollectedCommit {
+    commit: Commit,
+    /// The changes of one transaction ID in one segment, newest segment first.
+    parts: Vec<(u64, Vec<Change>)>,
+    is_only_statistics: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Collector {
+    selected_relations: Option<FxHashSet<RelationId>>,
+    commits: Vec<CollectedCommit>,
+    pub incomplete_commits: Vec<IncompleteCommit>,
+    change_count: usize,
+    counts: BTreeMap<RelationId, WriteCounts>,
+}
+
+fn check_limit(count: usize, count_max: usize, name: &str) -> Result<()> {
+    if count > count_max {
+        return Err(Error::LimitExceeded(format!(
+            "the selection has more than {count_max} {name}; select fewer commits or tables"
+        )));
+    }
+    Ok(())
+}
+
+impl Collector {
+    pub fn new(relations: Option<&[RelationId]>) -> Self {
+        Self {
+            selected_relations: relations.map(|relations| relations.iter().copied().collect()),
+            ..Self::default()
+        }
+    }
+
+    /// `effects` are those in the segment of `header`.
+    pub fn add_commit(
+        &mut self,
+        header: &Header,
+        commit: Commit,
+        effects: &[Effects],
+    ) -> Result<()> {
+        let (index, is_complete) = (self.commits.len(), commit.full_xid >= header.next_full_xid);
+        self.commits.push(CollectedCommit {
+            commit,
+            parts: Vec::with_capacity(1),
+            is_only_statistics: true,
+        });
+        for effects in effects {
+            self.add_effects(index, effects.clone())?;
+        }
+        if !is_complete {
+            self.incomplete_commits.push(IncompleteCommit {
+                index,
+                segment_lsn: header.start_lsn,
+                full_xids: effects.iter().map(|effects| effects.full_xid).collect(),
+            });
+        } else if self.selected_relations.is_some() && self.commits[index].is_empty() {
+            self.commits.pop();
+        }
+        check_limit(self.commits.len(), COMMIT_COUNT_MAX, "commits")
+    }
+
+    pub fn add_effects(&mut self, index: usize, effects: Effects) -> Result<()> {
+        let (collected, selected) = (&mut self.commits[index], self.selected_relations.as_ref());
+        let (commit, full_xid, mut changes) = (&mut collected.commit, effects.full_xid, Vec::new());
+        for effect in effects {
+            let effect = effect?;
+            let relation = effect.get_relation();
+            if commit.database == 0 {
+                commit.database = relation.database;
+            }
+            collected.is_only_statistics &= STATISTICS_FILE_NUMBERS.contains(&relation.file_number);
+            match effect {
+                Effect::CreateFile(_) if commit.created_relations.last() == Some(&relation) => {}
+                Effect::CreateFile(_) => commit.created_relations.push(relation),
+                Effect::DropFile(_) => commit.dropped_relations.push(relation),
+                Effect::Rows(change) => {
+                    change.count_rows(self.counts.entry(relation).or_default());
+                    if selected.is_none_or(|selected| selected.contains(&relation)) {
+                        changes.push(change);
+                    }
+                }
+            }
+        }
+        if !changes.is_empty() {
+            self.change_count += changes.len();
+            collected.parts.push((full_xid, changes));
+        }
+        check_limit(self.change_count, CHANGE_COUNT_MAX, "ranges of rows")
+    }
+
+    pub fn build_change_set(mut self) -> ChangeSet {
+        self.commits.sort_unstable_by_key(|it| it.commit.after);
+        let commits = self.commits.into_iter().filter_map(|mut collected| {
+            collected.commit.has_catalog_changes &= !collected.is_only_statistics;
+            if self.selected_relations.is_some() && collected.is_empty() {
+                return None;
+            }
+            collected.parts.reverse();
+            collected.parts.sort_by_key(|(full_xid, _)| *full_xid);
+            let parts = collected.parts.into_iter();
+            let changes = &mut collected.commit.changes;
+            changes.extend(parts.flat_map(|(_, changes)| changes));
+            changes.dedup_by(|next, previous| previous.try_extend(next));
+            Some(collected.commit)
+        });
+        ChangeSet {
+            commits: commits.collect(),
+            counts: self.counts.into_iter().collect(),
+        }
+    }
+}
+
+impl CollectedCommit {
+    fn is_empty(&self) -> bool {
+        self.parts.is_empty() && !self.commit.has_catalog_changes
+    }
+}
