@@ -1,6 +1,6 @@
 //! The hook around utility commands, and around the subcommands that they generate.
 
-use crate::{commit, nodes::PlannedStmt, sequences};
+use crate::{nodes::PlannedStmt, sequences};
 use std::ffi::{c_int, c_void};
 
 type Pointer = *mut c_void;
@@ -34,18 +34,17 @@ unsafe extern "C" fn process_utility(
     // SAFETY: the arguments are PostgreSQL's.
     unsafe {
         let copies_sequence = sequences::may_copy_sequence(statement.utility_statement);
-        commit::track_utility_command(statement.utility_statement, || {
-            standard_ProcessUtility(
-                statement,
-                text,
-                is_read_only,
-                context,
-                parameters,
-                environment,
-                destination,
-                completion,
-            )
-        });
+
+        standard_ProcessUtility(
+            statement,
+            text,
+            is_read_only,
+            context,
+            parameters,
+            environment,
+            destination,
+            completion,
+        );
         if copies_sequence {
             sequences::force_sequence_logging();
         }

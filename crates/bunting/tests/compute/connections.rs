@@ -34,17 +34,8 @@ async fn run_psql(url: &str, commands: &[&str]) -> String {
 async fn each_data_path_carries_large_transfers_with_and_without_tls() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
-    let get_path = |name| {
-        cluster
-            .get_scratch_directory()
-            .join(name)
-            .display()
-            .to_string()
-    };
-    let [certificate, key, rows] = ["certificate.pem", "key.pem", "rows"].map(get_path);
-    let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
-    std::fs::write(&certificate, certified.cert.pem()).unwrap();
-    std::fs::write(&key, certified.signing_key.serialize_pem()).unwrap();
+    let [certificate, key] = crate::create_certificate(&cluster);
+    let rows = format!("{}/rows", cluster.get_scratch_directory().display());
     let tls = format!("sslmode=verify-full&sslrootcert={certificate}");
     let tls_1_2 = format!("{tls}&ssl_max_protocol_version=TLSv1.2");
     let transfer = [

@@ -1,12 +1,15 @@
-//! Early lock release shows no client a commit that is not durable, and delays no other reader.
+//! Early lock release shows no client a commit that is not durable.
 //!
 //! A log rate limit of one byte per second holds back commits while the read lease stays valid.
 
 use std::time::Duration;
 
+use futures::future::{join_all, try_join_all};
 use test_cluster::{Branch, Client, TestCluster, query_i64, query_text, wait_until};
-use tokio::{task::JoinHandle, time::sleep};
-use tokio_postgres::error::SqlState;
+use tokio::{
+    task::JoinHandle,
+    time::{sleep, timeout},
+};
 
 use crate::configure_tenant;
 
@@ -15,15 +18,7 @@ const SCHEMA: &str = "
     CREATE TABLE counters (id integer PRIMARY KEY, value integer NOT NULL, key integer UNIQUE);
     INSERT INTO counters SELECT id, 0, id FROM generate_series(1, 10000) id;
     CREATE VIEW counter_view AS SELECT * FROM counters;
-    CREATE FUNCTION read_counter() RETURNS integer STABLE LANGUAGE plpgsql
-        AS 'BEGIN RETURN (SELECT value FROM counters WHERE id = 1); END';
-    CREATE TABLE labels AS SELECT 1 AS id, 'old' AS label;
-    CREATE FUNCTION get_label(labels) RETURNS text IMMUTABLE LANGUAGE plpgsql
-        AS 'BEGIN RETURN $1.label; END';
-    CREATE INDEX ON labels (get_label(labels));
-    CREATE TABLE events (id integer PRIMARY KEY);
-    CREATE UNLOGGED TABLE copies (value integer);
-    CREATE TABLE unrelated AS SELECT 7 AS value";
+    CREATE UNLOGGED TABLE copies (value integer)";
 const READ_HOT_ROW: &str = "SELECT count(*) FROM counters WHERE id = 1 AND value = 0 AND key = 1";
 
 async fn create_tables(cluster: &TestCluster, tenant: &str) -> Branch {
@@ -34,14 +29,14 @@ async fn create_tables(cluster: &TestCluster, tenant: &str) -> Branch {
     main
 }
 
-async fn set_log_rate(cluster: &TestCluster, branch: &Branch, rate: &str) {
+pub async fn set_log_rate(cluster: &TestCluster, branch: &Branch, rate: &str) {
     let command = ["tenant", "set", &branch.tenant, "--log-rate", rate];
     cluster.run_command(&command).await;
 }
 
 /// The task returns the first value of the result, or the error's text.
-async fn start_query(branch: &Branch, sql: &str) -> JoinHandle<String> {
-    let (client, sql) = (branch.connect_client().await, sql.to_owned());
+fn start_query(client: Client, sql: &str) -> JoinHandle<String> {
+    let sql = sql.to_owned();
     tokio::spawn(async move {
         let messages = match client.simple_query(&sql).await {
             Ok(messages) => messages,
@@ -57,14 +52,9 @@ async fn start_query(branch: &Branch, sql: &str) -> JoinHandle<String> {
 
 /// Returns true if a read of the hot row waits. Otherwise it must find the durable version.
 async fn is_hot_row_pending(reader: &Client) -> bool {
-    match reader.query_one(READ_HOT_ROW, &[]).await {
-        Ok(row) => assert_eq!(row.get::<_, i64>(0), 1, "a pending commit is visible"),
-        Err(error) => {
-            assert_eq!(error.code(), Some(&SqlState::QUERY_CANCELED), "{error:?}");
-            return true;
-        }
-    }
-    false
+    let result = timeout(OBSERVATION_TIME, query_i64(reader, READ_HOT_ROW)).await;
+    assert_ne!(result, Ok(0), "a pending commit is visible");
+    result.is_err()
 }
 
 /// Stalls the log, and starts two instances of `write`, of which one waits for the other's lock.
@@ -72,168 +62,98 @@ async fn start_contended_writes(
     cluster: &TestCluster,
     main: &Branch,
     write: &str,
-) -> (Client, [JoinHandle<String>; 2]) {
-    let reader = main.connect_client().await;
-    let setting = "SET statement_timeout = '2s'";
-    reader.batch_execute(setting).await.unwrap();
+) -> [JoinHandle<String>; 2] {
+    let clients = [main.connect_client().await, main.connect_client().await];
     set_log_rate(cluster, main, "1").await;
-    let writes = [
-        start_query(main, write).await,
-        start_query(main, write).await,
-    ];
-    (reader, writes)
-}
-
-/// While `write` is pending on row 1, each of `dependent` must wait and each of `independent` must
-/// not. Both hold pairs of a query and its expected result.
-async fn check_pending_commit(
-    cluster: &TestCluster,
-    tenant: &str,
-    write: &str,
-    dependent: &[(&str, &str)],
-    independent: &[(&str, &str)],
-) {
-    let main = create_tables(cluster, tenant).await;
-    let (reader, writes) = start_contended_writes(cluster, &main, write).await;
-    let is_pending = async || is_hot_row_pending(&reader).await;
-    wait_until("the first writer has released its locks", is_pending).await;
-    let mut queries = Vec::new();
-    for (sql, _) in dependent {
-        queries.push(start_query(&main, sql).await);
-    }
-    for (sql, expected) in independent {
-        let query = start_query(&main, sql).await;
-        wait_until(sql, async || query.is_finished()).await;
-        assert_eq!(query.await.unwrap(), *expected, "{sql}");
-    }
-    sleep(OBSERVATION_TIME).await;
-    for (query, (sql, _)) in queries.iter().zip(dependent) {
-        assert!(!query.is_finished(), "{sql} ended during {write}");
-    }
-    let is_acknowledged = writes.iter().any(JoinHandle::is_finished);
-    assert!(!is_acknowledged, "{write} ended without a quorum");
-
-    set_log_rate(cluster, &main, "0").await;
-    for (query, (sql, expected)) in queries.into_iter().zip(dependent) {
-        assert_eq!(query.await.unwrap(), *expected, "{sql}");
-    }
-    for write in writes {
-        assert_eq!(write.await.unwrap(), "");
-    }
+    clients.map(|client| start_query(client, write))
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn only_readers_of_a_pending_row_version_wait() {
-    let dependent = [
-        ("SELECT value FROM counters WHERE id = 1", "5"),
-        (
-            "SELECT count(*) FROM counters WHERE id = 1 AND value = 0",
-            "0",
-        ),
+async fn held_replies_arrive_once_the_commit_is_durable() {
+    // A request, its result, and whether it is held.
+    let cases = [
+        ("SELECT value FROM counters WHERE id = 1", "5", true),
+        (READ_HOT_ROW, "0", true),
+        ("SELECT id FROM counters WHERE value = 0 LIMIT 1", "2", true),
         (
             "SELECT 1 / (value - 5) FROM counters WHERE id = 1",
             "division by zero",
-        ),
-        ("SELECT sum(value) FROM counters", "5"),
-        (
-            "SELECT sum(value) FROM counters WHERE id = 1 OR key = 2",
-            "5",
-        ),
-        ("SELECT (SELECT value FROM counter_view WHERE id = 1)", "5"),
-        ("SELECT read_counter()", "5"),
-        ("SELECT count(*) FROM counters WHERE ctid = '(0,1)'", "0"),
-        ("SELECT id FROM events", "1"),
-        (
-            "SET enable_seqscan = off; SET enable_bitmapscan = off; SELECT id FROM events WHERE id = 1",
-            "1",
+            true,
         ),
         (
             "SET force_parallel_mode = on; SELECT sum(value) FROM counters",
             "5",
-        ),
-        (
-            "BEGIN; DECLARE c CURSOR FOR SELECT value FROM counters WHERE id = 1; FETCH c",
-            "5",
+            true,
         ),
         (
             "BEGIN; SELECT value FROM counters WHERE id = 1 FOR KEY SHARE",
             "5",
+            true,
         ),
         (
-            "BEGIN; UPDATE counters SET value = 9 WHERE value = 0 AND id = 1",
-            "",
-        ),
-        (
-            "INSERT INTO events VALUES (1)",
-            r#"duplicate key value violates unique constraint "events_pkey""#,
-        ),
-        (
-            "INSERT INTO copies SELECT value FROM counters WHERE id = 1",
-            "",
-        ),
-        ("SELECT pg_current_snapshot() IS NOT NULL", "t"),
-        ("SELECT pg_xact_status('3') IS DISTINCT FROM 'aborted'", "t"),
-        (
-            "COPY (SELECT FROM counters WHERE false) TO STDOUT",
-            "unexpected message from server",
+            "INSERT INTO copies SELECT sum(value) FROM counters RETURNING value",
+            "5",
+            true,
         ),
     ];
-    let independent = [
-        ("SELECT value FROM counters WHERE id = 2", "0"),
-        (
-            "SELECT sum(value) FROM counter_view WHERE id BETWEEN 2 AND 20",
-            "0",
-        ),
-        ("SELECT count(*) FROM copies", "0"),
-        ("BEGIN; SELECT value FROM unrelated; COMMIT", "7"),
-        ("BEGIN; UPDATE unrelated SET value = 8 RETURNING value", "8"),
-    ];
-    let write = "UPDATE counters SET value = 5 WHERE id = 1 AND value = 0;
-                 INSERT INTO events VALUES (1) ON CONFLICT DO NOTHING";
     let cluster = TestCluster::start().await;
-    check_pending_commit(&cluster, "shop", write, &dependent, &independent).await;
+    let main = create_tables(&cluster, "shop").await;
+    let reader = main.connect_client().await;
+    let clients = join_all(cases.iter().map(|_| main.connect_client())).await;
+    let write = "UPDATE counters SET value = 5 WHERE id = 1 AND value = 0";
+    let writes = start_contended_writes(&cluster, &main, write).await;
+    let is_pending = async || is_hot_row_pending(&reader).await;
+    wait_until("the first writer has released its locks", is_pending).await;
+    let mut queries = Vec::new();
+    for (client, (sql, _, is_held)) in clients.into_iter().zip(cases) {
+        let query = start_query(client, sql);
+        wait_until(sql, async || is_held || query.is_finished()).await;
+        queries.push(query);
+    }
+    sleep(OBSERVATION_TIME).await;
+    for (query, (sql, _, is_held)) in queries.iter().zip(cases) {
+        assert_eq!(query.is_finished(), !is_held, "{sql}");
+    }
+    assert!(!writes.iter().any(JoinHandle::is_finished));
+
+    set_log_rate(&cluster, &main, "0").await;
+    for (query, (sql, expected, _)) in queries.into_iter().zip(cases) {
+        assert_eq!(query.await.unwrap(), expected, "{sql}");
+    }
+    assert_eq!(try_join_all(writes).await.unwrap(), ["", ""]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn readers_of_a_table_wait_for_a_pending_removal() {
-    let writes = [
-        "DELETE FROM counters WHERE id = 1",
-        "UPDATE counters SET key = -1 WHERE key = 1",
-        "UPDATE counter_view SET key = -1 WHERE key = 1",
-        "INSERT INTO counters VALUES (1, 0, 0) ON CONFLICT (id) DO UPDATE SET key = -1",
-        "MERGE INTO counters USING (SELECT 1 AS i) s ON id = i WHEN MATCHED THEN DELETE",
+async fn commit_without_logged_changes_waits_for_the_quorum() {
+    let requests = [
+        "INSERT INTO copies VALUES (1)",
+        "SET synchronous_commit = off; INSERT INTO copies VALUES (1)",
+        "DO $$ BEGIN PERFORM pg_current_xact_id(); END $$",
+        "NOTIFY events",
     ];
-    let dependent = [("SELECT count(value) FROM counters WHERE key = 1", "0")];
-    let independent = [("SELECT value FROM unrelated", "7")];
     let cluster = TestCluster::start().await;
-    let checks = writes.iter().enumerate().map(async |(index, write)| {
-        let tenant = format!("shop{index}");
-        check_pending_commit(&cluster, &tenant, write, &dependent, &independent).await;
-    });
-    futures::future::join_all(checks).await;
+    let main = create_tables(&cluster, "shop").await;
+    let reader = main.connect_client().await;
+    let clients = join_all(requests.iter().map(|_| main.connect_client())).await;
+    set_log_rate(&cluster, &main, "1").await;
+    let commits = clients.into_iter().zip(requests);
+    let commits: Vec<_> = commits
+        .map(|(client, sql)| start_query(client, sql))
+        .collect();
+    sleep(OBSERVATION_TIME).await;
+    for (commit, sql) in commits.iter().zip(requests) {
+        assert!(!commit.is_finished(), "{sql} ended without a quorum");
+    }
+    assert_eq!(query_i64(&reader, "SELECT count(*) FROM copies").await, 0);
+    set_log_rate(&cluster, &main, "0").await;
+    assert_eq!(try_join_all(commits).await.unwrap(), [""; 4]);
+    assert_eq!(query_i64(&reader, "SELECT count(*) FROM copies").await, 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn any_update_changes_the_key_of_an_index_on_the_whole_row() {
-    let write = "UPDATE counters SET value = 5 WHERE id = 1; UPDATE labels SET label = 'new'";
-    let read =
-        "SET enable_seqscan = off; SELECT count(id) FROM labels WHERE get_label(labels) = 'old'";
-    let cluster = TestCluster::start().await;
-    check_pending_commit(&cluster, "shop", write, &[(read, "0")], &[]).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn locks_are_kept_for_unknown_effects_and_with_the_setting_off() {
+async fn locks_are_kept_where_early_release_does_not_apply() {
     const UPDATE: &str = "UPDATE counters SET value = value + 1 WHERE id = 1";
-    let cases = [
-        ("false", UPDATE.to_owned()),
-        ("true", format!("{UPDATE}; NOTIFY channel")),
-        ("true", format!("{UPDATE}; SELECT pg_notify('channel', '')")),
-        (
-            "true",
-            format!("DO 'BEGIN {UPDATE}; EXCEPTION WHEN OTHERS THEN NULL; END'"),
-        ),
-    ];
+    let cases = [("false", UPDATE.to_owned())];
     let cluster = TestCluster::start().await;
     let checks = cases
         .iter()
@@ -241,17 +161,16 @@ async fn locks_are_kept_for_unknown_effects_and_with_the_setting_off() {
         .map(async |(index, (setting, write))| {
             let main = create_tables(&cluster, &format!("shop{index}")).await;
             configure_tenant(&cluster, &main, &["--early-lock-release", setting]).await;
-            let (reader, writes) = start_contended_writes(&cluster, &main, write).await;
+            let reader = main.connect_client().await;
+            let writes = start_contended_writes(&cluster, &main, write).await;
             sleep(OBSERVATION_TIME).await;
-            let setting = "RESET statement_timeout";
-            reader.batch_execute(setting).await.unwrap();
             assert_eq!(query_i64(&reader, READ_HOT_ROW).await, 1, "{write}");
             set_log_rate(&cluster, &main, "0").await;
-            futures::future::try_join_all(writes).await.unwrap();
+            try_join_all(writes).await.unwrap();
             let sql = "SELECT value FROM counters WHERE id = 1";
             assert_eq!(query_text(&reader, sql).await, "2", "{write}");
         });
-    futures::future::join_all(checks).await;
+    join_all(checks).await;
 }
 
 /// Writers increment one row, readers record the highest value that they see, and the compute host

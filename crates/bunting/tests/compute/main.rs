@@ -3,8 +3,10 @@
 mod connections;
 mod early_release;
 mod isolation;
+mod lease;
 mod lifecycle;
 mod limits;
+mod pending_commits;
 
 use test_cluster::{Branch, Client, TestCluster, try_connect};
 
@@ -13,6 +15,17 @@ async fn configure_tenant(cluster: &TestCluster, branch: &Branch, arguments: &[&
     let command = [&["tenant", "set", &branch.tenant], arguments].concat();
     cluster.run_command(&command).await;
     cluster.suspend_compute(branch).await;
+}
+
+/// Returns the paths of a new certificate for 127.0.0.1 and of its key.
+fn create_certificate(cluster: &TestCluster) -> [String; 2] {
+    let directory = cluster.get_scratch_directory().display();
+    let [certificate, key] =
+        ["certificate.pem", "key.pem"].map(|name| format!("{directory}/{name}"));
+    let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    std::fs::write(&certificate, certified.cert.pem()).unwrap();
+    std::fs::write(&key, certified.signing_key.serialize_pem()).unwrap();
+    [certificate, key]
 }
 
 /// Returns the server's message for a statement that must fail.

@@ -3,10 +3,12 @@
 
 mod connection;
 
+use crate::commit;
 use connection::{Connection, Port};
 use std::{
     ffi::{c_int, c_void},
     io, slice,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 postgres_variables! {
@@ -66,7 +68,7 @@ unsafe extern "C" fn recv(
             return call_next!(recv(socket: c_int, buffer: *mut c_void, length: usize, flags: c_int) -> isize);
         };
         let result = connection.read_plaintext(slice::from_raw_parts_mut(buffer.cast(), length));
-        if matches!(result, Ok(1..)) && !crate::commit::wait_for_lease(socket) {
+        if matches!(result, Ok(1..)) && !admit_transfer(|| commit::wait_for_lease(socket)) {
             return convert_result(Err(io::ErrorKind::ConnectionReset.into()));
         }
         convert_result(result)
@@ -85,11 +87,20 @@ unsafe extern "C" fn send(
         let Some(connection) = get_connection().as_mut().filter(|it| it.has_socket(socket)) else {
             return call_next!(send(socket: c_int, buffer: *const c_void, length: usize, flags: c_int) -> isize);
         };
-        if !crate::commit::hold_reply(length) {
+        if !admit_transfer(|| commit::hold_output(socket, length)) {
             return convert_result(Err(io::ErrorKind::ConnectionReset.into()));
         }
         convert_result(connection.write_plaintext(slice::from_raw_parts(buffer.cast(), length)))
     }
+}
+
+/// Returns the result of `wait`, or false if an earlier one failed. PostgreSQL discards the bytes of
+/// a failed transfer, so a later one would leave a gap in the stream.
+fn admit_transfer(wait: impl FnOnce() -> bool) -> bool {
+    static HAS_FAILED: AtomicBool = AtomicBool::new(false);
+    let is_admitted = !HAS_FAILED.load(Relaxed) && wait();
+    HAS_FAILED.store(!is_admitted, Relaxed);
+    is_admitted
 }
 
 fn convert_result(result: io::Result<usize>) -> isize {

@@ -1,9 +1,9 @@
 //! The commit path: no commit is visible or acknowledged before a quorum of log nodes has it, and
-//! no request is served without a read lease.
+//! no request is read and no reply is sent without a read lease.
 
 mod activity;
 mod early_release;
-mod lease;
+mod output;
 mod wait;
 pub mod wal;
 
@@ -11,8 +11,7 @@ use commit_channel::{MEMORY_VARIABLE, PostgresEnd, WAKEUP_VARIABLE};
 use std::sync::OnceLock;
 
 pub use activity::register_client;
-pub use early_release::{hold_reply, record_function_call, track_utility_command};
-pub use lease::wait_for_lease;
+pub use output::{hold_output, wait_for_lease};
 
 postgres_variables! {
     static MyBackendId: std::ffi::c_int;

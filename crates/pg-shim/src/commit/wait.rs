@@ -7,19 +7,26 @@
 //! | Way | Guard |
 //! |---|---|
 //! | A lower `synchronous_commit` | Overridden from pre-commit to the end of the transaction |
+//! | No WAL before the commit record, as with unlogged tables | The transaction is marked as having written WAL |
+//! | A transaction ID assigned after pre-commit, as for `NOTIFY` | The wait follows the release of its locks |
 //! | Cancel, terminate or postmaster death during the wait | The wait ignores them |
 //! | Cancel or terminate before the wait | The wait happens inside the warning that abandons it |
 //! | Any other | The process aborts before it acknowledges the commit |
 //!
 //! [`early_release`] moves the wait of a contended commit behind the release of its locks.
 
-use super::{early_release, get_channel, wal};
+use super::{
+    early_release::{self, RowLock},
+    get_channel, get_waiter_index, wal,
+};
 use std::{
     ffi::{CStr, c_char, c_int, c_void},
     ptr,
-    sync::atomic::{AtomicBool, AtomicI32, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::Relaxed},
 };
 
+const RESOURCE_RELEASE_AFTER_LOCKS: c_int = 2;
+const LOCK_KIND_TUPLE: u8 = 4;
 const LOCK_KIND_TRANSACTION: u8 = 5;
 const SYNC_REP_WAITING: c_int = 1;
 const SYNC_REP_WAIT_COMPLETE: c_int = 2;
@@ -64,12 +71,15 @@ struct ErrorData {
 }
 
 pub(super) type TransactionCallback = extern "C" fn(event: c_int, argument: *mut c_void);
+type ReleaseCallback = extern "C" fn(c_int, bool, bool, *mut c_void);
 type LogHook = unsafe extern "C" fn(*mut ErrorData);
 
 postgres_functions! {
     pub(super) fn RegisterXactCallback(callback: TransactionCallback, argument: *mut c_void);
     fn GetTopTransactionIdIfAny() -> u32;
+    fn RegisterResourceReleaseCallback(callback: ReleaseCallback, argument: *mut c_void);
     fn SyncRepCleanupAtProcExit();
+    fn XLogFlush(lsn: u64);
     fn assign_synchronous_commit(level: c_int, extra: *mut c_void);
 }
 
@@ -85,13 +95,16 @@ postgres_variables! {
 
 /// The session's own `synchronous_commit` while it is overridden.
 static SESSION_COMMIT_LEVEL: AtomicI32 = AtomicI32::new(SYNCHRONOUS_COMMIT_ON);
-/// Whether the committing transaction has logged changes under a transaction ID.
+/// Whether the committing transaction had a transaction ID at pre-commit.
 static MUST_BE_DURABLE: AtomicBool = AtomicBool::new(false);
+/// The end of this process's commit record, from the commit event until its locks are released.
+static COMMIT_LSN: AtomicU64 = AtomicU64::new(0);
 
 pub fn install_hooks() {
     // SAFETY: the postmaster has one thread. The shim is the first preloaded library.
     unsafe {
         RegisterXactCallback(handle_transaction_event, ptr::null_mut());
+        RegisterResourceReleaseCallback(handle_resource_release, ptr::null_mut());
         *emit_log_hook() = Some(handle_log_message);
     }
 }
@@ -103,11 +116,14 @@ fn get_awaited_lsn() -> Option<u64> {
     (entry.sync_rep_state == SYNC_REP_WAITING).then_some(entry.wait_lsn)
 }
 
-/// Returns the transaction whose end this process waits for.
-fn get_awaited_xid() -> Option<u32> {
+fn get_awaited_row_lock() -> Option<RowLock> {
     // SAFETY: the lock stays in shared memory after a grant, when a stale result is harmless.
     let tag = unsafe { (*MyProc()).as_ref()?.awaited_lock.as_ref()? };
-    (tag.kind == LOCK_KIND_TRANSACTION).then_some(tag.xid)
+    match tag.kind {
+        LOCK_KIND_TRANSACTION => Some(RowLock::Transaction { xid: tag.xid }),
+        LOCK_KIND_TUPLE => Some(RowLock::Tuple),
+        _ => None,
+    }
 }
 
 fn wait_for_quorum(lsn: u64) {
@@ -139,9 +155,6 @@ unsafe extern "C" fn epoll_wait(
             crate::symbols::set_errno(libc::EINTR);
             return -1;
         }
-        if let Some(xid) = get_awaited_xid() {
-            early_release::request_release(xid);
-        }
         // A background process may wait for the page service to ingest what another one flushed.
         // SAFETY: reads two pointers of this process.
         let is_background = unsafe { (*MyProcPort()).is_null() && !(*MyProc()).is_null() };
@@ -150,13 +163,17 @@ unsafe extern "C" fn epoll_wait(
         }
     }
     // SAFETY: the arguments are the caller's.
-    unsafe {
+    let sleep = || unsafe {
         call_next!(epoll_wait(
             descriptor: c_int,
             events: *mut libc::epoll_event,
             event_count_max: c_int,
             timeout: c_int
         ) -> c_int)
+    };
+    match get_channel().and_then(|_| get_awaited_row_lock()) {
+        Some(lock) => early_release::wait_for_row_lock(lock, sleep),
+        None => sleep(),
     }
 }
 
@@ -181,10 +198,11 @@ extern "C" fn handle_transaction_event(event: c_int, _argument: *mut c_void) {
     unsafe {
         match event {
             XACT_EVENT_PRE_COMMIT => {
-                let has_changes = *XactLastRecEnd() != 0 && GetTopTransactionIdIfAny() != 0;
-                MUST_BE_DURABLE.store(has_changes, Relaxed);
-                if !has_changes {
-                    early_release::hold_unlogged_commit();
+                let has_xid = GetTopTransactionIdIfAny() != 0;
+                MUST_BE_DURABLE.store(has_xid, Relaxed);
+                // PostgreSQL commits asynchronously if this is zero. The commit record overwrites it.
+                if has_xid && *XactLastRecEnd() == 0 {
+                    *XactLastRecEnd() = 1;
                 }
                 let session_level = *synchronous_commit();
                 if session_level != SYNCHRONOUS_COMMIT_ON {
@@ -199,7 +217,12 @@ extern "C" fn handle_transaction_event(event: c_int, _argument: *mut c_void) {
                 {
                     assert_durable(*XactLastCommitEnd());
                 }
-                early_release::end_transaction();
+                let has_commit_record =
+                    event == XACT_EVENT_COMMIT && GetTopTransactionIdIfAny() != 0;
+                if has_commit_record {
+                    COMMIT_LSN.store(*XactLastCommitEnd(), Relaxed);
+                }
+                early_release::end_transaction(has_commit_record);
                 let session_level = SESSION_COMMIT_LEVEL.swap(SYNCHRONOUS_COMMIT_ON, Relaxed);
                 if session_level != SYNCHRONOUS_COMMIT_ON {
                     set_commit_level(session_level);
@@ -207,6 +230,22 @@ extern "C" fn handle_transaction_event(event: c_int, _argument: *mut c_void) {
             }
             _ => {}
         }
+    }
+}
+
+/// Keeps `CommitTransaction` from returning before its commit record is durable.
+extern "C" fn handle_resource_release(phase: c_int, _: bool, _: bool, _: *mut c_void) {
+    if phase == RESOURCE_RELEASE_AFTER_LOCKS
+        && let lsn @ 1.. = COMMIT_LSN.swap(0, Relaxed)
+        && let Some(channel) = get_channel()
+    {
+        if !MUST_BE_DURABLE.load(Relaxed) {
+            // SAFETY: `lsn` is the end of a record, and the process holds no lightweight lock.
+            unsafe { XLogFlush(lsn) };
+            wal::publish_flushed();
+        }
+        channel.wait_until_durable(get_waiter_index(), lsn);
+        early_release::finish_commit();
     }
 }
 

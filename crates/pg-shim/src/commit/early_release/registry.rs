@@ -1,51 +1,18 @@
 //! The pending commits, in memory that all processes of the server share.
 //!
 //! A commit is entered before it becomes visible. Whoever has seen it, and reads the registry
-//! afterwards, therefore finds it. A hash collision costs a wait or an early release, never more.
+//! afterwards, therefore finds it. A commit whose slot is occupied is not released early.
 
 use commit_channel::get_boot_time_nanoseconds;
-use std::{
-    ops::BitOr,
-    sync::{
-        OnceLock,
-        atomic::{AtomicU32, AtomicU64, Ordering::SeqCst},
-    },
+use std::sync::{
+    OnceLock,
+    atomic::{AtomicI32, AtomicU32, AtomicU64, Ordering::SeqCst},
 };
 
-const RELATION_SLOT_COUNT: usize = u128::BITS as usize;
 const TRANSACTION_SLOT_COUNT: usize = 1024;
 const SUSPENSION_NANOSECONDS: u64 = 20_000_000;
-
-/// A set of relation slots. Each relation hashes to one slot.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct RelationSet(u128);
-
-impl RelationSet {
-    pub const EMPTY: Self = Self(0);
-    pub const ALL: Self = Self(u128::MAX);
-
-    pub fn from_relation(relation_id: u32) -> Self {
-        // Tables take OIDs at regular strides, which a prime modulus spreads over all slots.
-        Self(1 << (relation_id % 127))
-    }
-
-    fn iter_indexes(self) -> impl Iterator<Item = usize> {
-        let mut bits = self.0;
-        std::iter::from_fn(move || {
-            let index = bits.trailing_zeros() as usize;
-            bits &= bits.checked_sub(1)?;
-            Some(index)
-        })
-    }
-}
-
-impl BitOr for RelationSet {
-    type Output = Self;
-
-    fn bitor(self, other: Self) -> Self {
-        Self(self.0 | other.0)
-    }
-}
+/// Bounds how long an earlier workload influences `Registry::wait_balance`.
+const WAIT_BALANCE_MAX: i32 = 256;
 
 /// All zeros are a valid value.
 pub struct Registry {
@@ -53,10 +20,11 @@ pub struct Registry {
     released_lsn: AtomicU64,
     /// No commit is released early before this instant, on `CLOCK_BOOTTIME`.
     suspension_end: AtomicU64,
-    /// Per relation slot, the same as `released_lsn`.
-    change_lsns: [AtomicU64; RELATION_SLOT_COUNT],
-    /// Per relation slot, the same for commits that removed rows.
-    removal_lsns: [AtomicU64; RELATION_SLOT_COUNT],
+    /// The backends that wait for a row lock.
+    lock_waiter_count: AtomicI32,
+    /// The lock waiters at each contended commit, minus the replies that pending commits held. Both
+    /// lose up to one commit latency each. No commit is released early while this is negative.
+    wait_balance: AtomicI32,
     transactions: [TransactionSlot; TRANSACTION_SLOT_COUNT],
 }
 
@@ -113,28 +81,19 @@ impl Registry {
     }
 
     /// Returns false if the commit must keep its locks until it is durable.
-    pub fn try_add_commit(
-        &self,
-        xid: u32,
-        lsn: u64,
-        changed: RelationSet,
-        with_removals: RelationSet,
-    ) -> bool {
+    pub fn try_add_commit(&self, xid: u32, lsn: u64) -> bool {
+        let waiter_count = self.lock_waiter_count.load(SeqCst);
+        let add_waiters = |balance: i32| (balance + waiter_count).min(WAIT_BALANCE_MAX);
+        let balance = add_waiters(self.wait_balance.update(SeqCst, SeqCst, add_waiters));
+        if balance < 0 || get_boot_time_nanoseconds() < self.suspension_end.load(SeqCst) {
+            return false;
+        }
         let slot = self.get_slot(xid);
-        if get_boot_time_nanoseconds() < self.suspension_end.load(SeqCst)
-            || (slot.pending_xid.compare_exchange(0, xid, SeqCst, SeqCst)).is_err()
-        {
+        let reservation = slot.pending_xid.compare_exchange(0, xid, SeqCst, SeqCst);
+        if reservation.is_err() {
             return false;
         }
         slot.commit_lsn.store(lsn, SeqCst);
-        for (lsns, relations) in [
-            (&self.change_lsns, changed),
-            (&self.removal_lsns, with_removals),
-        ] {
-            for index in relations.iter_indexes() {
-                lsns[index].fetch_max(lsn, SeqCst);
-            }
-        }
         self.released_lsn.fetch_max(lsn, SeqCst);
         true
     }
@@ -144,33 +103,20 @@ impl Registry {
         self.get_slot(xid).pending_xid.store(0, SeqCst);
     }
 
+    pub fn add_lock_waiters(&self, count: i32) {
+        self.lock_waiter_count.fetch_add(count, SeqCst);
+    }
+
+    pub fn record_held_reply(&self) {
+        self.wait_balance.fetch_sub(1, SeqCst);
+    }
+
     pub fn suspend_release(&self) {
         let end = get_boot_time_nanoseconds() + SUSPENSION_NANOSECONDS;
         self.suspension_end.store(end, SeqCst);
     }
 
-    /// Returns the commit position of `xid`, unless it is known not to be pending.
-    pub fn find_commit_lsn(&self, xid: u32) -> Option<u64> {
-        let slot = self.get_slot(xid);
-        (slot.pending_xid.load(SeqCst) == xid).then(|| slot.commit_lsn.load(SeqCst))
-    }
-
     pub fn get_released_lsn(&self) -> u64 {
         self.released_lsn.load(SeqCst)
     }
-
-    pub fn get_change_lsn(&self, relations: RelationSet) -> u64 {
-        get_highest_lsn(&self.change_lsns, relations)
-    }
-
-    pub fn get_removal_lsn(&self, relations: RelationSet) -> u64 {
-        get_highest_lsn(&self.removal_lsns, relations)
-    }
-}
-
-fn get_highest_lsn(lsns: &[AtomicU64], relations: RelationSet) -> u64 {
-    let values = relations
-        .iter_indexes()
-        .map(|index| lsns[index].load(SeqCst));
-    values.max().unwrap_or(0)
 }

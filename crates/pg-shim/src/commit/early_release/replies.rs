@@ -1,0 +1,66 @@
+//! Holds a backend's output until every pending commit is durable.
+//!
+//! A commit raises the registry's `released_lsn` before it becomes visible, and a backend reads that
+//! position after it has computed its output. The position therefore covers whatever influenced the
+//! output, by any route. docs/internals/compute.md lists and proves the exemptions.
+
+use super::registry::get_registry;
+use crate::commit::{get_channel, get_waiter_index, output::wait_while_connected};
+use std::{
+    ffi::c_int,
+    sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+};
+
+/// PostgreSQL flushes a long result in pieces of this size.
+const SEND_BUFFER_BYTES: usize = 8192;
+
+postgres_functions! {
+    fn GetTopTransactionIdIfAny() -> u32;
+    fn IsTransactionOrTransactionBlock() -> bool;
+}
+
+/// Whether the latest transaction to end wrote a commit record, and nothing has been sent since.
+static HAS_UNREPORTED_COMMIT: AtomicBool = AtomicBool::new(false);
+/// The transaction ID that this backend had at its latest output, or zero.
+static LAST_REPLY_XID: AtomicU32 = AtomicU32::new(0);
+
+pub fn end_transaction(has_commit_record: bool) {
+    HAS_UNREPORTED_COMMIT.store(has_commit_record, Relaxed);
+}
+
+pub fn has_replied_during(xid: u32) -> bool {
+    LAST_REPLY_XID.load(Relaxed) == xid
+}
+
+/// Waits until `byte_count` bytes of output may leave. Returns false if the session ends first.
+pub fn wait_for_pending_commits(socket: c_int, byte_count: usize) -> bool {
+    let (Some(registry), Some(channel)) = (get_registry(), get_channel()) else {
+        return true;
+    };
+    // SAFETY: both functions read this process's transaction state.
+    let (xid, is_in_transaction) = unsafe {
+        (
+            GetTopTransactionIdIfAny(),
+            IsTransactionOrTransactionBlock(),
+        )
+    };
+    LAST_REPLY_XID.store(xid, Relaxed);
+    // A backend reads only inside a transaction. Its own commit record is durable by now, and
+    // follows the record of every commit that it saw.
+    if HAS_UNREPORTED_COMMIT.swap(false, Relaxed) && !is_in_transaction {
+        return true;
+    }
+    let lsn = registry.get_released_lsn();
+    if lsn <= channel.get_durable_lsn() {
+        return true;
+    }
+    registry.record_held_reply();
+    // A long result would otherwise move one buffer per round trip.
+    if byte_count >= SEND_BUFFER_BYTES {
+        registry.suspend_release();
+    }
+    wait_while_connected(socket, |timeout| {
+        channel.wait_once(get_waiter_index(), lsn, Some(timeout), || false)
+            || lsn <= channel.get_durable_lsn()
+    })
+}

@@ -1,0 +1,50 @@
+//! The conditions under which a backend may exchange bytes with its client.
+//!
+//! A lease that is valid after some output was computed proves that no successor had started by
+//! then. The same check on input keeps a superseded writer from starting any work.
+
+use super::{early_release, get_channel};
+use std::{ffi::c_int, time::Duration};
+
+const DISCONNECT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+
+postgres_variables! {
+    static ProcDiePending: c_int;
+}
+
+/// Waits until `byte_count` bytes of output may leave. Returns false if the session ends first.
+pub fn hold_output(socket: c_int, byte_count: usize) -> bool {
+    // The lease comes last, because it can expire during the other wait.
+    early_release::wait_for_pending_commits(socket, byte_count) && wait_for_lease(socket)
+}
+
+/// Returns false if the session ends first.
+pub fn wait_for_lease(socket: c_int) -> bool {
+    get_channel().is_none_or(|channel| {
+        wait_while_connected(socket, |timeout| {
+            channel.wait_for_lease(timeout) || channel.check_lease()
+        })
+    })
+}
+
+/// Calls `wait_once` with a timeout until it returns true. Returns false if the backend is
+/// terminated or the client disconnects first.
+pub fn wait_while_connected(socket: c_int, wait_once: impl Fn(Duration) -> bool) -> bool {
+    while !wait_once(DISCONNECT_CHECK_INTERVAL) {
+        // SAFETY: a signal handler of this process sets the variable.
+        if unsafe { ProcDiePending().read_volatile() } != 0 || is_disconnected(socket) {
+            return false;
+        }
+    }
+    true
+}
+
+fn is_disconnected(socket: c_int) -> bool {
+    let mut request = libc::pollfd {
+        fd: socket,
+        events: libc::POLLRDHUP,
+        revents: 0,
+    };
+    // SAFETY: `request` is one valid entry.
+    unsafe { libc::poll(&mut request, 1, 0) > 0 }
+}
