@@ -36,7 +36,7 @@ pub struct ServiceOptions {
     #[arg(long, global = true, env = "BUNTING_API_CA", value_name = "FILE")]
     api_ca: Option<PathBuf>,
     #[command(flatten)]
-    directory: DataDirectory,
+    pub directory: DataDirectory,
 }
 
 pub struct Service {
@@ -46,6 +46,11 @@ pub struct Service {
 }
 
 impl ServiceOptions {
+    /// Returns false if the service is the local cluster.
+    pub fn has_api_url(&self) -> bool {
+        self.api_url.iter().any(|url| !url.trim().is_empty())
+    }
+
     pub fn connect_service(&self) -> anyhow::Result<Service> {
         let token = std::env::var("BUNTING_API_TOKEN")
             .ok()

@@ -24,6 +24,9 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 pub use report::Report;
 use systems::{Peer, System};
 
+/// The object store's read bandwidth in `bench dense`, at which downloading the database cannot win.
+const DENSE_READ_MB_PER_SECOND: u32 = 200;
+
 #[derive(clap::Args)]
 #[group(skip)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -36,6 +39,8 @@ pub struct Options {
 
 #[derive(clap::Subcommand)]
 enum Scenario {
+    /// Commits, restores and scattered reads on a large database with random keys and a small cache
+    Dense(Box<DenseOptions>),
     /// Restore, scan and point reads with empty page node and compute caches
     Cold(WithSetup<scenarios::cold::Options>),
     /// Wake of a suspended branch, to the first query result
@@ -65,6 +70,18 @@ struct WithSetup<T: clap::Args> {
     setup: Setup,
 }
 
+#[derive(clap::Args)]
+#[group(skip)]
+struct DenseOptions {
+    #[command(flatten)]
+    options: WithSetup<scenarios::dense::Options>,
+    /// Use the running cluster, which keeps the tenant dense for the next run
+    #[arg(long = "running")]
+    uses_running_cluster: bool,
+    #[command(flatten)]
+    service: api_client::ServiceOptions,
+}
+
 /// The systems to measure and their configuration.
 #[derive(clap::Args)]
 struct Setup {
@@ -78,6 +95,12 @@ struct Setup {
     /// Where to create the temporary directory. Commit latency depends on this disk
     #[arg(long, value_name = "DIR", default_value = "/var/tmp")]
     directory: PathBuf,
+    /// Where to keep the object store's files instead, such as /dev/shm
+    #[arg(long, value_name = "DIR")]
+    object_store_directory: Option<PathBuf>,
+    /// Measure this bunting binary, such as an earlier release [default: this one]
+    #[arg(long, value_name = "PATH")]
+    binary: Option<PathBuf>,
     /// PostgreSQL's shared buffers, the same for every system
     #[arg(long, env = "BUNTING_SHARED_BUFFERS", default_value = "256MiB")]
     shared_buffers: ByteSize,
@@ -110,6 +133,15 @@ pub async fn run_benchmark(mut options: Options) -> anyhow::Result<Report> {
     use scenarios::{cold, main_job, pgbench, wake};
     match &mut options.scenario {
         None => measure_systems(&options.main_job, main_job::run_scenario).await,
+        Some(Scenario::Dense(dense)) => {
+            let faults = &mut dense.options.setup.faults;
+            if *faults == FaultRule::default() {
+                faults.method = Some(local_s3::Method::Get);
+                faults.bandwidth_mb = std::num::NonZeroU32::new(DENSE_READ_MB_PER_SECOND);
+            }
+            let running = dense.uses_running_cluster.then_some(&dense.service);
+            measure_systems_on(&dense.options, running, scenarios::dense::run_scenario).await
+        }
         Some(Scenario::Cold(options)) => measure_systems(options, cold::run_scenario).await,
         Some(Scenario::Failover(options)) => {
             scenarios::failover::add_spare_nodes(&mut options.setup.cluster);
@@ -137,9 +169,18 @@ pub async fn run_benchmark(mut options: Options) -> anyhow::Result<Report> {
     }
 }
 
-/// Runs a scenario on each system in turn, so that they never compete for the machine.
 async fn measure_systems<T: clap::Args>(
     options: &WithSetup<T>,
+    run_scenario: impl AsyncFn(&System, &T) -> anyhow::Result<report::Figures>,
+) -> anyhow::Result<Report> {
+    measure_systems_on(options, None, run_scenario).await
+}
+
+/// Runs a scenario on each system in turn, so that they never compete for the machine. Without
+/// `running`, Bunting is a temporary cluster.
+async fn measure_systems_on<T: clap::Args>(
+    options: &WithSetup<T>,
+    running: Option<&api_client::ServiceOptions>,
     run_scenario: impl AsyncFn(&System, &T) -> anyhow::Result<report::Figures>,
 ) -> anyhow::Result<Report> {
     let setup = &options.setup;
@@ -150,7 +191,7 @@ async fn measure_systems<T: clap::Args>(
         .chain(setup.peers.iter().copied().map(Some))
     {
         let name = peer.map_or("bunting", Peer::get_name);
-        let system = System::start(peer, setup).await?;
+        let system = System::start(peer, setup, running).await?;
         eprintln!("{name}: started in {}", system.get_directory().display());
         let result = run_scenario(&system, &options.scenario).await;
         if result.is_err() {

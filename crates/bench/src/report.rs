@@ -19,6 +19,10 @@ impl Figures {
         self.0.push((name.into(), value));
     }
 
+    pub fn append_figures(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+
     /// Adds `NAME_p50_ms`, `NAME_p99_ms` and `NAME_max_ms`.
     pub fn add_latencies(&mut self, name: &str, mut samples: Vec<Duration>) {
         samples.sort_unstable();

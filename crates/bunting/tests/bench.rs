@@ -46,6 +46,22 @@ async fn main_job_reports_bunting_and_the_peer() {
 }
 
 #[tokio::test]
+async fn dense_scenario_checks_every_plan() {
+    let options = "--size=10MB --clients=8 --rate=200 --duration=2s --warm-up=2s --restores=1";
+    let report = run_bench(&format!("dense {options}")).await;
+    let names = [
+        "tps",
+        "restore_p99_ms",
+        "index_forward.source_ms",
+        "nested_loop.warm_ms",
+        "toast.cold_pages",
+        "first_scan.cold_ms",
+        "promotion.mean_percent",
+    ];
+    assert_positive(&report["bunting"], &names);
+}
+
+#[tokio::test]
 async fn cold_scenario_reports_restores_and_reads() {
     let report = run_bench(&format!("cold {SMALL_LEDGER} --restores=2")).await;
     let names = [

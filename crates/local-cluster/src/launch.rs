@@ -31,6 +31,10 @@ pub struct Launcher {
     pub environment: BTreeMap<String, String>,
     /// Further settings for single nodes, by node name.
     pub node_environments: BTreeMap<String, BTreeMap<String, String>>,
+    /// Runs the object store, so that an older `binary` can be measured against the same store.
+    pub object_store_binary: PathBuf,
+    /// Holds the object store's files instead of the cluster's directory.
+    pub object_store_directory: Option<PathBuf>,
 }
 
 impl Launcher {
@@ -44,6 +48,8 @@ impl Launcher {
                 .filter(|(name, _)| name.starts_with("BUNTING_"))
                 .collect(),
             node_environments: BTreeMap::new(),
+            object_store_binary: std::env::current_exe()?,
+            object_store_directory: None,
         })
     }
 
@@ -215,7 +221,14 @@ impl Launcher {
     fn build_command(&self, cluster: &LocalCluster, node: &NodeConfiguration) -> Command {
         let configuration = &cluster.configuration;
         let store = &configuration.object_store;
-        let mut command = Command::new(&self.binary);
+        let (binary, directory) = match node.role {
+            Role::ObjectStore => (
+                &self.object_store_binary,
+                self.object_store_directory.as_ref(),
+            ),
+            _ => (&self.binary, None),
+        };
+        let mut command = Command::new(binary);
         command
             .envs(&configuration.environment)
             .envs(&self.environment)
@@ -238,7 +251,7 @@ impl Launcher {
         command.arg(format!("--listen={}", node.get_internal_address()));
         command
             .arg("--data-dir")
-            .arg(cluster.directory.join(&node.name));
+            .arg(directory.unwrap_or(&cluster.directory).join(&node.name));
         add_role_arguments(&mut command, configuration, node);
         command
     }

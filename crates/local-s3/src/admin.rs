@@ -46,8 +46,8 @@ pub(crate) async fn handle_admin_request(
                 serde_json::from_slice(&body).map_err(S3Error::invalid_argument)?;
             tracing::info!(?rule, "injecting faults");
             let mut rules = state.fault_rules.write();
-            rules.retain(|old| (old.method, &old.prefix) != (rule.method, &rule.prefix));
-            rules.push(rule);
+            rules.retain(|old| (old.rule.method, &old.rule.prefix) != (rule.method, &rule.prefix));
+            rules.push(rule.into());
         }
         ("DELETE", _) => {
             tracing::info!("returning to the default profile");
@@ -55,7 +55,8 @@ pub(crate) async fn handle_admin_request(
         }
         _ => {}
     }
-    Ok(Json(&*state.fault_rules.read()).into_response())
+    let rules = state.fault_rules.read();
+    Ok(Json(Vec::from_iter(rules.iter().map(|active| &active.rule))).into_response())
 }
 
 /// Controls the processes of one local object store together.
@@ -76,12 +77,15 @@ impl AdminClient {
         })
     }
 
-    /// Returns the rules now in force.
+    /// Returns the rules now in force. Each process gets an equal share of the rule's bandwidth.
     pub async fn inject_faults(&self, rule: &FaultRule) -> anyhow::Result<Vec<FaultRule>> {
-        let mut responses = self
-            .call_endpoints(reqwest::Method::POST, FAULTS_PATH, Some(rule))
-            .await?;
-        Ok(responses.pop().unwrap_or_default())
+        let process_count = self.count_processes()?;
+        let share = FaultRule {
+            bandwidth_mb: rule.bandwidth_mb.map(|rate| rate.div_ceil(process_count)),
+            ..rule.clone()
+        };
+        self.exchange_rules(reqwest::Method::POST, Some(&share))
+            .await
     }
 
     pub async fn clear_faults(&self) -> anyhow::Result<()> {
@@ -91,10 +95,29 @@ impl AdminClient {
     }
 
     pub async fn get_faults(&self) -> anyhow::Result<Vec<FaultRule>> {
-        let mut responses = self
-            .call_endpoints(reqwest::Method::GET, FAULTS_PATH, None)
-            .await?;
-        Ok(responses.pop().unwrap_or_default())
+        self.exchange_rules(reqwest::Method::GET, None).await
+    }
+
+    fn count_processes(&self) -> anyhow::Result<std::num::NonZeroU32> {
+        Ok(u32::try_from(self.endpoints.len())?.try_into()?)
+    }
+
+    /// Returns the rules with the bandwidth of all processes together.
+    async fn exchange_rules(
+        &self,
+        method: reqwest::Method,
+        rule: Option<&FaultRule>,
+    ) -> anyhow::Result<Vec<FaultRule>> {
+        let process_count = self.count_processes()?;
+        let mut responses = self.call_endpoints(method, FAULTS_PATH, rule).await?;
+        let mut rules: Vec<FaultRule> = responses.pop().unwrap_or_default();
+        for rate in rules
+            .iter_mut()
+            .filter_map(|rule| rule.bandwidth_mb.as_mut())
+        {
+            *rate = rate.saturating_mul(process_count);
+        }
+        Ok(rules)
     }
 
     pub async fn get_statistics(&self) -> anyhow::Result<Statistics> {

@@ -1,15 +1,17 @@
 //! The default latency profile, and the faults that can be injected on top of it.
 
 use std::f64::consts::TAU;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+use crate::bandwidth::SharedLink;
 
 const LATENCY_MEDIAN_SECONDS: f64 = 0.020;
 const LATENCY_P99_SECONDS: f64 = 0.100;
 /// The 99th percentile of the standard normal distribution.
 const NORMAL_P99: f64 = 2.326_348;
-const BYTES_PER_SECOND: f64 = 100e6;
 const DEFAULT_WRITE_DELAY_MS: u32 = 2000;
 
 #[derive(
@@ -45,6 +47,9 @@ pub struct FaultRule {
     /// A fixed time to first byte, instead of the default profile's distribution
     #[arg(long, value_name = "N")]
     pub latency_ms: Option<u32>,
+    /// The MB per second that all these requests share
+    #[arg(long, value_name = "N")]
+    pub bandwidth_mb: Option<std::num::NonZeroU32>,
     /// Share of requests that get status 500 and have no effect
     #[arg(long, value_name = "P", default_value_t, value_parser = parse_rate)]
     pub error_rate: f64,
@@ -89,6 +94,21 @@ impl FaultRule {
     }
 }
 
+/// A rule in force.
+pub(crate) struct ActiveRule {
+    pub rule: FaultRule,
+    link: Option<Arc<SharedLink>>,
+}
+
+impl From<FaultRule> for ActiveRule {
+    fn from(rule: FaultRule) -> Self {
+        let link = rule
+            .bandwidth_mb
+            .map(|rate| Arc::new(SharedLink::new(rate.get())));
+        Self { rule, link }
+    }
+}
+
 /// What happens to one request.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Fault {
@@ -101,8 +121,9 @@ pub(crate) enum Fault {
 }
 
 /// The random choices for one request.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Injection {
+    pub links: Vec<Arc<SharedLink>>,
     pub latency: Duration,
     pub fault: Option<Fault>,
     pub list_page_size: usize,
@@ -110,18 +131,24 @@ pub(crate) struct Injection {
 }
 
 pub(crate) fn draw_injection(
-    rules: &[FaultRule],
+    rules: &[ActiveRule],
     method: Method,
     keys: &[String],
     is_conditional: bool,
 ) -> Injection {
     let rules = rules
         .iter()
-        .filter(|rule| rule.matches_request(method, keys));
+        .filter(|active| active.rule.matches_request(method, keys));
+    let links = rules
+        .clone()
+        .filter_map(|active| active.link.clone())
+        .collect();
+    let rules = rules.map(|active| &active.rule);
     let latency_ms = rules.clone().filter_map(|rule| rule.latency_ms).max();
     let page_size = rules.clone().filter_map(|rule| rule.list_page_size).min();
     let mut faults = (rules.clone()).filter_map(|rule| draw_fault(rule, method, is_conditional));
     Injection {
+        links,
         latency: latency_ms.map_or_else(draw_latency, |ms| Duration::from_millis(ms.into())),
         fault: match rules.clone().any(|rule| rule.outage) {
             true => Some(Fault::Outage),
@@ -158,10 +185,6 @@ fn draw_latency() -> Duration {
     let normal = radius * (TAU * rand::random::<f64>()).cos();
     let sigma = (LATENCY_P99_SECONDS / LATENCY_MEDIAN_SECONDS).ln() / NORMAL_P99;
     Duration::from_secs_f64(LATENCY_MEDIAN_SECONDS * (sigma * normal).exp())
-}
-
-pub(crate) fn get_transfer_time(byte_count: u64) -> Duration {
-    Duration::from_secs_f64(byte_count as f64 / BYTES_PER_SECOND)
 }
 
 #[cfg(test)]

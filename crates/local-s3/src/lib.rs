@@ -4,6 +4,7 @@
 //! ListObjectsV2, DeleteObject and DeleteObjects, on one bucket with path-style addresses.
 
 mod admin;
+mod bandwidth;
 mod error;
 mod faults;
 mod listing;

@@ -14,8 +14,8 @@ use jiff::Timestamp;
 use quick_xml::escape::escape;
 use tokio::time::{Instant, sleep_until};
 
+use crate::bandwidth::{SharedLink, get_transfer_time, reserve_links};
 use crate::error::S3Error;
-use crate::faults::get_transfer_time;
 use crate::listing::{ListQuery, Listing};
 use crate::storage::{OpenObject, read_range};
 
@@ -37,11 +37,12 @@ pub(crate) fn resolve_range(header: &str, size: u64) -> Result<Range<u64>, S3Err
     })
 }
 
-/// The body is paced at the profile's transfer rate from `first_byte_at`.
+/// The body is paced at the profile's transfer rate from `first_byte_at`, and shares `links`.
 pub(crate) fn build_object_response(
     object: OpenObject,
     range: Option<Range<u64>>,
     first_byte_at: Instant,
+    links: Vec<Arc<SharedLink>>,
 ) -> Response {
     let size = object.metadata.len();
     let modified_at = get_modification_time(&object.metadata);
@@ -57,16 +58,22 @@ pub(crate) fn build_object_response(
     let range = range.unwrap_or(0..size);
     response
         .header("content-length", range.end - range.start)
-        .body(stream_body(Arc::new(object), range, first_byte_at))
+        .body(stream_body(Arc::new(object), range, first_byte_at, links))
         .expect("the headers are valid")
 }
 
-fn stream_body(object: Arc<OpenObject>, range: Range<u64>, first_byte_at: Instant) -> Body {
+fn stream_body(
+    object: Arc<OpenObject>,
+    range: Range<u64>,
+    first_byte_at: Instant,
+    links: Vec<Arc<SharedLink>>,
+) -> Body {
     let offsets = stream::iter(range.clone().step_by(CHUNK_BYTES as usize));
     Body::from_stream(offsets.then(move |offset| {
         let object = object.clone();
         let end = range.end.min(offset + CHUNK_BYTES);
         let due_at = first_byte_at + get_transfer_time(end - range.start);
+        let due_at = due_at.max(reserve_links(&links, end - offset));
         async move {
             let chunk = match &object.content {
                 Some(content) => content.slice(offset as usize..end as usize),

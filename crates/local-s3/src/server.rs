@@ -18,11 +18,12 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::bandwidth::{get_transfer_time, reserve_links};
 use crate::error::S3Error;
-use crate::faults::{Fault, Injection, draw_injection, get_transfer_time};
+use crate::faults::{ActiveRule, Fault, Injection, draw_injection};
 use crate::operation::Operation;
 use crate::storage::{Precondition, Storage};
-use crate::{FaultRule, Method, Options, Statistics, admin, listing, response, signature};
+use crate::{Method, Options, Statistics, admin, listing, response, signature};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -34,7 +35,7 @@ pub struct Server {
 
 pub(crate) struct State {
     pub options: Options,
-    pub fault_rules: RwLock<Vec<FaultRule>>,
+    pub fault_rules: RwLock<Vec<ActiveRule>>,
     pub statistics: Mutex<Statistics>,
     storage: Storage,
 }
@@ -123,15 +124,19 @@ async fn run_operation(
         counter.fault_count += u64::from(injection.fault.is_some());
     }
     // The real disk time overlaps the injected time, so it adds nothing unless it is longer.
-    let respond_at = arrived_at + get_transfer_time(upload_size) + injection.latency;
+    let mut uploaded_at = arrived_at + get_transfer_time(upload_size);
+    if upload_size > 0 && !injection.links.is_empty() {
+        uploaded_at = uploaded_at.max(reserve_links(&injection.links, upload_size));
+    }
+    let (respond_at, fault) = (uploaded_at + injection.latency, injection.fault);
     let mut execution = Execution {
         state,
-        injection,
         apply_at: respond_at - injection.latency / 2,
+        injection,
         respond_at,
     };
     let refuse = |status, code| Some(Err(S3Error::new(status, code, "injected fault")));
-    let result = match injection.fault {
+    let result = match fault {
         None => Some(execution.execute_operation(operation).await),
         Some(Fault::Outage) => refuse(503, "ServiceUnavailable"),
         Some(Fault::Throttle) => refuse(503, "SlowDown"),
@@ -231,6 +236,7 @@ impl Execution {
             object,
             range,
             self.respond_at,
+            self.injection.links.clone(),
         ))
     }
 

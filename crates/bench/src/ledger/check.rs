@@ -8,7 +8,7 @@ use futures::TryStreamExt;
 use jiff::Timestamp;
 use tokio_postgres::{Client, Row};
 
-use super::{INITIAL_WRITER, Ledger};
+use super::{INITIAL_WRITER, Ledger, Schema};
 
 const RANDOM_SAMPLE_SIZE: usize = 20;
 const ACCOUNT_COLUMNS: &str = "a.id, a.writer, a.sequence, a.balance, a.payload";
@@ -86,10 +86,19 @@ impl Ledger {
         Ok(prefixes)
     }
 
-    /// Checks every row of a database that has no running writer, and records the outcome of the
+    /// A full check of the dense schema would take minutes, and empty the compute's cache.
+    pub(crate) fn get_final_depth(&self) -> Depth {
+        match self.schema {
+            Schema::Simple => Depth::Full,
+            Schema::Dense => Depth::Sample,
+        }
+    }
+
+    /// Checks a database that has no running writer, and records the outcome of the
     /// transactions that got no answer, so that a new load can continue the history.
     pub async fn check_and_reconcile(&self, client: &Client) -> anyhow::Result<()> {
-        self.reconcile_database(client, Depth::Full).await
+        self.reconcile_database(client, self.get_final_depth())
+            .await
     }
 
     pub(crate) async fn reconcile_database(
@@ -109,7 +118,7 @@ impl Ledger {
         Ok(())
     }
 
-    async fn read_prefixes(&self, client: &Client) -> anyhow::Result<Vec<usize>> {
+    pub(super) async fn read_prefixes(&self, client: &Client) -> anyhow::Result<Vec<usize>> {
         let sql = "SELECT (SELECT coalesce(max(sequence) + 1, 0) FROM events WHERE writer = id)
                    FROM generate_series(0, $1::integer - 1) id ORDER BY id";
         let rows = client.query(sql, &[&(self.commits.len() as i32)]).await?;
@@ -131,7 +140,11 @@ impl Ledger {
     }
 
     /// Calls `visit` with the writer, sequence and account of each transaction in `prefixes`.
-    fn visit_transactions(&self, prefixes: &[usize], mut visit: impl FnMut(i32, i64, i32)) {
+    pub(super) fn visit_transactions(
+        &self,
+        prefixes: &[usize],
+        mut visit: impl FnMut(i32, i64, i32),
+    ) {
         for ((writer, commits), length) in (0..).zip(self.commits.iter()).zip(prefixes) {
             // A copy, so that a running writer does not wait for the lock.
             let commits = commits.lock()[..*length].to_vec();

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Statement};
 
-use super::{Commit, Ledger};
+use super::{Commit, Ledger, Schema, dense};
 
 const WRITERS_PER_THREAD: usize = 24;
 /// A prime above every account count. Multiplying by it spreads the busy accounts over the table.
@@ -142,9 +142,10 @@ impl Writer {
         options: LoadOptions,
     ) -> anyhow::Result<Self> {
         let client = crate::connect_client(url).await?;
-        let texts = match options.is_interactive {
-            true => vec![UPDATE.to_owned(), INSERT.to_owned()],
-            false => vec![format!("WITH updated AS ({UPDATE}) {INSERT}")],
+        let texts = match ledger.schema {
+            Schema::Dense => vec![dense::TRANSACTION.to_owned()],
+            Schema::Simple if options.is_interactive => vec![UPDATE.to_owned(), INSERT.to_owned()],
+            Schema::Simple => vec![format!("WITH updated AS ({UPDATE}) {INSERT}")],
         };
         let statements = try_join_all(texts.iter().map(|text| client.prepare(text))).await?;
         Ok(Self {
@@ -228,7 +229,19 @@ impl Writer {
     async fn change_account(&self, sequence: i64, account: i32) -> anyhow::Result<()> {
         let amount = self.ledger.generate_amount(self.id, sequence);
         let payload = self.ledger.generate_payload(self.id, sequence);
-        let values: [&(dyn ToSql + Sync); 5] = [&self.id, &sequence, &account, &amount, &payload];
+        let mut values: Vec<&(dyn ToSql + Sync)> =
+            vec![&self.id, &sequence, &account, &amount, &payload];
+        let dense_values = (self.ledger.schema == Schema::Dense).then(|| {
+            (
+                self.ledger
+                    .generate_id(dense::Field::InvoiceId, account.into()),
+                self.ledger.generate_payment_id(self.id, sequence),
+                self.ledger.generate_profile(self.id, sequence),
+            )
+        });
+        if let Some((invoice_id, payment_id, profile)) = &dense_values {
+            values.extend_from_slice(&[invoice_id, payment_id, profile]);
+        }
         for statement in &self.statements {
             let values = &values[..statement.params().len()];
             self.client.execute(statement, values).await?;

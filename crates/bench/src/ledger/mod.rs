@@ -6,6 +6,9 @@
 //! prefixes determine every row.
 
 mod check;
+mod dense;
+mod dense_loader;
+mod dense_queries;
 mod load;
 
 use std::pin::pin;
@@ -20,6 +23,7 @@ use tokio_postgres::binary_copy::BinaryCopyInWriter;
 use tokio_postgres::types::Type;
 
 pub use check::Depth;
+pub(crate) use dense_queries::{Plan, Query};
 pub use load::{Load, LoadOptions};
 
 const PAYLOAD_BYTES: usize = 2208;
@@ -51,9 +55,18 @@ pub struct Commit {
     pub acknowledged_at: i64,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Schema {
+    /// The two tables of `SCHEMA`.
+    Simple,
+    /// The tables of `dense_schema.sql`, over which `accounts` and `events` are views.
+    Dense,
+}
+
 /// The history of one branch. Clones share it.
 #[derive(Clone)]
 pub struct Ledger {
+    schema: Schema,
     seed: u64,
     account_count: i32,
     /// How far the clock that stamps commits may differ from this machine's, in microseconds.
@@ -70,6 +83,7 @@ impl Ledger {
         writer_count: usize,
     ) -> anyhow::Result<Self> {
         let ledger = Self {
+            schema: Schema::Simple,
             seed: rand::random(),
             account_count,
             clock_tolerance: 0,
@@ -178,16 +192,24 @@ impl Ledger {
             .random_range(1..1_000_000)
     }
 
-    /// New for each transaction, and compresses about 2:1: of each 64 bytes, 30 are random.
     fn generate_payload(&self, writer: i32, sequence: i64) -> Vec<u8> {
+        let length = match self.schema {
+            Schema::Simple => PAYLOAD_BYTES,
+            Schema::Dense => dense::PAYLOAD_BYTES,
+        };
+        self.generate_bytes(writer, sequence, length)
+    }
+
+    /// New for each transaction, and compresses about 2:1: of each 64 bytes, 30 are random.
+    fn generate_bytes(&self, writer: i32, sequence: i64, length: usize) -> Vec<u8> {
         const FIELD: &[u8; 64] =
             br#"______________________________","status":"settled","reference":""#;
         let mut generator = self.create_generator(writer, sequence);
-        let mut payload = FIELD.repeat(PAYLOAD_BYTES.div_ceil(FIELD.len()));
+        let mut payload = FIELD.repeat(length.div_ceil(FIELD.len()));
         for field in payload.chunks_mut(FIELD.len()) {
             generator.fill_bytes(&mut field[..30]);
         }
-        payload.truncate(PAYLOAD_BYTES);
+        payload.truncate(length);
         payload
     }
 }

@@ -8,19 +8,19 @@ use local_cluster::{Role, Signal};
 use tokio::time::sleep;
 
 use super::{LedgerOptions, OpenCopy, add_restore_figures, choose_early_instant};
-use crate::ledger::{Commit, Depth};
-use crate::report::Figures;
+use crate::ledger::{Commit, Depth, Ledger};
+use crate::report::{Figures, find_percentile};
 use crate::systems::{Database, System};
 use crate::usage::{Usage, add_peak_memory};
 
 const LAG_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
-const WARM_UP_TIME: Duration = Duration::from_secs(3);
+const LATENCY_PERIOD: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 #[group(skip)]
 pub(crate) struct Options {
     #[command(flatten)]
-    ledger: LedgerOptions,
+    pub ledger: LedgerOptions,
     /// Restores, started at even intervals during the load
     #[arg(long = "restores", value_name = "N", default_value_t = 30)]
     restore_count: u32,
@@ -38,17 +38,38 @@ pub(crate) struct Options {
     oldest_percent: u8,
 }
 
-pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::Result<Figures> {
-    let (restore_count, burst_size) = match system.is_peer() {
-        true => (options.peer_restore_count, 1),
-        false => (options.restore_count, options.burst_size),
-    };
-    let duration = options.ledger.duration;
-    let (source, ledger) = options.ledger.create_ledger(system).await?;
-    if restore_count > 0 {
-        system.enable_restores(&source).await?;
+impl Options {
+    /// Returns the number of bursts, and the restores in each.
+    fn count_restores(&self, system: &System) -> (u32, u32) {
+        if system.is_peer() {
+            (self.peer_restore_count, 1)
+        } else {
+            (self.restore_count, self.burst_size)
+        }
     }
-    system.finish_loading().await?;
+
+    pub async fn finish_loading(&self, system: &System, source: &Database) -> anyhow::Result<()> {
+        if self.count_restores(system).0 > 0 {
+            system.enable_restores(source).await?;
+        }
+        system.finish_loading().await
+    }
+}
+
+pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::Result<Figures> {
+    let (source, ledger) = options.ledger.create_ledger(system).await?;
+    options.finish_loading(system, &source).await?;
+    measure_commits(system, options, &source, &ledger).await
+}
+
+pub(crate) async fn measure_commits(
+    system: &System,
+    options: &Options,
+    source: &Database,
+    ledger: &Ledger,
+) -> anyhow::Result<Figures> {
+    let (restore_count, burst_size) = options.count_restores(system);
+    let duration = options.ledger.duration;
     let clients = [crate::connect_client(&source.url).await?];
     eprintln!(
         "committing for {duration:?}, with {} restores",
@@ -58,9 +79,8 @@ pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::
     let load = ledger
         .start_load(&source.url, options.ledger.get_load_options())
         .await?;
-    sleep(WARM_UP_TIME).await;
+    sleep(options.ledger.warm_up).await;
 
-    let (source, ledger) = (&source, &ledger);
     let measure_load = async {
         let (before, start) = (Usage::sample(system, &clients).await?, Timestamp::now());
         let lags = sample_ingest_lag(system, source, &clients[0], duration).await?;
@@ -102,6 +122,9 @@ pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::
         commits.len() as f64 / end.duration_since(start).as_secs_f64(),
     );
     figures.add_latencies("commit", commits.iter().map(get_latency).collect());
+    if let Some(latency) = find_worst_p99(ledger, start, end) {
+        figures.add_figure("commit_worst_10s_p99_ms", latency.as_secs_f64() * 1e3);
+    }
     let (restores, periods): (Vec<_>, Vec<_>) = bursts.into_iter().unzip();
     add_restore_figures(&mut figures, "restore", &restores.concat());
     if burst_size > 1 {
@@ -121,16 +144,32 @@ pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::
         }
     }
 
-    eprintln!("checking every row");
+    eprintln!("checking the rows");
     if !system.is_peer() {
         // The time of this restore shows how far the page service is behind.
         let copy = OpenCopy::restore(system, source, ledger, end).await?;
-        let [.., time] = copy.check_and_delete(system, ledger, Depth::Full).await?;
+        let [.., time] = copy
+            .check_and_delete(system, ledger, ledger.get_final_depth())
+            .await?;
         figures.add_figure("restore_of_end_ms", time.as_secs_f64() * 1e3);
     }
     ledger.check_and_reconcile(&clients[0]).await?;
     add_peak_memory(system, &mut figures).await?;
     Ok(figures)
+}
+
+/// Returns the highest 99th percentile of the commit latency in any `LATENCY_PERIOD`.
+fn find_worst_p99(ledger: &Ledger, start: Timestamp, end: Timestamp) -> Option<Duration> {
+    let starts = std::iter::successors(Some(start), |start| Some(*start + LATENCY_PERIOD));
+    let percentiles = starts
+        .take_while(|start| *start + LATENCY_PERIOD <= end)
+        .map(|start| {
+            let commits = ledger.find_commits(start, start + LATENCY_PERIOD);
+            let mut latencies: Vec<Duration> = commits.iter().map(get_latency).collect();
+            latencies.sort_unstable();
+            find_percentile(&latencies, 99).unwrap_or(LATENCY_PERIOD)
+        });
+    percentiles.max()
 }
 
 /// Returns after `duration`, with samples of how many bytes the first page shard was behind.

@@ -2,6 +2,7 @@
 
 mod backlog;
 pub(crate) mod cold;
+pub(crate) mod dense;
 pub(crate) mod failover;
 pub(crate) mod ingest;
 pub(crate) mod main_job;
@@ -12,6 +13,8 @@ pub(crate) mod wake;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use api_client::Method;
+use bytesize::ByteSize;
 use clap::value_parser;
 use jiff::Timestamp;
 use tokio_postgres::Client;
@@ -19,12 +22,24 @@ use tokio_postgres::Client;
 use crate::ledger::{Depth, Ledger, LoadOptions, choose_instant};
 use crate::systems::{Database, System};
 
+/// The ratio of the dense database's size to its compute's cache.
+const DENSE_CACHE_RATIO: u64 = 20;
+const CACHE_BYTES_MIN: u64 = 32 << 20;
+/// How far the clocks of separate machines may differ.
+const REMOTE_CLOCK_TOLERANCE: Duration = Duration::from_millis(500);
+
 /// The size and the load of the ledger workload.
 #[derive(clap::Args)]
 pub(crate) struct LedgerOptions {
     /// Rows in the accounts table, at 4 kB each
     #[arg(long = "accounts", value_name = "N", default_value_t = 250_000, value_parser = value_parser!(i32).range(1..))]
     account_count: i32,
+    /// Instead of the accounts table, load the schema of `bench dense` at this size
+    #[arg(long = "size", value_name = "SIZE")]
+    dense_size: Option<ByteSize>,
+    /// How long the load runs before it is measured
+    #[arg(long, default_value = "3s", value_parser = humantime::parse_duration)]
+    warm_up: Duration,
     /// Connections that commit
     #[arg(long = "clients", value_name = "N", default_value_t = 96, value_parser = value_parser!(u16).range(1..))]
     client_count: u16,
@@ -49,10 +64,51 @@ impl LedgerOptions {
     }
 
     async fn create_ledger(&self, system: &System) -> anyhow::Result<(Database, Ledger)> {
+        if let Some(size) = self.dense_size {
+            return self.create_dense_ledger(system, size.as_u64()).await;
+        }
         let database = system.create_database("ledger").await?;
         eprintln!("loading {} accounts", self.account_count);
         let ledger = Ledger::create(&database.url, self.account_count, self.client_count.into());
         let ledger = ledger.await?;
+        Ok((database, ledger))
+    }
+
+    /// Loads the tenant unless an earlier run has, and then shrinks its compute's cache.
+    async fn create_dense_ledger(
+        &self,
+        system: &System,
+        size_bytes: u64,
+    ) -> anyhow::Result<(Database, Ledger)> {
+        let database = system.create_database("dense").await?;
+        let (client, writer_count) = (
+            crate::connect_client(&database.url).await?,
+            self.client_count.into(),
+        );
+        let mut ledger = match Ledger::open_dense(&client, writer_count).await? {
+            Some(ledger) => ledger,
+            None => {
+                let ledger = Ledger::create_dense(&database.url, size_bytes, writer_count).await?;
+                if !system.is_peer() {
+                    let cache_bytes = (size_bytes / DENSE_CACHE_RATIO).max(CACHE_BYTES_MIN);
+                    let settings = serde_json::json!({
+                        "disk_budget_bytes": cache_bytes,
+                        "shared_buffers_bytes": (cache_bytes / 4).clamp(16 << 20, 4 << 30),
+                    });
+                    system
+                        .call_api(Method::PATCH, &["tenants", "dense", "settings"], &settings)
+                        .await?;
+                    let path = ["tenants", "dense", "branches", "main", "compute", "restart"];
+                    system
+                        .call_api(Method::POST, &path, &serde_json::json!({}))
+                        .await?;
+                }
+                ledger
+            }
+        };
+        if system.is_remote() {
+            ledger = ledger.with_clock_tolerance(REMOTE_CLOCK_TOLERANCE);
+        }
         Ok((database, ledger))
     }
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use api_client::{Method, Service};
+use api_client::Service;
 use jiff::Timestamp;
 use local_cluster::{
     ClusterOptions, Launcher, LocalCluster, NodeConfiguration, PortBlock, ProcessId, Role, Signal,
@@ -17,7 +17,7 @@ use serde_json::Value;
 use tokio::process::Command;
 use types::ComputeSpec;
 
-use super::{CERTIFICATE_FILE, Database, KEY_FILE, delay};
+use super::{CERTIFICATE_FILE, Database, KEY_FILE, delay, service};
 use crate::Setup;
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -28,19 +28,29 @@ pub(crate) struct Bunting {
     cluster: LocalCluster,
     faults: FaultRule,
     killed_nodes: Vec<String>,
-    /// `None` if restores use the command line.
-    service: Option<Service>,
+    pub(super) service: Service,
+    /// Whether restores use `service` instead of the command line.
+    uses_api: bool,
     _ports: PortBlock,
 }
 
 impl Bunting {
-    pub async fn start(directory: &Path, setup: &Setup) -> anyhow::Result<Self> {
+    /// Creates the cluster in `directory`, or uses the one that is there.
+    pub async fn start(
+        directory: &Path,
+        object_store_directory: Option<&Path>,
+        setup: &Setup,
+    ) -> anyhow::Result<Self> {
         let ports = PortBlock::reserve()?;
         let options = ClusterOptions {
             base_port: setup.cluster.base_port.or(Some(ports.base_port)),
             ..setup.cluster.clone()
         };
         let mut launcher = Launcher::from_current_process()?;
+        if let Some(binary) = &setup.binary {
+            launcher.binary = std::path::absolute(binary)?;
+        }
+        launcher.object_store_directory = object_store_directory.map(Path::to_owned);
         let mut set = |name: &str, value| launcher.environment.insert(name.to_owned(), value);
         set(
             "BUNTING_SHARED_BUFFERS",
@@ -54,9 +64,9 @@ impl Bunting {
         }
         configure_network(&mut launcher, directory, setup)?;
         let cluster = launcher.start_cluster(directory, &options).await?;
-        let connect = || Service::new(&cluster.get_api_urls(), cluster.get_api_token(), None);
         Ok(Self {
-            service: setup.uses_api.then(connect).transpose()?,
+            service: Service::new(&cluster.get_api_urls(), cluster.get_api_token(), None)?,
+            uses_api: setup.uses_api,
             cluster,
             launcher,
             faults: setup.faults.clone(),
@@ -79,19 +89,11 @@ impl Bunting {
 
     async fn create_branch(&self, arguments: &[&str]) -> anyhow::Result<Database> {
         let branch = self.run_command(arguments).await?;
-        let get_field = |name: &str| {
-            let field = branch[name].as_str().map(str::to_owned);
-            field.with_context(|| format!("the branch object has no {name}"))
-        };
-        Ok(Database {
-            source: get_field("tenant")?,
-            name: get_field("branch")?,
-            url: get_field("url")?,
-        })
+        Ok(serde_json::from_value::<api::Branch>(branch)?.into())
     }
 
     pub async fn create_tenant(&self, name: &str) -> anyhow::Result<Database> {
-        self.create_branch(&["tenant", "create", name]).await
+        service::open_tenant(&self.service, name).await
     }
 
     pub async fn restore_database(
@@ -100,23 +102,12 @@ impl Bunting {
         name: &str,
         time: Timestamp,
     ) -> anyhow::Result<Database> {
+        if self.uses_api {
+            return service::restore_database(&self.service, source, name, time).await;
+        }
         let time = format!("{time:.6}");
-        let Some(service) = &self.service else {
-            let arguments = ["restore", &source.source, "--at", &time, "--name", name];
-            return self.create_branch(&arguments).await;
-        };
-        let body = api::Restore {
-            at: time,
-            name: Some(name.to_owned()),
-            ..Default::default()
-        };
-        let path = ["tenants", &source.source, "restores"];
-        let branch: api::Branch = service.call_endpoint(Method::POST, &path, &body).await?;
-        Ok(Database {
-            source: branch.tenant,
-            name: branch.branch,
-            url: branch.url,
-        })
+        let arguments = ["restore", &source.source, "--at", &time, "--name", name];
+        self.create_branch(&arguments).await
     }
 
     pub async fn suspend_compute(&self, database: &Database) -> anyhow::Result<()> {
@@ -178,6 +169,20 @@ impl Bunting {
         self.start_nodes(roles).await
     }
 
+    /// Restarts every page node on an empty disk, with a disk cache of `cache_bytes`.
+    pub async fn replace_page_nodes(&self, cache_bytes: u64) -> anyhow::Result<()> {
+        self.wipe_nodes(&[Role::PageNode], Signal::TERM).await?;
+        let mut launcher = self.launcher.clone();
+        launcher.environment.insert(
+            "BUNTING_DISK_CACHE_SIZE".to_owned(),
+            cache_bytes.to_string(),
+        );
+        for node in self.list_nodes(&[Role::PageNode]) {
+            launcher.start_node(&self.cluster, &node.name).await?;
+        }
+        Ok(())
+    }
+
     /// Starts the nodes of `roles`, in reverse order.
     pub async fn start_nodes(&self, roles: &[Role]) -> anyhow::Result<()> {
         for node in self.list_nodes(roles).iter().rev() {
@@ -211,12 +216,17 @@ impl Bunting {
 
     /// Returns the number of requests that the local object store has received.
     pub async fn count_object_requests(&self) -> anyhow::Result<u64> {
-        let statistics = self
-            .cluster
+        Ok(self
+            .get_object_store_statistics()
+            .await?
+            .count_requests(None, None))
+    }
+
+    pub async fn get_object_store_statistics(&self) -> anyhow::Result<local_s3::Statistics> {
+        self.cluster
             .connect_object_store_admin()?
             .get_statistics()
-            .await?;
-        Ok(statistics.count_requests(None, None))
+            .await
     }
 
     pub fn list_processes(&self) -> Vec<(String, ProcessId)> {

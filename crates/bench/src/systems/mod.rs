@@ -3,11 +3,13 @@
 mod bunting;
 mod delay;
 mod postgres;
+mod service;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::bail;
+use api_client::{Method, Service};
 use jiff::Timestamp;
 use local_cluster::{ProcessId, TemporaryDirectory, find_postgres_program};
 
@@ -24,10 +26,14 @@ pub(crate) struct System {
     /// The directory of PostgreSQL's programs.
     program_directory: PathBuf,
     directory: TemporaryDirectory,
+    /// Dropped after `directory`, whose removal stops the object store.
+    _object_store_directory: Option<TemporaryDirectory>,
 }
 
 enum Kind {
     Bunting(Box<Bunting>),
+    /// A running cluster, of which only the API and the branches' URLs are known.
+    Remote(Service),
     Postgres(Box<Postgres>),
 }
 
@@ -40,19 +46,44 @@ pub(crate) struct Database {
 }
 
 impl System {
-    pub async fn start(peer: Option<Peer>, setup: &Setup) -> anyhow::Result<Self> {
+    pub async fn start(
+        peer: Option<Peer>,
+        setup: &Setup,
+        running: Option<&api_client::ServiceOptions>,
+    ) -> anyhow::Result<Self> {
         let program_directory = find_postgres_program(setup.cluster.pg_config.as_deref(), "")?;
         let directory = TemporaryDirectory::create(&std::env::current_exe()?, &setup.directory)?;
         if setup.tls {
             write_certificate(directory.get_path())?;
         }
-        let kind = match peer {
-            None => Kind::Bunting(
-                Bunting::start(&directory.get_cluster_path(), setup)
+        let create_directory =
+            |parent: &PathBuf| TemporaryDirectory::create(&std::env::current_exe()?, parent);
+        let object_store_directory = setup
+            .object_store_directory
+            .as_ref()
+            .map(create_directory)
+            .transpose()?;
+        let store_path = object_store_directory
+            .as_ref()
+            .map(TemporaryDirectory::get_path);
+        let kind = match (peer, running) {
+            (None, None) => Kind::Bunting(
+                Bunting::start(&directory.get_cluster_path(), store_path, setup)
                     .await?
                     .into(),
             ),
-            Some(peer) => Kind::Postgres(Box::new(Postgres::new(
+            (None, Some(options)) if options.has_api_url() => {
+                Kind::Remote(options.connect_service()?)
+            }
+            (None, Some(options)) => {
+                let cluster = options.directory.open_cluster()?;
+                Kind::Bunting(
+                    Bunting::start(cluster.get_directory(), None, setup)
+                        .await?
+                        .into(),
+                )
+            }
+            (Some(peer), _) => Kind::Postgres(Box::new(Postgres::new(
                 peer,
                 directory.get_path(),
                 &program_directory,
@@ -63,6 +94,7 @@ impl System {
             kind,
             program_directory,
             directory,
+            _object_store_directory: object_store_directory,
         })
     }
 
@@ -78,10 +110,28 @@ impl System {
         matches!(self.kind, Kind::Postgres(_))
     }
 
+    pub fn is_remote(&self) -> bool {
+        matches!(self.kind, Kind::Remote(_))
+    }
+
+    pub async fn call_api(
+        &self,
+        method: Method,
+        path: &[&str],
+        body: &serde_json::Value,
+    ) -> anyhow::Result<serde_json::Value> {
+        let service = match &self.kind {
+            Kind::Remote(service) => service,
+            _ => &self.get_bunting()?.service,
+        };
+        service.call_endpoint(method, path, body).await
+    }
+
     /// For the scenarios that have no counterpart on stock PostgreSQL.
     pub fn get_bunting(&self) -> anyhow::Result<&Bunting> {
         match &self.kind {
             Kind::Bunting(bunting) => Ok(bunting),
+            Kind::Remote(_) => bail!("this scenario needs a local cluster"),
             Kind::Postgres(_) => bail!("this scenario does not run on a peer"),
         }
     }
@@ -89,6 +139,7 @@ impl System {
     pub async fn create_database(&self, name: &str) -> anyhow::Result<Database> {
         match &self.kind {
             Kind::Bunting(bunting) => bunting.create_tenant(name).await,
+            Kind::Remote(service) => service::open_tenant(service, name).await,
             Kind::Postgres(postgres) => postgres.create_primary(name).await,
         }
     }
@@ -100,14 +151,14 @@ impl System {
         tokio::task::spawn_blocking(move || rustix::fs::syncfs(directory)).await??;
         match &self.kind {
             Kind::Bunting(bunting) => bunting.inject_faults().await,
-            Kind::Postgres(_) => Ok(()),
+            Kind::Remote(_) | Kind::Postgres(_) => Ok(()),
         }
     }
 
     /// Makes every instant from now on restorable. A peer needs a base backup for that.
     pub async fn enable_restores(&self, database: &Database) -> anyhow::Result<()> {
         match &self.kind {
-            Kind::Bunting(_) => Ok(()),
+            Kind::Bunting(_) | Kind::Remote(_) => Ok(()),
             Kind::Postgres(postgres) => postgres.take_base_backup(database).await,
         }
     }
@@ -130,6 +181,7 @@ impl System {
         let name = format!("copy{:08x}", rand::random::<u32>());
         match &self.kind {
             Kind::Bunting(bunting) => bunting.restore_database(source, &name, time).await,
+            Kind::Remote(service) => service::restore_database(service, source, &name, time).await,
             Kind::Postgres(postgres) => postgres.restore_database(source, &name, time).await,
         }
     }
@@ -140,6 +192,13 @@ impl System {
                 .run_command(&["branch", "delete", &copy.source, &copy.name])
                 .await
                 .map(drop),
+            Kind::Remote(service) => {
+                let path = ["tenants", &copy.source, "branches", &copy.name];
+                service
+                    .call_without_body::<serde_json::Value>(Method::DELETE, &path)
+                    .await
+                    .map(drop)
+            }
             Kind::Postgres(postgres) => postgres.delete_server(&copy.name).await,
         }
     }
@@ -148,6 +207,7 @@ impl System {
     pub fn list_processes(&self) -> Vec<(String, ProcessId)> {
         match &self.kind {
             Kind::Bunting(bunting) => bunting.list_processes(),
+            Kind::Remote(_) => Vec::new(),
             Kind::Postgres(postgres) => postgres.list_processes(),
         }
     }

@@ -2,8 +2,6 @@
 
 mod faults;
 
-use std::time::Duration;
-
 use clap::ValueEnum;
 use local_cluster::ClusterOptions;
 
@@ -11,8 +9,6 @@ use super::LedgerOptions;
 use crate::report::Figures;
 use crate::systems::System;
 use faults::Trial;
-
-const WARM_UP_TIME: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -68,7 +64,7 @@ pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::
         eprintln!("injecting {}", value.get_name());
         let (url, load_options) = (&trial.database.url, options.ledger.get_load_options());
         let load = trial.ledger.start_load(url, load_options).await?;
-        tokio::time::sleep(WARM_UP_TIME.min(options.ledger.duration)).await;
+        tokio::time::sleep(options.ledger.warm_up.min(options.ledger.duration)).await;
         for (name, figure) in trial.measure_fault(fault).await? {
             figures.add_figure(format!("{}.{name}", value.get_name()), figure);
         }

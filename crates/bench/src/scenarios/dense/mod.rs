@@ -1,0 +1,92 @@
+//! The dense tenant: commits, restores, scattered reads of a copy and a promotion, on a database with
+//! random keys that is twenty times as large as its compute's cache.
+
+mod promotion;
+mod reads;
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+
+use super::main_job;
+use crate::ledger::{Ledger, Plan};
+use crate::report::Figures;
+use crate::systems::{Database, System};
+
+#[derive(clap::Args)]
+#[group(skip)]
+#[command(mut_arg("dense_size", |argument| argument.default_value("20GB").help("The size of the database")))]
+#[command(mut_arg("warm_up", |argument| argument.default_value("20s")))]
+pub(crate) struct Options {
+    #[command(flatten)]
+    main_job: main_job::Options,
+    /// What to measure, in this order [default: all]
+    #[arg(long = "phase", value_name = "PHASE", value_delimiter = ',')]
+    phases: Vec<Phase>,
+    /// The queries of the read phases [default: all]
+    #[arg(long = "query", value_name = "PLAN", value_delimiter = ',')]
+    plans: Vec<Plan>,
+    /// A query that takes longer is cancelled, and reported as timed out
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    query_timeout: Duration,
+    /// The source's transactions per second in the phase cold-reads, where its page node is empty too
+    #[arg(long, value_name = "TPS", default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
+    cold_rate: u32,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Phase {
+    /// Commits, with restores to random instants
+    Commits,
+    /// Each query on a new copy
+    WarmReads,
+    /// The commit rate in the first seconds of a promoted copy
+    Promotion,
+    /// Each query on a new copy, with an empty page node whose disk cache is 1.5% of the data
+    ColdReads,
+}
+
+/// The loaded tenant.
+struct Tenant<'a> {
+    system: &'a System,
+    source: Database,
+    ledger: Ledger,
+    options: &'a Options,
+}
+
+/// Returns `selection`, or every value if it is empty.
+fn list_selected<T: ValueEnum>(selection: &[T]) -> &[T] {
+    if selection.is_empty() {
+        T::value_variants()
+    } else {
+        selection
+    }
+}
+
+pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::Result<Figures> {
+    let (source, ledger) = options.main_job.ledger.create_ledger(system).await?;
+    options.main_job.finish_loading(system, &source).await?;
+    let mut figures = Figures::default();
+    let client = crate::connect_client(&source.url).await?;
+    let size = client.query_one("SELECT pg_database_size(current_database())", &[]);
+    figures.add_figure("database_mb", size.await?.get::<_, i64>(0) as f64 / 1e6);
+    let tenant = Tenant {
+        system,
+        source,
+        ledger,
+        options,
+    };
+    for phase in list_selected(&options.phases) {
+        let phase_figures = match phase {
+            Phase::Commits => {
+                main_job::measure_commits(system, &options.main_job, &tenant.source, &tenant.ledger)
+                    .await?
+            }
+            Phase::WarmReads => tenant.measure_reads(reads::PageNodeState::Warm).await?,
+            Phase::Promotion => tenant.measure_promotion().await?,
+            Phase::ColdReads => tenant.measure_reads(reads::PageNodeState::Empty).await?,
+        };
+        figures.append_figures(phase_figures);
+    }
+    Ok(figures)
+}
