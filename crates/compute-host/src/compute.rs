@@ -6,6 +6,7 @@ use crate::{
     verifiers::OwnerVerifier,
 };
 use commit_channel::OPERATOR_SOCKET_DIRECTORY;
+use compute_storage::ComputeStorage;
 use parking_lot::Mutex;
 use rpc::{
     ErrorKind,
@@ -13,7 +14,10 @@ use rpc::{
 };
 use std::{
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     time::{Duration, Instant},
 };
 use tokio::sync::watch;
@@ -35,6 +39,7 @@ pub struct Compute {
     phase: watch::Sender<Phase>,
     stop_request: watch::Sender<Option<StopMode>>,
     usage: Mutex<Usage>,
+    has_lost_unlogged_data: AtomicBool,
     exited: CancellationToken,
 }
 
@@ -59,12 +64,19 @@ pub struct Endpoint {
     directory: Arc<DataDirectory>,
     socket_path: PathBuf,
     lease: Lease,
+    /// Weak, so that a guard that outlives the server does not keep its cache file.
+    storage: Weak<ComputeStorage>,
     /// The verifier that the server is known to have stored.
     owner_verifier: tokio::sync::Mutex<Option<String>>,
 }
 
 impl Endpoint {
-    pub fn new(status: ComputeStatus, directory: Arc<DataDirectory>, lease: Lease) -> Self {
+    pub fn new(
+        status: ComputeStatus,
+        directory: Arc<DataDirectory>,
+        lease: Lease,
+        storage: Weak<ComputeStorage>,
+    ) -> Self {
         let socket_directory = directory.get_short_path().join(CLIENT_SOCKET_DIRECTORY);
         let socket_path = socket_directory.join(SOCKET_FILE_NAME);
         Self {
@@ -72,6 +84,7 @@ impl Endpoint {
             directory,
             socket_path,
             lease,
+            storage,
             owner_verifier: None.into(),
         }
     }
@@ -116,6 +129,7 @@ impl Compute {
                 last_release_time: Instant::now(),
                 has_had_client: false,
             }),
+            has_lost_unlogged_data: AtomicBool::new(false),
             exited: CancellationToken::new(),
         }
     }
@@ -135,11 +149,11 @@ impl Compute {
         self.spec.subscribe()
     }
 
-    /// Adopts `spec` if it is newer. If it has a higher writer generation, kills the server instead
+    /// Adopts `spec` if it is newer. If it has a higher writer generation, stops the server instead
     /// and returns false.
     pub fn update_spec(&self, spec: &ComputeSpec) -> bool {
         if spec.writer_generation > self.writer_generation {
-            self.request_stop(StopMode::Kill);
+            self.stop_for_successor(spec);
             return false;
         }
         self.spec.send_if_modified(|current| {
@@ -150,6 +164,26 @@ impl Compute {
             is_newer
         });
         true
+    }
+
+    /// A successor on this host, as after a promotion, waits for this run's end. So a server with
+    /// unlogged relations can still save them, for which it needs the current page nodes.
+    fn stop_for_successor(&self, successor: &ComputeSpec) {
+        let has_unlogged_relations = match &*self.phase.borrow() {
+            Phase::Running(endpoint) => endpoint
+                .storage
+                .upgrade()
+                .is_some_and(|storage| storage.has_unlogged_relations()),
+            _ => false,
+        };
+        if !has_unlogged_relations || successor.host != self.get_spec().host {
+            return self.request_stop(StopMode::Kill);
+        }
+        self.request_stop(StopMode::Suspend);
+        let mut spec = ComputeSpec::clone(&self.get_spec());
+        spec.branch.page_shards = successor.branch.page_shards.clone();
+        spec.branch.catalog_version = successor.branch.catalog_version;
+        self.update_spec(&spec);
     }
 
     /// Returns `None` unless the server runs.
@@ -255,6 +289,15 @@ impl Compute {
 
     pub fn mark_released(&self, start_result: rpc::Result<()>) {
         self.phase.send_replace(Phase::Released(start_result));
+    }
+
+    /// Records that the server had unlogged relations and ended without saving them.
+    pub fn mark_unlogged_data_lost(&self) {
+        self.has_lost_unlogged_data.store(true, SeqCst);
+    }
+
+    pub fn has_lost_unlogged_data(&self) -> bool {
+        self.has_lost_unlogged_data.load(SeqCst)
     }
 
     pub fn mark_exited(&self) {

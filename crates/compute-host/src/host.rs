@@ -7,7 +7,7 @@ use crate::{
     log::{LogThreads, start_log_threads},
     options::ComputeOptions,
     postgres::{Accounts, Command, DataDirectory, Installation, Launcher},
-    releases::Releases,
+    releases::{Assignment, Releases},
     sharing::{Sample, UsageTable},
     verifiers::VerifierStore,
 };
@@ -15,10 +15,7 @@ use anyhow::Context;
 use compute_storage::{StorageHost, StorageOptions};
 use node::Node;
 use parking_lot::Mutex;
-use rpc::{
-    ErrorKind,
-    compute::{ReleaseCompute, StopMode},
-};
+use rpc::{ErrorKind, compute::ReleaseCompute};
 use rustix::fs::{MemfdFlags, SealFlags};
 use std::{
     collections::HashMap,
@@ -27,12 +24,9 @@ use std::{
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, Instant},
+    time::Instant,
 };
 use types::{BranchKey, ComputeSpec, TenantId};
-
-/// Computes that have not stopped cleanly by then are killed.
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(8);
 
 pub struct Host {
     pub node: Node,
@@ -73,7 +67,6 @@ impl Host {
         reset_directory(&computes_directory)
             .with_context(|| format!("cannot reset {}", computes_directory.display()))?;
         let core_count = std::thread::available_parallelism()?.get() as u32;
-        let cache_directory = node.data_directory.join("cache");
         Ok(Arc::new(Self {
             installation,
             accounts: Accounts::detect(options.first_user_id, &computes_directory)?,
@@ -84,7 +77,7 @@ impl Host {
                 storage,
                 node.client.clone(),
                 node.objects.clone(),
-                cache_directory,
+                &node.data_directory,
             )?,
             verifiers: VerifierStore::open(&node.data_directory)?,
             shim_file: create_shim_file().context("cannot load the preload library")?,
@@ -169,28 +162,6 @@ impl Host {
         let _ = self.accept_spec(&mut self.registry.lock(), spec);
     }
 
-    pub async fn stop_compute(&self, key: BranchKey, mode: StopMode) {
-        if let Some(compute) = self.get_compute(key) {
-            compute.request_stop(mode);
-            compute.wait_until_exited().await;
-        }
-    }
-
-    pub async fn suspend_all(&self) {
-        let computes = self.list_computes();
-        for mode in [StopMode::Suspend, StopMode::Kill] {
-            computes
-                .iter()
-                .for_each(|compute| compute.request_stop(mode));
-            let exits = futures::future::join_all(
-                computes.iter().map(|compute| compute.wait_until_exited()),
-            );
-            if tokio::time::timeout(SHUTDOWN_TIMEOUT, exits).await.is_ok() {
-                return;
-            }
-        }
-    }
-
     pub fn get_compute(&self, key: BranchKey) -> Option<Arc<Compute>> {
         self.registry.lock().computes.get(&key).cloned()
     }
@@ -243,11 +214,22 @@ impl Host {
     pub fn release_compute(&self, request: &ReleaseCompute) -> bool {
         let (assignment, now) = ((request.key, request.writer_generation), Instant::now());
         let mut registry = self.registry.lock();
-        registry.releases.is_held(assignment, now)
-            || (!registry.computes.contains_key(&request.key)
-                && registry.usage.get_cpu_percent(self.capacity_millicores)
-                    >= request.cpu_percent_min
-                && registry.releases.hold_starts(assignment, now))
+        let cpu_percent = registry.usage.get_cpu_percent(self.capacity_millicores);
+        !registry.computes.contains_key(&request.key)
+            && !self.storage.list_uploads().contains(&request.key)
+            && (registry.releases.is_held(assignment, now)
+                || cpu_percent >= request.cpu_percent_min
+                || self.node.shutdown.is_cancelled())
+            && registry.releases.hold_starts(assignment, now)
+    }
+
+    /// Refuses starts under `assignment` while the result lives.
+    pub fn hold_starts(&self, assignment: Assignment) -> StartHold<'_> {
+        self.registry.lock().releases.begin_handover(assignment);
+        StartHold {
+            host: self,
+            assignment,
+        }
     }
 
     pub fn record_usage(&self, key: BranchKey, sample: Sample) {
@@ -302,6 +284,32 @@ impl Host {
     }
 }
 
+pub struct StartHold<'a> {
+    host: &'a Host,
+    assignment: Assignment,
+}
+
+impl StartHold<'_> {
+    /// Keeps refusing starts while the controller writes the move to the catalog.
+    pub fn extend_for_move(self) {
+        self.host
+            .registry
+            .lock()
+            .releases
+            .hold_for_handover(self.assignment, Instant::now());
+    }
+}
+
+impl Drop for StartHold<'_> {
+    fn drop(&mut self) {
+        self.host
+            .registry
+            .lock()
+            .releases
+            .end_handover(self.assignment);
+    }
+}
+
 impl Registry {
     /// Returns the highest writer generation seen for the branch.
     fn record_writer_generation(&mut self, spec: &ComputeSpec) -> u32 {
@@ -316,7 +324,7 @@ impl Registry {
 
 /// No server outlives its host, so whatever an earlier process left here is garbage.
 fn reset_directory(path: &Path) -> io::Result<()> {
-    if path.exists() {
+    if path.try_exists()? {
         fs::remove_dir_all(path)?;
     }
     fs::DirBuilder::new().mode(0o700).create(path)

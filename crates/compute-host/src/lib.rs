@@ -17,6 +17,7 @@ mod releases;
 mod server;
 mod service;
 mod sharing;
+mod stops;
 mod template;
 mod verifiers;
 

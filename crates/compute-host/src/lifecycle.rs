@@ -17,10 +17,13 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
+/// Applies only without unlogged relations, where a kill loses nothing that cannot be recomputed.
 const SUSPEND_TIMEOUT: Duration = Duration::from_secs(60);
+/// Shortens both timeouts once the host is stopping.
+const HOST_STOP_TIMEOUT: Duration = Duration::from_secs(8);
 const SPEC_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 /// A start that takes longer may be waiting for a page node that has failed.
 const SLOW_START_DURATION: Duration = Duration::from_millis(400);
@@ -106,9 +109,15 @@ impl Run<'_> {
         let result = match self.start_server().await {
             Ok(server) => {
                 self.compute.mark_running(server.endpoint.clone());
-                let outcome = self.supervise_server(&server).await;
+                let mut outcome = self.supervise_server(&server).await;
+                if outcome == Outcome::Suspended {
+                    outcome = self.save_state(&server).await;
+                }
                 self.compute.mark_stopping();
                 server.kill();
+                if outcome != Outcome::Suspended && server.storage.has_unlogged_relations() {
+                    self.compute.mark_unlogged_data_lost();
+                }
                 Ok((server, outcome))
             }
             Err(error) => Err(error),
@@ -124,7 +133,7 @@ impl Run<'_> {
             result = Server::start(self.host, self.compute, &self.log) => result,
             error = self.log.wait_for_failure() => Err(error),
             () = self.compute.wait_for_stop_request(StopMode::Kill) => fail("the start was cancelled"),
-            () = sleep(START_TIMEOUT) => fail("the start timed out"),
+            () = self.wait_for_timeout(START_TIMEOUT) => fail("the start timed out"),
             () = self.wait_for_shard_move() => fail("the page shards have moved"),
             never = self.track_spec(None) => match never {},
         }?;
@@ -177,13 +186,42 @@ impl Run<'_> {
             }
             () = self.compute.wait_for_stop_request(StopMode::Suspend) => {}
         }
-        let result = timeout(SUSPEND_TIMEOUT, server.shut_down(&self.log)).await;
-        match result.unwrap_or_else(|error| Err(error.into())) {
-            Ok(()) => Outcome::Suspended,
-            Err(error) => {
-                tracing::warn!(error = format!("{error:#}"), "the clean shutdown failed");
-                Outcome::Killed
-            }
+        self.run_shutdown_step(server, server.shut_down(&self.log))
+            .await
+    }
+
+    async fn run_shutdown_step(
+        &self,
+        server: &Server,
+        step: impl Future<Output = anyhow::Result<()>>,
+    ) -> Outcome {
+        let is_expired = async {
+            self.wait_for_timeout(SUSPEND_TIMEOUT).await;
+            !server.storage.has_unlogged_relations()
+        };
+        let result = tokio::select! {
+            result = step => result,
+            true = is_expired => Err(anyhow::anyhow!("it timed out")),
+        };
+        let Err(error) = result else {
+            return Outcome::Suspended;
+        };
+        tracing::warn!(error = format!("{error:#}"), "the clean shutdown failed");
+        Outcome::Killed
+    }
+
+    /// Needs no log, so a log writer that fails by now does not interrupt it.
+    async fn save_state(&self, server: &Server) -> Outcome {
+        tokio::select! {
+            outcome = self.run_shutdown_step(server, server.storage.save_state()) => outcome,
+            () = self.compute.wait_for_stop_request(StopMode::Kill) => Outcome::Killed,
+        }
+    }
+
+    async fn wait_for_timeout(&self, timeout: Duration) {
+        let shutdown = &self.host.node.shutdown;
+        if shutdown.run_until_cancelled(sleep(timeout)).await.is_none() {
+            sleep(HOST_STOP_TIMEOUT).await;
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::{
     collections::HashMap,
+    ops::Range,
     time::{Duration, Instant},
 };
 use types::BranchKey;
@@ -10,24 +11,58 @@ use types::BranchKey;
 const HOLD_DURATION: Duration = Duration::from_secs(3);
 /// If that write fails, the compute starts here, and is not released again within this time.
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
+/// Covers the catalog's timeout, because the branch's clients try to start it all that time.
+const HANDOVER_HOLD_DURATION: Duration = Duration::from_secs(20);
 
 /// A branch and its writer generation.
-type Assignment = (BranchKey, u32);
+pub type Assignment = (BranchKey, u32);
 
 #[derive(Default)]
-pub struct Releases(HashMap<Assignment, Instant>);
+pub struct Releases {
+    /// When starts are refused.
+    holds: HashMap<Assignment, Range<Instant>>,
+    /// One entry for each handover that waits for its compute's stop or upload.
+    handovers: Vec<Assignment>,
+}
 
 impl Releases {
     /// Returns whether starts are now refused. A repeated call does not extend that.
     pub fn hold_starts(&mut self, assignment: Assignment, now: Instant) -> bool {
-        self.0
-            .retain(|_, released_at| now < *released_at + RETRY_INTERVAL);
-        self.0.entry(assignment).or_insert(now);
-        self.is_held(assignment, now)
+        self.remove_expired_holds(now);
+        now < self
+            .holds
+            .entry(assignment)
+            .or_insert(now..now + HOLD_DURATION)
+            .end
+    }
+
+    pub fn hold_for_handover(&mut self, assignment: Assignment, now: Instant) {
+        self.remove_expired_holds(now);
+        self.holds
+            .insert(assignment, now..now + HANDOVER_HOLD_DURATION);
+    }
+
+    pub fn begin_handover(&mut self, assignment: Assignment) {
+        self.handovers.push(assignment);
+    }
+
+    pub fn end_handover(&mut self, assignment: Assignment) {
+        let index = self.handovers.iter().position(|other| *other == assignment);
+        self.handovers
+            .swap_remove(index.expect("the handover must have begun"));
     }
 
     pub fn is_held(&self, assignment: Assignment, now: Instant) -> bool {
-        (self.0.get(&assignment)).is_some_and(|released_at| now < *released_at + HOLD_DURATION)
+        self.handovers.contains(&assignment)
+            || self
+                .holds
+                .get(&assignment)
+                .is_some_and(|hold| now < hold.end)
+    }
+
+    fn remove_expired_holds(&mut self, now: Instant) {
+        self.holds
+            .retain(|_, hold| now < hold.start + RETRY_INTERVAL);
     }
 }
 

@@ -103,7 +103,12 @@ impl Server {
             pid,
             term,
         };
-        let endpoint = Arc::new(Endpoint::new(status, Arc::new(directory), log.get_lease()));
+        let endpoint = Arc::new(Endpoint::new(
+            status,
+            Arc::new(directory),
+            log.get_lease(),
+            Arc::downgrade(&storage),
+        ));
         // The self-test is a real commit. The shim aborts if one passes without the quorum.
         endpoint
             .apply_owner_verifier(compute, build.needs_self_test || prepared.must_commit)
@@ -120,14 +125,14 @@ impl Server {
         })
     }
 
-    /// Shuts PostgreSQL down cleanly, and saves what its WAL omits.
+    /// Shuts PostgreSQL down cleanly, and returns once its checkpoint is durable.
     pub async fn shut_down(&self, log: &LogSender) -> anyhow::Result<()> {
         self.postmaster.send_signal(Signal::INT);
         let status = self.postmaster.wait_for_exit().await?;
         ensure!(status.success(), "PostgreSQL ended with {status}");
         log.wait_until_durable(Lsn(log.get_channel().get_published_lsn()))
             .await;
-        self.storage.save_state().await
+        Ok(())
     }
 
     /// The postmaster's death kills its children.

@@ -4,8 +4,8 @@ use crate::{host::Host, ingress, template::build_template, verifiers::OwnerVerif
 use rpc::{
     ErrorKind, Router,
     compute::{
-        BuildTemplate, GetCompute, ListComputes, ReleaseCompute, StartCompute, StopCompute,
-        UpdateCompute,
+        BuildTemplate, GetCompute, HandOverCompute, ListComputes, ReleaseCompute, StartCompute,
+        StopCompute, UpdateCompute,
     },
     ingress::CancelQuery,
 };
@@ -38,8 +38,10 @@ pub fn create_router(host: &Arc<Host>) -> Router {
             host.update_compute(&request.spec).await
         })
         .add_route(host.clone(), |host, request: StopCompute| async move {
-            host.stop_compute(request.key, request.mode).await;
-            Ok(())
+            host.stop_compute(request.key, request.mode).await
+        })
+        .add_route(host.clone(), |host, request: HandOverCompute| async move {
+            host.hand_over_compute(request).await
         })
         .add_route(host.clone(), |host, request: ReleaseCompute| async move {
             Ok(host.release_compute(&request))

@@ -89,7 +89,7 @@ impl BootRequest {
             return Ok(None);
         }
         if !ends_with_checkpoint(state)? {
-            store.discard_objects(log.key, self.end_lsn);
+            store.discard_objects(log.key, self.end_lsn).await;
             return Ok(None);
         }
         let is_irreplaceable = has_unlogged_relations(state);
@@ -159,7 +159,12 @@ impl BootRequest {
             data_directory: self.data_directory.clone(),
             cache,
             socket: UnixDatagram::from_std(host_socket.into())?,
-            overlay: Overlay::new(pages.key, self.end_lsn, self.host.objects.clone()),
+            overlay: Overlay::new(
+                pages.key,
+                self.end_lsn,
+                self.host.objects.clone(),
+                self.host.saved_store.staging.clone(),
+            ),
             pages,
             barriers: Default::default(),
             reclaim_request: Default::default(),

@@ -14,6 +14,7 @@ mod pacer;
 mod page_client;
 mod saved_state;
 mod saved_store;
+mod staging;
 mod warmup;
 
 use bytes::Bytes;
@@ -32,7 +33,7 @@ use tokio::{
     sync::watch,
 };
 use tokio_util::task::AbortOnDropHandle;
-use types::{ComputeSpec, Lsn};
+use types::{BranchKey, ComputeSpec, Lsn};
 
 /// The preload library.
 pub const SHIM_LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libpg_shim.so"));
@@ -114,15 +115,16 @@ pub struct Prepared {
 }
 
 impl StorageHost {
-    /// Everything in `cache_directory` can be lost.
+    /// Uses two subdirectories of `host_directory`. Everything in `cache` can be lost, and `staging`
+    /// holds the saved states that are not uploaded yet.
     pub fn new(
         options: StorageOptions,
         client: rpc::Client,
         objects: ObjectClient,
-        cache_directory: PathBuf,
+        host_directory: &Path,
     ) -> anyhow::Result<Self> {
         boot::check_disk_budget(options.disk_budget.as_u64())?;
-        let saved_store = SavedStore::create(cache_directory.join("saved"), objects.clone())?;
+        let cache_directory = host_directory.join("cache");
         let core_count = std::thread::available_parallelism()?.get();
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(core_count.min(WORKER_THREAD_COUNT_MAX))
@@ -130,12 +132,18 @@ impl StorageHost {
             .enable_all()
             .build()?;
         let runtime_guard = runtime.enter();
+        let is_disk_low = watch::Sender::new(false);
+        let saved_store = SavedStore::open(
+            cache_directory.join("saved"),
+            host_directory.join("staging"),
+            objects.clone(),
+            is_disk_low.subscribe(),
+        )?;
         tasks::spawn_critical_loop(
             "saved state expiry",
             saved_store.clone().expire_local_copies(),
         );
         tasks::spawn_critical_loop("memory release", node::release_freed_memory());
-        let is_disk_low = watch::Sender::new(false);
         let (directory, reserve_bytes) = (cache_directory.clone(), options.disk_reserve.as_u64());
         tasks::spawn_critical_loop(
             "the disk monitor",
@@ -153,6 +161,21 @@ impl StorageHost {
             runtime: Some(runtime),
         });
         Ok(Self { shared })
+    }
+
+    /// Lists the branches whose saved state is only on this host's disk.
+    pub fn list_uploads(&self) -> Vec<BranchKey> {
+        self.shared.saved_store.staging.list_uploads()
+    }
+
+    /// Returns once the object store has the branch's saved state. Fails if the upload keeps
+    /// failing, which does not end the upload.
+    pub async fn wait_for_upload(&self, branch: BranchKey) -> anyhow::Result<()> {
+        self.shared
+            .saved_store
+            .staging
+            .wait_for_upload(branch)
+            .await
     }
 
     /// Fills the empty `data_directory` for a start at `end_lsn`, the committed end of the log.
@@ -207,8 +230,12 @@ impl ComputeStorage {
         self.compute.pages.wait_for_failure().await;
     }
 
+    pub fn has_unlogged_relations(&self) -> bool {
+        saved_state::has_unlogged_relations(&self.compute)
+    }
+
     /// Saves what WAL omits. PostgreSQL must have exited, with its shutdown checkpoint committed.
-    /// With unlogged relations this waits for the object store, however long that takes.
+    /// Returns once unlogged relations are on the host's disk or in the object store.
     pub async fn save_state(&self) -> anyhow::Result<()> {
         let save = saved_state::save_state(self.compute.clone());
         AbortOnDropHandle::new(self.compute.host.handle.spawn(save)).await?

@@ -1,6 +1,7 @@
 //! Blocks that the page service cannot supply, kept in the object store: pinned pages that were
 //! spilled, and saved state that is too large to load at start. The overlay takes precedence.
 
+use crate::staging::{Staging, StateWriter};
 use anyhow::ensure;
 use block_cache::{BlockKey, Pin};
 use bytes::Bytes;
@@ -17,7 +18,8 @@ use std::{
 use tokio::runtime::Handle;
 use types::{BranchKey, Lsn, PAGE_BYTES};
 
-const UPLOAD_TIMEOUT: Duration = Duration::from_secs(5);
+const UPLOAD_TIMEOUT_MIN: Duration = Duration::from_secs(5);
+const UPLOAD_TIMEOUT_MAX: Duration = Duration::from_secs(160);
 
 pub fn format_prefix(branch: BranchKey) -> String {
     format!("compute/{branch}/")
@@ -68,21 +70,42 @@ impl OverlayBlock {
     }
 }
 
+fn list_blocks(object: &Arc<PageObject>, pages: &[u8]) -> Vec<OverlayBlock> {
+    let blocks = (0..).zip(pages.chunks(PAGE_BYTES));
+    let blocks = blocks.map(|(page_index, page)| OverlayBlock {
+        object: object.clone(),
+        page_index,
+        checksum: crc32c::crc32c(page),
+        pin: Pin::Permanent,
+    });
+    blocks.collect()
+}
+
 /// **Invariant:** unless the cache holds a written version of a block, an entry is its latest
 /// version. Evicting a written slot therefore replaces or removes the entry.
 pub struct Overlay {
     branch: BranchKey,
     boot_lsn: Lsn,
     objects: ObjectClient,
+    staging: Arc<Staging>,
+    /// Doubles after each timeout, so that uploads complete on a slow link too.
+    upload_timeout: Mutex<Duration>,
     blocks: Mutex<HashMap<BlockKey, OverlayBlock>>,
 }
 
 impl Overlay {
-    pub fn new(branch: BranchKey, boot_lsn: Lsn, objects: ObjectClient) -> Self {
+    pub fn new(
+        branch: BranchKey,
+        boot_lsn: Lsn,
+        objects: ObjectClient,
+        staging: Arc<Staging>,
+    ) -> Self {
         Self {
             branch,
             boot_lsn,
             objects,
+            staging,
+            upload_timeout: Mutex::new(UPLOAD_TIMEOUT_MIN),
             blocks: Mutex::default(),
         }
     }
@@ -123,18 +146,26 @@ impl Overlay {
 
     /// Uploads concatenated pages as a temporary object, and returns a permanent pin's block for each.
     pub async fn upload_pages(&self, pages: Bytes) -> object_client::Result<Vec<OverlayBlock>> {
+        let object = self.refer_to_object(self.generate_key(), true);
+        let timeout = *self.upload_timeout.lock();
+        let objects = self.objects.with_timeout(timeout);
+        let result = objects.put_immutable(&object.key, pages.clone()).await;
+        if let Err(object_client::Error::Unavailable { .. }) = result {
+            *self.upload_timeout.lock() = UPLOAD_TIMEOUT_MAX.min(2 * timeout);
+        }
+        result.map(|()| list_blocks(&object, &pages))
+    }
+
+    /// Like `upload_pages`, but the object is part of the state that `writer` saves.
+    pub async fn stage_pages(&self, writer: &StateWriter, pages: Bytes) -> Vec<OverlayBlock> {
+        let object = self.refer_to_object(self.generate_key(), false);
+        writer.write_pages(&object.key, pages.clone()).await;
+        list_blocks(&object, &pages)
+    }
+
+    fn generate_key(&self) -> String {
         let suffix = format!("{:016x}.pages", rand::random::<u64>());
-        let object = self.refer_to_object(format_key(self.branch, self.boot_lsn, &suffix), true);
-        let objects = self.objects.with_timeout(UPLOAD_TIMEOUT);
-        objects.put_immutable(&object.key, pages.clone()).await?;
-        let blocks = (0..).zip(pages.chunks(PAGE_BYTES));
-        let blocks = blocks.map(|(page_index, page)| OverlayBlock {
-            object: object.clone(),
-            page_index,
-            checksum: crc32c::crc32c(page),
-            pin: Pin::Permanent,
-        });
-        Ok(blocks.collect())
+        format_key(self.branch, self.boot_lsn, &suffix)
     }
 
     /// Reads adjacent blocks of one object. Waits through an outage.
@@ -143,6 +174,9 @@ impl Overlay {
         let start = u64::from(blocks[0].page_index) * PAGE_BYTES as u64;
         let range = start..start + (blocks.len() * PAGE_BYTES) as u64;
         let bytes = loop {
+            if let Some(bytes) = self.staging.read_range(self.branch, key, range.clone())? {
+                break bytes;
+            }
             match self.objects.get_range(key, range.clone()).await {
                 Err(object_client::Error::Unavailable { .. }) => {}
                 result => break result?,

@@ -4,11 +4,12 @@
 use crate::{
     compute::{Compute, retry_on_timeout},
     overlay::OverlayBlock,
+    staging::StateWriter,
 };
 use anyhow::{Context, ensure};
 use block_cache::{BlockKey, FileHandle, FileName, Pin, SlotSnapshot, SlotStatus};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, future::OptionFuture};
 use pg_boot::{ControlFile, DataDirectory};
 use rustix::fs::{Mode, OFlags, ResolveFlags};
 use serde::{Deserialize, Serialize};
@@ -150,7 +151,7 @@ impl<'a> StateBuilder<'a> {
         (exists && (*content != Content::Logged || pin == Pin::Permanent)).then_some(*content)
     }
 
-    async fn collect_pages(&mut self) -> anyhow::Result<()> {
+    async fn collect_pages(&mut self, writer: Option<&StateWriter>) -> anyhow::Result<()> {
         let compute = self.compute;
         let mut stored = compute.overlay.take_blocks();
         let mut slots = Vec::new();
@@ -172,7 +173,7 @@ impl<'a> StateBuilder<'a> {
             self.pages.insert(slot.key, page);
         }
         let uploads: Vec<_> = (others.chunks(OBJECT_PAGE_COUNT))
-            .map(|batch| upload_slots(compute, batch))
+            .map(|batch| store_slots(compute, batch, writer))
             .collect();
         let uploads = futures::stream::iter(uploads).buffer_unordered(CONCURRENT_UPLOADS_MAX);
         let uploaded: Vec<_> = uploads.try_concat().await?;
@@ -222,23 +223,28 @@ impl<'a> StateBuilder<'a> {
     }
 }
 
-/// Retries until it succeeds if the batch has unlogged pages, and otherwise returns none on failure.
-async fn upload_slots(
+/// Without a `writer`, the pages are recomputable, and a failed upload returns no blocks.
+async fn store_slots(
     compute: &Compute,
     slots: &[(SlotSnapshot, Content)],
+    writer: Option<&StateWriter>,
 ) -> anyhow::Result<Vec<(BlockKey, OverlayBlock)>> {
     let pages = Bytes::from(compute.copy_slots(slots.iter().copied()).await?.0);
-    let is_irreplaceable = slots
-        .iter()
-        .any(|(_, content)| *content == Content::Unlogged);
-    loop {
-        match compute.overlay.upload_pages(pages.clone()).await {
-            Ok(blocks) => return Ok(slots.iter().map(|(slot, _)| slot.key).zip(blocks).collect()),
-            Err(_) if !is_irreplaceable => return Ok(Vec::new()),
-            Err(object_client::Error::Unavailable { .. }) => {}
-            Err(error) => return Err(error.into()),
-        }
-    }
+    let blocks = match writer {
+        Some(writer) => compute.overlay.stage_pages(writer, pages).await,
+        None => compute
+            .overlay
+            .upload_pages(pages)
+            .await
+            .unwrap_or_default(),
+    };
+    Ok(slots.iter().map(|(slot, _)| slot.key).zip(blocks).collect())
+}
+
+/// Takes no lock, so it also works while PostgreSQL is paused.
+pub fn has_unlogged_relations(compute: &Compute) -> bool {
+    let mut files = compute.cache.iter_files();
+    files.any(|(_, name)| matches!(name.file, FileId::Relation(_, Fork::Init)))
 }
 
 /// Reads a file that PostgreSQL's user controls, without following a symbolic link.
@@ -268,9 +274,11 @@ pub async fn save_state(compute: Arc<Compute>) -> anyhow::Result<()> {
         Some((path, bytes))
     });
     let mut builder = StateBuilder::new(&compute).await;
-    builder.collect_pages().await?;
-    let is_irreplaceable =
-        (builder.files.values()).any(|(_, content)| *content == Content::Unlogged);
+    let (store, branch) = (&compute.host.saved_store, compute.pages.key);
+    // Even without unlogged relations, the state may refer to page objects that are still staged.
+    let is_staged = has_unlogged_relations(&compute) || store.staging.has_upload(branch);
+    let writer = OptionFuture::from(is_staged.then(|| store.staging.begin_state(branch))).await;
+    builder.collect_pages(writer.as_ref()).await?;
     let (object_keys, segments) = builder.into_parts();
     let state = SavedState {
         stop_lsn,
@@ -279,7 +287,5 @@ pub async fn save_state(compute: Arc<Compute>) -> anyhow::Result<()> {
         object_keys,
         segments,
     };
-    (compute.host.saved_store)
-        .store_state(compute.pages.key, state, is_irreplaceable)
-        .await
+    store.store_state(branch, state, writer).await
 }

@@ -3,6 +3,7 @@
 use crate::{
     overlay::{format_key, format_prefix},
     saved_state::SavedState,
+    staging::{Staging, StateWriter},
 };
 use anyhow::Context;
 use bytes::Bytes;
@@ -13,9 +14,10 @@ use std::{
     io,
     os::unix::fs::DirBuilderExt,
     path::PathBuf,
+    sync::Arc,
     time::Duration,
 };
-use tokio::task::block_in_place;
+use tokio::{sync::watch, task::block_in_place};
 use types::{BranchKey, Lsn, envelope::Format};
 
 /// The stored bytes are this envelope, compressed with zstd.
@@ -27,7 +29,7 @@ const FORMAT: Format = Format {
 const COMPRESSION_LEVEL: i32 = 1;
 const RECOMPUTABLE_LOAD_TIMEOUT: Duration = Duration::from_secs(1);
 const RECOMPUTABLE_STORE_TIMEOUT: Duration = Duration::from_secs(2);
-const IRREPLACEABLE_LOAD_TIMEOUT: Duration = Duration::from_secs(5);
+const IRREPLACEABLE_LOAD_TIMEOUT: Duration = Duration::from_secs(20);
 /// Bounds how long a deleted branch leaves data on the host.
 const LOCAL_COPY_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(3600);
@@ -36,32 +38,60 @@ fn encode_state(state: &SavedState) -> io::Result<Bytes> {
     Ok(zstd::bulk::compress(&FORMAT.encode(state), COMPRESSION_LEVEL)?.into())
 }
 
-fn decode_state(bytes: &[u8]) -> anyhow::Result<SavedState> {
+pub fn decode_state(bytes: &[u8]) -> anyhow::Result<SavedState> {
     Ok(FORMAT.decode(&zstd::decode_all(bytes)?)?)
 }
 
-fn format_state_key(branch: BranchKey, stop_lsn: Lsn) -> String {
+pub fn format_state_key(branch: BranchKey, stop_lsn: Lsn) -> String {
     format_key(branch, stop_lsn, "state")
+}
+
+pub fn format_file_name(branch: BranchKey) -> String {
+    format!("{}-{}", branch.tenant, branch.branch)
+}
+
+pub fn parse_file_name(name: &str) -> Option<BranchKey> {
+    let (tenant, branch) = name.split_once('-')?;
+    Some(BranchKey {
+        tenant: tenant.parse().ok()?,
+        branch: branch.parse().ok()?,
+    })
 }
 
 #[derive(Clone)]
 pub struct SavedStore {
+    /// Holds the local copies.
     directory: PathBuf,
     objects: ObjectClient,
+    pub staging: Arc<Staging>,
 }
 
 impl SavedStore {
-    pub fn create(directory: PathBuf, objects: ObjectClient) -> anyhow::Result<Self> {
-        (DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(&directory))
-        .with_context(|| format!("cannot create {}", directory.display()))?;
-        Ok(Self { directory, objects })
+    /// Resumes uploads on the current runtime.
+    pub fn open(
+        directory: PathBuf,
+        staging_directory: PathBuf,
+        objects: ObjectClient,
+        is_disk_low: watch::Receiver<bool>,
+    ) -> anyhow::Result<Self> {
+        for path in [&directory, &staging_directory] {
+            DirBuilder::new()
+                .recursive(true)
+                .mode(0o700)
+                .create(path)
+                .with_context(|| format!("cannot create {}", path.display()))?;
+        }
+        let staging = Staging::open(staging_directory.clone(), objects.clone(), is_disk_low)
+            .with_context(|| format!("cannot read {}", staging_directory.display()))?;
+        Ok(Self {
+            directory,
+            objects,
+            staging,
+        })
     }
 
     fn get_local_path(&self, branch: BranchKey) -> PathBuf {
-        (self.directory).join(format!("{}-{}", branch.tenant, branch.branch))
+        self.directory.join(format_file_name(branch))
     }
 
     /// Returns `None` if the stop at `stop_lsn` saved nothing, as when its host crashed first. If
@@ -77,9 +107,17 @@ impl SavedStore {
         if let Some(state) = local_state.filter(|state| state.stop_lsn == stop_lsn) {
             return Ok(Some(state));
         }
-        let objects = self.objects.with_timeout(match is_irreplaceable {
-            true => IRREPLACEABLE_LOAD_TIMEOUT,
-            false => RECOMPUTABLE_LOAD_TIMEOUT,
+        let staged_state = self
+            .staging
+            .read_state(branch)
+            .context("cannot read the staged state")?;
+        if let Some(state) = staged_state.filter(|state| state.stop_lsn == stop_lsn) {
+            return Ok(Some(state));
+        }
+        let objects = self.objects.with_timeout(if is_irreplaceable {
+            IRREPLACEABLE_LOAD_TIMEOUT
+        } else {
+            RECOMPUTABLE_LOAD_TIMEOUT
         });
         let key = format_state_key(branch, stop_lsn);
         let state = match objects.get_object(&key).await {
@@ -98,17 +136,21 @@ impl SavedStore {
         Ok(state.inspect_err(report).ok())
     }
 
-    /// Waits through an outage of the object store only if the state is irreplaceable.
+    /// Without a `writer`, the state is recomputable, and a failed upload is not repeated.
     pub async fn store_state(
         &self,
         branch: BranchKey,
         state: SavedState,
-        is_irreplaceable: bool,
+        writer: Option<StateWriter>,
     ) -> anyhow::Result<()> {
         let bytes = block_in_place(|| encode_state(&state))?;
         // A torn or missing local copy only costs a read from the object store.
         if let Err(error) = block_in_place(|| fs::write(self.get_local_path(branch), &bytes)) {
             tracing::warn!(%branch, %error, "cannot write the local copy of the saved state");
+        }
+        if let Some(writer) = writer {
+            writer.finish_state(state, bytes).await;
+            return Ok(());
         }
         let SavedState {
             stop_lsn,
@@ -117,12 +159,7 @@ impl SavedStore {
         } = state;
         let (objects, key) = (self.objects.clone(), format_state_key(branch, stop_lsn));
         let upload = tokio::spawn(async move {
-            loop {
-                match objects.put_immutable(&key, bytes.clone()).await {
-                    Err(object_client::Error::Unavailable { .. }) if is_irreplaceable => {}
-                    result => break result?,
-                }
-            }
+            objects.put_immutable(&key, bytes).await?;
             tokio::spawn(delete_obsolete_objects(
                 objects,
                 branch,
@@ -131,16 +168,14 @@ impl SavedStore {
             ));
             anyhow::Ok(())
         });
-        if is_irreplaceable {
-            return upload.await?;
-        }
         // The upload continues after the timeout.
         let _ = tokio::time::timeout(RECOMPUTABLE_STORE_TIMEOUT, upload).await;
         Ok(())
     }
 
     /// Deletes, in the background, what the terms before a crash at `end_lsn` spilled or saved.
-    pub fn discard_objects(&self, branch: BranchKey, end_lsn: Lsn) {
+    pub async fn discard_objects(&self, branch: BranchKey, end_lsn: Lsn) {
+        self.staging.discard_state(branch).await;
         let objects = self.objects.clone();
         tokio::spawn(delete_obsolete_objects(
             objects,
@@ -172,7 +207,7 @@ impl SavedStore {
 
 /// Later terms use only `retained_keys` and keys with a higher LSN, so this is safe at any delay.
 /// After a failure, the next clean stop deletes the objects.
-async fn delete_obsolete_objects(
+pub async fn delete_obsolete_objects(
     objects: ObjectClient,
     branch: BranchKey,
     stop_lsn: Lsn,

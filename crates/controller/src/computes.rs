@@ -22,7 +22,7 @@ use types::{BranchId, ComputeSpec, NodeAddress};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const START_TIMEOUT: Duration = Duration::from_secs(60);
-const STOP_TIMEOUT: Duration = Duration::from_secs(120);
+pub const STOP_TIMEOUT: Duration = Duration::from_secs(120);
 const CONCURRENT_UPDATES_MAX: usize = 64;
 const DOWN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 

@@ -65,7 +65,7 @@ impl Launcher {
         fs::create_dir_all(directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
         let _lock = lock_directory(directory)?;
-        if directory.join(CONFIGURATION_FILE).exists() {
+        if directory.join(CONFIGURATION_FILE).try_exists()? {
             let cluster = LocalCluster::open(directory)?;
             self.start_missing_nodes(&cluster).await?;
             return Ok(cluster);
@@ -89,7 +89,7 @@ impl Launcher {
         let node_names = cluster.get_nodes().iter().map(|node| &*node.name);
         let names = node_names.chain(["logs", "run", CONFIGURATION_FILE]);
         let paths: Vec<_> = names.map(|name| directory.join(name)).collect();
-        if let Some(path) = paths.iter().find(|path| path.exists()) {
+        if let Some(path) = paths.iter().find(|path| path.try_exists().unwrap_or(true)) {
             let (path, directory) = (path.display(), directory.display());
             bail!(Error::InvalidValue(format!(
                 "{path} exists, but {directory} has no {CONFIGURATION_FILE}: use another --data-dir"

@@ -15,6 +15,8 @@ const STOP_ORDER: [&[Role]; 4] = [
     &[Role::ObjectStore],
 ];
 const GRACEFUL_STOP_TIMEOUT: Duration = Duration::from_secs(10);
+/// A compute host writes unlogged tables to its disk, and then waits for their upload.
+const COMPUTE_HOST_STOP_TIMEOUT: Duration = Duration::from_secs(90);
 const KILL_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl LocalCluster {
@@ -30,7 +32,11 @@ impl LocalCluster {
             for roles in STOP_ORDER {
                 let processes = cluster.find_processes(roles);
                 send_signal(&processes, Signal::TERM)?;
-                wait_for_exit(&processes, GRACEFUL_STOP_TIMEOUT);
+                let timeout = match roles {
+                    [Role::ComputeHost] => COMPUTE_HOST_STOP_TIMEOUT,
+                    _ => GRACEFUL_STOP_TIMEOUT,
+                };
+                wait_for_exit(&processes, timeout);
             }
         }
         kill_processes(&[nodes, descendants].concat())?;

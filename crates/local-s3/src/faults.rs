@@ -56,6 +56,12 @@ pub struct FaultRule {
     /// Share of requests that get 503 SlowDown and have no effect
     #[arg(long, value_name = "P", default_value_t, value_parser = parse_rate)]
     pub throttle_rate: f64,
+    /// Share of requests that get 403 AccessDenied and have no effect
+    #[arg(long, value_name = "P", default_value_t, value_parser = parse_rate)]
+    pub denial_rate: f64,
+    /// Share of requests that get status 404 without the code NoSuchKey, as from a misconfigured gateway
+    #[arg(long, value_name = "P", default_value_t, value_parser = parse_rate)]
+    pub misroute_rate: f64,
     /// Share of conditional writes that get status 409 and have no effect
     #[arg(long, value_name = "P", default_value_t, value_parser = parse_rate)]
     pub conflict_rate: f64,
@@ -115,6 +121,8 @@ pub(crate) enum Fault {
     Outage,
     Error,
     Throttle,
+    Denial,
+    Misroute,
     Conflict,
     LostResponse,
     DelayedWrite(Duration),
@@ -165,6 +173,8 @@ fn draw_fault(rule: &FaultRule, method: Method, is_conditional: bool) -> Option<
     let candidates = [
         (true, rule.error_rate, Fault::Error),
         (true, rule.throttle_rate, Fault::Throttle),
+        (true, rule.denial_rate, Fault::Denial),
+        (true, rule.misroute_rate, Fault::Misroute),
         (is_conditional, rule.conflict_rate, Fault::Conflict),
         (true, rule.lost_response_rate, Fault::LostResponse),
         (

@@ -140,6 +140,8 @@ async fn run_operation(
         None => Some(execution.execute_operation(operation).await),
         Some(Fault::Outage) => refuse(503, "ServiceUnavailable"),
         Some(Fault::Throttle) => refuse(503, "SlowDown"),
+        Some(Fault::Denial) => refuse(403, "AccessDenied"),
+        Some(Fault::Misroute) => refuse(404, "UnknownRoute"),
         Some(Fault::Error) => refuse(500, "InternalError"),
         Some(Fault::Conflict) => refuse(409, "ConditionalRequestConflict"),
         Some(Fault::LostResponse) => {

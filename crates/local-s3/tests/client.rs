@@ -281,6 +281,37 @@ async fn transfer_is_no_faster_than_the_profile() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn status_404_without_no_such_key_is_not_absence() {
+    let store = Store::start(1);
+    store.client.put_object("key", "x".into()).await.unwrap();
+    let version = store
+        .client
+        .get_object("key")
+        .await
+        .unwrap()
+        .unwrap()
+        .version;
+    assert_eq!(store.client.head_object("absent").await.unwrap(), None);
+    store.inject_fault(|rule| rule.misroute_rate = 1.0).await;
+    let client = store.client.with_timeout(Duration::from_millis(500));
+    let results = [
+        client.get_object("key").await.map(drop),
+        client.get_range("key", 0..1).await.map(drop),
+        client.head_object("key").await.map(drop),
+        client.list_objects("").await.map(drop),
+        client.delete_object("key").await,
+    ];
+    for result in results {
+        assert!(
+            matches!(result, Err(Error::Unavailable { .. })),
+            "{result:?}"
+        );
+    }
+    let outcome = client.compare_and_swap("key", Some(&version), "y".into());
+    assert_eq!(outcome.await.unwrap(), CasOutcome::Indeterminate);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn wrong_credentials_and_bucket_are_rejected() {
     let store = Store::start(1);
     let mut variants = [(); 3].map(|()| store.options.clone());

@@ -60,6 +60,7 @@ pub struct ObjectInfo {
 pub struct ObjectClient {
     shared: Arc<Shared>,
     timeout: Duration,
+    is_bulk: bool,
 }
 
 #[derive(Debug)]
@@ -110,6 +111,7 @@ impl ObjectClient {
         Self {
             shared: Arc::new(shared),
             timeout: DEFAULT_TIMEOUT,
+            is_bulk: false,
         }
     }
 
@@ -118,8 +120,18 @@ impl ObjectClient {
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self {
-            shared: self.shared.clone(),
             timeout,
+            ..self.clone()
+        }
+    }
+
+    /// Like [`Self::with_timeout`], but a slow attempt is neither hedged nor cancelled before
+    /// `timeout`. On a saturated link, both would only waste bandwidth.
+    #[must_use]
+    pub fn with_bulk_timeout(&self, timeout: Duration) -> Self {
+        Self {
+            is_bulk: true,
+            ..self.with_timeout(timeout)
         }
     }
 

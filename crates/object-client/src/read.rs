@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use object_store::{GetOptions, GetResult, ObjectStoreExt};
+use object_store::{GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, path::Path};
 
 use crate::request::{Method, Request, map_absence};
 use crate::{Error, Object, ObjectClient, ObjectInfo, Result, Version, parse_key};
@@ -49,11 +49,24 @@ impl ObjectClient {
         let path = parse_key(key)?;
         let store = self.get_partition(&path);
         let request = self.start_request(Method::Get, &path);
-        let attempt = || async { map_absence(store.head(&path).await) };
+        let attempt = || read_metadata(store, &path);
         Ok(request
             .send_with_retries(attempt)
             .await?
             .map(ObjectInfo::from))
+    }
+}
+
+/// The response to a HEAD has no error code, so a GET must confirm that the key is absent.
+async fn read_metadata(
+    store: &dyn ObjectStore,
+    path: &Path,
+) -> object_store::Result<Option<ObjectMeta>> {
+    match store.head(path).await {
+        Err(object_store::Error::NotFound { .. }) => {
+            map_absence(store.get(path).await.map(|response| response.meta))
+        }
+        result => result.map(Some),
     }
 }
 
@@ -107,7 +120,7 @@ async fn read_part(mut request: Request<'_>, range: Range<u64>) -> Result<Option
             Ok(Some(response)) => receive_part(request, response).await.map(Some),
             Ok(None) => Ok(None),
             Err(error) if is_range_unsatisfiable(&error) => {
-                let meta = map_absence(store.head(request.path).await)?;
+                let meta = read_metadata(store, request.path).await?;
                 meta.map(|meta| {
                     if meta.size > range.start {
                         return Err(error);

@@ -55,7 +55,7 @@ impl ObjectClient {
             method,
             path,
             byte_count: 0,
-            is_hedged: method != Method::Delete,
+            is_hedged: method != Method::Delete && !self.is_bulk,
             deadline: Instant::now() + self.timeout,
         }
     }
@@ -98,6 +98,9 @@ impl Request<'_> {
         let mut backoff = BACKOFF_MIN;
         let mut attempt_timeout =
             ATTEMPT_TIMEOUT + self.get_transfer_time(SLOWEST_BYTES_PER_SECOND);
+        if self.client.is_bulk {
+            attempt_timeout = self.client.timeout;
+        }
         loop {
             let permit = permits.acquire().await;
             *last_error = match timeout(attempt_timeout, self.hedge_attempt(attempt)).await {
@@ -175,27 +178,32 @@ impl Request<'_> {
 
 fn is_permanent(error: &object_store::Error) -> bool {
     use object_store::Error as StoreError;
-    matches!(
-        error,
-        StoreError::NotFound { .. }
-            | StoreError::InvalidPath { .. }
-            | StoreError::NotSupported { .. }
-            | StoreError::NotImplemented { .. }
-            | StoreError::PermissionDenied { .. }
-            | StoreError::Unauthenticated { .. }
-    ) || is_missing_bucket(error)
+    match error {
+        // A request that was delayed gets this code too, and the next attempt has a new signature.
+        StoreError::PermissionDenied { .. } => !has_error_code(error, "RequestTimeTooSkewed"),
+        StoreError::InvalidPath { .. }
+        | StoreError::NotSupported { .. }
+        | StoreError::NotImplemented { .. }
+        | StoreError::Unauthenticated { .. } => true,
+        _ => has_error_code(error, "NoSuchBucket"),
+    }
 }
 
-/// S3 answers 404 for a missing bucket too, which must not be read as an absent key.
-pub(crate) fn is_missing_bucket(error: &object_store::Error) -> bool {
-    error.to_string().contains("<Code>NoSuchBucket</Code>")
+/// `object_store` exposes the body of an error response only as text.
+fn has_error_code(error: &object_store::Error, code: &str) -> bool {
+    error.to_string().contains(&format!("<Code>{code}</Code>"))
 }
 
-/// Maps a 404 for the key to `None`.
+/// Status 404 alone proves nothing: a missing bucket and a gateway without a route answer it too.
+/// The second message is that of `object_store`'s in-memory store.
+pub(crate) fn is_missing_key(error: &object_store::Error) -> bool {
+    has_error_code(error, "NoSuchKey") || error.to_string().contains("No data in memory found")
+}
+
+/// Maps the answer that the key is absent to `None`.
 pub(crate) fn map_absence<T>(result: object_store::Result<T>) -> object_store::Result<Option<T>> {
     match result {
-        Ok(value) => Ok(Some(value)),
-        Err(error @ object_store::Error::NotFound { .. }) if !is_missing_bucket(&error) => Ok(None),
-        Err(error) => Err(error),
+        Err(error @ object_store::Error::NotFound { .. }) if is_missing_key(&error) => Ok(None),
+        result => result.map(Some),
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use object_store::{Error as StoreError, ObjectStoreExt, PutMode, UpdateVersion};
 
 use crate::read::read_object;
-use crate::request::{Method, Request, is_missing_bucket};
+use crate::request::{Method, Request, is_missing_key};
 use crate::{Error, ObjectClient, Result, Version, parse_key};
 
 /// The outcome of [`ObjectClient::compare_and_swap`].
@@ -152,10 +152,12 @@ pub(crate) async fn put_conditional(
 }
 
 /// `object_store` reports status 409, a collision of concurrent writes that calls for a retry,
-/// with the same variant as an existing key.
+/// with the same variant as an existing key. It reports any 404 as a false precondition.
 fn is_precondition_false(error: &StoreError) -> bool {
     match error {
-        StoreError::Precondition { .. } => !is_missing_bucket(error),
+        StoreError::Precondition { .. } => {
+            is_missing_key(error) || !error.to_string().contains("404 Not Found")
+        }
         StoreError::AlreadyExists { .. } => !error.to_string().contains("409 Conflict"),
         _ => false,
     }

@@ -16,6 +16,7 @@ crate::define_requests! {
     UpdateCompute => (),
     StopCompute => (),
     ReleaseCompute => bool,
+    HandOverCompute => bool,
     GetCompute => Option<ComputeStatus>,
     ListComputes => Vec<ComputeStatus>,
     BuildTemplate => TemplateInfo,
@@ -44,6 +45,7 @@ pub enum StopMode {
 }
 
 /// Returns once every process of the compute has exited. The next connection starts it again.
+/// A suspension also waits until the object store has the unlogged tables, and fails if it cannot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StopCompute {
     pub key: BranchKey,
@@ -51,13 +53,26 @@ pub struct StopCompute {
 }
 
 /// Prepares a move that ends no session. Returns true if the host has no compute of the branch, not
-/// even one that starts or stops, and for some seconds starts none under `writer_generation`.
+/// even one that starts, stops or uploads its state, and for some seconds starts none under
+/// `writer_generation`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReleaseCompute {
     pub key: BranchKey,
     pub writer_generation: u32,
-    /// The host declines below this load. The caller's figure may include the stopped compute.
+    /// Unless it is stopping, the host declines below this load. The caller's figure may include the
+    /// stopped compute.
     pub cpu_percent_min: u32,
+}
+
+/// Suspends the compute for a move. Returns true once the object store has its saved state. From the
+/// request until some seconds after that, the host starts no compute under `writer_generation`,
+/// because a start would make the state obsolete.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HandOverCompute {
+    pub key: BranchKey,
+    pub writer_generation: u32,
+    /// Without it, the host returns false if it has a compute of the branch.
+    pub may_end_sessions: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

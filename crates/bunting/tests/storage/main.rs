@@ -2,6 +2,7 @@
 
 mod cursors;
 mod eviction;
+mod failed_saves;
 mod failures;
 mod pins;
 mod saved_state;

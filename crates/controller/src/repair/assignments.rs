@@ -2,14 +2,16 @@
 
 use crate::{
     Controller,
+    computes::STOP_TIMEOUT,
     error::{Error, Result},
     placement::Topology,
     retention::map_branches,
 };
 use api::ErrorCode;
 use catalog::{BranchRecord, TenantRecord};
-use rpc::compute::{ReleaseCompute, StopMode};
+use rpc::compute::{HandOverCompute, ReleaseCompute};
 use std::{
+    collections::HashMap,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -22,6 +24,7 @@ const DETECTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const OPTIONAL_MOVE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The move of a shard or a compute, which applies only if it still has `generation`.
+#[derive(Clone)]
 struct Move<T> {
     subject: T,
     generation: u32,
@@ -80,17 +83,23 @@ impl Controller {
             .await
     }
 
-    /// Moves the compute of branch `id` if it is suspended and its host is overloaded. Returns the
-    /// record with which to start it.
+    /// Moves the compute of branch `id` if it is suspended and its host is overloaded or stopping.
+    /// Returns the record with which to start it.
     pub async fn leave_overloaded_host(
         &self,
         tenant: Arc<TenantRecord>,
         id: BranchId,
     ) -> Arc<TenantRecord> {
         let topology = self.get_topology();
+        let should_leave = |host: &NodeAddress| {
+            topology.is_overloaded(host)
+                || topology
+                    .find_node(&host.name)
+                    .is_some_and(|node| !node.is_answering && !node.is_down)
+        };
         let try_move = async {
             let branch = (tenant.get_live_branch(id).ok())
-                .filter(|branch| topology.is_overloaded(&branch.compute_host))?;
+                .filter(|branch| should_leave(&branch.compute_host))?;
             let planned = plan_compute_move(&topology, branch)?;
             let request = ReleaseCompute {
                 key: tenant.get_key(branch),
@@ -178,23 +187,57 @@ impl Controller {
         shards: Vec<Move<usize>>,
         computes: Vec<Move<BranchId>>,
     ) -> Result<Arc<TenantRecord>> {
-        let ids: Vec<BranchId> = computes.iter().map(|planned| planned.subject).collect();
-        let iter_moved = || ids.iter().filter_map(|id| tenant.get_branch(*id).ok());
+        if !computes.is_empty() {
+            // No session ends for a move that the object store is known to refuse.
+            self.schedule_fences(&tenant.name).await?;
+        }
+        let moves: HashMap<_, _> = computes
+            .into_iter()
+            .map(|planned| (planned.subject, planned))
+            .collect();
+        let branches = tenant
+            .iter_branches()
+            .filter(|branch| moves.contains_key(&branch.id));
+        let move_compute =
+            |branch: &BranchRecord| self.hand_over_compute(&tenant, moves[&branch.id].clone());
+        let results = map_branches(branches, move_compute).await;
+        let latest = results.iter().flatten().max_by_key(|record| record.version);
         let moves_shards = !shards.is_empty();
-        // The computes stop just before the move, so that the next host finds their saved state.
-        let suspend = |branch| self.stop_compute(&tenant, branch, StopMode::Suspend);
-        map_branches(iter_moved(), suspend).await;
-        let updated = self.apply_moves(tenant.clone(), shards, computes).await?;
-        let fences = map_branches(iter_moved(), async |branch| {
-            // A client may have woken it on the old host in between.
-            let _ = self.stop_compute(&tenant, branch, StopMode::Suspend).await;
-            self.complete_fence(&updated, updated.get_branch(branch.id)?)
-                .await
-        });
-        fences.await.into_iter().collect::<Result<()>>()?;
+        let updated = self
+            .apply_moves(latest.unwrap_or(&tenant).clone(), shards, Vec::new())
+            .await?;
         if moves_shards {
             self.update_running_computes(&updated).await?;
         }
+        results
+            .into_iter()
+            .find_map(Result::err)
+            .map_or(Ok(updated), Err)
+    }
+
+    /// Unless its host is down, a compute moves only once the next host can load its saved state.
+    async fn hand_over_compute(
+        &self,
+        tenant: &Arc<TenantRecord>,
+        planned: Move<BranchId>,
+    ) -> Result<Arc<TenantRecord>> {
+        let branch = tenant.get_branch(planned.subject)?;
+        let host = &branch.compute_host;
+        let request = HandOverCompute {
+            key: tenant.get_key(branch),
+            writer_generation: planned.generation,
+            may_end_sessions: self.get_topology().is_draining(host),
+        };
+        match self.call_while_up(host, &request, STOP_TIMEOUT).await {
+            Ok(false) => return Ok(tenant.clone()),
+            Err(error) if !self.get_topology().is_down(host) => return Err(error.into()),
+            Ok(true) | Err(_) => {}
+        }
+        let updated = self
+            .apply_moves(tenant.clone(), Vec::new(), vec![planned])
+            .await?;
+        self.complete_fence(&updated, updated.get_branch(branch.id)?)
+            .await?;
         Ok(updated)
     }
 

@@ -1,0 +1,212 @@
+//! No fault of the object store makes a clean stop empty an unlogged table.
+
+use std::time::Duration;
+
+use test_cluster::{Signal, query_i64, try_connect, wait_until};
+
+use crate::*;
+
+/// More than the state object holds itself, so that the state has page objects.
+const ROW_COUNT: u64 = 6000;
+const DENY_UPLOADS: &[&str] = &["--denial-rate=1", "--prefix=compute/"];
+
+async fn create_unlogged_table(cluster: &TestCluster) -> Branch {
+    let (main, client) = create_tenant(cluster).await;
+    load_table(&client, "UNLOGGED", "items", ROW_COUNT).await;
+    main
+}
+
+async fn check_rows(branch: &Branch) {
+    check_table(&branch.wait_for_connection().await, "items", ROW_COUNT).await;
+}
+
+async fn get_compute_host(cluster: &TestCluster, branch: &Branch) -> String {
+    let _client = branch.wait_for_connection().await;
+    let description = cluster.show_branch(branch).await;
+    description["compute"]["host"].as_str().unwrap().to_owned()
+}
+
+async fn wait_for_upload_count(cluster: &TestCluster, host: &str, expected_count: f64) {
+    wait_until(
+        &format!("{host} has {expected_count} pending uploads"),
+        async || {
+            cluster
+                .read_metric(host, "bunting_compute_pending_state_uploads")
+                .await
+                == expected_count
+        },
+    )
+    .await;
+}
+
+async fn expect_failed_stop(cluster: &TestCluster, command: &str, expected_cause: &str) {
+    let failure = cluster
+        .expect_failure(&["compute", command, "shop", "main"])
+        .await;
+    let message = failure.get_message();
+    assert!(
+        message.contains("cannot upload the unlogged tables"),
+        "{message}"
+    );
+    assert!(message.contains(expected_cause), "{message}");
+}
+
+/// Runs `operation` while clients connect without pause, as an application's pool does.
+async fn run_with_reconnecting_clients(branch: &Branch, operation: impl Future<Output = ()>) {
+    let reconnect = async |_| {
+        loop {
+            drop(try_connect(&branch.url).await);
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! {
+        () = operation => {}
+        _ = futures::future::join_all((0..4).map(reconnect)) => {}
+    }
+}
+
+#[tokio::test]
+async fn unlogged_tables_stay_on_the_host_until_they_are_uploaded() {
+    let cluster = TestCluster::start().await;
+    let main = create_unlogged_table(&cluster).await;
+    cluster.inject_faults(DENY_UPLOADS).await;
+    expect_failed_stop(&cluster, "suspend", "AccessDenied").await;
+    check_rows(&main).await;
+
+    // These states refer to the page objects of the first, which are not uploaded either.
+    cluster
+        .inject_faults(&["--throttle-rate=1", "--prefix=compute/"])
+        .await;
+    let sql = "CREATE UNLOGGED TABLE counter AS SELECT 7 AS value";
+    execute_sql(&main.connect_client().await, sql).await;
+    expect_failed_stop(&cluster, "restart", "SlowDown").await;
+    check_rows(&main).await;
+    cluster
+        .run_command(&["tenant", "set", "shop", "--idle-timeout=500ms"])
+        .await;
+    wait_until("the idle compute is suspended", async || {
+        read_compute_metric(&cluster, "active").await == 0.0
+    })
+    .await;
+
+    cluster.kill_node("compute-1");
+    std::fs::remove_dir_all(cluster.get_data_directory().join("compute-1/cache")).unwrap();
+    cluster.start_node("compute-1").await;
+    check_rows(&main).await;
+
+    // No request completes within the first timeout of the state's upload.
+    cluster.clear_faults().await;
+    cluster
+        .inject_faults(&["--latency-ms=5500", "--method=PUT", "--prefix=compute/"])
+        .await;
+    cluster.stop_node("compute-1").await;
+    cluster.wipe_node("compute-1");
+    cluster.start_node("compute-1").await;
+
+    // A start that cannot load the state fails or waits.
+    cluster.clear_faults().await;
+    cluster.inject_faults(DENY_UPLOADS).await;
+    let end_faults = async {
+        wait_until("a start has failed", async || {
+            read_compute_metric(&cluster, "start_failures_total").await > 0.0
+        })
+        .await;
+        cluster
+            .inject_faults(&["--misroute-rate=1", "--prefix=compute/"])
+            .await;
+        wait_until("a read is retried", async || {
+            cluster
+                .read_metric("compute-1", "bunting_object_store_errors_total")
+                .await
+                > 2.0
+        })
+        .await;
+        cluster.clear_faults().await;
+    };
+    tokio::join!(check_rows(&main), end_faults);
+    let client = main.connect_client().await;
+    assert_eq!(query_i64(&client, "SELECT value FROM counter").await, 7);
+}
+
+#[tokio::test]
+async fn unlogged_tables_are_uploaded_directly_if_the_disk_refuses_them() {
+    let cluster = TestCluster::start().await;
+    let main = create_unlogged_table(&cluster).await;
+    // No directory can be created below a dangling link.
+    let staging_directory = cluster.get_data_directory().join("compute-1/staging");
+    std::fs::remove_dir(&staging_directory).unwrap();
+    std::os::unix::fs::symlink("missing", &staging_directory).unwrap();
+    cluster.inject_faults(DENY_UPLOADS).await;
+    let end_fault = async {
+        wait_until("an upload has failed", async || {
+            cluster
+                .read_log("compute-1")
+                .contains("cannot upload saved state yet")
+        })
+        .await;
+        cluster.clear_faults().await;
+    };
+    tokio::join!(cluster.suspend_compute(&main), end_fault);
+    cluster.kill_node("compute-1");
+    cluster.wipe_node("compute-1");
+    cluster.start_node("compute-1").await;
+    check_rows(&main).await;
+}
+
+#[tokio::test]
+async fn branch_leaves_its_host_only_with_its_unlogged_tables() {
+    let cluster = TestCluster::builder()
+        .with_arguments(["--compute-hosts=2"])
+        .start()
+        .await;
+    let main = create_unlogged_table(&cluster).await;
+    let first_host = get_compute_host(&cluster, &main).await;
+    cluster.inject_faults(DENY_UPLOADS).await;
+    run_with_reconnecting_clients(&main, async {
+        cluster.run_command(&["node", "drain", &first_host]).await;
+        wait_for_upload_count(&cluster, &first_host, 1.0).await;
+        assert_eq!(get_compute_host(&cluster, &main).await, first_host);
+        check_rows(&main).await;
+        cluster.clear_faults().await;
+        wait_until("the branch has moved", async || {
+            let host = &cluster.show_branch(&main).await["compute"]["host"];
+            host.as_str().is_some_and(|host| host != first_host)
+        })
+        .await;
+    })
+    .await;
+    check_rows(&main).await;
+
+    let second_host = get_compute_host(&cluster, &main).await;
+    let third_host = cluster.add_node("compute-host").await;
+    cluster.inject_faults(DENY_UPLOADS).await;
+    let process = cluster.get_process(&second_host);
+    run_with_reconnecting_clients(&main, async {
+        process.send_signal(Signal::TERM).unwrap();
+        wait_until("the host reports the delay", async || {
+            cluster
+                .read_log(&second_host)
+                .contains("the exit waits for an upload")
+        })
+        .await;
+        assert!(process.is_alive());
+        cluster.clear_faults().await;
+        wait_until("the host exits", async || !process.is_alive()).await;
+    })
+    .await;
+    check_rows(&main).await;
+    assert_eq!(get_compute_host(&cluster, &main).await, third_host);
+
+    let copy = cluster.create_branch(&main, "copy").await;
+    let sql = format!(
+        "INSERT INTO items SELECT id, make_payload(id) FROM generate_series(1, {ROW_COUNT}) id"
+    );
+    execute_sql(&copy.connect_client().await, &sql).await;
+    run_with_reconnecting_clients(&main, async {
+        cluster
+            .run_command(&["branch", "promote", "shop", "copy"])
+            .await;
+    })
+    .await;
+    check_rows(&main).await;
+}

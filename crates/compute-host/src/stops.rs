@@ -1,0 +1,89 @@
+//! The stops that a controller requests, and the host's own. Each completes only once another host
+//! could start from the saved state.
+
+use crate::{compute::Compute, host::Host};
+use rpc::{
+    ErrorKind,
+    compute::{HandOverCompute, StopMode},
+};
+use std::time::Duration;
+use types::BranchKey;
+
+/// After this, a request fails and the stop continues. It is below the controller's timeout.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(90);
+
+impl Host {
+    pub async fn stop_compute(&self, key: BranchKey, mode: StopMode) -> rpc::Result<()> {
+        limit_duration(self.stop_and_upload(key, mode)).await
+    }
+
+    pub async fn hand_over_compute(&self, request: HandOverCompute) -> rpc::Result<bool> {
+        let hand_over = async {
+            // While uploads fail, a drain's retries must not end the sessions again and again.
+            self.wait_for_upload(request.key).await?;
+            let hold = self.hold_starts((request.key, request.writer_generation));
+            if !request.may_end_sessions && self.get_compute(request.key).is_some() {
+                return Ok(false);
+            }
+            self.stop_and_upload(request.key, StopMode::Suspend).await?;
+            hold.extend_for_move();
+            Ok(true)
+        };
+        limit_duration(hand_over).await
+    }
+
+    /// Has no timeout: the exit lets other hosts take over, which must find the saved states.
+    pub async fn suspend_all(&self) {
+        let computes = self.list_computes();
+        for compute in &computes {
+            compute.request_stop(StopMode::Suspend);
+        }
+        for compute in &computes {
+            compute.wait_until_exited().await;
+        }
+        for key in self.storage.list_uploads() {
+            while let Err(error) = self.storage.wait_for_upload(key).await {
+                tracing::warn!(branch = %key, %error, "the exit waits for an upload of unlogged tables");
+            }
+        }
+    }
+
+    async fn stop_and_upload(&self, key: BranchKey, mode: StopMode) -> rpc::Result<()> {
+        let compute = self.get_compute(key);
+        if let Some(compute) = &compute {
+            compute.request_stop(mode);
+            compute.wait_until_exited().await;
+        }
+        if mode == StopMode::Kill {
+            return Ok(());
+        }
+        if compute
+            .as_deref()
+            .is_some_and(Compute::has_lost_unlogged_data)
+        {
+            // Not `Unavailable`, because a retry would succeed and hide the loss.
+            return Err(ErrorKind::Internal.with_message(
+                "the compute crashed or was killed during its shutdown, so its unlogged tables are empty",
+            ));
+        }
+        self.wait_for_upload(key).await
+    }
+
+    async fn wait_for_upload(&self, key: BranchKey) -> rpc::Result<()> {
+        self.storage.wait_for_upload(key).await.map_err(|error| {
+            ErrorKind::Unavailable.with_message(format!(
+                "cannot upload the unlogged tables; {} keeps them on its disk and retries: {error}",
+                self.node.address.name
+            ))
+        })
+    }
+}
+
+async fn limit_duration<T>(request: impl Future<Output = rpc::Result<T>>) -> rpc::Result<T> {
+    let result = tokio::time::timeout(REQUEST_TIMEOUT, request).await;
+    result.map_err(|_| {
+        ErrorKind::Unavailable.with_message(format!(
+            "the compute has not stopped and uploaded its state within {REQUEST_TIMEOUT:?}; both continue"
+        ))
+    })?
+}

@@ -1,0 +1,363 @@
+//! Saved state that cannot be recomputed, from the stop until the object store has it.
+//!
+//! A stop writes the state to the host's disk and is then complete, so the next start on this host
+//! does not depend on the object store. The upload is retried after any error, and resumes after a
+//! restart of the host (journal/saved-state-staging.md).
+//!
+//! **Invariants:** a file is deleted only once it is uploaded or obsolete. A state is uploaded after
+//! all page objects that it refers to.
+
+use crate::{
+    overlay::format_prefix,
+    saved_state::SavedState,
+    saved_store::{
+        decode_state, delete_obsolete_objects, format_file_name, format_state_key, parse_file_name,
+    },
+};
+use bytes::Bytes;
+use futures::StreamExt;
+use object_client::ObjectClient;
+use parking_lot::Mutex;
+use std::{
+    collections::{HashMap, HashSet},
+    fs::{self, File},
+    io::{self, Write},
+    ops::Range,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::{
+    sync::{Semaphore, watch},
+    task::{JoinHandle, block_in_place},
+    time::sleep,
+};
+use types::{BranchKey, Lsn};
+
+const STATE_FILE_NAME: &str = "state";
+/// For the whole host. It bounds the memory of uploads, and the share of a slow link that each gets.
+const CONCURRENT_UPLOADS_MAX: usize = 8;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// An upload's first timeout, before the allowance for its size. It doubles after each timeout.
+const UPLOAD_TIMEOUT_MIN: Duration = Duration::from_secs(5);
+const UPLOAD_TIMEOUT_MAX: Duration = Duration::from_secs(600);
+const SLOWEST_BYTES_PER_SECOND: u64 = 256 << 10;
+/// An error that is resolved sooner is not reported to a caller that waits.
+const ERROR_REPORT_DELAY: Duration = Duration::from_secs(3);
+
+/// The last error of a branch's upload, until an attempt succeeds. Closed when the upload ends.
+type ErrorSender = watch::Sender<Option<String>>;
+
+pub struct Staging {
+    /// Has one subdirectory for each branch.
+    directory: PathBuf,
+    objects: ObjectClient,
+    is_disk_low: watch::Receiver<bool>,
+    permits: Semaphore,
+    uploads: Mutex<HashMap<BranchKey, Upload>>,
+}
+
+struct Upload {
+    task: JoinHandle<()>,
+    last_error: watch::Receiver<Option<String>>,
+}
+
+impl Staging {
+    /// Resumes the uploads of an earlier process, on the current runtime.
+    pub fn open(
+        directory: PathBuf,
+        objects: ObjectClient,
+        is_disk_low: watch::Receiver<bool>,
+    ) -> io::Result<Arc<Self>> {
+        let staging = Arc::new(Self {
+            directory,
+            objects,
+            is_disk_low,
+            permits: Semaphore::new(CONCURRENT_UPLOADS_MAX),
+            uploads: Mutex::default(),
+        });
+        for entry in fs::read_dir(&staging.directory)? {
+            let Some(branch) = entry?.file_name().to_str().and_then(parse_file_name) else {
+                continue;
+            };
+            match staging.read_state(branch)? {
+                Some(state) => staging.start_upload(branch, state),
+                None => staging.remove_files(branch),
+            }
+        }
+        Ok(staging)
+    }
+
+    /// Replaces the branch's staged state, whose page objects the new one may refer to.
+    pub async fn begin_state(self: &Arc<Self>, branch: BranchKey) -> StateWriter {
+        self.cancel_upload(branch).await;
+        StateWriter {
+            staging: self.clone(),
+            branch,
+            errors: ErrorSender::default(),
+            is_staged: false,
+        }
+    }
+
+    /// Drops a staged state that a crash has made obsolete.
+    pub async fn discard_state(&self, branch: BranchKey) {
+        if self.has_upload(branch) {
+            self.cancel_upload(branch).await;
+            block_in_place(|| self.remove_files(branch));
+        }
+    }
+
+    pub fn has_upload(&self, branch: BranchKey) -> bool {
+        self.uploads.lock().contains_key(&branch)
+    }
+
+    pub fn list_uploads(&self) -> Vec<BranchKey> {
+        self.uploads.lock().keys().copied().collect()
+    }
+
+    /// Fails if the upload keeps failing. It continues then.
+    pub async fn wait_for_upload(&self, branch: BranchKey) -> anyhow::Result<()> {
+        let subscribe = |upload: &Upload| upload.last_error.clone();
+        let Some(mut errors) = self.uploads.lock().get(&branch).map(subscribe) else {
+            return Ok(());
+        };
+        while errors.wait_for(Option::is_some).await.is_ok() {
+            let recovery = async { errors.wait_for(Option::is_none).await.is_ok() };
+            if tokio::time::timeout(ERROR_REPORT_DELAY, recovery).await != Ok(true)
+                && let Some(error) = errors.borrow().clone()
+            {
+                anyhow::bail!(error);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if no state is staged, or if it is damaged, which counts as a crash.
+    pub fn read_state(&self, branch: BranchKey) -> io::Result<Option<SavedState>> {
+        let path = self.get_directory(branch).join(STATE_FILE_NAME);
+        let Some(bytes) = map_absence(fs::read(&path))? else {
+            return Ok(None);
+        };
+        let report = |error: &anyhow::Error| {
+            metrics::counter!("bunting_compute_saved_state_losses_total").increment(1);
+            tracing::error!(%branch, "{} is damaged: {error:#}", path.display());
+        };
+        Ok(decode_state(&bytes).inspect_err(report).ok())
+    }
+
+    /// Returns `None` if the page object `key` is not staged.
+    pub fn read_range(
+        &self,
+        branch: BranchKey,
+        key: &str,
+        range: Range<u64>,
+    ) -> io::Result<Option<Bytes>> {
+        let Some(file) = map_absence(File::open(self.get_object_path(branch, key)))? else {
+            return Ok(None);
+        };
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        block_in_place(|| file.read_exact_at(&mut bytes, range.start))?;
+        Ok(Some(bytes.into()))
+    }
+
+    fn get_directory(&self, branch: BranchKey) -> PathBuf {
+        self.directory.join(format_file_name(branch))
+    }
+
+    fn get_object_path(&self, branch: BranchKey, key: &str) -> PathBuf {
+        let name = key.strip_prefix(&format_prefix(branch));
+        self.get_directory(branch)
+            .join(name.expect("key must belong to branch"))
+    }
+
+    fn remove_files(&self, branch: BranchKey) {
+        if let Err(error) = map_absence(fs::remove_dir_all(self.get_directory(branch))) {
+            tracing::warn!(%branch, %error, "cannot remove the staged state");
+        }
+    }
+
+    /// Without this, each stop during an outage would add a copy of the changed pages.
+    fn remove_obsolete_files(&self, branch: BranchKey, object_keys: &[String]) -> io::Result<()> {
+        let paths = object_keys
+            .iter()
+            .map(|key| self.get_object_path(branch, key));
+        let retained_paths: HashSet<_> = paths.collect();
+        for entry in fs::read_dir(self.get_directory(branch))? {
+            let path = entry?.path();
+            if !path.ends_with(STATE_FILE_NAME) && !retained_paths.contains(&path) {
+                fs::remove_file(path)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn update_uploads<T>(&self, change: impl FnOnce(&mut HashMap<BranchKey, Upload>) -> T) -> T {
+        let mut uploads = self.uploads.lock();
+        let result = change(&mut uploads);
+        metrics::gauge!("bunting_compute_pending_state_uploads").set(uploads.len() as f64);
+        result
+    }
+
+    async fn cancel_upload(&self, branch: BranchKey) {
+        if let Some(upload) = self.update_uploads(|uploads| uploads.remove(&branch)) {
+            upload.task.abort();
+            let _ = upload.task.await;
+        }
+    }
+
+    fn start_upload(self: &Arc<Self>, branch: BranchKey, state: SavedState) {
+        let (staging, (errors, last_error)) = (self.clone(), watch::channel(None));
+        let (stop_lsn, object_keys) = (state.stop_lsn, state.object_keys);
+        let upload = async move {
+            // After a failure, they are removed with their directory.
+            let _ = block_in_place(|| staging.remove_obsolete_files(branch, &object_keys));
+            let path = staging.get_directory(branch).join(STATE_FILE_NAME);
+            let read_state = || read_file(&path);
+            staging
+                .upload_state(branch, stop_lsn, object_keys, read_state, &errors)
+                .await;
+            block_in_place(|| staging.remove_files(branch));
+            staging.update_uploads(|uploads| uploads.remove(&branch));
+        };
+        self.update_uploads(|uploads| {
+            let task = tasks::spawn_critical_task("an upload of saved state", upload);
+            uploads.insert(branch, Upload { task, last_error })
+        });
+    }
+
+    async fn upload_state(
+        &self,
+        branch: BranchKey,
+        stop_lsn: Lsn,
+        object_keys: Vec<String>,
+        read_state: impl Fn() -> io::Result<Option<Bytes>>,
+        errors: &ErrorSender,
+    ) {
+        let upload_pages = |key: String| async move {
+            let path = self.get_object_path(branch, &key);
+            self.upload_object(&key, || read_file(&path), errors).await;
+            // A file that remains is removed with its directory.
+            let _ = fs::remove_file(path);
+        };
+        futures::stream::iter(object_keys.clone())
+            .for_each_concurrent(CONCURRENT_UPLOADS_MAX, upload_pages)
+            .await;
+        let key = format_state_key(branch, stop_lsn);
+        self.upload_object(&key, read_state, errors).await;
+        let objects = self.objects.clone();
+        tokio::spawn(delete_obsolete_objects(
+            objects,
+            branch,
+            stop_lsn,
+            object_keys,
+        ));
+    }
+
+    /// Returns once `key` is stored. `read_content` returns `None` for an object that already is.
+    async fn upload_object(
+        &self,
+        key: &str,
+        read_content: impl Fn() -> io::Result<Option<Bytes>>,
+        errors: &ErrorSender,
+    ) {
+        let mut timeout = UPLOAD_TIMEOUT_MIN;
+        loop {
+            let attempt = async {
+                let _permit = self.permits.acquire().await;
+                if let Some(bytes) = read_content()? {
+                    let allowance =
+                        Duration::from_secs(bytes.len() as u64 / SLOWEST_BYTES_PER_SECOND);
+                    let objects = self.objects.with_bulk_timeout(timeout + allowance);
+                    objects.put_immutable(key, bytes).await?;
+                    errors.send_replace(None);
+                }
+                anyhow::Ok(())
+            };
+            let Err(error) = attempt.await else { return };
+            if let Some(object_client::Error::Unavailable { .. }) = error.downcast_ref() {
+                timeout = UPLOAD_TIMEOUT_MAX.min(2 * timeout);
+            }
+            if errors.send_replace(Some(error.to_string())).is_none() {
+                tracing::warn!(key, %error, "cannot upload saved state yet");
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
+/// Writes one state. If the host's disk is low or fails, each call waits for the object store
+/// instead, however long that takes. Dropping it unfinished removes the branch's files.
+pub struct StateWriter {
+    staging: Arc<Staging>,
+    branch: BranchKey,
+    errors: ErrorSender,
+    is_staged: bool,
+}
+
+impl StateWriter {
+    pub async fn write_pages(&self, key: &str, pages: Bytes) {
+        let path = self.staging.get_object_path(self.branch, key);
+        let is_disk_low = *self.staging.is_disk_low.borrow();
+        if is_disk_low || !self.try_write_file(&path, &pages) {
+            let read_pages = || Ok(Some(pages.clone()));
+            self.staging
+                .upload_object(key, read_pages, &self.errors)
+                .await;
+        }
+    }
+
+    /// `encoded` is the encoding of `state`.
+    pub async fn finish_state(mut self, state: SavedState, encoded: Bytes) {
+        let (staging, branch) = (&self.staging, self.branch);
+        let path = staging.get_directory(branch).join(STATE_FILE_NAME);
+        self.is_staged = self.try_write_file(&path, &encoded);
+        if self.is_staged {
+            return staging.start_upload(branch, state);
+        }
+        let read_state = || Ok(Some(encoded.clone()));
+        staging
+            .upload_state(
+                branch,
+                state.stop_lsn,
+                state.object_keys,
+                read_state,
+                &self.errors,
+            )
+            .await;
+    }
+
+    fn try_write_file(&self, path: &Path, bytes: &[u8]) -> bool {
+        let directory = self.staging.get_directory(self.branch);
+        let write_durably = || {
+            fs::create_dir_all(&directory)?;
+            let mut file = tempfile::NamedTempFile::new_in(&directory)?;
+            file.write_all(bytes)?;
+            file.as_file().sync_all()?;
+            file.persist(path)?;
+            File::open(&directory)?.sync_all()?;
+            File::open(&self.staging.directory)?.sync_all()
+        };
+        let report = |error: &io::Error| tracing::warn!(%error, "cannot write {}", path.display());
+        block_in_place(write_durably).inspect_err(report).is_ok()
+    }
+}
+
+impl Drop for StateWriter {
+    fn drop(&mut self) {
+        if !self.is_staged {
+            self.staging.remove_files(self.branch);
+        }
+    }
+}
+
+fn read_file(path: &Path) -> io::Result<Option<Bytes>> {
+    map_absence(block_in_place(|| fs::read(path)).map(Bytes::from))
+}
+
+fn map_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
