@@ -6,10 +6,13 @@
 mod conversion;
 mod merge;
 mod output;
+mod repair;
 mod rows;
 mod schema;
 mod script;
 mod session;
+mod spool;
+mod sql;
 mod table;
 pub mod undo;
 

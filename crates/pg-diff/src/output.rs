@@ -1,7 +1,7 @@
 //! Sends entries as JSON lines, in chunks and with backpressure.
 
 use crate::Result;
-use api::ErrorCode;
+use api::{ErrorCode, UndoEntry, UndoProgress};
 use bytes::Bytes;
 use serde::Serialize;
 use std::time::Duration;
@@ -43,6 +43,18 @@ impl Output {
             true => self.flush_buffer().await,
             false => Ok(()),
         }
+    }
+
+    /// Sends the next part of a script, which is the same entry for a comparison and an undo.
+    pub(crate) async fn send_sql(&mut self, text: &str) -> Result<()> {
+        self.send_entry(&UndoEntry::Sql(text.to_owned())).await
+    }
+
+    /// Never waits, because the caller may hold locks. A slow receiver misses the entry.
+    pub fn report_progress(&self, step: &str, row_count: u64) {
+        let step = step.to_owned();
+        let entry = serde_json::json!(UndoEntry::Progress(UndoProgress { step, row_count }));
+        let _ = self.sender.try_send(format!("{entry}\n").into());
     }
 
     pub(crate) async fn flush_buffer(&mut self) -> Result<()> {

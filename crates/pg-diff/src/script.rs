@@ -6,10 +6,10 @@
 use crate::merge::{Pair, Row};
 use crate::rows::Differences;
 use crate::session::FORMAT_SETTINGS;
+use crate::sql::{format_literal, join_list};
 use crate::table::{Column, TablePair};
 use crate::{Output, Result, Session};
 use api::{DiffEntry, TableSummary};
-use postgres_protocol::escape::escape_literal;
 
 /// The text after which an `INSERT` statement ends, and a part of the script is sent.
 const STATEMENT_BYTES: usize = 64 << 10;
@@ -170,30 +170,9 @@ fn is_writable(table: &TablePair, column: &Column) -> bool {
     new_column.unwrap_or(column).generation_expression.is_none()
 }
 
-fn join_list(items: impl Iterator<Item = String>) -> String {
-    items.collect::<Vec<_>>().join(", ")
-}
-
 /// The literal has no type, so PostgreSQL parses it as the column's.
 fn format_value(value: Option<&str>) -> String {
     value.map_or("NULL".to_owned(), format_literal)
-}
-
-/// Escapes control characters, so that each row is one line, and an editor that converts line endings
-/// or trims lines changes no value.
-fn format_literal(text: &str) -> String {
-    let literal = escape_literal(text);
-    if !text.bytes().any(|byte| byte.is_ascii_control()) {
-        return literal.trim_start().to_owned();
-    }
-    let mut escaped = String::from("E");
-    for character in literal.trim_start_matches(" E").chars() {
-        match character.is_ascii_control() {
-            true => escaped.extend((character as u8).escape_ascii().map(char::from)),
-            false => escaped.push(character),
-        }
-    }
-    escaped
 }
 
 /// Returns nothing if only generated columns differ.

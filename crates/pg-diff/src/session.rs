@@ -3,10 +3,13 @@
 use crate::Result;
 use api::{ApiError, ErrorCode};
 use bytes::BytesMut;
+use serde::de::DeserializeOwned;
 use std::io;
+use std::pin::Pin;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::Mutex;
-use tokio_postgres::{Client, Config, NoTls};
+use tokio_postgres::types::{FromSqlOwned, ToSql};
+use tokio_postgres::{Client, Config, CopyOutStream, NoTls};
 use tokio_util::codec::{Decoder, FramedRead};
 use tokio_util::{io::StreamReader, task::AbortOnDropHandle};
 
@@ -29,7 +32,7 @@ SET LOCAL xmloption = content;
 
 /// Without `row_security`, a policy causes an error instead of hiding rows. The server ends a query
 /// whose client has gone.
-const SESSION_SETTINGS: &str = "
+pub(crate) const SESSION_SETTINGS: &str = "
 SET LOCAL search_path = pg_catalog;
 SET LOCAL standard_conforming_strings = on;
 SET LOCAL quote_all_identifiers = off;
@@ -87,6 +90,48 @@ impl Session {
         );
         self.check_result(self.client.batch_execute(&begin).await)
             .await
+    }
+
+    pub(crate) async fn run_statements(&self, statements: &str) -> Result<()> {
+        let result = self.client.batch_execute(statements).await;
+        self.check_result(result).await
+    }
+
+    /// Streams the rows of `query` in the text format of `COPY`, one line per item.
+    pub(crate) async fn copy_lines(&self, query: &str) -> Result<Pin<Box<CopyOutStream>>> {
+        let lines = self
+            .client
+            .copy_out(&format!("COPY ({query}) TO STDOUT"))
+            .await;
+        self.check_result(lines).await.map(Box::pin)
+    }
+
+    /// Returns the first column of each row.
+    pub(crate) async fn query_values<T: FromSqlOwned>(
+        &self,
+        query: &str,
+        parameters: &[&(dyn ToSql + Sync)],
+    ) -> Result<Vec<T>> {
+        let rows = self.client.query(query, parameters).await;
+        let values = rows.and_then(|rows| rows.iter().map(|row| row.try_get(0)).collect());
+        self.check_result(values).await
+    }
+
+    /// Returns each row as a struct whose fields have the names of the columns.
+    pub(crate) async fn query_records<T: DeserializeOwned>(
+        &self,
+        query: &str,
+        parameters: &[&(dyn ToSql + Sync)],
+    ) -> Result<Vec<T>> {
+        let query = format!("SELECT pg_catalog.row_to_json(record.*)::text FROM ({query}) record");
+        let records: Vec<String> = self.query_values(&query, parameters).await?;
+        let parse_record = |record: &String| {
+            serde_json::from_str(record).map_err(|error| {
+                let message = format!("branch {:?}: unexpected query result: {error}", self.branch);
+                ErrorCode::Internal.with_message(message)
+            })
+        };
+        records.iter().map(parse_record).collect()
     }
 
     /// Converts an error. A closed connection is explained by the error that closed it.
@@ -149,6 +194,7 @@ fn convert_error(branch: &str, error: &tokio_postgres::Error) -> ApiError {
             _ if error.code().code() == "42501" => {
                 (ErrorCode::Forbidden, error.message().to_owned())
             }
+            "23" => (ErrorCode::Conflict, error.message().to_owned()),
             "28" => (ErrorCode::Forbidden, error.message().to_owned()),
             "3D" => (ErrorCode::NotFound, error.message().to_owned()),
             "08" | "40" | "53" | "57" => (ErrorCode::Unavailable, error.message().to_owned()),

@@ -1,28 +1,37 @@
 //! Reverses the net row changes of some commits, and keeps those of all others.
+//!
+//! The log says which row versions the commits removed and added. PostgreSQL reads them by `ctid` in
+//! the snapshots before and after the commits, and a `Repair` exchanges them in the current database.
 
 pub mod definitions;
+mod large_objects;
+mod net;
+mod sessions;
+mod step;
+mod versions;
 
-use crate::{Output, Result, Session};
+use crate::repair::Repair;
+use crate::{Output, Result, Session, table};
 use api::{ErrorCode, RowChangeKind, UndoMode, UndoResult};
+use rpc::changes::Commit;
+use sessions::SessionPool;
+use std::collections::{HashMap, HashSet};
+use step::StepReader;
 use types::Lsn;
 
 /// A superuser must run this in a database before `Plan::execute` or a script runs there.
 pub const SETUP_SQL: &str = include_str!("setup.sql");
 
-/// The physical address of a row version.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct TupleId {
-    pub filenode: u32,
-    pub block: u32,
-    pub item: u16,
-}
+const SCRIPT_HEADER: &str = "\
+-- Reverses the named commits in one transaction that fires no trigger. It checks each row and each
+-- constraint when it runs, as `bunting undo --apply` does.
+";
 
-/// What one commit did to one row. An insert has no `old`, and a delete has no `new`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct RowChange {
-    pub old: Option<TupleId>,
-    pub new: Option<TupleId>,
-}
+/// The table named $1, its partitions and its inheritance children.
+const LIST_DESCENDANTS: &str = "
+WITH RECURSIVE tables (oid) AS (
+  SELECT $1::text::regclass::oid UNION SELECT inhrelid FROM tables JOIN pg_inherits ON inhparent = oid)
+TABLE tables";
 
 /// Named commits with no other commit between them.
 pub struct Step {
@@ -31,8 +40,8 @@ pub struct Step {
     /// The end of the last commit record.
     pub after: Lsn,
     pub has_catalog_changes: bool,
-    /// In commit order.
-    pub rows: Vec<RowChange>,
+    /// Those of the repaired database, in log order.
+    pub commits: Vec<Commit>,
 }
 
 /// The database at past positions of the log.
@@ -51,25 +60,88 @@ pub struct Options {
 }
 
 /// The rows that the steps changed, as they were before and after.
-pub struct Plan;
+pub struct Plan(Repair);
 
 impl Plan {
-    /// `steps` are in log order.
+    /// `steps` are in log order. A table that they do not know by its name is looked up at `head`.
     pub async fn read(
-        _snapshots: &impl Snapshots,
-        _steps: Vec<Step>,
-        _options: Options,
-        _output: &mut Output,
+        snapshots: &impl Snapshots,
+        steps: Vec<Step>,
+        head: Lsn,
+        options: Options,
+        output: &mut Output,
     ) -> Result<Self> {
-        Ok(Self)
+        let mut reader = StepReader {
+            repair: Repair::new(options)?,
+            output,
+            selection: None,
+            step_count: steps.len(),
+            recreated_tables: HashMap::new(),
+            recreated_columns: HashMap::new(),
+        };
+        let ledger = reader.repair.ledger.get_or_insert_default();
+        ledger.commits = steps.iter().map(|step| step.before..step.after).collect();
+        let first_lsn = steps.first().map_or(head, |step| step.before);
+        for (step_index, step) in steps.into_iter().enumerate().rev() {
+            let pools = [step.before, step.after].map(|lsn| SessionPool::new(snapshots, lsn));
+            let names = &reader.repair.options.tables;
+            if reader.selection.is_none() && !names.is_empty() {
+                let other_pools = [first_lsn, head].map(|lsn| SessionPool::new(snapshots, lsn));
+                reader.selection = Some(select_tables([&pools, &other_pools], names).await?);
+            }
+            reader.read_step(&pools, step, step_index as u64).await?;
+        }
+        Ok(Self(reader.repair))
     }
 
+    /// Only `UndoMode::Apply` commits. The other modes run the same transaction and roll it back.
     pub async fn execute(
         self,
-        _now: Session,
-        _mode: UndoMode,
-        _output: &mut Output,
+        now: Session,
+        mode: UndoMode,
+        output: &mut Output,
     ) -> Result<UndoResult> {
-        Err(ErrorCode::Internal.with_message("this build has no row engine"))
+        self.0
+            .execute(&now, mode, |_| SCRIPT_HEADER.to_owned(), output)
+            .await
+    }
+}
+
+/// Returns the OIDs of the tables that each name has in the first pair of snapshots that knows it.
+async fn select_tables<S: Snapshots>(
+    pairs: [&[SessionPool<'_, S>; 2]; 2],
+    names: &[String],
+) -> Result<HashSet<u32>> {
+    let mut selection = HashSet::new();
+    for name in names {
+        let mut oids = Vec::new();
+        for [earlier, later] in pairs {
+            if oids.is_empty() {
+                let (earlier, later) =
+                    tokio::try_join!(find_tables(earlier, name), find_tables(later, name))?;
+                oids = [earlier, later].concat();
+            }
+        }
+        if oids.is_empty() {
+            return Err(
+                ErrorCode::NotFound.with_message(format!("the database has no table {name:?}"))
+            );
+        }
+        selection.extend(oids);
+    }
+    Ok(selection)
+}
+
+async fn find_tables(pool: &SessionPool<'_, impl Snapshots>, name: &str) -> Result<Vec<u32>> {
+    let session = pool.acquire_session().await?;
+    session.run_statements("SET search_path = public").await?;
+    let resolved = table::resolve_name(&session, name).await;
+    session
+        .run_statements("SET search_path = pg_catalog")
+        .await?;
+    match resolved {
+        Ok(name) => session.query_values(LIST_DESCENDANTS, &[&name]).await,
+        Err(error) if error.code == ErrorCode::NotFound => Ok(Vec::new()),
+        Err(error) => Err(error),
     }
 }

@@ -5,7 +5,9 @@ CREATE TABLE IF NOT EXISTS information_schema.bunting_undo (
     -- The log positions of the reversed commits.
     commits pg_catalog.nummultirange NOT NULL,
     table_oid pg_catalog.oid NOT NULL,
-    -- The reversed changes, numbered in the order in which an undo of `commits` reads them.
-    change_ids pg_catalog.int8multirange NOT NULL
+    -- If not NULL, only this kind of change was reversed.
+    kind pg_catalog.text,
+    -- The changes that were skipped. Every undo of `commits` gives a change the same ID.
+    skipped_ids pg_catalog.int8[] NOT NULL
 );
 GRANT SELECT, INSERT, DELETE ON information_schema.bunting_undo TO owner, pg_database_owner;

@@ -1,0 +1,107 @@
+//! The statements that carry out a table's planned actions.
+
+use super::constraints::{CONFLICTS, format_is_reversed};
+use super::plan::{ID, KEEPS, TID};
+use super::target::{Target, TargetColumn};
+use crate::sql::{format_literal, join_list};
+
+/// PostgreSQL checks a unique index at each row, so a value must be released before it is taken:
+/// deletes come first, then the updates that others wait for, the other updates, and the inserts.
+///
+/// An update becomes a delete and an insert only where no such order exists (a swap, a chain) or
+/// `UPDATE` cannot set the column. A concurrent `UPDATE` that waits for such a row does not find it.
+pub(super) fn apply_actions(target: &Target) -> Vec<String> {
+    let (plan, table) = (&target.plan, &target.table.name);
+    let is_reversed = format_is_reversed(&format!("p.{ID}"));
+    let columns = target.columns.iter();
+    let writable = columns.filter(|column| column.definition.generation_expression.is_none());
+    let is_awaited = format!("p.{ID} IN (SELECT required_id FROM {CONFLICTS} WHERE is_ordered)");
+    let mut statements = Vec::new();
+    for trigger in &target.table.replica_triggers {
+        statements.push(format!(
+            "ALTER TABLE ONLY {table} DISABLE {}",
+            trigger.object
+        ));
+    }
+    let delete = format!(
+        "DELETE FROM ONLY {table} t USING {plan} p WHERE t.ctid = p.{TID} AND {is_reversed}"
+    );
+    if target.has_inserts() {
+        statements.push(format!("{delete} AND NOT p.{KEEPS}"));
+    }
+    if target.has_updates() {
+        let convert_to_inserts = |condition: String| {
+            format!(
+                "WITH deleted AS ({delete} AND {condition} RETURNING p.ctid AS tid)\n\
+                 UPDATE {plan} p SET {TID} = NULL FROM deleted WHERE p.ctid = deleted.tid"
+            )
+        };
+        let is_waiting = format!("p.{ID} IN (SELECT id FROM {CONFLICTS} WHERE is_ordered)");
+        statements.push(convert_to_inserts(format!("{is_awaited} AND {is_waiting}")));
+        let mut assignments = Vec::new();
+        for column in writable.clone().filter(|column| column.is_updated) {
+            let name = &column.definition.quoted_name;
+            if column.definition.is_always_identity {
+                statements.push(convert_to_inserts(format!("t.{name} <> p.{name}")));
+            } else {
+                assignments.push(format!("{name} = p.{name}"));
+            }
+        }
+        if !assignments.is_empty() {
+            // The second statement skips the first one's rows, whose `ctid` has changed.
+            let update = format!(
+                "UPDATE ONLY {table} t SET {}\nFROM {plan} p WHERE t.ctid = p.{TID} AND {is_reversed}",
+                join_list(assignments)
+            );
+            statements.extend([format!("{update} AND {is_awaited}"), update]);
+        }
+    }
+    if target.has_deletes() || target.has_updates() {
+        let names = join_list(writable.map(|column| &column.definition.quoted_name));
+        let column_list = if names.is_empty() {
+            String::new()
+        } else {
+            format!(" ({names})")
+        };
+        statements.push(format!(
+            "INSERT INTO {table}{column_list} OVERRIDING SYSTEM VALUE\n\
+             SELECT {names} FROM {plan} p WHERE {KEEPS} AND {TID} IS NULL AND {is_reversed}"
+        ));
+    }
+    for trigger in &target.table.replica_triggers {
+        statements.push(format!(
+            "ALTER TABLE ONLY {table} ENABLE {} {}",
+            trigger.mode, trigger.object
+        ));
+    }
+    statements
+}
+
+/// Advances a restarted sequence past the restored values that it had issued. If there are none, the
+/// argument of `setval` is NULL and it does nothing.
+pub(super) fn advance_sequence(target: &Target, column: &TargetColumn) -> Option<String> {
+    let (old_value, definition) = (column.old_sequence_value?, &column.definition);
+    let is_number = matches!(
+        definition.base_type.split('(').next()?,
+        "smallint" | "integer" | "bigint" | "numeric"
+    );
+    let sequence = definition
+        .sequence
+        .as_ref()
+        .filter(|_| is_number && target.has_deletes())?;
+    let (aggregate, sign, after, before) = if sequence.is_ascending {
+        ("max", '+', ">=", "<=")
+    } else {
+        ("min", '-', "<=", ">=")
+    };
+    let (name, plan) = (&definition.quoted_name, &target.plan);
+    let next_value = format!(
+        "(SELECT last_value::numeric {sign} is_called::int FROM {})",
+        sequence.name
+    );
+    Some(format!(
+        "SELECT setval({}, {aggregate}({name})::bigint) FROM {plan}\n\
+         WHERE {old_value} {after} {next_value} AND {name} {before} {old_value} AND {name} {after} {next_value}",
+        format_literal(&sequence.name),
+    ))
+}

@@ -1,0 +1,161 @@
+//! What the system catalogs say about a table and its constraints. Names and expressions are SQL
+//! text as the server quoted it, except where noted.
+
+use crate::{Result, Session};
+use serde::Deserialize;
+
+#[derive(Clone, Deserialize)]
+pub(crate) struct Sequence {
+    pub name: String,
+    pub is_ascending: bool,
+    /// `None` if it has issued no value, or the session may not read it.
+    pub last_value: Option<i64>,
+}
+
+#[derive(Clone, Deserialize)]
+pub(crate) struct Column {
+    pub number: i16,
+    /// Not quoted.
+    pub name: String,
+    pub quoted_name: String,
+    pub type_oid: u32,
+    pub type_modifier: i32,
+    /// The type below all domains.
+    pub base_type: String,
+    pub collation_clause: String,
+    pub is_required: bool,
+    pub is_always_identity: bool,
+    pub is_in_primary_key: bool,
+    pub generation_expression: Option<String>,
+    /// The value for a row that is older than the column.
+    pub initial_value: String,
+    /// Conditions on `VALUE`.
+    pub domain_checks: Vec<String>,
+    /// The types whose values are values of this type without a conversion.
+    pub binary_compatible_types: Vec<u32>,
+    /// The sequence of its default or identity.
+    pub sequence: Option<Sequence>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Check {
+    pub description: String,
+    pub expression: String,
+}
+
+/// A trigger or a rule that `session_replication_role = replica` does not disable.
+#[derive(Deserialize)]
+pub(super) struct ReplicaTrigger {
+    pub object: String,
+    pub mode: String,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Table {
+    pub oid: u32,
+    pub filenode: u32,
+    pub name: String,
+    /// The root of its partition tree, or the table itself.
+    pub root_name: String,
+    pub is_partition: bool,
+    pub checks: Vec<Check>,
+    pub replica_triggers: Vec<ReplicaTrigger>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Operator {
+    name: String,
+    casts: [String; 2],
+}
+
+impl Operator {
+    pub fn format_call(&self, left: &str, right: &str, collation_clause: &str) -> String {
+        let (name, [left_cast, right_cast]) = (&self.name, &self.casts);
+        format!("({left}{left_cast} {name} {right}{right_cast}{collation_clause})")
+    }
+}
+
+#[derive(Deserialize)]
+pub(super) struct IndexPart {
+    /// 0 for an expression.
+    pub column_number: i16,
+    pub expression: String,
+    collation_clause: String,
+    operator: Operator,
+}
+
+impl IndexPart {
+    pub fn format_match(&self, left: &str, right: &str) -> String {
+        self.operator
+            .format_call(left, right, &self.collation_clause)
+    }
+}
+
+/// A unique index or an exclusion constraint.
+#[derive(Deserialize)]
+pub(super) struct Index {
+    pub name: String,
+    pub is_immediate: bool,
+    pub is_exclusion: bool,
+    pub is_valid: bool,
+    pub are_nulls_equal: bool,
+    pub predicate: Option<String>,
+    /// Its definition from `USING` on.
+    pub using_clause: String,
+    pub parts: Vec<IndexPart>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct ForeignKeySide {
+    pub name: String,
+    pub is_partitioned: bool,
+    /// The table and its partitions.
+    pub table_oids: Vec<u32>,
+    pub columns: Vec<String>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct ForeignKeyPart {
+    /// Compares a parent's value with a child's.
+    pub child_operator: Operator,
+    /// Compares the values of two parents.
+    pub parent_operator: Operator,
+    pub collation_clause: String,
+}
+
+#[derive(Deserialize)]
+pub(super) struct ForeignKey {
+    pub name: String,
+    pub is_match_full: bool,
+    pub child: ForeignKeySide,
+    pub parent: ForeignKeySide,
+    pub parts: Vec<ForeignKeyPart>,
+}
+
+fn add_operators(query: &str) -> String {
+    let operators = include_str!("operators.sql");
+    format!("WITH operators AS NOT MATERIALIZED ({operators}) {query}")
+}
+
+pub(crate) async fn list_columns(session: &Session, table_oid: u32) -> Result<Vec<Column>> {
+    let query = include_str!("columns.sql");
+    session.query_records(query, &[&table_oid]).await
+}
+
+pub(super) async fn find_table(session: &Session, oid: u32) -> Result<Option<Table>> {
+    let query = include_str!("table.sql");
+    Ok(session.query_records(query, &[&oid]).await?.pop())
+}
+
+pub(super) async fn list_indexes(session: &Session, table_oid: u32) -> Result<Vec<Index>> {
+    let query = add_operators(include_str!("indexes.sql"));
+    session.query_records(&query, &[&table_oid]).await
+}
+
+pub(super) async fn list_foreign_keys(
+    session: &Session,
+    table_oids: &[u32],
+) -> Result<Vec<ForeignKey>> {
+    let query = add_operators(include_str!("foreign_keys.sql"));
+    session.query_records(&query, &[&table_oids]).await
+}

@@ -1,0 +1,43 @@
+-- The columns of the table with OID $1.
+SELECT attnum AS number, attname AS name, quote_ident(attname) AS quoted_name,
+       atttypid::int8 AS type_oid, atttypmod AS type_modifier, attnotnull AS is_required,
+       base_type, coalesce(' COLLATE ' || nullif(attcollation, 0)::regcollation, '') AS collation_clause,
+       attidentity = 'a' AS is_always_identity,
+       EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'p' AND attnum = ANY (conkey))
+           AS is_in_primary_key,
+       CASE WHEN attgenerated <> '' THEN pg_get_expr(adbin, adrelid) END AS generation_expression,
+       CASE WHEN atthasmissing THEN quote_nullable((attmissingval::text::text[])[1])
+            WHEN attgenerated <> '' THEN 'NULL'
+            ELSE coalesce(pg_get_expr(adbin, adrelid), 'nextval(' || quote_literal(seqrelid::regclass) || ')', 'NULL')
+       END AS initial_value,
+       ARRAY(SELECT pg_get_expr(conbin, 0) FROM pg_constraint WHERE contypid = ANY (domains) AND contype = 'c'
+             UNION ALL
+             SELECT 'num_nulls(VALUE) = 0' FROM pg_type WHERE oid = ANY (domains) AND typnotnull) AS domain_checks,
+       ARRAY(SELECT castsource::int8 FROM pg_cast
+             WHERE casttarget = atttypid AND castcontext = 'i' AND castmethod = 'b') AS binary_compatible_types,
+       CASE WHEN seqrelid IS NOT NULL THEN json_build_object(
+           'name', seqrelid::regclass, 'is_ascending', seqincrement > 0,
+           'last_value', CASE WHEN has_sequence_privilege(seqrelid, 'SELECT') THEN pg_sequence_last_value(seqrelid) END)
+       END AS sequence
+FROM pg_attribute
+LEFT JOIN pg_attrdef d ON (adrelid, adnum) = (attrelid, attnum)
+CROSS JOIN LATERAL (
+    WITH RECURSIVE chain (type, modifier, domains) AS (
+        SELECT atttypid, atttypmod, '{}'::oid[]
+        UNION ALL
+        SELECT typbasetype, typtypmod, domains || type
+        FROM chain, LATERAL (SELECT * FROM pg_type WHERE oid = type AND typtype = 'd' OFFSET 0) domain)
+    SELECT format_type(type, modifier) AS base_type, domains FROM chain ORDER BY cardinality(domains) DESC LIMIT 1
+) base
+LEFT JOIN LATERAL (
+    SELECT seqrelid, seqincrement FROM pg_sequence
+    WHERE seqrelid IN (
+        SELECT refobjid FROM pg_depend
+        WHERE classid = 'pg_attrdef'::regclass AND objid = d.oid AND refclassid = 'pg_class'::regclass
+        UNION ALL
+        -- Only the root of a partition tree has the identity.
+        SELECT pg_get_serial_sequence(coalesce(pg_partition_root(attrelid), attrelid::regclass)::text, attname)::regclass)
+    LIMIT 1
+) sequences ON true
+WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped
+ORDER BY attnum

@@ -1,0 +1,157 @@
+//! Finds the actions that would violate a constraint of their own table.
+//!
+//! Each check compares the planned rows with each other and with the table's current rows. A violation
+//! that another action resolves is a dependency on that action, and any other is a conflict. Every
+//! subset of the actions that has no conflict and is closed under dependencies is therefore valid.
+
+use super::catalog::Index;
+use super::plan::{ID, KEEPS, TID};
+use super::target::Target;
+use super::transaction::Transaction;
+use crate::Result;
+use crate::sql::{continue_list, format_literal, join_conditions};
+
+/// `(id, reason, required_id, is_ordered)`. A row without `required_id` is a conflict. `is_ordered`
+/// marks an update that takes a unique value from the required update.
+pub(super) const CONFLICTS: &str = "pg_temp.undo_conflicts";
+/// The IDs of the conflicts and of the changes that depend on one.
+pub(super) const SKIPPED: &str = "pg_temp.undo_skipped";
+
+pub(super) async fn create_conflict_table(transaction: &mut Transaction<'_>) -> Result<()> {
+    let columns = "id int8, reason text, required_id int8, is_ordered bool";
+    transaction.create_table(CONFLICTS, columns).await
+}
+
+pub(super) async fn collect_skipped_changes(transaction: &mut Transaction<'_>) -> Result<()> {
+    let statement = format!("CREATE INDEX ON {CONFLICTS} (required_id);\nANALYZE {CONFLICTS}");
+    transaction.run_statement(statement).await?;
+    let query = format!(
+        "WITH RECURSIVE skipped AS (
+  SELECT id FROM {CONFLICTS} WHERE required_id IS NULL
+  UNION SELECT c.id FROM skipped s, LATERAL (SELECT id FROM {CONFLICTS} WHERE required_id = s.id OFFSET 0) c)
+SELECT id FROM skipped"
+    );
+    transaction.create_table_as(SKIPPED, &query).await
+}
+
+/// The condition that the change with the ID `id` is reversed.
+pub(super) fn format_is_reversed(id: &str) -> String {
+    format!("NOT EXISTS (SELECT FROM {SKIPPED} skipped WHERE skipped.id = {id})")
+}
+
+/// Only the trigger of a deferrable constraint can wait for another transaction's uncommitted value.
+/// Without it, no other transaction may write the table.
+pub(super) fn exclude_writers(target: &Target) -> Vec<String> {
+    let mut deferrable = target.indexes.iter().filter(|index| !index.is_immediate);
+    let is_needed = deferrable.any(|index| may_add_entries(target, index));
+    Vec::from_iter(is_needed.then(|| {
+        format!(
+            "LOCK ONLY {} IN SHARE ROW EXCLUSIVE MODE",
+            target.table.name
+        )
+    }))
+}
+
+pub(super) fn check_table(target: &Target) -> Vec<String> {
+    if !target.has_deletes() && !target.has_updates() {
+        return Vec::new();
+    }
+    let indexes = target
+        .indexes
+        .iter()
+        .filter(|index| may_add_entries(target, index));
+    let index_checks = indexes.map(|index| check_index(target, index));
+    index_checks.chain(check_row_conditions(target)).collect()
+}
+
+fn may_add_entries(target: &Target, index: &Index) -> bool {
+    let parts = index.parts.iter().map(|part| &part.expression);
+    let mut expressions = parts.chain(&index.predicate);
+    target.has_deletes() || expressions.any(|expression| target.may_update(expression))
+}
+
+fn check_row_conditions(target: &Target) -> Option<String> {
+    let mut cases = String::new();
+    let mut add_case = |condition: &str, description: &str| {
+        let reason = format_literal(&format!("the row would violate {description}"));
+        cases += &format!("\n  WHEN NOT ({condition}) THEN {reason}");
+    };
+    for column in target.columns.iter().map(|column| &column.definition) {
+        let name = &column.quoted_name;
+        if column.is_required {
+            add_case(
+                &format!("{name} IS DISTINCT FROM NULL"),
+                &format!("NOT NULL of column {name}"),
+            );
+        }
+        for check in &column.domain_checks {
+            let condition = format!("SELECT {check} FROM (SELECT p.{name}) domain (value)");
+            add_case(&condition, &format!("the domain of column {name}"));
+        }
+    }
+    for check in &target.table.checks {
+        add_case(&check.expression, &check.description);
+    }
+    let plan = &target.plan;
+    (!cases.is_empty()).then(|| {
+        format!(
+            "INSERT INTO {CONFLICTS} SELECT * FROM (SELECT {ID}, CASE{cases}\n  END FROM {plan} p WHERE {KEEPS}) checked (id, reason) WHERE reason IS NOT NULL"
+        )
+    })
+}
+
+fn check_index(target: &Target, index: &Index) -> String {
+    let (plan, table) = (&target.plan, &target.table.name);
+    let parts = || index.parts.iter().enumerate();
+    let keys =
+        continue_list(parts().map(|(number, part)| format!("{} AS key_{number}", part.expression)));
+    let predicate = index.predicate.as_deref().unwrap_or("true");
+    let planned = format!(
+        "(SELECT {ID} AS id, {TID} AS tid{keys} FROM {plan} WHERE {KEEPS} AND {predicate})"
+    );
+    let current = format!("(SELECT ctid AS tid{keys} FROM ONLY {table} WHERE {predicate})");
+    let format_collision = |left: &str, right: &str| {
+        join_conditions(parts().map(|(number, part)| {
+            let (left, right) = (
+                format!("{left}.key_{number}"),
+                format!("{right}.key_{number}"),
+            );
+            let is_match = part.format_match(&left, &right);
+            if index.are_nulls_equal {
+                return format!("({is_match} OR {left} IS NULL AND {right} IS NULL)");
+            }
+            is_match
+        }))
+    };
+    let reason = format_literal(&format!("another row has the same value in {}", index.name));
+    let collides_with_current = format_collision("c", "p");
+    let mut statements = format!(
+        "INSERT INTO {CONFLICTS} SELECT p.id, {reason}, q.{ID}, p.tid IS NOT NULL AND q.{KEEPS}
+FROM {planned} p
+CROSS JOIN LATERAL (SELECT c.tid FROM {current} c WHERE {collides_with_current} AND c.tid IS DISTINCT FROM p.tid OFFSET 0) c
+LEFT JOIN {plan} q ON q.{TID} = c.tid;\n"
+    );
+    if index.is_exclusion || index.are_nulls_equal {
+        // Neither a hash join nor a merge join can find these collisions.
+        statements += &format!("CREATE INDEX ON {plan}{};\n", index.using_clause);
+    }
+    // Of two planned rows that collide, the one that has the value now keeps it, or else the later change.
+    let format_rank = |row: &str, other: &str| {
+        let collision = format_collision("c", other);
+        format!(
+            "(EXISTS (SELECT FROM {current} c WHERE c.tid = {row}.tid AND {collision} OFFSET 0), {row}.id)"
+        )
+    };
+    let (collision, rank, other_rank) = (
+        format_collision("q", "p"),
+        format_rank("p", "q"),
+        format_rank("q", "p"),
+    );
+    statements
+        + &format!(
+            "INSERT INTO {CONFLICTS} SELECT p.id, {reason}
+FROM {planned} p
+JOIN {planned} q ON {collision} AND q.id <> p.id
+WHERE {rank} < {other_rank}"
+        )
+}

@@ -1,0 +1,149 @@
+//! The row changes that a repair reverses.
+//!
+//! A change is one line in the text format of `COPY`: its ID, the `ctid` and `xmin` of the *old*
+//! version, which comes back, the same of the *new* version, which goes, and then the old and the new
+//! values. An absent version is all NULL.
+
+use crate::Result;
+use crate::spool::{Extent, LineWriter, Spool};
+use crate::sql::NULL_FIELD;
+use std::sync::Arc;
+
+/// The bits of a change ID above this one are the index of its step.
+pub(crate) const STEP_SHIFT: u32 = 53;
+/// Marks a change that only fills recreated columns, which no later commit can have written.
+pub(crate) const REFILL_BIT: u64 = 1 << 52;
+
+/// Identifies a table or a column in the repaired database.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Identity<Number> {
+    /// An OID or an `attnum`. The object may have been renamed or dropped since.
+    Number(Number),
+    /// The object must exist. A table's name is quoted, and a column's is not.
+    Name(String),
+}
+
+#[derive(Clone)]
+pub(crate) struct SourceColumn {
+    pub identity: Identity<i16>,
+    pub name: String,
+    pub type_oid: u32,
+    pub type_modifier: i32,
+    /// If false, an update that does not change the column has NULL for both of its values.
+    pub is_complete: bool,
+    /// The last value of its sequence, at the time of the old versions.
+    pub sequence_value: Option<i64>,
+}
+
+/// What one step did to one table.
+pub(crate) struct Batch {
+    pub step_index: u64,
+    pub columns: Vec<SourceColumn>,
+    /// The file that the `ctid` of the new versions refers to.
+    pub new_filenode: Option<u32>,
+    pub changes: Changes,
+}
+
+pub(crate) struct TableChanges {
+    /// For the case that the table no longer exists.
+    pub last_name: String,
+    /// Newest step first.
+    pub batches: Vec<Batch>,
+}
+
+/// Spooled changes, and what a repair must know about them without reading them.
+#[derive(Default)]
+pub(crate) struct Changes {
+    pub extents: Vec<Extent>,
+    pub insert_count: u64,
+    pub update_count: u64,
+    pub delete_count: u64,
+    /// By column: whether an update changes it.
+    pub is_updated: Vec<bool>,
+}
+
+impl Changes {
+    pub fn count_rows(&self) -> u64 {
+        self.insert_count + self.update_count + self.delete_count
+    }
+
+    pub fn append_changes(&mut self, other: Self) {
+        self.extents.extend(other.extents);
+        self.insert_count += other.insert_count;
+        self.update_count += other.update_count;
+        self.delete_count += other.delete_count;
+        self.is_updated.resize(other.is_updated.len(), false);
+        for (is_updated, other) in self.is_updated.iter_mut().zip(other.is_updated) {
+            *is_updated |= other;
+        }
+    }
+}
+
+pub(crate) struct ChangeWriter<'a> {
+    columns: &'a [SourceColumn],
+    lines: LineWriter<'a>,
+    changes: Changes,
+}
+
+/// The number of fields of a version before its values: `ctid` and `xmin`.
+pub(crate) const HEADER_FIELD_COUNT: usize = 2;
+
+impl<'a> ChangeWriter<'a> {
+    pub fn new(spool: &'a Arc<Spool>, columns: &'a [SourceColumn]) -> Self {
+        Self {
+            columns,
+            lines: LineWriter::new(spool),
+            changes: Changes {
+                is_updated: vec![false; columns.len()],
+                ..Changes::default()
+            },
+        }
+    }
+
+    /// `old` and `new` are the fields of a version. An update that changes no value is omitted.
+    pub async fn write_change(
+        &mut self,
+        id: u64,
+        old: Option<&[&[u8]]>,
+        new: Option<&[&[u8]]>,
+    ) -> Result<()> {
+        let is_kept = |column_index: usize| {
+            let index = HEADER_FIELD_COUNT + column_index;
+            old.zip(new)
+                .is_some_and(|(old, new)| old[index] == new[index])
+        };
+        match (old, new) {
+            (None, _) => self.changes.insert_count += 1,
+            (_, None) => self.changes.delete_count += 1,
+            _ if (0..self.columns.len()).all(is_kept) => return Ok(()),
+            _ => {
+                self.changes.update_count += 1;
+                for (index, is_updated) in self.changes.is_updated.iter_mut().enumerate() {
+                    *is_updated = *is_updated || !is_kept(index);
+                }
+            }
+        }
+        self.lines.write_field(id.to_string().as_bytes());
+        for version in [old, new] {
+            for index in 0..HEADER_FIELD_COUNT {
+                let field = version.map_or(NULL_FIELD, |fields| fields[index]);
+                self.lines.write_field(field);
+            }
+        }
+        for version in [old, new] {
+            for (index, column) in self.columns.iter().enumerate() {
+                let fields = version.filter(|_| column.is_complete || !is_kept(index));
+                let field = fields.map_or(NULL_FIELD, |fields| fields[HEADER_FIELD_COUNT + index]);
+                self.lines.write_field(field);
+            }
+        }
+        self.lines.end_line().await
+    }
+
+    pub async fn into_changes(self) -> Result<Changes> {
+        Ok(Changes {
+            extents: self.lines.into_extents().await?,
+            ..self.changes
+        })
+    }
+}

@@ -1,0 +1,387 @@
+//! Reverses row changes in one transaction that fires no trigger.
+//!
+//! All work is done by set-based statements over temporary tables of the repaired database, so that
+//! values are compared by the tables' own operators and no row stays in this process's memory.
+
+mod apply;
+pub(crate) mod catalog;
+mod constraints;
+mod foreign_keys;
+pub(crate) mod input;
+pub(crate) mod large_objects;
+pub(crate) mod ledger;
+mod plan;
+pub(crate) mod report;
+mod stage;
+mod target;
+mod transaction;
+
+use crate::session::{FORMAT_SETTINGS, SESSION_SETTINGS};
+use crate::spool::Spool;
+use crate::sql::{format_literal, join_list};
+use crate::undo::Options;
+use crate::{Output, Result, Session};
+use api::{ErrorCode, UndoMode, UndoResult, UndoTable};
+use constraints::CONFLICTS;
+use input::{Identity, TableChanges};
+use large_objects::LargeObjects;
+use ledger::{LEDGER, Ledger};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use target::Target;
+use transaction::Transaction;
+
+/// A deadlock, or a unique value that a concurrent transaction inserts, ends an attempt.
+const ATTEMPT_COUNT_MAX: usize = 5;
+
+/// Each statement must see the commits that an earlier one has waited for. A function in a constraint
+/// may rely on the database's search path.
+const TRANSACTION_SETTINGS: &str = "\
+SET LOCAL session_replication_role = replica;
+SET LOCAL client_min_messages = warning;
+SET LOCAL lock_timeout = '60s';
+SET LOCAL work_mem = '64MB';
+SET LOCAL random_page_cost = 1.1;
+SET LOCAL default_statistics_target = 1;
+SELECT FROM set_config('search_path', format('pg_catalog, %s, pg_temp', coalesce((
+  SELECT max(substring(setting FROM '^search_path=(.+)')) FROM pg_db_role_setting, unnest(setconfig) setting
+  WHERE setrole = 0 AND setdatabase = (SELECT oid FROM pg_database WHERE datname = current_database())), 'public')), true)";
+
+pub(crate) struct Repair {
+    pub spool: Arc<Spool>,
+    pub options: Options,
+    pub before_rows: Vec<String>,
+    pub tables: BTreeMap<Identity<u32>, TableChanges>,
+    pub large_objects: Option<LargeObjects>,
+    pub after_rows: Vec<String>,
+    pub ledger: Option<Ledger>,
+    /// The parts of the result that are known before the transaction.
+    pub initial_result: UndoResult,
+}
+
+/// The staged changes of a table, or those of the large objects.
+struct StagedSet<'a> {
+    reported_name: &'a str,
+    table_oid: String,
+    staging: &'a str,
+    /// The changes that have an action.
+    planned_changes: String,
+    /// The expression that identifies a change to the user.
+    key: String,
+    /// The condition under which the request does not select the change `s`.
+    is_left_out: Option<String>,
+}
+
+impl StagedSet<'_> {
+    /// Returns the actions that the removed changes would have had.
+    async fn remove_changes(
+        &self,
+        transaction: &mut Transaction<'_>,
+        condition: &str,
+    ) -> Result<UndoTable> {
+        let counts = report::count_actions(
+            transaction.session,
+            self.reported_name,
+            self.staging,
+            condition,
+        )
+        .await?;
+        transaction
+            .run_statement(format!("DELETE FROM {} s WHERE {condition}", self.staging))
+            .await?;
+        Ok(counts)
+    }
+}
+
+impl Repair {
+    pub fn new(options: Options) -> Result<Self> {
+        Ok(Self {
+            spool: Spool::create()?,
+            options,
+            before_rows: Vec::new(),
+            tables: BTreeMap::new(),
+            large_objects: None,
+            after_rows: Vec::new(),
+            ledger: None,
+            initial_result: UndoResult::default(),
+        })
+    }
+
+    /// `script_header` is the comment that a script starts with.
+    pub async fn execute(
+        &self,
+        session: &Session,
+        mode: UndoMode,
+        script_header: impl FnOnce(&UndoResult) -> String,
+        output: &mut Output,
+    ) -> Result<UndoResult> {
+        let mut attempt_count = 1;
+        let (transaction, mut result) = loop {
+            let mut transaction = Transaction::new(session, &self.spool);
+            let error = match self.run_transaction(&mut transaction, output).await {
+                Ok(result) => break (transaction, result),
+                Err(error) => error,
+            };
+            let is_transient = matches!(error.code, ErrorCode::Conflict | ErrorCode::Unavailable);
+            if !is_transient
+                || attempt_count == ATTEMPT_COUNT_MAX
+                || session.run_statements("ROLLBACK").await.is_err()
+            {
+                return Err(error);
+            }
+            attempt_count += 1;
+        };
+        result.is_applied = mode == UndoMode::Apply && result.error.is_none();
+        session
+            .run_statements(if result.is_applied {
+                "COMMIT"
+            } else {
+                "ROLLBACK"
+            })
+            .await?;
+        if mode == UndoMode::Sql && result.error.is_none() {
+            transaction
+                .write_script(&script_header(&result), output)
+                .await?;
+        }
+        Ok(result)
+    }
+
+    /// Leaves the transaction open. If the result has an error, it must be rolled back.
+    async fn run_transaction(
+        &self,
+        transaction: &mut Transaction<'_>,
+        output: &Output,
+    ) -> Result<UndoResult> {
+        let mut result = self.initial_result.clone();
+        let begin = format!(
+            "BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE;\nSET LOCAL ROLE NONE;\n{FORMAT_SETTINGS}{SESSION_SETTINGS}{TRANSACTION_SETTINGS}"
+        );
+        transaction.run_statement(begin).await?;
+        if self.ledger.is_some() {
+            transaction
+                .run_statement(format!("LOCK {LEDGER} IN EXCLUSIVE MODE"))
+                .await?;
+        }
+        transaction.run_statements(self.before_rows.clone()).await?;
+        let targets = self.lock_tables(transaction, &mut result).await?;
+        let change_count = targets.iter().map(Target::count_changes).sum();
+        output.report_progress("loading changes", change_count);
+        stage::stage_changes(transaction, &targets, self.options.merges_columns).await?;
+        if let Some(objects) = &self.large_objects {
+            objects.stage_changes(transaction).await?;
+        }
+        let sets = self.list_staged_sets(&targets);
+        for set in &sets {
+            self.select_changes(transaction, set, &mut result).await?;
+        }
+        output.report_progress("locking and checking rows", change_count);
+        self.find_conflicts(transaction, &targets).await?;
+        let session = transaction.session;
+        let has_conflicts = report::count_conflicts(session, &mut result).await? > 0;
+        for set in &sets {
+            let counts =
+                report::count_reversed(session, set.reported_name, &set.planned_changes).await?;
+            report::add_counts(&mut result.tables, counts);
+            if has_conflicts {
+                report::list_conflicts(
+                    session,
+                    set.reported_name,
+                    set.staging,
+                    &set.key,
+                    &mut result.conflicts,
+                )
+                .await?;
+            }
+        }
+        if !self.options.skips_conflicts {
+            if result.conflict_count > 0 {
+                result.error = Some(ErrorCode::Conflict.with_message(format!(
+                    "nothing was changed, because of conflicts with later commits (rows: {}); --skip-conflicts reverses the other rows",
+                    result.conflict_count
+                )));
+                return Ok(result);
+            }
+            transaction.add_block_to_script(&format!(
+                "DECLARE cause text = (SELECT min(reason) FROM {CONFLICTS} WHERE required_id IS NULL); \
+                 BEGIN IF cause IS NOT NULL THEN RAISE $$conflict: %$$, cause; END IF; END"
+            ));
+        }
+        output.report_progress(
+            "writing rows",
+            result.tables.iter().map(report::sum_counts).sum(),
+        );
+        self.apply_actions(transaction, &targets, &sets).await?;
+        Ok(result)
+    }
+
+    /// The locks keep the definitions from changing until the transaction ends.
+    async fn lock_tables(
+        &self,
+        transaction: &mut Transaction<'_>,
+        result: &mut UndoResult,
+    ) -> Result<Vec<Target<'_>>> {
+        let session = transaction.session;
+        let mut targets = Vec::new();
+        for (identity, changes) in &self.tables {
+            let mut rejection = "the table was dropped".to_owned();
+            if let Some(table) = lock_table(transaction, identity).await? {
+                let mut target =
+                    Target::load(session, table, &changes.batches, targets.len()).await?;
+                let Some(incompatibility) = target.incompatibility.take() else {
+                    transaction
+                        .run_statements(constraints::exclude_writers(&target))
+                        .await?;
+                    targets.push(target);
+                    continue;
+                };
+                rejection = incompatibility;
+            }
+            report::reject_table(&self.spool, changes, self.options.only, &rejection, result)
+                .await?;
+        }
+        Ok(targets)
+    }
+
+    /// The large objects come last, because their selection follows that of the rows.
+    fn list_staged_sets<'a>(&self, targets: &'a [Target]) -> Vec<StagedSet<'a>> {
+        let only = self.options.only.map(report::format_kind_literal);
+        let is_other_kind = only.map(|kind| format!("{} <> {kind}", report::format_kind()));
+        let mut sets = Vec::new();
+        for target in targets {
+            let pairs = target.list_identifying_columns().into_iter().map(|column| {
+                let (name, old, new) = (format_literal(&column.definition.name), &column.old, &column.new);
+                format!("{name}, (CASE WHEN new_version IS NULL THEN {old} ELSE {new} END)::text COLLATE \"C\"")
+            });
+            sets.push(StagedSet {
+                reported_name: &target.table.root_name,
+                table_oid: target.format_oid(),
+                staging: &target.staging,
+                planned_changes: report::select_planned_changes(&target.plan),
+                key: format!("json_object(ARRAY[{}]::text[])", join_list(pairs)),
+                is_left_out: is_other_kind.clone(),
+            });
+        }
+        if self.large_objects.is_some() {
+            let is_unnamed = (!self.options.tables.is_empty()).then(|| "true".to_owned());
+            let is_unreferenced = large_objects::format_is_unreferenced(targets);
+            sets.push(StagedSet {
+                reported_name: large_objects::TABLE_NAME,
+                table_oid: format!("'{}'::regclass::oid", large_objects::TABLE_NAME),
+                staging: large_objects::STAGING,
+                planned_changes: large_objects::STAGING.to_owned(),
+                key: "json_build_object('loid', object_oid::text)".to_owned(),
+                is_left_out: is_unnamed
+                    .or(is_other_kind)
+                    .map(|condition| format!("{condition} AND {is_unreferenced}")),
+            });
+        }
+        sets
+    }
+
+    /// Removes the changes that an earlier undo has reversed, and those that the request leaves out.
+    async fn select_changes(
+        &self,
+        transaction: &mut Transaction<'_>,
+        set: &StagedSet<'_>,
+        result: &mut UndoResult,
+    ) -> Result<()> {
+        if let Some(ledger) = &self.ledger {
+            let was_reversed = ledger.format_was_reversed(set.staging, &set.table_oid);
+            let counts = set.remove_changes(transaction, &was_reversed).await?;
+            result.already_reversed_row_count += report::sum_counts(&counts);
+        }
+        if let Some(is_left_out) = &set.is_left_out {
+            report::add_counts(
+                &mut result.left_out,
+                set.remove_changes(transaction, is_left_out).await?,
+            );
+        }
+        Ok(())
+    }
+
+    async fn find_conflicts(
+        &self,
+        transaction: &mut Transaction<'_>,
+        targets: &[Target<'_>],
+    ) -> Result<()> {
+        constraints::create_conflict_table(transaction).await?;
+        for target in targets {
+            plan::plan_actions(transaction, target, self.options.merges_columns).await?;
+        }
+        let mut checks = Vec::new();
+        for target in targets {
+            checks.extend(constraints::check_table(target));
+            let ledger = self.ledger.as_ref().filter(|_| target.find_key().is_none());
+            checks.extend(
+                ledger.map(|ledger| ledger.check_overlap(&target.staging, &target.format_oid())),
+            );
+        }
+        let table_oids: Vec<u32> = targets.iter().map(|target| target.table.oid).collect();
+        for key in catalog::list_foreign_keys(transaction.session, &table_oids).await? {
+            checks.extend(foreign_keys::check_foreign_key(&key, targets));
+        }
+        if self.large_objects.is_some() {
+            checks.extend(large_objects::check_objects(targets));
+        }
+        transaction.run_statements(checks).await?;
+        constraints::collect_skipped_changes(transaction).await
+    }
+
+    async fn apply_actions(
+        &self,
+        transaction: &mut Transaction<'_>,
+        targets: &[Target<'_>],
+        sets: &[StagedSet<'_>],
+    ) -> Result<()> {
+        if self.large_objects.is_some() {
+            large_objects::apply_actions(transaction).await?;
+        }
+        let mut statements: Vec<String> = targets.iter().flat_map(apply::apply_actions).collect();
+        if let Some(ledger) = &self.ledger {
+            statements.extend(
+                sets.iter()
+                    .map(|set| ledger.write_entry(set.staging, &set.table_oid, self.options.only)),
+            );
+        }
+        for target in targets {
+            statements.extend(
+                target
+                    .columns
+                    .iter()
+                    .filter_map(|column| apply::advance_sequence(target, column)),
+            );
+        }
+        statements.extend_from_slice(&self.after_rows);
+        transaction.run_statements(statements).await
+    }
+}
+
+/// Returns `None` if the table no longer exists.
+async fn lock_table(
+    transaction: &mut Transaction<'_>,
+    identity: &Identity<u32>,
+) -> Result<Option<catalog::Table>> {
+    let session = transaction.session;
+    let oid = match identity {
+        Identity::Number(oid) => *oid,
+        Identity::Name(name) => {
+            session
+                .query_values("SELECT $1::text::regclass::oid", &[name])
+                .await?[0]
+        }
+    };
+    let mut locked_name = None;
+    // The table may be renamed while this waits for the lock.
+    loop {
+        match catalog::find_table(session, oid).await? {
+            Some(table) if locked_name.as_ref() != Some(&table.name) => {
+                transaction
+                    .run_statement(format!("LOCK ONLY {} IN ROW EXCLUSIVE MODE", table.name))
+                    .await?;
+                locked_name = Some(table.name);
+            }
+            table => return Ok(table),
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! Locks the current version of each changed row, and decides what the row becomes.
+//!
+//! A plan table has one row per change, with the table's own columns and these:
+//!
+//! | Column | Meaning |
+//! |---|---|
+//! | `"undo id"` | The change |
+//! | `"undo conflict"` | Why the row is not as the change left it. If set, the row has no action |
+//! | `"undo tid"` | The locked version to update or delete, or NULL for an insert |
+//! | `"undo keeps"` | False for a delete. If true, the other columns are the resulting row |
+//!
+//! **Invariant:** a row is compared with the change only while this transaction holds its lock.
+
+use super::constraints::CONFLICTS;
+use super::input::REFILL_BIT;
+use super::target::{Target, TargetColumn};
+use super::transaction::Transaction;
+use crate::Result;
+use crate::sql::continue_list;
+
+pub(super) const ID: &str = "\"undo id\"";
+pub(super) const TID: &str = "\"undo tid\"";
+pub(super) const KEEPS: &str = "\"undo keeps\"";
+const CONFLICT: &str = "\"undo conflict\"";
+const WRITTEN_AGAIN: &str = "'the row was written again'";
+
+pub(super) async fn plan_actions(
+    transaction: &mut Transaction<'_>,
+    target: &Target<'_>,
+    merges_columns: bool,
+) -> Result<()> {
+    let filenode = Some(target.table.filenode);
+    let is_rewritten = target
+        .batches
+        .iter()
+        .any(|batch| batch.new_filenode != filenode);
+    if target.find_key().is_none() && is_rewritten && (target.has_inserts() || target.has_updates())
+    {
+        transaction.run_statement(relocate_versions(target)).await?;
+    }
+    let plan = &target.plan;
+    transaction
+        .create_table_as(plan, &select_actions(target, merges_columns))
+        .await?;
+    if merges_columns && target.batches.len() > 1 {
+        // Two changes that could not be joined both match the row if the later one restored a value.
+        let statement = format!(
+            "UPDATE {plan} p SET {CONFLICT} = {WRITTEN_AGAIN}, {TID} = NULL, {KEEPS} = false \
+             FROM {plan} later WHERE later.{TID} = p.{TID} AND later.{ID} > p.{ID}"
+        );
+        transaction.run_statement(statement).await?;
+    }
+    let statement = format!(
+        "INSERT INTO {CONFLICTS} SELECT {ID}, {CONFLICT} FROM {plan} WHERE {CONFLICT} IS NOT NULL"
+    );
+    transaction.run_statement(statement).await
+}
+
+/// `VACUUM FULL` and `CLUSTER` change the `ctid` of a version, but not its `xmin`. Versions that agree
+/// in that and in their values are interchangeable.
+fn relocate_versions(target: &Target) -> String {
+    let (staging, table) = (&target.staging, &target.table.name);
+    let staged_text = target.format_row_text(|column| column.new.clone());
+    let current_text = target.format_row_text(TargetColumn::format_current_value);
+    let number_rows = |query: String| {
+        format!(
+            "SELECT *, row_number() OVER (PARTITION BY content) AS occurrence FROM ({query}) versions (tid, content)"
+        )
+    };
+    let staged = number_rows(format!(
+        "SELECT ctid, new_version::text || {staged_text} FROM {staging}"
+    ));
+    let current = number_rows(format!(
+        "SELECT t.ctid, t.xmin::text || {current_text} FROM ONLY {table} t WHERE t.xmin IN (SELECT s.new_version FROM {staging} s)"
+    ));
+    format!(
+        "UPDATE {staging} s SET new_tid = c.tid\nFROM ({staged}) n\nJOIN ({current}) c USING (content, occurrence)\nWHERE s.ctid = n.tid"
+    )
+}
+
+fn select_actions(target: &Target, merges_columns: bool) -> String {
+    let (staging, table) = (&target.staging, &target.table.name);
+    let key_match = target
+        .format_key_match(|column| [column.format_current_value(), format!("s.{}", column.new)]);
+    let is_refill = format!("s.id & {REFILL_BIT} <> 0");
+    let missing_reason = match key_match {
+        // A row that was deleted since needs no value for a recreated column.
+        Some(_) => format!(
+            "CASE WHEN NOT {is_refill} THEN 'the row was deleted, or its key was changed' END"
+        ),
+        None => "'the row was updated or deleted'".to_owned(),
+    };
+    let is_same_row = key_match.unwrap_or_else(|| {
+        let current_text = target.format_row_text(TargetColumn::format_current_value);
+        let staged_text = target.format_row_text(|column| format!("s.{}", column.new));
+        format!("t.ctid = s.new_tid AND t.xmin = s.new_version AND {current_text} = {staged_text}")
+    });
+    let mut is_intact = format!("t.xmin = s.new_version OR {is_refill}");
+    if merges_columns {
+        is_intact += " OR ";
+        is_intact += &target.format_is_mergeable("s", TargetColumn::format_current_value);
+    }
+    // As in PostgreSQL, an update of no unique column lets others insert rows that refer to the row.
+    let mut parts = target.indexes.iter().flat_map(|index| &index.parts);
+    let removes_keys =
+        target.has_inserts() || parts.any(|part| target.may_update(&part.expression));
+    let lock_strength = if removes_keys {
+        "UPDATE"
+    } else {
+        "NO KEY UPDATE"
+    };
+    let (mut values, mut generated_values) = (Vec::new(), Vec::new());
+    for column in &target.columns {
+        let definition = &column.definition;
+        let suffix = format!(
+            "::{}{} AS {}",
+            definition.base_type, definition.collation_clause, definition.quoted_name
+        );
+        if let Some(expression) = &definition.generation_expression {
+            generated_values.push(format!(
+                "\n  CASE WHEN {KEEPS} THEN {expression} END{suffix}"
+            ));
+            continue;
+        }
+        let mut is_restored = "s.new_version IS NULL".to_owned();
+        if column.is_updated {
+            is_restored += &format!(" OR NOT {}", column.format_is_kept("s"));
+        }
+        values.push(format!(
+            "\n    CASE WHEN {is_restored} THEN s.{} WHEN s.old_version IS NOT NULL THEN {} END{suffix}",
+            column.old,
+            column.format_current_value()
+        ));
+    }
+    let (values, generated_values) = (continue_list(values), continue_list(generated_values));
+    format!(
+        "SELECT *{generated_values} FROM (
+  SELECT s.id AS {ID}, c.reason AS {CONFLICT}, CASE WHEN c.reason IS NULL THEN t.ctid END AS {TID},
+    c.reason IS NULL AND s.old_version IS NOT NULL AND (s.new_version IS NULL OR t.ctid IS NOT NULL) AS {KEEPS}{values}
+  FROM {staging} s
+  LEFT JOIN LATERAL (
+    SELECT t.ctid, t.xmin, t.* FROM ONLY {table} t WHERE s.new_version IS NOT NULL AND {is_same_row}
+    FOR {lock_strength}) t ON true
+  CROSS JOIN LATERAL (SELECT CASE WHEN s.new_version IS NULL THEN NULL WHEN t.ctid IS NULL THEN {missing_reason}
+    WHEN NOT ({is_intact}) THEN {WRITTEN_AGAIN} END) c (reason)
+) actions"
+    )
+}

@@ -1,0 +1,150 @@
+//! Counts a repair's actions and lists its conflicts.
+
+use super::constraints::{CONFLICTS, SKIPPED, format_is_reversed};
+use super::input::{HEADER_FIELD_COUNT, TableChanges};
+use super::plan::{ID, KEEPS, TID};
+use super::stage::MOVES;
+use crate::spool::Spool;
+use crate::sql::decode_field;
+use crate::{Result, Session};
+use api::{RowChangeKind, UNDO_CONFLICTS_LISTED_MAX, UndoConflict, UndoResult, UndoTable};
+use std::sync::Arc;
+
+/// The kind of the staged change `s`.
+pub(super) fn format_kind() -> String {
+    format!(
+        "CASE WHEN num_nulls(s.old_version, s.new_version) = 0 OR EXISTS (SELECT FROM {MOVES} m WHERE m.id = s.id) \
+         THEN 'update' WHEN s.old_version IS NULL THEN 'insert' ELSE 'delete' END"
+    )
+}
+
+pub(super) fn format_kind_literal(kind: RowChangeKind) -> &'static str {
+    match kind {
+        RowChangeKind::Delete => "'delete'",
+        RowChangeKind::Update => "'update'",
+        RowChangeKind::Insert => "'insert'",
+    }
+}
+
+/// Adds `counts` to the entry of its table, and keeps `tables` sorted.
+pub(crate) fn add_counts(tables: &mut Vec<UndoTable>, counts: UndoTable) {
+    match tables.binary_search_by(|entry| entry.table.cmp(&counts.table)) {
+        Ok(index) => {
+            tables[index].inserted += counts.inserted;
+            tables[index].updated += counts.updated;
+            tables[index].deleted += counts.deleted;
+        }
+        Err(_) if sum_counts(&counts) == 0 => {}
+        Err(index) => tables.insert(index, counts),
+    }
+}
+
+pub(super) fn sum_counts(counts: &UndoTable) -> u64 {
+    counts.inserted + counts.updated + counts.deleted
+}
+
+/// Counts the actions that reverse the rows `s` of `changes` that satisfy `condition`.
+pub(super) async fn count_actions(
+    session: &Session,
+    table: &str,
+    changes: &str,
+    condition: &str,
+) -> Result<UndoTable> {
+    let query = format!(
+        "SELECT $1::text AS table, count(*) FILTER (WHERE kind = 'delete') AS inserted,
+           count(old_version) FILTER (WHERE kind = 'update') AS updated, count(*) FILTER (WHERE kind = 'insert') AS deleted
+         FROM (SELECT s.old_version, {} AS kind FROM {changes} s WHERE {condition} OFFSET 0) kinds",
+        format_kind()
+    );
+    let mut records = session.query_records(&query, &[&table]).await?;
+    Ok(records.pop().unwrap_or_default())
+}
+
+/// Presents the actions of a plan table as staged changes.
+pub(super) fn select_planned_changes(plan: &str) -> String {
+    format!(
+        "(SELECT {ID} AS id, nullif({KEEPS}, false) AS old_version, {TID} AS new_version \
+         FROM {plan} WHERE {KEEPS} OR {TID} IS NOT NULL)"
+    )
+}
+
+pub(super) async fn count_reversed(
+    session: &Session,
+    table: &str,
+    changes: &str,
+) -> Result<UndoTable> {
+    count_actions(session, table, changes, &format_is_reversed("s.id")).await
+}
+
+/// Returns the number of conflicts that it found.
+pub(super) async fn count_conflicts(session: &Session, result: &mut UndoResult) -> Result<u64> {
+    let query = format!(
+        "SELECT unnest(ARRAY[count(DISTINCT id), (SELECT count(*) FROM {SKIPPED}) - count(DISTINCT id)]) \
+         FROM {CONFLICTS} WHERE required_id IS NULL"
+    );
+    let counts: Vec<i64> = session.query_values(&query, &[]).await?;
+    result.conflict_count += counts[0] as u64;
+    result.dependent_row_count += counts[1] as u64;
+    Ok(counts[0] as u64)
+}
+
+/// `key` is an expression over `staging` that returns a JSON object.
+pub(super) async fn list_conflicts(
+    session: &Session,
+    table: &str,
+    staging: &str,
+    key: &str,
+    conflicts: &mut Vec<UndoConflict>,
+) -> Result<()> {
+    let query = format!(
+        "SELECT $1::text AS table, {key} AS key, reason FROM {staging}
+         JOIN (SELECT id, min(reason) AS reason FROM {CONFLICTS} WHERE required_id IS NULL GROUP BY id) c USING (id)
+         ORDER BY id LIMIT {}",
+        UNDO_CONFLICTS_LISTED_MAX - conflicts.len()
+    );
+    conflicts.extend(session.query_records(&query, &[&table]).await?);
+    Ok(())
+}
+
+/// Makes a conflict of each change of a table that can take none.
+pub(super) async fn reject_table(
+    spool: &Arc<Spool>,
+    table: &TableChanges,
+    only: Option<RowChangeKind>,
+    reason: &str,
+    result: &mut UndoResult,
+) -> Result<()> {
+    for batch in &table.batches {
+        for extent in &batch.changes.extents {
+            for line in String::from_utf8_lossy(&spool.read_extent(extent).await?).lines() {
+                let fields: Vec<&str> = line.split('\t').skip(1).collect();
+                let (headers, values) = fields.split_at(2 * HEADER_FIELD_COUNT);
+                let (kind, values) =
+                    match [0, HEADER_FIELD_COUNT].map(|index| decode_field(headers[index])) {
+                        [None, _] => (RowChangeKind::Insert, &values[batch.columns.len()..]),
+                        [_, None] => (RowChangeKind::Delete, values),
+                        _ => (RowChangeKind::Update, values),
+                    };
+                if only.is_some_and(|only| only != kind) {
+                    continue;
+                }
+                result.conflict_count += 1;
+                if result.conflicts.len() < UNDO_CONFLICTS_LISTED_MAX {
+                    let key = batch
+                        .columns
+                        .iter()
+                        .zip(values)
+                        .filter(|(column, _)| column.is_complete);
+                    result.conflicts.push(UndoConflict {
+                        table: table.last_name.clone(),
+                        key: key
+                            .map(|(column, value)| (column.name.clone(), decode_field(value)))
+                            .collect(),
+                        reason: reason.to_owned(),
+                    });
+                }
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,229 @@
+//! Loads the changes into temporary tables, and reduces them to one net change per row.
+//!
+//! A staging table has the columns that `input.rs` describes. A row that moved to another partition
+//! is a delete and an insert with the same ID.
+
+use super::input::{REFILL_BIT, STEP_SHIFT};
+use super::target::{Target, TargetColumn};
+use super::transaction::Transaction;
+use crate::Result;
+use crate::sql::{continue_list, join_conditions, join_list, join_with};
+use std::collections::BTreeSet;
+
+/// The IDs of the rows that moved to another partition.
+pub(super) const MOVES: &str = "pg_temp.undo_moves";
+/// The IDs that `join_steps` has replaced.
+const LINKS: &str = "pg_temp.undo_links";
+
+pub(super) async fn stage_changes(
+    transaction: &mut Transaction<'_>,
+    targets: &[Target<'_>],
+    merges_columns: bool,
+) -> Result<()> {
+    let mut earlier_steps = BTreeSet::new();
+    let mut partitions = Vec::new();
+    for target in targets {
+        load_changes(transaction, target).await?;
+        earlier_steps.extend(target.batches[1..].iter().map(|batch| batch.step_index));
+        if target.table.is_partition && (target.has_deletes() || target.has_inserts()) {
+            partitions.push(target);
+        }
+    }
+    if !partitions.iter().any(|it| it.has_deletes())
+        || !partitions.iter().any(|it| it.has_inserts())
+    {
+        partitions.clear();
+    }
+    if !earlier_steps.is_empty() {
+        transaction
+            .create_table(LINKS, "earlier_id int8, later_id int8")
+            .await?;
+    }
+    for step_index in earlier_steps.into_iter().rev() {
+        for target in targets {
+            if target.batches[1..]
+                .iter()
+                .any(|batch| batch.step_index == step_index)
+            {
+                transaction
+                    .run_statement(join_steps(target, step_index, merges_columns))
+                    .await?;
+            }
+        }
+        for Target { staging, .. } in &partitions {
+            let statement =
+                format!("UPDATE {staging} SET id = earlier_id FROM {LINKS} WHERE id = later_id");
+            transaction.run_statement(statement).await?;
+        }
+    }
+    transaction.create_table(MOVES, "id int8").await?;
+    if !partitions.is_empty() {
+        let select_ids = |target: &&Target| format!("SELECT DISTINCT id FROM {}", target.staging);
+        let ids = join_with(" UNION ALL ", partitions.iter().map(select_ids));
+        let statement = format!(
+            "INSERT INTO {MOVES} SELECT id FROM ({ids}) ids GROUP BY id HAVING count(*) > 1;\nCREATE INDEX ON {MOVES} (id)"
+        );
+        transaction.run_statement(statement).await?;
+    }
+    for target in targets {
+        let has_pairs = target.has_deletes() && target.has_inserts();
+        if has_pairs {
+            transaction
+                .run_statement(pair_deletes_with_inserts(target))
+                .await?;
+        }
+        if has_pairs || target.batches.len() > 1 {
+            transaction
+                .run_statement(delete_empty_changes(target))
+                .await?;
+        }
+    }
+    Ok(())
+}
+
+async fn load_changes(transaction: &mut Transaction<'_>, target: &Target<'_>) -> Result<()> {
+    let staging = &target.staging;
+    let mut definitions =
+        "id int8, old_tid tid, old_version xid, new_tid tid, new_version xid".to_owned();
+    for TargetColumn {
+        definition,
+        old,
+        new,
+        ..
+    } in &target.columns
+    {
+        let type_name = format!("{}{}", definition.base_type, definition.collation_clause);
+        definitions += &format!(",\n  {old} {type_name}, {new} {type_name}");
+    }
+    let mut dropped_columns = BTreeSet::new();
+    let mut loads = Vec::new();
+    for batch in target.batches {
+        let mut names = "id, old_tid, old_version, new_tid, new_version".to_owned();
+        for side in ["old", "new"] {
+            for (index, source) in batch.columns.iter().enumerate() {
+                let mut definitions = target.columns.iter().map(|column| &column.definition);
+                if let Some(column) = definitions.find(|column| source.is_same_column(column)) {
+                    names += &format!(", {side}_{}", column.number);
+                } else {
+                    names += &format!(", dropped_{side}_{index}");
+                    dropped_columns.insert(format!("dropped_{side}_{index} text"));
+                }
+            }
+        }
+        loads.push((batch, format!("{staging} ({names})")));
+    }
+    definitions += &continue_list(dropped_columns);
+    let legend = target
+        .columns
+        .iter()
+        .map(|it| format!("{} {}", it.definition.number, it.definition.name));
+    transaction.add_comment(&format!(
+        "The changes of {}, with the columns {}",
+        target.table.name,
+        join_list(legend)
+    ));
+    transaction.create_table(staging, &definitions).await?;
+    for (batch, load_target) in loads {
+        transaction
+            .load_rows(load_target, &batch.changes.extents)
+            .await?;
+        let mut assignments = Vec::new();
+        for TargetColumn {
+            definition, old, ..
+        } in &target.columns
+        {
+            let is_added = !batch.columns.iter().any(|it| it.is_same_column(definition));
+            if is_added && definition.initial_value != "NULL" {
+                assignments.push(format!("{old} = {}", definition.initial_value));
+            }
+        }
+        if !assignments.is_empty() {
+            let (assignments, step_index) = (join_list(assignments), batch.step_index);
+            let statement = format!(
+                "UPDATE {staging} SET {assignments} WHERE new_version IS NULL AND id >> {STEP_SHIFT} = {step_index}"
+            );
+            transaction.run_statement(statement).await?;
+        }
+    }
+    transaction
+        .run_statement(format!("ANALYZE {staging}"))
+        .await
+}
+
+/// Joins each change `e` of one step to the same row's next change `l`, which includes all later steps.
+/// If another commit wrote the row between them, `e` stays, and is later found to be a conflict.
+fn join_steps(target: &Target, step_index: u64, merges_columns: bool) -> String {
+    let staging = &target.staging;
+    let is_same_row = target
+        .format_key_match(|column| [format!("l.{}", column.old), format!("e.{}", column.new)])
+        .unwrap_or("l.old_tid = e.new_tid AND l.old_version = e.new_version".to_owned());
+    let mut is_joined = format!("l.old_version = e.new_version OR e.id & {REFILL_BIT} <> 0");
+    if merges_columns {
+        is_joined += " OR ";
+        is_joined += &target.format_is_mergeable("e", |column| format!("l.{}", column.old));
+    }
+    let assignments = continue_list(target.columns.iter().map(|column| {
+        let (old, is_kept) = (&column.old, column.format_is_kept("e"));
+        format!("\n    {old} = CASE WHEN {is_kept} THEN l.{old} ELSE e.{old} END")
+    }));
+    format!(
+        "WITH pairs AS (
+  SELECT DISTINCT ON (e.ctid) e.*, e.ctid AS earlier_tid, l.ctid AS later_tid, l.id AS later_id, {is_joined} AS is_joined
+  FROM {staging} e JOIN {staging} l ON {is_same_row}
+  WHERE e.id >> {STEP_SHIFT} = {step_index} AND l.id >> {STEP_SHIFT} > {step_index}
+    AND e.new_version IS NOT NULL AND l.old_version IS NOT NULL
+  ORDER BY e.ctid, l.id
+), updated AS (
+  UPDATE {staging} l SET id = e.id & (l.id | ~{REFILL_BIT}), old_tid = e.old_tid, old_version = e.old_version{assignments}
+  FROM pairs e WHERE l.ctid = later_tid AND is_joined
+), deleted AS (DELETE FROM {staging} e USING pairs WHERE e.ctid = earlier_tid AND is_joined)
+INSERT INTO {LINKS} SELECT id & ~{REFILL_BIT}, later_id FROM pairs WHERE is_joined"
+    )
+}
+
+/// Makes one update of a delete and a later insert of the same key, or of equal rows without a key.
+fn pair_deletes_with_inserts(target: &Target) -> String {
+    let staging = &target.staging;
+    let format_value = |column: &TargetColumn| {
+        format!(
+            "CASE WHEN new_version IS NULL THEN {} ELSE {} END",
+            column.old, column.new
+        )
+    };
+    let identity = match target.find_key() {
+        Some((_, columns)) => join_list(columns.into_iter().map(format_value)),
+        None => target.format_row_text(format_value),
+    };
+    let assignments = continue_list(
+        target
+            .columns
+            .iter()
+            .map(|it| format!("{0} = i.{0}", it.new)),
+    );
+    format!(
+        "WITH ranked AS (
+  SELECT ctid AS tid, id, new_version IS NULL AS is_delete, dense_rank() OVER (ORDER BY {identity}) AS identity,
+    row_number() OVER (PARTITION BY {identity}, new_version IS NULL ORDER BY id DESC) AS occurrence
+  FROM {staging} s WHERE num_nulls(old_version, new_version) = 1 AND NOT EXISTS (SELECT FROM {MOVES} m WHERE m.id = s.id)
+), pairs AS (
+  SELECT min(tid) FILTER (WHERE is_delete) AS delete_tid, min(tid) FILTER (WHERE NOT is_delete) AS insert_tid
+  FROM ranked GROUP BY identity, occurrence
+  HAVING min(id >> {STEP_SHIFT}) FILTER (WHERE is_delete) <= min(id >> {STEP_SHIFT}) FILTER (WHERE NOT is_delete)
+), inserts AS (DELETE FROM {staging} i USING pairs WHERE i.ctid = insert_tid RETURNING i.*, delete_tid)
+UPDATE {staging} d SET new_tid = i.new_tid, new_version = i.new_version{assignments}
+FROM inserts i WHERE d.ctid = delete_tid"
+    )
+}
+
+fn delete_empty_changes(target: &Target) -> String {
+    let is_kept = join_conditions(
+        target
+            .columns
+            .iter()
+            .map(|column| column.format_is_kept("s")),
+    );
+    format!(
+        "DELETE FROM {} s WHERE CASE num_nulls(old_version, new_version) WHEN 2 THEN true WHEN 0 THEN {is_kept} END",
+        target.staging
+    )
+}

@@ -1,0 +1,127 @@
+//! Runs the statements of a repair and records them, so that a script is the same transaction.
+//!
+//! No statement's text depends on the rows of the repaired database: a script that runs later finds
+//! the conflicts of that time.
+
+use crate::spool::{Extent, Spool};
+use crate::sql::{decode_field, format_literal, join_list, join_with};
+use crate::{Output, Result, Session};
+use futures::SinkExt;
+use std::sync::Arc;
+
+pub(super) enum Statement {
+    Text(String),
+    Comment(String),
+    /// `target` is a table with a column list.
+    Load {
+        target: String,
+        extents: Vec<Extent>,
+    },
+}
+
+pub(super) struct Transaction<'a> {
+    pub session: &'a Session,
+    spool: &'a Arc<Spool>,
+    statements: Vec<Statement>,
+}
+
+impl<'a> Transaction<'a> {
+    pub fn new(session: &'a Session, spool: &'a Arc<Spool>) -> Self {
+        Self {
+            session,
+            spool,
+            statements: Vec::new(),
+        }
+    }
+
+    pub async fn run_statement(&mut self, statement: impl Into<String>) -> Result<()> {
+        let statement = statement.into();
+        self.session.run_statements(&statement).await?;
+        self.statements.push(Statement::Text(statement));
+        Ok(())
+    }
+
+    pub async fn run_statements(&mut self, statements: Vec<String>) -> Result<()> {
+        for statement in statements {
+            self.run_statement(statement).await?;
+        }
+        Ok(())
+    }
+
+    pub fn add_comment(&mut self, text: &str) {
+        let comment = format!("\n-- {}\n", text.replace(char::is_control, " "));
+        self.statements.push(Statement::Comment(comment));
+    }
+
+    pub async fn create_table(&mut self, name: &str, columns: &str) -> Result<()> {
+        let statement = format!("CREATE TEMP TABLE {name} ({columns}) ON COMMIT DROP");
+        self.run_statement(statement).await
+    }
+
+    pub async fn create_table_as(&mut self, name: &str, query: &str) -> Result<()> {
+        let statement =
+            format!("CREATE TEMP TABLE {name} ON COMMIT DROP AS\n{query};\nANALYZE {name}");
+        self.run_statement(statement).await
+    }
+
+    pub async fn load_rows(&mut self, target: String, extents: &[Extent]) -> Result<()> {
+        let session = self.session;
+        let statement = format!("COPY {target} FROM STDIN");
+        let sink = session.client.copy_in(&statement).await;
+        let mut sink = std::pin::pin!(session.check_result(sink).await?);
+        for extent in extents {
+            let lines = self.spool.read_extent(extent).await?;
+            session.check_result(sink.send(lines).await).await?;
+        }
+        session.check_result(sink.finish().await).await?;
+        let extents = extents.to_vec();
+        self.statements.push(Statement::Load { target, extents });
+        Ok(())
+    }
+
+    /// Runs the statements that `query` returns in its column `statement`.
+    pub async fn run_generated_statements(&mut self, query: &str) -> Result<()> {
+        let statements: Vec<String> = self.session.query_values(query, &[]).await?;
+        self.session.run_statements(&statements.join(";")).await?;
+        self.add_block_to_script(&format!(
+            "DECLARE command text; BEGIN FOR command IN {query} LOOP EXECUTE command; END LOOP; END"
+        ));
+        Ok(())
+    }
+
+    /// Adds a PL/pgSQL block that does in a script what the caller does itself.
+    pub fn add_block_to_script(&mut self, block: &str) {
+        let statement = format!("DO {}", format_literal(block));
+        self.statements.push(Statement::Text(statement));
+    }
+
+    /// `COMMIT` comes last, so an incomplete script changes nothing. Rows are literals: after an
+    /// error, psql would run the lines of a `COPY` as commands.
+    pub async fn write_script(&self, header: &str, output: &mut Output) -> Result<()> {
+        output.send_sql(header).await?;
+        for statement in &self.statements {
+            match statement {
+                Statement::Text(text) => output.send_sql(&format!("{text};\n")).await?,
+                Statement::Comment(comment) => output.send_sql(comment).await?,
+                Statement::Load { target, extents } => {
+                    for extent in extents {
+                        let lines = self.spool.read_extent(extent).await?;
+                        let rows = format_rows(&String::from_utf8_lossy(&lines));
+                        let insert = format!("INSERT INTO {target} VALUES\n{rows};\n");
+                        output.send_sql(&insert).await?;
+                    }
+                }
+            }
+        }
+        output.send_sql("COMMIT;\n").await
+    }
+}
+
+fn format_rows(lines: &str) -> String {
+    let format_row = |line: &str| {
+        let values = line.split('\t').map(decode_field);
+        let values = values.map(|value| value.map_or("NULL".to_owned(), |it| format_literal(&it)));
+        format!("  ({})", join_list(values))
+    };
+    join_with(",\n", lines.lines().map(format_row))
+}

@@ -1,0 +1,85 @@
+//! Reads the large objects that a step changed.
+
+use super::net::NetChange;
+use super::versions::select_by_position;
+use crate::repair::large_objects::{LargeObjects, SELECT_VERSION};
+use crate::spool::{Extent, LineWriter, Spool};
+use crate::sql::join_with;
+use crate::{Result, Session};
+use futures::TryStreamExt;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// The OID of each catalog of large objects, and its column with the OID of the object.
+pub(super) const CATALOGS: [(u32, &str); 2] = [(2613, "loid"), (2995, "oid")];
+
+const SELECT_STATEMENT: &str = "(
+SELECT concat_ws(';',
+  format('ALTER LARGE OBJECT %s OWNER TO %s', m.oid, lomowner::regrole),
+  CASE WHEN lomacl IS NOT NULL THEN format('REVOKE ALL ON LARGE OBJECT %s FROM %s', m.oid, lomowner::regrole) END,
+  (SELECT string_agg(format('GRANT %s ON LARGE OBJECT %s TO %s%s', privilege_type, m.oid,
+                            coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'),
+                            CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END), ';')
+   FROM aclexplode(lomacl)),
+  'COMMENT ON LARGE OBJECT ' || m.oid || ' IS ' || quote_literal(obj_description(m.oid, 'pg_largeobject')))
+FROM pg_largeobject_metadata m WHERE m.oid = object_oid)";
+
+/// Returns the objects that `changes` of the catalog `table` belong to.
+pub(super) async fn list_changed_objects(
+    [before, after]: [&Session; 2],
+    table: &str,
+    column: &str,
+    changes: &[NetChange],
+) -> Result<Vec<u32>> {
+    let query = format!("SELECT {column} FROM {table} t");
+    let select_distinct = |query: String| format!("SELECT DISTINCT * FROM ({query}) objects");
+    let old_query = select_distinct(select_by_position(
+        &query,
+        changes.iter().filter_map(|it| it.old),
+    ));
+    let new_query = select_distinct(select_by_position(
+        &query,
+        changes.iter().filter_map(|it| it.new),
+    ));
+    let (old, new) = tokio::try_join!(
+        before.query_values(&old_query, &[]),
+        after.query_values(&new_query, &[])
+    )?;
+    Ok([old, new].concat())
+}
+
+pub(super) async fn read_objects(
+    [before, after]: [&Session; 2],
+    step_index: u64,
+    oids: &BTreeSet<u32>,
+    spool: &Arc<Spool>,
+    objects: &mut LargeObjects,
+) -> Result<()> {
+    let oids = format!("'{{{}}}'::oid[]", join_with(",", oids));
+    for (session, is_after) in [(before, false), (after, true)] {
+        let query = format!(
+            "SELECT {step_index}, {is_after}, object_oid, {SELECT_VERSION}, {SELECT_STATEMENT} FROM unnest({oids}) object_oid"
+        );
+        objects
+            .states
+            .extend(spool_query(session, &query, spool).await?);
+    }
+    // A row of `pg_largeobject` holds a quarter of a block.
+    let query = format!(
+        "SELECT {step_index}, loid, pageno * current_setting('block_size')::int8 / 4, data \
+         FROM pg_largeobject WHERE loid = ANY ({oids})"
+    );
+    objects
+        .contents
+        .extend(spool_query(before, &query, spool).await?);
+    Ok(())
+}
+
+async fn spool_query(session: &Session, query: &str, spool: &Arc<Spool>) -> Result<Vec<Extent>> {
+    let (mut lines, mut writer) = (session.copy_lines(query).await?, LineWriter::new(spool));
+    while let Some(line) = session.check_result(lines.try_next().await).await? {
+        writer.write_field(line.strip_suffix(b"\n").unwrap_or(&line));
+        writer.end_line().await?;
+    }
+    writer.into_extents().await
+}

@@ -1,0 +1,65 @@
+//! The net effect of consecutive commits, as pairs of row versions.
+
+use rpc::changes::{Commit, Position, RowChange};
+use std::collections::{BTreeMap, HashMap};
+
+/// `old` is visible before the first commit, and `new` after the last.
+#[derive(Clone, Copy)]
+pub(super) struct NetChange {
+    /// Depends only on the commits. Both halves of a move to another partition have the same.
+    pub id: u64,
+    pub old: Option<Position>,
+    pub new: Option<Position>,
+    /// The other partition's file, if the row moved.
+    pub other_filenode: Option<u32>,
+}
+
+/// Returns the changes of each file that `find_root` knows the partition root of, in block order.
+pub(super) fn list_net_changes(
+    commits: Vec<Commit>,
+    find_root: impl Fn(u32) -> Option<u32>,
+) -> BTreeMap<u32, Vec<NetChange>> {
+    let (mut rows, mut row_indexes) = (Vec::<RowChange>::new(), HashMap::new());
+    let mut commits = commits.into_iter().peekable();
+    while let Some(commit) = commits.next() {
+        for row in commit.list_row_changes(|file| find_root(file.file_number)) {
+            let earlier_index = row.old.and_then(|old| row_indexes.remove(&old));
+            let index = earlier_index.unwrap_or_else(|| {
+                rows.push(row);
+                rows.len() - 1
+            });
+            rows[index].new = row.new;
+            if let (Some(new), Some(_)) = (row.new, commits.peek()) {
+                row_indexes.insert(new, index);
+            }
+        }
+    }
+    let mut files = BTreeMap::<u32, Vec<NetChange>>::new();
+    for (id, row) in (0..).zip(rows) {
+        let [(old_filenode, old), (new_filenode, new)] = [row.old, row.new].map(|version| {
+            version
+                .map(|(file, position)| (file.file_number, position))
+                .unzip()
+        });
+        let mut add_change = |filenode, old, new, other_filenode| {
+            files.entry(filenode).or_default().push(NetChange {
+                id,
+                old,
+                new,
+                other_filenode,
+            });
+        };
+        match (old_filenode, new_filenode) {
+            (Some(source), Some(destination)) if source != destination => {
+                add_change(source, old, None, new_filenode);
+                add_change(destination, None, new, old_filenode);
+            }
+            (Some(filenode), _) | (None, Some(filenode)) => add_change(filenode, old, new, None),
+            (None, None) => {}
+        }
+    }
+    for changes in files.values_mut() {
+        changes.sort_by_key(|change| (change.old, change.new));
+    }
+    files
+}

@@ -1,0 +1,363 @@
+//! Adds the changes of one step to a repair.
+
+use super::definitions::{self, SchemaReversal};
+use super::large_objects::{self, CATALOGS};
+use super::net::{NetChange, list_net_changes};
+use super::sessions::SessionPool;
+use super::versions::{Source, VersionReader, select_by_position};
+use super::{Snapshots, Step};
+use crate::repair::Repair;
+use crate::repair::catalog::{Column, list_columns};
+use crate::repair::input::{Batch, Changes, Identity, STEP_SHIFT, SourceColumn, TableChanges};
+use crate::repair::ledger::LEDGER;
+use crate::repair::report::add_counts;
+use crate::{Output, Result};
+use api::{ErrorCode, UndoTable};
+use serde::Deserialize;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+/// The IDs of a scan's changes are its number within the step, shifted by this, plus the row's.
+const SCAN_SHIFT: u32 = 32;
+
+/// The logged tables that users have created, and the catalogs with the OIDs $1.
+const LIST_TABLES: &str = "
+SELECT c.oid::int8 AS oid, relfilenode::int8 AS filenode, format('%s.%I', relnamespace::regnamespace, relname) AS name,
+       root::oid::int8 AS root_oid, root::text AS root_name
+FROM pg_class c, coalesce(CASE WHEN relispartition THEN pg_partition_root(c.oid) END, c.oid::regclass) root
+WHERE relkind = 'r' AND relpersistence = 'p' AND (c.oid >= 16384 OR c.oid = ANY ($1))";
+
+#[derive(Deserialize)]
+struct Table {
+    oid: u32,
+    filenode: u32,
+    name: String,
+    root_oid: u32,
+    root_name: String,
+}
+
+/// Reads steps from the newest to the oldest.
+pub(super) struct StepReader<'a> {
+    pub repair: Repair,
+    pub output: &'a Output,
+    /// The OIDs of the selected tables, or `None` for all.
+    pub selection: Option<HashSet<u32>>,
+    pub step_count: usize,
+    /// The names under which the steps read so far recreate a table or a column.
+    pub recreated_tables: HashMap<u32, String>,
+    pub recreated_columns: HashMap<(u32, i16), String>,
+}
+
+/// A table before and after a step. It exists in at least one of them.
+struct TableVersions<'a, S> {
+    pools: &'a [SessionPool<'a, S>; 2],
+    tables: [Option<Table>; 2],
+}
+
+impl<S: Snapshots> TableVersions<'_, S> {
+    fn get_first(&self) -> &Table {
+        self.tables
+            .iter()
+            .flatten()
+            .next()
+            .expect("a table must exist in one snapshot")
+    }
+
+    /// True for a table that was created, dropped, truncated or rewritten.
+    fn has_other_file(&self) -> bool {
+        let [before, after] = self
+            .tables
+            .each_ref()
+            .map(|table| Some(table.as_ref()?.filenode));
+        before != after
+    }
+
+    async fn list_columns(&self, side: usize) -> Result<Vec<Column>> {
+        match &self.tables[side] {
+            Some(table) => {
+                list_columns(&*self.pools[side].acquire_session().await?, table.oid).await
+            }
+            None => Ok(Vec::new()),
+        }
+    }
+
+    async fn count_rows(&self, side: usize) -> Result<u64> {
+        let Some(table) = &self.tables[side] else {
+            return Ok(0);
+        };
+        let query = format!("SELECT count(*) FROM ONLY {}", table.name);
+        let session = self.pools[side].acquire_session().await?;
+        Ok(session.query_values::<i64>(&query, &[]).await?[0] as u64)
+    }
+}
+
+async fn list_tables(pool: &SessionPool<'_, impl Snapshots>) -> Result<Vec<Table>> {
+    let catalog_oids = CATALOGS.map(|(oid, _)| oid).to_vec();
+    pool.acquire_session()
+        .await?
+        .query_records(LIST_TABLES, &[&catalog_oids])
+        .await
+}
+
+impl StepReader<'_> {
+    fn is_selected(&self, table_oid: u32) -> bool {
+        self.selection
+            .as_ref()
+            .is_none_or(|oids| oids.contains(&table_oid))
+    }
+
+    /// `pools` are at `step.before` and `step.after`.
+    pub async fn read_step<S: Snapshots>(
+        &mut self,
+        pools: &[SessionPool<'_, S>; 2],
+        step: Step,
+        step_index: u64,
+    ) -> Result<()> {
+        let (before_tables, after_tables) =
+            tokio::try_join!(list_tables(&pools[0]), list_tables(&pools[1]))?;
+        let acquire_sessions =
+            || async { tokio::try_join!(pools[0].acquire_session(), pools[1].acquire_session()) };
+        let mut refilled_tables = HashSet::new();
+        if step.has_catalog_changes {
+            let (before, after) = acquire_sessions().await?;
+            let reversal =
+                definitions::plan_reversal(&before, &after, &step, &self.repair.options).await?;
+            refilled_tables.extend(
+                reversal
+                    .recreated_columns
+                    .iter()
+                    .map(|column| column.table_oid),
+            );
+            self.add_schema_reversal(reversal);
+        }
+        let (mut all_versions, mut roots) = (BTreeMap::new(), HashMap::new());
+        let mut selected_files = HashSet::new();
+        for (side, tables) in [before_tables, after_tables].into_iter().enumerate() {
+            for table in tables {
+                roots.insert(table.filenode, table.root_oid);
+                selected_files.extend(self.is_selected(table.oid).then_some(table.filenode));
+                let versions = all_versions.entry(table.oid).or_insert(TableVersions {
+                    pools,
+                    tables: [None, None],
+                });
+                versions.tables[side] = Some(table);
+            }
+        }
+        let list_changes =
+            move || list_net_changes(step.commits, |filenode| roots.get(&filenode).copied());
+        let files = tokio::task::spawn_blocking(list_changes).await;
+        let mut files = files.map_err(|error| ErrorCode::Internal.with_message(error))?;
+        let mut object_oids = BTreeSet::new();
+        for (table_number, (oid, versions)) in (1..).zip(&all_versions) {
+            let table = versions.get_first();
+            let mut changes = files.remove(&table.filenode).unwrap_or_default();
+            let is_refilled = refilled_tables.contains(oid);
+            if changes.is_empty() && !versions.has_other_file() && !is_refilled {
+                continue;
+            }
+            if let Some((_, column)) = CATALOGS.iter().find(|catalog| catalog.0 == *oid) {
+                if versions.has_other_file() {
+                    let message = format!(
+                        "the commits include a VACUUM FULL of {}; undo those before and after it separately",
+                        table.name
+                    );
+                    return Err(ErrorCode::Irreversible.with_message(message));
+                }
+                let (before, after) = acquire_sessions().await?;
+                object_oids.extend(
+                    large_objects::list_changed_objects(
+                        [&before, &after],
+                        &table.name,
+                        column,
+                        &changes,
+                    )
+                    .await?,
+                );
+            } else if table.name == LEDGER {
+                let query = select_by_position(
+                    &format!("SELECT id::text FROM {LEDGER} t"),
+                    changes.iter().filter_map(|it| it.new),
+                );
+                let ids: Vec<String> = pools[1]
+                    .acquire_session()
+                    .await?
+                    .query_values(&query, &[])
+                    .await?;
+                self.repair
+                    .ledger
+                    .get_or_insert_default()
+                    .named_entry_ids
+                    .extend(ids);
+            } else {
+                if !self.is_selected(*oid) {
+                    self.leave_out_changes(versions, &mut changes, &selected_files)
+                        .await?;
+                }
+                if self.is_selected(*oid) || !changes.is_empty() {
+                    self.read_table(versions, &changes, is_refilled, step_index, table_number)
+                        .await?;
+                }
+            }
+        }
+        if !object_oids.is_empty() {
+            let (before, after) = acquire_sessions().await?;
+            let objects = self.repair.large_objects.get_or_insert_default();
+            large_objects::read_objects(
+                [&before, &after],
+                step_index,
+                &object_oids,
+                &self.repair.spool,
+                objects,
+            )
+            .await?;
+        }
+        Ok(())
+    }
+
+    fn add_schema_reversal(&mut self, reversal: SchemaReversal) {
+        self.repair.before_rows.extend(reversal.before_rows);
+        self.repair.after_rows.extend(reversal.after_rows);
+        for table in reversal.recreated_tables {
+            self.recreated_tables.insert(table.oid, table.name);
+        }
+        for column in reversal.recreated_columns {
+            self.recreated_columns
+                .insert((column.table_oid, column.number), column.name);
+        }
+    }
+
+    /// Counts the changes of a table that is not selected, and keeps only the moves from or to a
+    /// partition that is. A table with another file counts with the difference of its row counts.
+    async fn leave_out_changes(
+        &mut self,
+        versions: &TableVersions<'_, impl Snapshots>,
+        changes: &mut Vec<NetChange>,
+        selected_files: &HashSet<u32>,
+    ) -> Result<()> {
+        let mut counts = UndoTable {
+            table: versions.get_first().root_name.clone(),
+            ..UndoTable::default()
+        };
+        if versions.has_other_file() {
+            let (before, after) = tokio::try_join!(versions.count_rows(0), versions.count_rows(1))?;
+            (counts.inserted, counts.deleted) =
+                (before.saturating_sub(after), after.saturating_sub(before));
+            changes.clear();
+        }
+        changes.retain(|change| {
+            match (change.old, change.new, change.other_filenode) {
+                (_, _, Some(filenode)) if selected_files.contains(&filenode) => return true,
+                (None, _, Some(_)) => {}
+                (None, _, None) => counts.deleted += 1,
+                (Some(_), None, None) => counts.inserted += 1,
+                (Some(_), _, _) => counts.updated += 1,
+            }
+            false
+        });
+        add_counts(&mut self.repair.initial_result.left_out, counts);
+        Ok(())
+    }
+
+    fn describe_columns(&mut self, table_oid: u32, columns: &[Column]) -> Vec<SourceColumn> {
+        // Joining the changes of two steps needs whole rows, and so does a table without a key.
+        let needs_all_values =
+            self.step_count > 1 || !columns.iter().any(|column| column.is_in_primary_key);
+        let describe_column = |column: &Column| {
+            let key = (table_oid, column.number);
+            if self.recreated_tables.contains_key(&table_oid) {
+                self.recreated_columns
+                    .entry(key)
+                    .or_insert_with(|| column.name.clone());
+            }
+            let recreated_name = self.recreated_columns.get(&key).cloned();
+            SourceColumn {
+                identity: recreated_name.map_or(Identity::Number(column.number), Identity::Name),
+                name: column.name.clone(),
+                type_oid: column.type_oid,
+                type_modifier: column.type_modifier,
+                is_complete: needs_all_values || column.is_in_primary_key,
+                sequence_value: column
+                    .sequence
+                    .as_ref()
+                    .and_then(|sequence| sequence.last_value),
+            }
+        };
+        columns.iter().map(describe_column).collect()
+    }
+
+    async fn read_table(
+        &mut self,
+        versions: &TableVersions<'_, impl Snapshots>,
+        net_changes: &[NetChange],
+        is_refilled: bool,
+        step_index: u64,
+        table_number: u64,
+    ) -> Result<()> {
+        let table = versions.get_first();
+        let (old_columns, new_columns) =
+            tokio::try_join!(versions.list_columns(0), versions.list_columns(1))?;
+        let first_columns = if versions.tables[0].is_some() {
+            &old_columns
+        } else {
+            &new_columns
+        };
+        let columns = self.describe_columns(table.oid, first_columns);
+        let describe_source = |side: usize, present_columns: &[Column]| {
+            let find_name = |column: &Column| {
+                let present = present_columns
+                    .iter()
+                    .find(|it| it.number == column.number)?;
+                Some(present.quoted_name.clone())
+            };
+            Source {
+                pool: &versions.pools[side],
+                name: &versions.tables[side].as_ref().unwrap_or(table).name,
+                columns: first_columns.iter().map(find_name).collect(),
+            }
+        };
+        let reader = VersionReader {
+            spool: &self.repair.spool,
+            output: self.output,
+            columns: &columns,
+            old: describe_source(0, &old_columns),
+            new: describe_source(1, &new_columns),
+        };
+        let id_base = step_index << STEP_SHIFT;
+        let get_scan_id_base =
+            |side: usize| id_base + ((2 * table_number + side as u64) << SCAN_SHIFT);
+        let mut changes = Changes::default();
+        if versions.has_other_file() {
+            for side in [0, 1] {
+                if versions.tables[side].is_some() {
+                    changes.append_changes(
+                        reader.read_table(side == 0, get_scan_id_base(side)).await?,
+                    );
+                }
+            }
+        } else {
+            changes = reader.read_changes(net_changes, id_base).await?;
+            if is_refilled {
+                changes.append_changes(
+                    reader
+                        .read_dropped_values(net_changes, get_scan_id_base(0))
+                        .await?,
+                );
+            }
+        }
+        if changes.count_rows() > 0 {
+            let recreated_name = self.recreated_tables.get(&table.oid).cloned();
+            let identity = recreated_name.map_or(Identity::Number(table.oid), Identity::Name);
+            let entry = self.repair.tables.entry(identity).or_insert(TableChanges {
+                last_name: table.name.clone(),
+                batches: Vec::new(),
+            });
+            let new_filenode = versions.tables[1].as_ref().map(|table| table.filenode);
+            entry.batches.push(Batch {
+                step_index,
+                columns,
+                new_filenode,
+                changes,
+            });
+        }
+        Ok(())
+    }
+}

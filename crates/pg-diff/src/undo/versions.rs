@@ -1,0 +1,215 @@
+//! Reads the row versions of one table from the snapshots before and after a step, into a spool.
+
+use super::Snapshots;
+use super::net::NetChange;
+use super::sessions::{PooledSession, SessionPool};
+use crate::repair::input::{ChangeWriter, Changes, HEADER_FIELD_COUNT, REFILL_BIT, SourceColumn};
+use crate::spool::Spool;
+use crate::sql::{NULL_FIELD, join_with};
+use crate::{Output, Result};
+use api::ErrorCode;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use rpc::changes::Position;
+use std::collections::HashSet;
+use std::pin::Pin;
+use std::sync::Arc;
+use tokio_postgres::CopyOutStream;
+
+/// A session waits for one page at a time, so scattered rows are read by several.
+const SESSION_COUNT_MAX: usize = 32;
+const CHUNK_ROW_COUNT_MIN: usize = 200;
+const CHUNK_ROW_COUNT_MAX: usize = 20_000;
+const PROGRESS_INTERVAL_ROW_COUNT: u64 = 100_000;
+
+/// A table in one snapshot.
+pub(super) struct Source<'a, S> {
+    pub pool: &'a SessionPool<'a, S>,
+    pub name: &'a str,
+    /// For each column of the batch: its quoted name, if this snapshot has it.
+    pub columns: Vec<Option<String>>,
+}
+
+struct VersionStream<'a> {
+    // Dropped before its session is reused.
+    lines: Pin<Box<CopyOutStream>>,
+    session: PooledSession<'a>,
+}
+
+impl<'a, S: Snapshots> Source<'a, S> {
+    fn select_versions(&self) -> String {
+        let values = self
+            .columns
+            .iter()
+            .map(|name| name.as_deref().unwrap_or("NULL"));
+        let fields = join_with(", ", ["ctid", "xmin"].into_iter().chain(values));
+        format!("SELECT {fields} FROM ONLY {} t", self.name)
+    }
+
+    async fn open_stream(&self, query: &str) -> Result<VersionStream<'a>> {
+        let session = self.pool.acquire_session().await?;
+        let lines = session.copy_lines(query).await?;
+        Ok(VersionStream { lines, session })
+    }
+
+    /// The versions arrive in the order of `positions`. Without any, no session is needed.
+    async fn fetch_versions(&self, positions: Vec<Position>) -> Result<Option<VersionStream<'a>>> {
+        if positions.is_empty() {
+            return Ok(None);
+        }
+        let query = select_by_position(&self.select_versions(), positions);
+        self.open_stream(&query).await.map(Some)
+    }
+}
+
+/// Restricts `query`, which reads a table `t`, to `positions`.
+pub(super) fn select_by_position(
+    query: &str,
+    positions: impl IntoIterator<Item = Position>,
+) -> String {
+    let tids = join_with(
+        ",",
+        positions
+            .into_iter()
+            .map(|it| format!("\"{}\"", format_tid(it))),
+    );
+    format!(
+        "SELECT t.* FROM unnest('{{{tids}}}'::tid[]) u (tid), LATERAL ({query} WHERE t.ctid = u.tid OFFSET 0) t"
+    )
+}
+
+fn format_tid(position: Position) -> String {
+    format!("({},{})", position.block, position.item)
+}
+
+fn split_line(line: &[u8]) -> Vec<&[u8]> {
+    let line = line.strip_suffix(b"\n").unwrap_or(line);
+    line.split(|byte| *byte == b'\t').collect()
+}
+
+impl VersionStream<'_> {
+    async fn read_line(&mut self) -> Result<Option<Bytes>> {
+        self.session.check_result(self.lines.try_next().await).await
+    }
+}
+
+/// Reads the next line if there is a `position`, which that line must have.
+async fn read_version(
+    stream: &mut Option<VersionStream<'_>>,
+    position: Option<Position>,
+) -> Result<Option<Bytes>> {
+    let Some((stream, tid)) = stream.as_mut().zip(position.map(format_tid)) else {
+        return Ok(None);
+    };
+    match stream.read_line().await? {
+        Some(line) if line.starts_with(tid.as_bytes()) => Ok(Some(line)),
+        _ => Err(ErrorCode::Internal.with_message(format!(
+            "the log names a row version at ctid {tid}, which the snapshot does not have"
+        ))),
+    }
+}
+
+pub(super) struct VersionReader<'a, S> {
+    pub spool: &'a Arc<Spool>,
+    pub output: &'a Output,
+    pub columns: &'a [SourceColumn],
+    pub old: Source<'a, S>,
+    pub new: Source<'a, S>,
+}
+
+impl<S: Snapshots> VersionReader<'_, S> {
+    fn report_progress(&self, previous_count: u64, row_count: u64) {
+        if row_count / PROGRESS_INTERVAL_ROW_COUNT > previous_count / PROGRESS_INTERVAL_ROW_COUNT {
+            self.output
+                .report_progress(&format!("reading {}", self.old.name), row_count);
+        }
+    }
+
+    /// `id_base` is added to the ID of each change.
+    pub async fn read_changes(&self, changes: &[NetChange], id_base: u64) -> Result<Changes> {
+        let chunk_length = changes
+            .len()
+            .div_ceil(SESSION_COUNT_MAX)
+            .clamp(CHUNK_ROW_COUNT_MIN, CHUNK_ROW_COUNT_MAX);
+        let reads: Vec<_> = changes
+            .chunks(chunk_length)
+            .map(|chunk| self.read_chunk(chunk, id_base))
+            .collect();
+        let mut chunks = futures::stream::iter(reads).buffered(SESSION_COUNT_MAX);
+        let mut all_changes = Changes::default();
+        while let Some(chunk) = chunks.try_next().await? {
+            let previous_count = all_changes.count_rows();
+            all_changes.append_changes(chunk);
+            self.report_progress(previous_count, all_changes.count_rows());
+        }
+        Ok(all_changes)
+    }
+
+    async fn read_chunk(&self, changes: &[NetChange], id_base: u64) -> Result<Changes> {
+        let (mut old_stream, mut new_stream) = tokio::try_join!(
+            self.old
+                .fetch_versions(changes.iter().filter_map(|change| change.old).collect()),
+            self.new
+                .fetch_versions(changes.iter().filter_map(|change| change.new).collect())
+        )?;
+        let mut writer = ChangeWriter::new(self.spool, self.columns);
+        for change in changes {
+            let old = read_version(&mut old_stream, change.old).await?;
+            let new = read_version(&mut new_stream, change.new).await?;
+            let [old, new] = [&old, &new].map(|line| line.as_deref().map(split_line));
+            writer
+                .write_change(id_base + change.id, old.as_deref(), new.as_deref())
+                .await?;
+        }
+        writer.into_changes().await
+    }
+
+    /// Takes each row before the step as deleted, or else each row after it as inserted. Their IDs
+    /// count from `id_base`.
+    pub async fn read_table(&self, is_before: bool, id_base: u64) -> Result<Changes> {
+        let source = if is_before { &self.old } else { &self.new };
+        let mut stream = source.open_stream(&source.select_versions()).await?;
+        let mut writer = ChangeWriter::new(self.spool, self.columns);
+        let mut row_count = 0;
+        while let Some(line) = stream.read_line().await? {
+            let fields = &split_line(&line)[..];
+            let (old, new) = (is_before.then_some(fields), (!is_before).then_some(fields));
+            writer.write_change(id_base + row_count, old, new).await?;
+            self.report_progress(row_count, row_count + 1);
+            row_count += 1;
+        }
+        writer.into_changes().await
+    }
+
+    /// Takes the drop of columns as an update of each row that `changes` leave alone.
+    pub async fn read_dropped_values(
+        &self,
+        changes: &[NetChange],
+        id_base: u64,
+    ) -> Result<Changes> {
+        let changed_tids: HashSet<Vec<u8>> = changes
+            .iter()
+            .filter_map(|change| Some(format_tid(change.old?).into()))
+            .collect();
+        let mut stream = self.old.open_stream(&self.old.select_versions()).await?;
+        let mut writer = ChangeWriter::new(self.spool, self.columns);
+        let mut row_count = 0;
+        while let Some(line) = stream.read_line().await? {
+            let old = split_line(&line);
+            if !changed_tids.contains(old[0]) {
+                let mut new = old.clone();
+                for (field, name) in new[HEADER_FIELD_COUNT..].iter_mut().zip(&self.new.columns) {
+                    if name.is_none() {
+                        *field = NULL_FIELD;
+                    }
+                }
+                writer
+                    .write_change(REFILL_BIT | (id_base + row_count), Some(&old), Some(&new))
+                    .await?;
+            }
+            self.report_progress(row_count, row_count + 1);
+            row_count += 1;
+        }
+        writer.into_changes().await
+    }
+}
