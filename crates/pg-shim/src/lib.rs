@@ -25,7 +25,9 @@ mod sequences;
 mod settings;
 mod utility;
 
-use std::ffi::c_int;
+use pg_abi::Pg_magic_struct;
+use std::{ffi::c_int, sync::LazyLock};
+use symbols::pad_name;
 
 #[used]
 #[unsafe(link_section = ".init_array")]
@@ -33,9 +35,6 @@ static CONSTRUCTOR: extern "C" fn() = initialize_shim;
 
 /// Runs in the postmaster before `main`.
 extern "C" fn initialize_shim() {
-    if symbols::find_symbol(c"PostmasterMain").is_null() {
-        return;
-    }
     // Programs that PostgreSQL starts, such as `locale`, must not load the shim.
     // SAFETY: the process has one thread.
     unsafe { std::env::remove_var("LD_PRELOAD") };
@@ -53,28 +52,17 @@ extern "C" fn _PG_init() {
     settings::lock_settings();
 }
 
-/// PostgreSQL's `Pg_magic_struct`. The server refuses a library whose values differ from its own.
-#[repr(C)]
-struct ModuleMagic {
-    length: c_int,
-    version: c_int,
-    function_arguments_max: c_int,
-    index_keys_max: c_int,
-    name_bytes: c_int,
-    float8_by_value: c_int,
-    abi_name: [u8; 32],
-}
-
+/// The server refuses a library whose values differ from its own.
 #[unsafe(no_mangle)]
-extern "C" fn Pg_magic_func() -> &'static ModuleMagic {
-    static MAGIC: ModuleMagic = ModuleMagic {
-        length: size_of::<ModuleMagic>() as c_int,
-        version: 1500,
-        function_arguments_max: 100,
-        index_keys_max: 32,
-        name_bytes: 64,
-        float8_by_value: 1,
-        abi_name: *b"PostgreSQL\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0",
-    };
+extern "C" fn Pg_magic_func() -> &'static Pg_magic_struct {
+    static MAGIC: LazyLock<Pg_magic_struct> = LazyLock::new(|| Pg_magic_struct {
+        len: size_of::<Pg_magic_struct>() as c_int,
+        version: pg_abi::PG_MAJORVERSION_NUM as c_int * 100,
+        funcmaxargs: pg_abi::FUNC_MAX_ARGS as c_int,
+        indexmaxkeys: pg_abi::INDEX_MAX_KEYS as c_int,
+        namedatalen: pg_abi::NAMEDATALEN as c_int,
+        float8byval: pg_abi::FLOAT8PASSBYVAL as c_int,
+        abi_extra: pad_name(pg_abi::FMGR_ABI_EXTRA),
+    });
     &MAGIC
 }

@@ -1,15 +1,12 @@
 //! Leaves no process and no kernel object behind when the postmaster is killed.
 
+use pg_abi::PostmasterPid;
 use std::ffi::{c_int, c_ulong, c_void};
 
 /// The ID of the only System V segment that a postmaster creates.
 const SEGMENT_ID: c_int = 0;
 /// With `shared_memory_type = mmap`, that segment holds one small header.
 const SEGMENT_BYTES: usize = 4096;
-
-postgres_variables! {
-    static PostmasterPid: libc::pid_t;
-}
 
 /// Each child of the postmaster asks for a signal at its death, and reacts only when it next
 /// waits. This makes that signal SIGKILL. The arguments are variadic in C, and arrive in registers.
@@ -27,7 +24,7 @@ unsafe extern "C" fn prctl(
             return libc::syscall(libc::SYS_prctl, option, first, second, third, fourth) as c_int;
         }
         let result = libc::syscall(libc::SYS_prctl, option, libc::SIGKILL as c_ulong);
-        if libc::getppid() != *PostmasterPid() {
+        if libc::getppid() != PostmasterPid {
             libc::_exit(1);
         }
         result as c_int

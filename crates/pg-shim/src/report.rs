@@ -1,13 +1,14 @@
 //! Raising PostgreSQL errors.
 
-use std::ffi::{CStr, c_char, c_int, c_void};
+use pg_abi::{errcode, errfinish, errhint, errmsg_internal, errstart};
+use std::ffi::{CStr, c_int};
 
 #[derive(Clone, Copy)]
 pub enum Level {
     /// Aborts the transaction.
-    Error = 21,
+    Error = pg_abi::ERROR as isize,
     /// Ends the session.
-    Fatal = 22,
+    Fatal = pg_abi::FATAL as isize,
 }
 
 pub struct Report {
@@ -17,14 +18,6 @@ pub struct Report {
     pub hint: &'static CStr,
 }
 
-postgres_functions! {
-    fn errstart(level: c_int, domain: *const c_char) -> bool;
-    fn errcode(code: c_int) -> c_int;
-    fn errfinish(file_name: *const c_char, line_number: c_int, function_name: *const c_char);
-}
-
-type Formatter = unsafe extern "C" fn(format: *const c_char, ...) -> c_int;
-
 impl Report {
     /// # Safety
     ///
@@ -32,16 +25,12 @@ impl Report {
     pub unsafe fn raise_error(&self) {
         let pack_character = |code, character: &u8| code << 6 | c_int::from(character - b'0');
         let code = self.sqlstate.iter().rev().fold(0, pack_character);
-        let set_message = resolve_symbol!(libc::RTLD_DEFAULT, errmsg_internal);
-        let set_hint = resolve_symbol!(libc::RTLD_DEFAULT, errhint);
         // SAFETY: this is the call sequence of PostgreSQL's `ereport` macro.
         unsafe {
             errstart(self.level as c_int, std::ptr::null());
             errcode(code);
-            for (address, text) in [(set_message, self.message), (set_hint, self.hint)] {
-                let set_text = std::mem::transmute::<*mut c_void, Formatter>(address);
-                set_text(c"%s".as_ptr(), text.as_ptr());
-            }
+            errmsg_internal(c"%s".as_ptr(), self.message.as_ptr());
+            errhint(c"%s".as_ptr(), self.hint.as_ptr());
             errfinish(c"pg-shim".as_ptr(), 0, c"bunting".as_ptr());
         }
     }

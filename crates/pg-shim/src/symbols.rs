@@ -2,7 +2,7 @@
 //! PostgreSQL nor its headers.
 
 use std::{
-    ffi::{CStr, c_int, c_void},
+    ffi::{CStr, c_char, c_int, c_void},
     sync::atomic::{AtomicPtr, Ordering},
 };
 
@@ -73,10 +73,14 @@ impl Symbol {
     }
 }
 
-/// Returns null if the process has no such symbol.
-pub fn find_symbol(name: &CStr) -> *mut c_void {
-    // SAFETY: `name` is NUL-terminated.
-    unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) }
+/// Converts `name` to a fixed-size C string.
+pub fn pad_name<const LENGTH: usize>(name: &CStr) -> [c_char; LENGTH] {
+    let bytes = name.to_bytes();
+    assert!(
+        bytes.len() < LENGTH,
+        "{name:?} must be shorter than {LENGTH} bytes"
+    );
+    std::array::from_fn(|index| bytes.get(index).map_or(0, |byte| *byte as c_char))
 }
 
 pub fn set_errno(value: c_int) {

@@ -1,9 +1,8 @@
 //! Finding a PostgreSQL installation, and checking that the preload library can control it.
 
+use super::imports::check_symbols;
 use anyhow::{Context, bail, ensure};
-use elf::{ElfBytes, endian::AnyEndian};
 use std::{
-    collections::HashSet,
     fs,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
@@ -16,49 +15,11 @@ use types::POSTGRES_MAJOR_VERSION;
 /// stopped bitmap scans from skipping table pages, which early lock release must see.
 const MINOR_VERSION_MIN: u32 = 13;
 
-/// libc functions that the preload library must see.
-const REQUIRED_IMPORTS: [&str; 9] = [
-    "epoll_ctl",
-    "epoll_wait",
-    "ftruncate",
-    "open",
-    "prctl",
-    "pread",
-    "pwrite",
-    "recv",
-    "send",
-];
-
-/// libc functions through which file I/O, requests or waits would bypass the preload library.
-const FORBIDDEN_IMPORTS: [&str; 21] = [
-    "__open64_2",
-    "__open_2",
-    "__pread64_chk",
-    "__pread_chk",
-    "__recv_chk",
-    "copy_file_range",
-    "epoll_pwait",
-    "epoll_pwait2",
-    "ftruncate64",
-    "io_uring_queue_init",
-    "open64",
-    "openat",
-    "openat64",
-    "pread64",
-    "preadv",
-    "preadv64",
-    "pwrite64",
-    "pwritev64",
-    "sendfile",
-    "truncate64",
-    "unlinkat",
-];
-
 pub struct Installation {
     binary_directory: PathBuf,
-    /// The change time of the `postgres` binary that passed `check_binary`.
+    /// The change time of the `postgres` binary that passed `check_build`.
     checked_change_time: AtomicI64,
-    /// The change time of the `postgres` binary that passed the test of the commit wait.
+    /// The change time of the `postgres` binary that passed the self-test.
     tested_change_time: AtomicI64,
 }
 
@@ -108,7 +69,7 @@ impl Installation {
             let change_time = fs::metadata(&path)?.ctime();
             if self.checked_change_time.load(Ordering::Relaxed) != change_time {
                 check_version(&read_output(&path, "--version")?)?;
-                check_imports(&fs::read(&path)?)?;
+                check_symbols(&fs::read(&path)?)?;
                 self.checked_change_time
                     .store(change_time, Ordering::Relaxed);
             }
@@ -154,29 +115,6 @@ fn check_version(text: &str) -> anyhow::Result<()> {
     }
 }
 
-fn check_imports(binary: &[u8]) -> anyhow::Result<()> {
-    let file = ElfBytes::<AnyEndian>::minimal_parse(binary)?;
-    let (symbols, names) = file
-        .dynamic_symbol_table()?
-        .context("it is statically linked")?;
-    let imports = (symbols.iter().filter(|symbol| symbol.is_undefined()))
-        .map(|symbol| names.get(symbol.st_name as usize))
-        .collect::<Result<HashSet<_>, _>>()?;
-    if let Some(name) = REQUIRED_IMPORTS
-        .iter()
-        .find(|name| !imports.contains(*name))
-    {
-        bail!("it does not import {name}, which the preload library must intercept");
-    }
-    if let Some(name) = FORBIDDEN_IMPORTS
-        .iter()
-        .find(|name| imports.contains(*name))
-    {
-        bail!("it imports {name}, which would bypass the preload library");
-    }
-    Ok(())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -193,14 +131,6 @@ mod tests {
             let result = check_version(&format!("postgres (PostgreSQL) {version}"));
             assert_eq!(result.is_ok(), is_supported, "{version}");
         }
-    }
-
-    #[test]
-    fn accepts_the_installed_server_and_rejects_another_program() {
-        let installation = Installation::find(None).unwrap();
-        let initdb = fs::read(installation.get_program("initdb")).unwrap();
-        let message = check_imports(&initdb).unwrap_err().to_string();
-        assert!(message.contains("does not import epoll_ctl"), "{message}");
     }
 
     #[test]

@@ -6,6 +6,7 @@ mod configuration;
 mod control_group;
 mod cpu_time;
 mod directory;
+mod imports;
 mod installation;
 mod process;
 mod server_log;

@@ -5,7 +5,16 @@ use super::{
     free_space::{FreeSpaceLogger, LOGGING_INTERVAL},
     get_backend, terminate_process,
 };
+use crate::symbols::pad_name;
 use block_cache::{Barrier, MESSAGE_BYTES_MAX, RunningTransactions, ToHost, ToWorker};
+use pg_abi::{
+    BackendId, BackgroundWorker, BackgroundWorkerUnblockSignals, GetCurrentVirtualXIDs,
+    GetOldestActiveTransactionId, GetRunningTransactionData, GetXLogInsertRecPtr, LWLockReleaseAll,
+    LocalTransactionId, MyLatch, PG_WAIT_EXTENSION, ReadNextFullTransactionId,
+    RegisterBackgroundWorker, ResetLatch, ShutdownRequestPending, SignalHandlerForShutdownRequest,
+    WL_EXIT_ON_PM_DEATH, WL_LATCH_SET, WL_SOCKET_READABLE, WL_TIMEOUT, WaitLatchOrSocket,
+    XLogFlush, pfree, pqsignal,
+};
 use rustix::{io::Errno, net::RecvFlags};
 use std::{
     ffi::{CStr, c_char, c_int, c_long, c_void},
@@ -15,94 +24,27 @@ use types::Lsn;
 
 const POLL_INTERVAL_MILLISECONDS: c_long = 5;
 
-const WORKER_SHARED_MEMORY_ACCESS: c_int = 1;
-const WORKER_START_AT_CONSISTENT_STATE: c_int = 1;
 const WORKER_RESTART_SECONDS: c_int = 1;
-const WAKE_LATCH_SET: c_int = 1 << 0;
-const WAKE_SOCKET_READABLE: c_int = 1 << 1;
-const WAKE_TIMEOUT: c_int = 1 << 3;
-const EXIT_ON_POSTMASTER_DEATH: c_int = 1 << 5;
-const WAIT_CLASS_EXTENSION: u32 = 0x0700_0000;
+const WAKE_EVENTS: u32 = WL_LATCH_SET | WL_SOCKET_READABLE | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH;
 
-/// PostgreSQL's `BackgroundWorker`.
-#[repr(C)]
-struct WorkerDefinition {
-    name: [u8; 96],
-    kind: [u8; 96],
-    flags: c_int,
-    start_time: c_int,
-    restart_seconds: c_int,
-    library_name: [u8; 96],
-    function_name: [u8; 96],
-    argument: usize,
-    extra: [u8; 128],
-    notified_pid: c_int,
-}
-
-/// PostgreSQL's `RunningTransactionsData`.
-#[repr(C)]
-struct RunningTransactionsData {
-    transaction_count: c_int,
-    subtransaction_count: c_int,
-    /// Nonzero if `xids` lacks subtransactions. A `bool` in some minor versions, an enum in others.
-    overflow: u8,
-    next_xid: u32,
-    oldest_running_xid: u32,
-    latest_completed_xid: u32,
-    xids: *const u32,
-}
-
-/// A backend ID and a local transaction ID.
-type VirtualTransactionId = [u32; 2];
-
-postgres_variables! {
-    static MyLatch: *mut c_void;
-    static ShutdownRequestPending: c_int;
-}
-
-postgres_functions! {
-    fn RegisterBackgroundWorker(worker: *const WorkerDefinition);
-    fn BackgroundWorkerUnblockSignals();
-    fn pqsignal(signal: c_int, handler: extern "C" fn(c_int)) -> *mut c_void;
-    fn WaitLatchOrSocket(latch: *mut c_void, events: c_int, socket: c_int, timeout: c_long, wait_event: u32) -> c_int;
-    fn ResetLatch(latch: *mut c_void);
-    fn SignalHandlerForShutdownRequest(signal: c_int);
-    fn GetCurrentVirtualXIDs(xmin_limit: u32, excludes_no_xmin: bool, all_databases: bool, excluded_flags: c_int, count: *mut c_int) -> *mut VirtualTransactionId;
-    fn pfree(pointer: *mut c_void);
-    fn ReadNextFullTransactionId() -> u64;
-    fn GetOldestActiveTransactionId() -> u32;
-    fn GetRunningTransactionData() -> *const RunningTransactionsData;
-    fn LWLockReleaseAll();
-    fn GetXLogInsertRecPtr() -> u64;
-    pub fn XLogFlush(lsn: u64);
-}
-
-fn pad_name(name: &[u8]) -> [u8; 96] {
-    let mut padded = [0; 96];
-    assert!(
-        name.len() < padded.len(),
-        "a worker's library path or name exceeds 95 bytes"
-    );
-    padded[..name.len()].copy_from_slice(name);
-    padded
-}
+type VirtualTransactionId = (BackendId, LocalTransactionId);
 
 pub fn register_worker() {
-    let name = pad_name(b"bunting eviction barrier");
-    let worker = WorkerDefinition {
-        name,
-        kind: name,
-        flags: WORKER_SHARED_MEMORY_ACCESS,
-        start_time: WORKER_START_AT_CONSISTENT_STATE,
-        restart_seconds: WORKER_RESTART_SECONDS,
-        library_name: pad_name(get_library_path().to_bytes()),
-        function_name: pad_name(b"run_barrier_worker"),
-        argument: 0,
-        extra: [0; 128],
-        notified_pid: 0,
+    let name = pad_name(c"bunting eviction barrier");
+    let mut worker = BackgroundWorker {
+        bgw_name: name,
+        bgw_type: name,
+        bgw_flags: pg_abi::BGWORKER_SHMEM_ACCESS as c_int,
+        bgw_start_time: pg_abi::BgWorkerStart_ConsistentState,
+        bgw_restart_time: WORKER_RESTART_SECONDS,
+        bgw_library_name: pad_name(get_library_path()),
+        bgw_function_name: pad_name(c"run_barrier_worker"),
+        bgw_main_arg: 0,
+        bgw_extra: [0; _],
+        bgw_notify_pid: 0,
     };
     // SAFETY: PostgreSQL copies the definition.
-    unsafe { RegisterBackgroundWorker(&worker) };
+    unsafe { RegisterBackgroundWorker(&mut worker) };
 }
 
 fn get_library_path() -> &'static CStr {
@@ -137,7 +79,10 @@ fn list_virtual_transactions() -> Vec<VirtualTransactionId> {
     // SAFETY: PostgreSQL returns an allocated array of `count` elements.
     unsafe {
         let array = GetCurrentVirtualXIDs(0, false, true, 0, &mut count);
-        let transactions = std::slice::from_raw_parts(array, count as usize).to_vec();
+        let transactions = std::slice::from_raw_parts(array, count as usize)
+            .iter()
+            .map(|id| (id.backendId, id.localTransactionId))
+            .collect();
         pfree(array.cast());
         transactions
     }
@@ -149,11 +94,11 @@ fn sample_running_transactions() -> RunningTransactions {
     unsafe {
         let data = &*GetRunningTransactionData();
         LWLockReleaseAll();
-        let xid_count = data.transaction_count + data.subtransaction_count;
+        let xid_count = data.xcnt + data.subxcnt;
         let xids = std::slice::from_raw_parts(data.xids, xid_count as usize);
-        match data.overflow {
-            0 => RunningTransactions::new(xids, data.next_xid),
-            _ => RunningTransactions::new(&[], data.oldest_running_xid),
+        match data.subxid_status {
+            pg_abi::SUBXIDS_IN_ARRAY => RunningTransactions::new(xids, data.nextXid),
+            _ => RunningTransactions::new(&[], data.oldestRunningXid),
         }
     }
 }
@@ -165,7 +110,7 @@ impl PendingBarrier {
         let running = match barrier {
             Barrier::Transactions => Running::Transactions {
                 // SAFETY: the worker is attached to shared memory.
-                next_xid: unsafe { ReadNextFullTransactionId() } as u32,
+                next_xid: unsafe { ReadNextFullTransactionId() }.value as u32,
             },
             Barrier::VirtualTransactions => {
                 Running::VirtualTransactions(list_virtual_transactions())
@@ -199,21 +144,16 @@ fn receive_request() -> Option<ToWorker> {
     }
 }
 
-extern "C" fn handle_termination(signal: c_int) {
-    // SAFETY: this is PostgreSQL's handler for the signal.
-    unsafe { SignalHandlerForShutdownRequest(signal) }
-}
-
 #[unsafe(no_mangle)]
 unsafe extern "C" fn run_barrier_worker(_argument: usize) {
     let backend = get_backend();
     let mut pending = Barrier::ALL.map(|_| None);
     // SAFETY: PostgreSQL calls this function in a background worker, where an error ends the process.
     unsafe {
-        pqsignal(libc::SIGTERM, handle_termination);
+        pqsignal(libc::SIGTERM, Some(SignalHandlerForShutdownRequest));
         BackgroundWorkerUnblockSignals();
         let mut free_space = FreeSpaceLogger::start();
-        while ShutdownRequestPending().read_volatile() == 0 {
+        while (&raw const ShutdownRequestPending).read_volatile() == 0 {
             while let Some(ToWorker::AwaitBarrier(barrier)) = receive_request() {
                 pending[barrier as usize] = Some(PendingBarrier::start(barrier));
             }
@@ -232,15 +172,19 @@ unsafe extern "C" fn run_barrier_worker(_argument: usize) {
                 }
             }
             free_space.log_pages_if_due();
-            let events =
-                WAKE_LATCH_SET | WAKE_SOCKET_READABLE | WAKE_TIMEOUT | EXIT_ON_POSTMASTER_DEATH;
             let timeout = match pending.iter().any(Option::is_some) {
                 true => POLL_INTERVAL_MILLISECONDS,
                 false => LOGGING_INTERVAL.as_millis() as c_long,
             };
             let socket = backend.socket.as_raw_fd();
-            WaitLatchOrSocket(*MyLatch(), events, socket, timeout, WAIT_CLASS_EXTENSION);
-            ResetLatch(*MyLatch());
+            WaitLatchOrSocket(
+                MyLatch,
+                WAKE_EVENTS as c_int,
+                socket,
+                timeout,
+                PG_WAIT_EXTENSION,
+            );
+            ResetLatch(MyLatch);
         }
         free_space.log_pages();
     }

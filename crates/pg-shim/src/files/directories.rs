@@ -4,14 +4,11 @@
 use super::{get_backend, paths::borrow_path};
 use block_cache::{Directory, FileName};
 use libc::{DIR, dirent};
+use pg_abi::IsUnderPostmaster;
 use std::{
     ffi::{c_char, c_int},
     sync::{Mutex, MutexGuard},
 };
-
-postgres_variables! {
-    static IsUnderPostmaster: bool;
-}
 
 struct Listing {
     stream_address: usize,
@@ -34,7 +31,7 @@ unsafe extern "C" fn opendir(path: *const c_char) -> *mut DIR {
         // directory cannot have. That would make start time grow with the number of relations.
         if let Some(directory) = borrow_path(path).and_then(Directory::parse)
             && !stream.is_null()
-            && *IsUnderPostmaster()
+            && IsUnderPostmaster
         {
             let names = get_backend().cache.iter_files().map(|(_, name)| name);
             let names = names.filter(|name| name.get_directory() == directory);

@@ -3,55 +3,23 @@
 //! PostgreSQL does not log these maps, and VACUUM never revisits a page that is all-visible. Without
 //! the images, every crash and every branch would leak its tables' free space for good.
 
-use super::{
-    barrier::{XLogFlush, get_insert_boundary},
-    get_backend,
-};
+use super::{barrier::get_insert_boundary, get_backend};
 use block_cache::{FileName, Page};
+use pg_abi::{
+    BM_DIRTY, BUFFER_LOCK_SHARE, BufferDescriptors, CreateAuxProcessResourceOwner, FlushOneBuffer,
+    LockBuffer, NBuffers, ReadRecentBuffer, RelFileNode, UnlockReleaseBuffer, XLogFlush,
+    log_newpage, offsets::PAGE_LINE_POINTERS, smgrcloseall,
+};
 use std::{
-    ffi::{c_int, c_void},
+    ffi::c_int,
     time::{Duration, Instant},
 };
 use types::{FileId, Fork, Lsn};
 
 pub const LOGGING_INTERVAL: Duration = Duration::from_secs(10);
 
-const BUFFER_IS_DIRTY: u32 = 1 << 23;
-const BUFFER_LOCK_SHARE: c_int = 1;
-const PAGE_HEADER_BYTES: usize = 24;
-
-/// PostgreSQL's `RelFileNode`: tablespace, database and file number.
-#[repr(C)]
-#[derive(Clone, Copy)]
-struct RelationFile([u32; 3]);
-
-/// The start of PostgreSQL's `BufferDescPadded`.
-#[repr(C, align(64))]
-struct BufferDescriptor {
-    relation: RelationFile,
-    fork: c_int,
-    block: u32,
-    index: c_int,
-    state: u32,
-}
-
 #[repr(C, align(8))]
 struct AlignedPage(Page);
-
-postgres_variables! {
-    static BufferDescriptors: *const BufferDescriptor;
-    static NBuffers: c_int;
-}
-
-postgres_functions! {
-    fn CreateAuxProcessResourceOwner();
-    fn ReadRecentBuffer(relation: RelationFile, fork: c_int, block: u32, buffer: c_int) -> bool;
-    fn LockBuffer(buffer: c_int, mode: c_int);
-    fn FlushOneBuffer(buffer: c_int);
-    fn UnlockReleaseBuffer(buffer: c_int);
-    fn smgrcloseall();
-    fn log_newpage(relation: *const RelationFile, fork: c_int, block: u32, page: *mut c_void, has_hole: bool) -> u64;
-}
 
 /// Runs in the background worker only. Another process may be assembling a record when it writes
 /// a page.
@@ -93,14 +61,17 @@ fn flush_dirty_buffers() {
     let fork = Fork::FreeSpaceMap as c_int;
     // SAFETY: the unlocked read is a guess, which `ReadRecentBuffer` checks when it pins the buffer.
     unsafe {
-        for index in 0..*NBuffers() {
-            let descriptor = (*BufferDescriptors()).add(index as usize).read_volatile();
-            let buffer = index + 1;
-            if descriptor.fork == fork
-                && descriptor.state & BUFFER_IS_DIRTY != 0
-                && ReadRecentBuffer(descriptor.relation, fork, descriptor.block, buffer)
+        for index in 0..NBuffers {
+            let descriptor = BufferDescriptors
+                .add(index as usize)
+                .read_volatile()
+                .bufferdesc;
+            let (tag, buffer) = (descriptor.tag, index + 1);
+            if tag.forkNum == fork
+                && descriptor.state.value & BM_DIRTY != 0
+                && ReadRecentBuffer(tag.rnode, fork, tag.blockNum, buffer)
             {
-                LockBuffer(buffer, BUFFER_LOCK_SHARE);
+                LockBuffer(buffer, BUFFER_LOCK_SHARE as c_int);
                 FlushOneBuffer(buffer);
                 UnlockReleaseBuffer(buffer);
             }
@@ -118,14 +89,18 @@ fn log_page(name: FileName, block: u32, page: &Page) {
         0 => pg_wal::GLOBAL_TABLESPACE,
         _ => pg_wal::DEFAULT_TABLESPACE,
     };
-    let file = RelationFile([tablespace, relation.database, relation.file_number]);
+    let mut file = RelFileNode {
+        spcNode: tablespace,
+        dbNode: relation.database,
+        relNode: relation.file_number,
+    };
     // The header declares the whole body as a hole, which is true only of an empty map.
-    let has_hole = page[PAGE_HEADER_BYTES..].iter().all(|byte| *byte == 0);
+    let has_hole = page[PAGE_LINE_POINTERS..].iter().all(|byte| *byte == 0);
     let (block, mut copy) = (name.get_first_block() + block, AlignedPage(*page));
     // SAFETY: PostgreSQL reads the copy and sets its LSN. It fails only by ending the process.
     unsafe {
         log_newpage(
-            &file,
+            &mut file,
             fork as c_int,
             block,
             (&raw mut copy).cast(),

@@ -9,6 +9,10 @@ use super::{
 use crate::commit::wal;
 use block_cache::{BlockKey, FileName, Page, WriteKind};
 use libc::{off_t, size_t, ssize_t};
+use pg_abi::{
+    CritSectionCount, InterruptHoldoffCount, ProcDiePending, ProcessInterrupts,
+    QueryCancelHoldoffCount, QueryCancelPending,
+};
 use rustix::io::Errno;
 use std::{
     ffi::{c_int, c_uint, c_void},
@@ -17,27 +21,15 @@ use std::{
 };
 use types::{FileId, PAGE_BYTES};
 
-postgres_variables! {
-    static QueryCancelPending: c_int;
-    static ProcDiePending: c_int;
-    static InterruptHoldoffCount: u32;
-    static QueryCancelHoldoffCount: u32;
-    static CritSectionCount: u32;
-}
-
-postgres_functions! {
-    fn ProcessInterrupts();
-}
-
 /// Returns true if `ProcessInterrupts` would raise an error now.
 fn is_statement_cancelled() -> bool {
     // SAFETY: the variables are PostgreSQL's, and its signal handlers write the first two.
     unsafe {
         let is_cancel_pending =
-            QueryCancelPending().read_volatile() != 0 && *QueryCancelHoldoffCount() == 0;
-        (is_cancel_pending || ProcDiePending().read_volatile() != 0)
-            && *InterruptHoldoffCount() == 0
-            && *CritSectionCount() == 0
+            (&raw const QueryCancelPending).read_volatile() != 0 && QueryCancelHoldoffCount == 0;
+        (is_cancel_pending || (&raw const ProcDiePending).read_volatile() != 0)
+            && InterruptHoldoffCount == 0
+            && CritSectionCount == 0
     }
 }
 
@@ -150,6 +142,31 @@ unsafe extern "C" fn read(number: c_int, buffer: *mut c_void, length: size_t) ->
             None => call_next!(read(number: c_int, buffer: *mut c_void, length: size_t) -> ssize_t),
         }
     }
+}
+
+/// What `_FORTIFY_SOURCE` makes of `read`.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __read_chk(
+    number: c_int,
+    buffer: *mut c_void,
+    length: size_t,
+    capacity: size_t,
+) -> ssize_t {
+    assert!(length <= capacity, "length exceeds the buffer's capacity");
+    unsafe { read(number, buffer, length) }
+}
+
+/// What `_FORTIFY_SOURCE` makes of `pread`.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __pread_chk(
+    number: c_int,
+    buffer: *mut c_void,
+    length: size_t,
+    offset: off_t,
+    capacity: size_t,
+) -> ssize_t {
+    assert!(length <= capacity, "length exceeds the buffer's capacity");
+    unsafe { pread(number, buffer, length, offset) }
 }
 
 #[unsafe(no_mangle)]

@@ -11,6 +11,7 @@ mod directories;
 mod free_space;
 mod io;
 mod paths;
+mod status;
 
 use crate::symbols::{set_errno, take_inherited_descriptor};
 use block_cache::{Backend, BlockCache, CACHE_FILE_VARIABLE, MEMORY_VARIABLE, SOCKET_VARIABLE};

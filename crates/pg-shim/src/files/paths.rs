@@ -3,7 +3,7 @@
 
 use super::{
     BACKEND, convert_result,
-    descriptors::{self, Descriptor, Segment, get_segment},
+    descriptors::{self, Descriptor, Segment},
     get_backend,
     io::convert_to_block_count,
 };
@@ -17,7 +17,6 @@ use std::{
     ffi::{CStr, c_char, c_int},
     os::fd::IntoRawFd,
 };
-use types::PAGE_BYTES;
 
 const TEMPORARY_DIRECTORIES: [&str; 2] = ["base/pgsql_tmp/", "pg_dynshmem/"];
 
@@ -54,7 +53,7 @@ unsafe fn classify_path(path: *const c_char) -> PathKind {
 }
 
 /// Runs `operation` if `path` names a segment, which must then exist.
-unsafe fn apply_to_segment(
+pub(super) unsafe fn apply_to_segment(
     path: *const c_char,
     operation: impl FnOnce(FileHandle) -> Result<(), Errno>,
 ) -> Option<c_int> {
@@ -148,45 +147,5 @@ unsafe extern "C" fn access(path: *const c_char, mode: c_int) -> c_int {
     unsafe {
         apply_to_segment(path, |_| Ok(()))
             .unwrap_or_else(|| call_next!(access(path: *const c_char, mode: c_int) -> c_int))
-    }
-}
-
-unsafe fn describe_segment(file: FileHandle, status: *mut libc::stat) -> Result<(), Errno> {
-    // SAFETY: libc's callers pass a writable `status`, and zeros are valid in every field.
-    let status = unsafe {
-        status.write_bytes(0, 1);
-        &mut *status
-    };
-    status.st_mode = libc::S_IFREG | 0o600;
-    status.st_nlink = 1;
-    status.st_size = off_t::from(get_backend().cache.get_block_count(file)) * PAGE_BYTES as off_t;
-    Ok(())
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn stat(path: *const c_char, status: *mut libc::stat) -> c_int {
-    unsafe {
-        apply_to_segment(path, |file| describe_segment(file, status)).unwrap_or_else(
-            || call_next!(stat(path: *const c_char, status: *mut libc::stat) -> c_int),
-        )
-    }
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn lstat(path: *const c_char, status: *mut libc::stat) -> c_int {
-    unsafe {
-        apply_to_segment(path, |file| describe_segment(file, status)).unwrap_or_else(
-            || call_next!(lstat(path: *const c_char, status: *mut libc::stat) -> c_int),
-        )
-    }
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn fstat(number: c_int, status: *mut libc::stat) -> c_int {
-    unsafe {
-        match get_segment(number) {
-            Some(segment) => convert_result(describe_segment(segment.file, status).map(|()| 0)),
-            None => call_next!(fstat(number: c_int, status: *mut libc::stat) -> c_int),
-        }
     }
 }
