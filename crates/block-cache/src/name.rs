@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 use types::{FileId, Fork, RelationId, Slru};
 
-pub(crate) const BLOCK_BITS: u32 = 17;
+pub(crate) const BLOCK_BITS: u32 = pg_abi::RELSEG_SIZE.ilog2();
 const RELATION_SEGMENT_BLOCK_COUNT: u32 = 1 << BLOCK_BITS;
-const SLRU_SEGMENT_BLOCK_COUNT: u32 = 32;
+const SLRU_SEGMENT_BLOCK_COUNT: u32 = pg_abi::SLRU_PAGES_PER_SEGMENT;
 
 /// Indexed by fork number.
 const FORK_SUFFIXES: [(Fork, &str); 4] = [

@@ -7,14 +7,14 @@ use types::{FileId, Fork, PAGE_BYTES};
 pub type Page = [u8; PAGE_BYTES];
 
 /// Index builds give their pages an LSN below this value until they log them, at the end.
-const FIRST_LOGGED_LSN: u64 = 1000;
-const BUILD_LSN: u32 = 1;
-const FLAGS_OFFSET: usize = 10;
-const SPECIAL_OFFSET: usize = 16;
-const FLAG_ALL_VISIBLE: u16 = 4;
-const SEQUENCE_MAGIC: u16 = 0x1717;
+const FIRST_LOGGED_LSN: u64 = pg_abi::FirstNormalUnloggedLSN as u64;
+const BUILD_LSN: u32 = pg_abi::GistBuildLSN;
+const FLAGS_OFFSET: usize = pg_abi::offsets::PAGE_FLAGS;
+const SPECIAL_OFFSET: usize = pg_abi::offsets::PAGE_SPECIAL;
+const FLAG_ALL_VISIBLE: u16 = pg_abi::PD_ALL_VISIBLE as u16;
+const SEQUENCE_MAGIC: u16 = pg_abi::SEQ_MAGIC as u16;
 /// Hash and GiST pages have a larger constant where a B-tree page has its vacuum cycle ID.
-const BTREE_CYCLE_ID_MAX: u16 = 0xFF7F;
+const BTREE_CYCLE_ID_MAX: u16 = pg_abi::MAX_BT_CYCLE_ID as u16;
 
 /// The transactions that must end before the page service can replace a written page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

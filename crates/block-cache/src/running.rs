@@ -6,20 +6,20 @@ use types::{FIRST_NORMAL_XID, PAGE_BYTES};
 
 const LISTED_XID_COUNT_MAX: usize = 32;
 
-const LOWER_OFFSET: usize = 12;
-const LINE_POINTERS_OFFSET: usize = 24;
-const LINE_POINTER_NORMAL: u32 = 1;
-const GIST_PAGE_ID: u16 = 0xFF81;
-const BRIN_REGULAR_PAGE_TYPE: u16 = 0xF093;
+const LOWER_OFFSET: usize = pg_abi::offsets::PAGE_LOWER;
+const LINE_POINTERS_OFFSET: usize = pg_abi::offsets::PAGE_LINE_POINTERS;
+const LINE_POINTER_NORMAL: u32 = pg_abi::LP_NORMAL;
+const GIST_PAGE_ID: u16 = pg_abi::GIST_PAGE_ID as u16;
+const BRIN_REGULAR_PAGE_TYPE: u16 = pg_abi::BRIN_PAGETYPE_REGULAR as u16;
 
-const TUPLE_XMAX_OFFSET: usize = 4;
-const TUPLE_COMMAND_ID_OFFSET: usize = 8;
-const TUPLE_NEXT_ITEM_OFFSET: usize = 16;
-const TUPLE_INFOMASK_OFFSET: usize = 20;
-const TUPLE_HEADER_BYTES: usize = 23;
-const SPECULATIVE_TOKEN_ITEM: u16 = 0xFFFE;
-const HAS_COMBO_COMMAND_ID: u16 = 0x0020;
-const XMAX_IS_MULTIXACT: u16 = 0x1000;
+const TUPLE_XMAX_OFFSET: usize = pg_abi::offsets::TUPLE_XMAX;
+const TUPLE_COMMAND_ID_OFFSET: usize = pg_abi::offsets::TUPLE_COMMAND_ID;
+const TUPLE_NEXT_ITEM_OFFSET: usize = pg_abi::offsets::TUPLE_SUCCESSOR_ITEM;
+const TUPLE_INFOMASK_OFFSET: usize = pg_abi::offsets::TUPLE_INFOMASK;
+const TUPLE_HEADER_BYTES: usize = pg_abi::offsets::TUPLE_NULL_BITMAP;
+const SPECULATIVE_TOKEN_ITEM: u16 = pg_abi::SpecTokenOffsetNumber as u16;
+const HAS_COMBO_COMMAND_ID: u16 = pg_abi::HEAP_COMBOCID as u16;
+const XMAX_IS_MULTIXACT: u16 = pg_abi::HEAP_XMAX_IS_MULTI as u16;
 
 /// A superset of the transactions and subtransactions that were running at one moment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

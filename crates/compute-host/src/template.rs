@@ -19,7 +19,7 @@ use types::{LogPoint, POSTGRES_MAJOR_VERSION, TemplateId, TemplateInfo, Timestam
 const STORED_DIRECTORIES: [&str; 4] = ["global", "base", "pg_xact", "pg_multixact"];
 
 /// The offset of the last checkpoint's copy in `pg_control`.
-const CONTROL_CHECKPOINT_OFFSET: usize = 40;
+const CONTROL_CHECKPOINT_OFFSET: usize = pg_abi::offsets::CONTROL_CHECKPOINT;
 
 /// The record header, the two-byte header of short main data, and the checkpoint.
 const CHECKPOINT_RECORD_BYTES: u32 = (RECORD_HEADER_BYTES + 2 + CHECKPOINT_BYTES) as u32;

@@ -11,6 +11,7 @@
 #![allow(unsafe_code)]
 
 mod list;
+pub mod offsets;
 pub mod v15;
 
 pub use list::iter_list;

@@ -4,18 +4,18 @@ use anyhow::{Context, ensure};
 use pg_wal::CheckPoint;
 use types::Lsn;
 
-const FILE_BYTES: usize = 8192;
-const FORMAT_VERSION: u32 = 1300;
-const STATE_SHUT_DOWN: u32 = 1;
+const FILE_BYTES: usize = pg_abi::PG_CONTROL_FILE_SIZE as usize;
+const FORMAT_VERSION: u32 = pg_abi::PG_CONTROL_VERSION;
+const STATE_SHUT_DOWN: u32 = pg_abi::DB_SHUTDOWNED;
 
-const SYSTEM_IDENTIFIER_OFFSET: usize = 0;
-const VERSION_OFFSET: usize = 8;
-const STATE_OFFSET: usize = 16;
-const TIME_OFFSET: usize = 24;
-const CHECKPOINT_LSN_OFFSET: usize = 32;
-const CHECKPOINT_OFFSET: usize = 40;
-const UNLOGGED_LSN_OFFSET: usize = 128;
-const CHECKSUM_OFFSET: usize = 288;
+const SYSTEM_IDENTIFIER_OFFSET: usize = pg_abi::offsets::CONTROL_SYSTEM_IDENTIFIER;
+const VERSION_OFFSET: usize = pg_abi::offsets::CONTROL_VERSION;
+const STATE_OFFSET: usize = pg_abi::offsets::CONTROL_STATE;
+const TIME_OFFSET: usize = pg_abi::offsets::CONTROL_TIME;
+const CHECKPOINT_LSN_OFFSET: usize = pg_abi::offsets::CONTROL_CHECKPOINT_LSN;
+const CHECKPOINT_OFFSET: usize = pg_abi::offsets::CONTROL_CHECKPOINT;
+const UNLOGGED_LSN_OFFSET: usize = pg_abi::offsets::CONTROL_UNLOGGED_LSN;
+const CHECKSUM_OFFSET: usize = pg_abi::offsets::CONTROL_CHECKSUM;
 
 /// A control file with a valid checksum and PostgreSQL 15's layout.
 #[derive(Clone, Debug)]

@@ -11,32 +11,6 @@ use std::{
     path::Path,
 };
 
-const VERSION_FILE: &[u8] = b"15\n";
-
-/// Parents first.
-const DIRECTORIES: [&str; 20] = [
-    "base",
-    "global",
-    "pg_commit_ts",
-    "pg_dynshmem",
-    "pg_logical",
-    "pg_logical/mappings",
-    "pg_logical/snapshots",
-    "pg_multixact",
-    "pg_multixact/members",
-    "pg_multixact/offsets",
-    "pg_notify",
-    "pg_replslot",
-    "pg_serial",
-    "pg_snapshots",
-    "pg_stat",
-    "pg_subtrans",
-    "pg_tblspc",
-    "pg_twophase",
-    "pg_wal",
-    "pg_xact",
-];
-
 /// A user ID and a group ID.
 pub type Owner = (u32, u32);
 
@@ -50,10 +24,13 @@ pub struct DataDirectory<'a> {
 impl DataDirectory<'_> {
     /// Creates what does not depend on the boot state.
     pub fn create_skeleton(&self) -> anyhow::Result<()> {
-        for directory in DIRECTORIES.into_iter().chain(["pg_wal/archive_status"]) {
+        for directory in pg_abi::DATA_SUBDIRECTORIES
+            .into_iter()
+            .chain(["pg_wal/archive_status"])
+        {
             self.create_directory(directory)?;
         }
-        self.write_file("PG_VERSION", VERSION_FILE)
+        self.write_file("PG_VERSION", pg_abi::VERSION_FILE)
     }
 
     pub fn write_databases(&self, databases: &[DatabaseFiles]) -> anyhow::Result<()> {
@@ -62,7 +39,7 @@ impl DataDirectory<'_> {
             if files.database != 0 {
                 directory = format!("base/{}", files.database);
                 self.create_directory(&directory)?;
-                self.write_file(&format!("{directory}/PG_VERSION"), VERSION_FILE)?;
+                self.write_file(&format!("{directory}/PG_VERSION"), pg_abi::VERSION_FILE)?;
             }
             self.write_file(&format!("{directory}/pg_filenode.map"), &files.relation_map)?;
         }

@@ -4,7 +4,7 @@ use pg_wal::CheckPoint;
 use serde::{Deserialize, Serialize};
 use types::{FIRST_NORMAL_XID, LogPoint, Lsn};
 
-pub(crate) const FIRST_MULTIXACT: u32 = 1;
+pub(crate) const FIRST_MULTIXACT: u32 = pg_abi::FirstMultiXactId;
 
 /// The state at one record boundary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,9 +3,9 @@
 use pg_wal::{FieldReader, Record, ResourceManager};
 use rpc::changes::{Change, Operation, Position};
 
-pub(crate) const OPERATION_MASK: u8 = 0x70;
-pub(crate) const DELETE: u8 = 0x10;
-pub(crate) const IN_PLACE_UPDATE: u8 = 0x70;
+pub(crate) const OPERATION_MASK: u8 = pg_abi::XLOG_HEAP_OPMASK as u8;
+pub(crate) const DELETE: u8 = pg_abi::XLOG_HEAP_DELETE as u8;
+pub(crate) const IN_PLACE_UPDATE: u8 = pg_abi::XLOG_HEAP_INPLACE as u8;
 
 const INSERT: u8 = 0x00;
 const UPDATE: u8 = 0x20;
@@ -17,9 +17,9 @@ const DELETE_FLAGS_OFFSET: usize = 7;
 const DELETE_ABORTS_SPECULATION: u8 = 0x08;
 const DELETE_MOVES_PARTITION: u8 = 0x10;
 
-const PAGE_HEADER_BYTES: usize = 24;
-const LINE_POINTER_IN_USE: u32 = 1;
-const TUPLE_DATA_OFFSET_FIELD: usize = 22;
+const PAGE_HEADER_BYTES: usize = pg_abi::offsets::PAGE_LINE_POINTERS;
+const LINE_POINTER_IN_USE: u32 = pg_abi::LP_NORMAL;
+const TUPLE_DATA_OFFSET_FIELD: usize = pg_abi::offsets::TUPLE_DATA_POSITION;
 
 fn read_fields_at(bytes: &[u8], offset: usize) -> Option<FieldReader<'_>> {
     bytes.get(offset..).map(FieldReader::new)

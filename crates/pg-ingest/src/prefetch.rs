@@ -8,21 +8,21 @@ use std::cmp::Reverse;
 use types::{FileId, Fork, Key, Lsn, Slru};
 
 /// `template1` and `template0`, to which no client connects, have lower OIDs.
-const FIRST_CONNECTABLE_DATABASE: u32 = 5;
+const FIRST_CONNECTABLE_DATABASE: u32 = pg_abi::PostgresDbOid;
 /// A start reads the catalogs' oldest rows and their newest. This covers both in most databases.
 const CATALOG_GROWTH_BLOCK_COUNT: u32 = 128;
 /// In `pg_xact`, the status of 4 million transactions.
 const SLRU_GROUP_PAGE_COUNT: u32 = 128;
-const FIRST_USER_FILE_NUMBER: u32 = 16_384;
+const FIRST_USER_FILE_NUMBER: u32 = pg_abi::FirstNormalObjectId;
 const PREFETCHED_RELATIONS_MAX: usize = 32;
 /// The inner pages below a root, up to an index of about 4 million integer keys.
 const PREFETCHED_CHILDREN_MAX: usize = 32;
 
-const PAGE_LOWER_OFFSET: usize = 12;
-const PAGE_HEADER_BYTES: usize = 24;
+const PAGE_LOWER_OFFSET: usize = pg_abi::offsets::PAGE_LOWER;
+const PAGE_HEADER_BYTES: usize = pg_abi::offsets::PAGE_LINE_POINTERS;
 const ITEM_OFFSET_MASK: u32 = 0x7fff;
-const BTREE_MAGIC: u32 = 0x05_3162;
-const BTREE_FAST_ROOT_OFFSET: usize = 40;
+const BTREE_MAGIC: u32 = pg_abi::BTREE_MAGIC;
+const BTREE_FAST_ROOT_OFFSET: usize = pg_abi::metapage_offset_of!(BTMetaPageData, btm_fastroot);
 
 fn read_u32(page: &[u8], offset: usize) -> Option<u32> {
     Some(u32::from_le_bytes(*page.get(offset..)?.first_chunk()?))

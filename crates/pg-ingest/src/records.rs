@@ -8,13 +8,13 @@ use types::{RelationId, Timestamp};
 
 pub(crate) const STORAGE_CREATE: u8 = 0x10;
 
-const HAS_SECTION_FLAGS: u8 = 0x80;
-const HAS_DATABASE: u32 = 1 << 0;
-const HAS_SUBTRANSACTIONS: u32 = 1 << 1;
-const HAS_DROPPED_RELATIONS: u32 = 1 << 2;
-const HAS_INVALIDATIONS: u32 = 1 << 3;
-const HAS_ORIGIN: u32 = 1 << 5;
-const HAS_DROPPED_STATISTICS: u32 = 1 << 8;
+const HAS_SECTION_FLAGS: u8 = pg_abi::XLOG_XACT_HAS_INFO as u8;
+const HAS_DATABASE: u32 = pg_abi::XACT_XINFO_HAS_DBINFO;
+const HAS_SUBTRANSACTIONS: u32 = pg_abi::XACT_XINFO_HAS_SUBXACTS;
+const HAS_DROPPED_RELATIONS: u32 = pg_abi::XACT_XINFO_HAS_RELFILENODES;
+const HAS_INVALIDATIONS: u32 = pg_abi::XACT_XINFO_HAS_INVALS;
+const HAS_ORIGIN: u32 = pg_abi::XACT_XINFO_HAS_ORIGIN;
+const HAS_DROPPED_STATISTICS: u32 = pg_abi::XACT_XINFO_HAS_DROPPED_STATS;
 
 /// Tenants have no tablespaces, so the database determines a relation's tablespace.
 #[inline]
@@ -78,11 +78,13 @@ impl<'a> TransactionEnd<'a> {
     /// Returns `None` for the transaction records that change no stored state.
     #[inline]
     pub fn parse(record: &Record<'a>) -> Result<Option<Self>> {
-        let status = match record.info & 0x70 {
-            0x00 => TransactionStatus::Committed,
-            0x20 => TransactionStatus::Aborted,
-            0x50 | 0x60 => return Ok(None),
-            0x10 | 0x30 | 0x40 => bail!("two-phase commit is not supported"),
+        let status = match u32::from(record.info) & pg_abi::XLOG_XACT_OPMASK {
+            pg_abi::XLOG_XACT_COMMIT => TransactionStatus::Committed,
+            pg_abi::XLOG_XACT_ABORT => TransactionStatus::Aborted,
+            pg_abi::XLOG_XACT_ASSIGNMENT | pg_abi::XLOG_XACT_INVALIDATIONS => return Ok(None),
+            pg_abi::XLOG_XACT_PREPARE
+            | pg_abi::XLOG_XACT_COMMIT_PREPARED
+            | pg_abi::XLOG_XACT_ABORT_PREPARED => bail!("two-phase commit is not supported"),
             _ => bail!("the record type is unknown"),
         };
         let fields = &mut FieldReader::new(record.main_data);

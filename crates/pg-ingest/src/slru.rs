@@ -25,8 +25,8 @@ pub(crate) const SLRUS: [Slru; 3] = [
 const WORD_FLAG: u16 = 0x8000;
 
 /// Members are stored in groups: four status bytes, then four transaction IDs.
-const MEMBERS_PER_GROUP: u32 = 4;
-const MEMBER_GROUP_BYTES: u32 = 20;
+const MEMBERS_PER_GROUP: u32 = pg_abi::MULTIXACT_MEMBERS_PER_MEMBERGROUP;
+const MEMBER_GROUP_BYTES: u32 = pg_abi::MULTIXACT_MEMBERGROUP_SIZE;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum TransactionStatus {

@@ -11,8 +11,8 @@ use rpc::compute::Template;
 use std::{collections::BTreeMap, ops::RangeInclusive};
 use types::{FileId, Fork, Key, PAGE_BYTES, POSTGRES_MAJOR_VERSION, RelationId, Slru};
 
-const CONTROL_FILE_CHECKPOINT_OFFSET: usize = 40;
-const BLOCKS_PER_RELATION_SEGMENT: u32 = 131_072;
+const CONTROL_FILE_CHECKPOINT_OFFSET: usize = pg_abi::offsets::CONTROL_CHECKPOINT;
+const BLOCKS_PER_RELATION_SEGMENT: u32 = pg_abi::RELSEG_SIZE;
 
 /// A template, indexed by key. One instance serves all of its tenants.
 pub struct TemplateState {

@@ -7,22 +7,34 @@ use crate::record_type::{RecordType, get_block_number};
 use crate::tuple::{INVALID_TID, Tid, encode_tid};
 use pg_wal::{BlockReference, Record};
 
-const INSERT: u8 = 0x10;
-const UPDATE: u8 = 0x20;
-const INITIALIZES_PAGE: u8 = 0x80;
+const INSERT: u8 = pg_abi::XLOG_BRIN_INSERT as u8;
+const UPDATE: u8 = pg_abi::XLOG_BRIN_UPDATE as u8;
+const INITIALIZES_PAGE: u8 = pg_abi::XLOG_BRIN_INIT_PAGE as u8;
 
-const META_PAGE: u16 = 0xF091;
-const RANGE_MAP_PAGE: u16 = 0xF092;
-const SUMMARY_PAGE: u16 = 0xF093;
+const META_PAGE: u16 = pg_abi::BRIN_PAGETYPE_META as u16;
+const RANGE_MAP_PAGE: u16 = pg_abi::BRIN_PAGETYPE_REVMAP as u16;
+const SUMMARY_PAGE: u16 = pg_abi::BRIN_PAGETYPE_REGULAR as u16;
 
-const META_MAGIC: u32 = 0xA810_9CFA;
-const LAST_RANGE_MAP_BLOCK: u16 = 36;
-const META_END: u16 = 40;
-const RANGES_PER_MAP_PAGE: u32 = 1360;
+const META_MAGIC: u32 = pg_abi::BRIN_META_MAGIC;
+const LAST_RANGE_MAP_BLOCK: u16 =
+    pg_abi::metapage_offset_of!(BrinMetaPageData, lastRevmapPage) as u16;
+const META_END: u16 =
+    (pg_abi::offsets::PAGE_LINE_POINTERS + size_of::<pg_abi::BrinMetaPageData>()) as u16;
+const RANGES_PER_MAP_PAGE: u32 = pg_abi::REVMAP_PAGE_MAXITEMS;
 
 pub const RECORD_TYPES: &[RecordType] = &[
-    RecordType::new(0x30, "SAMEPAGE_UPDATE", &[0], compile_replace),
-    RecordType::new(0x00, "CREATE_INDEX", &[0], compile_create),
+    RecordType::new(
+        pg_abi::XLOG_BRIN_SAMEPAGE_UPDATE as u8,
+        "SAMEPAGE_UPDATE",
+        &[0],
+        compile_replace,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_BRIN_CREATE_INDEX as u8,
+        "CREATE_INDEX",
+        &[0],
+        compile_create,
+    ),
     RecordType::new(INSERT, "INSERT", &[0, 1], compile_store),
     RecordType::new(
         INSERT | INITIALIZES_PAGE,
@@ -37,8 +49,18 @@ pub const RECORD_TYPES: &[RecordType] = &[
         &[0, 1, 2],
         compile_store,
     ),
-    RecordType::new(0x40, "REVMAP_EXTEND", &[0, 1], compile_extend_range_map),
-    RecordType::new(0x50, "DESUMMARIZE", &[0, 1], compile_desummarize),
+    RecordType::new(
+        pg_abi::XLOG_BRIN_REVMAP_EXTEND as u8,
+        "REVMAP_EXTEND",
+        &[0, 1],
+        compile_extend_range_map,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_BRIN_DESUMMARIZE as u8,
+        "DESUMMARIZE",
+        &[0, 1],
+        compile_desummarize,
+    ),
 ];
 
 /// The page type is the last field of the special space.

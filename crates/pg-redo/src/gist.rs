@@ -8,28 +8,38 @@ use crate::tuple::{INVALID_BLOCK, IndexTuples, OffsetList, read_last_index_tuple
 use pg_wal::{BlockReference, FieldReader, Record};
 use types::Lsn;
 
-const PAGE_UPDATE: u8 = 0x00;
-const PAGE_SPLIT: u8 = 0x30;
+const PAGE_UPDATE: u8 = pg_abi::XLOG_GIST_PAGE_UPDATE as u8;
+const PAGE_SPLIT: u8 = pg_abi::XLOG_GIST_PAGE_SPLIT as u8;
 
 // Positions of the special space's fields. The right link lies between them.
-const SPLIT_LSN: u16 = 8176;
-const FLAGS: u16 = 8188;
+const SPLIT_LSN: u16 = pg_abi::special_offset_of!(GISTPageOpaqueData, nsn) as u16;
+const FLAGS: u16 = pg_abi::special_offset_of!(GISTPageOpaqueData, flags) as u16;
 
-const PAGE_ID: u16 = 0xFF81;
+const PAGE_ID: u16 = pg_abi::GIST_PAGE_ID as u16;
 const ROOT_BLOCK: u32 = 0;
 
-const LEAF: u8 = 0x01;
-const DELETED: u8 = 0x02;
-const FOLLOW_RIGHT: u8 = 0x08;
-const HAS_DEAD_TUPLES: u8 = 0x10;
+const LEAF: u8 = pg_abi::F_LEAF as u8;
+const DELETED: u8 = pg_abi::F_DELETED as u8;
+const FOLLOW_RIGHT: u8 = pg_abi::F_FOLLOW_RIGHT as u8;
+const HAS_DEAD_TUPLES: u8 = pg_abi::F_HAS_GARBAGE as u8;
 
 pub const RECORD_TYPES: &[RecordType] = &[
     RecordType::new(PAGE_UPDATE, "PAGE_UPDATE", &[0], compile_update),
-    RecordType::new(0x10, "DELETE", &[0], compile_delete),
-    RecordType::without_blocks(0x20, "PAGE_REUSE"),
+    RecordType::new(
+        pg_abi::XLOG_GIST_DELETE as u8,
+        "DELETE",
+        &[0],
+        compile_delete,
+    ),
+    RecordType::without_blocks(pg_abi::XLOG_GIST_PAGE_REUSE as u8, "PAGE_REUSE"),
     RecordType::new(PAGE_SPLIT, "PAGE_SPLIT", &[1, 2], compile_split),
-    RecordType::new(0x60, "PAGE_DELETE", &[0, 1], compile_page_delete),
-    RecordType::without_blocks(0x70, "ASSIGN_LSN"),
+    RecordType::new(
+        pg_abi::XLOG_GIST_PAGE_DELETE as u8,
+        "PAGE_DELETE",
+        &[0, 1],
+        compile_page_delete,
+    ),
+    RecordType::without_blocks(pg_abi::XLOG_GIST_ASSIGN_LSN as u8, "ASSIGN_LSN"),
 ];
 
 /// Completes the split of the child whose downlink `record` inserts. The primary does this after it

@@ -12,57 +12,123 @@ use pg_wal::{BlockReference, FieldReader, Record};
 use serde::{Deserialize, Serialize};
 
 // Positions of the special space's fields. The bucket number lies between the links and the flags.
-const PREVIOUS_BLOCK: u16 = 8176;
-const NEXT_BLOCK: u16 = 8180;
-const FLAGS: u16 = 8188;
+const PREVIOUS_BLOCK: u16 = pg_abi::special_offset_of!(HashPageOpaqueData, hasho_prevblkno) as u16;
+const NEXT_BLOCK: u16 = pg_abi::special_offset_of!(HashPageOpaqueData, hasho_nextblkno) as u16;
+const FLAGS: u16 = pg_abi::special_offset_of!(HashPageOpaqueData, hasho_flag) as u16;
 
-const PAGE_ID: u32 = 0xFF80;
-const NO_BUCKET: u32 = u32::MAX;
+const PAGE_ID: u32 = pg_abi::HASHO_PAGE_ID;
+const NO_BUCKET: u32 = pg_abi::InvalidBucket;
 
-const UNUSED_PAGE: u16 = 0x00;
-const OVERFLOW_PAGE: u16 = 0x01;
-const BITMAP_PAGE: u16 = 0x04;
-const META_PAGE: u16 = 0x08;
-const NEEDS_SPLIT_CLEANUP: u8 = 0x40;
-const HAS_DEAD_TUPLES: u8 = 0x80;
+const UNUSED_PAGE: u16 = pg_abi::LH_UNUSED_PAGE as u16;
+const OVERFLOW_PAGE: u16 = pg_abi::LH_OVERFLOW_PAGE as u16;
+const BITMAP_PAGE: u16 = pg_abi::LH_BITMAP_PAGE as u16;
+const META_PAGE: u16 = pg_abi::LH_META_PAGE as u16;
+const NEEDS_SPLIT_CLEANUP: u8 = pg_abi::LH_BUCKET_NEEDS_SPLIT_CLEANUP as u8;
+const HAS_DEAD_TUPLES: u8 = pg_abi::LH_PAGE_HAS_DEAD_TUPLES as u8;
 
 // Positions of the metapage's fields.
-const TUPLE_COUNT: u16 = 32;
-const MAX_BUCKET: u16 = 48;
-const HIGH_MASK: u16 = 52;
-const LOW_MASK: u16 = 56;
-const SPLIT_POINT: u16 = 60;
-const FIRST_FREE: u16 = 64;
-const BITMAP_COUNT: u16 = 68;
-const HASH_FUNCTION: u16 = 72;
-const OVERFLOW_COUNTS: u16 = 76;
-const BITMAP_BLOCKS: u16 = 468;
-const META_END: u16 = 4568;
+const TUPLE_COUNT: u16 = pg_abi::metapage_offset_of!(HashMetaPageData, hashm_ntuples) as u16;
+const MAX_BUCKET: u16 = pg_abi::metapage_offset_of!(HashMetaPageData, hashm_maxbucket) as u16;
+const HIGH_MASK: u16 = pg_abi::metapage_offset_of!(HashMetaPageData, hashm_highmask) as u16;
+const LOW_MASK: u16 = pg_abi::metapage_offset_of!(HashMetaPageData, hashm_lowmask) as u16;
+const SPLIT_POINT: u16 = pg_abi::metapage_offset_of!(HashMetaPageData, hashm_ovflpoint) as u16;
+const FIRST_FREE: u16 = pg_abi::metapage_offset_of!(HashMetaPageData, hashm_firstfree) as u16;
+const BITMAP_COUNT: u16 = pg_abi::metapage_offset_of!(HashMetaPageData, hashm_nmaps) as u16;
+const HASH_FUNCTION: u16 = pg_abi::metapage_offset_of!(HashMetaPageData, hashm_procid) as u16;
+const OVERFLOW_COUNTS: u16 = pg_abi::metapage_offset_of!(HashMetaPageData, hashm_spares) as u16;
+const BITMAP_BLOCKS: u16 = pg_abi::metapage_offset_of!(HashMetaPageData, hashm_mapp) as u16;
+const META_END: u16 =
+    (pg_abi::offsets::PAGE_LINE_POINTERS + size_of::<pg_abi::HashMetaPageData>()) as u16;
 
-const META_MAGIC: u32 = 0x644_0640;
-const META_VERSION: u32 = 4;
+const META_MAGIC: u32 = pg_abi::HASH_MAGIC;
+const META_VERSION: u32 = pg_abi::HASH_VERSION;
 const PAGE_CAPACITY_BYTES: u16 = 8152;
 const BITMAP_BYTES: u16 = 4096;
-const SPLIT_POINT_COUNT: u32 = 98;
-const BITMAP_COUNT_MAX: u32 = 1024;
+const SPLIT_POINT_COUNT: u32 = pg_abi::HASH_MAX_SPLITPOINTS;
+const BITMAP_COUNT_MAX: u32 = pg_abi::HASH_MAX_BITMAPS;
 
-const SPLIT_CHANGES_MASKS: u8 = 0x01;
-const SPLIT_CHANGES_SPLIT_POINT: u8 = 0x02;
+const SPLIT_CHANGES_MASKS: u8 = pg_abi::XLH_SPLIT_META_UPDATE_MASKS as u8;
+const SPLIT_CHANGES_SPLIT_POINT: u8 = pg_abi::XLH_SPLIT_META_UPDATE_SPLITPOINT as u8;
 
 pub const RECORD_TYPES: &[RecordType] = &[
-    RecordType::new(0x20, "INSERT", &[0, 1], compile_insert),
-    RecordType::new(0x00, "INIT_META_PAGE", &[0], compile_new_metapage),
-    RecordType::new(0x10, "INIT_BITMAP_PAGE", &[0, 1], compile_first_bitmap),
-    RecordType::new(0x30, "ADD_OVFL_PAGE", &[0, 1, 4], compile_add_overflow),
-    RecordType::new(0x40, "SPLIT_ALLOCATE_PAGE", &[0, 1, 2], compile_split_start),
-    RecordType::new(0x50, "SPLIT_PAGE", &[0], require_image),
-    RecordType::new(0x60, "SPLIT_COMPLETE", &[0, 1], compile_split_end),
-    RecordType::new(0x70, "MOVE_PAGE_CONTENTS", &[1, 2], compile_move),
-    RecordType::new(0x80, "SQUEEZE_PAGE", &[1, 2, 5], compile_free_overflow),
-    RecordType::new(0x90, "DELETE", &[1], compile_delete),
-    RecordType::new(0xA0, "SPLIT_CLEANUP", &[0], compile_split_cleanup),
-    RecordType::new(0xB0, "UPDATE_META_PAGE", &[0], compile_tuple_count),
-    RecordType::new(0xC0, "VACUUM_ONE_PAGE", &[0, 1], compile_vacuum_page),
+    RecordType::new(
+        pg_abi::XLOG_HASH_INSERT as u8,
+        "INSERT",
+        &[0, 1],
+        compile_insert,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_HASH_INIT_META_PAGE as u8,
+        "INIT_META_PAGE",
+        &[0],
+        compile_new_metapage,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_HASH_INIT_BITMAP_PAGE as u8,
+        "INIT_BITMAP_PAGE",
+        &[0, 1],
+        compile_first_bitmap,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_HASH_ADD_OVFL_PAGE as u8,
+        "ADD_OVFL_PAGE",
+        &[0, 1, 4],
+        compile_add_overflow,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_HASH_SPLIT_ALLOCATE_PAGE as u8,
+        "SPLIT_ALLOCATE_PAGE",
+        &[0, 1, 2],
+        compile_split_start,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_HASH_SPLIT_PAGE as u8,
+        "SPLIT_PAGE",
+        &[0],
+        require_image,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_HASH_SPLIT_COMPLETE as u8,
+        "SPLIT_COMPLETE",
+        &[0, 1],
+        compile_split_end,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_HASH_MOVE_PAGE_CONTENTS as u8,
+        "MOVE_PAGE_CONTENTS",
+        &[1, 2],
+        compile_move,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_HASH_SQUEEZE_PAGE as u8,
+        "SQUEEZE_PAGE",
+        &[1, 2, 5],
+        compile_free_overflow,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_HASH_DELETE as u8,
+        "DELETE",
+        &[1],
+        compile_delete,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_HASH_SPLIT_CLEANUP as u8,
+        "SPLIT_CLEANUP",
+        &[0],
+        compile_split_cleanup,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_HASH_UPDATE_META_PAGE as u8,
+        "UPDATE_META_PAGE",
+        &[0],
+        compile_tuple_count,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_HASH_VACUUM_ONE_PAGE as u8,
+        "VACUUM_ONE_PAGE",
+        &[0, 1],
+        compile_vacuum_page,
+    ),
 ];
 
 /// Operations on the metapage.

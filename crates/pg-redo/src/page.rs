@@ -10,16 +10,16 @@ use std::ops::Range;
 use types::{Lsn, PAGE_BYTES};
 
 // Positions of the header's fields.
-pub const FLAGS: u16 = 10;
-pub const LOWER: u16 = 12;
-const UPPER: u16 = 14;
-const SPECIAL: u16 = 16;
-const SIZE_AND_VERSION: u16 = 18;
-pub const PRUNE_XID: u16 = 20;
-pub const HEADER_BYTES: u16 = 24;
+pub const FLAGS: u16 = pg_abi::offsets::PAGE_FLAGS as u16;
+pub const LOWER: u16 = pg_abi::offsets::PAGE_LOWER as u16;
+const UPPER: u16 = pg_abi::offsets::PAGE_UPPER as u16;
+const SPECIAL: u16 = pg_abi::offsets::PAGE_SPECIAL as u16;
+const SIZE_AND_VERSION: u16 = pg_abi::offsets::PAGE_SIZE_AND_VERSION as u16;
+pub const PRUNE_XID: u16 = pg_abi::offsets::PAGE_PRUNE_XID as u16;
+pub const HEADER_BYTES: u16 = pg_abi::offsets::PAGE_LINE_POINTERS as u16;
 
-const LAYOUT_VERSION: u16 = 4;
-const POINTER_BYTES: usize = 4;
+const LAYOUT_VERSION: u16 = pg_abi::PG_PAGE_LAYOUT_VERSION as u16;
+const POINTER_BYTES: usize = size_of::<pg_abi::ItemIdData>();
 
 const OUT_OF_BOUNDS: Problem = Problem("a field lies outside its page or item");
 

@@ -5,7 +5,7 @@ use crate::page;
 use pg_wal::FieldReader;
 use serde::{Deserialize, Serialize};
 
-pub const INVALID_BLOCK: u32 = u32::MAX;
+pub const INVALID_BLOCK: u32 = pg_abi::InvalidBlockNumber;
 
 /// A block number as two 16-bit halves, the upper one first, and then an offset.
 pub type Tid = [u8; 6];
@@ -13,9 +13,9 @@ pub type Tid = [u8; 6];
 pub const INVALID_TID: Tid = [0xFF, 0xFF, 0xFF, 0xFF, 0, 0];
 
 /// An index tuple starts with a TID and a 16-bit field, whose low 13 bits are its length.
-pub const INDEX_TUPLE_INFO: u16 = 6;
-pub const INDEX_TUPLE_HEADER_BYTES: usize = 8;
-pub const INDEX_TUPLE_LENGTH_MASK: u16 = 0x1FFF;
+pub const INDEX_TUPLE_INFO: u16 = std::mem::offset_of!(pg_abi::IndexTupleData, t_info) as u16;
+pub const INDEX_TUPLE_HEADER_BYTES: usize = size_of::<pg_abi::IndexTupleData>();
+pub const INDEX_TUPLE_LENGTH_MASK: u16 = pg_abi::INDEX_SIZE_MASK as u16;
 
 #[inline]
 pub fn encode_tid(block_number: u32, offset: u16) -> Tid {

@@ -7,8 +7,8 @@ use crate::page;
 use serde::{Deserialize, Serialize};
 use types::PAGE_BYTES;
 
-pub const ALL_FROZEN: u8 = 0b10;
-pub const BOTH_BITS: u8 = 0b11;
+pub const ALL_FROZEN: u8 = pg_abi::VISIBILITYMAP_ALL_FROZEN as u8;
+pub const BOTH_BITS: u8 = pg_abi::VISIBILITYMAP_VALID_BITS as u8;
 
 const ENTRIES_PER_BYTE: u16 = 4;
 const ENTRIES_PER_PAGE: u32 =

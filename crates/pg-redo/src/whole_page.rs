@@ -6,9 +6,9 @@ use crate::record_type::{RecordType, require_image};
 use pg_wal::{BlockReference, FieldReader, Record, xlog_info};
 use types::PAGE_BYTES;
 
-const SEQUENCE_MAGIC: u32 = 0x1717;
+const SEQUENCE_MAGIC: u32 = pg_abi::SEQ_MAGIC;
 /// A sequence record starts with the relation's identity, which its block reference repeats.
-const SEQUENCE_PREFIX_BYTES: usize = 12;
+const SEQUENCE_PREFIX_BYTES: usize = size_of::<pg_abi::xl_seq_rec>();
 
 pub const IMAGE_RECORD_TYPES: &[RecordType] = &[
     RecordType::new(xlog_info::PAGE_IMAGE, "FPI", &[0], require_image),
@@ -21,8 +21,12 @@ pub const IMAGE_RECORD_TYPES: &[RecordType] = &[
     ),
 ];
 
-pub const SEQUENCE_RECORD_TYPES: &[RecordType] =
-    &[RecordType::new(0x00, "LOG", &[0], compile_sequence)];
+pub const SEQUENCE_RECORD_TYPES: &[RecordType] = &[RecordType::new(
+    pg_abi::XLOG_SEQ_LOG as u8,
+    "LOG",
+    &[0],
+    compile_sequence,
+)];
 
 pub const GENERIC_RECORD_TYPES: &[RecordType] =
     &[RecordType::new(0x00, "GENERIC", &[], compile_generic)];

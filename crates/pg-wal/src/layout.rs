@@ -3,17 +3,17 @@
 use bytes::BufMut;
 use types::Lsn;
 
-pub const WAL_PAGE_BYTES: u64 = 8192;
-pub const SEGMENT_BYTES: u64 = 16 << 20;
-pub const SHORT_PAGE_HEADER_BYTES: usize = 24;
+pub const WAL_PAGE_BYTES: u64 = pg_abi::XLOG_BLCKSZ as u64;
+pub const SEGMENT_BYTES: u64 = pg_abi::DEFAULT_XLOG_SEG_SIZE as u64;
+pub const SHORT_PAGE_HEADER_BYTES: usize = size_of::<pg_abi::XLogPageHeaderData>();
 /// The first page of a segment has the long header.
-pub const LONG_PAGE_HEADER_BYTES: usize = 40;
+pub const LONG_PAGE_HEADER_BYTES: usize = size_of::<pg_abi::XLogLongPageHeaderData>();
 /// Branches never switch timelines.
 pub const TIMELINE: u32 = 1;
 
-const PAGE_MAGIC: u16 = 0xD110;
-const FLAG_CONTINUES_RECORD: u16 = 0x01;
-const FLAG_LONG_HEADER: u16 = 0x02;
+const PAGE_MAGIC: u16 = pg_abi::XLOG_PAGE_MAGIC as u16;
+const FLAG_CONTINUES_RECORD: u16 = pg_abi::XLP_FIRST_IS_CONTRECORD as u16;
+const FLAG_LONG_HEADER: u16 = pg_abi::XLP_LONG_HEADER as u16;
 
 pub fn get_page_start(lsn: Lsn) -> Lsn {
     Lsn(lsn.0 - lsn.0 % WAL_PAGE_BYTES)

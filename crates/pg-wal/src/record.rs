@@ -4,38 +4,40 @@ use crate::{DecodeError, FieldReader};
 use smallvec::SmallVec;
 use types::{Fork, Lsn, PAGE_BYTES, RelationId, Timestamp};
 
-pub const RECORD_HEADER_BYTES: usize = 24;
-pub const DEFAULT_TABLESPACE: u32 = 1663;
-pub const GLOBAL_TABLESPACE: u32 = 1664;
+pub const RECORD_HEADER_BYTES: usize = size_of::<pg_abi::XLogRecord>();
+pub const DEFAULT_TABLESPACE: u32 = pg_abi::DEFAULTTABLESPACE_OID;
+pub const GLOBAL_TABLESPACE: u32 = pg_abi::GLOBALTABLESPACE_OID;
 
-pub(crate) const CHECKSUM_OFFSET: usize = 20;
-const BLOCK_ID_MAX: u8 = 32;
-pub(crate) const TAG_TOP_LEVEL_XID: u8 = 252;
-const TAG_ORIGIN: u8 = 253;
-pub(crate) const TAG_LONG_MAIN_DATA: u8 = 254;
-pub(crate) const TAG_SHORT_MAIN_DATA: u8 = 255;
+pub(crate) const CHECKSUM_OFFSET: usize = std::mem::offset_of!(pg_abi::XLogRecord, xl_crc);
+const INFO_MASK: u8 = pg_abi::XLR_RMGR_INFO_MASK as u8;
+const BLOCK_ID_MAX: u8 = pg_abi::XLR_MAX_BLOCK_ID as u8;
+pub(crate) const TAG_TOP_LEVEL_XID: u8 = pg_abi::XLR_BLOCK_ID_TOPLEVEL_XID as u8;
+const TAG_ORIGIN: u8 = pg_abi::XLR_BLOCK_ID_ORIGIN as u8;
+pub(crate) const TAG_LONG_MAIN_DATA: u8 = pg_abi::XLR_BLOCK_ID_DATA_LONG as u8;
+pub(crate) const TAG_SHORT_MAIN_DATA: u8 = pg_abi::XLR_BLOCK_ID_DATA_SHORT as u8;
 
-pub(crate) const BLOCK_HAS_IMAGE: u8 = 0x10;
-pub(crate) const BLOCK_HAS_DATA: u8 = 0x20;
-pub(crate) const BLOCK_WILL_INITIALIZE: u8 = 0x40;
-const BLOCK_SAME_RELATION: u8 = 0x80;
+const BLOCK_FORK_MASK: u8 = pg_abi::BKPBLOCK_FORK_MASK as u8;
+pub(crate) const BLOCK_HAS_IMAGE: u8 = pg_abi::BKPBLOCK_HAS_IMAGE as u8;
+pub(crate) const BLOCK_HAS_DATA: u8 = pg_abi::BKPBLOCK_HAS_DATA as u8;
+pub(crate) const BLOCK_WILL_INITIALIZE: u8 = pg_abi::BKPBLOCK_WILL_INIT as u8;
+const BLOCK_SAME_RELATION: u8 = pg_abi::BKPBLOCK_SAME_REL as u8;
 
-pub(crate) const IMAGE_HAS_HOLE: u8 = 0x01;
-pub(crate) const IMAGE_APPLY: u8 = 0x02;
+pub(crate) const IMAGE_HAS_HOLE: u8 = pg_abi::BKPIMAGE_HAS_HOLE as u8;
+pub(crate) const IMAGE_APPLY: u8 = pg_abi::BKPIMAGE_APPLY as u8;
 
 /// Values of [`Record::info`] for [`ResourceManager::Xlog`].
 pub mod xlog_info {
-    pub const CHECKPOINT_SHUTDOWN: u8 = 0x00;
-    pub const CHECKPOINT_ONLINE: u8 = 0x10;
-    pub const NOOP: u8 = 0x20;
-    pub const NEXT_OID: u8 = 0x30;
-    pub const SWITCH: u8 = 0x40;
-    pub const PAGE_IMAGE_FOR_HINT: u8 = 0xA0;
-    pub const PAGE_IMAGE: u8 = 0xB0;
+    pub const CHECKPOINT_SHUTDOWN: u8 = pg_abi::XLOG_CHECKPOINT_SHUTDOWN as u8;
+    pub const CHECKPOINT_ONLINE: u8 = pg_abi::XLOG_CHECKPOINT_ONLINE as u8;
+    pub const NOOP: u8 = pg_abi::XLOG_NOOP as u8;
+    pub const NEXT_OID: u8 = pg_abi::XLOG_NEXTOID as u8;
+    pub const SWITCH: u8 = pg_abi::XLOG_SWITCH as u8;
+    pub const PAGE_IMAGE_FOR_HINT: u8 = pg_abi::XLOG_FPI_FOR_HINT as u8;
+    pub const PAGE_IMAGE: u8 = pg_abi::XLOG_FPI as u8;
 }
 
 macro_rules! define_resource_managers {
-    ($($name:ident),*) => {
+    ($($name:ident = $id:ident,)*) => {
         /// The built-in resource managers. Discriminants are PostgreSQL's IDs.
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
         pub enum ResourceManager { #[default] $($name),* }
@@ -43,13 +45,34 @@ macro_rules! define_resource_managers {
         impl ResourceManager {
             pub const ALL: &[Self] = &[$(Self::$name),*];
         }
+
+        $(const _: () = assert!(ResourceManager::$name as u32 == pg_abi::$id);)*
     };
 }
 
 define_resource_managers! {
-    Xlog, Transaction, Storage, Clog, Database, Tablespace, Multixact, RelationMap, Standby, Heap2,
-    Heap, Btree, Hash, Gin, Gist, Sequence, SpGist, Brin, CommitTimestamp, ReplicationOrigin,
-    Generic, LogicalMessage
+    Xlog = RM_XLOG_ID,
+    Transaction = RM_XACT_ID,
+    Storage = RM_SMGR_ID,
+    Clog = RM_CLOG_ID,
+    Database = RM_DBASE_ID,
+    Tablespace = RM_TBLSPC_ID,
+    Multixact = RM_MULTIXACT_ID,
+    RelationMap = RM_RELMAP_ID,
+    Standby = RM_STANDBY_ID,
+    Heap2 = RM_HEAP2_ID,
+    Heap = RM_HEAP_ID,
+    Btree = RM_BTREE_ID,
+    Hash = RM_HASH_ID,
+    Gin = RM_GIN_ID,
+    Gist = RM_GIST_ID,
+    Sequence = RM_SEQ_ID,
+    SpGist = RM_SPGIST_ID,
+    Brin = RM_BRIN_ID,
+    CommitTimestamp = RM_COMMIT_TS_ID,
+    ReplicationOrigin = RM_REPLORIGIN_ID,
+    Generic = RM_GENERIC_ID,
+    LogicalMessage = RM_LOGICALMSG_ID,
 }
 
 /// A record whose checksum and structure are valid.
@@ -146,7 +169,7 @@ impl<'a> Record<'a> {
             xid,
             top_level_xid: None,
             resource_manager,
-            info: info & 0xF0,
+            info: info & INFO_MASK,
             blocks: SmallVec::new(),
             main_data: &[],
         };
@@ -194,11 +217,15 @@ impl<'a> Record<'a> {
 
 /// Matches both COMMIT and COMMIT PREPARED.
 pub(crate) fn is_commit(manager_id: u8, info: u8) -> bool {
-    manager_id == ResourceManager::Transaction as u8 && matches!(info & 0x70, 0x00 | 0x30)
+    manager_id == ResourceManager::Transaction as u8
+        && matches!(
+            u32::from(info) & pg_abi::XLOG_XACT_OPMASK,
+            pg_abi::XLOG_XACT_COMMIT | pg_abi::XLOG_XACT_COMMIT_PREPARED
+        )
 }
 
 pub(crate) fn is_switch(manager_id: u8, info: u8) -> bool {
-    manager_id == ResourceManager::Xlog as u8 && info & 0xF0 == xlog_info::SWITCH
+    manager_id == ResourceManager::Xlog as u8 && info & INFO_MASK == xlog_info::SWITCH
 }
 
 /// The CRC-32C of the body followed by the header. XOR of a checksum into the first four bytes of
@@ -256,7 +283,7 @@ fn parse_block_header<'a>(
         return Err(reject("an ID that is out of range or out of order"));
     }
     let flags = fields.read_u8()?;
-    let fork = match flags & 0x0F {
+    let fork = match flags & BLOCK_FORK_MASK {
         0 => Fork::Main,
         1 => Fork::FreeSpaceMap,
         2 => Fork::VisibilityMap,

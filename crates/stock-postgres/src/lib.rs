@@ -22,10 +22,10 @@ use types::{LogPoint, Lsn, Timestamp};
 /// PostgreSQL refuses to run as root, so a test that does runs it as `nobody`.
 const UNPRIVILEGED_ID: u32 = 65_534;
 
-const CONTROL_STATE_OFFSET: usize = 16;
-const CONTROL_CHECKPOINT_OFFSET: usize = 40;
-const CONTROL_CHECKSUM_OFFSET: usize = 288;
-const STATE_IN_PRODUCTION: u8 = 6;
+const CONTROL_STATE_OFFSET: usize = pg_abi::offsets::CONTROL_STATE;
+const CONTROL_CHECKPOINT_OFFSET: usize = pg_abi::offsets::CONTROL_CHECKPOINT;
+const CONTROL_CHECKSUM_OFFSET: usize = pg_abi::offsets::CONTROL_CHECKSUM;
+const STATE_IN_PRODUCTION: u8 = pg_abi::DB_IN_PRODUCTION as u8;
 const CHECKPOINT_RECORD_BYTES: u32 = 114;
 
 /// No background process changes data, and no WAL segment is removed.

@@ -16,6 +16,6 @@ pub use page::{BlockRange, FileId, Fork, Key, PAGE_BYTES, RelationId, ShardId, S
 pub use spec::{Ancestor, BranchSpec, ComputeSettings, ComputeSpec, PageShard, TemplateInfo};
 pub use time::{CLOCK_SKEW_MAX, Clock, SystemClock, Timestamp};
 
-pub const POSTGRES_MAJOR_VERSION: u32 = 15;
+pub const POSTGRES_MAJOR_VERSION: u32 = pg_abi::PG_MAJORVERSION_NUM;
 /// Lower transaction IDs are reserved, and skipped at wraparound.
-pub const FIRST_NORMAL_XID: u32 = 3;
+pub const FIRST_NORMAL_XID: u32 = pg_abi::FirstNormalTransactionId;

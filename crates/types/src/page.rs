@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
-pub const PAGE_BYTES: usize = 8192;
+pub const PAGE_BYTES: usize = pg_abi::BLCKSZ as usize;
 
 /// Consecutive blocks of one relation that belong to the same shard: 16 MiB.
 const STRIPE_BLOCK_COUNT: u32 = 2048;
@@ -38,7 +38,7 @@ pub enum Slru {
 }
 
 impl Slru {
-    pub const PAGES_PER_SEGMENT: u32 = 32;
+    pub const PAGES_PER_SEGMENT: u32 = pg_abi::SLRU_PAGES_PER_SEGMENT;
 
     /// Returns the page and the index in it of a transaction ID, multixact ID or member offset.
     #[inline]

@@ -19,3 +19,29 @@ pub const RELATION_MAP_BYTES: usize = 512;
 pub const RELATION_MAP_CHECKSUM_OFFSET: usize = 504;
 /// The bits of a compressed GIN item pointer that hold the offset number.
 pub const GIN_ITEM_OFFSET_BITS: u32 = 11;
+
+/// The contents of `PG_VERSION`.
+pub const VERSION_FILE: &[u8] = b"15\n";
+/// The directories that a server needs in order to start, parents first.
+pub const DATA_SUBDIRECTORIES: [&str; 20] = [
+    "base",
+    "global",
+    "pg_commit_ts",
+    "pg_dynshmem",
+    "pg_logical",
+    "pg_logical/mappings",
+    "pg_logical/snapshots",
+    "pg_multixact",
+    "pg_multixact/members",
+    "pg_multixact/offsets",
+    "pg_notify",
+    "pg_replslot",
+    "pg_serial",
+    "pg_snapshots",
+    "pg_stat",
+    "pg_subtrans",
+    "pg_tblspc",
+    "pg_twophase",
+    "pg_wal",
+    "pg_xact",
+];

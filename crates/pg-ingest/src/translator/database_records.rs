@@ -10,13 +10,14 @@ use layers::{Batch, VersionKind};
 use pg_wal::{BlockReference, FieldReader, GLOBAL_TABLESPACE, Record, ResourceManager};
 use types::{Fork, Lsn, PAGE_BYTES, RelationId};
 
-const CREATE_BY_FILE_COPY: u8 = 0x00;
-const CREATE_BY_WAL: u8 = 0x10;
-const DROP: u8 = 0x20;
+const CREATE_BY_FILE_COPY: u8 = pg_abi::XLOG_DBASE_CREATE_FILE_COPY as u8;
+const CREATE_BY_WAL: u8 = pg_abi::XLOG_DBASE_CREATE_WAL_LOG as u8;
+const DROP: u8 = pg_abi::XLOG_DBASE_DROP as u8;
 
 /// Where `datconnlimit` is in a row of `pg_database`, and the value that marks it invalid.
-const CONNECTION_LIMIT_BYTES: std::ops::Range<usize> = 80..84;
-const INVALID_CONNECTION_LIMIT: i32 = -2;
+const CONNECTION_LIMIT_OFFSET: usize =
+    std::mem::offset_of!(pg_abi::FormData_pg_database, datconnlimit);
+const INVALID_CONNECTION_LIMIT: i32 = pg_abi::DATCONNLIMIT_INVALID_DB;
 
 #[inline]
 pub(super) fn is_file_copy(record: &Record) -> bool {
@@ -223,8 +224,8 @@ fn parse_invalid_mark(block: &BlockReference, item_number: u16) -> Result<Option
         }
         _ => block.data,
     };
-    let is_mark =
-        tuple_data.get(CONNECTION_LIMIT_BYTES) == Some(&INVALID_CONNECTION_LIMIT.to_le_bytes());
+    let is_mark = tuple_data.get(CONNECTION_LIMIT_OFFSET..CONNECTION_LIMIT_OFFSET + 4)
+        == Some(&INVALID_CONNECTION_LIMIT.to_le_bytes());
     Ok(is_mark.then(|| InvalidMark {
         relation: block.relation,
         block_number: block.block_number,

@@ -18,9 +18,9 @@ use pg_redo::PageDelta;
 use pg_wal::{BlockReference, Decoder, FieldReader, Record, ResourceManager};
 use types::{FileId, Fork, Lsn, RelationId, ShardId};
 
-const STORAGE_TRUNCATE: u8 = 0x20;
-const TRUNCATES_HEAP: u32 = 1;
-const TRUNCATES_VISIBILITY_MAP: u32 = 2;
+const STORAGE_TRUNCATE: u8 = pg_abi::XLOG_SMGR_TRUNCATE as u8;
+const TRUNCATES_HEAP: u32 = pg_abi::SMGR_TRUNCATE_HEAP;
+const TRUNCATES_VISIBILITY_MAP: u32 = pg_abi::SMGR_TRUNCATE_VM;
 
 /// The pages that a `CREATE DATABASE ... STRATEGY FILE_COPY` record copies without logging them.
 pub(crate) struct DatabaseCopy {

@@ -8,12 +8,12 @@ use layers::Batch;
 use pg_wal::{CheckPoint, FieldReader, Record, xlog_info};
 use types::Slru;
 
-const STATUS_ZERO_PAGE: u8 = 0x00;
-const STATUS_TRUNCATE: u8 = 0x10;
-const MULTIXACT_ZERO_OFFSET_PAGE: u8 = 0x00;
-const MULTIXACT_ZERO_MEMBER_PAGE: u8 = 0x10;
-const MULTIXACT_CREATE: u8 = 0x20;
-const MULTIXACT_TRUNCATE: u8 = 0x30;
+const STATUS_ZERO_PAGE: u8 = pg_abi::CLOG_ZEROPAGE as u8;
+const STATUS_TRUNCATE: u8 = pg_abi::CLOG_TRUNCATE as u8;
+const MULTIXACT_ZERO_OFFSET_PAGE: u8 = pg_abi::XLOG_MULTIXACT_ZERO_OFF_PAGE as u8;
+const MULTIXACT_ZERO_MEMBER_PAGE: u8 = pg_abi::XLOG_MULTIXACT_ZERO_MEM_PAGE as u8;
+const MULTIXACT_CREATE: u8 = pg_abi::XLOG_MULTIXACT_CREATE_ID as u8;
+const MULTIXACT_TRUNCATE: u8 = pg_abi::XLOG_MULTIXACT_TRUNCATE_ID as u8;
 
 impl Translator {
     pub(super) fn translate_checkpoint(

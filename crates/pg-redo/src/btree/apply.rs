@@ -10,8 +10,8 @@ use crate::tuple::{
 use serde::{Deserialize, Serialize};
 
 /// In the offset half of a repurposed TID, whose block half is then the posting list's position.
-const IS_POSTING_LIST: u16 = 0x2000;
-const POSTING_COUNT_MASK: u16 = 0x0FFF;
+const IS_POSTING_LIST: u16 = pg_abi::BT_IS_POSTING as u16;
+const POSTING_COUNT_MASK: u16 = pg_abi::BT_OFFSET_MASK as u16;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Operation<'a> {

@@ -12,39 +12,92 @@ use crate::tuple::{
 };
 use pg_wal::{BlockReference, FieldReader, Record};
 
-const SPLIT_NEW_ITEM_LEFT: u8 = 0x30;
-const INSERT_IN_POSTING_LIST: u8 = 0x50;
-const DELETE: u8 = 0x70;
+const SPLIT_NEW_ITEM_LEFT: u8 = pg_abi::XLOG_BTREE_SPLIT_L as u8;
+const INSERT_IN_POSTING_LIST: u8 = pg_abi::XLOG_BTREE_INSERT_POST as u8;
+const DELETE: u8 = pg_abi::XLOG_BTREE_DELETE as u8;
 
-const LEAF: u16 = 0x001;
-const ROOT: u16 = 0x002;
-const DELETED: u16 = 0x004;
-const META: u16 = 0x008;
-const HALF_DEAD: u16 = 0x010;
-const HAS_DEAD_ITEMS: u8 = 0x40;
-const INCOMPLETE_SPLIT: u8 = 0x80;
-const HAS_FULL_XID: u16 = 0x100;
+const LEAF: u16 = pg_abi::BTP_LEAF as u16;
+const ROOT: u16 = pg_abi::BTP_ROOT as u16;
+const DELETED: u16 = pg_abi::BTP_DELETED as u16;
+const META: u16 = pg_abi::BTP_META as u16;
+const HALF_DEAD: u16 = pg_abi::BTP_HALF_DEAD as u16;
+const HAS_DEAD_ITEMS: u8 = pg_abi::BTP_HAS_GARBAGE as u8;
+const INCOMPLETE_SPLIT: u8 = pg_abi::BTP_INCOMPLETE_SPLIT as u8;
+const HAS_FULL_XID: u16 = pg_abi::BTP_HAS_FULLXID as u16;
 
-const META_MAGIC: u32 = 0x053162;
+const META_MAGIC: u32 = pg_abi::BTREE_MAGIC;
 
 pub const RECORD_TYPES: &[RecordType] = &[
-    RecordType::new(0x00, "INSERT_LEAF", &[0], compile_insert),
-    RecordType::new(0x10, "INSERT_UPPER", &[0, 1], compile_insert),
-    RecordType::new(0x20, "INSERT_META", &[0, 1, 2], compile_insert),
+    RecordType::new(
+        pg_abi::XLOG_BTREE_INSERT_LEAF as u8,
+        "INSERT_LEAF",
+        &[0],
+        compile_insert,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_BTREE_INSERT_UPPER as u8,
+        "INSERT_UPPER",
+        &[0, 1],
+        compile_insert,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_BTREE_INSERT_META as u8,
+        "INSERT_META",
+        &[0, 1, 2],
+        compile_insert,
+    ),
     RecordType::new(SPLIT_NEW_ITEM_LEFT, "SPLIT_L", &[0, 1], compile_split),
-    RecordType::new(0x40, "SPLIT_R", &[0, 1], compile_split),
+    RecordType::new(
+        pg_abi::XLOG_BTREE_SPLIT_R as u8,
+        "SPLIT_R",
+        &[0, 1],
+        compile_split,
+    ),
     RecordType::new(INSERT_IN_POSTING_LIST, "INSERT_POST", &[0], compile_insert),
-    RecordType::new(0x60, "DEDUP", &[0], compile_deduplicate),
+    RecordType::new(
+        pg_abi::XLOG_BTREE_DEDUP as u8,
+        "DEDUP",
+        &[0],
+        compile_deduplicate,
+    ),
     RecordType::new(DELETE, "DELETE", &[0], compile_delete),
-    RecordType::new(0x80, "UNLINK_PAGE", &[0, 2], compile_unlink),
-    RecordType::new(0x90, "UNLINK_PAGE_META", &[0, 2, 4], compile_unlink),
-    RecordType::new(0xA0, "NEWROOT", &[0, 2], compile_new_root),
-    RecordType::new(0xB0, "MARK_PAGE_HALFDEAD", &[0, 1], compile_half_dead),
-    RecordType::new(0xC0, "VACUUM", &[0], compile_delete),
-    RecordType::without_blocks(0xD0, "REUSE_PAGE"),
-    RecordType::new(0xE0, "META_CLEANUP", &[0], |_, block, delta| {
-        rebuild_metapage(block, delta)
-    }),
+    RecordType::new(
+        pg_abi::XLOG_BTREE_UNLINK_PAGE as u8,
+        "UNLINK_PAGE",
+        &[0, 2],
+        compile_unlink,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_BTREE_UNLINK_PAGE_META as u8,
+        "UNLINK_PAGE_META",
+        &[0, 2, 4],
+        compile_unlink,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_BTREE_NEWROOT as u8,
+        "NEWROOT",
+        &[0, 2],
+        compile_new_root,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_BTREE_MARK_PAGE_HALFDEAD as u8,
+        "MARK_PAGE_HALFDEAD",
+        &[0, 1],
+        compile_half_dead,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_BTREE_VACUUM as u8,
+        "VACUUM",
+        &[0],
+        compile_delete,
+    ),
+    RecordType::without_blocks(pg_abi::XLOG_BTREE_REUSE_PAGE as u8, "REUSE_PAGE"),
+    RecordType::new(
+        pg_abi::XLOG_BTREE_META_CLEANUP as u8,
+        "META_CLEANUP",
+        &[0],
+        |_, block, delta| rebuild_metapage(block, delta),
+    ),
 ];
 
 fn get_leaf_flag(level: u32) -> u16 {

@@ -9,26 +9,71 @@ use crate::record_type::{RecordType, require_image};
 use crate::tuple::{INVALID_BLOCK, IndexTuples, Tid, read_last_index_tuple};
 use pg_wal::{BlockReference, FieldReader, Record};
 
-const POSTING_TREE: u8 = 0x01;
-const LEAF: u8 = 0x02;
-const DELETED: u8 = 0x04;
-const META: u8 = 0x08;
-const PENDING_LIST: u8 = 0x10;
-const ENDS_WITH_WHOLE_ROW: u8 = 0x20;
-const INCOMPLETE_SPLIT: u8 = 0x40;
+const POSTING_TREE: u8 = pg_abi::GIN_DATA as u8;
+const LEAF: u8 = pg_abi::GIN_LEAF as u8;
+const DELETED: u8 = pg_abi::GIN_DELETED as u8;
+const META: u8 = pg_abi::GIN_META as u8;
+const PENDING_LIST: u8 = pg_abi::GIN_LIST as u8;
+const ENDS_WITH_WHOLE_ROW: u8 = pg_abi::GIN_LIST_FULLROW as u8;
+const INCOMPLETE_SPLIT: u8 = pg_abi::GIN_INCOMPLETE_SPLIT as u8;
 
-const METADATA_BYTES: usize = 56;
+const METADATA_BYTES: usize = size_of::<pg_abi::GinMetaPageData>();
 
 pub const RECORD_TYPES: &[RecordType] = &[
-    RecordType::new(0x20, "INSERT", &[0], compile_insert),
-    RecordType::new(0x60, "UPDATE_META_PAGE", &[0], compile_pending_append),
-    RecordType::new(0x10, "CREATE_PTREE", &[0], compile_new_posting_tree),
-    RecordType::new(0x30, "SPLIT", &[0, 1], compile_split),
-    RecordType::new(0x40, "VACUUM_PAGE", &[0], require_image),
-    RecordType::new(0x50, "DELETE_PAGE", &[0, 1, 2], compile_page_delete),
-    RecordType::new(0x70, "INSERT_LISTPAGE", &[0], compile_new_pending_page),
-    RecordType::new(0x80, "DELETE_LISTPAGE", &[0], compile_pending_delete),
-    RecordType::new(0x90, "VACUUM_DATA_LEAF_PAGE", &[0], compile_vacuum_leaf),
+    RecordType::new(
+        pg_abi::XLOG_GIN_INSERT as u8,
+        "INSERT",
+        &[0],
+        compile_insert,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_GIN_UPDATE_META_PAGE as u8,
+        "UPDATE_META_PAGE",
+        &[0],
+        compile_pending_append,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_GIN_CREATE_PTREE as u8,
+        "CREATE_PTREE",
+        &[0],
+        compile_new_posting_tree,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_GIN_SPLIT as u8,
+        "SPLIT",
+        &[0, 1],
+        compile_split,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_GIN_VACUUM_PAGE as u8,
+        "VACUUM_PAGE",
+        &[0],
+        require_image,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_GIN_DELETE_PAGE as u8,
+        "DELETE_PAGE",
+        &[0, 1, 2],
+        compile_page_delete,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_GIN_INSERT_LISTPAGE as u8,
+        "INSERT_LISTPAGE",
+        &[0],
+        compile_new_pending_page,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_GIN_DELETE_LISTPAGE as u8,
+        "DELETE_LISTPAGE",
+        &[0],
+        compile_pending_delete,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_GIN_VACUUM_DATA_LEAF_PAGE as u8,
+        "VACUUM_DATA_LEAF_PAGE",
+        &[0],
+        compile_vacuum_leaf,
+    ),
 ];
 
 fn initialize_page(delta: &mut DeltaWriter, right_link: u32, entry_count: u8, flags: u8) {

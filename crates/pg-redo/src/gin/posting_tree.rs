@@ -14,10 +14,10 @@ use types::PAGE_BYTES;
 /// A block number, in a TID's encoding, and the greatest TID below that block.
 pub type Child = [u8; 10];
 
-const SEGMENT_LENGTH: u16 = 6;
-const SEGMENT_HEADER_BYTES: usize = 8;
+const SEGMENT_LENGTH: u16 = std::mem::offset_of!(pg_abi::GinPostingList, nbytes) as u16;
+const SEGMENT_HEADER_BYTES: usize = std::mem::offset_of!(pg_abi::GinPostingList, bytes);
 /// Differences are taken between integers with the offset in this many low bits.
-const OFFSET_BITS: u32 = 11;
+const OFFSET_BITS: u32 = pg_abi::GIN_ITEM_OFFSET_BITS;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Operation<'a> {

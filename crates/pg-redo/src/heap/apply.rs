@@ -10,34 +10,34 @@ use serde::{Deserialize, Serialize};
 use types::FIRST_NORMAL_XID;
 
 // Bits of `pd_flags`.
-const HAS_UNUSED_POINTERS: u8 = 0x01;
-pub const ALL_VISIBLE: u8 = 0x04;
+const HAS_UNUSED_POINTERS: u8 = pg_abi::PD_HAS_FREE_LINES as u8;
+pub const ALL_VISIBLE: u8 = pg_abi::PD_ALL_VISIBLE as u8;
 
 // Positions in the tuple header.
-const XMIN: u16 = 0;
-const XMAX: u16 = 4;
-const COMMAND_ID: u16 = 8;
-pub const SUCCESSOR_TID: u16 = 12;
-const INFOMASK2: u16 = 18;
-const INFOMASK: u16 = 20;
-const DATA_POSITION: u16 = 22;
-const FIXED_HEADER_BYTES: usize = 23;
+const XMIN: u16 = pg_abi::offsets::TUPLE_XMIN as u16;
+const XMAX: u16 = pg_abi::offsets::TUPLE_XMAX as u16;
+const COMMAND_ID: u16 = pg_abi::offsets::TUPLE_COMMAND_ID as u16;
+pub const SUCCESSOR_TID: u16 = pg_abi::offsets::TUPLE_SUCCESSOR_TID as u16;
+const INFOMASK2: u16 = pg_abi::offsets::TUPLE_INFOMASK2 as u16;
+const INFOMASK: u16 = pg_abi::offsets::TUPLE_INFOMASK as u16;
+const DATA_POSITION: u16 = pg_abi::offsets::TUPLE_DATA_POSITION as u16;
+const FIXED_HEADER_BYTES: usize = pg_abi::offsets::TUPLE_NULL_BITMAP;
 
 /// WAL holds a new tuple from `INFOMASK2` on. This much of that *body* is fixed header.
 pub const BODY_HEADER_BYTES: usize = FIXED_HEADER_BYTES - INFOMASK2 as usize;
 
 // Bits of `t_infomask`.
-const XMAX_KEY_SHARE_LOCK: u16 = 0x0010;
-const COMBO_COMMAND_ID: u16 = 0x0020;
-const XMAX_EXCLUSIVE_LOCK: u16 = 0x0040;
-const XMAX_LOCK_ONLY: u16 = 0x0080;
-const XMAX_HINTS: u16 = 0x0C00;
-const XMAX_IS_MULTIXACT: u16 = 0x1000;
-const MOVED: u16 = 0xC000;
+const XMAX_KEY_SHARE_LOCK: u16 = pg_abi::HEAP_XMAX_KEYSHR_LOCK as u16;
+const COMBO_COMMAND_ID: u16 = pg_abi::HEAP_COMBOCID as u16;
+const XMAX_EXCLUSIVE_LOCK: u16 = pg_abi::HEAP_XMAX_EXCL_LOCK as u16;
+const XMAX_LOCK_ONLY: u16 = pg_abi::HEAP_XMAX_LOCK_ONLY as u16;
+const XMAX_HINTS: u16 = (pg_abi::HEAP_XMAX_COMMITTED | pg_abi::HEAP_XMAX_INVALID) as u16;
+const XMAX_IS_MULTIXACT: u16 = pg_abi::HEAP_XMAX_IS_MULTI as u16;
+const MOVED: u16 = pg_abi::HEAP_MOVED as u16;
 
 // Bits of `t_infomask2`.
-const KEYS_UPDATED: u16 = 0x2000;
-const HOT_UPDATED: u16 = 0x4000;
+const KEYS_UPDATED: u16 = pg_abi::HEAP_KEYS_UPDATED as u16;
+const HOT_UPDATED: u16 = pg_abi::HEAP_HOT_UPDATED as u16;
 
 /// The meaning of the low four bits of `xmax_bits`.
 const XMAX_BIT_MEANINGS: [u16; 4] = [
@@ -46,15 +46,15 @@ const XMAX_BIT_MEANINGS: [u16; 4] = [
     XMAX_EXCLUSIVE_LOCK,
     XMAX_KEY_SHARE_LOCK,
 ];
-const XMAX_BIT_KEYS_UPDATED: u8 = 0x10;
+const XMAX_BIT_KEYS_UPDATED: u8 = pg_abi::XLHL_KEYS_UPDATED as u8;
 
-const OTHER_PARTITION_OFFSET: u16 = 0xFFFD;
-const FROZEN_XID: u32 = 2;
+const OTHER_PARTITION_OFFSET: u16 = pg_abi::MovedPartitionsOffsetNumber as u16;
+const FROZEN_XID: u32 = pg_abi::FrozenTransactionId;
 
 /// `xmax` (4), offset (2), `t_infomask2` (2), `t_infomask` (2), flags (1), padding (1).
-pub const FREEZE_PLAN_BYTES: usize = 12;
-const FREEZE_XVAC: u8 = 0x02;
-const INVALIDATE_XVAC: u8 = 0x04;
+pub const FREEZE_PLAN_BYTES: usize = size_of::<pg_abi::xl_heap_freeze_tuple>();
+const FREEZE_XVAC: u8 = pg_abi::XLH_FREEZE_XVAC as u8;
+const INVALIDATE_XVAC: u8 = pg_abi::XLH_INVALID_XVAC as u8;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Operation<'a> {

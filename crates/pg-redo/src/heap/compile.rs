@@ -11,28 +11,28 @@ use crate::visibility_map::{self, ALL_FROZEN, BOTH_BITS};
 use pg_wal::{BlockReference, FieldReader, Record, ResourceManager};
 use types::Fork;
 
-const INSERT: u8 = 0x00;
-const DELETE: u8 = 0x10;
-const UPDATE: u8 = 0x20;
-const HOT_UPDATE: u8 = 0x40;
-const LOCK: u8 = 0x60;
-const MULTI_INSERT: u8 = 0x50;
-const LOCK_UPDATED: u8 = 0x60;
-const INITIALIZES_PAGE: u8 = 0x80;
+const INSERT: u8 = pg_abi::XLOG_HEAP_INSERT as u8;
+const DELETE: u8 = pg_abi::XLOG_HEAP_DELETE as u8;
+const UPDATE: u8 = pg_abi::XLOG_HEAP_UPDATE as u8;
+const HOT_UPDATE: u8 = pg_abi::XLOG_HEAP_HOT_UPDATE as u8;
+const LOCK: u8 = pg_abi::XLOG_HEAP_LOCK as u8;
+const MULTI_INSERT: u8 = pg_abi::XLOG_HEAP2_MULTI_INSERT as u8;
+const LOCK_UPDATED: u8 = pg_abi::XLOG_HEAP2_LOCK_UPDATED as u8;
+const INITIALIZES_PAGE: u8 = pg_abi::XLOG_HEAP_INIT_PAGE as u8;
 
 // Bit 0 of every record's flags says that the map changed for the existing or only page.
-const FLAG_MAP_CLEARED: u8 = 0x01;
-const UPDATE_NEW_MAP_CLEARED: u8 = 0x02;
-const UPDATE_HAS_PREFIX: u8 = 0x20;
-const UPDATE_HAS_SUFFIX: u8 = 0x40;
-const DELETE_ABORTS_SPECULATION: u8 = 0x08;
-const DELETE_MOVES_PARTITION: u8 = 0x10;
-const INSERT_SETS_ALL_FROZEN: u8 = 0x20;
+const FLAG_MAP_CLEARED: u8 = pg_abi::XLH_INSERT_ALL_VISIBLE_CLEARED as u8;
+const UPDATE_NEW_MAP_CLEARED: u8 = pg_abi::XLH_UPDATE_NEW_ALL_VISIBLE_CLEARED as u8;
+const UPDATE_HAS_PREFIX: u8 = pg_abi::XLH_UPDATE_PREFIX_FROM_OLD as u8;
+const UPDATE_HAS_SUFFIX: u8 = pg_abi::XLH_UPDATE_SUFFIX_FROM_OLD as u8;
+const DELETE_ABORTS_SPECULATION: u8 = pg_abi::XLH_DELETE_IS_SUPER as u8;
+const DELETE_MOVES_PARTITION: u8 = pg_abi::XLH_DELETE_IS_PARTITION_MOVE as u8;
+const INSERT_SETS_ALL_FROZEN: u8 = pg_abi::XLH_INSERT_ALL_FROZEN_SET as u8;
 
 // Delete, update and lock records start alike: `xmax` (4), offset (2), `xmax_bits` (1), flags (1).
-const TARGET_FLAGS: u16 = 7;
-const INSERT_FLAGS: u16 = 2;
-const MULTI_INSERT_FLAGS: u16 = 0;
+const TARGET_FLAGS: u16 = std::mem::offset_of!(pg_abi::xl_heap_delete, flags) as u16;
+const INSERT_FLAGS: u16 = std::mem::offset_of!(pg_abi::xl_heap_insert, flags) as u16;
+const MULTI_INSERT_FLAGS: u16 = std::mem::offset_of!(pg_abi::xl_heap_multi_insert, flags) as u16;
 
 pub const HEAP_RECORD_TYPES: &[RecordType] = &[
     RecordType::new(INSERT, "INSERT", &[0], compile_insert),
@@ -52,16 +52,41 @@ pub const HEAP_RECORD_TYPES: &[RecordType] = &[
         &[0, 1],
         compile_update,
     ),
-    RecordType::new(0x50, "CONFIRM", &[0], compile_confirm),
-    RecordType::new(0x70, "INPLACE", &[0], compile_in_place),
-    RecordType::without_blocks(0x30, "TRUNCATE"),
+    RecordType::new(
+        pg_abi::XLOG_HEAP_CONFIRM as u8,
+        "CONFIRM",
+        &[0],
+        compile_confirm,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_HEAP_INPLACE as u8,
+        "INPLACE",
+        &[0],
+        compile_in_place,
+    ),
+    RecordType::without_blocks(pg_abi::XLOG_HEAP_TRUNCATE as u8, "TRUNCATE"),
 ];
 
 pub const HEAP2_RECORD_TYPES: &[RecordType] = &[
-    RecordType::new(0x10, "PRUNE", &[0], compile_prune),
-    RecordType::new(0x20, "VACUUM", &[0], compile_vacuum),
-    RecordType::new(0x30, "FREEZE_PAGE", &[0], compile_freeze),
-    RecordType::new(0x40, "VISIBLE", &[0, 1], compile_visible),
+    RecordType::new(pg_abi::XLOG_HEAP2_PRUNE as u8, "PRUNE", &[0], compile_prune),
+    RecordType::new(
+        pg_abi::XLOG_HEAP2_VACUUM as u8,
+        "VACUUM",
+        &[0],
+        compile_vacuum,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_HEAP2_FREEZE_PAGE as u8,
+        "FREEZE_PAGE",
+        &[0],
+        compile_freeze,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_HEAP2_VISIBLE as u8,
+        "VISIBLE",
+        &[0, 1],
+        compile_visible,
+    ),
     RecordType::new(MULTI_INSERT, "MULTI_INSERT", &[0], compile_multi_insert),
     RecordType::new(
         MULTI_INSERT | INITIALIZES_PAGE,
@@ -70,8 +95,8 @@ pub const HEAP2_RECORD_TYPES: &[RecordType] = &[
         compile_multi_insert,
     ),
     RecordType::new(LOCK_UPDATED, "LOCK_UPDATED", &[0], compile_lock),
-    RecordType::without_blocks(0x00, "REWRITE"),
-    RecordType::without_blocks(0x70, "NEW_CID"),
+    RecordType::without_blocks(pg_abi::XLOG_HEAP2_REWRITE as u8, "REWRITE"),
+    RecordType::without_blocks(pg_abi::XLOG_HEAP2_NEW_CID as u8, "NEW_CID"),
 ];
 
 /// Emits one delta for each map page in which `record` clears bits.

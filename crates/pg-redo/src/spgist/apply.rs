@@ -7,23 +7,24 @@ use pg_wal::FieldReader;
 use serde::{Deserialize, Serialize};
 
 // Positions of the special space's counters.
-const REDIRECT_COUNT: u16 = 8186;
-const PLACEHOLDER_COUNT: u16 = 8188;
+const REDIRECT_COUNT: u16 = pg_abi::special_offset_of!(SpGistPageOpaqueData, nRedirection) as u16;
+const PLACEHOLDER_COUNT: u16 =
+    pg_abi::special_offset_of!(SpGistPageOpaqueData, nPlaceholder) as u16;
 
 // The low two bits of every tuple are its state.
 const STATE_MASK: u8 = 0b11;
-const STATE_REDIRECT: u8 = 1;
-const STATE_DEAD: u8 = 2;
-const STATE_PLACEHOLDER: u8 = 3;
+const STATE_REDIRECT: u8 = pg_abi::SPGIST_REDIRECT as u8;
+const STATE_DEAD: u8 = pg_abi::SPGIST_DEAD as u8;
+const STATE_PLACEHOLDER: u8 = pg_abi::SPGIST_PLACEHOLDER as u8;
 
 // Positions in a leaf tuple or tombstone.
-const NEXT_OFFSET: u16 = 4;
-const TARGET_TID: u16 = 6;
+const NEXT_OFFSET: u16 = std::mem::offset_of!(pg_abi::SpGistDeadTupleData, t_info) as u16;
+const TARGET_TID: u16 = std::mem::offset_of!(pg_abi::SpGistDeadTupleData, pointer) as u16;
 const NEXT_OFFSET_MASK: u16 = 0x3FFF;
-const TOMBSTONE_BYTES: usize = 16;
+const TOMBSTONE_BYTES: usize = pg_abi::SGDTSIZE as usize;
 
 const INNER_PREFIX_LENGTH: u16 = 2;
-const INNER_HEADER_BYTES: usize = 8;
+const INNER_HEADER_BYTES: usize = pg_abi::SGITHDRSZ as usize;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Tombstone {

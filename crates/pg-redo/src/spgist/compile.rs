@@ -8,20 +8,60 @@ use crate::record_type::{RecordType, get_block_number};
 use crate::tuple::{OffsetList, Tid, encode_tid, ensure_consumed};
 use pg_wal::{BlockReference, FieldReader, Record};
 
-const PAGE_ID: u16 = 0xFF82;
+const PAGE_ID: u16 = pg_abi::SPGIST_PAGE_ID as u16;
 const INNER: u16 = 0x00;
-const LEAF: u16 = 0x04;
-const STORES_NULLS: u16 = 0x08;
+const LEAF: u16 = pg_abi::SPGIST_LEAF as u16;
+const STORES_NULLS: u16 = pg_abi::SPGIST_NULLS as u16;
 
 pub const RECORD_TYPES: &[RecordType] = &[
-    RecordType::new(0x10, "ADD_LEAF", &[0], compile_add_leaf),
-    RecordType::new(0x20, "MOVE_LEAFS", &[0, 1, 2], compile_move_chain),
-    RecordType::new(0x30, "ADD_NODE", &[0], compile_add_node),
-    RecordType::new(0x40, "SPLIT_TUPLE", &[0], compile_split_inner),
-    RecordType::new(0x50, "PICKSPLIT", &[2], compile_split_chain),
-    RecordType::new(0x60, "VACUUM_LEAF", &[0], compile_vacuum_leaf),
-    RecordType::new(0x70, "VACUUM_ROOT", &[0], compile_vacuum_root),
-    RecordType::new(0x80, "VACUUM_REDIRECT", &[0], compile_vacuum_redirects),
+    RecordType::new(
+        pg_abi::XLOG_SPGIST_ADD_LEAF as u8,
+        "ADD_LEAF",
+        &[0],
+        compile_add_leaf,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_SPGIST_MOVE_LEAFS as u8,
+        "MOVE_LEAFS",
+        &[0, 1, 2],
+        compile_move_chain,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_SPGIST_ADD_NODE as u8,
+        "ADD_NODE",
+        &[0],
+        compile_add_node,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_SPGIST_SPLIT_TUPLE as u8,
+        "SPLIT_TUPLE",
+        &[0],
+        compile_split_inner,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_SPGIST_PICKSPLIT as u8,
+        "PICKSPLIT",
+        &[2],
+        compile_split_chain,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_SPGIST_VACUUM_LEAF as u8,
+        "VACUUM_LEAF",
+        &[0],
+        compile_vacuum_leaf,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_SPGIST_VACUUM_ROOT as u8,
+        "VACUUM_ROOT",
+        &[0],
+        compile_vacuum_root,
+    ),
+    RecordType::new(
+        pg_abi::XLOG_SPGIST_VACUUM_REDIRECT as u8,
+        "VACUUM_REDIRECT",
+        &[0],
+        compile_vacuum_redirects,
+    ),
 ];
 
 /// Splits the main data into its fixed-size header and the rest.
