@@ -349,6 +349,11 @@ impl ComputeGuard {
     pub fn get_socket_path(&self) -> &Path {
         &self.endpoint.socket_path
     }
+
+    pub fn get_operator_socket_directory(&self) -> PathBuf {
+        let directory = self.endpoint.directory.get_short_path();
+        directory.join(OPERATOR_SOCKET_DIRECTORY)
+    }
 }
 
 impl Drop for ComputeGuard {

@@ -9,6 +9,7 @@ use crate::{
     postgres::{Accounts, Command, DataDirectory, Installation, Launcher},
     releases::{Assignment, Releases},
     sharing::{Sample, UsageTable},
+    snapshot::Snapshots,
     verifiers::VerifierStore,
 };
 use anyhow::Context;
@@ -35,6 +36,7 @@ pub struct Host {
     pub accounts: Accounts,
     pub launcher: Launcher,
     pub copy_starts: CopyStarts,
+    pub snapshots: Snapshots,
     pub log_threads: LogThreads,
     pub storage: StorageHost,
     pub verifiers: VerifierStore,
@@ -72,6 +74,7 @@ impl Host {
             accounts: Accounts::detect(options.first_user_id, &computes_directory)?,
             launcher: Launcher::start()?,
             copy_starts: CopyStarts::new(options.concurrent_copy_starts),
+            snapshots: Snapshots::default(),
             log_threads: start_log_threads(&node.client, options.log_threads)?,
             storage: StorageHost::new(
                 storage,

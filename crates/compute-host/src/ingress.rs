@@ -23,7 +23,10 @@ async fn admit_client(host: &Arc<Host>, mut incoming: IncomingStream) -> anyhow:
     let (acceptor, secrets) = SecretRecorder::create_acceptor(incoming.get_tls_acceptor().config());
     *incoming.get_tls_acceptor() = acceptor;
     let mut stream = incoming.authenticate_peer().await?;
-    let request = ingress::read_value(&mut stream).await?;
+    let request: ConnectClient = ingress::read_value(&mut stream).await?;
+    if let Some(login) = request.service {
+        return crate::service_sessions::serve_session(host, stream, request.spec, login).await;
+    }
     let guard = acquire_guard(host, request).await;
     let is_local = is_peer_local(&stream)?;
     let admission = guard.as_ref().map(|guard| Admission {

@@ -16,8 +16,10 @@ mod readiness;
 mod releases;
 mod server;
 mod service;
+mod service_sessions;
 mod sharing;
 mod stops;
+mod snapshot;
 mod template;
 mod verifiers;
 

@@ -145,7 +145,7 @@ impl Server {
     }
 }
 
-fn create_directory(host: &Host, spec: &ComputeSpec) -> anyhow::Result<DataDirectory> {
+pub fn create_directory(host: &Host, spec: &ComputeSpec) -> anyhow::Result<DataDirectory> {
     let key = spec.branch.log.key;
     let prefix = format!("{}-{}", key.tenant, key.branch);
     let account = host.accounts.allocate_account()?;
@@ -154,7 +154,7 @@ fn create_directory(host: &Host, spec: &ComputeSpec) -> anyhow::Result<DataDirec
 }
 
 /// Where the host may not create control groups, the compute runs without CPU and memory limits.
-fn limit_resources(host: &Host, spec: &ComputeSpec, command: &mut Command) -> ControlGroups {
+pub fn limit_resources(host: &Host, spec: &ComputeSpec, command: &mut Command) -> ControlGroups {
     let limits = host.options.get_limits(&spec.settings);
     let result =
         ControlGroups::create(limits.cpu_millicores, limits.memory_bytes).and_then(|groups| {
@@ -172,7 +172,7 @@ fn limit_resources(host: &Host, spec: &ComputeSpec, command: &mut Command) -> Co
 }
 
 /// Writes the configuration files, and returns the postmaster's command.
-fn create_command(
+pub fn create_command(
     host: &Host,
     spec: &ComputeSpec,
     directory: &DataDirectory,

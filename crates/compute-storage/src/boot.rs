@@ -34,6 +34,7 @@ pub struct BootRequest {
     pub end_lsn: Lsn,
     pub data_directory: PathBuf,
     pub owner: Option<Owner>,
+    pub is_snapshot: bool,
 }
 
 type Descriptors = Vec<(&'static str, OwnedFd)>;
@@ -44,7 +45,8 @@ impl BootRequest {
             path: &self.data_directory,
             owner: self.owner,
         };
-        let pages = PageClient::new(self.host.clients.clone(), self.spec.clone(), self.end_lsn);
+        let mut pages = PageClient::new(self.host.clients.clone(), self.spec.clone(), self.end_lsn);
+        pages.is_snapshot = self.is_snapshot;
         let create_skeleton = async { tokio::task::block_in_place(|| directory.create_skeleton()) };
         let (state, created) =
             tokio::join!(biased; pages.get_boot_state(self.end_lsn), create_skeleton);
@@ -85,7 +87,7 @@ impl BootRequest {
         state: &BootState,
     ) -> anyhow::Result<Option<SavedState>> {
         let (log, store) = (&self.spec.branch.log, &self.host.saved_store);
-        if self.end_lsn == log.start.lsn {
+        if self.is_snapshot || self.end_lsn == log.start.lsn {
             return Ok(None);
         }
         if !ends_with_checkpoint(state)? {

@@ -187,7 +187,33 @@ impl StorageHost {
         data_directory: &Path,
         owner: Option<Owner>,
     ) -> anyhow::Result<Prepared> {
+        self.boot_compute(spec, end_lsn, data_directory, owner, false)
+            .await
+    }
+
+    /// Like `prepare`, for a compute whose WAL is discarded. It reads every page at `lsn`, keeps
+    /// every page that it writes, and neither loads nor deletes the branch's saved state.
+    pub async fn prepare_snapshot(
+        &self,
+        spec: &ComputeSpec,
+        lsn: Lsn,
+        data_directory: &Path,
+        owner: Option<Owner>,
+    ) -> anyhow::Result<Prepared> {
+        self.boot_compute(spec, lsn, data_directory, owner, true)
+            .await
+    }
+
+    async fn boot_compute(
+        &self,
+        spec: &ComputeSpec,
+        end_lsn: Lsn,
+        data_directory: &Path,
+        owner: Option<Owner>,
+        is_snapshot: bool,
+    ) -> anyhow::Result<Prepared> {
         let request = boot::BootRequest {
+            is_snapshot,
             host: self.shared.clone(),
             spec: spec.clone(),
             end_lsn,

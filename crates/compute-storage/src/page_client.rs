@@ -63,6 +63,8 @@ impl Clients {
 
 pub struct PageClient {
     pub key: BranchKey,
+    /// The compute's WAL is not the branch's, so no barrier passes and `read_lsn` is constant.
+    pub is_snapshot: bool,
     pub pacer: Mutex<Pacer>,
     clients: Clients,
     spec: watch::Sender<Arc<ComputeSpec>>,
@@ -108,6 +110,7 @@ impl PageClient {
     pub fn new(clients: Clients, spec: ComputeSpec, boot_lsn: Lsn) -> Self {
         Self {
             key: spec.branch.log.key,
+            is_snapshot: false,
             pacer: Mutex::default(),
             clients,
             spec: watch::Sender::new(Arc::new(spec)),
@@ -135,6 +138,7 @@ impl PageClient {
     }
 
     pub fn advance_read_lsn(&self, lsn: Lsn) {
+        assert!(!self.is_snapshot, "a snapshot's read_lsn must be constant");
         self.read_lsn.fetch_max(lsn.0, SeqCst);
     }
 
@@ -186,7 +190,8 @@ impl PageClient {
                     },
                     _ = assignment.changed() => continue,
                 };
-                failure_count += u32::from(!is_transient(error.kind));
+                let has_expired = self.is_snapshot && error.kind == ErrorKind::BelowHorizon;
+                failure_count += u32::from(has_expired || !is_transient(error.kind));
                 if failure_count == ATTEMPT_COUNT_MAX {
                     return Err(error);
                 }
@@ -320,6 +325,9 @@ impl PageClient {
     }
 
     pub async fn wait_for_ingest(&self, lsn: Lsn) {
+        if self.is_snapshot {
+            return std::future::pending().await;
+        }
         let query = |spec: Arc<_>| async move { self.query_ingest(&spec, lsn).await };
         loop {
             match self.retry_call(query).await {

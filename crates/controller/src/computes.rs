@@ -40,6 +40,7 @@ fn select_branch<'a>(
     Ok(match selector {
         BranchSelector::Name(name) => tenant.find_live_branch(name)?,
         BranchSelector::Id(id) => tenant.get_live_branch(*id)?,
+        BranchSelector::Snapshot(id) => tenant.get_branch(*id)?,
     })
 }
 

@@ -22,6 +22,7 @@ mod purge;
 mod repair;
 mod request_clock;
 mod retention;
+mod service_sessions;
 mod tenants;
 mod tokens;
 mod verify;

@@ -22,6 +22,7 @@ mod privileges;
 mod process;
 mod report;
 mod sequences;
+mod service_role;
 mod settings;
 mod utility;
 

@@ -27,7 +27,7 @@ const EMIT_MESSAGE_OIDS: [u32; 2] = [3577, 3578];
 const SUPERUSER_LOGIN: Report = Report {
     level: Level::Fatal,
     sqlstate: *b"28000",
-    message: c"a superuser cannot log in through this address",
+    message: c"the service role or a superuser cannot log in through this address",
     hint: c"Use the role and password of the branch's URL.",
 };
 const OWNER_CHANGE: Report = Report {
@@ -89,8 +89,12 @@ unsafe extern "C" fn check_login(port: *mut Port, status: c_int) {
     // SAFETY: PostgreSQL passes its `Port`, inside the transaction that initializes the backend.
     unsafe {
         let is_superuser = superuser_arg(get_role_oid((*port).user_name, true));
-        if is_superuser && !is_operator_socket((*port).socket) {
+        let is_service = CStr::from_ptr((*port).user_name) == crate::service_role::SERVICE_ROLE;
+        if (is_superuser || is_service) && !is_operator_socket((*port).socket) {
             SUPERUSER_LOGIN.raise_error();
+        }
+        if is_service {
+            crate::service_role::begin_session();
         }
     }
     crate::commit::register_client();

@@ -1,6 +1,6 @@
 //! The hook around utility commands, and around the subcommands that they generate.
 
-use crate::{nodes::PlannedStmt, sequences};
+use crate::{nodes::PlannedStmt, sequences, service_role};
 use std::ffi::{c_int, c_void};
 
 type Pointer = *mut c_void;
@@ -33,6 +33,7 @@ unsafe extern "C" fn process_utility(
 ) {
     // SAFETY: the arguments are PostgreSQL's.
     unsafe {
+        let adds_members = service_role::check_command(statement.utility_statement, context);
         let copies_sequence = sequences::may_copy_sequence(statement.utility_statement);
 
         standard_ProcessUtility(
@@ -45,6 +46,9 @@ unsafe extern "C" fn process_utility(
             destination,
             completion,
         );
+        if adds_members {
+            service_role::check_members();
+        }
         if copies_sequence {
             sequences::force_sequence_logging();
         }

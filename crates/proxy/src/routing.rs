@@ -188,6 +188,7 @@ impl Router {
         let connect = async {
             let mut stream = self.node.client.open_stream(&spec.host.address).await?;
             let request = ConnectClient {
+                service: None,
                 spec: ComputeSpec::clone(spec),
                 may_start,
             };

@@ -12,6 +12,8 @@ crate::define_requests! {
 pub enum BranchSelector {
     Name(String),
     Id(BranchId),
+    /// The branch whose pages a snapshot compute reads. It may be a deleted ancestor.
+    Snapshot(BranchId),
 }
 
 /// Returns a branch's spec, after reassigning its compute or page shards if their nodes are down.

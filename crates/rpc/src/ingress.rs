@@ -14,7 +14,7 @@ use tokio::{
     net::TcpStream,
 };
 use tokio_util::either::Either;
-use types::ComputeSpec;
+use types::{ComputeSpec, Lsn};
 
 /// PostgreSQL's own limit.
 pub const STARTUP_PACKET_BYTES_MAX: usize = 10_000;
@@ -26,6 +26,32 @@ pub struct ConnectClient {
     pub spec: ComputeSpec,
     /// If false, a compute that does not run is not started and the reply is `NotOpen`.
     pub may_start: bool,
+    /// Present if the client is a controller that logs in as the service role.
+    pub service: Option<ServiceLogin>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ServiceLogin {
+    /// `None` selects the branch's own compute.
+    pub snapshot: Option<SnapshotSpec>,
+    /// Precedes the admission.
+    pub setup: Option<ServiceSetup>,
+}
+
+/// A compute on the branch's pages at `lsn`, whose writes are discarded. The streams with one `id`
+/// share it, and it stops when the last of them closes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SnapshotSpec {
+    pub id: u64,
+    pub lsn: Lsn,
+}
+
+/// Creates the service role and updates its memberships.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ServiceSetup {
+    pub database: String,
+    /// The superuser runs these in `database` afterwards. They must be idempotent.
+    pub statements: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,16 +3,20 @@
 use super::ADMIN_ROLE;
 use anyhow::Context;
 use postgres_protocol::escape::escape_literal;
-use rpc::compute::{DEFAULT_DATABASE, OWNER_ROLE};
+use rpc::{
+    ErrorKind,
+    compute::{DEFAULT_DATABASE, OWNER_ROLE},
+    ingress::ServiceSetup,
+};
 use std::path::Path;
-use tokio_postgres::{Config, NoTls, SimpleQueryMessage};
+use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage, error::SqlState};
 
 /// Belongs to the superuser, so a tenant can neither drop nor reconfigure it.
 const FALLBACK_DATABASE: &str = "postgres";
 
 /// These take precedence over a tenant's `ALTER DATABASE ... SET`.
 const SESSION_OPTIONS: &str = "-c search_path=pg_catalog,pg_temp -c role=none \
-    -c default_transaction_read_only=off -c lock_timeout=5s";
+    -c default_transaction_read_only=off -c lock_timeout=5s -c statement_timeout=0";
 
 /// Stores `verifier` as the owner's password if it differs or `must_write` is set. Returns once
 /// that is durable.
@@ -34,12 +38,32 @@ pub async fn set_owner_verifier(
         .context("cannot set the owner's password")
 }
 
-async fn update_verifier(
+/// Creates the service role, updates its memberships, and runs `setup.statements`.
+pub async fn set_up_service_role(socket_directory: &Path, setup: &ServiceSetup) -> rpc::Result<()> {
+    // The lock serializes set-ups in all databases. Only a superuser can take a conflicting one.
+    let script = format!(
+        "BEGIN ISOLATION LEVEL READ COMMITTED; LOCK pg_parameter_acl IN SHARE UPDATE EXCLUSIVE MODE;
+        {}; {}; COMMIT",
+        include_str!("service_role.sql"),
+        setup.statements
+    );
+    let run_script = async {
+        let client = connect_as_admin(socket_directory, &setup.database).await?;
+        client.batch_execute(&script).await
+    };
+    run_script.await.map_err(|error| match error.as_db_error() {
+        Some(cause) if *cause.code() == SqlState::INVALID_CATALOG_NAME => {
+            ErrorKind::NotFound.with_message(cause.message())
+        }
+        _ => ErrorKind::Unavailable
+            .with_message(anyhow::Error::new(error).context("cannot set up the service role")),
+    })
+}
+
+async fn connect_as_admin(
     socket_directory: &Path,
     database: &str,
-    verifier: &str,
-    must_write: bool,
-) -> Result<(), tokio_postgres::Error> {
+) -> Result<Client, tokio_postgres::Error> {
     let mut config = Config::new();
     config
         .host_path(socket_directory)
@@ -48,6 +72,16 @@ async fn update_verifier(
         .options(SESSION_OPTIONS);
     let (client, connection) = config.connect(NoTls).await?;
     tokio::spawn(connection);
+    Ok(client)
+}
+
+async fn update_verifier(
+    socket_directory: &Path,
+    database: &str,
+    verifier: &str,
+    must_write: bool,
+) -> Result<(), tokio_postgres::Error> {
+    let client = connect_as_admin(socket_directory, database).await?;
     let query = format!("SELECT rolpassword FROM pg_authid WHERE rolname = '{OWNER_ROLE}'");
     let is_stored = |message: &SimpleQueryMessage| matches!(message, SimpleQueryMessage::Row(row) if row.get(0) == Some(verifier));
     if !must_write && client.simple_query(&query).await?.iter().any(is_stored) {

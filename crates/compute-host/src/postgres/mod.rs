@@ -12,7 +12,7 @@ mod process;
 mod server_log;
 
 pub use account::{Account, Accounts};
-pub use admin::set_owner_verifier;
+pub use admin::{set_owner_verifier, set_up_service_role};
 pub use configuration::{Configuration, Setting};
 pub use control_group::ControlGroups;
 pub use cpu_time::read_cpu_time;

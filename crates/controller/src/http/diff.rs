@@ -81,6 +81,7 @@ impl Controller {
             &ConnectClient {
                 spec,
                 may_start: true,
+                service: None,
             },
         )
         .await?;

@@ -1,0 +1,175 @@
+//! Snapshot computes: PostgreSQL on a branch's pages at one LSN, with no log and no catalog record.
+//!
+//! **Invariant:** a snapshot compute's WAL is discarded, only service sessions reach it, and it is
+//! killed when its last stream closes. So nothing remains of it after a controller's failure.
+
+use crate::{
+    host::Host,
+    postgres::{ControlGroups, DataDirectory, Process, ServerLog},
+    readiness::register_descriptor,
+    server::{create_command, create_directory, limit_resources},
+};
+use anyhow::Context;
+use commit_channel::{HostEnd, OPERATOR_SOCKET_DIRECTORY};
+use compute_storage::ComputeStorage;
+use parking_lot::Mutex;
+use rpc::{
+    ErrorKind,
+    controller::{BranchSelector, GetComputeSpec},
+    ingress::SnapshotSpec,
+};
+use std::{
+    collections::HashMap,
+    io,
+    path::PathBuf,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+use tokio::sync::OnceCell;
+use tokio_util::task::AbortOnDropHandle;
+use types::ComputeSpec;
+
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+const SPEC_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The snapshot computes of one host, by `SnapshotSpec::id`.
+#[derive(Default)]
+pub struct Snapshots(Mutex<HashMap<u64, Weak<Snapshot>>>);
+
+#[derive(Default)]
+pub struct Snapshot(OnceCell<SnapshotServer>);
+
+/// Dropping it kills the processes.
+struct SnapshotServer {
+    _postmaster: Process,
+    _tasks: [AbortOnDropHandle<io::Result<()>>; 2],
+    directory: Arc<DataDirectory>,
+}
+
+impl Snapshots {
+    pub fn get_or_insert(&self, id: u64) -> Arc<Snapshot> {
+        let mut snapshots = self.0.lock();
+        snapshots.retain(|_, snapshot| snapshot.strong_count() > 0);
+        let snapshot = snapshots.get(&id).and_then(Weak::upgrade);
+        let snapshot = snapshot.unwrap_or_default();
+        snapshots.insert(id, Arc::downgrade(&snapshot));
+        snapshot
+    }
+}
+
+impl Snapshot {
+    /// Starts the server unless it runs, and returns the directory of its operator socket.
+    pub async fn start_server(
+        &self,
+        host: &Arc<Host>,
+        spec: &ComputeSpec,
+        snapshot: SnapshotSpec,
+    ) -> rpc::Result<PathBuf> {
+        let server = self.0.get_or_try_init(|| async {
+            let start = SnapshotServer::start(host, spec, snapshot);
+            tokio::time::timeout(START_TIMEOUT, start).await?
+        });
+        let server = server.await.map_err(|error: anyhow::Error| {
+            let kind = error.downcast_ref::<rpc::Error>().map(|error| error.kind);
+            let error = error.context(format!("cannot start a compute at {}", snapshot.lsn));
+            kind.unwrap_or(ErrorKind::Unavailable).with_message(error)
+        })?;
+        Ok(server
+            .directory
+            .get_short_path()
+            .join(OPERATOR_SOCKET_DIRECTORY))
+    }
+}
+
+impl SnapshotServer {
+    #[tracing::instrument(name = "snapshot", skip_all, fields(branch = %spec.branch.log.key, lsn = %snapshot.lsn))]
+    async fn start(
+        host: &Arc<Host>,
+        spec: &ComputeSpec,
+        snapshot: SnapshotSpec,
+    ) -> anyhow::Result<Self> {
+        let start_time = std::time::Instant::now();
+        host.installation.check_build()?;
+        let directory = Arc::new(create_directory(host, spec)?);
+        let owner = directory.get_owner_id().map(|id| (id, id));
+        let _permit = host.copy_starts.acquire_permit().await;
+        let prepared =
+            host.storage
+                .prepare_snapshot(spec, snapshot.lsn, directory.get_path(), owner);
+        let prepared = prepared.await?;
+
+        let channel = HostEnd::create()?;
+        channel.set_start_lsn(snapshot.lsn.0 + prepared.checkpoint_wal.len() as u64);
+        channel.set_lease(u64::MAX);
+        let mut command = create_command(host, spec, &directory, &channel, &prepared.descriptors)
+            .context("cannot configure PostgreSQL")?;
+        directory.write_file("postgresql.auto.conf", "autovacuum = off\n")?;
+        let control_groups = limit_resources(host, spec, &mut command);
+        let tasks = [
+            tokio::spawn(discard_wal(channel)),
+            tokio::spawn(track_page_shards(
+                host.clone(),
+                spec.clone(),
+                prepared.storage,
+            )),
+        ];
+        let tasks = tasks.map(AbortOnDropHandle::new);
+        let (postmaster, pipe) = host.launcher.launch_process(command).await?;
+        let output = Arc::new(ServerLog::start(pipe));
+        tokio::spawn(release_after_exit(
+            output.clone(),
+            (directory.clone(), control_groups),
+        ));
+        output.wait_until_ready().await?;
+        tracing::info!(pid = postmaster.get_id(), total_time = ?start_time.elapsed(), "started");
+        Ok(Self {
+            _postmaster: postmaster,
+            _tasks: tasks,
+            directory,
+        })
+    }
+}
+
+/// The directory, its user ID and the control groups must outlive every process of the server.
+async fn release_after_exit(
+    output: Arc<ServerLog>,
+    resources: (Arc<DataDirectory>, ControlGroups),
+) {
+    let active_count = metrics::gauge!("bunting_compute_snapshots_active");
+    active_count.increment(1);
+    output.wait_until_closed().await;
+    drop(resources);
+    active_count.decrement(1);
+}
+
+/// Reports all WAL as durable as soon as PostgreSQL has written it.
+async fn discard_wal(channel: HostEnd) -> io::Result<()> {
+    let wakeup = register_descriptor(channel.get_wakeup_descriptor().try_clone_to_owned()?)?;
+    loop {
+        channel.arm_wakeup();
+        channel.read_wal(usize::MAX, |_| {});
+        channel.set_durable_lsn(channel.get_published_lsn());
+        wakeup.readable().await?.clear_ready();
+    }
+}
+
+/// Follows the tenant's shards to other page nodes.
+async fn track_page_shards(
+    host: Arc<Host>,
+    mut spec: ComputeSpec,
+    storage: ComputeStorage,
+) -> io::Result<()> {
+    loop {
+        storage.wait_for_page_failure().await;
+        let request = GetComputeSpec {
+            tenant_name: spec.tenant_name.clone(),
+            branch: BranchSelector::Snapshot(spec.branch.log.key.branch),
+            failed_version: Some(spec.branch.catalog_version),
+        };
+        if let Ok(current) = host.node.directory.call_controller(&request).await {
+            spec = current;
+            storage.update_spec(&spec);
+        }
+        tokio::time::sleep(SPEC_REFRESH_INTERVAL).await;
+    }
+}

@@ -1,0 +1,132 @@
+//! Sessions of the service role, on a branch's compute or on a snapshot compute of its past.
+
+use crate::{
+    Controller,
+    error::{Error, Result},
+};
+use catalog::{Refusal, TenantRecord};
+use pg_diff::Session;
+use rpc::{
+    Stream,
+    compute::SERVICE_ROLE,
+    ingress::{self, Admission, ConnectClient, ServiceLogin, ServiceSetup, SnapshotSpec},
+};
+use std::sync::Arc;
+use types::{BranchId, ComputeSpec, Lsn};
+
+/// One database of a server in which the service role is set up. A snapshot compute runs until this
+/// value and its sessions are dropped.
+pub struct ServiceDatabase {
+    client: rpc::Client,
+    spec: ComputeSpec,
+    snapshot: Option<SnapshotSpec>,
+    /// Names the server in error messages.
+    label: String,
+    database: String,
+    _admission: Stream,
+}
+
+impl Controller {
+    /// Starts the compute of branch `id` unless it runs.
+    pub async fn open_live_database(
+        &self,
+        tenant: &Arc<TenantRecord>,
+        id: BranchId,
+        setup: &ServiceSetup,
+    ) -> Result<ServiceDatabase> {
+        let open = |tenant: Arc<TenantRecord>| async move {
+            let branch = tenant.get_live_branch(id)?;
+            let spec = tenant.build_compute_spec(branch);
+            self.open_database(spec, None, branch.name.clone(), setup)
+                .await
+        };
+        self.run_with_failover(tenant.clone(), Some(id), open).await
+    }
+
+    /// Starts a snapshot compute at `lsn`, a committed record boundary in the lineage of branch `id`.
+    pub async fn open_snapshot_database(
+        &self,
+        tenant: &Arc<TenantRecord>,
+        id: BranchId,
+        lsn: Lsn,
+        setup: &ServiceSetup,
+    ) -> Result<ServiceDatabase> {
+        let open = |tenant: Arc<TenantRecord>| async move {
+            let branch = tenant.get_live_branch(id)?;
+            let mut lineage = tenant.iter_lineage(branch);
+            let segment = lineage.find(|segment| segment.start.lsn <= lsn);
+            let mut spec = tenant.build_compute_spec(segment.ok_or(Refusal::BelowHorizon)?);
+            let topology = self.get_topology();
+            spec.host = topology
+                .choose_compute_host(BranchId::generate())?
+                .record
+                .node
+                .clone();
+            let snapshot = SnapshotSpec {
+                id: rand::random(),
+                lsn,
+            };
+            let label = format!("{} at {lsn}", branch.name);
+            self.open_database(spec, Some(snapshot), label, setup).await
+        };
+        self.run_with_failover(tenant.clone(), None, open).await
+    }
+
+    async fn open_database(
+        &self,
+        spec: ComputeSpec,
+        snapshot: Option<SnapshotSpec>,
+        label: String,
+        setup: &ServiceSetup,
+    ) -> Result<ServiceDatabase> {
+        let client = self.node.client.clone();
+        let login = ServiceLogin {
+            snapshot,
+            setup: Some(setup.clone()),
+        };
+        Ok(ServiceDatabase {
+            _admission: request_admission(&client, &spec, login).await?,
+            client,
+            spec,
+            snapshot,
+            label,
+            database: setup.database.clone(),
+        })
+    }
+}
+
+impl ServiceDatabase {
+    pub async fn open_session(&self) -> Result<Session> {
+        let login = ServiceLogin {
+            snapshot: self.snapshot,
+            setup: None,
+        };
+        let mut stream = request_admission(&self.client, &self.spec, login).await?;
+        let address = ingress::get_socket(&stream).local_addr();
+        ingress::start_relay(&mut stream, address.map_err(Error::new_unavailable)?).await?;
+        let mut config = pg_diff::Config::new();
+        config
+            .user(SERVICE_ROLE)
+            .dbname(&self.database)
+            .application_name("bunting undo")
+            // A backend whose controller has failed must release its locks, also inside a long query.
+            .options("-c client_connection_check_interval=200ms");
+        Ok(Session::connect(&self.label, &config, stream).await?)
+    }
+}
+
+async fn request_admission(
+    client: &rpc::Client,
+    spec: &ComputeSpec,
+    login: ServiceLogin,
+) -> Result<Stream> {
+    let request = ConnectClient {
+        spec: spec.clone(),
+        may_start: true,
+        service: Some(login),
+    };
+    let mut stream = client.open_stream(&spec.host.address).await?;
+    ingress::write_value(&mut stream, &request).await?;
+    ingress::read_value::<rpc::Result<Admission>>(&mut stream).await??;
+    Ok(stream)
+}

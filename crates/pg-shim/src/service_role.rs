@@ -1,0 +1,94 @@
+//! Confines the service role, which has the privileges of every tenant role and BYPASSRLS.
+//!
+//! Its name has the reserved prefix `pg_`, so PostgreSQL itself refuses to create, alter or rename it.
+//!
+//! **Invariant:** the role has no member, and tenant-defined code in its sessions runs no command
+//! that grants a privilege or creates an object.
+
+use crate::report::{Level, Report};
+use std::{
+    ffi::{CStr, c_char, c_int, c_long, c_void},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+pub const SERVICE_ROLE: &CStr = c"pg_bunting_service";
+
+const PROCESS_UTILITY_TOPLEVEL: c_int = 0;
+const PROCESS_UTILITY_SUBCOMMAND: c_int = 3;
+/// The utility commands that a function may run in a service session.
+const NESTED_COMMANDS: [&CStr; 5] = [c"SET", c"RESET", c"SHOW", c"LOCK TABLE", c"NOTIFY"];
+/// The commands that can add a member to a reserved role.
+const MEMBERSHIP_COMMANDS: [&CStr; 2] = [c"GRANT ROLE", c"CREATE ROLE"];
+const LIST_MEMBERS: &CStr = c"SELECT FROM pg_catalog.pg_auth_members WHERE roleid \
+    OPERATOR(pg_catalog.=) pg_catalog.to_regrole('pg_bunting_service')::pg_catalog.oid";
+
+const NESTED_COMMAND: Report = Report {
+    level: Level::Error,
+    sqlstate: *b"42501",
+    message: c"a function cannot run this utility command in a session of role pg_bunting_service",
+    hint: c"Remove the command from the functions that constraints, indexes and defaults call.",
+};
+const MEMBERSHIP: Report = Report {
+    level: Level::Error,
+    sqlstate: *b"42501",
+    message: c"role \"pg_bunting_service\" cannot have members",
+    hint: c"Bunting uses this role for `bunting undo`.",
+};
+
+static IS_SERVICE_SESSION: AtomicBool = AtomicBool::new(false);
+
+postgres_functions! {
+    fn CreateCommandTag(statement: *const c_void) -> c_int;
+    fn GetCommandTagName(tag: c_int) -> *const c_char;
+    fn SPI_connect() -> c_int;
+    fn SPI_execute(query: *const c_char, is_read_only: bool, row_count_max: c_long) -> c_int;
+    fn SPI_finish() -> c_int;
+}
+
+postgres_variables! {
+    static SPI_processed: u64;
+}
+
+/// # Safety
+///
+/// Must run in the authentication hook, before PostgreSQL applies the database's settings.
+pub unsafe fn begin_session() {
+    IS_SERVICE_SESSION.store(true, Relaxed);
+    // SAFETY: as for this function.
+    unsafe { crate::settings::ignore_database_settings() };
+}
+
+/// Refuses `statement` if a function runs it in a service session. Returns whether
+/// `check_members` must follow the statement.
+///
+/// # Safety
+///
+/// `statement` must be the parse tree of a utility command. May raise a PostgreSQL error.
+pub unsafe fn check_command(statement: *const c_void, context: c_int) -> bool {
+    let is_nested = ![PROCESS_UTILITY_TOPLEVEL, PROCESS_UTILITY_SUBCOMMAND].contains(&context);
+    // SAFETY: a tag's name is a static string.
+    unsafe {
+        let command = CStr::from_ptr(GetCommandTagName(CreateCommandTag(statement)));
+        if is_nested && IS_SERVICE_SESSION.load(Relaxed) && !NESTED_COMMANDS.contains(&command) {
+            NESTED_COMMAND.raise_error();
+        }
+        MEMBERSHIP_COMMANDS.contains(&command)
+    }
+}
+
+/// PostgreSQL calls no object access hook for a new membership.
+///
+/// # Safety
+///
+/// Must run inside a transaction. May raise a PostgreSQL error.
+pub unsafe fn check_members() {
+    // SAFETY: as for this function.
+    unsafe {
+        SPI_connect();
+        let has_members = SPI_execute(LIST_MEMBERS.as_ptr(), false, 1) < 0 || *SPI_processed() > 0;
+        SPI_finish();
+        if has_members {
+            MEMBERSHIP.raise_error();
+        }
+    }
+}
