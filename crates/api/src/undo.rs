@@ -77,8 +77,13 @@ pub struct UndoResult {
     pub is_applied: bool,
     /// The number of commits that the request named.
     pub commit_count: u64,
+    /// The period that the request named, as absolute times.
+    pub since: Option<String>,
+    pub until: Option<String>,
     /// The undo's own schema changes, such as `create table public.orders`.
     pub schema_changes: Vec<String>,
+    /// The commits' schema changes that `tables` or `only` excludes, such as `drop view public.report`.
+    pub left_out_schema_changes: Vec<String>,
     /// The undo's own row changes.
     pub tables: Vec<UndoTable>,
     /// The row changes that the undo would also make without `tables` and `only`.

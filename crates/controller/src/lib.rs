@@ -25,6 +25,7 @@ mod retention;
 mod service_sessions;
 mod tenants;
 mod tokens;
+mod undo;
 mod verify;
 mod window;
 

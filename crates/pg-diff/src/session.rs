@@ -76,6 +76,15 @@ impl Session {
         })
     }
 
+    /// Returns the name of each database of the server, by OID.
+    pub async fn list_databases(&self) -> Result<std::collections::HashMap<u32, String>> {
+        let query = "SELECT oid, datname FROM pg_catalog.pg_database";
+        let rows = self
+            .check_result(self.client.query(query, &[]).await)
+            .await?;
+        Ok(rows.iter().map(|row| (row.get(0), row.get(1))).collect())
+    }
+
     /// Locks the tables first: to an earlier snapshot, a table that was rewritten appears empty.
     pub(crate) async fn begin_snapshot(&self, table_names: &[String]) -> Result<()> {
         let row = self

@@ -91,13 +91,8 @@ struct Printer {
 impl Printer {
     async fn print_response(&mut self, mut response: reqwest::Response) -> anyhow::Result<()> {
         let mut pending = Vec::new();
-        while let Ok(Some(chunk)) = response.chunk().await {
-            pending.extend_from_slice(&chunk);
-            let Some(index) = chunk.iter().rposition(|byte| *byte == b'\n') else {
-                continue;
-            };
-            let line_bytes = pending.len() - (chunk.len() - index - 1);
-            for entry in serde_json::Deserializer::from_slice(&pending[..line_bytes]).into_iter() {
+        while let Some(lines) = read_lines(&mut response, &mut pending).await {
+            for entry in serde_json::Deserializer::from_slice(&lines).into_iter() {
                 match entry.context("the response is not a comparison")? {
                     DiffEntry::Error(error) => return self.print_error(error),
                     DiffEntry::Summary(summary) => return Ok(self.print_summary(&summary)?),
@@ -105,7 +100,6 @@ impl Printer {
                     entry => self.print_text(&entry)?,
                 }
             }
-            pending.drain(..line_bytes);
             self.stdout.flush()?;
         }
         self.print_error(
@@ -243,7 +237,24 @@ impl Printer {
     }
 }
 
-fn format_values(values: &ColumnValues) -> String {
+/// Returns the next whole lines of `response`, or `None` once it has ended or failed. `pending` holds
+/// an incomplete line between calls.
+pub async fn read_lines(
+    response: &mut reqwest::Response,
+    pending: &mut Vec<u8>,
+) -> Option<Vec<u8>> {
+    loop {
+        let chunk = response.chunk().await.ok()??;
+        let offset = pending.len();
+        pending.extend_from_slice(&chunk);
+        if let Some(index) = chunk.iter().rposition(|byte| *byte == b'\n') {
+            let incomplete_line = pending.split_off(offset + index + 1);
+            return Some(std::mem::replace(pending, incomplete_line));
+        }
+    }
+}
+
+pub fn format_values(values: &ColumnValues) -> String {
     let fields = values.iter().map(|(name, value)| match value {
         Some(value) => format!("{name}={value:?}"),
         None => format!("{name}=NULL"),

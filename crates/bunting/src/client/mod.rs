@@ -8,6 +8,7 @@ mod nodes;
 mod psql;
 mod psql_arguments;
 mod tenants;
+mod undo;
 
 pub use api_client::{Service, ServiceOptions};
 pub use nodes::{NodeCommand, run_node_command};
@@ -39,6 +40,8 @@ pub enum Command {
     Restore(Call<branches::RestoreOptions>),
     /// List schema changes, truncations, and large deletes and updates, each with the instant before it
     History(Call<history::HistoryOptions>),
+    /// Reverse some commits, and keep all others
+    Undo(Call<undo::UndoOptions>),
     /// Compare two branches, or write a script that puts lost rows back
     Diff(Call<diff::DiffOptions>),
     /// Restart or suspend a branch's PostgreSQL
@@ -65,6 +68,7 @@ pub async fn run_command(command: Command, output: Output) -> anyhow::Result<()>
         Command::Branch(call) => call.run_command(output, branches::run_branch_command).await,
         Command::Restore(call) => call.run_command(output, branches::restore_branch).await,
         Command::History(call) => call.run_command(output, history::list_history).await,
+        Command::Undo(call) => call.run_command(output, undo::undo_commits).await,
         Command::Diff(call) => call.run_command(output, diff::compare_branches).await,
         Command::Compute(call) => {
             call.run_command(output, branches::run_compute_command)

@@ -31,18 +31,18 @@ const COMPARISON_COUNT_MAX: usize = 32;
 const TENANT_COMPARISON_COUNT_MAX: usize = 4;
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(90);
 
-/// The tenant of each comparison that this process runs.
+/// The tenant of each comparison and undo that this process runs.
 static RUNNING: Mutex<Vec<TenantId>> = Mutex::new(Vec::new());
 
-struct Permit(TenantId);
+pub struct Permit(TenantId);
 
 impl Permit {
-    fn acquire(tenant: TenantId) -> Result<Self> {
+    pub fn acquire(tenant: TenantId) -> Result<Self> {
         let mut running = RUNNING.lock();
         let tenant_count = running.iter().filter(|other| **other == tenant).count();
         if running.len() >= COMPARISON_COUNT_MAX || tenant_count >= TENANT_COMPARISON_COUNT_MAX {
             let message = format!(
-                "a controller runs {TENANT_COMPARISON_COUNT_MAX} comparisons per tenant and \
+                "a controller runs {TENANT_COMPARISON_COUNT_MAX} comparisons and undos per tenant and \
                  {COMPARISON_COUNT_MAX} in all; retry when one has ended"
             );
             return Err(Error::new(ErrorCode::LimitExceeded, message));
@@ -108,17 +108,7 @@ async fn compare_branches(
 ) -> Result<Response> {
     let (old_branch, new_branch) = (check_name(&body.old_branch)?, check_name(&body.new_branch)?);
     let database = body.database.as_deref().unwrap_or(DEFAULT_DATABASE);
-    if body
-        .tables
-        .iter()
-        .map(String::as_str)
-        .chain([database])
-        .any(|name| name.contains('\0'))
-    {
-        return Err(Error::new_invalid_value(
-            "a table or database name contains a NUL character",
-        ));
-    }
+    check_sql_names(database, &body.tables)?;
     let tenant = controller.get_current_tenant(&path.tenant).await?;
     let permit = Permit::acquire(tenant.id)?;
     let prepare = async {
@@ -134,11 +124,31 @@ async fn compare_branches(
                 "the branches did not answer within {PREPARATION_TIMEOUT:?}"
             ))
         })??;
+    Ok(stream_entries(permit, |output| {
+        comparison.write_differences(output)
+    }))
+}
+
+pub fn check_sql_names(database: &str, tables: &[String]) -> Result<()> {
+    if database.contains('\0') || tables.iter().any(|name| name.contains('\0')) {
+        return Err(Error::new_invalid_value(
+            "a table or database name contains a NUL character",
+        ));
+    }
+    Ok(())
+}
+
+/// Responds with the JSON lines of `write_entries`, which is cancelled if the client disconnects.
+pub fn stream_entries<F>(permit: Permit, write_entries: impl FnOnce(Output) -> F) -> Response
+where
+    F: Future<Output = ()> + Send + 'static,
+{
     let (output, mut receiver) = Output::create_channel();
     let closed = output.wait_until_closed();
+    let write = write_entries(output);
     tokio::spawn(async move {
         tokio::select! {
-            () = comparison.write_differences(output) => {}
+            () = write => {}
             () = closed => {}
         }
         drop(permit);
@@ -148,9 +158,9 @@ async fn compare_branches(
             .poll_recv(context)
             .map(|chunk| chunk.map(Ok::<_, Infallible>))
     });
-    Ok((
+    (
         [(CONTENT_TYPE, "application/x-ndjson")],
         axum::body::Body::from_stream(chunks),
     )
-        .into_response())
+        .into_response()
 }

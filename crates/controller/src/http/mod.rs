@@ -8,6 +8,7 @@ mod extract;
 mod history;
 mod nodes;
 mod tenants;
+mod undo;
 
 use crate::{
     Controller,
@@ -94,6 +95,7 @@ fn build_router(controller: Arc<Controller>) -> axum::Router {
         .merge(branches::build_routes())
         .merge(history::build_routes())
         .merge(diff::build_routes())
+        .merge(undo::build_routes())
         .merge(nodes::build_routes())
         .route_layer(middleware::from_fn_with_state(
             controller.clone(),

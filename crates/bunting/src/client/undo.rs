@@ -1,0 +1,232 @@
+//! `bunting undo`.
+
+use std::io::Write;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use api::{ErrorCode, RowChangeKind, UndoEntry, UndoMode, UndoProgress, UndoResult, UndoTable};
+use reqwest::Method;
+
+use super::Service;
+use super::diff::{format_values, read_lines};
+use crate::output::{Output, PrintedError, escape_controls, format_table};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("selection").required(true))]
+pub struct UndoOptions {
+    tenant: String,
+    #[arg(long, default_value = api::DEFAULT_BRANCH)]
+    branch: String,
+    /// [default: app]
+    #[arg(long)]
+    database: Option<String>,
+    /// Reverse these commits, each named by its LSN in `bunting history`
+    #[arg(long = "commit", value_name = "LSN", num_args = 1.., value_delimiter = ',', group = "selection")]
+    commits: Vec<String>,
+    /// Reverse the commits stamped after this time
+    #[arg(long, value_name = "TIME", group = "selection")]
+    since: Option<String>,
+    /// Reverse no commit stamped after this time [default: now]
+    #[arg(long, value_name = "TIME", conflicts_with = "commits")]
+    until: Option<String>,
+    /// Reverse only this table's changes; may be repeated [default: every changed table]
+    #[arg(long = "table", value_name = "TABLE")]
+    tables: Vec<String>,
+    /// Reverse only this kind of row change
+    #[arg(long, value_name = "KIND", ignore_case = true)]
+    only: Option<Kind>,
+    /// Also reverse an update of a row that was written again, unless the same columns changed
+    #[arg(long)]
+    merge_columns: bool,
+    /// Reverse the rows that do not conflict, except those that depend on a skipped row
+    #[arg(long)]
+    skip_conflicts: bool,
+    /// Reverse the commits in one transaction [default: only report what that would do]
+    #[arg(long)]
+    apply: bool,
+    /// Print that transaction as a script for psql
+    #[arg(long, conflicts_with = "apply")]
+    sql: bool,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Kind {
+    Delete,
+    Update,
+    Insert,
+}
+
+#[derive(serde::Serialize)]
+struct JsonResult<'a> {
+    #[serde(flatten)]
+    result: &'a UndoResult,
+    #[serde(skip_serializing_if = "String::is_empty")]
+    sql: String,
+}
+
+pub async fn undo_commits(
+    service: &Service,
+    options: UndoOptions,
+    output: Output,
+) -> anyhow::Result<()> {
+    let mode = if options.apply {
+        UndoMode::Apply
+    } else if options.sql {
+        UndoMode::Sql
+    } else {
+        UndoMode::Preview
+    };
+    let request = api::Undo {
+        branch: Some(options.branch),
+        database: options.database,
+        commits: options.commits,
+        since: options.since,
+        until: options.until,
+        tables: options.tables,
+        only: options.only.map(|kind| match kind {
+            Kind::Delete => RowChangeKind::Delete,
+            Kind::Update => RowChangeKind::Update,
+            Kind::Insert => RowChangeKind::Insert,
+        }),
+        merge_columns: options.merge_columns,
+        skip_conflicts: options.skip_conflicts,
+        mode,
+    };
+    let path = ["tenants", &options.tenant, "undo"];
+    let mut response = service.open_stream(Method::POST, &path, &request).await?;
+    let (mut pending, mut sql, mut last_progress) = (Vec::new(), String::new(), None);
+    while let Some(lines) = read_lines(&mut response, &mut pending).await {
+        for entry in serde_json::Deserializer::from_slice(&lines).into_iter() {
+            match entry.context("the response is not that of an undo")? {
+                UndoEntry::Progress(progress) => print_progress(progress, &mut last_progress),
+                UndoEntry::Sql(text) if output.is_json => sql += &text,
+                UndoEntry::Sql(text) => std::io::stdout().write_all(text.as_bytes())?,
+                UndoEntry::Result(result) => return print_result(result, sql, mode, output),
+                UndoEntry::Error(error) => return Err(error.into()),
+            }
+        }
+    }
+    let mut message = "the connection ended before the undo's result".to_owned();
+    if mode == UndoMode::Apply {
+        message += "; the undo is either complete or absent, and is safe to repeat with the same \
+            commits or absolute times";
+    }
+    Err(ErrorCode::Unavailable.with_message(message).into())
+}
+
+/// `last_progress` is the step and the time of the last printed line.
+fn print_progress(progress: UndoProgress, last_progress: &mut Option<(String, Instant)>) {
+    let UndoProgress { step, row_count } = progress;
+    let is_due = |(last_step, time): &(String, Instant)| {
+        *last_step != step || time.elapsed() >= PROGRESS_INTERVAL
+    };
+    if last_progress.as_ref().is_none_or(is_due) {
+        match row_count {
+            0 => eprintln!("{}", escape_controls(&step)),
+            _ => eprintln!(
+                "{}: {} rows",
+                escape_controls(&step),
+                indicatif::HumanCount(row_count)
+            ),
+        }
+        *last_progress = Some((step, Instant::now()));
+    }
+}
+
+fn print_result(
+    result: UndoResult,
+    sql: String,
+    mode: UndoMode,
+    output: Output,
+) -> anyhow::Result<()> {
+    if mode == UndoMode::Sql && !output.is_json {
+        eprintln!("{}", format_result(&result, mode));
+    } else {
+        let json = JsonResult {
+            result: &result,
+            sql,
+        };
+        output.print_result(&json, || format_result(&result, mode))?;
+    }
+    match result.error {
+        Some(error) if output.is_json => Err(anyhow::Error::new(error).context(PrintedError)),
+        Some(error) => Err(error.into()),
+        None => Ok(()),
+    }
+}
+
+fn format_result(result: &UndoResult, mode: UndoMode) -> String {
+    let mut text = format!("Commits: {}", result.commit_count);
+    if let (Some(since), Some(until)) = (&result.since, &result.until) {
+        text += &format!(" (--since {since} --until {until})");
+    }
+    text += "\n";
+    let format_lines = |lines: &[String]| {
+        lines
+            .iter()
+            .map(|line| escape_controls(line) + "\n")
+            .collect::<String>()
+    };
+    let conflicts: Vec<_> = result
+        .conflicts
+        .iter()
+        .map(|conflict| {
+            format!(
+                "{} {}: {}",
+                conflict.table,
+                format_values(&conflict.key),
+                conflict.reason
+            )
+        })
+        .collect();
+    let conflicts_title = format!(
+        "Conflicts ({} of {})",
+        conflicts.len(),
+        result.conflict_count
+    );
+    for (title, body) in [
+        ("Schema changes", format_lines(&result.schema_changes)),
+        ("Row changes", format_counts(&result.tables)),
+        (
+            "Schema changes that are not reversed",
+            format_lines(&result.left_out_schema_changes),
+        ),
+        (
+            "Row changes that --table or --only leaves out",
+            format_counts(&result.left_out),
+        ),
+        (&conflicts_title, format_lines(&conflicts)),
+    ] {
+        if !body.is_empty() {
+            text += &format!("\n{title}:\n{body}");
+        }
+    }
+    if result.error.is_some() {
+        text
+    } else if result.tables.is_empty() && result.schema_changes.is_empty() {
+        text + "\nThere is nothing to reverse."
+    } else if result.is_applied {
+        text + "\nApplied."
+    } else if mode == UndoMode::Sql {
+        text + "\nNothing was changed. The script makes these changes."
+    } else {
+        text + "\nNothing was changed. Add --apply to make these changes."
+    }
+}
+
+fn format_counts(tables: &[UndoTable]) -> String {
+    if tables.is_empty() {
+        return String::new();
+    }
+    let rows = tables.iter().map(|table| {
+        [
+            escape_controls(&table.table),
+            table.inserted.to_string(),
+            table.updated.to_string(),
+            table.deleted.to_string(),
+        ]
+    });
+    format_table(["TABLE", "INSERT", "UPDATE", "DELETE"], rows)
+}

@@ -1,0 +1,86 @@
+//! The reversal of commits.
+
+use super::{
+    Routes, State,
+    diff::{Permit, check_sql_names, stream_entries},
+    extract::{Body, TenantPath, check_branch_name},
+};
+use crate::{
+    error::{Error, Result},
+    undo::Undo,
+};
+use api::{UndoEntry, time::parse_time};
+use axum::response::Response;
+use rpc::{changes::CommitSelection, compute::DEFAULT_DATABASE};
+use types::{Lsn, Timestamp};
+use utoipa_axum::routes;
+
+pub fn build_routes() -> Routes {
+    Routes::new().routes(routes!(undo_commits))
+}
+
+/// Reverse some commits and keep all others, or report what that would do
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/undo", params(TenantPath), request_body = api::Undo,
+    responses((status = OK, body = api::UndoEntry, content_type = "application/x-ndjson")))]
+async fn undo_commits(
+    controller: State,
+    path: TenantPath,
+    Body(body): Body<api::Undo>,
+) -> Result<Response> {
+    let branch_name = check_branch_name(body.branch.as_deref())?;
+    let database = body.database.as_deref().unwrap_or(DEFAULT_DATABASE);
+    check_sql_names(database, &body.tables)?;
+    let selection = parse_selection(&body, controller.start_request_clock().await.received_at)?;
+    let tenant = controller.get_current_tenant(&path.tenant).await?;
+    let permit = Permit::acquire(tenant.id)?;
+    let undo = Undo {
+        controller: controller.0,
+        branch: tenant.find_live_branch(&branch_name)?.id,
+        tenant,
+        database: database.to_owned(),
+        selection,
+        options: pg_diff::undo::Options {
+            tables: body.tables,
+            only: body.only,
+            merges_columns: body.merge_columns,
+            skips_conflicts: body.skip_conflicts,
+        },
+        mode: body.mode,
+    };
+    Ok(stream_entries(permit, |mut output| async move {
+        let last_entry = match undo.reverse_commits(&mut output).await {
+            Ok(result) => UndoEntry::Result(result),
+            Err(error) => UndoEntry::Error(error.0),
+        };
+        // The client may have disconnected.
+        let _ = output.write_last_entry(&last_entry).await;
+    }))
+}
+
+fn parse_selection(body: &api::Undo, now: Timestamp) -> Result<CommitSelection> {
+    match (&body.commits[..], &body.since, &body.until) {
+        ([_, ..], None, None) => {
+            let parse_lsn = |text: &String| text.trim().parse().map_err(Error::new_invalid_value);
+            let mut lsns = body
+                .commits
+                .iter()
+                .map(parse_lsn)
+                .collect::<Result<Vec<Lsn>>>()?;
+            lsns.sort_unstable();
+            lsns.dedup();
+            Ok(CommitSelection::Commits(lsns))
+        }
+        ([], Some(since), until) => {
+            let since = parse_time(since, now)?;
+            let until = parse_time(until.as_deref().unwrap_or("now"), now)?.min(now);
+            if since > until {
+                let message = format!("since ({since}) is later than until ({until})");
+                return Err(Error::new_invalid_value(message));
+            }
+            Ok(CommitSelection::Period { since, until })
+        }
+        _ => Err(Error::new_invalid_value(
+            "an undo needs either commits, or since with an optional until",
+        )),
+    }
+}

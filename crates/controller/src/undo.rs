@@ -1,0 +1,247 @@
+//! Runs an undo: finds the commits, starts the computes that the engine reads, and runs the engine.
+
+use crate::{
+    Controller,
+    error::{Error, Result},
+    service_sessions::ServiceDatabase,
+};
+use api::{ErrorCode, UndoMode, UndoResult};
+use catalog::TenantRecord;
+use parking_lot::Mutex;
+use pg_diff::{
+    Output, Session,
+    undo::{Options, Plan, SETUP_SQL, Snapshots, Step},
+};
+use rpc::{
+    changes::{ChangeQuery, Commit, CommitSelection},
+    ingress::ServiceSetup,
+};
+use std::{collections::HashMap, sync::Arc};
+use tokio::sync::OnceCell;
+use types::{BranchId, Lsn, Timestamp};
+
+/// Each step starts two snapshot computes.
+const STEP_COUNT_MAX: usize = 100;
+/// The engine reads one step after another, so older snapshot computes are stopped.
+const IDLE_SNAPSHOT_COUNT_MAX: usize = 4;
+/// Belongs to the superuser, so it exists at every LSN.
+const MAINTENANCE_DATABASE: &str = "postgres";
+
+pub struct Undo {
+    pub controller: Arc<Controller>,
+    pub tenant: Arc<TenantRecord>,
+    pub branch: BranchId,
+    pub database: String,
+    pub selection: CommitSelection,
+    pub options: Options,
+    pub mode: UndoMode,
+}
+
+/// Starts each snapshot compute at its first use.
+struct SnapshotComputes<'a> {
+    undo: &'a Undo,
+    databases: Mutex<Vec<(Lsn, Arc<OnceCell<ServiceDatabase>>)>>,
+}
+
+impl Snapshots for SnapshotComputes<'_> {
+    async fn open_session(&self, lsn: Lsn) -> pg_diff::Result<Session> {
+        let cell = {
+            let mut databases = self.databases.lock();
+            let entry = databases.extract_if(.., |entry| entry.0 == lsn).next();
+            let cell = entry.map(|(_, cell)| cell).unwrap_or_default();
+            databases.insert(0, (lsn, cell.clone()));
+            databases.truncate(IDLE_SNAPSHOT_COUNT_MAX);
+            cell
+        };
+        let start = || self.undo.open_snapshot(lsn, &self.undo.database, "");
+        let open = async { cell.get_or_try_init(start).await?.open_session().await };
+        open.await.map_err(|error| error.0)
+    }
+}
+
+impl Undo {
+    pub async fn reverse_commits(&self, output: &mut Output) -> Result<UndoResult> {
+        output.report_progress("finding the commits", 0);
+        let query = ChangeQuery {
+            selection: self.selection.clone(),
+            relations: None,
+        };
+        let branch = self.tenant.get_live_branch(self.branch)?;
+        let changes = self.controller.resolve_changes(&self.tenant, branch, query);
+        let (changes, target) = tokio::try_join!(changes, async { Ok(self.open_target().await) })?;
+        let first_time = changes.commits.iter().map(|commit| commit.time).min();
+        let result = match target {
+            Ok(target) => self.run_engine(changes.commits, target, output).await,
+            Err(error) => Err(self.explain_missing_database(&changes.commits, error).await),
+        };
+        result.map_err(|mut error| {
+            if let (ErrorCode::Irreversible, Some(time)) = (error.0.code, first_time) {
+                error.0.message += &format_restore_commands(&self.tenant.name, &branch.name, time);
+            }
+            error
+        })
+    }
+
+    async fn run_engine(
+        &self,
+        commits: Vec<Commit>,
+        target: Session,
+        output: &mut Output,
+    ) -> Result<UndoResult> {
+        let commits = self.select_commits(commits, &target.list_databases().await?)?;
+        let commit_count = commits.len() as u64;
+        let snapshots = SnapshotComputes {
+            undo: self,
+            databases: Mutex::default(),
+        };
+        let steps = group_into_steps(commits)?;
+        let plan = Plan::read(&snapshots, steps, self.options.clone(), output).await?;
+        drop(snapshots);
+        let mut result = plan.execute(target, self.mode, output).await?;
+        result.commit_count = commit_count;
+        if let CommitSelection::Period { since, until } = self.selection {
+            (result.since, result.until) = (Some(since.to_string()), Some(until.to_string()));
+        }
+        if result.conflict_count > 0 && !self.options.skips_conflicts {
+            result.error = Some(ErrorCode::Conflict.with_message(format!(
+                "the undo has changed nothing, because its conflict count is {}; \
+                 --skip-conflicts reverses the other rows",
+                result.conflict_count
+            )));
+        }
+        Ok(result)
+    }
+
+    /// Opens the session of the undo's transaction. Unless that commits, it runs on a snapshot
+    /// compute of the branch's head, so that it locks nothing on the branch.
+    async fn open_target(&self) -> Result<Session> {
+        let Self {
+            controller, tenant, ..
+        } = self;
+        if self.mode != UndoMode::Preview {
+            let setup = build_setup(&self.database, SETUP_SQL);
+            let live = controller
+                .open_live_database(tenant, self.branch, &setup)
+                .await?;
+            if self.mode == UndoMode::Apply {
+                return live.open_session().await;
+            }
+        }
+        let head = controller
+            .reach_head(tenant, tenant.get_live_branch(self.branch)?)
+            .await?;
+        let snapshot = self
+            .open_snapshot(head.position.lsn, &self.database, SETUP_SQL)
+            .await?;
+        snapshot.open_session().await
+    }
+
+    async fn open_snapshot(
+        &self,
+        lsn: Lsn,
+        database: &str,
+        statements: &str,
+    ) -> Result<ServiceDatabase> {
+        let setup = build_setup(database, statements);
+        self.controller
+            .open_snapshot_database(&self.tenant, self.branch, lsn, &setup)
+            .await
+    }
+
+    /// Removes the rows of other databases. Their commits remain if they may have changed a shared
+    /// catalog, and so do their positions, which keep a period in one step.
+    fn select_commits(
+        &self,
+        mut commits: Vec<Commit>,
+        databases: &HashMap<u32, String>,
+    ) -> Result<Vec<Commit>> {
+        let is_selected = |id: u32| databases.get(&id) == Some(&self.database);
+        for commit in &mut commits {
+            let mut ids = commit.changes.iter().map(|change| change.relation.database);
+            if let CommitSelection::Commits(_) = self.selection
+                && let Some(id) = ids.find(|id| *id != 0 && !is_selected(*id))
+            {
+                let lsn = commit.after;
+                return Err(match databases.get(&id) {
+                    Some(name) => Error::new_invalid_value(format!(
+                        "commit {lsn} changed database {name:?}, not {:?}; pass --database",
+                        self.database
+                    )),
+                    None => Error::new(
+                        ErrorCode::Irreversible,
+                        format!("commit {lsn} changed a database that has been dropped since"),
+                    ),
+                });
+            }
+            commit
+                .changes
+                .retain(|change| is_selected(change.relation.database));
+            commit
+                .created_relations
+                .retain(|file| is_selected(file.database));
+            commit
+                .dropped_relations
+                .retain(|file| is_selected(file.database));
+        }
+        Ok(commits)
+    }
+
+    /// Returns `error`, unless it reports a database that existed before the first of `commits`.
+    async fn explain_missing_database(&self, commits: &[Commit], error: Error) -> Error {
+        let (ErrorCode::NotFound, Some(first)) = (error.0.code, commits.first()) else {
+            return error;
+        };
+        let list_databases = async {
+            let snapshot = self
+                .open_snapshot(first.before, MAINTENANCE_DATABASE, "")
+                .await?;
+            Result::Ok(snapshot.open_session().await?.list_databases().await?)
+        };
+        match list_databases.await {
+            Ok(databases) if databases.values().any(|name| *name == self.database) => Error::new(
+                ErrorCode::Irreversible,
+                format!("undo cannot reverse: drop database {}", self.database),
+            ),
+            Ok(_) => error,
+            Err(error) => error,
+        }
+    }
+}
+
+fn build_setup(database: &str, statements: &str) -> ServiceSetup {
+    ServiceSetup {
+        database: database.to_owned(),
+        statements: statements.to_owned(),
+    }
+}
+
+fn group_into_steps(commits: Vec<Commit>) -> Result<Vec<Step>> {
+    let groups = commits.chunk_by(|earlier, later| earlier.after == later.previous);
+    let steps: Vec<_> = groups
+        .map(|group| Step {
+            before: group[0].before,
+            after: group[group.len() - 1].after,
+            has_catalog_changes: group.iter().any(|commit| commit.has_catalog_changes),
+            rows: Vec::new(),
+        })
+        .collect();
+    if steps.len() > STEP_COUNT_MAX {
+        let message = format!(
+            "the commits form {} groups with other commits between them, and the limit is \
+             {STEP_COUNT_MAX}; name a period with --since, --until and --table instead",
+            steps.len()
+        );
+        return Err(Error::new(ErrorCode::LimitExceeded, message));
+    }
+    Ok(steps)
+}
+
+fn format_restore_commands(tenant: &str, branch: &str, first_commit_time: Timestamp) -> String {
+    let time = Timestamp(first_commit_time.0 - 1);
+    let name = format!("before-{}", crate::fork::format_compact_time(time));
+    format!(
+        "\nThese commands return the whole branch to the instant before the commits, without any \
+         later commit:\n  bunting restore {tenant} --from {branch} --at {time} --name {name}\n  \
+         bunting branch promote {tenant} {name} --replace {branch}"
+    )
+}
