@@ -20,13 +20,12 @@ use rpc::{
 };
 use std::{
     collections::HashMap,
-    io,
+    convert::Infallible,
     path::PathBuf,
     sync::{Arc, Weak},
     time::Duration,
 };
-use tokio::sync::OnceCell;
-use tokio_util::task::AbortOnDropHandle;
+use tokio::{io::unix::AsyncFd, sync::OnceCell};
 use types::ComputeSpec;
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
@@ -42,7 +41,6 @@ pub struct Snapshot(OnceCell<SnapshotServer>);
 /// Dropping it kills the processes.
 struct SnapshotServer {
     _postmaster: Process,
-    _tasks: [AbortOnDropHandle<io::Result<()>>; 2],
     directory: Arc<DataDirectory>,
 }
 
@@ -105,51 +103,43 @@ impl SnapshotServer {
             .context("cannot configure PostgreSQL")?;
         directory.write_file("postgresql.auto.conf", "autovacuum = off\n")?;
         let control_groups = limit_resources(host, spec, &mut command);
-        let tasks = [
-            tokio::spawn(discard_wal(channel)),
-            tokio::spawn(track_page_shards(
-                host.clone(),
-                spec.clone(),
-                prepared.storage,
-            )),
-        ];
-        let tasks = tasks.map(AbortOnDropHandle::new);
+        let wakeup = register_descriptor(channel.get_wakeup_descriptor().try_clone_to_owned()?)?;
         let (postmaster, pipe) = host.launcher.launch_process(command).await?;
         let output = Arc::new(ServerLog::start(pipe));
-        tokio::spawn(release_after_exit(
-            output.clone(),
-            (directory.clone(), control_groups),
-        ));
+        let serve_pages = track_page_shards(host.clone(), spec.clone(), prepared.storage);
+        // The directory, its user ID and the control groups must outlive every process.
+        let (server_log, resources) = (output.clone(), (directory.clone(), control_groups));
+        tokio::spawn(async move {
+            let active_count = metrics::gauge!("bunting_compute_snapshots_active");
+            active_count.increment(1);
+            tokio::select! {
+                () = server_log.wait_until_closed() => {}
+                () = discard_wal(channel, wakeup) => {}
+                never = serve_pages => match never {},
+            }
+            drop(resources);
+            active_count.decrement(1);
+        });
         output.wait_until_ready().await?;
         tracing::info!(pid = postmaster.get_id(), total_time = ?start_time.elapsed(), "started");
         Ok(Self {
             _postmaster: postmaster,
-            _tasks: tasks,
             directory,
         })
     }
 }
 
-/// The directory, its user ID and the control groups must outlive every process of the server.
-async fn release_after_exit(
-    output: Arc<ServerLog>,
-    resources: (Arc<DataDirectory>, ControlGroups),
-) {
-    let active_count = metrics::gauge!("bunting_compute_snapshots_active");
-    active_count.increment(1);
-    output.wait_until_closed().await;
-    drop(resources);
-    active_count.decrement(1);
-}
-
 /// Reports all WAL as durable as soon as PostgreSQL has written it.
-async fn discard_wal(channel: HostEnd) -> io::Result<()> {
-    let wakeup = register_descriptor(channel.get_wakeup_descriptor().try_clone_to_owned()?)?;
+async fn discard_wal(channel: HostEnd, wakeup: AsyncFd<OwnedFd>) {
     loop {
         channel.arm_wakeup();
         channel.read_wal(usize::MAX, |_| {});
         channel.set_durable_lsn(channel.get_published_lsn());
-        wakeup.readable().await?.clear_ready();
+        // This fails only while the runtime shuts down.
+        let Ok(mut readiness) = wakeup.readable().await else {
+            return;
+        };
+        readiness.clear_ready();
     }
 }
 
@@ -158,7 +148,7 @@ async fn track_page_shards(
     host: Arc<Host>,
     mut spec: ComputeSpec,
     storage: ComputeStorage,
-) -> io::Result<()> {
+) -> Infallible {
     loop {
         storage.wait_for_page_failure().await;
         let request = GetComputeSpec {
