@@ -60,7 +60,7 @@ pub enum UndoEntry {
     Progress(UndoProgress),
     /// The next part of the script.
     Sql(String),
-    Result(UndoResult),
+    Result(Box<UndoResult>),
     Error(ApiError),
 }
 

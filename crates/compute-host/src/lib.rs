@@ -18,8 +18,8 @@ mod server;
 mod service;
 mod service_sessions;
 mod sharing;
-mod stops;
 mod snapshot;
+mod stops;
 mod template;
 mod verifiers;
 

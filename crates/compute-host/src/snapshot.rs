@@ -5,7 +5,7 @@
 
 use crate::{
     host::Host,
-    postgres::{ControlGroups, DataDirectory, Process, ServerLog},
+    postgres::{DataDirectory, Process, ServerLog},
     readiness::register_descriptor,
     server::{create_command, create_directory, limit_resources},
 };
@@ -21,6 +21,7 @@ use rpc::{
 use std::{
     collections::HashMap,
     convert::Infallible,
+    os::fd::OwnedFd,
     path::PathBuf,
     sync::{Arc, Weak},
     time::Duration,

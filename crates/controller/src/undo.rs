@@ -85,7 +85,7 @@ impl Undo {
     async fn run_engine(
         &self,
         commits: Vec<Commit>,
-        target: Session,
+        (target, head): (Session, Lsn),
         output: &mut Output,
     ) -> Result<UndoResult> {
         let commits = self.select_commits(commits, &target.list_databases().await?)?;
@@ -95,45 +95,37 @@ impl Undo {
             databases: Mutex::default(),
         };
         let steps = group_into_steps(commits)?;
-        let plan = Plan::read(&snapshots, steps, self.options.clone(), output).await?;
+        let plan = Plan::read(&snapshots, steps, head, self.options.clone(), output).await?;
         drop(snapshots);
         let mut result = plan.execute(target, self.mode, output).await?;
         result.commit_count = commit_count;
         if let CommitSelection::Period { since, until } = self.selection {
             (result.since, result.until) = (Some(since.to_string()), Some(until.to_string()));
         }
-        if result.conflict_count > 0 && !self.options.skips_conflicts {
-            result.error = Some(ErrorCode::Conflict.with_message(format!(
-                "the undo has changed nothing, because its conflict count is {}; \
-                 --skip-conflicts reverses the other rows",
-                result.conflict_count
-            )));
-        }
         Ok(result)
     }
 
     /// Opens the session of the undo's transaction. Unless that commits, it runs on a snapshot
-    /// compute of the branch's head, so that it locks nothing on the branch.
-    async fn open_target(&self) -> Result<Session> {
-        let Self {
-            controller, tenant, ..
-        } = self;
+    /// compute of the branch's head, so that it locks nothing on the branch. Also returns that head.
+    async fn open_target(&self) -> Result<(Session, Lsn)> {
+        let (controller, tenant) = (&self.controller, &self.tenant);
+        let mut live = None;
+        // A script needs the set-up on the branch too.
         if self.mode != UndoMode::Preview {
             let setup = build_setup(&self.database, SETUP_SQL);
-            let live = controller
-                .open_live_database(tenant, self.branch, &setup)
-                .await?;
-            if self.mode == UndoMode::Apply {
-                return live.open_session().await;
-            }
+            live = Some(
+                controller
+                    .open_live_database(tenant, self.branch, &setup)
+                    .await?,
+            );
         }
-        let head = controller
-            .reach_head(tenant, tenant.get_live_branch(self.branch)?)
-            .await?;
-        let snapshot = self
-            .open_snapshot(head.position.lsn, &self.database, SETUP_SQL)
-            .await?;
-        snapshot.open_session().await
+        let head = controller.reach_head(tenant, tenant.get_live_branch(self.branch)?);
+        let head = head.await?.position.lsn;
+        let database = match live {
+            Some(live) if self.mode == UndoMode::Apply => live,
+            _ => self.open_snapshot(head, &self.database, SETUP_SQL).await?,
+        };
+        Ok((database.open_session().await?, head))
     }
 
     async fn open_snapshot(
@@ -216,15 +208,21 @@ fn build_setup(database: &str, statements: &str) -> ServiceSetup {
 }
 
 fn group_into_steps(commits: Vec<Commit>) -> Result<Vec<Step>> {
-    let groups = commits.chunk_by(|earlier, later| earlier.after == later.previous);
-    let steps: Vec<_> = groups
-        .map(|group| Step {
-            before: group[0].before,
-            after: group[group.len() - 1].after,
-            has_catalog_changes: group.iter().any(|commit| commit.has_catalog_changes),
-            rows: Vec::new(),
-        })
-        .collect();
+    let mut steps: Vec<Step> = Vec::new();
+    for commit in commits {
+        let mut step = steps
+            .pop_if(|step| step.after == commit.previous)
+            .unwrap_or(Step {
+                before: commit.before,
+                after: commit.after,
+                has_catalog_changes: false,
+                commits: Vec::new(),
+            });
+        step.after = commit.after;
+        step.has_catalog_changes |= commit.has_catalog_changes;
+        step.commits.push(commit);
+        steps.push(step);
+    }
     if steps.len() > STEP_COUNT_MAX {
         let message = format!(
             "the commits form {} groups with other commits between them, and the limit is \

@@ -36,14 +36,6 @@ impl Output {
         async move { sender.closed().await }
     }
 
-    /// Sends an undo's progress at once, or not at all if the receiver is behind.
-    pub fn report_progress(&self, step: &str, row_count: u64) {
-        let step = step.to_owned();
-        let entry = api::UndoEntry::Progress(api::UndoProgress { step, row_count });
-        let line = serde_json::to_string(&entry).expect("an entry must serialize") + "\n";
-        let _ = self.sender.try_send(line.into());
-    }
-
     pub(crate) async fn send_entry(&mut self, entry: &(impl Serialize + Sync)) -> Result<()> {
         serde_json::to_writer(&mut self.buffer, entry).expect("an entry must serialize");
         self.buffer.push(b'\n');

@@ -103,7 +103,7 @@ pub async fn undo_commits(
                 UndoEntry::Progress(progress) => print_progress(progress, &mut last_progress),
                 UndoEntry::Sql(text) if output.is_json => sql += &text,
                 UndoEntry::Sql(text) => std::io::stdout().write_all(text.as_bytes())?,
-                UndoEntry::Result(result) => return print_result(result, sql, mode, output),
+                UndoEntry::Result(result) => return print_result(*result, sql, mode, output),
                 UndoEntry::Error(error) => return Err(error.into()),
             }
         }
@@ -163,6 +163,12 @@ fn format_result(result: &UndoResult, mode: UndoMode) -> String {
         text += &format!(" (--since {since} --until {until})");
     }
     text += "\n";
+    if result.already_reversed_row_count > 0 {
+        text += &format!(
+            "Rows that an earlier undo has reversed: {}\n",
+            result.already_reversed_row_count
+        );
+    }
     let format_lines = |lines: &[String]| {
         lines
             .iter()

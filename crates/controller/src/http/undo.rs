@@ -49,7 +49,7 @@ async fn undo_commits(
     };
     Ok(stream_entries(permit, |mut output| async move {
         let last_entry = match undo.reverse_commits(&mut output).await {
-            Ok(result) => UndoEntry::Result(result),
+            Ok(result) => UndoEntry::Result(result.into()),
             Err(error) => UndoEntry::Error(error.0),
         };
         // The client may have disconnected.
