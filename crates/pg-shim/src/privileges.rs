@@ -118,6 +118,9 @@ unsafe extern "C" fn check_object_access(
 ) {
     // SAFETY: PostgreSQL calls the hook inside a transaction. A rename is not yet visible then.
     unsafe {
+        if access == OAT_FUNCTION_EXECUTE {
+            crate::commit::record_function_call(object);
+        }
         let report = match (access, catalog) {
             // Also for a superuser, because the page service cannot ingest the record.
             (OAT_POST_CREATE, PG_TABLESPACE_OID) => return TABLESPACE_CREATION.raise_error(),

@@ -31,6 +31,7 @@ unsafe extern "C" fn process_utility(
     destination: Pointer,
     completion: Pointer,
 ) {
+    crate::commit::record_utility_command();
     // SAFETY: the arguments are PostgreSQL's.
     unsafe {
         let adds_members = service_role::check_command(statement.utility_statement, context);

@@ -74,6 +74,28 @@ async fn held_replies_arrive_once_the_commit_is_durable() {
     let cases = [
         ("SELECT value FROM counters WHERE id = 1", "5", true),
         (READ_HOT_ROW, "0", true),
+        ("SELECT value FROM counters WHERE id = 2", "0", false),
+        (
+            "SELECT value + 1 FROM counter_view WHERE key = 2 LIMIT 1",
+            "1",
+            false,
+        ),
+        ("SELECT value FROM counters WHERE id = 0", "", true),
+        (
+            "SELECT value FROM counters WHERE id IN (1, 2) AND value = 0",
+            "0",
+            true,
+        ),
+        (
+            "SELECT value, pg_current_snapshot() FROM counters WHERE id = 2",
+            "0",
+            true,
+        ),
+        (
+            "SELECT (SELECT sum(value) FROM counters), value FROM counters WHERE id = 2",
+            "5",
+            true,
+        ),
         ("SELECT id FROM counters WHERE value = 0 LIMIT 1", "2", true),
         (
             "SELECT 1 / (value - 5) FROM counters WHERE id = 1",
@@ -153,7 +175,17 @@ async fn commit_without_logged_changes_waits_for_the_quorum() {
 #[tokio::test(flavor = "multi_thread")]
 async fn locks_are_kept_where_early_release_does_not_apply() {
     const UPDATE: &str = "UPDATE counters SET value = value + 1 WHERE id = 1";
-    let cases = [("false", UPDATE.to_owned())];
+    let cases = [
+        ("false", UPDATE.to_owned()),
+        (
+            "true",
+            format!("{UPDATE}; CREATE TABLE IF NOT EXISTS created ()"),
+        ),
+        (
+            "true",
+            format!("DO 'BEGIN {UPDATE}; EXCEPTION WHEN OTHERS THEN NULL; END'"),
+        ),
+    ];
     let cluster = TestCluster::start().await;
     let checks = cases
         .iter()

@@ -540,6 +540,7 @@ pub const STATUS_OK: u32 = 0;
 pub const WARNING: u32 = 19;
 pub const ERROR: u32 = 21;
 pub const FATAL: u32 = 22;
+pub const BTEqualStrategyNumber: u32 = 3;
 pub const InvalidBlockNumber: u32 = 4294967295;
 pub const LP_UNUSED: u32 = 0;
 pub const LP_NORMAL: u32 = 1;
@@ -631,6 +632,7 @@ pub const XLOG_GIST_PAGE_SPLIT: u32 = 48;
 pub const XLOG_GIST_PAGE_DELETE: u32 = 96;
 pub const XLOG_GIST_ASSIGN_LSN: u32 = 112;
 pub const BUFFER_LOCK_SHARE: u32 = 1;
+pub const BUFFER_LOCK_EXCLUSIVE: u32 = 2;
 pub const InvalidBucket: u32 = 4294967295;
 pub const LH_UNUSED_PAGE: u32 = 0;
 pub const LH_OVERFLOW_PAGE: u32 = 1;
@@ -701,6 +703,7 @@ pub const ACL_SELECT: u32 = 2;
 pub const ACL_UPDATE: u32 = 4;
 pub const ACL_DELETE: u32 = 8;
 pub const FirstLowInvalidHeapAttributeNumber: i32 = -7;
+pub const TTS_FLAG_EMPTY: u32 = 2;
 pub const RelationRelationId: u32 = 1259;
 pub const RELKIND_RELATION: u8 = 114u8;
 pub const RELKIND_INDEX: u8 = 105u8;
@@ -2243,6 +2246,12 @@ pub type ResourceReleaseCallback = ::std::option::Option<
         arg: *mut ffi::c_void,
     ),
 >;
+pub const RBM_NORMAL: ReadBufferMode = 0;
+pub const RBM_ZERO_AND_LOCK: ReadBufferMode = 1;
+pub const RBM_ZERO_AND_CLEANUP_LOCK: ReadBufferMode = 2;
+pub const RBM_ZERO_ON_ERROR: ReadBufferMode = 3;
+pub const RBM_NORMAL_NO_LOG: ReadBufferMode = 4;
+pub type ReadBufferMode = ffi::c_uint;
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct PrefetchBufferResult {
@@ -2941,6 +2950,13 @@ pub struct AlterSeqStmt {
     pub options: *mut List,
     pub for_identity: bool,
     pub missing_ok: bool,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct CreatedbStmt {
+    pub type_: NodeTag,
+    pub dbname: *mut ffi::c_char,
+    pub options: *mut List,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -5212,6 +5228,14 @@ pub struct MemoryContextData {
 }
 pub type ExecutorStart_hook_type =
     ::std::option::Option<unsafe extern "C" fn(queryDesc: *mut QueryDesc, eflags: ffi::c_int)>;
+pub type ExecutorRun_hook_type = ::std::option::Option<
+    unsafe extern "C" fn(
+        queryDesc: *mut QueryDesc,
+        direction: ScanDirection,
+        count: uint64,
+        execute_once: bool,
+    ),
+>;
 pub type sa_family_t = ffi::c_ushort;
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -5704,8 +5728,17 @@ unsafe extern "C" {
         recent_buffer: Buffer,
     ) -> bool;
     pub fn ReadBuffer(reln: Relation, blockNum: BlockNumber) -> Buffer;
+    pub fn ReadBufferWithoutRelcache(
+        rnode: RelFileNode,
+        forkNum: ForkNumber,
+        blockNum: BlockNumber,
+        mode: ReadBufferMode,
+        strategy: BufferAccessStrategy,
+        permanent: bool,
+    ) -> Buffer;
     pub fn ReleaseBuffer(buffer: Buffer);
     pub fn UnlockReleaseBuffer(buffer: Buffer);
+    pub fn MarkBufferDirty(buffer: Buffer);
     pub fn FlushOneBuffer(buffer: Buffer);
     pub fn BufferGetTag(
         buffer: Buffer,
@@ -5714,12 +5747,23 @@ unsafe extern "C" {
         blknum: *mut BlockNumber,
     );
     pub fn LockBuffer(buffer: Buffer, mode: ffi::c_int);
+    pub fn xactGetCommittedInvalidationMessages(
+        msgs: *mut *mut SharedInvalidationMessage,
+        RelcacheInitFileInval: *mut bool,
+    ) -> ffi::c_int;
     pub static mut synchronous_commit: ffi::c_int;
     pub fn GetTopTransactionId() -> TransactionId;
     pub fn GetTopTransactionIdIfAny() -> TransactionId;
     pub fn GetCurrentTransactionNestLevel() -> ffi::c_int;
+    pub fn CommandCounterIncrement();
     pub fn IsTransactionOrTransactionBlock() -> bool;
     pub fn RegisterXactCallback(callback: XactCallback, arg: *mut ffi::c_void);
+    pub fn xactGetCommittedChildren(ptr: *mut *mut TransactionId) -> ffi::c_int;
+    pub fn ExecFetchSlotHeapTuple(
+        slot: *mut TupleTableSlot,
+        materialize: bool,
+        shouldFree: *mut bool,
+    ) -> HeapTuple;
     pub fn GetCommandTagName(commandTag: CommandTag) -> *const ffi::c_char;
     pub static mut None_Receiver: *mut DestReceiver;
     pub fn SetConfigOption(
@@ -5753,8 +5797,10 @@ unsafe extern "C" {
         page: *mut ffi::c_char,
         page_std: bool,
     ) -> XLogRecPtr;
+    pub fn log_newpage_buffer(buffer: Buffer, page_std: bool) -> XLogRecPtr;
     pub static mut object_access_hook: object_access_hook_type;
     pub fn get_role_oid(rolename: *const ffi::c_char, missing_ok: bool) -> Oid;
+    pub fn get_database_oid(dbname: *const ffi::c_char, missing_ok: bool) -> Oid;
     pub fn CreateQueryDesc(
         plannedstmt: *mut PlannedStmt,
         sourceText: *const ffi::c_char,
@@ -5767,7 +5813,14 @@ unsafe extern "C" {
     ) -> *mut QueryDesc;
     pub fn FreeQueryDesc(qdesc: *mut QueryDesc);
     pub static mut ExecutorStart_hook: ExecutorStart_hook_type;
+    pub static mut ExecutorRun_hook: ExecutorRun_hook_type;
     pub fn standard_ExecutorStart(queryDesc: *mut QueryDesc, eflags: ffi::c_int);
+    pub fn standard_ExecutorRun(
+        queryDesc: *mut QueryDesc,
+        direction: ScanDirection,
+        count: uint64,
+        execute_once: bool,
+    );
     pub fn standard_ExecutorEnd(queryDesc: *mut QueryDesc);
     pub static mut ClientAuthentication_hook: ClientAuthentication_hook_type;
     pub static mut PqCommMethods: *const PQcommMethods;

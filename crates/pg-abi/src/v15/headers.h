@@ -48,6 +48,7 @@
 #include "catalog/pg_proc.h"
 #include "catalog/pg_tablespace.h"
 #include "catalog/storage_xlog.h"
+#include "commands/dbcommands.h"
 #include "commands/dbcommands_xlog.h"
 #include "commands/sequence.h"
 #include "executor/executor.h"

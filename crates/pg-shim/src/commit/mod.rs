@@ -11,6 +11,7 @@ use commit_channel::{MEMORY_VARIABLE, PostgresEnd, WAKEUP_VARIABLE};
 use std::sync::OnceLock;
 
 pub use activity::register_client;
+pub use early_release::{record_function_call, record_utility_command};
 pub use output::{hold_output, wait_for_lease};
 
 postgres_variables! {

@@ -159,5 +159,8 @@ async fn no_output_depends_on_a_commit_that_is_then_lost() {
         disclosures.join("\n\n")
     );
     // Without pending commits, only the few probes that commit or need the writer's locks are held.
-    assert!(held_count > answered_count, "{summary}");
+    assert!(
+        held_count > answered_count && answered_count > 0,
+        "{summary}"
+    );
 }

@@ -5,6 +5,7 @@
 //! Such a commit is *pending* until it is durable. This module decides which commits become pending.
 //! [`replies`] keeps every client from learning of them.
 
+mod key_lookup;
 mod registry;
 mod replies;
 
@@ -13,6 +14,7 @@ use commit_channel::{EARLY_RELEASE_VARIABLE, PostgresEnd};
 use registry::get_registry;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
+pub use key_lookup::{record_function_call, record_utility_command};
 pub use replies::{end_transaction, wait_for_pending_commits};
 
 /// This backend's transaction while its commit is pending, or zero.
@@ -21,6 +23,7 @@ static PENDING_XID: AtomicU32 = AtomicU32::new(0);
 pub fn install_hooks() {
     if std::env::var_os(EARLY_RELEASE_VARIABLE).is_some() {
         registry::create_registry();
+        key_lookup::install_hooks();
     }
 }
 
@@ -57,7 +60,10 @@ pub fn wait_for_commit(channel: &PostgresEnd, xid: u32, lsn: u64) {
     {
         registry.register_waiter(xid, waiter_index);
         while !channel.wait_once(waiter_index, lsn, None, || registry.is_contended(xid)) {}
-        if channel.get_durable_lsn() < lsn && registry.try_add_commit(xid, lsn) {
+        if channel.get_durable_lsn() < lsn
+            && key_lookup::is_commit_detectable()
+            && registry.try_add_commit(xid, lsn)
+        {
             PENDING_XID.store(xid, Relaxed);
             return;
         }

@@ -116,6 +116,12 @@ impl Registry {
         self.suspension_end.store(end, SeqCst);
     }
 
+    /// Returns the commit position of `xid`, unless it is known not to be pending.
+    pub fn find_commit_lsn(&self, xid: u32) -> Option<u64> {
+        let slot = self.get_slot(xid);
+        (slot.pending_xid.load(SeqCst) == xid).then(|| slot.commit_lsn.load(SeqCst))
+    }
+
     pub fn get_released_lsn(&self) -> u64 {
         self.released_lsn.load(SeqCst)
     }

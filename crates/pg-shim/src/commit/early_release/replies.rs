@@ -4,20 +4,13 @@
 //! position after it has computed its output. The position therefore covers whatever influenced the
 //! output, by any route. docs/internals/compute.md lists and proves the exemptions.
 
-use super::registry::get_registry;
+use super::{key_lookup, registry::get_registry};
 use crate::commit::{get_channel, get_waiter_index, output::wait_while_connected};
+use pg_abi::{GetTopTransactionIdIfAny, IsTransactionOrTransactionBlock, PQ_SEND_BUFFER_SIZE};
 use std::{
     ffi::c_int,
     sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
 };
-
-/// PostgreSQL flushes a long result in pieces of this size.
-const SEND_BUFFER_BYTES: usize = 8192;
-
-postgres_functions! {
-    fn GetTopTransactionIdIfAny() -> u32;
-    fn IsTransactionOrTransactionBlock() -> bool;
-}
 
 /// Whether the latest transaction to end wrote a commit record, and nothing has been sent since.
 static HAS_UNREPORTED_COMMIT: AtomicBool = AtomicBool::new(false);
@@ -47,7 +40,9 @@ pub fn wait_for_pending_commits(socket: c_int, byte_count: usize) -> bool {
     LAST_REPLY_XID.store(xid, Relaxed);
     // A backend reads only inside a transaction. Its own commit record is durable by now, and
     // follows the record of every commit that it saw.
-    if HAS_UNREPORTED_COMMIT.swap(false, Relaxed) && !is_in_transaction {
+    let follows_own_commit = HAS_UNREPORTED_COMMIT.swap(false, Relaxed) && !is_in_transaction;
+    let is_key_lookup = key_lookup::take_exemption();
+    if follows_own_commit || is_key_lookup {
         return true;
     }
     let lsn = registry.get_released_lsn();
@@ -56,7 +51,7 @@ pub fn wait_for_pending_commits(socket: c_int, byte_count: usize) -> bool {
     }
     registry.record_held_reply();
     // A long result would otherwise move one buffer per round trip.
-    if byte_count >= SEND_BUFFER_BYTES {
+    if byte_count >= PQ_SEND_BUFFER_SIZE {
         registry.suspend_release();
     }
     wait_while_connected(socket, |timeout| {
