@@ -55,8 +55,26 @@ pub struct SplitShards {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateToken {
+    #[serde(default)]
+    pub scope: TokenScope,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum TokenScope {
+    /// Manages all of the tenant's branches, tokens and passwords.
+    #[default]
+    Tenant,
+    /// Creates branches, and manages only those.
+    Branches,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TenantToken {
     pub tenant: String,
+    pub scope: TokenScope,
     /// Shown only once.
     pub token: String,
 }

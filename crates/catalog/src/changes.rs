@@ -4,14 +4,14 @@
 //! applied again after a write whose outcome is unknown, so it is idempotent or runs in `apply_once`.
 
 use crate::{
-    BranchRecord, BranchState, Horizon, OperationId, OwnerCredentials, TenantRecord, TokenHash,
+    Authority, BranchRecord, BranchState, Horizon, OperationId, PasswordSeed, TenantRecord,
+    access::TOKEN_COUNT_MAX,
 };
 use std::sync::Arc;
 use types::{BranchId, LogConfiguration, LogPoint, NodeAddress, Timestamp};
 
 /// Bounds the size of a record. Deleted branches count until they are purged.
 const BRANCH_COUNT_MAX: usize = 50_000;
-const TOKEN_COUNT_MAX: usize = 100;
 const RECENT_OPERATION_COUNT_MAX: usize = 1000;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -32,6 +32,8 @@ pub enum Refusal {
     TooManyTokens { tenant: String },
     #[error("the API token is revoked")]
     RevokedToken,
+    #[error("this API token does not manage branch {branch:?}")]
+    ForbiddenBranch { branch: String },
     #[error("the branch point is below the cleanup horizon")]
     BelowHorizon,
     #[error("the catalog record changed during the operation")]
@@ -51,6 +53,8 @@ pub struct NewBranch {
     pub start: LogPoint,
     pub log_configuration: LogConfiguration,
     pub compute_host: NodeAddress,
+    pub password_seed: PasswordSeed,
+    pub manager: Authority,
 }
 
 impl TenantRecord {
@@ -128,6 +132,8 @@ impl TenantRecord {
             writer_generation: 1,
             fenced_generation: 1,
             previous_names: Vec::new(),
+            password_seed: Some(new.password_seed),
+            manager: new.manager,
         };
         self.branches.insert(branch.id, Arc::new(branch));
         Ok(())
@@ -195,19 +201,32 @@ impl TenantRecord {
         Ok(())
     }
 
-    /// Gives `promoted` the name of `replaced`, renames `replaced` to `replaced_name`, and revokes
-    /// the routes to both.
+    /// Gives `promoted` the name and the password of `replaced`, gives `replaced` the name
+    /// `replaced_name` and the password of `replaced_seed`, and revokes the routes to both.
     pub fn promote_branch(
         &mut self,
         operation: OperationId,
         promoted: BranchId,
         replaced: BranchId,
         replaced_name: &str,
+        replaced_seed: PasswordSeed,
     ) -> Result<(), Refusal> {
         self.get_live_branch(promoted)?;
-        let name = self.get_live_branch(replaced)?.name.clone();
+        let BranchRecord {
+            name,
+            password_seed,
+            manager,
+            ..
+        } = self.get_live_branch(replaced)?.clone();
         self.check_name_is_free(replaced_name)?;
-        self.get_branch_mut(promoted)?.promotion = Some((operation, replaced));
+        self.get_branch_mut(replaced)?.password_seed = Some(replaced_seed);
+        let branch = self.get_branch_mut(promoted)?;
+        branch.promotion = Some((operation, replaced));
+        branch.password_seed = password_seed;
+        // A token keeps its authority only if it had it over both branches.
+        if branch.manager != manager {
+            branch.manager = Authority::Tenant;
+        }
         for (id, name) in [(promoted, name), (replaced, replaced_name.to_owned())] {
             let branch = self.get_branch_mut(id)?;
             branch
@@ -291,52 +310,10 @@ impl TenantRecord {
         Ok(())
     }
 
-    /// Also marks the log of each live branch, so that a writer can tell a spec from before this
-    /// write. A deleted branch needs no mark, because such a spec has a revoked writer generation.
-    pub fn rotate_password(&mut self, owner: &OwnerCredentials) {
-        self.owner = owner.clone();
-        for branch in self.branches.values_mut() {
-            if branch.state == BranchState::Live {
-                let configuration = &mut Arc::make_mut(branch).log_configuration;
-                configuration.raise_credentials_version(self.version + 1);
-            }
-        }
-    }
-
     pub fn set_expiry(&mut self, id: BranchId, time: Option<Timestamp>) -> Result<(), Refusal> {
         self.get_live_branch(id)?;
         self.get_branch_mut(id)?.expires_at = time;
         Ok(())
-    }
-
-    /// Adds a token that was derived in token generation `generation`. A caller whose own token
-    /// (`caller_hash`) has been revoked since its authentication cannot obtain a successor.
-    pub fn add_token(
-        &mut self,
-        hash: TokenHash,
-        generation: u32,
-        caller_hash: Option<TokenHash>,
-    ) -> Result<(), Refusal> {
-        if caller_hash.is_some_and(|hash| !self.token_hashes.contains(&hash)) {
-            return Err(Refusal::RevokedToken);
-        }
-        if generation != self.token_generation {
-            return Err(Refusal::Outdated);
-        }
-        if self.token_hashes.contains(&hash) {
-            return Ok(());
-        }
-        if self.token_hashes.len() >= TOKEN_COUNT_MAX {
-            let tenant = self.name.clone();
-            return Err(Refusal::TooManyTokens { tenant });
-        }
-        self.token_hashes.push(hash);
-        Ok(())
-    }
-
-    pub fn revoke_tokens(&mut self) {
-        self.token_generation += u32::from(!self.token_hashes.is_empty());
-        self.token_hashes.clear();
     }
 
     pub fn check_name_is_free(&self, name: &str) -> Result<(), Refusal> {

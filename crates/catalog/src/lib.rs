@@ -1,6 +1,7 @@
 //! The control state in the object store: one record per tenant, one for the cluster, and the
 //! schedule of maintenance work. No lock or object is shared by all tenants.
 
+mod access;
 mod changes;
 mod cluster;
 mod record;
@@ -11,11 +12,9 @@ mod stored_settings;
 mod update;
 mod version_1;
 
+pub use access::{Authority, PasswordSeed, TokenHash, TokenScope};
 pub use changes::{NewBranch, Refusal};
 pub use cluster::ClusterRecord;
-pub use record::{
-    BranchRecord, BranchState, Horizon, LineageSegment, OperationId, OwnerCredentials,
-    TenantRecord, TokenHash,
-};
+pub use record::{BranchRecord, BranchState, Horizon, LineageSegment, OperationId, TenantRecord};
 pub use schedule::Visit;
 pub use store::{Catalog, DeletedTenant, Error};

@@ -1,6 +1,6 @@
 //! A tenant's catalog record, and what is derived from it. No I/O.
 
-use crate::Refusal;
+use crate::{Authority, PasswordSeed, Refusal, TokenHash, TokenScope};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,7 +8,7 @@ use std::{
 };
 use types::{
     Ancestor, BranchId, BranchKey, BranchSpec, ComputeSettings, ComputeSpec, LogConfiguration,
-    LogPoint, LogSpec, Lsn, NodeAddress, PageShard, TemplateId, TenantId, Timestamp,
+    LogPoint, LogSpec, Lsn, NodeAddress, PageShard, Password, TemplateId, TenantId, Timestamp,
 };
 
 /// Everything known about one tenant. It is replaced as a whole by compare-and-swap.
@@ -27,9 +27,10 @@ pub struct TenantRecord {
     pub is_deleted: bool,
     pub template: TemplateId,
     pub postgres_major_version: u32,
-    pub owner: OwnerCredentials,
-    /// Hashes of the API tokens that reach only this tenant.
-    pub token_hashes: Vec<TokenHash>,
+    /// The secret from which each branch's owner password is derived.
+    pub password_key: Password,
+    /// The API tokens that reach only this tenant.
+    pub tokens: BTreeMap<TokenHash, TokenScope>,
     /// Incremented by a revocation, so that no request derives a revoked token again.
     pub token_generation: u32,
     #[serde(with = "crate::stored_settings")]
@@ -42,23 +43,9 @@ pub struct TenantRecord {
     pub recent_operations: Vec<(OperationId, Option<BranchId>)>,
 }
 
-pub type TokenHash = [u8; 32];
-
 /// Identifies one client request across its retries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct OperationId(pub u64);
-
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OwnerCredentials {
-    pub password: String,
-    pub scram_verifier: String,
-}
-
-impl std::fmt::Debug for OwnerCredentials {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str("<secret>")
-    }
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BranchRecord {
@@ -84,6 +71,10 @@ pub struct BranchRecord {
     pub fenced_generation: u32,
     /// The names that promotions have taken from this branch since its last recorded fence.
     pub previous_names: Vec<String>,
+    /// `None` selects the password that all branches had in format version 1: the key itself.
+    pub password_seed: Option<PasswordSeed>,
+    /// The least authority that manages this branch.
+    pub manager: Authority,
 }
 
 impl BranchRecord {
@@ -284,7 +275,7 @@ impl TenantRecord {
             tenant_name: self.name.clone(),
             host: branch.compute_host.clone(),
             writer_generation: branch.writer_generation,
-            owner_scram_verifier: self.owner.scram_verifier.clone(),
+            owner_password: self.derive_password(branch),
             settings: self.settings.clone(),
         }
     }

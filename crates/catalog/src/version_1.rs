@@ -3,7 +3,7 @@
 //! The encoding is positional, so these definitions must not change. Before changing a type that
 //! they import, copy it here; the fixture test fails otherwise.
 
-use crate::{BranchState, Horizon, OperationId, OwnerCredentials, TokenHash, stored};
+use crate::{Authority, BranchState, Horizon, OperationId, TokenHash, TokenScope, stored};
 use serde::Deserialize;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 use types::{
-    BranchId, DiskId, Incarnation, LogConfiguration, LogPoint, NodeAddress, TemplateId,
+    BranchId, DiskId, Incarnation, LogConfiguration, LogPoint, NodeAddress, Password, TemplateId,
     TemplateInfo, TenantId, Timestamp,
 };
 
@@ -53,6 +53,12 @@ struct TenantRecord {
     horizon_time: Timestamp,
     branches: BTreeMap<BranchId, BranchRecord>,
     recent_operations: Vec<(OperationId, Option<BranchId>)>,
+}
+
+#[derive(Deserialize)]
+struct OwnerCredentials {
+    password: String,
+    _scram_verifier: String,
 }
 
 #[derive(Deserialize)]
@@ -129,6 +135,7 @@ impl From<DeletedTenant> for crate::DeletedTenant {
 impl From<TenantRecord> for crate::TenantRecord {
     fn from(old: TenantRecord) -> Self {
         let branches = old.branches.into_iter();
+        let token_hashes = old.token_hashes.into_iter();
         Self {
             id: old.id,
             name: old.name,
@@ -137,8 +144,10 @@ impl From<TenantRecord> for crate::TenantRecord {
             is_deleted: old.is_deleted,
             template: old.template,
             postgres_major_version: old.postgres_major_version,
-            owner: old.owner,
-            token_hashes: old.token_hashes,
+            password_key: Password(old.owner.password),
+            tokens: token_hashes
+                .map(|hash| (hash, TokenScope::Tenant))
+                .collect(),
             token_generation: old.token_generation,
             settings: old.settings.into(),
             page_shards: old.page_shards.into_iter().map(Into::into).collect(),
@@ -195,6 +204,8 @@ impl From<BranchRecord> for crate::BranchRecord {
             writer_generation: old.writer_generation,
             fenced_generation: old.fenced_generation,
             previous_names: old.previous_names,
+            password_seed: None,
+            manager: Authority::Tenant,
         }
     }
 }

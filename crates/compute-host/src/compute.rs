@@ -3,7 +3,7 @@
 use crate::{
     log::Lease,
     postgres::{self, CLIENT_SOCKET_DIRECTORY, DataDirectory, SOCKET_FILE_NAME},
-    verifiers::OwnerVerifier,
+    verifiers::{OwnerVerifier, VerifierSource},
 };
 use commit_channel::OPERATOR_SOCKET_DIRECTORY;
 use compute_storage::ComputeStorage;
@@ -32,8 +32,7 @@ const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Compute {
     /// The spec with the highest catalog version seen.
     spec: watch::Sender<Arc<ComputeSpec>>,
-    /// From the host's disk. It can be newer than several successive specs.
-    stored_verifier: Option<OwnerVerifier>,
+    verifier_source: VerifierSource,
     /// A spec with another value revokes this run.
     writer_generation: u32,
     phase: watch::Sender<Phase>,
@@ -97,7 +96,7 @@ impl Endpoint {
     ) -> rpc::Result<()> {
         let apply = async {
             let mut stored_verifier = self.owner_verifier.lock().await;
-            let verifier = &compute.get_owner_verifier().scram_verifier;
+            let verifier = &compute.get_owner_verifier().await;
             if stored_verifier.as_ref() != Some(verifier) {
                 *stored_verifier = None;
                 let socket_directory = self
@@ -119,7 +118,7 @@ impl Endpoint {
 impl Compute {
     pub fn new(spec: ComputeSpec, stored_verifier: Option<OwnerVerifier>) -> Self {
         Self {
-            stored_verifier,
+            verifier_source: VerifierSource::new(stored_verifier),
             writer_generation: spec.writer_generation,
             spec: watch::Sender::new(Arc::new(spec)),
             phase: watch::Sender::new(Phase::Starting),
@@ -138,11 +137,15 @@ impl Compute {
         self.spec.borrow().clone()
     }
 
-    pub fn get_owner_verifier(&self) -> OwnerVerifier {
-        let from_spec = OwnerVerifier::from_spec(&self.get_spec());
-        (self.stored_verifier.clone())
-            .filter(|stored| stored.catalog_version > from_spec.catalog_version)
-            .unwrap_or(from_spec)
+    pub async fn get_owner_verifier(&self) -> String {
+        self.verifier_source
+            .get_scram_verifier(self.get_spec())
+            .await
+    }
+
+    /// Returns the catalog version of the owner's verifier.
+    pub fn get_credentials_version(&self) -> u64 {
+        self.verifier_source.get_catalog_version(&self.get_spec())
     }
 
     pub fn watch_spec(&self) -> watch::Receiver<Arc<ComputeSpec>> {

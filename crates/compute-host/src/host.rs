@@ -194,7 +194,7 @@ impl Host {
                 ErrorKind::Unavailable.with_message("the compute is moving to another host")
             );
         }
-        let stored_verifier = self.verifiers.read_verifier(spec.branch.log.key.tenant);
+        let stored_verifier = self.verifiers.read_verifier(spec.branch.log.key);
         let compute = Arc::new(Compute::new(spec.clone(), stored_verifier));
         registry
             .computes

@@ -46,7 +46,7 @@ impl Server {
         let directory = create_directory(host, &compute.get_spec()).map_err(internal)?;
         let start = log.wait_until_elected().await?;
         let election_time = start_time.elapsed();
-        if compute.get_owner_verifier().catalog_version < log.get_credentials_version() {
+        if compute.get_credentials_version() < log.get_credentials_version() {
             return Err(ErrorKind::Superseded.with_message(
                 "the cached catalog record predates a password rotation; the compute starts once a \
                  controller has read the current record",
@@ -92,7 +92,9 @@ impl Server {
             .await
             .map_err(|error| internal(error.into()))?;
         let output = ServerLog::start(pipe);
-        output.wait_until_ready().await.map_err(unavailable)?;
+        // The key derivation overlaps PostgreSQL's start.
+        let (readiness, _) = tokio::join!(output.wait_until_ready(), compute.get_owner_verifier());
+        readiness.map_err(unavailable)?;
         log.wait_until_durable(checkpoint_end).await;
         let ready_time = start_time.elapsed();
 

@@ -27,10 +27,8 @@ pub fn create_router(host: &Arc<Host>) -> Router {
             if request.is_rotation {
                 let (host, spec) = (host.clone(), request.spec.clone());
                 let store = tokio::task::spawn_blocking(move || {
-                    host.verifiers.store_verifier(
-                        spec.branch.log.key.tenant,
-                        &OwnerVerifier::from_spec(&spec),
-                    )
+                    host.verifiers
+                        .store_verifier(spec.branch.log.key, &OwnerVerifier::from_spec(&spec))
                 });
                 (store.await.unwrap_or_else(|error| Err(error.into())))
                     .map_err(|error| ErrorKind::Internal.with_message(error))?;

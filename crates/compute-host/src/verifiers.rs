@@ -1,16 +1,23 @@
-//! The owner's verifier after each tenant's latest password rotation, kept across restarts.
+//! The owner's SCRAM verifier. That of each branch's latest rotation is kept across restarts.
 //!
 //! While the control plane is down, a start uses a cached spec, which can predate a rotation.
 
 use anyhow::Context;
+use aws_lc_rs::{digest, hmac, pbkdf2};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use parking_lot::Mutex;
 use std::{
     fs::{self, File},
     io::{self, Write},
+    num::NonZeroU32,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
-use types::{ComputeSpec, TenantId, envelope::Format};
+use types::{BranchKey, ComputeSpec, Password, envelope::Format};
+
+/// The minimum of RFC 7677, and PostgreSQL's default.
+const SCRAM_ITERATION_COUNT: NonZeroU32 = NonZeroU32::new(4096).unwrap();
 
 const FORMAT: Format = Format {
     name: "owner verifier",
@@ -26,11 +33,77 @@ pub struct OwnerVerifier {
 }
 
 impl OwnerVerifier {
+    /// Blocks for the key derivation.
     pub fn from_spec(spec: &ComputeSpec) -> Self {
+        // With a fixed salt, a start finds its verifier already stored and commits nothing.
+        let salt = spec.branch.log.key.branch.to_string();
         Self {
             catalog_version: spec.branch.catalog_version,
-            scram_verifier: spec.owner_scram_verifier.clone(),
+            scram_verifier: derive_scram_verifier(&spec.owner_password, salt.as_bytes()),
         }
+    }
+}
+
+/// Returns the keys of RFC 5802 in the form of `pg_authid.rolpassword`. `password` is ASCII, which
+/// SASLprep leaves unchanged.
+fn derive_scram_verifier(password: &Password, salt: &[u8]) -> String {
+    let mut salted_password = [0; digest::SHA256_OUTPUT_LEN];
+    pbkdf2::derive(
+        pbkdf2::PBKDF2_HMAC_SHA256,
+        SCRAM_ITERATION_COUNT,
+        salt,
+        password.0.as_bytes(),
+        &mut salted_password,
+    );
+    let key = hmac::Key::new(hmac::HMAC_SHA256, &salted_password);
+    let stored_key = digest::digest(&digest::SHA256, hmac::sign(&key, b"Client Key").as_ref());
+    let server_key = hmac::sign(&key, b"Server Key");
+    let [salt, stored_key, server_key] =
+        [salt, stored_key.as_ref(), server_key.as_ref()].map(|bytes| BASE64_STANDARD.encode(bytes));
+    format!("SCRAM-SHA-256${SCRAM_ITERATION_COUNT}:{salt}${stored_key}:{server_key}")
+}
+
+/// Provides one compute's verifier.
+pub struct VerifierSource {
+    /// From the host's disk. It can be newer than several successive specs.
+    stored: Option<OwnerVerifier>,
+    /// The last derivation, which every connection would otherwise repeat.
+    derived: Mutex<Option<(Password, String)>>,
+}
+
+impl VerifierSource {
+    pub fn new(stored: Option<OwnerVerifier>) -> Self {
+        Self {
+            stored,
+            derived: Mutex::default(),
+        }
+    }
+
+    /// Returns the catalog version from which the verifier for `spec` comes.
+    pub fn get_catalog_version(&self, spec: &ComputeSpec) -> u64 {
+        let stored = self.find_newer_verifier(spec);
+        stored.map_or(spec.branch.catalog_version, |stored| stored.catalog_version)
+    }
+
+    pub async fn get_scram_verifier(&self, spec: Arc<ComputeSpec>) -> String {
+        if let Some(stored) = self.find_newer_verifier(&spec) {
+            return stored.scram_verifier.clone();
+        }
+        if let Some((password, verifier)) = &*self.derived.lock()
+            && *password == spec.owner_password
+        {
+            return verifier.clone();
+        }
+        let password = spec.owner_password.clone();
+        let derivation = tokio::task::spawn_blocking(move || OwnerVerifier::from_spec(&spec));
+        let verifier = derivation.await.expect("key derivation cannot panic");
+        *self.derived.lock() = Some((password, verifier.scram_verifier.clone()));
+        verifier.scram_verifier
+    }
+
+    fn find_newer_verifier(&self, spec: &ComputeSpec) -> Option<&OwnerVerifier> {
+        let stored = self.stored.as_ref();
+        stored.filter(|stored| stored.catalog_version > spec.branch.catalog_version)
     }
 }
 
@@ -55,23 +128,28 @@ impl VerifierStore {
     }
 
     /// Blocks until `verifier`, or one of a later catalog version, is on disk.
-    pub fn store_verifier(&self, tenant: TenantId, verifier: &OwnerVerifier) -> anyhow::Result<()> {
+    pub fn store_verifier(&self, key: BranchKey, verifier: &OwnerVerifier) -> anyhow::Result<()> {
         let _guard = self.write_lock.lock();
         if self
-            .read_verifier(tenant)
+            .read_verifier(key)
             .is_none_or(|stored| stored.catalog_version < verifier.catalog_version)
         {
             let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
             file.write_all(&FORMAT.encode(&(verifier.catalog_version, &verifier.scram_verifier)))?;
             file.as_file().sync_all()?;
-            file.persist(self.directory.join(tenant.to_string()))?;
+            file.persist(self.get_path(key))?;
         }
         (File::open(&self.directory)?.sync_all()).context("cannot flush the verifiers' directory")
     }
 
+    fn get_path(&self, key: BranchKey) -> PathBuf {
+        self.directory
+            .join(format!("{}-{}", key.tenant, key.branch))
+    }
+
     /// The disk is a cache, so a damaged file counts as absent.
-    pub fn read_verifier(&self, tenant: TenantId) -> Option<OwnerVerifier> {
-        let bytes = fs::read(self.directory.join(tenant.to_string())).ok()?;
+    pub fn read_verifier(&self, key: BranchKey) -> Option<OwnerVerifier> {
+        let bytes = fs::read(self.get_path(key)).ok()?;
         let (catalog_version, scram_verifier) = FORMAT.decode(&bytes).ok()?;
         Some(OwnerVerifier {
             catalog_version,
@@ -85,11 +163,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn verifier_equals_that_of_the_client_library() {
+        let expected = postgres_protocol::password::scram_sha_256(b"secret");
+        let salt = BASE64_STANDARD.decode(expected.split(['$', ':']).nth(2).unwrap());
+        assert_eq!(
+            derive_scram_verifier(&Password("secret".into()), &salt.unwrap()),
+            expected
+        );
+    }
+
+    #[test]
     fn opens_format_version_1_and_keeps_the_latest_verifier() {
-        let (directory, tenant) = (tempfile::tempdir().unwrap(), TenantId(1));
+        let directory = tempfile::tempdir().unwrap();
+        let [key, other_key] = [1, 2].map(|id| BranchKey {
+            tenant: types::TenantId(1),
+            branch: types::BranchId(id),
+        });
         let store = VerifierStore::open(directory.path()).unwrap();
         fs::write(
-            store.directory.join(tenant.to_string()),
+            store.get_path(key),
             b"BVER\x01\x00\x07\x06stored\x18\xfcY\x22",
         )
         .unwrap();
@@ -100,10 +192,10 @@ mod tests {
                     scram_verifier: text.into(),
                 }
             });
-        store.store_verifier(tenant, &older).unwrap();
-        assert_eq!(store.read_verifier(tenant), Some(stored));
-        store.store_verifier(tenant, &newer).unwrap();
-        assert_eq!(store.read_verifier(tenant), Some(newer));
-        assert_eq!(store.read_verifier(TenantId(2)), None);
+        store.store_verifier(key, &older).unwrap();
+        assert_eq!(store.read_verifier(key), Some(stored));
+        store.store_verifier(key, &newer).unwrap();
+        assert_eq!(store.read_verifier(key), Some(newer));
+        assert_eq!(store.read_verifier(other_key), None);
     }
 }

@@ -6,7 +6,9 @@ use crate::{
     fork::format_compact_time,
     placement::compute_hash,
 };
-use catalog::{BranchRecord, BranchState, OperationId, Refusal, TenantRecord};
+use catalog::{
+    Authority, BranchRecord, BranchState, OperationId, PasswordSeed, Refusal, TenantRecord,
+};
 use futures::TryFutureExt;
 use rpc::compute::{DEFAULT_DATABASE, OWNER_ROLE};
 use std::{net::SocketAddr, time::Duration};
@@ -19,11 +21,18 @@ const REPLACED_NAME_PREFIX_BYTES_MAX: usize = 32;
 const LATEST_INSTANT_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Controller {
-    pub fn describe_branch(&self, tenant: &TenantRecord, branch: &BranchRecord) -> api::Branch {
+    /// The only source of URLs, so no response holds a password that `authority` does not cover.
+    pub fn describe_branch(
+        &self,
+        tenant: &TenantRecord,
+        branch: &BranchRecord,
+        authority: Authority,
+    ) -> Result<api::Branch> {
+        authority.check_branch(branch)?;
         let source = branch.source.and_then(|id| tenant.get_branch(id).ok());
         let last_commit =
             Some(branch.start.max_commit_time).filter(|time| *time >= tenant.created_at);
-        api::Branch {
+        Ok(api::Branch {
             tenant: tenant.name.clone(),
             branch: branch.name.clone(),
             parent: source.map(|source| source.name.clone()),
@@ -36,11 +45,17 @@ impl Controller {
                 BranchState::Deleted { at } => Some(at.to_string()),
                 _ => None,
             },
-        }
+        })
     }
 
-    /// Lists the live branches, or with `lists_deleted` the recoverable ones, oldest first.
-    pub fn describe_branches(&self, tenant: &TenantRecord, lists_deleted: bool) -> api::BranchList {
+    /// Lists the live branches, or with `lists_deleted` the recoverable ones, oldest first. Omits
+    /// those that `authority` does not cover.
+    pub fn describe_branches(
+        &self,
+        tenant: &TenantRecord,
+        lists_deleted: bool,
+        authority: Authority,
+    ) -> api::BranchList {
         let is_listed = |branch: &&BranchRecord| match branch.state {
             BranchState::Live => !lists_deleted,
             BranchState::Deleted { .. } => lists_deleted,
@@ -50,7 +65,7 @@ impl Controller {
         branches.sort_by_key(|branch| branch.created_at);
         let branches = branches
             .into_iter()
-            .map(|branch| self.describe_branch(tenant, branch));
+            .filter_map(|branch| self.describe_branch(tenant, branch, authority).ok());
         api::BranchList {
             branches: branches.collect(),
         }
@@ -69,16 +84,21 @@ impl Controller {
             "postgresql://{OWNER_ROLE}.{}.{}:{}@{address}/{DEFAULT_DATABASE}{}",
             tenant.name,
             branch.name,
-            tenant.owner.password,
+            tenant.derive_password(branch).0,
             if is_loopback { "" } else { "?sslmode=require" },
         )
     }
 
-    pub async fn show_branch(&self, name: &str, branch_name: &str) -> Result<api::BranchDetails> {
+    pub async fn show_branch(
+        &self,
+        name: &str,
+        branch_name: &str,
+        authority: Authority,
+    ) -> Result<api::BranchDetails> {
         let now = self.start_request_clock().await.received_at;
         let mut tenant = self.get_tenant_with_branch(name, branch_name).await?;
         let (branch, (archived, compute, available_log_node_count)) = loop {
-            let branch = tenant.find_live_branch(branch_name)?;
+            let branch = tenant.find_managed_branch(branch_name, authority)?;
             let mut is_outdated = false;
             let find_latest = async {
                 let head = self.reach_head(&tenant, branch).await?;
@@ -106,7 +126,7 @@ impl Controller {
         };
         let members = branch.log_configuration.iter_members();
         Ok(api::BranchDetails {
-            branch: self.describe_branch(&tenant, branch),
+            branch: self.describe_branch(&tenant, branch, authority)?,
             earliest_restorable: self
                 .options
                 .retention
@@ -128,6 +148,7 @@ impl Controller {
         name: &str,
         branch_name: &str,
         operation: OperationId,
+        authority: Authority,
     ) -> Result<api::Branch> {
         let tenant = self.get_current_tenant(name).await?;
         let id = tenant.resolve_branch(operation, |record| record.find_live_branch(branch_name))?;
@@ -137,6 +158,7 @@ impl Controller {
             self.schedule_visit_after(&tenant.name, self.options.retention.get_cleanup_age()),
         )?;
         let update = self.update_once(&tenant, operation, Some(id), move |record| {
+            record.check_authority(id, authority)?;
             record.delete_branch(id, now)
         });
         let tenant = update.await?;
@@ -147,7 +169,7 @@ impl Controller {
                 ))
             })?;
         }
-        Ok(self.describe_branch(&tenant, tenant.get_branch(id)?))
+        self.describe_branch(&tenant, tenant.get_branch(id)?, authority)
     }
 
     pub async fn undelete_branch(
@@ -156,6 +178,7 @@ impl Controller {
         branch_name: &str,
         new_name: String,
         operation: OperationId,
+        authority: Authority,
     ) -> Result<api::Branch> {
         let tenant = self.get_current_tenant(name).await?;
         let id =
@@ -163,6 +186,7 @@ impl Controller {
         let tenant = self.release_name(&tenant, branch_name).await?;
         let tenant = self.release_name(&tenant, &new_name).await?;
         let update = self.update_once(&tenant, operation, Some(id), move |record| {
+            record.check_authority(id, authority)?;
             record.undelete_branch(id, &new_name)
         });
         let tenant = update.await.map_err(|error| match error {
@@ -172,7 +196,7 @@ impl Controller {
             ),
             _ => error.into(),
         })?;
-        Ok(self.describe_branch(&tenant, tenant.get_branch(id)?))
+        self.describe_branch(&tenant, tenant.get_branch(id)?, authority)
     }
 
     pub async fn set_expiry(
@@ -181,14 +205,16 @@ impl Controller {
         branch_name: &str,
         time: Option<Timestamp>,
         operation: OperationId,
+        authority: Authority,
     ) -> Result<api::Branch> {
         let tenant = self.get_current_tenant(name).await?;
         let id = tenant.resolve_branch(operation, |record| record.find_live_branch(branch_name))?;
         let update = self.update_once(&tenant, operation, Some(id), move |record| {
+            record.check_authority(id, authority)?;
             record.set_expiry(id, time)
         });
         let tenant = self.change_expiry(name, time, update.err_into()).await?;
-        Ok(self.describe_branch(&tenant, tenant.get_branch(id)?))
+        self.describe_branch(&tenant, tenant.get_branch(id)?, authority)
     }
 
     /// Returns once the URL of `replaced_name` reaches only the promoted branch.
@@ -198,6 +224,7 @@ impl Controller {
         promoted_name: String,
         replaced_name: String,
         operation: OperationId,
+        authority: Authority,
     ) -> Result<api::Promotion> {
         if promoted_name == replaced_name {
             return Err(Error::new_invalid_value(format!(
@@ -208,8 +235,8 @@ impl Controller {
         if tenant.find_promotion(operation).is_none() {
             // A promotion that cannot fence must not begin, and one that begins must end fenced.
             let (promoted, replaced) = (
-                tenant.find_live_branch(&promoted_name)?,
-                tenant.find_live_branch(&replaced_name)?,
+                tenant.find_managed_branch(&promoted_name, authority)?,
+                tenant.find_managed_branch(&replaced_name, authority)?,
             );
             tokio::try_join!(
                 self.reach_head(&tenant, promoted),
@@ -225,14 +252,16 @@ impl Controller {
             )?;
             let prefix = &replaced_name[..replaced_name.len().min(REPLACED_NAME_PREFIX_BYTES_MAX)];
             let base = format!("{prefix}-before-{}", format_compact_time(Timestamp::now()));
+            let replaced_seed = PasswordSeed::generate();
             let update = self.update_once(&tenant, operation, None, move |record| {
-                let promoted = record.find_live_branch(&promoted_name)?.id;
-                let replaced = record.find_live_branch(&replaced_name)?.id;
+                let promoted = record.find_managed_branch(&promoted_name, authority)?.id;
+                let replaced = record.find_managed_branch(&replaced_name, authority)?.id;
                 record.promote_branch(
                     operation,
                     promoted,
                     replaced,
                     &record.choose_free_name(&base),
+                    replaced_seed,
                 )
             });
             tenant = update.await?;
@@ -242,7 +271,7 @@ impl Controller {
             self.revoke_writer(&tenant, replaced),
             self.revoke_writer(&tenant, promoted)
         );
-        let previous = self.describe_branch(&tenant, tenant.get_branch(replaced)?);
+        let previous = self.describe_branch(&tenant, tenant.get_branch(replaced)?, authority)?;
         fences.map_err(|error| {
             Error::new_unavailable(format!(
                 "the branch is promoted, but connections to {:?} stay open until its log nodes answer: {error}",
@@ -250,7 +279,7 @@ impl Controller {
             ))
         })?;
         Ok(api::Promotion {
-            branch: self.describe_branch(&tenant, tenant.get_branch(promoted)?),
+            branch: self.describe_branch(&tenant, tenant.get_branch(promoted)?, authority)?,
             previous,
         })
     }

@@ -6,7 +6,7 @@ use crate::{
     retention::try_for_each_branch,
     tenants::RECORD_AGE_MAX,
 };
-use catalog::{BranchRecord, BranchState, TenantRecord};
+use catalog::{Authority, BranchRecord, BranchState, TenantRecord};
 use futures::{
     StreamExt, TryStreamExt,
     future::{join_all, try_join_all},
@@ -179,9 +179,10 @@ impl Controller {
         name: &str,
         branch_name: &str,
         mode: StopMode,
+        authority: Authority,
     ) -> Result<api::Compute> {
         let tenant = self.get_tenant_with_branch(name, branch_name).await?;
-        let id = tenant.find_live_branch(branch_name)?.id;
+        let id = tenant.find_managed_branch(branch_name, authority)?.id;
         let restart = |tenant: Arc<TenantRecord>| async move {
             self.stop_compute(&tenant, tenant.get_live_branch(id)?, mode)
                 .await?;
@@ -197,9 +198,14 @@ impl Controller {
     }
 
     /// If the compute's host is down, fences its writer instead.
-    pub async fn suspend_compute(&self, name: &str, branch_name: &str) -> Result<()> {
+    pub async fn suspend_compute(
+        &self,
+        name: &str,
+        branch_name: &str,
+        authority: Authority,
+    ) -> Result<()> {
         let tenant = self.get_current_tenant(name).await?;
-        let id = tenant.find_live_branch(branch_name)?.id;
+        let id = tenant.find_managed_branch(branch_name, authority)?.id;
         let suspend = |tenant: Arc<TenantRecord>| async move {
             self.stop_compute(&tenant, tenant.get_live_branch(id)?, StopMode::Suspend)
                 .await

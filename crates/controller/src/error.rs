@@ -46,6 +46,7 @@ impl From<Refusal> for Error {
             Refusal::TooManyBranches { .. } | Refusal::TooManyTokens { .. } => {
                 ErrorCode::LimitExceeded
             }
+            Refusal::ForbiddenBranch { .. } => ErrorCode::Forbidden,
             Refusal::RevokedToken => ErrorCode::Unauthorized,
             Refusal::BelowHorizon => ErrorCode::TimeOutOfRange,
             Refusal::Outdated => ErrorCode::Unavailable,

@@ -11,7 +11,9 @@ use crate::{
     window::refuse_time,
 };
 use api::ErrorCode;
-use catalog::{BranchRecord, NewBranch, OperationId, Refusal, TenantRecord};
+use catalog::{
+    Authority, BranchRecord, NewBranch, OperationId, PasswordSeed, Refusal, TenantRecord,
+};
 use log_client::Head;
 use rpc::page::{FindCut, ResolveLsn};
 use std::{sync::Arc, time::Duration};
@@ -37,6 +39,7 @@ pub struct ForkRequest {
     pub target: Target,
     pub expires_at: Option<Timestamp>,
     pub clock: RequestClock,
+    pub authority: Authority,
 }
 
 /// Why one attempt failed.
@@ -341,6 +344,8 @@ impl Controller {
             expires_at: request.expires_at,
             source: Some(source),
             parent: Some(parent),
+            password_seed: PasswordSeed::generate(),
+            manager: request.authority,
             start,
             log_configuration: topology.choose_log_configuration(id)?,
             compute_host: topology.choose_compute_host(id)?.record.node.clone(),

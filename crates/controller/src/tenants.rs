@@ -6,12 +6,12 @@ use crate::{
     retention::try_for_each_branch,
 };
 use api::ErrorCode;
-use catalog::{NewBranch, OperationId, OwnerCredentials, Refusal, TenantRecord};
+use catalog::{Authority, NewBranch, OperationId, PasswordSeed, Refusal, TenantRecord};
 use node::Role;
 use rand::distr::{Alphanumeric, SampleString};
 use rpc::compute::BuildTemplate;
 use std::{sync::Arc, time::Duration};
-use types::{BranchId, ComputeSettings, PageShard, TemplateInfo, TenantId, Timestamp};
+use types::{BranchId, ComputeSettings, PageShard, Password, TemplateInfo, TenantId, Timestamp};
 
 /// How outdated a record may be where a compare-and-swap or a fence catches the consequences.
 pub const RECORD_AGE_MAX: Duration = Duration::from_secs(1);
@@ -30,21 +30,8 @@ pub async fn ensure_template(controller: Arc<Controller>) {
     }
 }
 
-fn generate_secret() -> String {
-    Alphanumeric.sample_string(&mut rand::rng(), SECRET_CHARACTER_COUNT)
-}
-
-async fn generate_owner_credentials() -> OwnerCredentials {
-    let generate = || {
-        let password = generate_secret();
-        OwnerCredentials {
-            scram_verifier: postgres_protocol::password::scram_sha_256(password.as_bytes()),
-            password,
-        }
-    };
-    tokio::task::spawn_blocking(generate)
-        .await
-        .expect("key derivation cannot panic")
+fn generate_password_key() -> Password {
+    Password(Alphanumeric.sample_string(&mut rand::rng(), SECRET_CHARACTER_COUNT))
 }
 
 impl Controller {
@@ -134,8 +121,8 @@ impl Controller {
             is_deleted: false,
             template: template.id,
             postgres_major_version: template.postgres_major_version,
-            owner: generate_owner_credentials().await,
-            token_hashes: Vec::new(),
+            password_key: generate_password_key(),
+            tokens: Default::default(),
             token_generation: 0,
             settings: ComputeSettings::default(),
             page_shards: vec![PageShard {
@@ -155,6 +142,8 @@ impl Controller {
             source: None,
             parent: None,
             start: template.end,
+            password_seed: PasswordSeed::generate(),
+            manager: Authority::Tenant,
             log_configuration: topology.choose_log_configuration(branch_id)?,
             compute_host: topology.choose_compute_host(branch_id)?.record.node.clone(),
         })?;
@@ -212,7 +201,7 @@ impl Controller {
                 "tenant {name:?} is deleted, but keeps its connections and its name until its log nodes answer: {error}"
             )));
         }
-        if !tenant.token_hashes.is_empty() {
+        if !tenant.tokens.is_empty() {
             // Until then, another controller would accept these tokens for a new tenant of this name.
             tokio::time::sleep(RECORD_AGE_MAX).await;
         }
@@ -267,9 +256,9 @@ impl Controller {
         operation: OperationId,
     ) -> Result<Arc<TenantRecord>> {
         let tenant = self.get_current_tenant(name).await?;
-        let owner = generate_owner_credentials().await;
+        let password_key = generate_password_key();
         let update = self.update_once(&tenant, operation, None, move |record| {
-            record.rotate_password(&owner);
+            record.rotate_passwords(&password_key);
             Ok(())
         });
         let tenant = update.await?;

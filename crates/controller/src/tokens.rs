@@ -1,7 +1,7 @@
 //! The API tokens that reach one tenant.
 
 use crate::{Controller, error::Result, tenants::RECORD_AGE_MAX};
-use catalog::{OperationId, TokenHash};
+use catalog::{OperationId, TokenHash, TokenScope};
 
 const TOKEN_SECRET_BYTES: usize = 20;
 
@@ -16,6 +16,7 @@ impl Controller {
     pub async fn create_token(
         &self,
         name: &str,
+        scope: TokenScope,
         operation: OperationId,
         caller_hash: Option<TokenHash>,
     ) -> Result<String> {
@@ -25,7 +26,10 @@ impl Controller {
                 "bunting tenant token",
                 self.options.node.cluster_secret.expose_value().as_bytes(),
             );
-            let input = format!("{:?}", (tenant.id, tenant.token_generation, operation));
+            let input = format!(
+                "{:?}",
+                (tenant.id, tenant.token_generation, scope, operation)
+            );
             format!(
                 "{name}.{}",
                 &blake3::keyed_hash(&key, input.as_bytes()).to_hex()[..2 * TOKEN_SECRET_BYTES]
@@ -33,7 +37,7 @@ impl Controller {
         };
         let (hash, generation) = (*hash_token(&token).as_bytes(), tenant.token_generation);
         let update = self.catalog.update_tenant(&tenant, move |record| {
-            record.add_token(hash, generation, caller_hash)
+            record.add_token(hash, scope, generation, caller_hash)
         });
         update.await?;
         Ok(token)

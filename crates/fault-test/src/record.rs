@@ -200,7 +200,7 @@ pub enum CopyOutcome {
 pub enum Key {
     /// `TENANT/NAME`. Its value is the ID of the branch that has this name, if any.
     BranchName(String),
-    /// `TENANT/INDEX`. It has a value while the password is accepted.
+    /// `TENANT/INDEX`. It has a value while the passwords of that rotation are accepted.
     Password(String),
 }
 

@@ -1,6 +1,6 @@
 //! Small identifiers and configurations.
 
-use catalog::{NewBranch, OperationId, OwnerCredentials, TenantRecord};
+use catalog::{Authority, NewBranch, OperationId, PasswordSeed, TenantRecord};
 use types::{
     BranchId, BranchKey, DiskId, LogConfiguration, LogMember, LogPoint, LogSpec, Lsn, NodeAddress,
     PageShard, TemplateId, TenantId, Timestamp,
@@ -63,6 +63,8 @@ pub fn build_new_branch(
     log_configuration: LogConfiguration,
 ) -> NewBranch {
     NewBranch {
+        password_seed: PasswordSeed(0),
+        manager: Authority::Tenant,
         id,
         operation: OperationId(id.0),
         name: id.to_string(),
@@ -86,11 +88,8 @@ pub fn build_tenant() -> TenantRecord {
         is_deleted: false,
         template: TemplateId(1),
         postgres_major_version: 15,
-        owner: OwnerCredentials {
-            password: String::new(),
-            scram_verifier: String::new(),
-        },
-        token_hashes: Vec::new(),
+        password_key: types::Password(String::new()),
+        tokens: Default::default(),
         token_generation: 0,
         recent_operations: Vec::new(),
         settings: Default::default(),

@@ -13,7 +13,9 @@ pub use frame::{FRAME_HEADER_BYTES, FRAME_PAYLOAD_BYTES_MAX, Frame, FrameError};
 pub use id::{BranchId, BranchKey, DiskId, Incarnation, NodeAddress, TemplateId, TenantId};
 pub use log::{LogConfiguration, LogMember, LogPoint, LogSpec, Lsn, Term};
 pub use page::{BlockRange, FileId, Fork, Key, PAGE_BYTES, RelationId, ShardId, Slru};
-pub use spec::{Ancestor, BranchSpec, ComputeSettings, ComputeSpec, PageShard, TemplateInfo};
+pub use spec::{
+    Ancestor, BranchSpec, ComputeSettings, ComputeSpec, PageShard, Password, TemplateInfo,
+};
 pub use time::{CLOCK_SKEW_MAX, Clock, SystemClock, Timestamp};
 
 pub const POSTGRES_MAJOR_VERSION: u32 = pg_abi::PG_MAJORVERSION_NUM;

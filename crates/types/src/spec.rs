@@ -55,6 +55,16 @@ pub struct ComputeSettings {
     pub early_lock_release: Option<bool>,
 }
 
+/// A secret that `Debug` does not print.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Password(pub String);
+
+impl std::fmt::Debug for Password {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("<secret>")
+    }
+}
+
 /// Everything a compute host needs to run PostgreSQL on one branch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ComputeSpec {
@@ -63,7 +73,7 @@ pub struct ComputeSpec {
     pub host: NodeAddress,
     /// Increases when the branch moves to another host or its routes are revoked. See `Term`.
     pub writer_generation: u32,
-    /// The owner role's SCRAM verifier, which overrides the one stored in the branch.
-    pub owner_scram_verifier: String,
+    /// The owner role's password, which overrides the one stored in the branch.
+    pub owner_password: Password,
     pub settings: ComputeSettings,
 }

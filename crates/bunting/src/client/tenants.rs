@@ -35,10 +35,15 @@ pub enum TenantCommand {
         shards: u8,
     },
     /// Create an API token that reaches only this tenant
-    CreateToken { name: String },
+    CreateToken {
+        name: String,
+        /// What the token may do
+        #[arg(long, value_enum, ignore_case = true, default_value_t)]
+        scope: api::TokenScope,
+    },
     /// Revoke all of a tenant's API tokens
     RevokeTokens { name: String },
-    /// Replace the owner's password on every branch, past and future
+    /// Give the owner a new password on each branch
     RotatePassword { name: String },
 }
 
@@ -147,9 +152,10 @@ pub async fn run_tenant_command(
                 output,
             )
         }
-        TenantCommand::CreateToken { name } => {
+        TenantCommand::CreateToken { name, scope } => {
             let path = ["tenants", &name, "tokens"];
-            let token: api::TenantToken = service.call_without_body(Method::POST, &path).await?;
+            let body = api::CreateToken { scope };
+            let token: api::TenantToken = service.call_endpoint(Method::POST, &path, &body).await?;
             output.print_result(&token, || token.token.clone())
         }
         TenantCommand::RevokeTokens { name } => {

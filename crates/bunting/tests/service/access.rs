@@ -7,9 +7,9 @@ use std::{
     net::{TcpListener, TcpStream},
     time::Duration,
 };
-use test_cluster::{Branch, TestCluster, get_current_time, try_connect};
-use tokio_postgres::error::SqlState;
+use test_cluster::{TestCluster, get_current_time, try_connect};
 
+use crate::branch_access::{assert_password_is_refused, rotate_passwords};
 use crate::rest_api::send_request;
 
 const OPERATOR_ONLY_OPERATIONS: [&str; 4] = [
@@ -19,7 +19,7 @@ const OPERATOR_ONLY_OPERATIONS: [&str; 4] = [
     "split_shards",
 ];
 
-fn build_request(
+pub fn build_request(
     cluster: &TestCluster,
     method: &str,
     path: &str,
@@ -239,36 +239,12 @@ async fn rotated_password_comes_back_on_no_branch_and_in_no_log() {
     suspended.connect_client().await;
     cluster.suspend_compute(&suspended).await;
     let before = get_current_time();
-    let rotated = cluster
-        .run_command(&["tenant", "rotate-password", "shop"])
-        .await;
-    let mut branches: Vec<Branch> = rotated["branches"]
-        .as_array()
-        .unwrap()
-        .iter()
-        .cloned()
-        .map(Branch::from)
-        .collect();
+    let mut branches = rotate_passwords(&cluster).await;
     branches.push(cluster.restore_branch(&main, before).await);
-    let get_password = |branch: &Branch| {
-        reqwest::Url::parse(&branch.url)
-            .unwrap()
-            .password()
-            .unwrap()
-            .to_owned()
-    };
-    let (old, new) = (get_password(&main), get_password(&branches[0]));
     assert_eq!(branches.len(), 3);
     for branch in &branches {
-        let error = try_connect(&branch.url.replace(&new, &old))
-            .await
-            .unwrap_err();
-        assert_eq!(
-            error.code(),
-            Some(&SqlState::INVALID_PASSWORD),
-            "{}",
-            branch.name
-        );
+        assert_password_is_refused(branch, &main).await;
+        assert_password_is_refused(branch, &suspended).await;
         branch
             .connect_client()
             .await
@@ -280,8 +256,8 @@ async fn rotated_password_comes_back_on_no_branch_and_in_no_log() {
     let local = cluster.open_local_cluster();
     let store_secret = local.get_object_store_options().secret_access_key;
     let secrets = [
-        &old,
-        &new,
+        &main.get_password(),
+        &branches[0].get_password(),
         &token,
         "SCRAM-SHA-256$",
         &store_secret,

@@ -8,6 +8,10 @@ use std::time::Duration;
 use jiff::SignedDuration;
 use test_cluster::{Branch, TestClock, TestCluster, query_text, wait_for_value};
 
+use crate::branch_access::{
+    assert_password_is_refused, assert_passwords_are_separate, rotate_passwords,
+};
+
 /// The catalog stores addresses, so a fixture keeps its ports. Whoever holds the last may use them.
 const BASE_PORT: u16 = 19_900;
 const LOCK_PORT: u16 = 19_999;
@@ -137,6 +141,18 @@ async fn check_fixture(path: &Path) {
     assert_eq!(history["events"][0]["row_count"], 900, "{history}");
     assert_eq!(history["events"][1]["kind"], "create_table", "{history}");
     cluster.run_command(&["verify", "shop"]).await;
+
+    if path.ends_with("cluster-v1.tar.zst") {
+        // In 0.1.0, every URL of a tenant had the same password, and its route in `options`.
+        for branch in ["main", "child"] {
+            let url = main.url.replace(".shop.main", "");
+            test_cluster::connect_client(&format!("{url}?options=-cbunting.route%3Dshop.{branch}"))
+                .await;
+        }
+    }
+    assert_password_is_refused(&main, &copy).await;
+    assert_password_is_refused(&copy, &main).await;
+    assert_passwords_are_separate(&rotate_passwords(&cluster).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,6 +1,7 @@
 //! The service as customers and operators use it: the cut rule, refusals, the API and access.
 
 mod access;
+mod branch_access;
 mod cut_rule;
 mod fixture;
 mod fleet;

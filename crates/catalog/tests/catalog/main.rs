@@ -1,5 +1,6 @@
 //! The catalog on an object store in memory.
 
 mod fixture;
+mod passwords;
 mod records;
 mod updates;

@@ -51,6 +51,8 @@ fn build_branch(id: u64, state: BranchState) -> (BranchId, Arc<BranchRecord>) {
         compute_host: build_address("compute-1"),
         writer_generation: 21,
         fenced_generation: 9,
+        password_seed: None,
+        manager: Authority::Tenant,
         previous_names: vec!["copy".to_owned()],
     };
     (branch.id, Arc::new(branch))
@@ -65,11 +67,8 @@ pub fn build_tenant(name: &str, is_deleted: bool) -> TenantRecord {
         is_deleted,
         template: TemplateId(24),
         postgres_major_version: 15,
-        owner: OwnerCredentials {
-            password: "password".into(),
-            scram_verifier: "verifier".into(),
-        },
-        token_hashes: vec![[25; 32]],
+        password_key: Password("password".into()),
+        tokens: [([25; 32], TokenScope::Tenant)].into(),
         token_generation: 26,
         recent_operations: vec![
             (OperationId(41), None),

@@ -1,4 +1,4 @@
-//! Who calls, and how often they may.
+//! Who calls, which operations they may call, and how often.
 
 use super::{State, extract::receive_body};
 use crate::{
@@ -9,11 +9,12 @@ use crate::{
 };
 use api::ErrorCode;
 use axum::{
-    extract::{ConnectInfo, Request},
+    extract::{ConnectInfo, MatchedPath, Request},
     http::header::AUTHORIZATION,
     middleware::Next,
     response::Response,
 };
+use catalog::Authority;
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use quick_cache::sync::Cache;
 use std::{
@@ -27,13 +28,41 @@ const TRACKED_CALLERS_MAX: usize = 10_000;
 const REQUESTS_PER_SECOND: NonZeroU32 = NonZeroU32::new(100).unwrap();
 const BURST_REQUEST_COUNT: NonZeroU32 = NonZeroU32::new(500).unwrap();
 
+/// All that a token of the scope `branches` may call. An operation belongs here only if it checks
+/// the caller's [`Authority`] for each branch that it changes or describes.
+const BRANCH_SCOPE_OPERATIONS: &[&str] = &[
+    "GET /v1/tenants",
+    "GET /v1/tenants/{tenant}/branches",
+    "POST /v1/tenants/{tenant}/branches",
+    "POST /v1/tenants/{tenant}/restores",
+    "GET /v1/tenants/{tenant}/branches/{branch}",
+    "DELETE /v1/tenants/{tenant}/branches/{branch}",
+    "GET /v1/tenants/{tenant}/branches/{branch}/url",
+    "PUT /v1/tenants/{tenant}/branches/{branch}/expiry",
+    "POST /v1/tenants/{tenant}/branches/{branch}/undelete",
+    "POST /v1/tenants/{tenant}/branches/{branch}/promote",
+    "POST /v1/tenants/{tenant}/branches/{branch}/compute/restart",
+    "POST /v1/tenants/{tenant}/branches/{branch}/compute/suspend",
+];
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Caller {
     Operator,
     Tenant {
         name: String,
         token_hash: catalog::TokenHash,
+        authority: Authority,
     },
+}
+
+impl Caller {
+    /// Returns the caller's authority within a tenant that it reaches.
+    pub fn get_authority(&self) -> Authority {
+        match self {
+            Self::Operator => Authority::Tenant,
+            Self::Tenant { authority, .. } => *authority,
+        }
+    }
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -85,8 +114,20 @@ pub async fn authenticate_request(
     // Otherwise a slow body would let a request begin after the revocation of its token.
     let mut request = receive_body(request).await?;
     let caller = identify_caller(&controller, &token, peer.ip()).await?;
+    check_scope(&caller, &request)?;
     request.extensions_mut().insert(caller);
     Ok(next.run(request).await)
+}
+
+fn check_scope(caller: &Caller, request: &Request) -> Result<()> {
+    let path = request.extensions().get().map_or("", MatchedPath::as_str);
+    let operation = format!("{} {path}", request.method());
+    if caller.get_authority() == Authority::Tenant || BRANCH_SCOPE_OPERATIONS.contains(&&*operation)
+    {
+        return Ok(());
+    }
+    let message = format!("an API token of the scope \"branches\" cannot call {operation}");
+    Err(Error::new(ErrorCode::Forbidden, message))
 }
 
 /// A tenant's token is `NAME.SECRET`. Only hashes are compared, so timing reveals no token.
@@ -100,7 +141,7 @@ async fn identify_caller(controller: &Controller, token: &str, address: IpAddr) 
         .split_once('.')
         .and_then(|(name, _)| node::parse_name(name).ok());
     let name = name.ok_or_else(refusal)?;
-    let accepts = |tenant: &catalog::TenantRecord| tenant.token_hashes.contains(hash.as_bytes());
+    let accepts = |tenant: &catalog::TenantRecord| tenant.tokens.contains_key(hash.as_bytes());
     let cached = controller
         .catalog
         .get_cached_tenant(&name, std::time::Duration::MAX);
@@ -109,12 +150,14 @@ async fn identify_caller(controller: &Controller, token: &str, address: IpAddr) 
         false => (RateKey::Address(address), std::time::Duration::ZERO),
     };
     controller.rate_limits.count_request(key)?;
+    let token_hash = *hash.as_bytes();
     match controller.catalog.get_tenant(&name, age_max).await {
-        Ok(tenant) if accepts(&tenant) => Ok(Caller::Tenant {
+        Ok(tenant) => Ok(Caller::Tenant {
             name,
-            token_hash: *hash.as_bytes(),
+            token_hash,
+            authority: tenant.find_authority(token_hash).ok_or_else(refusal)?,
         }),
-        Ok(_) | Err(catalog::Error::Refused(_)) => Err(refusal()),
+        Err(catalog::Error::Refused(_)) => Err(refusal()),
         Err(error) => Err(error.into()),
     }
 }

@@ -45,7 +45,9 @@ async fn run_fork(
     let branch = tenant
         .find_created_branch(request.operation)
         .ok_or(Refusal::Outdated)?;
-    Ok(Json(controller.describe_branch(&tenant, branch)))
+    controller
+        .describe_branch(&tenant, branch, request.authority)
+        .map(Json)
 }
 
 /// Create a branch that holds every commit acknowledged on its parent
@@ -74,6 +76,7 @@ async fn create_branch(
         target,
         expires_at: parse_optional_expiry(body.expires_at.as_deref(), clock.received_at)?,
         clock,
+        authority: caller.get_authority(),
     };
     run_fork(controller, path, request).await
 }
@@ -83,6 +86,7 @@ async fn create_branch(
     request_body = api::Restore, responses((status = OK, body = api::Branch)))]
 async fn restore_branch(
     controller: State,
+    Extension(caller): Extension<Caller>,
     path: TenantPath,
     idempotency: Idempotency,
     Body(body): Body<api::Restore>,
@@ -95,6 +99,7 @@ async fn restore_branch(
         target: Target::Time(parse_time(&body.at, clock.received_at)?),
         expires_at: parse_optional_expiry(body.expires_at.as_deref(), clock.received_at)?,
         clock,
+        authority: caller.get_authority(),
     };
     run_fork(controller, path, request).await
 }
@@ -104,21 +109,28 @@ async fn restore_branch(
     responses((status = OK, body = api::BranchList)))]
 async fn list_branches(
     controller: State,
+    Extension(caller): Extension<Caller>,
     path: TenantPath,
     Parameters(parameters): Parameters<api::ListBranches>,
 ) -> Result<Json<api::BranchList>> {
     let tenant = controller.get_current_tenant(&path.tenant).await?;
-    Ok(Json(
-        controller.describe_branches(&tenant, parameters.deleted),
-    ))
+    Ok(Json(controller.describe_branches(
+        &tenant,
+        parameters.deleted,
+        caller.get_authority(),
+    )))
 }
 
 /// Show a branch, its restorable instants and its nodes
 #[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}", params(BranchPath),
     responses((status = OK, body = api::BranchDetails)))]
-async fn show_branch(controller: State, path: BranchPath) -> Result<Json<api::BranchDetails>> {
+async fn show_branch(
+    controller: State,
+    Extension(caller): Extension<Caller>,
+    path: BranchPath,
+) -> Result<Json<api::BranchDetails>> {
     controller
-        .show_branch(&path.tenant, &path.branch)
+        .show_branch(&path.tenant, &path.branch, caller.get_authority())
         .await
         .map(Json)
 }
@@ -126,14 +138,18 @@ async fn show_branch(controller: State, path: BranchPath) -> Result<Json<api::Br
 /// Get a branch and its URL from the catalog alone
 #[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}/url", params(BranchPath),
     responses((status = OK, body = api::Branch)))]
-async fn get_url(controller: State, path: BranchPath) -> Result<Json<api::Branch>> {
+async fn get_url(
+    controller: State,
+    Extension(caller): Extension<Caller>,
+    path: BranchPath,
+) -> Result<Json<api::Branch>> {
     let tenant = controller
         .get_tenant_with_branch(&path.tenant, &path.branch)
         .await?;
-    Ok(Json(controller.describe_branch(
-        &tenant,
-        tenant.find_live_branch(&path.branch)?,
-    )))
+    let branch = tenant.find_live_branch(&path.branch)?;
+    controller
+        .describe_branch(&tenant, branch, caller.get_authority())
+        .map(Json)
 }
 
 /// Delete a branch; it stays recoverable for the retention window
@@ -141,6 +157,7 @@ async fn get_url(controller: State, path: BranchPath) -> Result<Json<api::Branch
     responses((status = OK, body = api::Branch)))]
 async fn delete_branch(
     controller: State,
+    Extension(caller): Extension<Caller>,
     path: BranchPath,
     idempotency: Idempotency,
 ) -> Result<Json<api::Branch>> {
@@ -149,6 +166,7 @@ async fn delete_branch(
             &path.tenant,
             &path.branch,
             idempotency.derive_operation(&()),
+            caller.get_authority(),
         )
         .await
         .map(Json)
@@ -159,6 +177,7 @@ async fn delete_branch(
     request_body = api::Undelete, responses((status = OK, body = api::Branch)))]
 async fn undelete_branch(
     controller: State,
+    Extension(caller): Extension<Caller>,
     path: BranchPath,
     idempotency: Idempotency,
     Body(body): Body<api::Undelete>,
@@ -170,6 +189,7 @@ async fn undelete_branch(
             &path.branch,
             name,
             idempotency.derive_operation(&body),
+            caller.get_authority(),
         )
         .await
         .map(Json)
@@ -180,6 +200,7 @@ async fn undelete_branch(
     request_body = api::Promote, responses((status = OK, body = api::Promotion)))]
 async fn promote_branch(
     controller: State,
+    Extension(caller): Extension<Caller>,
     path: BranchPath,
     idempotency: Idempotency,
     Body(body): Body<api::Promote>,
@@ -189,7 +210,13 @@ async fn promote_branch(
         idempotency.derive_operation(&body),
     );
     controller
-        .promote_branch(&path.tenant, path.branch, replaced, operation)
+        .promote_branch(
+            &path.tenant,
+            path.branch,
+            replaced,
+            operation,
+            caller.get_authority(),
+        )
         .await
         .map(Json)
 }
@@ -199,6 +226,7 @@ async fn promote_branch(
     request_body = api::SetExpiry, responses((status = OK, body = api::Branch)))]
 async fn set_expiry(
     controller: State,
+    Extension(caller): Extension<Caller>,
     path: BranchPath,
     idempotency: Idempotency,
     Body(body): Body<api::SetExpiry>,
@@ -213,6 +241,7 @@ async fn set_expiry(
             &path.branch,
             time,
             idempotency.derive_operation(&body),
+            caller.get_authority(),
         )
         .await
         .map(Json)
@@ -223,6 +252,7 @@ async fn set_expiry(
     request_body = api::RestartCompute, responses((status = OK, body = api::ComputeState)))]
 async fn restart_compute(
     controller: State,
+    Extension(caller): Extension<Caller>,
     BranchPath { tenant, branch }: BranchPath,
     Body(body): Body<api::RestartCompute>,
 ) -> Result<Json<api::ComputeState>> {
@@ -231,7 +261,11 @@ async fn restart_compute(
     } else {
         StopMode::Suspend
     };
-    let compute = Some(controller.restart_compute(&tenant, &branch, mode).await?);
+    let compute = Some(
+        controller
+            .restart_compute(&tenant, &branch, mode, caller.get_authority())
+            .await?,
+    );
     Ok(Json(api::ComputeState {
         tenant,
         branch,
@@ -244,9 +278,12 @@ async fn restart_compute(
     responses((status = OK, body = api::ComputeState)))]
 async fn suspend_compute(
     controller: State,
+    Extension(caller): Extension<Caller>,
     BranchPath { tenant, branch }: BranchPath,
 ) -> Result<Json<api::ComputeState>> {
-    controller.suspend_compute(&tenant, &branch).await?;
+    controller
+        .suspend_compute(&tenant, &branch, caller.get_authority())
+        .await?;
     Ok(Json(api::ComputeState {
         tenant,
         branch,

@@ -75,6 +75,7 @@ impl Controller {
         let id = tenant.find_live_branch(branch_name)?.id;
         let tenant = self.fail_over(tenant.clone(), Some(id)).await?;
         let spec = tenant.build_compute_spec(tenant.get_live_branch(id)?);
+        let password = spec.owner_password.clone();
         let mut stream = self.node.client.open_stream(&spec.host.address).await?;
         ingress::write_value(
             &mut stream,
@@ -91,7 +92,7 @@ impl Controller {
         let mut config = pg_diff::Config::new();
         config
             .user(OWNER_ROLE)
-            .password(&tenant.owner.password)
+            .password(password.0)
             .dbname(database)
             .application_name("bunting diff");
         Ok(Session::connect(branch_name, &config, stream).await?)

@@ -11,7 +11,7 @@ use axum::{
     extract::{FromRequest, FromRequestParts, Path, Query, Request},
     http::request::Parts,
 };
-use catalog::OperationId;
+use catalog::{Authority, OperationId};
 use serde::{Deserialize, de::DeserializeOwned};
 use std::time::Duration;
 use utoipa::IntoParams;
@@ -119,14 +119,22 @@ pub struct Idempotency {
     idempotency_key: Option<String>,
     #[param(ignore)]
     path: String,
+    #[param(ignore, value_type = String)]
+    authority: Authority,
 }
 
 impl Idempotency {
     /// The ID covers the whole request, so a key that is reused for another one cannot hide it.
+    /// Each token of the scope `branches` has its own keys.
     pub fn derive_operation(&self, body: &impl std::fmt::Debug) -> OperationId {
-        OperationId(match &self.idempotency_key {
-            Some(key) => compute_hash(0, &format!("{:?}", (key, &self.path, body))),
-            None => rand::random(),
+        OperationId(match (&self.idempotency_key, self.authority) {
+            (Some(key), Authority::Tenant) => {
+                compute_hash(0, &format!("{:?}", (key, &self.path, body)))
+            }
+            (Some(key), Authority::Token(hash)) => {
+                compute_hash(0, &format!("{:?}", (hash, key, &self.path, body)))
+            }
+            (None, _) => rand::random(),
         })
     }
 }
@@ -139,6 +147,7 @@ impl<S: Sync> FromRequestParts<S> for Idempotency {
         Ok(Self {
             idempotency_key: key.map(|key| key.as_bytes().escape_ascii().to_string()),
             path: parts.uri.path().to_owned(),
+            authority: get_caller(parts).get_authority(),
         })
     }
 }

@@ -11,7 +11,7 @@ use crate::{
 };
 use api::ErrorCode;
 use axum::{Extension, Json};
-use catalog::{BranchState, Refusal, TenantRecord};
+use catalog::{Authority, BranchState, Refusal, TenantRecord, TokenScope};
 use utoipa_axum::routes;
 
 const REPORTED_PROBLEMS_MAX: usize = 100;
@@ -69,7 +69,9 @@ async fn create_tenant(
     let branch = tenant
         .find_created_branch(operation)
         .ok_or(Refusal::Outdated)?;
-    Ok(Json(controller.describe_branch(&tenant, branch)))
+    controller
+        .describe_branch(&tenant, branch, Authority::Tenant)
+        .map(Json)
 }
 
 /// List the tenants that the token reaches
@@ -150,22 +152,33 @@ async fn split_shards(
 
 /// Create an API token that reaches only this tenant
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/tokens", params(TenantPath, Idempotency),
-    responses((status = OK, body = api::TenantToken)))]
+    request_body = Option<api::CreateToken>, responses((status = OK, body = api::TenantToken)))]
 async fn create_token(
     controller: State,
     path: TenantPath,
     Extension(caller): Extension<Caller>,
     idempotency: Idempotency,
+    Body(body): Body<api::CreateToken>,
 ) -> Result<Json<api::TenantToken>> {
+    let scope = match body.scope {
+        api::TokenScope::Tenant => TokenScope::Tenant,
+        api::TokenScope::Branches => TokenScope::Branches,
+    };
     let caller_hash = match caller {
         Caller::Operator => None,
         Caller::Tenant { token_hash, .. } => Some(token_hash),
     };
     let token = controller
-        .create_token(&path.tenant, idempotency.derive_operation(&()), caller_hash)
+        .create_token(
+            &path.tenant,
+            scope,
+            idempotency.derive_operation(&body),
+            caller_hash,
+        )
         .await?;
     Ok(Json(api::TenantToken {
         tenant: path.tenant,
+        scope: body.scope,
         token,
     }))
 }
@@ -191,13 +204,18 @@ async fn revoke_tokens(
     responses((status = OK, body = api::BranchList)))]
 async fn rotate_password(
     controller: State,
+    Extension(caller): Extension<Caller>,
     path: TenantPath,
     idempotency: Idempotency,
 ) -> Result<Json<api::BranchList>> {
     let tenant = controller
         .rotate_password(&path.tenant, idempotency.derive_operation(&()))
         .await?;
-    Ok(Json(controller.describe_branches(&tenant, false)))
+    Ok(Json(controller.describe_branches(
+        &tenant,
+        false,
+        caller.get_authority(),
+    )))
 }
 
 /// Check that the archive has no gap, and that every needed object is intact

@@ -87,7 +87,7 @@ impl Controller {
                 Err(error) => error,
             };
             match self.get_current_tenant(&tenant.name).await {
-                Ok(current) if current.owner != tenant.owner => tenant = current,
+                Ok(current) if current.password_key != tenant.password_key => tenant = current,
                 _ => return Err(error),
             }
         }

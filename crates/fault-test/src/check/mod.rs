@@ -46,7 +46,7 @@ pub enum Promise {
     Routing,
     /// A deleted branch is recoverable for the retention window.
     Undeletion,
-    /// After a rotation, new connections need the new password.
+    /// A password opens only its own branch, and only until a rotation.
     Passwords,
     /// The history lists exactly the committed schema changes, each with the instant before it.
     History,

@@ -1,5 +1,5 @@
 //! The client that promotes, deletes, expires and undeletes the branches of one tenant under load,
-//! and rotates its password.
+//! and rotates their passwords.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::clients::{spawn_request, start_clients};
 use super::copier::Copier;
+use super::passwords::{Password, Validity};
 use super::session::Session;
 use super::{ATTEMPT_TIMEOUT, Branch};
 use crate::record::*;
@@ -39,9 +40,7 @@ impl Administrator {
         stop_clients: &CancellationToken,
     ) -> anyhow::Result<Self> {
         write_identity(&main).await?;
-        main.context
-            .passwords
-            .add_password(&main.tenant, &main.url)?;
+        main.context.passwords.add_tenant(&main)?;
         start_clients(&main, COMMIT_RATE, stop_clients);
         let prober = probe_previous_password(main.clone());
         tokio::spawn(stop_clients.clone().run_until_cancelled_owned(prober));
@@ -115,6 +114,7 @@ impl Administrator {
             self.main.connect_with_retries().await?,
             branch.connect_with_retries().await?,
         ];
+        exchange_passwords(&self.main, branch);
         // The promotion must remove this expiry.
         let has_expiry = random_bool(0.3);
         if has_expiry {
@@ -133,6 +133,9 @@ impl Administrator {
         let previous = find_live_branch(&self.main).await?;
         let previous = previous.with_context(|| format!("{} is lost", self.main.id))?;
         ensure!(promoted.name == self.main.name, "{} is not main", branch.id);
+        // The password of `main` stays as it is, because its URL must keep working.
+        branch.context.passwords.remove_password(&previous);
+        branch.context.passwords.add_password(&previous)?;
         let mut kind = OperationKind::Promotion;
         if response.is_none() {
             // An attempt took effect and reported failure, so maintenance must revoke the writers.
@@ -155,6 +158,8 @@ impl Administrator {
         for session in sessions {
             spawn_request(branch, async move { session.read_heads().await });
         }
+        send_foreign_password(&promoted, branch);
+        exchange_passwords(&promoted, &previous);
         self.main = promoted;
         Ok(Some(previous))
     }
@@ -216,6 +221,9 @@ async fn undelete_branch(branch: &Branch, name: &str) -> anyhow::Result<Option<A
         "{} is lost",
         branch.id
     );
+    if let Some(branch) = &recovered {
+        branch.context.passwords.add_password(branch)?;
+    }
     let (kind, change) = match &recovered {
         Some(branch) => (
             OperationKind::Undeletion,
@@ -245,13 +253,17 @@ async fn set_expiry(branch: &Branch) -> anyhow::Result<()> {
 async fn rotate_password(main: &Arc<Branch>) -> anyhow::Result<()> {
     let context = &main.context;
     let start = context.announce_operation(OperationKind::Rotation).await;
+    context.passwords.start_rotation(&main.tenant);
     let arguments = ["tenant", "rotate-password", &main.tenant];
     let attempt = || async { Ok(context.service.run_command(&arguments).await?) };
     let list = retry_until_success("a rotation", 2 * RECOVERY_TIMEOUT, attempt).await?;
-    let url = list["branches"][0]["url"].as_str();
-    (context.passwords).add_password(&main.tenant, url.context("the rotation returned no URL")?)?;
-    let previous = context.passwords.find_password(&main.tenant, 1);
-    let changes = vec![(previous.context("no previous password")?.key, None)];
+    let list = list["branches"]
+        .as_array()
+        .context("the rotation returned no branches")?;
+    let branches = list.iter().map(|json| Branch::from_json(context, json));
+    let branches = branches.collect::<anyhow::Result<Vec<_>>>()?;
+    let previous_key = context.passwords.finish_rotation(&main.tenant, &branches)?;
+    let changes = vec![(previous_key, None)];
     (context.recorder).record_operation(OperationKind::Rotation, Interval::end_now(start), changes);
     send_previous_password(main);
     Ok(())
@@ -265,10 +277,30 @@ async fn probe_previous_password(main: Arc<Branch>) {
 }
 
 fn send_previous_password(main: &Arc<Branch>) {
-    if let Some(password) = main.context.passwords.find_password(&main.tenant, 1) {
+    if let Some(password) = main.context.passwords.find_previous_password(main) {
         spawn_request(
             main,
             Session::connect_with_password(main.clone(), Some(password)),
+        );
+    }
+}
+
+/// Tries the password of each branch on the other.
+fn exchange_passwords(left: &Arc<Branch>, right: &Arc<Branch>) {
+    send_foreign_password(left, right);
+    send_foreign_password(right, left);
+}
+
+/// Connects to `target` with the password of `source`, which must fail.
+fn send_foreign_password(target: &Arc<Branch>, source: &Branch) {
+    if let Some(Password { bytes, .. }) = source.context.passwords.find_password(source) {
+        let password = Password {
+            validity: Validity::Never,
+            bytes,
+        };
+        spawn_request(
+            target,
+            Session::connect_with_password(target.clone(), Some(password)),
         );
     }
 }

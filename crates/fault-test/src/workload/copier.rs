@@ -137,7 +137,9 @@ impl Copier {
             let request = self.request_copy(source, &name, restore_time, request_index > 0);
             match request.await {
                 Ok(json) => {
-                    copy = Some(Arc::new(Branch::from_json(&self.context, &json)?));
+                    let branch = Branch::from_json(&self.context, &json)?;
+                    self.context.passwords.add_password(&branch)?;
+                    copy = Some(Arc::new(branch));
                     break;
                 }
                 Err(error) => match parse_nearest_reachable(&error) {

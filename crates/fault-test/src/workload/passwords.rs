@@ -1,42 +1,125 @@
-//! The passwords of the tenants whose password is rotated. The record holds only their indexes.
+//! The branches' passwords in the tenants that have an administrator. The record holds only the
+//! index of the rotation to which a password belongs.
 
 use std::collections::HashMap;
 
 use anyhow::Context;
 use parking_lot::Mutex;
 
+use super::Branch;
 use crate::record::Key;
 
 #[derive(Clone)]
 pub struct Password {
-    pub key: Key,
+    pub validity: Validity,
     pub bytes: Vec<u8>,
+}
+
+#[derive(Clone, PartialEq)]
+pub enum Validity {
+    /// The password is accepted exactly while this key has a value.
+    UntilRotation(Key),
+    /// The password was issued during a rotation, before or after its catalog write.
+    Unknown,
+    /// The password belongs to another branch name.
+    Never,
 }
 
 #[derive(Default)]
 pub struct Passwords {
-    /// Oldest first.
-    passwords_by_tenant: Mutex<HashMap<String, Vec<Password>>>,
+    passwords_by_tenant: Mutex<HashMap<String, TenantPasswords>>,
+}
+
+#[derive(Default)]
+struct TenantPasswords {
+    rotation_count: usize,
+    is_rotating: bool,
+    /// By branch name, because a promotion moves a password with the name.
+    current: HashMap<String, Password>,
+    /// The passwords that the last rotation replaced.
+    previous: HashMap<String, Password>,
+}
+
+impl TenantPasswords {
+    fn get_key(&self, tenant: &str) -> Key {
+        Key::Password(format!("{tenant}/{}", self.rotation_count))
+    }
+
+    fn parse_password(&self, branch: &Branch) -> anyhow::Result<Password> {
+        let config: tokio_postgres::Config = branch.url.parse()?;
+        let bytes = config.get_password().context("the URL has no password")?;
+        Ok(Password {
+            validity: if self.is_rotating {
+                Validity::Unknown
+            } else {
+                Validity::UntilRotation(self.get_key(&branch.tenant))
+            },
+            bytes: bytes.to_vec(),
+        })
+    }
 }
 
 impl Passwords {
-    /// Makes the password in `url` the current one of `tenant`.
-    pub fn add_password(&self, tenant: &str, url: &str) -> anyhow::Result<()> {
-        let config: tokio_postgres::Config = url.parse()?;
-        let bytes = config.get_password().context("the URL has no password")?;
+    pub fn add_tenant(&self, main: &Branch) -> anyhow::Result<()> {
+        let tenant = main.tenant.clone();
+        self.passwords_by_tenant.lock().entry(tenant).or_default();
+        self.add_password(main)
+    }
+
+    /// Stores the password of a branch that has just got its name, if its tenant is tracked.
+    pub fn add_password(&self, branch: &Branch) -> anyhow::Result<()> {
         let mut passwords_by_tenant = self.passwords_by_tenant.lock();
-        let passwords = passwords_by_tenant.entry(tenant.to_owned()).or_default();
-        passwords.push(Password {
-            key: Key::Password(format!("{tenant}/{}", passwords.len())),
-            bytes: bytes.to_vec(),
-        });
+        let Some(passwords) = passwords_by_tenant.get_mut(&branch.tenant) else {
+            return Ok(());
+        };
+        let password = passwords.parse_password(branch)?;
+        // A whole rotation can pass between a request's catalog write and its response. That
+        // rotation has then listed the branch, with a newer password.
+        let stored = passwords.current.get(&branch.name);
+        if passwords.is_rotating || stored.is_none_or(|stored| stored.validity != password.validity)
+        {
+            passwords.current.insert(branch.name.clone(), password);
+        }
         Ok(())
     }
 
-    /// Returns the password that `tenant` had `rotation_count` rotations ago.
-    pub fn find_password(&self, tenant: &str, rotation_count: usize) -> Option<Password> {
+    /// Forgets the password of a name that another branch may take.
+    pub fn remove_password(&self, branch: &Branch) {
+        if let Some(passwords) = self.passwords_by_tenant.lock().get_mut(&branch.tenant) {
+            passwords.current.remove(&branch.name);
+        }
+    }
+
+    pub fn start_rotation(&self, tenant: &str) {
+        if let Some(passwords) = self.passwords_by_tenant.lock().get_mut(tenant) {
+            passwords.is_rotating = true;
+        }
+    }
+
+    /// Stores the passwords that a rotation returned, and returns the key of those that it ended.
+    pub fn finish_rotation(&self, tenant: &str, branches: &[Branch]) -> anyhow::Result<Key> {
+        let mut passwords_by_tenant = self.passwords_by_tenant.lock();
+        let passwords = passwords_by_tenant.entry(tenant.to_owned()).or_default();
+        let previous_key = passwords.get_key(tenant);
+        passwords.previous = passwords.current.clone();
+        passwords.rotation_count += 1;
+        passwords.is_rotating = false;
+        for branch in branches {
+            let password = passwords.parse_password(branch)?;
+            passwords.current.insert(branch.name.clone(), password);
+        }
+        Ok(previous_key)
+    }
+
+    pub fn find_password(&self, branch: &Branch) -> Option<Password> {
         let passwords_by_tenant = self.passwords_by_tenant.lock();
-        let mut passwords = passwords_by_tenant.get(tenant)?.iter();
-        passwords.nth_back(rotation_count).cloned()
+        let passwords = passwords_by_tenant.get(&branch.tenant)?;
+        passwords.current.get(&branch.name).cloned()
+    }
+
+    pub fn find_previous_password(&self, branch: &Branch) -> Option<Password> {
+        let passwords_by_tenant = self.passwords_by_tenant.lock();
+        let passwords = passwords_by_tenant.get(&branch.tenant)?;
+        passwords.previous.get(&branch.name).cloned()
     }
 }

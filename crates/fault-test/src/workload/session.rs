@@ -12,7 +12,7 @@ use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage, Socket};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::passwords::Password;
+use super::passwords::{Password, Validity};
 use super::{Branch, LastCommit};
 use crate::record::*;
 
@@ -48,7 +48,7 @@ pub struct Session {
 
 impl Session {
     pub async fn connect(branch: Arc<Branch>) -> anyhow::Result<Self> {
-        let password = branch.context.passwords.find_password(&branch.tenant, 0);
+        let password = branch.context.passwords.find_password(&branch);
         Self::connect_with_password(branch, password).await
     }
 
@@ -341,13 +341,22 @@ fn record_connection(
     error: Option<&tokio_postgres::Error>,
 ) {
     let recorder = &branch.context.recorder;
-    match (password, error) {
-        (None, None) => {}
-        (Some(Password { key, .. }), None) => {
+    match (password.map(|password| &password.validity), error) {
+        (None | Some(Validity::Unknown), None) => {}
+        (Some(Validity::UntilRotation(key)), None) => {
             recorder.record_lookup(key.clone(), Some(key.get_initial_value()), start);
         }
-        (Some(password), Some(error)) if error.code() == Some(&SqlState::INVALID_PASSWORD) => {
-            recorder.record_lookup(password.key.clone(), None, start);
+        (Some(Validity::Never), None) => {
+            let message = format!(
+                "{}/{} accepted the password of another branch",
+                branch.tenant, branch.name
+            );
+            recorder.record_failure(crate::check::Promise::Passwords, message);
+        }
+        (Some(validity), Some(error)) if error.code() == Some(&SqlState::INVALID_PASSWORD) => {
+            if let Validity::UntilRotation(key) = validity {
+                recorder.record_lookup(key.clone(), None, start);
+            }
         }
         (Some(_), Some(error)) if error.code() == Some(&SqlState::INVALID_CATALOG_NAME) => {
             recorder.record_lookup(branch.get_name_key(), None, start);

@@ -1,0 +1,132 @@
+//! A tenant's API tokens and its branches' owner passwords. No I/O.
+//!
+//! A branch's password is a keyed hash of its seed, so it reveals no other branch's, and a rotation
+//! replaces them all by replacing the key.
+
+use crate::{BranchRecord, BranchState, Refusal, TenantRecord};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use types::{BranchId, Password};
+
+pub(crate) const TOKEN_COUNT_MAX: usize = 100;
+const PASSWORD_HEX_DIGIT_COUNT: usize = 32;
+
+pub type TokenHash = [u8; 32];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TokenScope {
+    Tenant,
+    /// The token creates branches, and manages only those.
+    Branches,
+}
+
+/// The branches of one tenant that a request may manage, and whose passwords it may read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Authority {
+    Tenant,
+    /// The branches whose `manager` is this token of [`TokenScope::Branches`].
+    Token(TokenHash),
+}
+
+impl Authority {
+    pub fn check_branch(self, branch: &BranchRecord) -> Result<&BranchRecord, Refusal> {
+        if self != Self::Tenant && self != branch.manager {
+            let branch = branch.name.clone();
+            return Err(Refusal::ForbiddenBranch { branch });
+        }
+        Ok(branch)
+    }
+}
+
+/// Selects a branch's password. It is secret, because clients know the key of a tenant that has not
+/// been rotated since format version 1.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PasswordSeed(pub u128);
+
+impl PasswordSeed {
+    pub fn generate() -> Self {
+        Self(rand::random())
+    }
+}
+
+impl std::fmt::Debug for PasswordSeed {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("<secret>")
+    }
+}
+
+impl TenantRecord {
+    /// This derivation is part of the stored format: a change would invalidate every issued URL.
+    pub fn derive_password(&self, branch: &BranchRecord) -> Password {
+        let Some(PasswordSeed(seed)) = branch.password_seed else {
+            return self.password_key.clone();
+        };
+        let key = blake3::derive_key("bunting owner password", self.password_key.0.as_bytes());
+        let hash = blake3::keyed_hash(&key, &seed.to_le_bytes());
+        Password(hash.to_hex()[..PASSWORD_HEX_DIGIT_COUNT].to_owned())
+    }
+
+    /// Also marks the log of each live branch, so that a writer can tell a spec from before this
+    /// write. A deleted branch needs no mark, because such a spec has a revoked writer generation.
+    pub fn rotate_passwords(&mut self, password_key: &Password) {
+        self.password_key = password_key.clone();
+        for branch in self.branches.values_mut().map(Arc::make_mut) {
+            // No client learns the new key, so this seed need not be secret.
+            let seed = PasswordSeed(branch.id.0.into());
+            branch.password_seed.get_or_insert(seed);
+            if branch.state == BranchState::Live {
+                let configuration = &mut branch.log_configuration;
+                configuration.raise_credentials_version(self.version + 1);
+            }
+        }
+    }
+
+    pub fn find_managed_branch(
+        &self,
+        name: &str,
+        authority: Authority,
+    ) -> Result<&BranchRecord, Refusal> {
+        authority.check_branch(self.find_live_branch(name)?)
+    }
+
+    /// A change calls this inside its compare-and-swap, because a promotion can end `authority`.
+    pub fn check_authority(&self, id: BranchId, authority: Authority) -> Result<(), Refusal> {
+        authority.check_branch(self.get_branch(id)?).map(drop)
+    }
+
+    /// Returns `None` unless `hash` is that of a valid token.
+    pub fn find_authority(&self, hash: TokenHash) -> Option<Authority> {
+        self.tokens.get(&hash).map(|scope| match scope {
+            TokenScope::Tenant => Authority::Tenant,
+            TokenScope::Branches => Authority::Token(hash),
+        })
+    }
+
+    /// Adds a token that was derived in token generation `generation`. A caller whose own token
+    /// (`caller_hash`) has been revoked since its authentication cannot obtain a successor.
+    pub fn add_token(
+        &mut self,
+        hash: TokenHash,
+        scope: TokenScope,
+        generation: u32,
+        caller_hash: Option<TokenHash>,
+    ) -> Result<(), Refusal> {
+        if caller_hash.is_some_and(|hash| self.find_authority(hash) != Some(Authority::Tenant)) {
+            return Err(Refusal::RevokedToken);
+        }
+        if generation != self.token_generation {
+            return Err(Refusal::Outdated);
+        }
+        if !self.tokens.contains_key(&hash) && self.tokens.len() >= TOKEN_COUNT_MAX {
+            let tenant = self.name.clone();
+            return Err(Refusal::TooManyTokens { tenant });
+        }
+        self.tokens.entry(hash).or_insert(scope);
+        Ok(())
+    }
+
+    pub fn revoke_tokens(&mut self) {
+        self.token_generation += u32::from(!self.tokens.is_empty());
+        self.tokens.clear();
+    }
+}
