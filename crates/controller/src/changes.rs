@@ -2,8 +2,12 @@
 
 use crate::{Controller, error::Result};
 use catalog::{BranchRecord, TenantRecord};
-use rpc::changes::{ChangeQuery, ChangeSet, CommitSelection, ResolveChanges};
-use std::time::Duration;
+use futures::future::try_join_all;
+use rpc::changes::{
+    ChangeQuery, ChangeSet, CommitSelection, ListChangedBlocks, ResolveChanges, merge_block_ranges,
+};
+use std::{ops::Range, time::Duration};
+use types::{BranchId, Lsn, RelationId, ShardId};
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -40,4 +44,51 @@ impl Controller {
             .try_for_each(|commit| check_time(commit.time))?;
         Ok(changes)
     }
+
+    /// Returns the blocks of the file `relation` whose visible rows can differ between two
+    /// branches, in snapshots that were taken before the call. A range can end at `u32::MAX`, as
+    /// after a truncation or if the history since the branches diverged has expired.
+    #[allow(dead_code)]
+    pub async fn list_diverged_blocks(
+        &self,
+        tenant: &TenantRecord,
+        branches: [&BranchRecord; 2],
+        relation: RelationId,
+    ) -> Result<Vec<Range<u32>>> {
+        let Some(after) = find_divergence(tenant, branches) else {
+            return Ok(std::iter::once(0..u32::MAX).collect());
+        };
+        let (count, mut calls) = (tenant.page_shards.len() as u8, Vec::new());
+        for branch in branches {
+            let through_lsn = self.reach_head(tenant, branch).await?.position.lsn;
+            for (index, shard) in (0..count).zip(&tenant.page_shards) {
+                let request = ListChangedBlocks {
+                    spec: tenant.build_branch_spec(branch),
+                    shard: ShardId { index, count },
+                    relation,
+                    after: after.min(through_lsn),
+                    through_lsn,
+                };
+                calls.push(async move {
+                    self.call_while_up(&shard.node, &request, QUERY_TIMEOUT)
+                        .await
+                });
+            }
+        }
+        Ok(merge_block_ranges(try_join_all(calls).await?.concat()))
+    }
+}
+
+/// Returns the end of the log that the lineages of `branches` share.
+fn find_divergence(tenant: &TenantRecord, branches: [&BranchRecord; 2]) -> Option<Lsn> {
+    let [left, right] = branches.map(|branch| -> Vec<(BranchId, Lsn)> {
+        let mut end_lsn = Lsn::MAX;
+        let lineage = tenant.iter_lineage(branch);
+        lineage
+            .map(|it| (it.id, std::mem::replace(&mut end_lsn, it.start.lsn)))
+            .collect()
+    });
+    let pairs = left.iter().rev().zip(right.iter().rev());
+    let shared = pairs.take_while(|(left, right)| left.0 == right.0);
+    shared.last().map(|(left, right)| left.1.min(right.1))
 }

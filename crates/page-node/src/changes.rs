@@ -7,7 +7,7 @@ use crate::registry::Registry;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
 use pg_ingest::LogSource;
-use rpc::changes::{ChangeSet, ResolveChanges};
+use rpc::changes::{ChangeSet, ListChangedBlocks, ResolveChanges};
 use std::{ops::Range, sync::Arc};
 use types::{LogPoint, Lsn};
 
@@ -20,6 +20,19 @@ pub(crate) async fn resolve_changes(
     let log = LineageLog(&branch);
     branch
         .run_with_repair(|| branch.reader.resolve_changes(query, lsn, &log))
+        .await
+}
+
+pub(crate) async fn list_changed_blocks(
+    registry: Arc<Registry>,
+    request: ListChangedBlocks,
+) -> rpc::Result<Vec<Range<u32>>> {
+    let (relation, after, lsn) = (request.relation, request.after, request.through_lsn);
+    let branch = registry.open_branch(&request.spec, request.shard).await?;
+    branch.wait_until_readable(lsn).await?;
+    let (reader, log) = (&branch.reader, LineageLog(&branch));
+    branch
+        .run_with_repair(|| reader.list_changed_blocks(relation, after, lsn, &log))
         .await
 }
 

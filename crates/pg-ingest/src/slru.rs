@@ -34,6 +34,15 @@ pub(crate) enum TransactionStatus {
     Aborted = 2,
 }
 
+impl TransactionStatus {
+    /// Returns `None` for a transaction that has not ended. An empty `page` is a page of zeros.
+    pub fn read_entry(page: &[u8], index: u32) -> Option<Self> {
+        let bits = page.get(index as usize / 4)? >> (index % 4 * 2) & 3;
+        let mut statuses = [Self::Committed, Self::Aborted].into_iter();
+        statuses.find(|status| *status as u8 == bits)
+    }
+}
+
 pub(crate) fn apply_delta(page: &mut Page, delta: &[u8]) -> anyhow::Result<()> {
     let mut fields = FieldReader::new(delta);
     while !fields.is_empty() {

@@ -1,19 +1,32 @@
-//! Requests for the row versions that commits changed, which shard 0 of a branch's page nodes serves.
+//! Requests for the row versions and blocks that commits changed, which page nodes serve.
 
 use crate::history::WriteCounts;
 use serde::{Deserialize, Serialize};
 use std::collections::{HashMap, HashSet};
-use types::{BranchSpec, Lsn, RelationId, Timestamp};
+use std::ops::Range;
+use types::{BranchSpec, Lsn, RelationId, ShardId, Timestamp};
 
 crate::define_requests! {
     ResolveChanges => ChangeSet,
+    ListChangedBlocks => Vec<Range<u32>>,
 }
 
 /// These bound the memory of one [`ChangeSet`]. A larger selection fails with `LimitExceeded`.
 pub const COMMIT_COUNT_MAX: usize = 500_000;
 pub const CHANGE_COUNT_MAX: usize = 8_000_000;
 
-/// Searches the lineage up to the committed position `through_lsn`.
+/// Sent to every shard. The union of the responses has each block of `relation` whose visible rows
+/// can differ between the record boundary `after` and the committed position `through_lsn`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListChangedBlocks {
+    pub spec: BranchSpec,
+    pub shard: ShardId,
+    pub relation: RelationId,
+    pub after: Lsn,
+    pub through_lsn: Lsn,
+}
+
+/// Sent to shard 0. Searches the lineage up to the committed position `through_lsn`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ResolveChanges {
     pub spec: BranchSpec,
@@ -203,4 +216,17 @@ impl Commit {
         });
         rows
     }
+}
+
+/// Returns the union of `ranges` as ascending ranges that do not touch.
+pub fn merge_block_ranges(mut ranges: Vec<Range<u32>>) -> Vec<Range<u32>> {
+    ranges.sort_unstable_by_key(|range| range.start);
+    ranges.dedup_by(|next, previous| {
+        let is_joined = next.start <= previous.end;
+        if is_joined {
+            previous.end = previous.end.max(next.end);
+        }
+        is_joined
+    });
+    ranges
 }

@@ -4,6 +4,7 @@
 //! the manifest. Each move happens under one lock, so a view sees every version exactly once.
 //! Tasks exist only while there is work.
 
+mod changed_keys;
 mod cleanup;
 mod compact;
 mod flush;

@@ -12,7 +12,7 @@ use parking_lot::{RwLock, RwLockWriteGuard};
 use types::Key;
 
 use crate::chain::{Chain, LsnRange, Position, Version};
-use crate::key_ranges::KeySet;
+use crate::key_ranges::{KeyRange, KeySet};
 use crate::store::Reservation;
 use crate::tombstones::TombstoneSet;
 use crate::{Batch, Geometry, VersionKind};
@@ -185,6 +185,17 @@ impl Memtable {
             group_bytes += byte_count;
         }
         groups
+    }
+
+    /// Returns those of `keys` that have a fragment which overlaps `lsns`.
+    pub fn list_changed_keys(&self, keys: KeyRange, lsns: LsnRange) -> Vec<KeyRange> {
+        let overlaps = |it: &Fragment| it.last_lsn > lsns.floor && it.first_lsn <= lsns.ceiling;
+        let contents = self.contents.read();
+        let changed = contents.keys.iter().filter(|(key, versions)| {
+            keys.overlaps_range((**key).into())
+                && versions.fragments.as_slice().iter().any(overlaps)
+        });
+        changed.map(|(key, _)| (*key).into()).collect()
     }
 
     pub fn get_tombstones(&self) -> TombstoneSet {

@@ -175,7 +175,16 @@ impl Model {
                 count: self.shard_count,
             };
             let keys = keys.clone().filter(|&key| is_in_shard(Key(key), shard));
-            self.branches[index].log.check_read(handle, keys, lsn).await;
+            let log = &self.branches[index].log;
+            log.check_read(handle, keys.clone(), lsn).await;
+            let after = Lsn(lsn.0 - (lsn.0 - START_LSN.0) / (1 + lsn.0 % 16));
+            let changed = handle.list_changed_keys(Key(0)..=Key(1000), after, lsn);
+            let changed = changed.await.unwrap();
+            for key in keys.map(Key) {
+                let is_listed = changed.iter().any(|keys| keys.contains(&key));
+                let is_equal = log.get_value(key, after) == log.get_value(key, lsn);
+                assert!(is_listed || is_equal, "{key:?} from {after} to {lsn}");
+            }
         }
     }
 

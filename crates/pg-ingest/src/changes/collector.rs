@@ -5,6 +5,7 @@ use crate::{Error, Result};
 use rpc::changes::{CHANGE_COUNT_MAX, COMMIT_COUNT_MAX, Change, ChangeSet, Commit};
 use rpc::history::WriteCounts;
 use rustc_hash::FxHashSet;
+use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use types::{Lsn, RelationId};
 
@@ -21,7 +22,7 @@ pub(super) struct IncompleteCommit {
 struct CollectedCommit {
     commit: Commit,
     /// The changes of one transaction ID in one segment, newest segment first.
-    parts: Vec<(u64, Vec<Change>)>,
+    parts: SmallVec<[(u64, Vec<Change>); 1]>,
     is_only_statistics: bool,
 }
 
@@ -59,11 +60,7 @@ impl Collector {
         effects: &[Effects],
     ) -> Result<()> {
         let (index, is_complete) = (self.commits.len(), commit.full_xid >= header.next_full_xid);
-        self.commits.push(CollectedCommit {
-            commit,
-            parts: Vec::with_capacity(1),
-            is_only_statistics: true,
-        });
+        self.commits.push(CollectedCommit::new(commit));
         for effects in effects {
             self.add_effects(index, effects.clone())?;
         }
@@ -77,6 +74,18 @@ impl Collector {
             self.commits.pop();
         }
         check_limit(self.commits.len(), COMMIT_COUNT_MAX, "commits")
+    }
+
+    /// Collects what `full_xids` changed before `lsn`, as one commit.
+    pub fn add_open_transactions(&mut self, lsn: Lsn, full_xids: Vec<u64>) {
+        if !full_xids.is_empty() {
+            self.incomplete_commits.push(IncompleteCommit {
+                index: self.commits.len(),
+                segment_lsn: lsn,
+                full_xids,
+            });
+            self.commits.push(CollectedCommit::new(Commit::default()));
+        }
     }
 
     pub fn add_effects(&mut self, index: usize, effects: Effects) -> Result<()> {
@@ -131,6 +140,14 @@ impl Collector {
 }
 
 impl CollectedCommit {
+    fn new(commit: Commit) -> Self {
+        Self {
+            commit,
+            parts: SmallVec::new(),
+            is_only_statistics: true,
+        }
+    }
+
     fn is_empty(&self) -> bool {
         self.parts.is_empty() && !self.commit.has_catalog_changes
     }

@@ -5,12 +5,14 @@
 //! transactions that are still open at its end. The writer keeps no state between segments, so a
 //! segment that is not stored is computed from the log. `docs/internals/history.md` has the design.
 
+mod blocks;
 mod collector;
 mod format;
 mod resolve;
 mod scanner;
 mod writer;
 
+pub(crate) use resolve::ChangeIndex;
 pub use scanner::LogSource;
 pub(crate) use writer::SegmentWriter;
 

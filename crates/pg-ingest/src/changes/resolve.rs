@@ -119,7 +119,7 @@ impl<'a> ChangeIndex<'a> {
     }
 
     /// Completes the commits whose transactions may have started before their commit's segment.
-    async fn add_earlier_changes(self, collector: &mut Collector) -> Result<()> {
+    pub(super) async fn add_earlier_changes(self, collector: &mut Collector) -> Result<()> {
         let mut waiting = std::mem::take(&mut collector.incomplete_commits);
         waiting.sort_unstable_by_key(|commit| commit.segment_lsn);
         let mut scanner = self.open_scanner(Part::OpenTransactions);

@@ -373,10 +373,7 @@ impl<'a> HeadCatalogs<'a> {
             .reader
             .read_value(crate::key::build_slru_key(slru, page_number), snapshot.lsn);
         let page = snapshot.status_pages.get_or_load(page_number, read).await?;
-        let status = page
-            .get(index as usize / 4)
-            .map_or(0, |byte| byte >> (index % 4 * 2) & 3);
-        Ok(status == TransactionStatus::Committed as u8)
+        Ok(TransactionStatus::read_entry(&page, index) == Some(TransactionStatus::Committed))
     }
 }
 

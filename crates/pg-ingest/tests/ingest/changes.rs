@@ -141,6 +141,27 @@ fn check_row_changes(commits: &[Commit], output: &str) {
     }
 }
 
+/// Starts within transactions that have changes before and after other commits.
+async fn check_changed_blocks(branch: &TestBranch, log: &Recording, commits: &[Commit]) {
+    for commit in commits
+        .iter()
+        .filter(|it| it.changes.len() > 1 && !it.has_catalog_changes)
+    {
+        let (relation, mut ranges) = (commit.changes[0].relation, Vec::new());
+        for (_, reader) in &branch.shards {
+            let list = |after| reader.list_changed_blocks(relation, after, commit.after, log);
+            ranges.extend(list(commit.previous).await.unwrap());
+            assert_eq!(list(commit.after).await.unwrap(), []);
+        }
+        assert!(ranges.iter().all(|range| range.end < 100), "{ranges:?}");
+        for row in commit.list_row_changes(|file| (file == relation).then_some(1)) {
+            for (_, position) in row.old.into_iter().chain(row.new) {
+                assert!(ranges.iter().any(|range| range.contains(&position.block)));
+            }
+        }
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn finds_the_row_versions_of_each_commit_with_or_without_the_stored_index() {
     let template = StockPostgres::initialize("");
@@ -162,6 +183,7 @@ async fn finds_the_row_versions_of_each_commit_with_or_without_the_stored_index(
         let mut lsn = recording.start.lsn;
         for end in points.chunks(records_per_batch).filter_map(<[_]>::last) {
             branch.ingest_wal(recording.get_wal(lsn..end.lsn)).await;
+            branch.flush_layers().await;
             lsn = end.lsn;
         }
         let mut log: &dyn LogSource = &indexed;
@@ -196,6 +218,7 @@ async fn finds_the_row_versions_of_each_commit_with_or_without_the_stored_index(
             let message = resolve(selection).await.unwrap_err().to_string();
             assert!(message.starts_with(&format!("no commit of this branch ends at LSN {lsn}")));
         }
+        check_changed_blocks(&branch, &recording, &commits).await;
         results.push(commits);
     }
     assert!(results.iter().all(|commits| *commits == results[0]));

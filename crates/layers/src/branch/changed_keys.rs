@@ -1,0 +1,103 @@
+//! Finds the keys that changed between two LSNs, mostly from the indexes of runs.
+
+use std::ops::RangeInclusive;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use types::{Key, Lsn};
+
+use super::Branch;
+use crate::chain::LsnRange;
+use crate::key_ranges::{KeyRange, KeySet};
+use crate::run::{Access, Selection};
+use crate::view::{Layer, Source};
+use crate::{Error, Result};
+
+const CHAINS_PER_READ: usize = 1024;
+const SOURCES_IN_FLIGHT: usize = 8;
+
+impl Branch {
+    /// Returns those of `keys` that have a version or a tombstone above `after` and at or below
+    /// `lsn`, in ascending order. Returns all of `keys` if cleanup has removed that history.
+    pub async fn list_changed_keys(
+        &self,
+        keys: RangeInclusive<Key>,
+        after: Lsn,
+        lsn: Lsn,
+    ) -> Result<Vec<RangeInclusive<Key>>> {
+        let range = KeyRange::from((*keys.start(), *keys.end()));
+        let mut view = self.core.build_internal_view(lsn).await?;
+        let mut changed = KeySet::default();
+        loop {
+            let mut sources = std::mem::take(&mut view.sources);
+            sources.retain(|source| source.lsns.ceiling > after);
+            // A summary omits keys that were written and deleted within it. The previous epoch has them.
+            let summary = sources.pop_if(|source| source.lsns.floor < after && !is_history(source));
+            let mut searches = stream::iter(sources)
+                .map(|source| search_source(source, range, after))
+                .buffer_unordered(SOURCES_IN_FLIGHT);
+            while let Some(mut ranges) = searches.try_next().await? {
+                ranges.extend(changed.get_ranges());
+                changed = ranges.into_iter().collect();
+            }
+            let Some(end_lsn) = summary.map(|summary| summary.lsns.ceiling) else {
+                let ranges = changed.get_ranges().iter();
+                return Ok(ranges.map(|range| range.first..=range.last).collect());
+            };
+            view = match self.core.build_internal_view(Lsn(end_lsn.0 - 1)).await {
+                Err(Error::BelowHorizon { .. }) => return Ok(vec![keys]),
+                result => result?,
+            };
+            let reaches_end = |source: &Source| {
+                let reader = source.get_reader();
+                reader.is_some_and(|reader| reader.run.lsns.ceiling >= end_lsn)
+            };
+            match view.sources.first_mut() {
+                Some(source) if is_history(source) && reaches_end(source) => {
+                    source.lsns.ceiling = end_lsn
+                }
+                _ => return Ok(vec![keys]),
+            }
+        }
+    }
+}
+
+fn is_history(source: &Source) -> bool {
+    let reader = source.get_reader();
+    reader.is_none_or(|reader| reader.run.rebuild_checkpoint.is_some())
+}
+
+async fn search_source(source: Source, range: KeyRange, after: Lsn) -> Result<Vec<KeyRange>> {
+    let lsns = source.lsns.intersect_range(LsnRange::new(after, Lsn::MAX));
+    let mut changed = Vec::new();
+    let tombstones = match &source.layer {
+        Layer::Memtable(memtable) => {
+            changed.extend(memtable.list_changed_keys(range, lsns));
+            Some(memtable.get_tombstones().into())
+        }
+        Layer::Run(reader) => {
+            let keys = KeySet::from_iter([range]);
+            let selection = Selection::Latest(&keys, lsns.ceiling);
+            let mut locations = reader.locate_chains(&selection, Access::Scan).await?;
+            let later = locations.extract_if(.., |it| lsns.contains_lsn(it.first_lsn));
+            changed.extend(later.map(|location| KeyRange::from(location.key)));
+            for locations in locations.chunks(CHAINS_PER_READ) {
+                for chain in reader.load_chains(locations, Access::Scan).await? {
+                    changed.extend(
+                        reader
+                            .clip_chain(chain, lsns)?
+                            .map(|it| KeyRange::from(it.key)),
+                    );
+                }
+            }
+            reader.load_tombstones(Access::Scan).await?
+        }
+    };
+    if let Some(tombstones) = tombstones {
+        tombstones.visit_overlapping(range, |tombstone| {
+            let KeyRange { first, last } = tombstone.keys;
+            let keys = KeyRange::from((first.max(range.first), last.min(range.last)));
+            changed.extend(lsns.contains_lsn(tombstone.lsn).then_some(keys));
+        });
+    }
+    Ok(changed)
+}
