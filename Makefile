@@ -2,12 +2,14 @@
 TOOLS := $(CURDIR)/.cache
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 WEED ?= $(TOOLS)/seaweedfs/bin/weed
+# Root runs PostgreSQL as other users, who may be unable to enter the checkout.
+CONDA_POSTGRESQL ?= $(if $(filter 0,$(shell id -u)),/var/cache/bunting,$(TOOLS))/conda-postgresql
 CONSOLE := crates/controller/console
 export PATH := $(TOOLS)/bin:$(TOOLS)/postgresql/usr/lib/postgresql/15/bin:$(PATH)
 FAKETIME := usr/lib/$(shell uname -m)-linux-gnu/faketime/libfaketime.so.1
 export BUNTING_FAKETIME_LIBRARY ?= $(firstword $(wildcard /$(FAKETIME)) $(TOOLS)/faketime/$(FAKETIME))
 
-.PHONY: abi build demo test test-cuts test-seaweedfs fixture simulate plant-bugs test-retention-full lint postgresql chromium console-tools nextest fault-test faketime
+.PHONY: abi build demo test test-conda test-cuts test-seaweedfs fixture simulate plant-bugs test-retention-full lint postgresql chromium console-tools nextest fault-test faketime
 
 build: postgresql
 	cargo build --release --locked --package bunting
@@ -18,6 +20,15 @@ demo: build
 test: postgresql faketime chromium nextest
 	cargo nextest run --workspace --locked
 	cargo test --workspace --locked --doc
+	$(MAKE) test-conda
+
+# The storage suite on a second build, linked against an older glibc. Its version must be one whose
+# regression tests the distribution has. The selection of packages equals that of `test`, so nothing is rebuilt.
+test-conda: postgresql nextest
+	@test -x $(CONDA_POSTGRESQL)/bin/postgres || { versions=$$(scripts/fetch-postgresql-tests --list-versions) && \
+		scripts/install-conda-postgresql $(CONDA_POSTGRESQL) "$$versions"; }
+	BUNTING_PG_CONFIG=$(CONDA_POSTGRESQL)/bin/pg_config \
+		cargo nextest run --workspace --locked --test storage
 
 test-cuts: postgresql
 	BUNTING_TEST_CUT_COUNT=$(or $(CUT_COUNT),200) cargo test --locked --package bunting --test exactness -- --nocapture any_cut

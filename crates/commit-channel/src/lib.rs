@@ -29,3 +29,11 @@ pub const OPERATOR_SOCKET_DIRECTORY: &str = "operator";
 
 #[cfg(test)]
 mod tests;
+
+/// When a superuser sends this text, the shim checks the server's layouts. The one row holds
+/// `SELF_TEST_PASSED`, or the condition that failed.
+pub const SELF_TEST_SCRIPT: &str = "BEGIN; SET enable_indexscan = on; SET enable_seqscan = off; \
+    SET enable_bitmapscan = off; SET jit = off; \
+    SET bunting.self_test = 'a call of the utility hook with T_VariableShowStmt'; \
+    SHOW bunting.self_test; ROLLBACK";
+pub const SELF_TEST_PASSED: &str = "passed";

@@ -98,6 +98,9 @@ impl Server {
         log.wait_until_durable(checkpoint_end).await;
         let ready_time = start_time.elapsed();
 
+        if build.needs_self_test {
+            crate::postgres::run_self_test(&directory).await?;
+        }
         let pid = postmaster.get_id();
         let status = ComputeStatus {
             key: spec.branch.log.key,
@@ -111,7 +114,7 @@ impl Server {
             log.get_lease(),
             Arc::downgrade(&storage),
         ));
-        // The self-test is a real commit. The shim aborts if one passes without the quorum.
+        // The self-test ends with a real commit. The shim aborts if one passes without the quorum.
         endpoint
             .apply_owner_verifier(compute, build.needs_self_test || prepared.must_commit)
             .await?;

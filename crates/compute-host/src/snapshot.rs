@@ -88,7 +88,7 @@ impl SnapshotServer {
         snapshot: SnapshotSpec,
     ) -> anyhow::Result<Self> {
         let start_time = std::time::Instant::now();
-        host.installation.check_build()?;
+        let build = host.installation.check_build()?;
         let directory = Arc::new(create_directory(host, spec)?);
         let owner = directory.get_owner_id().map(|id| (id, id));
         let _permit = host.copy_starts.acquire_permit().await;
@@ -122,6 +122,9 @@ impl SnapshotServer {
             active_count.decrement(1);
         });
         output.wait_until_ready().await?;
+        if build.needs_self_test {
+            crate::postgres::run_self_test(&directory).await?;
+        }
         tracing::info!(pid = postmaster.get_id(), total_time = ?start_time.elapsed(), "started");
         Ok(Self {
             _postmaster: postmaster,

@@ -7,15 +7,15 @@ pub(crate) const OPERATION_MASK: u8 = pg_abi::XLOG_HEAP_OPMASK as u8;
 pub(crate) const DELETE: u8 = pg_abi::XLOG_HEAP_DELETE as u8;
 pub(crate) const IN_PLACE_UPDATE: u8 = pg_abi::XLOG_HEAP_INPLACE as u8;
 
-const INSERT: u8 = 0x00;
-const UPDATE: u8 = 0x20;
-const HOT_UPDATE: u8 = 0x40;
-const MULTI_INSERT: u8 = 0x50;
-const INITIALIZES_PAGE: u8 = 0x80;
+const INSERT: u8 = pg_abi::XLOG_HEAP_INSERT as u8;
+const UPDATE: u8 = pg_abi::XLOG_HEAP_UPDATE as u8;
+const HOT_UPDATE: u8 = pg_abi::XLOG_HEAP_HOT_UPDATE as u8;
+const MULTI_INSERT: u8 = pg_abi::XLOG_HEAP2_MULTI_INSERT as u8;
+const INITIALIZES_PAGE: u8 = pg_abi::XLOG_HEAP_INIT_PAGE as u8;
 
-const DELETE_FLAGS_OFFSET: usize = 7;
-const DELETE_ABORTS_SPECULATION: u8 = 0x08;
-const DELETE_MOVES_PARTITION: u8 = 0x10;
+const DELETE_FLAGS_OFFSET: usize = std::mem::offset_of!(pg_abi::xl_heap_delete, flags);
+const DELETE_ABORTS_SPECULATION: u8 = pg_abi::XLH_DELETE_IS_SUPER as u8;
+const DELETE_MOVES_PARTITION: u8 = pg_abi::XLH_DELETE_IS_PARTITION_MOVE as u8;
 
 const PAGE_HEADER_BYTES: usize = pg_abi::offsets::PAGE_LINE_POINTERS;
 const LINE_POINTER_IN_USE: u32 = pg_abi::LP_NORMAL;

@@ -6,7 +6,7 @@ use pg_wal::{DEFAULT_TABLESPACE, FieldReader, GLOBAL_TABLESPACE, Record};
 use std::ops::Range;
 use types::{RelationId, Timestamp};
 
-pub(crate) const STORAGE_CREATE: u8 = 0x10;
+pub(crate) const STORAGE_CREATE: u8 = pg_abi::XLOG_SMGR_CREATE as u8;
 
 const HAS_SECTION_FLAGS: u8 = pg_abi::XLOG_XACT_HAS_INFO as u8;
 const HAS_DATABASE: u32 = pg_abi::XACT_XINFO_HAS_DBINFO;

@@ -7,9 +7,12 @@
 //! - PostgreSQL processes have one thread, and the shim starts none.
 //! - Hold no value with a destructor across a call into PostgreSQL, which may `longjmp`.
 //! - The standard library's `read`, `write` and `close` re-enter the interposers.
+//! - Take every structure, constant and symbol of PostgreSQL from `pg-abi`.
 //! - A panic aborts the process, which stops the whole compute.
 
 #![allow(unsafe_code)]
+// PostgreSQL's constants keep their C names in patterns.
+#![allow(non_upper_case_globals)]
 
 #[macro_use]
 mod symbols;
@@ -17,10 +20,10 @@ mod symbols;
 mod client;
 mod commit;
 mod files;
-mod nodes;
 mod privileges;
 mod process;
 mod report;
+mod self_test;
 mod sequences;
 mod service_role;
 mod settings;

@@ -6,23 +6,24 @@
 
 use crate::report::{Level, Report};
 use commit_channel::OPERATOR_SOCKET_DIRECTORY;
+use pg_abi::{
+    AuthIdRelationId, ClientAuthentication_hook, OAT_DROP, OAT_FUNCTION_EXECUTE, OAT_POST_ALTER,
+    OAT_POST_CREATE, ObjectAccessType, Port, STATUS_OK, TableSpaceRelationId, get_role_oid,
+    object_access_hook, superuser, superuser_arg,
+};
 use std::{
-    ffi::{CStr, c_char, c_int, c_void},
+    ffi::{CStr, c_int, c_void},
     mem::ManuallyDrop,
     os::{fd::FromRawFd, unix::net::UnixStream},
     path::Path,
 };
 
 const OWNER_ROLE: &CStr = c"owner";
-const STATUS_OK: c_int = 0;
-const OAT_POST_CREATE: c_int = 0;
-const OAT_DROP: c_int = 1;
-const OAT_POST_ALTER: c_int = 2;
-const OAT_FUNCTION_EXECUTE: c_int = 4;
-const PG_TABLESPACE_OID: u32 = 1213;
-const PG_AUTHID_OID: u32 = 1260;
 /// The two overloads of `pg_logical_emit_message`, whose record can exceed the size of a frame.
-const EMIT_MESSAGE_OIDS: [u32; 2] = [3577, 3578];
+const EMIT_MESSAGE_OIDS: [u32; 2] = [
+    pg_abi::F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT,
+    pg_abi::F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA,
+];
 
 const SUPERUSER_LOGIN: Report = Report {
     level: Level::Fatal,
@@ -50,47 +51,25 @@ const TABLESPACE_CREATION: Report = Report {
     hint: c"The page service stores every relation of a branch.",
 };
 
-/// The start of `Port`.
-#[repr(C)]
-struct Port {
-    socket: c_int,
-    _other_fields: [u64; 41],
-    user_name: *const c_char,
-}
-
-type AuthenticationHook = unsafe extern "C" fn(*mut Port, c_int);
-type ObjectAccessHook = unsafe extern "C" fn(c_int, u32, u32, c_int, *mut c_void);
-
-postgres_functions! {
-    fn get_role_oid(name: *const c_char, is_missing_ok: bool) -> u32;
-    fn superuser() -> bool;
-    fn superuser_arg(role: u32) -> bool;
-}
-
-postgres_variables! {
-    static ClientAuthentication_hook: Option<AuthenticationHook>;
-    static object_access_hook: Option<ObjectAccessHook>;
-}
-
 /// The shim is the first preloaded library, so there is no earlier hook to call.
 pub fn install_hooks() {
     // SAFETY: the postmaster has one thread.
     unsafe {
-        *ClientAuthentication_hook() = Some(check_login);
-        *object_access_hook() = Some(check_object_access);
+        ClientAuthentication_hook = Some(check_login);
+        object_access_hook = Some(check_object_access);
     }
 }
 
 /// `pg_hba.conf` cannot tell the operator's Unix socket from the one for clients.
 unsafe extern "C" fn check_login(port: *mut Port, status: c_int) {
-    if status != STATUS_OK {
+    if status != STATUS_OK as c_int {
         return;
     }
     // SAFETY: PostgreSQL passes its `Port`, inside the transaction that initializes the backend.
     unsafe {
         let is_superuser = superuser_arg(get_role_oid((*port).user_name, true));
         let is_service = CStr::from_ptr((*port).user_name) == crate::service_role::SERVICE_ROLE;
-        if (is_superuser || is_service) && !is_operator_socket((*port).socket) {
+        if (is_superuser || is_service) && !is_operator_socket((*port).sock) {
             SUPERUSER_LOGIN.raise_error();
         }
         if is_service {
@@ -100,7 +79,7 @@ unsafe extern "C" fn check_login(port: *mut Port, status: c_int) {
     crate::commit::register_client();
 }
 
-fn is_operator_socket(socket: c_int) -> bool {
+pub fn is_operator_socket(socket: c_int) -> bool {
     // SAFETY: the socket stays open, and is not closed here. A TCP socket yields an error below.
     let stream = ManuallyDrop::new(unsafe { UnixStream::from_raw_fd(socket) });
     stream.local_addr().is_ok_and(|address| {
@@ -110,7 +89,7 @@ fn is_operator_socket(socket: c_int) -> bool {
 }
 
 unsafe extern "C" fn check_object_access(
-    access: c_int,
+    access: ObjectAccessType,
     catalog: u32,
     object: u32,
     _column: c_int,
@@ -123,8 +102,8 @@ unsafe extern "C" fn check_object_access(
         }
         let report = match (access, catalog) {
             // Also for a superuser, because the page service cannot ingest the record.
-            (OAT_POST_CREATE, PG_TABLESPACE_OID) => return TABLESPACE_CREATION.raise_error(),
-            (OAT_DROP | OAT_POST_ALTER, PG_AUTHID_OID)
+            (OAT_POST_CREATE, TableSpaceRelationId) => return TABLESPACE_CREATION.raise_error(),
+            (OAT_DROP | OAT_POST_ALTER, AuthIdRelationId)
                 if object == get_role_oid(OWNER_ROLE.as_ptr(), true) =>
             {
                 &OWNER_CHANGE

@@ -4,34 +4,30 @@
 //! a sequence to a new file logs its current value but keeps `log_cnt`, so that many values would be
 //! issued without a record, and again after a crash or in a branch.
 
-use crate::nodes::*;
-use std::ffi::{CStr, c_int, c_void};
-
-const CHECKPOINT_IMMEDIATE: c_int = 0x04;
-const CHECKPOINT_FORCE: c_int = 0x08;
-const CHECKPOINT_WAIT: c_int = 0x20;
+use pg_abi::{
+    AT_SetLogged, AlterSeqStmt, AlterTableCmd, AlterTableStmt, CHECKPOINT_FORCE,
+    CHECKPOINT_IMMEDIATE, CHECKPOINT_WAIT, DefElem, Node, RequestCheckpoint, T_AlterSeqStmt,
+    T_AlterTableStmt, T_CreatedbStmt, iter_list,
+};
+use std::ffi::{CStr, c_int};
 
 /// The options of ALTER SEQUENCE that rewrite a sequence without resetting `log_cnt`.
 const COPYING_OPTIONS: [&CStr; 2] = [c"as", c"start"];
 
-postgres_functions! {
-    fn RequestCheckpoint(flags: c_int);
-}
-
 /// # Safety
 ///
 /// `statement` must be the parse tree of a utility command.
-pub unsafe fn may_copy_sequence(statement: *const c_void) -> bool {
+pub unsafe fn may_copy_sequence(statement: *const Node) -> bool {
     // SAFETY: a node starts with its tag, which determines its type.
     unsafe {
-        match *statement.cast::<c_int>() {
-            CREATE_DATABASE_STATEMENT => true,
-            ALTER_SEQUENCE_STATEMENT => (*statement.cast::<AlterStmt<DefElem>>())
-                .iter_clauses()
-                .any(|option| COPYING_OPTIONS.contains(&CStr::from_ptr(option.name))),
-            ALTER_TABLE_STATEMENT => (*statement.cast::<AlterStmt<AlterTableCmd>>())
-                .iter_clauses()
-                .any(|command| command.kind == SET_LOGGED),
+        match (*statement).type_ {
+            T_CreatedbStmt => true,
+            T_AlterSeqStmt => iter_list::<DefElem>((*statement.cast::<AlterSeqStmt>()).options)
+                .any(|option| COPYING_OPTIONS.contains(&CStr::from_ptr((*option).defname))),
+            T_AlterTableStmt => {
+                iter_list::<AlterTableCmd>((*statement.cast::<AlterTableStmt>()).cmds)
+                    .any(|command| (*command).subtype == AT_SetLogged)
+            }
             _ => false,
         }
     }
@@ -44,5 +40,7 @@ pub unsafe fn may_copy_sequence(statement: *const c_void) -> bool {
 /// May raise a PostgreSQL error.
 pub unsafe fn force_sequence_logging() {
     // SAFETY: as for this function.
-    unsafe { RequestCheckpoint(CHECKPOINT_IMMEDIATE | CHECKPOINT_FORCE | CHECKPOINT_WAIT) }
+    unsafe {
+        RequestCheckpoint((CHECKPOINT_IMMEDIATE | CHECKPOINT_FORCE | CHECKPOINT_WAIT) as c_int)
+    }
 }

@@ -6,15 +6,18 @@
 //! that grants a privilege or creates an object.
 
 use crate::report::{Level, Report};
+use pg_abi::{
+    CreateCommandTag, GetCommandTagName, Node, PROCESS_UTILITY_SUBCOMMAND,
+    PROCESS_UTILITY_TOPLEVEL, ProcessUtilityContext, SPI_connect, SPI_execute, SPI_finish,
+    SPI_processed,
+};
 use std::{
-    ffi::{CStr, c_char, c_int, c_long, c_void},
+    ffi::CStr,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 pub const SERVICE_ROLE: &CStr = c"pg_bunting_service";
 
-const PROCESS_UTILITY_TOPLEVEL: c_int = 0;
-const PROCESS_UTILITY_SUBCOMMAND: c_int = 3;
 /// The utility commands that a function may run in a service session.
 const NESTED_COMMANDS: [&CStr; 5] = [c"SET", c"RESET", c"SHOW", c"LOCK TABLE", c"NOTIFY"];
 /// The commands that can add a member to a reserved role.
@@ -37,18 +40,6 @@ const MEMBERSHIP: Report = Report {
 
 static IS_SERVICE_SESSION: AtomicBool = AtomicBool::new(false);
 
-postgres_functions! {
-    fn CreateCommandTag(statement: *const c_void) -> c_int;
-    fn GetCommandTagName(tag: c_int) -> *const c_char;
-    fn SPI_connect() -> c_int;
-    fn SPI_execute(query: *const c_char, is_read_only: bool, row_count_max: c_long) -> c_int;
-    fn SPI_finish() -> c_int;
-}
-
-postgres_variables! {
-    static SPI_processed: u64;
-}
-
 /// # Safety
 ///
 /// Must run in the authentication hook, before PostgreSQL applies the database's settings.
@@ -64,7 +55,7 @@ pub unsafe fn begin_session() {
 /// # Safety
 ///
 /// `statement` must be the parse tree of a utility command. May raise a PostgreSQL error.
-pub unsafe fn check_command(statement: *const c_void, context: c_int) -> bool {
+pub unsafe fn check_command(statement: *mut Node, context: ProcessUtilityContext) -> bool {
     let is_nested = ![PROCESS_UTILITY_TOPLEVEL, PROCESS_UTILITY_SUBCOMMAND].contains(&context);
     // SAFETY: a tag's name is a static string.
     unsafe {
@@ -85,7 +76,7 @@ pub unsafe fn check_members() {
     // SAFETY: as for this function.
     unsafe {
         SPI_connect();
-        let has_members = SPI_execute(LIST_MEMBERS.as_ptr(), false, 1) < 0 || *SPI_processed() > 0;
+        let has_members = SPI_execute(LIST_MEMBERS.as_ptr(), false, 1) < 0 || SPI_processed > 0;
         SPI_finish();
         if has_members {
             MEMBERSHIP.raise_error();

@@ -1,34 +1,26 @@
 //! Settings that no role can change, because the page service could not ingest the resulting WAL.
 
-use std::ffi::{CStr, c_char, c_int};
+use pg_abi::{
+    DEBUG5, GUC_ACTION_SET, GetConfigOption, GetNumConfigOptions, PGC_INTERNAL, PGC_S_CLIENT,
+    PGC_SUSET, config_generic, get_guc_variables, set_config_option,
+};
+use std::ffi::{CStr, c_int};
 
 const READ_ONLY_SETTING: &CStr = c"wal_compression";
-/// The `GucContext` in which `SET`, `ALTER SYSTEM` and every other source of a value are refused.
-const PGC_INTERNAL: c_int = 0;
-const PGC_SUSET: c_int = 5;
-const PGC_S_CLIENT: c_int = 9;
-const GUC_ACTION_SET: c_int = 0;
-const DEBUG5: c_int = 10;
 
-/// The start of `config_generic`.
-#[repr(C)]
-struct Setting {
-    name: *const c_char,
-    context: c_int,
+/// # Safety
+///
+/// The result is valid until a setting is added.
+pub unsafe fn list_settings() -> &'static [*mut config_generic] {
+    // SAFETY: the array has `GetNumConfigOptions` valid entries.
+    unsafe { std::slice::from_raw_parts(get_guc_variables(), GetNumConfigOptions() as usize) }
 }
 
-postgres_functions! {
-    fn get_guc_variables() -> *const *mut Setting;
-    fn GetNumConfigOptions() -> c_int;
-    fn GetConfigOption(name: *const c_char, is_missing_ok: bool, is_restricted: bool) -> *const c_char;
-    fn set_config_option(name: *const c_char, value: *const c_char, context: c_int, source: c_int, action: c_int, changes_value: bool, level: c_int, is_reload: bool) -> c_int;
-}
-
+/// In the context `PGC_INTERNAL`, `SET`, `ALTER SYSTEM` and every other source of a value are refused.
 pub fn lock_settings() {
-    // SAFETY: the postmaster has one thread, and its array has `GetNumConfigOptions` valid entries.
+    // SAFETY: the postmaster has one thread, and no setting is added here.
     unsafe {
-        let setting_count = GetNumConfigOptions() as usize;
-        for &setting in std::slice::from_raw_parts(get_guc_variables(), setting_count) {
+        for &setting in list_settings() {
             if CStr::from_ptr((*setting).name) == READ_ONLY_SETTING {
                 (*setting).context = PGC_INTERNAL;
             }
@@ -43,10 +35,9 @@ pub fn lock_settings() {
 ///
 /// Must run in a backend, before PostgreSQL applies the database's settings.
 pub unsafe fn ignore_database_settings() {
-    // SAFETY: the array has `GetNumConfigOptions` valid entries, and no setting is added here.
+    // SAFETY: no setting is added here.
     unsafe {
-        let setting_count = GetNumConfigOptions() as usize;
-        for &setting in std::slice::from_raw_parts(get_guc_variables(), setting_count) {
+        for &setting in list_settings() {
             if (*setting).context >= PGC_SUSET {
                 let name = (*setting).name;
                 let value = GetConfigOption(name, false, false);
@@ -57,7 +48,7 @@ pub unsafe fn ignore_database_settings() {
                     PGC_S_CLIENT,
                     GUC_ACTION_SET,
                     true,
-                    DEBUG5,
+                    DEBUG5 as c_int,
                     false,
                 );
             }

@@ -1,5 +1,4 @@
-//! Symbols of libc and PostgreSQL, resolved on first use, so that the library links against neither
-//! PostgreSQL nor its headers.
+//! Access to libc. PostgreSQL's own symbols come from `pg-abi`.
 
 use std::{
     ffi::{CStr, c_char, c_int, c_void},
@@ -9,41 +8,20 @@ use std::{
 /// Calls the libc function that an interposer hides. Must appear in an `unsafe` block:
 /// `call_next!(close(descriptor: c_int) -> c_int)`.
 macro_rules! call_next {
-    ($name:ident($($argument:ident: $type:ty),*) -> $result:ty) => {
-        std::mem::transmute::<*mut std::ffi::c_void, unsafe extern "C" fn($($type),*) -> $result>(
-            resolve_symbol!(libc::RTLD_NEXT, $name),
-        )($($argument),*)
-    };
-}
-
-/// Declares PostgreSQL's functions as unsafe Rust functions of the same name.
-macro_rules! postgres_functions {
-    ($($visibility:vis fn $name:ident($($argument:ident: $type:ty),*) $(-> $result:ty)?;)+) => {$(
-        #[allow(non_snake_case, clippy::too_many_arguments)]
-        $visibility unsafe fn $name($($argument: $type),*) $(-> $result)? {
-            type Function = unsafe extern "C" fn($($type),*) $(-> $result)?;
-            let address = resolve_symbol!(libc::RTLD_DEFAULT, $name);
-            // SAFETY: the declaration matches PostgreSQL's header.
-            unsafe { std::mem::transmute::<*mut std::ffi::c_void, Function>(address)($($argument),*) }
-        }
-    )+};
-}
-
-/// Declares PostgreSQL's global variables as functions that return their address.
-macro_rules! postgres_variables {
-    ($($visibility:vis static $name:ident: $type:ty;)+) => {$(
-        #[allow(non_snake_case)]
-        $visibility fn $name() -> *mut $type {
-            resolve_symbol!(libc::RTLD_DEFAULT, $name).cast()
-        }
-    )+};
-}
-
-macro_rules! resolve_symbol {
-    ($scope:expr, $name:ident) => {{
+    ($name:ident($($argument:ident: $type:ty),*) -> $result:ty) => {{
         static SYMBOL: $crate::symbols::Symbol =
             $crate::symbols::Symbol::new(concat!(stringify!($name), "\0"));
-        SYMBOL.get_address($scope)
+        // Resolves at load, because the first call may come from a signal handler.
+        #[used]
+        #[unsafe(link_section = ".init_array")]
+        static CONSTRUCTOR: extern "C" fn() = {
+            extern "C" fn resolve_symbol() {
+                SYMBOL.get_address();
+            }
+            resolve_symbol
+        };
+        type Function = unsafe extern "C" fn($($type),*) -> $result;
+        std::mem::transmute::<*mut std::ffi::c_void, Function>(SYMBOL.get_address())($($argument),*)
     }};
 }
 
@@ -59,13 +37,14 @@ impl Symbol {
         Self { name, address }
     }
 
-    /// Aborts if `scope` has no such symbol.
+    /// Aborts if libc has no such symbol. Another library's constructor can call an interposer
+    /// before the shim's constructors have run.
     #[inline]
-    pub fn get_address(&self, scope: *mut c_void) -> *mut c_void {
+    pub fn get_address(&self) -> *mut c_void {
         let mut address = self.address.load(Ordering::Relaxed);
         if address.is_null() {
             // SAFETY: `name` is NUL-terminated.
-            address = unsafe { libc::dlsym(scope, self.name.as_ptr().cast()) };
+            address = unsafe { libc::dlsym(libc::RTLD_NEXT, self.name.as_ptr().cast()) };
             assert!(!address.is_null(), "symbol {:?} is undefined", self.name);
             self.address.store(address, Ordering::Relaxed);
         }

@@ -1,41 +1,34 @@
 //! The hook around utility commands, and around the subcommands that they generate.
 
-use crate::{nodes::PlannedStmt, sequences, service_role};
-use std::ffi::{c_int, c_void};
-
-type Pointer = *mut c_void;
-type UtilityHook =
-    unsafe extern "C" fn(&PlannedStmt, Pointer, bool, c_int, Pointer, Pointer, Pointer, Pointer);
-
-postgres_functions! {
-    fn standard_ProcessUtility(statement: &PlannedStmt, text: Pointer, is_read_only: bool, context: c_int, parameters: Pointer, environment: Pointer, destination: Pointer, completion: Pointer);
-}
-
-postgres_variables! {
-    static ProcessUtility_hook: Option<UtilityHook>;
-}
+use crate::{self_test, sequences, service_role};
+use pg_abi::{
+    DestReceiver, ParamListInfo, PlannedStmt, ProcessUtility_hook, ProcessUtilityContext,
+    QueryCompletion, QueryEnvironment, standard_ProcessUtility,
+};
+use std::ffi::c_char;
 
 /// The shim is the first preloaded library, so there is no earlier hook to call.
 pub fn install_hooks() {
     // SAFETY: the postmaster has one thread.
-    unsafe { *ProcessUtility_hook() = Some(process_utility) };
+    unsafe { ProcessUtility_hook = Some(process_utility) };
 }
 
 unsafe extern "C" fn process_utility(
-    statement: &PlannedStmt,
-    text: Pointer,
+    statement: *mut PlannedStmt,
+    text: *const c_char,
     is_read_only: bool,
-    context: c_int,
-    parameters: Pointer,
-    environment: Pointer,
-    destination: Pointer,
-    completion: Pointer,
+    context: ProcessUtilityContext,
+    parameters: ParamListInfo,
+    environment: *mut QueryEnvironment,
+    destination: *mut DestReceiver,
+    completion: *mut QueryCompletion,
 ) {
     crate::commit::record_utility_command();
     // SAFETY: the arguments are PostgreSQL's.
     unsafe {
-        let adds_members = service_role::check_command(statement.utility_statement, context);
-        let copies_sequence = sequences::may_copy_sequence(statement.utility_statement);
+        self_test::run_if_requested(statement, text);
+        let adds_members = service_role::check_command((*statement).utilityStmt, context);
+        let copies_sequence = sequences::may_copy_sequence((*statement).utilityStmt);
 
         standard_ProcessUtility(
             statement,

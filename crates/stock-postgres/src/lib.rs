@@ -6,7 +6,7 @@ mod suites;
 pub mod workloads;
 
 pub use data_files::mask_obsolete_gist_flag;
-pub use suites::{InstalledSuite, Suite, prepare_test_sources};
+pub use suites::{InstalledSuite, Suite, compile_library, prepare_test_sources};
 
 use pg_wal::{CheckPoint, layout};
 use std::fs;

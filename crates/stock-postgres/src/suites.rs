@@ -16,6 +16,14 @@ pub fn prepare_test_sources() -> PathBuf {
     run_command(&mut Command::new(FETCH_SCRIPT)).into()
 }
 
+/// Compiles a library for the server. `arguments` are the C source and further compiler options.
+pub fn compile_library(arguments: &[&str], output_path: &Path) {
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "-D_GNU_SOURCE", "-I"]);
+    compiler.arg(prepare_test_sources().join("include"));
+    run_command(compiler.args(arguments).arg("-o").arg(output_path));
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Suite {
     Regression,

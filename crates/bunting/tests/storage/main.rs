@@ -1,5 +1,6 @@
 //! A compute's storage: PostgreSQL's own suites, eviction, and the state that WAL omits.
 
+mod builds;
 mod cursors;
 mod eviction;
 mod failed_saves;

@@ -1,8 +1,6 @@
 //! Transaction IDs, multixact IDs and member offsets wrap around on a running compute.
 
-use std::process::Command;
-
-use stock_postgres::{prepare_test_sources, run_command};
+use stock_postgres::compile_library;
 use test_cluster::{connect_client, query_i64, query_rows};
 
 use crate::*;
@@ -59,10 +57,7 @@ async fn freeze_databases(cluster: &TestCluster, branch: &Branch) {
 async fn counters_wrap_around_with_crashes_and_branches() {
     let cluster = configure_small_computes().start().await;
     let library = cluster.get_scratch_directory().join("skip_identifiers.so");
-    let mut compiler = Command::new("cc");
-    compiler.args(["-shared", "-fPIC", "-D_GNU_SOURCE", SOURCE, "-I"]);
-    compiler.arg(prepare_test_sources().join("include"));
-    run_command(compiler.arg("-o").arg(&library));
+    compile_library(&[SOURCE], &library);
 
     let main = cluster.create_tenant("shop").await;
     let operator = cluster.connect_as_operator(&main).await;

@@ -12,7 +12,7 @@ use std::path::Path;
 use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage, error::SqlState};
 
 /// Belongs to the superuser, so a tenant can neither drop nor reconfigure it.
-const FALLBACK_DATABASE: &str = "postgres";
+pub(super) const FALLBACK_DATABASE: &str = "postgres";
 
 /// These take precedence over a tenant's `ALTER DATABASE ... SET`.
 const SESSION_OPTIONS: &str = "-c search_path=pg_catalog,pg_temp -c role=none \
@@ -60,7 +60,7 @@ pub async fn set_up_service_role(socket_directory: &Path, setup: &ServiceSetup) 
     })
 }
 
-async fn connect_as_admin(
+pub(super) async fn connect_as_admin(
     socket_directory: &Path,
     database: &str,
 ) -> Result<Client, tokio_postgres::Error> {

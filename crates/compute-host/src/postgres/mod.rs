@@ -9,6 +9,7 @@ mod directory;
 mod imports;
 mod installation;
 mod process;
+mod self_test;
 mod server_log;
 
 pub use account::{Account, Accounts};
@@ -19,6 +20,7 @@ pub use cpu_time::read_cpu_time;
 pub use directory::DataDirectory;
 pub use installation::Installation;
 pub use process::{Command, Launcher, Process};
+pub use self_test::run_self_test;
 pub use server_log::ServerLog;
 
 /// The only superuser. It has no password, and logs in only through the operator socket.

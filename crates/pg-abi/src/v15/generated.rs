@@ -537,6 +537,7 @@ pub const FMGR_ABI_EXTRA: &::std::ffi::CStr = c"PostgreSQL";
 pub const INDEX_MAX_KEYS: u32 = 32;
 pub const FLOAT8PASSBYVAL: u32 = 1;
 pub const STATUS_OK: u32 = 0;
+pub const DEBUG5: u32 = 10;
 pub const WARNING: u32 = 19;
 pub const ERROR: u32 = 21;
 pub const FATAL: u32 = 22;
@@ -698,11 +699,6 @@ pub const XACT_XINFO_HAS_ORIGIN: u32 = 32;
 pub const XACT_XINFO_HAS_AE_LOCKS: u32 = 64;
 pub const XACT_XINFO_HAS_GID: u32 = 128;
 pub const XACT_XINFO_HAS_DROPPED_STATS: u32 = 256;
-pub const ACL_INSERT: u32 = 1;
-pub const ACL_SELECT: u32 = 2;
-pub const ACL_UPDATE: u32 = 4;
-pub const ACL_DELETE: u32 = 8;
-pub const FirstLowInvalidHeapAttributeNumber: i32 = -7;
 pub const TTS_FLAG_EMPTY: u32 = 2;
 pub const RelationRelationId: u32 = 1259;
 pub const RELKIND_RELATION: u8 = 114u8;
@@ -896,10 +892,6 @@ pub const BM_TAG_VALID: u32 = 33554432;
 pub const XLOG_STANDBY_LOCK: u32 = 0;
 pub const XLOG_RUNNING_XACTS: u32 = 16;
 pub const XLOG_INVALIDATIONS: u32 = 32;
-pub const F_NEXTVAL: u32 = 1574;
-pub const F_RANDOM: u32 = 1598;
-pub const F_CLOCK_TIMESTAMP: u32 = 2649;
-pub const F_GEN_RANDOM_UUID: u32 = 3432;
 pub const F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT: u32 = 3577;
 pub const F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA: u32 = 3578;
 pub const XLOG_RELMAP_UPDATE: u32 = 0;
@@ -2115,6 +2107,25 @@ pub struct BrinMetaPageData {
 pub struct FullTransactionId {
     pub value: uint64,
 }
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct VariableCacheData {
+    pub nextOid: Oid,
+    pub oidCount: uint32,
+    pub nextXid: FullTransactionId,
+    pub oldestXid: TransactionId,
+    pub xidVacLimit: TransactionId,
+    pub xidWarnLimit: TransactionId,
+    pub xidStopLimit: TransactionId,
+    pub xidWrapLimit: TransactionId,
+    pub oldestXidDB: Oid,
+    pub oldestCommitTsXid: TransactionId,
+    pub newestCommitTsXid: TransactionId,
+    pub latestCompletedXid: FullTransactionId,
+    pub xactCompletionCount: uint64,
+    pub oldestClogXid: TransactionId,
+}
+pub type VariableCache = *mut VariableCacheData;
 pub type RmgrId = uint8;
 pub const RM_XLOG_ID: RmgrIds = 0;
 pub const RM_XACT_ID: RmgrIds = 1;
@@ -3251,6 +3262,10 @@ pub const PGC_S_INTERACTIVE: GucSource = 11;
 pub const PGC_S_TEST: GucSource = 12;
 pub const PGC_S_SESSION: GucSource = 13;
 pub type GucSource = ffi::c_uint;
+pub const GUC_ACTION_SET: GucAction = 0;
+pub const GUC_ACTION_LOCAL: GucAction = 1;
+pub const GUC_ACTION_SAVE: GucAction = 2;
+pub type GucAction = ffi::c_uint;
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct FormData_pg_class {
@@ -3349,6 +3364,16 @@ pub struct dlist_node {
 #[derive(Copy, Clone)]
 pub struct dlist_head {
     pub head: dlist_node,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct slist_node {
+    pub next: *mut slist_node,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct slist_head {
+    pub head: slist_node,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -4145,25 +4170,6 @@ pub struct PGPROC {
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
-pub struct PROC_HDR {
-    pub allProcs: *mut PGPROC,
-    pub xids: *mut TransactionId,
-    pub subxidStates: *mut XidCacheStatus,
-    pub statusFlags: *mut uint8,
-    pub allProcCount: uint32,
-    pub freeProcs: *mut PGPROC,
-    pub autovacFreeProcs: *mut PGPROC,
-    pub bgworkerFreeProcs: *mut PGPROC,
-    pub walsenderFreeProcs: *mut PGPROC,
-    pub procArrayGroupFirst: pg_atomic_uint32,
-    pub clogGroupFirst: pg_atomic_uint32,
-    pub walwriterLatch: *mut Latch,
-    pub checkpointerLatch: *mut Latch,
-    pub spins_per_delay: ffi::c_int,
-    pub startupBufferPinWaitBufId: ffi::c_int,
-}
-#[repr(C)]
-#[derive(Copy, Clone)]
 pub struct SpGistPageOpaqueData {
     pub flags: uint16,
     pub nRedirection: uint16,
@@ -4707,32 +4713,6 @@ pub struct Plan {
     pub initPlan: *mut List,
     pub extParam: *mut Bitmapset,
     pub allParam: *mut Bitmapset,
-}
-#[repr(C)]
-#[derive(Copy, Clone)]
-pub struct ModifyTable {
-    pub plan: Plan,
-    pub operation: CmdType,
-    pub canSetTag: bool,
-    pub nominalRelation: Index,
-    pub rootRelation: Index,
-    pub partColsUpdated: bool,
-    pub resultRelations: *mut List,
-    pub updateColnosLists: *mut List,
-    pub withCheckOptionLists: *mut List,
-    pub returningLists: *mut List,
-    pub fdwPrivLists: *mut List,
-    pub fdwDirectModifyPlans: *mut Bitmapset,
-    pub rowMarks: *mut List,
-    pub epqParam: ffi::c_int,
-    pub onConflictAction: OnConflictAction,
-    pub arbiterIndexes: *mut List,
-    pub onConflictSet: *mut List,
-    pub onConflictCols: *mut List,
-    pub onConflictWhere: *mut Node,
-    pub exclRelRTI: Index,
-    pub exclRelTlist: *mut List,
-    pub mergeActionLists: *mut List,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -5391,6 +5371,18 @@ pub struct PQcommMethods {
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct RegisteredBgWorker {
+    pub rw_worker: BackgroundWorker,
+    pub rw_backend: *mut bkend,
+    pub rw_pid: pid_t,
+    pub rw_child_slot: ffi::c_int,
+    pub rw_crashed_at: TimestampTz,
+    pub rw_shmem_slot: ffi::c_int,
+    pub rw_terminate: bool,
+    pub rw_lnode: slist_node,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct buftag {
     pub rnode: RelFileNode,
     pub forkNum: ForkNumber,
@@ -5683,6 +5675,11 @@ pub struct SharedJitInstrumentation {
 pub struct TsmRoutine {
     pub _address: u8,
 }
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct bkend {
+    pub _address: u8,
+}
 unsafe extern "C" {
     pub fn pqsignal(signo: ffi::c_int, func: pqsigfunc) -> pqsigfunc;
     pub fn errstart(elevel: ffi::c_int, domain: *const ffi::c_char) -> bool;
@@ -5695,13 +5692,10 @@ unsafe extern "C" {
     pub fn errmsg_internal(fmt: *const ffi::c_char, ...) -> ffi::c_int;
     pub fn errhint(fmt: *const ffi::c_char, ...) -> ffi::c_int;
     pub static mut emit_log_hook: emit_log_hook_type;
-    pub fn MemoryContextAllocZero(context: MemoryContext, size: Size) -> *mut ffi::c_void;
     pub fn pfree(pointer: *mut ffi::c_void);
-    pub fn bms_free(a: *mut Bitmapset);
-    pub fn bms_is_member(x: ffi::c_int, a: *const Bitmapset) -> bool;
-    pub fn bms_overlap(a: *const Bitmapset, b: *const Bitmapset) -> bool;
     pub fn RelationIdGetRelation(relationId: Oid) -> Relation;
     pub fn RelationClose(relation: Relation);
+    pub static mut ShmemVariableCache: VariableCache;
     pub fn ReadNextFullTransactionId() -> FullTransactionId;
     pub static mut MyBackendId: BackendId;
     pub static mut XactLastRecEnd: XLogRecPtr;
@@ -5714,6 +5708,9 @@ unsafe extern "C" {
         arg: *mut ffi::c_void,
     );
     pub fn CreateAuxProcessResourceOwner();
+    pub fn GetTransactionSnapshot() -> Snapshot;
+    pub fn PushActiveSnapshot(snapshot: Snapshot);
+    pub fn PopActiveSnapshot();
     pub fn GetActiveSnapshot() -> Snapshot;
     pub static mut NBuffers: ffi::c_int;
     pub fn PrefetchBuffer(
@@ -5740,12 +5737,6 @@ unsafe extern "C" {
     pub fn UnlockReleaseBuffer(buffer: Buffer);
     pub fn MarkBufferDirty(buffer: Buffer);
     pub fn FlushOneBuffer(buffer: Buffer);
-    pub fn BufferGetTag(
-        buffer: Buffer,
-        rnode: *mut RelFileNode,
-        forknum: *mut ForkNumber,
-        blknum: *mut BlockNumber,
-    );
     pub fn LockBuffer(buffer: Buffer, mode: ffi::c_int);
     pub fn xactGetCommittedInvalidationMessages(
         msgs: *mut *mut SharedInvalidationMessage,
@@ -5772,10 +5763,24 @@ unsafe extern "C" {
         context: GucContext,
         source: GucSource,
     );
+    pub fn GetConfigOption(
+        name: *const ffi::c_char,
+        missing_ok: bool,
+        restrict_privileged: bool,
+    ) -> *const ffi::c_char;
+    pub fn set_config_option(
+        name: *const ffi::c_char,
+        value: *const ffi::c_char,
+        context: GucContext,
+        source: GucSource,
+        action: GucAction,
+        changeVal: bool,
+        elevel: ffi::c_int,
+        is_reload: bool,
+    ) -> ffi::c_int;
     pub fn GetNumConfigOptions() -> ffi::c_int;
     pub fn smgrcloseall();
     pub fn RegisterBackgroundWorker(worker: *mut BackgroundWorker);
-    pub static mut MyBgworkerEntry: *mut BackgroundWorker;
     pub fn BackgroundWorkerUnblockSignals();
     pub fn SetLatch(latch: *mut Latch);
     pub fn ResetLatch(latch: *mut Latch);
@@ -5789,7 +5794,6 @@ unsafe extern "C" {
     pub fn LWLockReleaseAll();
     pub fn LockHeldByMe(locktag: *const LOCKTAG, lockmode: LOCKMODE) -> bool;
     pub static mut MyProc: *mut PGPROC;
-    pub static mut ProcGlobal: *mut PROC_HDR;
     pub fn log_newpage(
         rnode: *mut RelFileNode,
         forkNum: ForkNumber,
@@ -5821,9 +5825,16 @@ unsafe extern "C" {
         count: uint64,
         execute_once: bool,
     );
+    pub fn standard_ExecutorFinish(queryDesc: *mut QueryDesc);
     pub fn standard_ExecutorEnd(queryDesc: *mut QueryDesc);
+    pub static mut SPI_processed: uint64;
+    pub fn SPI_connect() -> ffi::c_int;
+    pub fn SPI_finish() -> ffi::c_int;
+    pub fn SPI_execute(src: *const ffi::c_char, read_only: bool, tcount: ffi::c_long)
+        -> ffi::c_int;
     pub static mut ClientAuthentication_hook: ClientAuthentication_hook_type;
     pub static mut PqCommMethods: *const PQcommMethods;
+    pub fn pq_putemptymessage(msgtype: ffi::c_char);
     pub static mut InterruptPending: sig_atomic_t;
     pub static mut QueryCancelPending: sig_atomic_t;
     pub static mut ProcDiePending: sig_atomic_t;
@@ -5846,13 +5857,14 @@ unsafe extern "C" {
         context: *mut ffi::c_void,
     ) -> bool;
     pub fn IsAutoVacuumWorkerProcess() -> bool;
+    pub static mut BackgroundWorkerList: slist_head;
     pub fn RequestCheckpoint(flags: ffi::c_int);
     pub static mut ShutdownRequestPending: sig_atomic_t;
     pub fn SignalHandlerForShutdownRequest(postgres_signal_arg: ffi::c_int);
     pub fn SyncRepCleanupAtProcExit();
     pub fn assign_synchronous_commit(newval: ffi::c_int, extra: *mut ffi::c_void);
     pub static mut BufferDescriptors: *mut BufferDescPadded;
-    pub static mut proc_exit_inprogress: bool;
+    pub fn GetLockNameFromTagType(locktag_type: uint16) -> *const ffi::c_char;
     pub fn GetRunningTransactionData() -> RunningTransactions;
     pub fn GetOldestActiveTransactionId() -> TransactionId;
     pub fn GetCurrentVirtualXIDs(

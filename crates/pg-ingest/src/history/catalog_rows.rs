@@ -1,11 +1,13 @@
 //! The fixed-width columns of the system catalogs that the history reads, in PostgreSQL 15.
 
+use pg_abi::{FormData_pg_attribute, FormData_pg_class, FormData_pg_index};
 use serde::{Deserialize, Serialize};
+use std::mem::offset_of;
 
 /// Objects below this OID, and files below this number, come from `initdb`.
-pub(super) const FIRST_USER_OID: u32 = 16_384;
+pub(super) const FIRST_USER_OID: u32 = pg_abi::FirstNormalObjectId;
 
-const NAME_BYTES: usize = 64;
+const NAME_BYTES: usize = pg_abi::NAMEDATALEN as usize;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) enum Catalog {
@@ -28,12 +30,12 @@ impl Catalog {
 
     pub fn get_oid(self) -> u32 {
         match self {
-            Self::Class => 1259,
-            Self::Attribute => 1249,
-            Self::Procedure => 1255,
-            Self::Database => 1262,
-            Self::Namespace => 2615,
-            Self::Index => 2610,
+            Self::Class => pg_abi::RelationRelationId,
+            Self::Attribute => pg_abi::AttributeRelationId,
+            Self::Procedure => pg_abi::ProcedureRelationId,
+            Self::Database => pg_abi::DatabaseRelationId,
+            Self::Namespace => pg_abi::NamespaceRelationId,
+            Self::Index => pg_abi::IndexRelationId,
         }
     }
 }
@@ -54,12 +56,12 @@ impl CatalogRow {
 
     /// `oid`, `attrelid` or `indexrelid`.
     pub fn get_oid(&self) -> u32 {
-        self.read_u32(0)
+        self.read_u32(offset_of!(FormData_pg_class, oid))
     }
 
     /// The second column of every catalog but `pg_index`.
     pub fn get_name(&self) -> String {
-        let bytes = self.read_array::<NAME_BYTES>(4);
+        let bytes = self.read_array::<NAME_BYTES>(offset_of!(FormData_pg_class, relname));
         let length = bytes
             .iter()
             .position(|byte| *byte == 0)
@@ -69,33 +71,31 @@ impl CatalogRow {
 
     /// `relnamespace` or `pronamespace`.
     pub fn get_namespace(&self) -> u32 {
-        self.read_u32(68)
+        self.read_u32(offset_of!(FormData_pg_class, relnamespace))
     }
 
-    /// `indrelid`.
     pub fn get_indexed_table(&self) -> u32 {
-        self.read_u32(4)
+        self.read_u32(offset_of!(FormData_pg_index, indrelid))
     }
 
-    /// `relfilenode`.
     pub fn get_file_number(&self) -> u32 {
-        self.read_u32(88)
+        self.read_u32(offset_of!(FormData_pg_class, relfilenode))
     }
 
     /// `reltuples`, which is negative before the first VACUUM or ANALYZE.
     pub fn get_estimated_row_count(&self) -> Option<u64> {
-        let estimate = f32::from_le_bytes(self.read_array(100));
+        let estimate =
+            f32::from_le_bytes(self.read_array(offset_of!(FormData_pg_class, reltuples)));
         (estimate > 0.0).then_some(estimate as u64)
     }
 
-    /// From `relpersistence`.
     pub fn is_temporary(&self) -> bool {
-        self.read_array(114) == *b"t"
+        self.read_array(offset_of!(FormData_pg_class, relpersistence)) == *b"t"
     }
 
     /// From `relkind`. Returns `None` for TOAST tables and composite types.
     pub fn get_relation_type(&self) -> Option<&'static str> {
-        match self.read_array(115) {
+        match self.read_array(offset_of!(FormData_pg_class, relkind)) {
             [b'r' | b'p' | b'f'] => Some("table"),
             [b'i' | b'I'] => Some("index"),
             [b'v' | b'm'] => Some("view"),
@@ -106,26 +106,24 @@ impl CatalogRow {
 
     /// `relrewrite`: the relation that this one is about to replace.
     pub fn get_rewritten_relation(&self) -> Option<u32> {
-        Some(self.read_u32(128)).filter(|oid| *oid != 0)
+        Some(self.read_u32(offset_of!(FormData_pg_class, relrewrite))).filter(|oid| *oid != 0)
     }
 
-    /// `attnum`.
     pub fn get_column_number(&self) -> i16 {
-        i16::from_le_bytes(self.read_array(78))
+        i16::from_le_bytes(self.read_array(offset_of!(FormData_pg_attribute, attnum)))
     }
 
     /// `atttypid`, `atttypmod`, `attnotnull`, `atthasdef`, `attidentity` and `attgenerated`.
     pub fn get_column_definition(&self) -> (u32, u32, [u8; 2], [u8; 2]) {
         (
-            self.read_u32(68),
-            self.read_u32(88),
-            self.read_array(96),
-            self.read_array(99),
+            self.read_u32(offset_of!(FormData_pg_attribute, atttypid)),
+            self.read_u32(offset_of!(FormData_pg_attribute, atttypmod)),
+            self.read_array(offset_of!(FormData_pg_attribute, attnotnull)),
+            self.read_array(offset_of!(FormData_pg_attribute, attidentity)),
         )
     }
 
-    /// `attisdropped`.
     pub fn is_dropped_column(&self) -> bool {
-        self.read_array(101) != [0]
+        self.read_array(offset_of!(FormData_pg_attribute, attisdropped)) != [0]
     }
 }

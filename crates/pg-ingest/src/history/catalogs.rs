@@ -15,10 +15,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use tokio::sync::{OnceCell, Semaphore};
 use types::{FIRST_NORMAL_XID, FileId, Fork, Lsn, PAGE_BYTES, RelationId, Slru};
 
-const XMAX_LOCK_ONLY: u16 = 0x0080;
-const XMIN_FROZEN: u16 = 0x0300;
-const XMAX_INVALID: u16 = 0x0800;
-const XMAX_IS_MULTIXACT: u16 = 0x1000;
+const XMAX_LOCK_ONLY: u16 = pg_abi::HEAP_XMAX_LOCK_ONLY as u16;
+const XMIN_FROZEN: u16 = pg_abi::HEAP_XMIN_FROZEN as u16;
+const XMAX_INVALID: u16 = pg_abi::HEAP_XMAX_INVALID as u16;
+const XMAX_IS_MULTIXACT: u16 = pg_abi::HEAP_XMAX_IS_MULTI as u16;
 
 const PAGES_PER_READ: u32 = 1024;
 /// Bounds the memory of one query, because a scan holds a whole catalog.

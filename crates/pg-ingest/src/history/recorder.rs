@@ -29,15 +29,15 @@ const LARGE_ROW_COUNTS: RangeInclusive<u64> = 10..=1000;
 const ROUTINE_CHANGE_COUNT: u32 = 10;
 const ROUTINE_PERIOD_SECONDS: u64 = 3600;
 
-const SUBTRANSACTION_ASSIGNMENT: u8 = 0x50;
+const SUBTRANSACTION_ASSIGNMENT: u8 = pg_abi::XLOG_XACT_ASSIGNMENT as u8;
 const TEMPORARY_ROW_COUNT_MAX: usize = 1 << 20;
 
 /// The first byte of an invalidation message: a relation, or the ID of a catalog cache.
-const INVALIDATES_RELATION: u8 = -2i8 as u8;
-const ENUM_CACHE: u8 = 23;
-const NAMESPACE_CACHE: u8 = 36;
-const STATISTICS_CACHE: u8 = 63;
-const TYPE_CACHE: u8 = 80;
+const INVALIDATES_RELATION: u8 = pg_abi::SHAREDINVALRELCACHE_ID as u8;
+const ENUM_CACHE: u8 = pg_abi::ENUMOID as u8;
+const NAMESPACE_CACHE: u8 = pg_abi::NAMESPACEOID as u8;
+const STATISTICS_CACHE: u8 = pg_abi::STATRELATTINH as u8;
+const TYPE_CACHE: u8 = pg_abi::TYPEOID as u8;
 
 /// Only `open` must survive a restart. Without the other fields, more summaries are stored.
 #[derive(Default)]

@@ -11,8 +11,8 @@ use std::collections::hash_map::Entry;
 use types::RelationId;
 
 /// A logged tuple starts with five bytes of its header, and then continues at byte 23.
-const LOGGED_HEADER_BYTES: usize = 5;
-const TUPLE_HEADER_BYTES: usize = 23;
+const LOGGED_HEADER_BYTES: usize = pg_abi::SizeOfHeapHeader as usize;
+const TUPLE_HEADER_BYTES: usize = pg_abi::offsets::TUPLE_NULL_BITMAP;
 
 /// These bound the state that is stored with each append.
 const TRANSACTION_COUNT_MAX: usize = 1024;

@@ -2,6 +2,7 @@
 //! proxy sent through it.
 
 use client_handoff::{Handoff, TlsSession};
+use pg_abi::{Port, SockAddr};
 use rustix::{
     event::{PollFd, PollFlags, Timespec},
     net::{RecvFlags, SendFlags, addr::SocketAddrArg},
@@ -19,27 +20,9 @@ const HANDOFF_TIMEOUT: Timespec = Timespec {
     tv_nsec: 0,
 };
 
-/// The start of PostgreSQL's `Port`.
-#[repr(C)]
-pub struct Port {
-    pub socket: c_int,
-    _is_nonblocking: bool,
-    _protocol_version: u32,
-    local_address: SocketAddress,
-    remote_address: SocketAddress,
-}
-
-#[repr(C)]
-struct SocketAddress {
-    storage: libc::sockaddr_storage,
-    length: libc::socklen_t,
-}
-
-impl SocketAddress {
-    fn set_address(&mut self, address: impl SocketAddrArg) {
-        // SAFETY: `storage` has the size and alignment of any socket address.
-        self.length = unsafe { address.write_sockaddr((&raw mut self.storage).cast()) };
-    }
+fn set_address(target: &mut SockAddr, address: impl SocketAddrArg) {
+    // SAFETY: `addr` has the size and alignment of any socket address.
+    target.salen = unsafe { address.write_sockaddr((&raw mut target.addr).cast()) };
 }
 
 /// Makes direct system calls, which do not re-enter the interposers.
@@ -72,7 +55,7 @@ impl Connection {
     pub fn accept(port: &mut Port) -> Self {
         let mut connection = Self {
             // SAFETY: a backend never closes its socket.
-            socket: Socket(unsafe { BorrowedFd::borrow_raw(port.socket) }),
+            socket: Socket(unsafe { BorrowedFd::borrow_raw(port.sock) }),
             initial_bytes: VecDeque::new(),
             tls: None,
         };
@@ -88,13 +71,13 @@ impl Connection {
         let (handoff, client) = Handoff::receive_socket(self.socket.0)?;
         if let Some(client) = client {
             // SAFETY: both descriptors are open. The proxy has made the client's non-blocking.
-            if unsafe { libc::dup2(client.as_raw_fd(), port.socket) } < 0 {
+            if unsafe { libc::dup2(client.as_raw_fd(), port.sock) } < 0 {
                 return Err(io::Error::last_os_error());
             }
-            (port.local_address).set_address(rustix::net::getsockname(client)?);
+            set_address(&mut port.laddr, rustix::net::getsockname(client)?);
         }
         if let Some(address) = handoff.client_address {
-            port.remote_address.set_address(address);
+            set_address(&mut port.raddr, address);
         }
         self.initial_bytes = handoff.initial_bytes.into();
         self.tls = handoff.tls.map(TlsSession::new);

@@ -4,16 +4,13 @@
 mod connection;
 
 use crate::commit;
-use connection::{Connection, Port};
+use connection::Connection;
+use pg_abi::MyProcPort;
 use std::{
     ffi::{c_int, c_void},
     io, slice,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
-
-postgres_variables! {
-    static MyProcPort: *mut Port;
-}
 
 static mut CONNECTION: Option<Connection> = None;
 
@@ -37,8 +34,8 @@ unsafe extern "C" fn epoll_ctl(
 ) -> c_int {
     // SAFETY: `MyProcPort` is null or this backend's. The arguments are the caller's.
     unsafe {
-        if let Some(port) = (*MyProcPort()).as_mut()
-            && port.socket == target
+        if let Some(port) = MyProcPort.as_mut()
+            && port.sock == target
             && get_connection().is_none()
         {
             *get_connection() = Some(Connection::accept(port));

@@ -1,21 +1,15 @@
 //! Counts the processes that keep the compute from suspending.
 
-use super::{get_channel, wait::RegisterXactCallback};
+use super::get_channel;
 use commit_channel::ProcessKind;
-use std::{
-    ffi::{c_int, c_void},
-    sync::OnceLock,
-};
-
-postgres_functions! {
-    fn IsAutoVacuumWorkerProcess() -> bool;
-}
+use pg_abi::{IsAutoVacuumWorkerProcess, RegisterXactCallback, XactEvent};
+use std::{ffi::c_void, sync::OnceLock};
 
 static PROCESS_KIND: OnceLock<ProcessKind> = OnceLock::new();
 
 pub fn install_hooks() {
     // SAFETY: the postmaster has one thread.
-    unsafe { RegisterXactCallback(handle_transaction_event, std::ptr::null_mut()) };
+    unsafe { RegisterXactCallback(Some(handle_transaction_event), std::ptr::null_mut()) };
 }
 
 /// Counts this backend, which has authenticated a client, until it exits.
@@ -38,7 +32,7 @@ pub fn unregister_process() {
 }
 
 /// No hook runs at the start of an autovacuum worker, but its initialization is a transaction.
-extern "C" fn handle_transaction_event(_event: c_int, _argument: *mut c_void) {
+extern "C" fn handle_transaction_event(_event: XactEvent, _argument: *mut c_void) {
     // SAFETY: reads a flag of this process.
     if PROCESS_KIND.get().is_none() && unsafe { IsAutoVacuumWorkerProcess() } {
         register_process(ProcessKind::Autovacuum);

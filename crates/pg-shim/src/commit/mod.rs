@@ -8,15 +8,12 @@ mod wait;
 pub mod wal;
 
 use commit_channel::{MEMORY_VARIABLE, PostgresEnd, WAKEUP_VARIABLE};
+use pg_abi::MyBackendId;
 use std::sync::OnceLock;
 
 pub use activity::register_client;
-pub use early_release::{record_function_call, record_utility_command};
+pub use early_release::{find_unique_scan, record_function_call, record_utility_command};
 pub use output::{hold_output, wait_for_lease};
-
-postgres_variables! {
-    static MyBackendId: std::ffi::c_int;
-}
 
 static CHANNEL: OnceLock<PostgresEnd> = OnceLock::new();
 
@@ -47,7 +44,7 @@ fn get_channel() -> Option<&'static PostgresEnd> {
 /// Only a backend that is connected to a database has one.
 fn get_waiter_index() -> usize {
     // SAFETY: reads a variable of this process.
-    unsafe { *MyBackendId() as usize }
+    unsafe { MyBackendId as usize }
 }
 
 /// Runs in each process that exits in order. Any other exit stops the whole server.

@@ -4,13 +4,10 @@
 //! then. The same check on input keeps a superseded writer from starting any work.
 
 use super::{early_release, get_channel};
+use pg_abi::ProcDiePending;
 use std::{ffi::c_int, time::Duration};
 
 const DISCONNECT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
-
-postgres_variables! {
-    static ProcDiePending: c_int;
-}
 
 /// Waits until `byte_count` bytes of output may leave. Returns false if the session ends first.
 pub fn hold_output(socket: c_int, byte_count: usize) -> bool {
@@ -32,7 +29,7 @@ pub fn wait_for_lease(socket: c_int) -> bool {
 pub fn wait_while_connected(socket: c_int, wait_once: impl Fn(Duration) -> bool) -> bool {
     while !wait_once(DISCONNECT_CHECK_INTERVAL) {
         // SAFETY: a signal handler of this process sets the variable.
-        if unsafe { ProcDiePending().read_volatile() } != 0 || is_disconnected(socket) {
+        if unsafe { (&raw const ProcDiePending).read_volatile() } != 0 || is_disconnected(socket) {
             return false;
         }
     }

@@ -19,79 +19,21 @@ use super::{
     early_release::{self, RowLock},
     get_channel, get_waiter_index, wal,
 };
+use pg_abi::{
+    ErrorData, GetTopTransactionIdIfAny, LOCKTAG_TRANSACTION, LOCKTAG_TUPLE, MyLatch, MyProc,
+    MyProcPort, RESOURCE_RELEASE_AFTER_LOCKS, RegisterResourceReleaseCallback,
+    RegisterXactCallback, ResourceReleasePhase, SYNC_REP_WAIT_COMPLETE, SYNC_REP_WAITING,
+    SyncRepCleanupAtProcExit, XACT_EVENT_ABORT, XACT_EVENT_COMMIT, XACT_EVENT_PRE_COMMIT,
+    XLogFlush, XactEvent, XactLastCommitEnd, XactLastRecEnd, assign_synchronous_commit,
+    emit_log_hook, synchronous_commit,
+};
 use std::{
-    ffi::{CStr, c_char, c_int, c_void},
+    ffi::{CStr, c_int, c_void},
     ptr,
     sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::Relaxed},
 };
 
-const RESOURCE_RELEASE_AFTER_LOCKS: c_int = 2;
-const LOCK_KIND_TUPLE: u8 = 4;
-const LOCK_KIND_TRANSACTION: u8 = 5;
-const SYNC_REP_WAITING: c_int = 1;
-const SYNC_REP_WAIT_COMPLETE: c_int = 2;
-const SYNCHRONOUS_COMMIT_ON: c_int = 3;
-const XACT_EVENT_COMMIT: c_int = 0;
-const XACT_EVENT_ABORT: c_int = 2;
-const XACT_EVENT_PRE_COMMIT: c_int = 5;
-
-/// The start of `PGPROC`, whose layout is fixed within a major version.
-#[repr(C)]
-struct ProcessEntry {
-    _leading_fields: [u64; 14],
-    awaited_lock: *const LockTag,
-    _other_fields: [u64; 4],
-    wait_lsn: u64,
-    sync_rep_state: c_int,
-}
-
-/// The start of `LOCK`.
-#[repr(C)]
-struct LockTag {
-    xid: u32,
-    _other_fields: [u16; 5],
-    kind: u8,
-}
-
-/// The start of `Latch`.
-#[repr(C)]
-struct Latch {
-    is_set: AtomicI32,
-}
-
-/// The start of `ErrorData`.
-#[repr(C)]
-struct ErrorData {
-    _level: c_int,
-    output_to_server: bool,
-    output_to_client: bool,
-    _file_name: *const c_char,
-    _line_number: c_int,
-    function_name: *const c_char,
-}
-
-pub(super) type TransactionCallback = extern "C" fn(event: c_int, argument: *mut c_void);
-type ReleaseCallback = extern "C" fn(c_int, bool, bool, *mut c_void);
-type LogHook = unsafe extern "C" fn(*mut ErrorData);
-
-postgres_functions! {
-    pub(super) fn RegisterXactCallback(callback: TransactionCallback, argument: *mut c_void);
-    fn GetTopTransactionIdIfAny() -> u32;
-    fn RegisterResourceReleaseCallback(callback: ReleaseCallback, argument: *mut c_void);
-    fn SyncRepCleanupAtProcExit();
-    fn XLogFlush(lsn: u64);
-    fn assign_synchronous_commit(level: c_int, extra: *mut c_void);
-}
-
-postgres_variables! {
-    static MyLatch: *mut Latch;
-    static MyProc: *mut ProcessEntry;
-    static MyProcPort: *mut c_void;
-    static XactLastCommitEnd: u64;
-    static XactLastRecEnd: u64;
-    static emit_log_hook: Option<LogHook>;
-    static synchronous_commit: c_int;
-}
+const SYNCHRONOUS_COMMIT_ON: c_int = pg_abi::SYNCHRONOUS_COMMIT_REMOTE_FLUSH as c_int;
 
 /// The session's own `synchronous_commit` while it is overridden.
 static SESSION_COMMIT_LEVEL: AtomicI32 = AtomicI32::new(SYNCHRONOUS_COMMIT_ON);
@@ -103,25 +45,27 @@ static COMMIT_LSN: AtomicU64 = AtomicU64::new(0);
 pub fn install_hooks() {
     // SAFETY: the postmaster has one thread. The shim is the first preloaded library.
     unsafe {
-        RegisterXactCallback(handle_transaction_event, ptr::null_mut());
-        RegisterResourceReleaseCallback(handle_resource_release, ptr::null_mut());
-        *emit_log_hook() = Some(handle_log_message);
+        RegisterXactCallback(Some(handle_transaction_event), ptr::null_mut());
+        RegisterResourceReleaseCallback(Some(handle_resource_release), ptr::null_mut());
+        emit_log_hook = Some(handle_log_message);
     }
 }
 
 /// Returns the position that this process waits for, if it is in `SyncRepWaitForLSN`.
 fn get_awaited_lsn() -> Option<u64> {
     // SAFETY: `MyProc` is null or this process's entry, whose wait state no other process writes.
-    let entry = unsafe { (*MyProc()).as_ref()? };
-    (entry.sync_rep_state == SYNC_REP_WAITING).then_some(entry.wait_lsn)
+    let entry = unsafe { MyProc.as_ref()? };
+    (entry.syncRepState == SYNC_REP_WAITING as c_int).then_some(entry.waitLSN)
 }
 
 fn get_awaited_row_lock() -> Option<RowLock> {
     // SAFETY: the lock stays in shared memory after a grant, when a stale result is harmless.
-    let tag = unsafe { (*MyProc()).as_ref()?.awaited_lock.as_ref()? };
-    match tag.kind {
-        LOCK_KIND_TRANSACTION => Some(RowLock::Transaction { xid: tag.xid }),
-        LOCK_KIND_TUPLE => Some(RowLock::Tuple),
+    let tag = unsafe { MyProc.as_ref()?.waitLock.as_ref()? }.tag;
+    match tag.locktag_type.into() {
+        LOCKTAG_TRANSACTION => Some(RowLock::Transaction {
+            xid: tag.locktag_field1,
+        }),
+        LOCKTAG_TUPLE => Some(RowLock::Tuple),
         _ => None,
     }
 }
@@ -134,7 +78,7 @@ fn wait_for_quorum(lsn: u64) {
         // Leaving PostgreSQL's queue before the sleep spares a woken group a convoy on its lock.
         SyncRepCleanupAtProcExit();
         early_release::wait_for_commit(channel, GetTopTransactionIdIfAny(), lsn);
-        (**MyProc()).sync_rep_state = SYNC_REP_WAIT_COMPLETE;
+        (*MyProc).syncRepState = SYNC_REP_WAIT_COMPLETE as c_int;
     }
 }
 
@@ -151,13 +95,13 @@ unsafe extern "C" fn epoll_wait(
             wait_for_quorum(lsn);
             // After `EINTR` the caller checks its latch. `SetLatch` would also send a signal.
             // SAFETY: a process that has a `PGPROC` has a latch.
-            unsafe { (**MyLatch()).is_set.store(1, Relaxed) };
+            unsafe { (&raw mut (*MyLatch).is_set).write_volatile(1) };
             crate::symbols::set_errno(libc::EINTR);
             return -1;
         }
         // A background process may wait for the page service to ingest what another one flushed.
         // SAFETY: reads two pointers of this process.
-        let is_background = unsafe { (*MyProcPort()).is_null() && !(*MyProc()).is_null() };
+        let is_background = unsafe { MyProcPort.is_null() && !MyProc.is_null() };
         if is_background || wal::has_unpublished_writes() {
             wal::publish_flushed();
         }
@@ -183,7 +127,7 @@ unsafe extern "C" fn handle_log_message(message: *mut ErrorData) {
     // SAFETY: PostgreSQL passes a valid message, whose function name is null or a C string.
     unsafe {
         // The handler of SIGQUIT also logs during the wait, and must go on to exit.
-        let function_name = (*message).function_name;
+        let function_name = (*message).funcname;
         if !function_name.is_null() && CStr::from_ptr(function_name) == c"SyncRepWaitForLSN" {
             wait_for_quorum(lsn);
             (*message).output_to_server = false;
@@ -193,7 +137,7 @@ unsafe extern "C" fn handle_log_message(message: *mut ErrorData) {
 }
 
 /// No code of the tenant runs between the pre-commit event and the commit record.
-extern "C" fn handle_transaction_event(event: c_int, _argument: *mut c_void) {
+extern "C" fn handle_transaction_event(event: XactEvent, _argument: *mut c_void) {
     // SAFETY: reads and writes this process's own variables.
     unsafe {
         match event {
@@ -201,10 +145,10 @@ extern "C" fn handle_transaction_event(event: c_int, _argument: *mut c_void) {
                 let has_xid = GetTopTransactionIdIfAny() != 0;
                 MUST_BE_DURABLE.store(has_xid, Relaxed);
                 // PostgreSQL commits asynchronously if this is zero. The commit record overwrites it.
-                if has_xid && *XactLastRecEnd() == 0 {
-                    *XactLastRecEnd() = 1;
+                if has_xid && XactLastRecEnd == 0 {
+                    XactLastRecEnd = 1;
                 }
-                let session_level = *synchronous_commit();
+                let session_level = synchronous_commit;
                 if session_level != SYNCHRONOUS_COMMIT_ON {
                     SESSION_COMMIT_LEVEL.store(session_level, Relaxed);
                     set_commit_level(SYNCHRONOUS_COMMIT_ON);
@@ -215,12 +159,12 @@ extern "C" fn handle_transaction_event(event: c_int, _argument: *mut c_void) {
                     && MUST_BE_DURABLE.load(Relaxed)
                     && !early_release::has_pending_commit()
                 {
-                    assert_durable(*XactLastCommitEnd());
+                    assert_durable(XactLastCommitEnd);
                 }
                 let has_commit_record =
                     event == XACT_EVENT_COMMIT && GetTopTransactionIdIfAny() != 0;
                 if has_commit_record {
-                    COMMIT_LSN.store(*XactLastCommitEnd(), Relaxed);
+                    COMMIT_LSN.store(XactLastCommitEnd, Relaxed);
                 }
                 early_release::end_transaction(has_commit_record);
                 let session_level = SESSION_COMMIT_LEVEL.swap(SYNCHRONOUS_COMMIT_ON, Relaxed);
@@ -234,7 +178,12 @@ extern "C" fn handle_transaction_event(event: c_int, _argument: *mut c_void) {
 }
 
 /// Keeps `CommitTransaction` from returning before its commit record is durable.
-extern "C" fn handle_resource_release(phase: c_int, _: bool, _: bool, _: *mut c_void) {
+extern "C" fn handle_resource_release(
+    phase: ResourceReleasePhase,
+    _: bool,
+    _: bool,
+    _: *mut c_void,
+) {
     if phase == RESOURCE_RELEASE_AFTER_LOCKS
         && let lsn @ 1.. = COMMIT_LSN.swap(0, Relaxed)
         && let Some(channel) = get_channel()
@@ -253,7 +202,7 @@ fn set_commit_level(level: c_int) {
     // SAFETY: this is how PostgreSQL itself assigns the parameter.
     unsafe {
         assign_synchronous_commit(level, ptr::null_mut());
-        *synchronous_commit() = level;
+        synchronous_commit = level;
     }
 }
 

@@ -4,11 +4,8 @@
 //! the flush position, which a process publishes when it next waits or exits.
 
 use super::get_channel;
+use pg_abi::GetFlushRecPtr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-
-postgres_functions! {
-    fn GetFlushRecPtr(timeline: *mut u32) -> u64;
-}
 
 static HAS_UNPUBLISHED_WRITES: AtomicBool = AtomicBool::new(false);
 

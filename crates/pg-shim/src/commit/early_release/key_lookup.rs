@@ -128,7 +128,7 @@ unsafe extern "C" fn run_executor(
 
 /// Returns the plan's only node besides a `LIMIT`, if it is an index scan that compares each key
 /// column of a unique index with one value.
-unsafe fn find_unique_scan(query: *const QueryDesc) -> Option<*mut PlanState> {
+pub unsafe fn find_unique_scan(query: *const QueryDesc) -> Option<*mut PlanState> {
     // SAFETY: a node's tag determines its type. A scan that is about to run has opened its index.
     unsafe {
         let mut node = (*query).planstate;

@@ -1,0 +1,122 @@
+//! Checks of parse trees and executor states.
+
+use super::Outcome;
+use crate::commit::find_unique_scan;
+use pg_abi::*;
+use std::{
+    ffi::CStr,
+    ptr::null_mut,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+/// Reads one row through a unique index of two columns.
+const LOOKUP: &CStr = c"SELECT xmin FROM pg_attribute WHERE attrelid = 1259 AND attnum = 1 LIMIT 1";
+
+unsafe fn get_first_element<T>(list: *const List) -> *mut T {
+    // SAFETY: the callers pass lists of pointers.
+    unsafe { iter_list(list) }
+        .next()
+        .expect("the list must have an element")
+}
+
+unsafe fn parse_statement(sql: &CStr) -> *mut RawStmt {
+    // SAFETY: the parser returns a list of `RawStmt`.
+    unsafe { get_first_element(pg_parse_query(sql.as_ptr())) }
+}
+
+/// Passes the started executor of `sql` to `inspect`.
+unsafe fn inspect_query<T>(sql: &CStr, inspect: impl FnOnce(*mut QueryDesc) -> T + Copy) -> T {
+    let text = sql.as_ptr();
+    // SAFETY: this is the call sequence of a simple query.
+    unsafe {
+        PushActiveSnapshot(GetTransactionSnapshot());
+        let trees = pg_analyze_and_rewrite_fixedparams(
+            parse_statement(sql),
+            text,
+            null_mut(),
+            0,
+            null_mut(),
+        );
+        let plan = pg_plan_query(get_first_element(trees), text, 0, null_mut());
+        let query = CreateQueryDesc(
+            plan,
+            text,
+            GetActiveSnapshot(),
+            null_mut(),
+            None_Receiver,
+            null_mut(),
+            null_mut(),
+            0,
+        );
+        standard_ExecutorStart(query, 0);
+        let result = inspect(query);
+        standard_ExecutorFinish(query);
+        standard_ExecutorEnd(query);
+        FreeQueryDesc(query);
+        PopActiveSnapshot();
+        result
+    }
+}
+
+pub unsafe fn check_parse_trees() -> Outcome {
+    // SAFETY: a node's tag is checked before its other fields are read.
+    unsafe {
+        let parse = |sql| (*parse_statement(sql)).stmt;
+        let database = parse(c"CREATE DATABASE d").cast::<CreatedbStmt>();
+        check!((*database).type_ == T_CreatedbStmt);
+        check!(CStr::from_ptr((*database).dbname) == c"d");
+        let sequence = parse(c"ALTER SEQUENCE s START 1").cast::<AlterSeqStmt>();
+        check!((*sequence).type_ == T_AlterSeqStmt);
+        let option = get_first_element::<DefElem>((*sequence).options);
+        check!(CStr::from_ptr((*option).defname) == c"start");
+        let table = parse(c"ALTER TABLE t SET LOGGED").cast::<AlterTableStmt>();
+        check!((*table).type_ == T_AlterTableStmt);
+        check!((*get_first_element::<AlterTableCmd>((*table).cmds)).subtype == AT_SetLogged);
+    }
+    Ok(())
+}
+
+pub unsafe fn check_plans() -> Outcome {
+    // SAFETY: the executor has started.
+    let is_lookup = |sql| unsafe { inspect_query(sql, |query| find_unique_scan(query).is_some()) };
+    check!(is_lookup(LOOKUP));
+    for other_query in [
+        c"SELECT xmin FROM pg_attribute WHERE attrelid = 1259",
+        c"SELECT xmin FROM pg_class WHERE oid > 4000000000",
+        c"SELECT xmin FROM pg_class WHERE oid = ANY ('{1249,1259}')",
+        c"SELECT xmin, (SELECT 1) FROM pg_class WHERE oid = 1259",
+        c"SELECT xmin FROM pg_index WHERE indrelid = 1259",
+    ] {
+        check!(!is_lookup(other_query));
+    }
+    Ok(())
+}
+
+pub unsafe fn check_scan() -> Outcome {
+    static HAS_MATCHED_SCAN_TUPLE: AtomicBool = AtomicBool::new(false);
+    unsafe extern "C" fn compare_xmin(scan: *mut PlanState) -> *mut TupleTableSlot {
+        // SAFETY: `scan` is the index scan of `LOOKUP`, whose projection has filled `tts_values`.
+        unsafe {
+            let row = (*scan)
+                .ExecProcNodeReal
+                .expect("ExecProcNodeReal must be set")(scan);
+            let slot = (*scan.cast::<ScanState>()).ss_ScanTupleSlot;
+            let header = (*ExecFetchSlotHeapTuple(slot, false, null_mut())).t_data;
+            let is_match = u32::from((*row).tts_flags) & TTS_FLAG_EMPTY == 0
+                && *(*row).tts_values as TransactionId == (*header).t_choice.t_heap.t_xmin;
+            HAS_MATCHED_SCAN_TUPLE.store(is_match, Relaxed);
+            row
+        }
+    }
+    // SAFETY: the executor has started.
+    unsafe {
+        inspect_query(LOOKUP, |query| {
+            if let Some(scan) = find_unique_scan(query) {
+                (*scan).ExecProcNode = Some(compare_xmin);
+                standard_ExecutorRun(query, ForwardScanDirection, 0, true);
+            }
+        });
+    }
+    check!(HAS_MATCHED_SCAN_TUPLE.load(Relaxed));
+    Ok(())
+}
