@@ -10,8 +10,8 @@ use uuid::Uuid;
 use super::{Commit, INITIAL_WRITER, Ledger, Schema};
 
 /// An invoice with its share of the other tables and of all indexes, as loaded.
-pub(super) const BYTES_PER_INVOICE: u64 = 2450;
-pub(super) const PAYLOAD_BYTES: usize = 880;
+pub(super) const BYTES_PER_INVOICE: u64 = 2480;
+pub(super) const PAYLOAD_BYTES: usize = 930;
 pub(crate) const DOCUMENT_BYTES: usize = 16_000;
 /// The rows that a scattered read selects.
 pub(crate) const SELECTED_ROW_COUNT: i64 = 10_000;

@@ -82,9 +82,9 @@ pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::
                 main_job::measure_commits(system, &options.main_job, &tenant.source, &tenant.ledger)
                     .await?
             }
-            Phase::WarmReads => tenant.measure_reads(reads::PageNodeState::Warm).await?,
+            Phase::WarmReads => tenant.measure_warm_reads().await?,
             Phase::Promotion => tenant.measure_promotion().await?,
-            Phase::ColdReads => tenant.measure_reads(reads::PageNodeState::Empty).await?,
+            Phase::ColdReads => tenant.measure_cold_reads().await?,
         };
         figures.append_figures(phase_figures);
     }

@@ -5,93 +5,101 @@ use jiff::Timestamp;
 use local_s3::Method;
 
 use super::{Tenant, list_selected};
-use crate::ledger::{Depth, Query};
+use crate::ledger::{Execution, LoadOptions, Plan, Query};
 use crate::report::Figures;
 use crate::scenarios::OpenCopy;
 
 /// The share of the data that an emptied page node's disk cache can hold.
 const COLD_CACHE_SHARE: f64 = 0.015;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum PageNodeState {
-    Warm,
-    Empty,
+fn format_plan_name(plan: Plan) -> String {
+    let value = plan.to_possible_value().expect("no variant is skipped");
+    value.get_name().replace('-', "_")
+}
+
+fn add_duration(figures: &mut Figures, prefix: &str, execution: &Execution) {
+    eprintln!(
+        "{prefix}: {} pages in {:.0?}",
+        execution.page_count, execution.duration
+    );
+    let suffix = if execution.has_timed_out {
+        "timeout_ms"
+    } else {
+        "ms"
+    };
+    figures.add_figure(
+        format!("{prefix}_{suffix}"),
+        execution.duration.as_secs_f64() * 1e3,
+    );
 }
 
 impl Tenant<'_> {
-    pub(super) async fn measure_reads(&self, state: PageNodeState) -> anyhow::Result<Figures> {
-        let ledger_options = &self.options.main_job.ledger;
-        let mut load_options = ledger_options.get_load_options();
-        if state == PageNodeState::Empty {
-            load_options.rate = Some(self.options.cold_rate.into());
+    pub(super) async fn measure_warm_reads(&self) -> anyhow::Result<Figures> {
+        let load_options = self.options.main_job.ledger.get_load_options();
+        let client = crate::connect_client(&self.source.url).await?;
+        let mut figures = Figures::default();
+        for &plan in list_selected(&self.options.plans) {
+            let (name, query) = (format_plan_name(plan), self.ledger.choose_query(plan));
+            self.measure_copy(&query, load_options, &format!("{name}.warm"), &mut figures)
+                .await?;
+            // The source's best time: without a load, and with the pages in its compute's cache.
+            let execute = || {
+                self.ledger
+                    .execute_query(&client, &query, self.options.query_timeout, async {
+                        Ok(())
+                    })
+            };
+            execute().await?;
+            add_duration(&mut figures, &format!("{name}.source"), &execute().await?);
         }
+        Ok(figures)
+    }
+
+    pub(super) async fn measure_cold_reads(&self) -> anyhow::Result<Figures> {
+        let options = &self.options.main_job.ledger;
+        let load_options = LoadOptions {
+            rate: Some(self.options.cold_rate.into()),
+            ..options.get_load_options()
+        };
+        let cache_bytes = options.dense_size.unwrap_or_default().as_u64() as f64 * COLD_CACHE_SHARE;
+        let mut figures = Figures::default();
+        for &plan in list_selected(&self.options.plans) {
+            let (name, query) = (format_plan_name(plan), self.ledger.choose_query(plan));
+            self.system
+                .get_bunting()?
+                .replace_page_nodes(cache_bytes as u64)
+                .await?;
+            self.measure_copy(&query, load_options, &format!("{name}.cold"), &mut figures)
+                .await?;
+        }
+        Ok(figures)
+    }
+
+    /// The source commits from before the restore until the query's result.
+    async fn measure_copy(
+        &self,
+        query: &Query,
+        load_options: LoadOptions,
+        prefix: &str,
+        figures: &mut Figures,
+    ) -> anyhow::Result<()> {
         let load = self
             .ledger
             .start_load(&self.source.url, load_options)
             .await?;
-        let mut figures = Figures::default();
-        for plan in list_selected(&self.options.plans) {
-            let value = plan.to_possible_value().expect("no variant is skipped");
-            let (name, query) = (
-                value.get_name().replace('-', "_"),
-                self.ledger.choose_query(*plan),
-            );
-            match state {
-                PageNodeState::Warm => {
-                    self.measure_copy(&query, &format!("{name}.warm"), &mut figures)
-                        .await?;
-                    figures.add_figure(
-                        format!("{name}.source_ms"),
-                        self.measure_source(&query).await?,
-                    );
-                }
-                PageNodeState::Empty => {
-                    let size_bytes = ledger_options.dense_size.unwrap_or_default().as_u64();
-                    let cache_bytes = (size_bytes as f64 * COLD_CACHE_SHARE) as u64;
-                    self.system
-                        .get_bunting()?
-                        .replace_page_nodes(cache_bytes)
-                        .await?;
-                    self.measure_copy(&query, &format!("{name}.cold"), &mut figures)
-                        .await?;
-                }
-            }
-        }
-        load.stop_writers().await?;
-        Ok(figures)
-    }
-
-    async fn measure_copy(
-        &self,
-        query: &Query,
-        prefix: &str,
-        figures: &mut Figures,
-    ) -> anyhow::Result<()> {
         let copy =
             OpenCopy::restore(self.system, &self.source, &self.ledger, Timestamp::now()).await?;
         let (before, mut after) = (self.count_layer_reads().await?, None);
-        let count_reads = async {
+        let on_result = async {
             after = self.count_layer_reads().await?;
-            Ok(())
+            load.stop_writers().await
         };
-        let execution =
-            self.ledger
-                .execute_query(&copy.client, query, self.options.query_timeout, count_reads);
-        let execution = execution.await?;
-        eprintln!(
-            "{prefix}: {} pages in {:.0?}",
-            execution.page_count, execution.duration
-        );
-        let suffix = if execution.has_timed_out {
-            "timeout_ms"
-        } else {
-            "ms"
-        };
+        let execution = self
+            .ledger
+            .execute_query(&copy.client, query, self.options.query_timeout, on_result)
+            .await?;
+        add_duration(figures, prefix, &execution);
         let page_count = execution.page_count as f64;
-        figures.add_figure(
-            format!("{prefix}_{suffix}"),
-            execution.duration.as_secs_f64() * 1e3,
-        );
         figures.add_figure(format!("{prefix}_pages"), page_count);
         if let Some((before, after)) = before.zip(after) {
             figures.add_figure(
@@ -103,25 +111,11 @@ impl Tenant<'_> {
                 (after.1 - before.1) as f64 / 1e3 / page_count,
             );
         }
-        let [.., restore_time] = copy
-            .check_and_delete(self.system, &self.ledger, Depth::Sample)
-            .await?;
         figures.add_figure(
             format!("{prefix}_restore_ms"),
-            restore_time.as_secs_f64() * 1e3,
+            copy.phase_ends[2].as_secs_f64() * 1e3,
         );
-        Ok(())
-    }
-
-    /// Returns the milliseconds of the second execution, whose pages the compute has cached.
-    async fn measure_source(&self, query: &Query) -> anyhow::Result<f64> {
-        let client = crate::connect_client(&self.source.url).await?;
-        let execute = || {
-            self.ledger
-                .execute_query(&client, query, self.options.query_timeout, async { Ok(()) })
-        };
-        execute().await?;
-        Ok(execute().await?.duration.as_secs_f64() * 1e3)
+        self.system.delete_copy(copy.database).await
     }
 
     /// Returns the requests and bytes of all layer downloads, those of the source and of compaction
