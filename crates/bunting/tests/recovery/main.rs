@@ -7,6 +7,7 @@ mod diff;
 mod history;
 mod import;
 mod timing;
+mod undo_rows;
 mod walkthrough;
 
 use serde_json::Value;

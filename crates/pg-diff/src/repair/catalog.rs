@@ -20,6 +20,11 @@ pub(crate) struct Column {
     pub quoted_name: String,
     pub type_oid: u32,
     pub type_modifier: i32,
+    /// The transaction that last changed its definition.
+    pub version: String,
+    /// That transaction also made the last change of the table's definition or file.
+    pub is_altered_with_table: bool,
+    pub has_missing_value: bool,
     /// The type below all domains.
     pub base_type: String,
     pub collation_clause: String,
@@ -31,8 +36,6 @@ pub(crate) struct Column {
     pub initial_value: String,
     /// Conditions on `VALUE`.
     pub domain_checks: Vec<String>,
-    /// The types whose values are values of this type without a conversion.
-    pub binary_compatible_types: Vec<u32>,
     /// The sequence of its default or identity.
     pub sequence: Option<Sequence>,
 }

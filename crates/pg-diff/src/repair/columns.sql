@@ -1,6 +1,8 @@
 -- The columns of the table with OID $1.
 SELECT attnum AS number, attname AS name, quote_ident(attname) AS quoted_name,
        atttypid::int8 AS type_oid, atttypmod AS type_modifier, attnotnull AS is_required,
+       pg_attribute.xmin AS version, pg_attribute.xmin = (SELECT c.xmin FROM pg_class c WHERE c.oid = attrelid) AS is_altered_with_table,
+       atthasmissing AS has_missing_value, format_type(atttypid, atttypmod) AS type_name,
        base_type, coalesce(' COLLATE ' || nullif(attcollation, 0)::regcollation, '') AS collation_clause,
        attidentity = 'a' AS is_always_identity,
        EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'p' AND attnum = ANY (conkey))
@@ -13,8 +15,6 @@ SELECT attnum AS number, attname AS name, quote_ident(attname) AS quoted_name,
        ARRAY(SELECT pg_get_expr(conbin, 0) FROM pg_constraint WHERE contypid = ANY (domains) AND contype = 'c'
              UNION ALL
              SELECT 'num_nulls(VALUE) = 0' FROM pg_type WHERE oid = ANY (domains) AND typnotnull) AS domain_checks,
-       ARRAY(SELECT castsource::int8 FROM pg_cast
-             WHERE casttarget = atttypid AND castcontext = 'i' AND castmethod = 'b') AS binary_compatible_types,
        CASE WHEN seqrelid IS NOT NULL THEN json_build_object(
            'name', seqrelid::regclass, 'is_ascending', seqincrement > 0,
            'last_value', CASE WHEN has_sequence_privilege(seqrelid, 'SELECT') THEN pg_sequence_last_value(seqrelid) END)

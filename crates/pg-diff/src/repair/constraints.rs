@@ -34,6 +34,21 @@ SELECT id FROM skipped"
     transaction.create_table_as(SKIPPED, &query).await
 }
 
+/// Returns a PL/pgSQL block that raises a warning or an error if there is a conflict.
+pub(super) fn report_conflicts(skips_conflicts: bool) -> String {
+    let level = if skips_conflicts {
+        "WARNING"
+    } else {
+        "EXCEPTION"
+    };
+    format!(
+        "DECLARE cause text = (SELECT min(reason) FROM {CONFLICTS} WHERE required_id IS NULL); \
+         BEGIN IF cause IS NOT NULL THEN \
+         RAISE {level} $$conflict: % (rows that cannot be reversed: %)$$, cause, (SELECT count(*) FROM {SKIPPED}); \
+         END IF; END"
+    )
+}
+
 /// The condition that the change with the ID `id` is reversed.
 pub(super) fn format_is_reversed(id: &str) -> String {
     format!("NOT EXISTS (SELECT FROM {SKIPPED} skipped WHERE skipped.id = {id})")

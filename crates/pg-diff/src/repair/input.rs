@@ -4,6 +4,7 @@
 //! version, which comes back, the same of the *new* version, which goes, and then the old and the new
 //! values. An absent version is all NULL.
 
+use super::catalog::Column;
 use crate::Result;
 use crate::spool::{Extent, LineWriter, Spool};
 use crate::sql::NULL_FIELD;
@@ -26,13 +27,10 @@ pub(crate) enum Identity<Number> {
 #[derive(Clone)]
 pub(crate) struct SourceColumn {
     pub identity: Identity<i16>,
-    pub name: String,
-    pub type_oid: u32,
-    pub type_modifier: i32,
+    /// At the time of the old versions.
+    pub definition: Column,
     /// If false, an update that does not change the column has NULL for both of its values.
     pub is_complete: bool,
-    /// The last value of its sequence, at the time of the old versions.
-    pub sequence_value: Option<i64>,
 }
 
 /// What one step did to one table.

@@ -51,7 +51,8 @@ impl Ledger {
         format!(
             "INSERT INTO {CONFLICTS} SELECT id, 'an earlier undo of some of these commits may have restored the row'
 FROM {staging} WHERE new_version IS NULL AND EXISTS (
-  SELECT FROM {LEDGER} entry WHERE table_oid = {table_oid} AND commits && {commits} AND commits <> {commits} AND NOT {is_named})"
+  SELECT FROM {LEDGER} entry WHERE table_oid = {table_oid} AND has_restored_rows
+    AND commits && {commits} AND commits <> {commits} AND NOT {is_named})"
         )
     }
 
@@ -64,13 +65,15 @@ FROM {staging} WHERE new_version IS NULL AND EXISTS (
     ) -> String {
         let (commits, is_named) = (self.format_commits(), self.format_is_named());
         let kind = only.map_or("NULL", format_kind_literal);
-        let has_effect = format!(
-            "EXISTS (SELECT FROM {staging} s WHERE {})",
+        let reversed = format!(
+            "SELECT FROM {staging} s WHERE {}",
             format_is_reversed("s.id")
         );
+        let has_effect = format!("EXISTS ({reversed})");
         format!(
             "DELETE FROM {LEDGER} entry WHERE {is_named} AND table_oid = {table_oid} AND NOT commits && {commits} AND {has_effect};
 INSERT INTO {LEDGER} SELECT gen_random_uuid(), {commits}, {table_oid}, {kind},
+  EXISTS ({reversed} AND new_version IS NULL),
   ARRAY(SELECT id FROM {SKIPPED} JOIN {staging} USING (id)) WHERE {has_effect}"
         )
     }

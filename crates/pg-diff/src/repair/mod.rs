@@ -11,6 +11,7 @@ pub(crate) mod input;
 pub(crate) mod large_objects;
 pub(crate) mod ledger;
 mod plan;
+mod privileges;
 pub(crate) mod report;
 mod stage;
 mod target;
@@ -22,7 +23,6 @@ use crate::sql::{format_literal, join_list};
 use crate::undo::Options;
 use crate::{Output, Result, Session};
 use api::{ErrorCode, UndoMode, UndoResult, UndoTable};
-use constraints::CONFLICTS;
 use input::{Identity, TableChanges};
 use large_objects::LargeObjects;
 use ledger::{LEDGER, Ledger};
@@ -116,7 +116,7 @@ impl Repair {
         output: &mut Output,
     ) -> Result<UndoResult> {
         let mut attempt_count = 1;
-        let (transaction, mut result) = loop {
+        let (mut transaction, mut result) = loop {
             let mut transaction = Transaction::new(session, &self.spool);
             let error = match self.run_transaction(&mut transaction, output).await {
                 Ok(result) => break (transaction, result),
@@ -131,6 +131,9 @@ impl Repair {
             }
             attempt_count += 1;
         };
+        if mode == UndoMode::Sql {
+            transaction.enclose_script(privileges::plan_memberships(session).await?);
+        }
         result.is_applied = mode == UndoMode::Apply && result.error.is_none();
         session
             .run_statements(if result.is_applied {
@@ -176,8 +179,16 @@ impl Repair {
             self.select_changes(transaction, set, &mut result).await?;
         }
         output.report_progress("locking and checking rows", change_count);
-        self.find_conflicts(transaction, &targets).await?;
         let session = transaction.session;
+        let mut table_oids: Vec<u32> = targets.iter().map(|target| target.table.oid).collect();
+        let keys = catalog::list_foreign_keys(session, &table_oids).await?;
+        table_oids.extend(
+            keys.iter()
+                .flat_map(|key| [key.child.table_oids[0], key.parent.table_oids[0]]),
+        );
+        let bypass = privileges::plan_row_security_bypass(session, &table_oids).await?;
+        transaction.add_to_script(bypass.begin);
+        self.find_conflicts(transaction, &targets, &keys).await?;
         let has_conflicts = report::count_conflicts(session, &mut result).await? > 0;
         for set in &sets {
             let counts =
@@ -194,24 +205,22 @@ impl Repair {
                 .await?;
             }
         }
-        if !self.options.skips_conflicts {
-            if result.conflict_count > 0 {
-                result.error = Some(ErrorCode::Conflict.with_message(format!(
-                    "nothing was changed, because of conflicts with later commits (rows: {}); --skip-conflicts reverses the other rows",
-                    result.conflict_count
-                )));
-                return Ok(result);
-            }
-            transaction.add_block_to_script(&format!(
-                "DECLARE cause text = (SELECT min(reason) FROM {CONFLICTS} WHERE required_id IS NULL); \
-                 BEGIN IF cause IS NOT NULL THEN RAISE $$conflict: %$$, cause; END IF; END"
-            ));
+        if result.conflict_count > 0 && !self.options.skips_conflicts {
+            result.error = Some(ErrorCode::Conflict.with_message(format!(
+                "nothing was changed, because of conflicts with later commits (rows: {}); \
+                 --skip-conflicts reverses the other rows",
+                result.conflict_count
+            )));
+            return Ok(result);
         }
+        transaction
+            .add_block_to_script(&constraints::report_conflicts(self.options.skips_conflicts));
         output.report_progress(
             "writing rows",
             result.tables.iter().map(report::sum_counts).sum(),
         );
         self.apply_actions(transaction, &targets, &sets).await?;
+        transaction.add_to_script(bypass.end);
         Ok(result)
     }
 
@@ -304,6 +313,7 @@ impl Repair {
         &self,
         transaction: &mut Transaction<'_>,
         targets: &[Target<'_>],
+        keys: &[catalog::ForeignKey],
     ) -> Result<()> {
         constraints::create_conflict_table(transaction).await?;
         for target in targets {
@@ -317,9 +327,8 @@ impl Repair {
                 ledger.map(|ledger| ledger.check_overlap(&target.staging, &target.format_oid())),
             );
         }
-        let table_oids: Vec<u32> = targets.iter().map(|target| target.table.oid).collect();
-        for key in catalog::list_foreign_keys(transaction.session, &table_oids).await? {
-            checks.extend(foreign_keys::check_foreign_key(&key, targets));
+        for key in keys {
+            checks.extend(foreign_keys::check_foreign_key(key, targets));
         }
         if self.large_objects.is_some() {
             checks.extend(large_objects::check_objects(targets));

@@ -138,7 +138,9 @@ pub(super) async fn reject_table(
                     result.conflicts.push(UndoConflict {
                         table: table.last_name.clone(),
                         key: key
-                            .map(|(column, value)| (column.name.clone(), decode_field(value)))
+                            .map(|(column, value)| {
+                                (column.definition.name.clone(), decode_field(value))
+                            })
                             .collect(),
                         reason: reason.to_owned(),
                     });

@@ -4,7 +4,6 @@ use super::catalog::{self, Column, Index, Table};
 use super::input::{Batch, Changes, Identity, SourceColumn};
 use crate::sql::{format_is_identical, format_literal, join_conditions, join_list};
 use crate::{Result, Session, refuse_request};
-use tokio_postgres::types::Type;
 
 pub(super) struct TargetColumn {
     pub definition: Column,
@@ -40,20 +39,17 @@ impl SourceColumn {
         }
     }
 
-    /// Whether `column` has the same type, or one that stores each old value unchanged. After any other
-    /// `ALTER TYPE`, it is not known what the old values would have become.
-    fn is_stored_exactly(&self, column: &Column) -> bool {
-        let integers = [Type::INT2, Type::INT4, Type::INT8, Type::NUMERIC].map(|it| it.oid());
-        let find_rank = |oid| integers.iter().position(|integer| *integer == oid);
-        let is_unlimited = column.type_modifier < 0;
-        if self.type_oid == column.type_oid {
-            let is_longer = column.type_oid == Type::VARCHAR.oid()
-                && (0..column.type_modifier).contains(&self.type_modifier);
-            return is_unlimited || is_longer || self.type_modifier == column.type_modifier;
-        }
-        let ranks = find_rank(self.type_oid).zip(find_rank(column.type_oid));
-        let is_wider = ranks.is_some_and(|(old, new)| old < new);
-        is_unlimited && (is_wider || column.binary_compatible_types.contains(&self.type_oid))
+    /// Whether the old values are values of `column`. An `ALTER TYPE` that rewrites the table may have
+    /// had any `USING` expression, even for the same type, and one that does not changes no value.
+    fn is_compatible(&self, column: &Column, is_rewritten: bool) -> bool {
+        let source = &self.definition;
+        let has_same_type =
+            (source.type_oid, source.type_modifier) == (column.type_oid, column.type_modifier);
+        // Every rewrite alters a column that has a missing value.
+        let is_altered = column.is_altered_with_table
+            && source.version != column.version
+            && !source.has_missing_value;
+        !is_rewritten || has_same_type && !is_altered
     }
 }
 
@@ -78,14 +74,20 @@ impl<'a> Target<'a> {
             plan: format!("pg_temp.undo_plan_{index}"),
             incompatibility: None,
         };
-        for source in batches.iter().flat_map(|batch| &batch.columns) {
+        for (batch, source) in batches
+            .iter()
+            .flat_map(|batch| std::iter::repeat(batch).zip(&batch.columns))
+        {
+            let is_rewritten = batch.new_filenode != Some(target.table.filenode);
             let column = columns.iter().find(|column| source.is_same_column(column));
             match (&source.identity, column) {
                 (Identity::Name(name), None) => {
                     let table = &target.table.name;
                     return Err(refuse_request(format!("{table} has no column {name:?}")));
                 }
-                (Identity::Number(_), Some(column)) if !source.is_stored_exactly(column) => {
+                (Identity::Number(_), Some(column))
+                    if !source.is_compatible(column, is_rewritten) =>
+                {
                     let reason = format!("the type of column {} has changed", column.quoted_name);
                     target.incompatibility = Some(reason);
                 }
@@ -115,7 +117,9 @@ impl<'a> Target<'a> {
                 || definition.generation_expression.is_some(),
             is_complete: is_in_every_batch && sources.iter().all(|(source, _)| source.is_complete),
             is_in_every_batch,
-            old_sequence_value: sources.last().and_then(|(source, _)| source.sequence_value),
+            old_sequence_value: sources
+                .last()
+                .and_then(|(source, _)| source.definition.sequence.as_ref()?.last_value),
             definition,
         }
     }

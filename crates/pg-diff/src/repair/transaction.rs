@@ -3,6 +3,7 @@
 //! No statement's text depends on the rows of the repaired database: a script that runs later finds
 //! the conflicts of that time.
 
+use super::privileges::Elevation;
 use crate::spool::{Extent, Spool};
 use crate::sql::{decode_field, format_literal, join_list, join_with};
 use crate::{Output, Result, Session};
@@ -93,6 +94,18 @@ impl<'a> Transaction<'a> {
     pub fn add_block_to_script(&mut self, block: &str) {
         let statement = format!("DO {}", format_literal(block));
         self.statements.push(Statement::Text(statement));
+    }
+
+    pub fn add_to_script(&mut self, statements: Vec<String>) {
+        self.statements
+            .extend(statements.into_iter().map(Statement::Text));
+    }
+
+    /// Applies `elevation` to every statement after the first, which begins the transaction.
+    pub fn enclose_script(&mut self, elevation: Elevation) {
+        self.statements
+            .splice(1..1, elevation.begin.into_iter().map(Statement::Text));
+        self.add_to_script(elevation.end);
     }
 
     /// `COMMIT` comes last, so an incomplete script changes nothing. Rows are literals: after an

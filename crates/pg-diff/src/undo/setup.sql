@@ -7,6 +7,7 @@ CREATE TABLE IF NOT EXISTS information_schema.bunting_undo (
     table_oid pg_catalog.oid NOT NULL,
     -- If not NULL, only this kind of change was reversed.
     kind pg_catalog.text,
+    has_restored_rows pg_catalog.bool NOT NULL,
     -- The changes that were skipped. Every undo of `commits` gives a change the same ID.
     skipped_ids pg_catalog.int8[] NOT NULL
 );

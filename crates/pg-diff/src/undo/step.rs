@@ -271,14 +271,8 @@ impl StepReader<'_> {
             let recreated_name = self.recreated_columns.get(&key).cloned();
             SourceColumn {
                 identity: recreated_name.map_or(Identity::Number(column.number), Identity::Name),
-                name: column.name.clone(),
-                type_oid: column.type_oid,
-                type_modifier: column.type_modifier,
+                definition: column.clone(),
                 is_complete: needs_all_values || column.is_in_primary_key,
-                sequence_value: column
-                    .sequence
-                    .as_ref()
-                    .and_then(|sequence| sequence.last_value),
             }
         };
         columns.iter().map(describe_column).collect()

@@ -1,0 +1,84 @@
+//! Transactions that commit while an undo runs.
+
+use super::{Mistake, read_state};
+use crate::{run_for_text, run_sql};
+use test_cluster::{TestCluster, query_i64, wait_until};
+
+#[tokio::test]
+async fn finds_a_conflict_that_commits_while_it_waits_for_a_lock() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let (writer, observer) = (main.connect_client().await, main.connect_client().await);
+    let setup = "DROP TABLE IF EXISTS parent, child; CREATE TABLE parent (id int PRIMARY KEY, n int UNIQUE);
+        CREATE TABLE child (id int REFERENCES parent ON DELETE CASCADE, seat int UNIQUE DEFERRABLE);
+        INSERT INTO parent VALUES (1, 1), (2, 2); INSERT INTO child VALUES (1, 9)";
+    for (mistake, concurrent, expected) in [
+        (
+            "UPDATE parent SET n = 5 WHERE id = 2",
+            "UPDATE parent SET n = 5 WHERE id = 2",
+            "1|1 1|9 2|5",
+        ),
+        (
+            "DELETE FROM parent WHERE id = 2",
+            "INSERT INTO parent VALUES (3, 2)",
+            "1|1 1|9 3|2",
+        ),
+        (
+            "INSERT INTO parent VALUES (3, 3)",
+            "INSERT INTO child VALUES (3, 8)",
+            "1|1 1|9 2|2 3|3 3|8",
+        ),
+        (
+            "DELETE FROM child",
+            "DELETE FROM parent WHERE id = 1",
+            "2|2",
+        ),
+        (
+            "UPDATE child SET id = 2",
+            "DELETE FROM parent WHERE id = 1",
+            "2|2 2|9",
+        ),
+        (
+            "DELETE FROM child",
+            "INSERT INTO child VALUES (2, 9)",
+            "1|1 2|2 2|9",
+        ),
+    ] {
+        run_sql(&main, setup).await;
+        let mistake = Mistake::commit(&main, mistake).await;
+        let script = run_for_text(&cluster, &mistake.list_arguments(&["--sql"])).await;
+        writer
+            .batch_execute(&format!("BEGIN; {concurrent}"))
+            .await
+            .unwrap();
+        let commit = async {
+            let count_waiters = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+            wait_until("the undo waits for a lock", async || {
+                query_i64(&observer, count_waiters).await > 0
+            })
+            .await;
+            writer.batch_execute("COMMIT").await.unwrap();
+        };
+        let (result, ()) =
+            tokio::join!(mistake.apply_undo(&cluster, &["--skip-conflicts"]), commit);
+        assert_eq!(result, "conflict_count=1", "{concurrent}");
+        let error = main
+            .connect_client()
+            .await
+            .batch_execute(&script)
+            .await
+            .unwrap_err();
+        assert!(
+            error
+                .as_db_error()
+                .unwrap()
+                .message()
+                .starts_with("conflict: "),
+            "{error:?}"
+        );
+        assert_eq!(
+            read_state(&main, "TABLE parent; TABLE child").await,
+            expected
+        );
+    }
+}
