@@ -59,9 +59,28 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: Expired history is not being removed, so stored bytes grow.
+      - alert: BuntingCleanupPaused
+        expr: max(bunting_controller_cleanup_paused) == 1
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: No history has been deleted since the upgrade. Run bunting retention set.
+      - alert: BuntingPurgeFailing
+        # A branch's purge is repeated hourly, so a single failure ends before the alert fires.
+        expr: increase(bunting_controller_purge_failures_total[150m]) > 0
+        for: 3h
+        labels: { severity: ticket }
+        annotations:
+          summary: The data of a deleted tenant or branch is not being removed.
+      - alert: BuntingControllersDown
+        expr: absent(bunting_controller_node_up)
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: No controller reports. Restores, failover and repair have stopped.
       - alert: BuntingNodeDown
-        expr: up{job="bunting"} == 0
+        expr: max by (node) (bunting_controller_node_up) == 0
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} does not answer."
+          summary: "{{ $labels.node }} does not answer."

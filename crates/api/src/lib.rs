@@ -5,6 +5,7 @@ mod diff;
 mod error;
 mod history;
 mod node;
+mod retention;
 mod tenant;
 pub mod time;
 mod undo;
@@ -14,6 +15,7 @@ pub use diff::*;
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use history::*;
 pub use node::*;
+pub use retention::*;
 pub use tenant::*;
 pub use undo::*;
 

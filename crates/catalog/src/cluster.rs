@@ -1,6 +1,6 @@
 //! The cluster's own record. It changes rarely, and no request of a tenant writes it.
 
-use crate::{Catalog, Error, store::STORE_TIMEOUT, version_1};
+use crate::{Catalog, Error, RetentionRecord, store::STORE_TIMEOUT, version_1};
 use object_client::{CasOutcome, Version};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -30,6 +30,7 @@ pub struct ClusterRecord {
     pub destroyed_disks: BTreeSet<DiskId>,
     /// When each log node that has been down for longer than the repair delay was last up.
     pub lost_log_nodes: BTreeMap<String, Timestamp>,
+    pub retention: RetentionRecord,
 }
 
 impl Catalog {

@@ -23,7 +23,7 @@ pub struct TenantRecord {
     /// Incremented by every write, because an ETag is only a hash of the content.
     pub version: u64,
     pub created_at: Timestamp,
-    /// Once set, no other change is accepted.
+    /// Once set, only `Catalog::update_logs` changes the record.
     pub is_deleted: bool,
     pub template: TemplateId,
     pub postgres_major_version: u32,

@@ -6,10 +6,12 @@ use crate::{
     update::UpdateQueues,
     version_1,
 };
+use futures::future::try_join_all;
 use object_client::{CasOutcome, ObjectClient, Version};
 use quick_cache::{Weighter, sync::Cache};
 use serde::{Deserialize, Serialize};
 use std::{
+    collections::HashSet,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -18,6 +20,7 @@ use types::{TenantId, Timestamp, envelope::Format};
 pub(crate) const STORE_TIMEOUT: Duration = Duration::from_secs(8);
 /// The cache's capacity, in branches.
 const CACHED_BRANCHES_MAX: u64 = 500_000;
+const DELETING_PREFIX: &str = "catalog/deleting/";
 const DELETED_PREFIX: &str = "catalog/deleted/";
 const DELETED_FORMAT: Format = Format {
     name: "deleted tenant",
@@ -63,9 +66,12 @@ pub(crate) struct Snapshot {
 impl Snapshot {
     pub(crate) fn get_tenant(&self, name: &str) -> Result<&Arc<TenantRecord>, Refusal> {
         let tenant = self.get_record().filter(|record| !record.is_deleted);
-        tenant.ok_or_else(|| Refusal::UnknownTenant {
-            tenant: name.to_owned(),
-        })
+        tenant.ok_or_else(|| refuse_unknown_tenant(name))
+    }
+
+    /// Like `get_tenant`, but also returns a tenant whose deletion is unfinished.
+    pub(crate) fn get_stored_tenant(&self, name: &str) -> Result<&Arc<TenantRecord>, Refusal> {
+        self.get_record().ok_or_else(|| refuse_unknown_tenant(name))
     }
 
     fn get_record(&self) -> Option<&Arc<TenantRecord>> {
@@ -138,8 +144,40 @@ impl Catalog {
         (snapshot.observed_at.elapsed() < age_max).then(|| record.clone())
     }
 
-    /// Returns the sorted names of all tenants.
+    /// Returns the current record, also of a tenant whose deletion is unfinished.
+    pub async fn read_stored_tenant(&self, name: &str) -> Result<Arc<TenantRecord>, Error> {
+        Ok(self
+            .read_snapshot(name)
+            .await?
+            .get_stored_tenant(name)?
+            .clone())
+    }
+
+    /// Returns the sorted names of the tenants that are not deleted.
     pub async fn list_tenants(&self) -> Result<Vec<String>, Error> {
+        let (names, markers) = tokio::join!(
+            self.list_stored_tenants(),
+            self.objects.list_objects(DELETING_PREFIX)
+        );
+        let (mut names, markers) = (names?, markers?);
+        let mut reads = Vec::new();
+        for marker in &markers {
+            if let Some((name, _)) = marker.key[DELETING_PREFIX.len()..].split_once('.')
+                && names.binary_search_by_key(&name, String::as_str).is_ok()
+            {
+                reads.push(async move {
+                    let is_deleted = self.read_snapshot(name).await?.get_tenant(name).is_err();
+                    Ok::<_, Error>(is_deleted.then_some(name))
+                });
+            }
+        }
+        let deleted: HashSet<&str> = try_join_all(reads).await?.into_iter().flatten().collect();
+        names.retain(|name| !deleted.contains(name.as_str()));
+        Ok(names)
+    }
+
+    /// Like `list_tenants`, but includes the tenants whose deletion is unfinished.
+    pub async fn list_stored_tenants(&self) -> Result<Vec<String>, Error> {
         let objects = self
             .objects
             .list_objects(stored::TENANT_PREFIX)
@@ -196,6 +234,14 @@ impl Catalog {
         }
     }
 
+    /// Must precede the write that marks `tenant` as deleted. It makes listings read the record.
+    pub async fn announce_deletion(&self, tenant: &TenantRecord) -> Result<(), Error> {
+        Ok(self
+            .objects
+            .put_object(&get_deleting_key(tenant), Default::default())
+            .await?)
+    }
+
     /// Returns the record of a tenant that is marked as deleted and still holds `name`.
     pub async fn read_unfinished_deletion(
         &self,
@@ -238,7 +284,7 @@ impl Catalog {
                 .await?;
             let tombstone = Entry::Tombstone {
                 version: record.version + 1,
-                // No change follows a deletion.
+                // No request follows a deletion.
                 deletion: record.recent_operations.last().map(|(id, _)| *id),
             };
             if self.write_entry(name, &snapshot, tombstone).await? {
@@ -266,8 +312,14 @@ impl Catalog {
             .map_err(|error| Error::new_corrupt_record(&key, error))
     }
 
-    pub async fn remove_deleted_tenant(&self, id: TenantId) -> Result<(), Error> {
-        Ok(self.objects.delete_object(&get_deleted_key(id)).await?)
+    pub async fn remove_deleted_tenant(&self, tenant: &TenantRecord) -> Result<(), Error> {
+        self.objects
+            .delete_object(&get_deleting_key(tenant))
+            .await?;
+        Ok(self
+            .objects
+            .delete_object(&get_deleted_key(tenant.id))
+            .await?)
     }
 
     pub(crate) fn get_cached_snapshot(&self, name: &str) -> Option<Snapshot> {
@@ -330,4 +382,14 @@ impl Catalog {
 
 fn get_deleted_key(id: TenantId) -> String {
     format!("{DELETED_PREFIX}{id}")
+}
+
+fn get_deleting_key(tenant: &TenantRecord) -> String {
+    format!("{DELETING_PREFIX}{}.{}", tenant.name, tenant.id)
+}
+
+pub(crate) fn refuse_unknown_tenant(name: &str) -> Refusal {
+    Refusal::UnknownTenant {
+        tenant: name.to_owned(),
+    }
 }

@@ -3,7 +3,7 @@
 
 use crate::{
     Catalog, Error, Refusal, TenantRecord,
-    store::{STORE_TIMEOUT, Snapshot},
+    store::{STORE_TIMEOUT, Snapshot, refuse_unknown_tenant},
     stored::Entry,
 };
 use parking_lot::Mutex;
@@ -23,6 +23,7 @@ type Change = Box<dyn Fn(&mut TenantRecord) -> Result<(), Refusal> + Send + Sync
 
 pub(crate) struct Update {
     tenant: TenantId,
+    accepts_deleted: bool,
     change: Change,
     reply: oneshot::Sender<Result<Arc<TenantRecord>, Error>>,
 }
@@ -36,10 +37,30 @@ impl Catalog {
         tenant: &TenantRecord,
         change: impl Fn(&mut TenantRecord) -> Result<(), Refusal> + Send + Sync + 'static,
     ) -> Result<Arc<TenantRecord>, Error> {
+        self.queue_update(tenant, false, Box::new(change)).await
+    }
+
+    /// Like `update_tenant`, but also while the tenant's deletion is unfinished, because its fences
+    /// need working logs. `change` may only affect log configurations and writer generations.
+    pub async fn update_logs(
+        self: &Arc<Self>,
+        tenant: &TenantRecord,
+        change: impl Fn(&mut TenantRecord) -> Result<(), Refusal> + Send + Sync + 'static,
+    ) -> Result<Arc<TenantRecord>, Error> {
+        self.queue_update(tenant, true, Box::new(change)).await
+    }
+
+    async fn queue_update(
+        self: &Arc<Self>,
+        tenant: &TenantRecord,
+        accepts_deleted: bool,
+        change: Change,
+    ) -> Result<Arc<TenantRecord>, Error> {
         let (reply, receiver) = oneshot::channel();
         let update = Update {
             tenant: tenant.id,
-            change: Box::new(change),
+            accepts_deleted,
+            change,
             reply,
         };
         match self.update_queues.lock().entry(tenant.name.clone()) {
@@ -104,7 +125,7 @@ impl Catalog {
         };
         loop {
             let (mut record, results) = apply_updates(name, &snapshot, updates)?;
-            let current = snapshot.get_tenant(name)?;
+            let current = snapshot.get_stored_tenant(name)?;
             if record != **current {
                 record.version += 1;
                 let record = Arc::new(record);
@@ -130,16 +151,14 @@ fn apply_updates(
     snapshot: &Snapshot,
     updates: &[Update],
 ) -> Result<(TenantRecord, Vec<Result<(), Refusal>>), Refusal> {
-    let mut record = TenantRecord::clone(snapshot.get_tenant(name)?);
-    let results =
-        updates.iter().map(
-            |update| match update.tenant == record.id && !record.is_deleted {
-                true => (update.change)(&mut record),
-                false => Err(Refusal::UnknownTenant {
-                    tenant: name.to_owned(),
-                }),
-            },
-        );
+    let mut record = TenantRecord::clone(snapshot.get_stored_tenant(name)?);
+    let results = updates.iter().map(|update| {
+        if update.tenant == record.id && (update.accepts_deleted || !record.is_deleted) {
+            (update.change)(&mut record)
+        } else {
+            Err(refuse_unknown_tenant(name))
+        }
+    });
     let results = results.collect();
     Ok((record, results))
 }

@@ -220,6 +220,7 @@ impl From<ClusterRecord> for crate::ClusterRecord {
             confirmed_incarnations: old.confirmed_incarnations,
             destroyed_disks: old.destroyed_disks,
             lost_log_nodes: old.lost_log_nodes,
+            retention: crate::RetentionRecord::UNKNOWN,
         }
     }
 }

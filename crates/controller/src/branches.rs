@@ -4,6 +4,7 @@ use crate::{
     Controller,
     error::{Error, Result},
     fork::format_compact_time,
+    logs::get_latest_instant,
     placement::compute_hash,
 };
 use catalog::{
@@ -122,14 +123,16 @@ impl Controller {
         };
         let latest = match archived {
             Ok(Ok(())) => now,
-            _ => self.get_archived_reach(&tenant, branch).await.1,
+            _ => match self.get_archived_reach(&tenant, branch).await {
+                Ok((_, latest)) => latest,
+                Err(_) => get_latest_instant(branch, branch.horizon.cut.max_commit_time),
+            },
         };
         let members = branch.log_configuration.iter_members();
         Ok(api::BranchDetails {
             branch: self.describe_branch(&tenant, branch, authority)?,
             earliest_restorable: self
-                .options
-                .retention
+                .get_retention()
                 .get_suggested_start(&tenant, now)
                 .to_string(),
             latest_restorable: latest.to_string(),
@@ -155,7 +158,7 @@ impl Controller {
         let now = self.start_request_clock().await.received_at;
         tokio::try_join!(
             self.schedule_fences(&tenant.name),
-            self.schedule_visit_after(&tenant.name, self.options.retention.get_cleanup_age()),
+            self.schedule_visit_after(&tenant.name, self.get_retention().get_cleanup_age()),
         )?;
         let update = self.update_once(&tenant, operation, Some(id), move |record| {
             record.check_authority(id, authority)?;

@@ -21,7 +21,7 @@ impl Controller {
         query: ChangeQuery,
     ) -> Result<ChangeSet> {
         let now = self.start_request_clock().await.received_at;
-        let retention = self.options.retention;
+        let retention = self.get_retention();
         let check_time = |time: types::Timestamp| {
             if time.max(tenant.created_at) < retention.get_start(tenant, now) {
                 return Err(retention.refuse_early_time(tenant, time, now));

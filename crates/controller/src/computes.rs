@@ -8,7 +8,7 @@ use crate::{
 };
 use catalog::{Authority, BranchRecord, BranchState, TenantRecord};
 use futures::{
-    StreamExt, TryStreamExt,
+    StreamExt,
     future::{join_all, try_join_all},
 };
 use rpc::{
@@ -221,16 +221,22 @@ impl Controller {
             .collect();
         let update_branch = |id| {
             self.run_or_fence(tenant.clone(), id, move |tenant| async move {
-                self.update_compute(&tenant, tenant.get_branch(id)?, true)
-                    .await
+                let branch = tenant.get_branch(id)?;
+                if self.is_quorum_destroyed(branch) {
+                    // Its compute can neither commit the password nor start again.
+                    return self.stop_compute(&tenant, branch, StopMode::Kill).await;
+                }
+                self.update_compute(&tenant, branch, true).await
             })
         };
-        futures::stream::iter(ids)
-            .map(Ok)
-            .try_for_each_concurrent(CONCURRENT_UPDATES_MAX, update_branch)
-            .await?;
-        // Last, so that a log without a quorum does not keep the password from other computes.
-        self.store_rotation_marks(&tenant.name).await
+        // A failing branch must not keep the password from the others.
+        let updates = futures::stream::iter(ids).map(update_branch);
+        let results: Vec<_> = updates
+            .buffer_unordered(CONCURRENT_UPDATES_MAX)
+            .collect()
+            .await;
+        self.store_rotation_marks(&tenant.name).await?;
+        results.into_iter().collect()
     }
 
     /// A host may lose its disk. A query stores a branch's marked configuration on its log quorum.

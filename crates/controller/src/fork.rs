@@ -21,6 +21,7 @@ use tokio::time::Instant;
 use types::{BranchId, LogPoint, Lsn, Timestamp};
 
 const FORK_TIMEOUT: Duration = Duration::from_secs(55);
+const RETENTION_READ_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug)]
@@ -111,7 +112,7 @@ impl Controller {
         let is_bare =
             error.0.code == ErrorCode::TimeOutOfRange && error.0.nearest_reachable.is_none();
         match request.target {
-            Target::Time(time) if is_bare => self.options.retention.refuse_early_time(
+            Target::Time(time) if is_bare => self.get_retention().refuse_early_time(
                 tenant,
                 time,
                 request.clock.get_current_time(),
@@ -140,13 +141,12 @@ impl Controller {
             let Some(head) = &reach.head else {
                 return Ok(());
             };
-            match self.archive_head(head).await {
-                Ok(()) => Ok(()),
-                Err(error) => Err(self
-                    .refuse_unarchived(&tenant, source, request, error)
-                    .await
-                    .into()),
-            }
+            let Err(cause) = self.archive_head(head).await else {
+                return Ok(());
+            };
+            self.reach_archive(&tenant, source, request, &cause).await?;
+            // The archive has passed the target meanwhile, so the next attempt needs no upload.
+            Err(Failure::Transient(cause))
         };
         let mut early_start = None;
         let prepare = async {
@@ -178,41 +178,51 @@ impl Controller {
         tenant: &'a TenantRecord,
         source: &'a BranchRecord,
         request: &ForkRequest,
-    ) -> Result<Reach<'a>> {
+    ) -> std::result::Result<Reach<'a>, Failure> {
         let reach_head = async || match self.reach_head(tenant, source).await {
             Ok(head) => Ok(Reach {
                 branch: source,
                 through_lsn: head.position.lsn,
                 head: Some(head),
             }),
-            Err(error) => Err(self.refuse_unarchived(tenant, source, request, error).await),
+            Err(cause) => self.reach_archive(tenant, source, request, &cause).await,
         };
         let Target::Time(time) = request.target else {
             return reach_head().await;
         };
-        let retention = self.options.retention;
-        if time < retention.get_start(tenant, request.clock.received_at) {
-            return Err(retention.refuse_early_time(
-                tenant,
-                time,
-                request.clock.get_current_time(),
-            ));
+        let is_early = || {
+            time < self
+                .get_retention()
+                .get_start(tenant, request.clock.received_at)
+        };
+        if is_early() {
+            // Another controller may have lengthened the window. In an outage the cached one stands.
+            let _ = tokio::time::timeout(RETENTION_READ_TIMEOUT, self.read_retention()).await;
+        }
+        if is_early() {
+            let now = request.clock.get_current_time();
+            return Err(self
+                .get_retention()
+                .refuse_early_time(tenant, time, now)
+                .into());
         }
         if time > request.clock.received_at {
             let archive = async {
                 self.archive_head(&self.reach_head(tenant, source).await?)
                     .await
             };
-            return Err(match archive.await {
-                Ok(()) => refuse_time(time, "is in the future", request.clock.received_at),
-                Err(error) => self.refuse_unarchived(tenant, source, request, error).await,
-            });
+            return match archive.await {
+                Ok(()) => {
+                    Err(refuse_time(time, "is in the future", request.clock.received_at).into())
+                }
+                Err(cause) => self.reach_archive(tenant, source, request, &cause).await,
+            };
         }
         let segment = tenant.find_segment(source, time);
         let through_lsn = match segment.end {
             Some(end) => end,
             None => match self.get_archived_reach(tenant, source).await {
-                (archived_lsn, latest) if time <= latest => archived_lsn,
+                Ok((archived_lsn, latest)) if time <= latest => archived_lsn,
                 _ => return reach_head().await,
             },
         };
@@ -223,31 +233,37 @@ impl Controller {
         })
     }
 
-    async fn refuse_unarchived(
+    /// Reaches the target through the archive alone, after `cause` has kept the head from it.
+    async fn reach_archive<'a>(
         &self,
         tenant: &TenantRecord,
-        source: &BranchRecord,
+        source: &'a BranchRecord,
         request: &ForkRequest,
-        cause: Error,
-    ) -> Error {
-        let (_, latest) = self.get_archived_reach(tenant, source).await;
-        let earliest = self
-            .options
-            .retention
-            .get_suggested_start(tenant, request.clock.get_current_time());
-        match request.target {
-            Target::Time(time) if earliest <= latest => {
-                let reason = format!(
-                    "is past the last archived point of {:?} ({cause})",
-                    source.name
-                );
-                refuse_time(time, &reason, latest.min(time))
-            }
-            _ => Error::new_unavailable(format!(
-                "cannot archive the head of {:?}: {cause}",
-                source.name
-            )),
+        cause: &Error,
+    ) -> std::result::Result<Reach<'a>, Failure> {
+        let name = &source.name;
+        let unavailable =
+            Error::new_unavailable(format!("cannot archive the head of {name:?}: {cause}"));
+        let Target::Time(time) = request.target else {
+            return Err(unavailable.into());
+        };
+        // An archive that cannot be read may hold `time`.
+        let reach = self.get_archived_reach(tenant, source).await;
+        let (through_lsn, latest) = reach.map_err(|_| Failure::Transient(unavailable.clone()))?;
+        let latest = latest.min(request.clock.received_at);
+        if time <= latest {
+            return Ok(Reach {
+                branch: source,
+                through_lsn,
+                head: None,
+            });
         }
+        let now = request.clock.get_current_time();
+        if latest < self.get_retention().get_suggested_start(tenant, now) {
+            return Err(unavailable.into());
+        }
+        let reason = format!("is past the last archived point of {name:?} ({cause})");
+        Err(refuse_time(time, &reason, latest).into())
     }
 
     async fn find_start(

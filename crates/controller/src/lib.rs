@@ -23,6 +23,7 @@ mod repair;
 mod request_clock;
 mod retention;
 mod service_sessions;
+mod stored_window;
 mod tenants;
 mod tokens;
 mod undo;
@@ -54,9 +55,13 @@ pub struct Options {
     pub api_token: Secret,
     #[command(flatten)]
     pub tls: TlsOptions,
-    /// How far back a restore reaches
-    #[arg(long, env = "BUNTING_RETENTION", default_value = "7d", value_parser = window::parse_retention)]
-    pub retention: Retention,
+    /// How far back a restore reaches in a new cluster. It never shortens the stored window; see
+    /// `bunting retention` [default: 7d]
+    #[arg(long = "retention", env = "BUNTING_RETENTION", value_name = "DURATION", value_parser = window::parse_retention)]
+    pub retention_flag: Option<Retention>,
+    /// Set by `bunting up`, which has passed the same --retention since it created the cluster.
+    #[arg(long, hide = true)]
+    pub is_retention_unchanged: bool,
     /// The HOST:PORT of a proxy, for branch URLs; each tenant's URLs name one of them
     #[arg(
         long = "proxy-address",
@@ -117,7 +122,14 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         .add_route(controller.clone(), computes::get_compute_spec)
         .add_route(controller.clone(), logs::read_current_log);
     let background = async {
-        check_object_store(&node).await?;
+        let prepare = async {
+            check_object_store(&node).await?;
+            controller.store_retention_flag().await
+        };
+        node.shutdown
+            .run_until_cancelled(prepare)
+            .await
+            .transpose()?;
         tasks::spawn_critical_loop("node discovery", health::watch_nodes(controller.clone()));
         tasks::spawn_critical_task(
             "the template build",
@@ -151,19 +163,12 @@ async fn wait_for_discovery(controller: &Controller) {
 
 /// Waits through an outage, and refuses a store whose conditional writes do not work.
 async fn check_object_store(node: &Node) -> anyhow::Result<()> {
-    let check = async {
-        loop {
-            match node.objects.check_conditional_writes().await {
-                Err(error @ object_client::Error::Unavailable { .. }) => {
-                    tracing::warn!(%error, "waiting for the object store");
-                }
-                result => return result,
+    loop {
+        match node.objects.check_conditional_writes().await {
+            Err(error @ object_client::Error::Unavailable { .. }) => {
+                tracing::warn!(%error, "waiting for the object store");
             }
+            result => return Ok(result?),
         }
-    };
-    Ok(node
-        .shutdown
-        .run_until_cancelled(check)
-        .await
-        .unwrap_or(Ok(()))?)
+    }
 }

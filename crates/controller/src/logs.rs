@@ -24,6 +24,12 @@ pub struct ArchiveEnd {
     pub max_commit_time: Timestamp,
 }
 
+/// Returns the latest instant that is restorable from an archive that ends at `max_commit_time`.
+pub fn get_latest_instant(branch: &BranchRecord, max_commit_time: Timestamp) -> Timestamp {
+    // A commit that is not archived yet can carry the same timestamp as the last one that is.
+    (max_commit_time - Duration::from_micros(1)).max(branch.created_at)
+}
+
 async fn run_with_timeout<T, E: Into<Error>>(
     timeout: Duration,
     failure: &str,
@@ -85,7 +91,7 @@ impl Controller {
                 Err(MaintenanceError::ElectionAbandoned { term }) => term.get_writer_generation(),
             };
             let id = branch.id;
-            let update = self.catalog.update_tenant(tenant, move |record| {
+            let update = self.catalog.update_logs(tenant, move |record| {
                 let host = record.get_branch(id)?.compute_host.clone();
                 record.move_compute(id, generation, &host)
             });
@@ -164,20 +170,17 @@ impl Controller {
         &self,
         tenant: &TenantRecord,
         branch: &BranchRecord,
-    ) -> (Lsn, Timestamp) {
-        let mut end = self.get_archived_position(tenant, branch).await;
-        if end.is_err() && !self.is_quorum_destroyed(branch) {
-            end = self.read_archive_end(tenant, branch).await;
+    ) -> Result<(Lsn, Timestamp)> {
+        if self.is_quorum_destroyed(branch) {
+            // No further commit can be archived, so the last one is restorable too.
+            let end = self.read_archive_end(tenant, branch).await?;
+            return Ok((end.lsn, end.max_commit_time.max(branch.created_at)));
         }
-        let (lsn, max_commit_time) = match end {
-            Ok(end) => (end.lsn, end.max_commit_time),
-            Err(_) => (branch.horizon.cut.lsn, branch.horizon.cut.max_commit_time),
+        let end = match self.get_archived_position(tenant, branch).await {
+            Ok(end) => end,
+            Err(_) => self.read_archive_end(tenant, branch).await?,
         };
-        // A commit that is not archived yet can carry the same timestamp as the last one that is.
-        (
-            lsn,
-            (max_commit_time - Duration::from_micros(1)).max(branch.created_at),
-        )
+        Ok((end.lsn, get_latest_instant(branch, end.max_commit_time)))
     }
 
     /// Returns once no writer of an earlier generation than the record's can commit or serve a read.

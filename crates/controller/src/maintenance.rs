@@ -1,6 +1,6 @@
 //! Runs each tenant's background work when the catalog's schedule says that it is due.
 
-use crate::{Controller, error::Result, placement::compute_hash};
+use crate::{Controller, error::Result, placement::compute_hash, purge::record_purge_failure};
 use api::ErrorCode;
 use catalog::Visit;
 use futures::StreamExt;
@@ -26,14 +26,10 @@ pub async fn run_maintenance(controller: Arc<Controller>) {
         "the purge loop",
         crate::purge::purge_deleted_tenants(controller.clone()),
     );
-    let interval = controller
-        .options
-        .retention
-        .get_cleanup_interval()
-        .min(POLL_INTERVAL_MAX);
     let visited_tenants = Arc::new(Mutex::new(BTreeSet::new()));
     loop {
-        tokio::time::sleep(interval).await;
+        let interval = controller.get_retention().get_cleanup_interval();
+        tokio::time::sleep(interval.min(POLL_INTERVAL_MAX)).await;
         for (name, visits) in controller.find_due_visits().await {
             let mut running = visited_tenants.lock();
             if running.len() < CONCURRENT_VISITS_MAX && running.insert(name.clone()) {
@@ -53,8 +49,8 @@ pub async fn run_maintenance(controller: Arc<Controller>) {
 
 /// A running compute can write at any time, so its tenant always has a visit scheduled.
 async fn schedule_active_tenants(controller: Arc<Controller>) {
-    let interval = controller.options.retention.get_cleanup_interval();
     loop {
+        let interval = controller.get_retention().get_cleanup_interval();
         tokio::time::sleep(interval.min(ACTIVITY_POLL_INTERVAL_MAX)).await;
         let topology = controller.get_topology();
         let computes = controller.list_running_computes().await;
@@ -74,7 +70,7 @@ async fn schedule_active_tenants(controller: Arc<Controller>) {
 impl Controller {
     /// Makes sure that a visit follows once what the tenant writes now has left the window.
     pub async fn schedule_cleanup(&self, name: &str) {
-        let (retention, now) = (self.options.retention, self.get_schedule_time());
+        let (retention, now) = (self.get_retention(), self.get_schedule_time());
         let delay = retention.get_cleanup_age();
         // The visit for a distant expiry comes too late to serve for cleanup.
         let latest = now + delay + retention.get_cleanup_interval();
@@ -97,8 +93,7 @@ impl Controller {
     /// Rounds up to a grid that depends on the tenant, so that visits for several reasons merge.
     pub async fn schedule_visit_after(&self, name: &str, delay: Duration) -> Result<()> {
         let step = self
-            .options
-            .retention
+            .get_retention()
             .get_cleanup_interval()
             .min(delay)
             .as_micros()
@@ -174,21 +169,26 @@ impl Controller {
     /// The next visit is stored before the due ones are removed, so a crash loses none.
     async fn complete_visits(&self, name: &str, visits: &[Visit]) -> Result<()> {
         let retry_delay = self
-            .options
-            .retention
+            .get_retention()
             .get_cleanup_interval()
             .min(RETRY_DELAY_MAX);
-        let next_delay = match self.get_current_tenant(name).await {
+        let result = match self.get_current_tenant(name).await {
+            Ok(tenant) => self.apply_retention(tenant).await,
             Err(error) if error.0.code == ErrorCode::NotFound => {
-                self.finish_deletion(name).await?;
-                None
+                // The due visits remain after a failure, so the next poll repeats the deletion.
+                self.finish_deletion(name)
+                    .await
+                    .inspect_err(|error| record_purge_failure(name, error))?;
+                Ok(None)
             }
-            tenant => self.apply_retention(tenant?).await.unwrap_or_else(|error| {
-                metrics::counter!("bunting_controller_maintenance_failures_total").increment(1);
-                tracing::warn!(tenant = name, %error, "maintenance failed and will be retried");
-                Some(retry_delay)
-            }),
+            Err(error) if error.0.code == ErrorCode::Unavailable => return Err(error),
+            Err(error) => Err(error),
         };
+        let next_delay = result.unwrap_or_else(|error| {
+            metrics::counter!("bunting_controller_maintenance_failures_total").increment(1);
+            tracing::warn!(tenant = name, %error, "maintenance failed and will be retried");
+            Some(retry_delay)
+        });
         if let Some(delay) = next_delay {
             self.schedule_visit_after(name, delay).await?;
         }

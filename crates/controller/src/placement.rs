@@ -338,12 +338,16 @@ impl Topology {
         })
     }
 
-    pub fn export_metrics(&self) {
+    /// Returns one Prometheus series for each registered node. A node's name needs no escaping.
+    pub fn format_metrics(&self) -> String {
+        const METRIC: &str = "bunting_controller_node_up";
+        let mut text = format!("# TYPE {METRIC} gauge\n");
         for node in &self.nodes {
-            let (name, role) = (node.record.node.name.clone(), node.record.role.get_name());
-            metrics::gauge!("bunting_controller_node_up", "node" => name, "role" => role)
-                .set(u8::from(!node.is_down));
+            let (name, role) = (&node.record.node.name, node.record.role.get_name());
+            let value = u8::from(!node.is_down);
+            text += &format!("{METRIC}{{node=\"{name}\",role=\"{role}\"}} {value}\n");
         }
+        text
     }
 }
 

@@ -18,6 +18,7 @@ use rpc::{
     page::CloseBranches,
 };
 use std::{
+    fmt::Display,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -51,22 +52,26 @@ impl Default for Purges {
     }
 }
 
+pub fn record_purge_failure(tenant: impl Display, error: impl Display) {
+    metrics::counter!("bunting_controller_purge_failures_total").increment(1);
+    tracing::warn!(%tenant, %error, "purge failed and will be retried");
+}
+
 pub async fn purge_deleted_tenants(controller: Arc<Controller>) {
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let topology = controller.get_topology();
-        let mut tenants = controller
-            .catalog
-            .list_deleted_tenants()
-            .await
-            .unwrap_or_default();
+        let listing = controller.catalog.list_deleted_tenants().await;
+        let Ok(mut tenants) = listing.inspect_err(|error| record_purge_failure("*", error)) else {
+            continue;
+        };
         tenants.retain(|id| {
             topology.is_responsible(&controller.node.address.name, id.0)
                 && controller.is_pass_due((*id, None))
         });
         let purge = async |tenant: TenantId| {
             if let Err(error) = controller.purge_tenant(tenant).await {
-                tracing::warn!(%tenant, %error, "purge failed and will be retried");
+                record_purge_failure(tenant, error);
             }
         };
         futures::stream::iter(tenants)
@@ -106,7 +111,7 @@ impl Controller {
         for result in results.await {
             match result {
                 Ok(id) => purged.extend(id),
-                Err(error) => tracing::warn!(tenant = tenant.name, %error, "purge will be retried"),
+                Err(error) => record_purge_failure(&tenant.name, error),
             }
         }
         if purged.is_empty() {
@@ -150,7 +155,7 @@ impl Controller {
                 )
                 .await?
         {
-            self.catalog.remove_deleted_tenant(id).await?;
+            self.catalog.remove_deleted_tenant(&deleted.record).await?;
         }
         Ok(())
     }
@@ -180,7 +185,7 @@ impl Controller {
             self.close_branches(scope).await?;
         }
         let object_count = self.delete_objects(scope).await?;
-        let (now, retention) = (Instant::now(), self.options.retention);
+        let (now, retention) = (Instant::now(), self.get_retention());
         let unchanged =
             previous.filter(|it| object_count == 0 && it.were_all_nodes_up == were_all_nodes_up);
         let empty_since = unchanged.map_or(now, |progress| progress.empty_since);

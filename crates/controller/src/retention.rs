@@ -6,6 +6,7 @@
 use crate::{
     Controller,
     error::{Error, Result},
+    window::Retention,
 };
 use catalog::{BranchRecord, BranchState, Horizon, Refusal, TenantRecord};
 use futures::{StreamExt, future::try_join_all};
@@ -89,7 +90,9 @@ impl Controller {
     pub async fn apply_retention(&self, tenant: Arc<TenantRecord>) -> Result<Option<Duration>> {
         let now = self.health.get_trusted_time();
         let now = now.ok_or_else(|| Error::new_unavailable("no log node confirms the time"))?;
-        let horizon_time = now - self.options.retention.get_cleanup_age();
+        // Read after `now`, so that a paused controller cannot apply an outdated window to a later time.
+        let kept_window = Retention(self.read_retention().await?.get_kept_window(now));
+        let horizon_time = now - kept_window.get_cleanup_age();
         let fenced = self.complete_fences(&tenant).await;
         let mut tenant = self.fail_over(tenant, None).await?;
         for branch in tenant.clone().iter_branches() {
@@ -147,7 +150,7 @@ impl Controller {
             .0
             .get(&key)
             .filter(|it| it.inputs == inputs);
-        let window = self.options.retention.0;
+        let window = self.get_retention().0;
         if previous.is_some_and(|it| {
             it.is_repeated && it.finished_at.elapsed() < window * WINDOWS_PER_IDLE_COLLECTION
         }) {
@@ -281,7 +284,7 @@ impl Controller {
         progress: &[Progress],
         now: Timestamp,
     ) -> Option<Duration> {
-        let retention = self.options.retention;
+        let retention = self.get_retention();
         let (interval, age) = (
             retention.get_cleanup_interval(),
             retention.get_cleanup_age(),

@@ -169,8 +169,10 @@ impl Controller {
     async fn mark_deleted(&self, name: &str, operation: OperationId) -> Result<()> {
         let tenant = self.get_current_tenant(name).await?;
         // The visit finishes the deletion if this controller stops after the next step.
-        self.schedule_visit(name, Timestamp::now() + Duration::from_secs(30))
-            .await?;
+        tokio::try_join!(
+            self.schedule_visit(name, Timestamp::now() + Duration::from_secs(30)),
+            async { Ok(self.catalog.announce_deletion(&tenant).await?) }
+        )?;
         let update = self.update_once(&tenant, operation, None, |record| {
             record.delete_tenant();
             Ok(())

@@ -7,15 +7,34 @@ use std::time::Duration;
 use types::Timestamp;
 
 const RETENTION_MIN: Duration = Duration::from_secs(5);
+const RETENTION_MAX: Duration = Duration::from_secs(365_250 * 86_400);
 const MARGIN_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Retention(pub Duration);
 
 pub fn parse_retention(text: &str) -> Result<Retention, String> {
-    match humantime::parse_duration(text).map_err(|error| error.to_string())? {
-        duration if duration < RETENTION_MIN => Err(format!("the minimum is {RETENTION_MIN:?}")),
-        duration => Ok(Retention(duration)),
+    // `M` means months and `m` minutes, so only a text that fails as typed is folded.
+    let duration = humantime::parse_duration(text)
+        .or_else(|_| humantime::parse_duration(&text.to_lowercase()))
+        .map_err(|error| format!("{error}; expected a duration such as 7d or \"36 hours\""))?;
+    if !(RETENTION_MIN..=RETENTION_MAX).contains(&duration) {
+        return Err(format!(
+            "the minimum is {RETENTION_MIN:?}, and the maximum 1000 years"
+        ));
+    }
+    Ok(Retention(duration))
+}
+
+impl std::fmt::Display for Retention {
+    /// Uses the largest unit that divides the duration, because humantime's months have 30.44 days.
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let seconds = self.0.as_secs();
+        let mut units = [(86_400, "d"), (3600, "h"), (60, "m"), (1, "s")].into_iter();
+        match units.find(|(size, _)| Duration::from_secs(seconds / size * size) == self.0) {
+            Some((size, unit)) => write!(formatter, "{}{unit}", seconds / size),
+            None => humantime::format_duration(self.0).fmt(formatter),
+        }
     }
 }
 
@@ -27,7 +46,7 @@ impl Retention {
 
     /// How long history is kept: a restore that was accepted must still find its cut.
     pub fn get_cleanup_age(self) -> Duration {
-        self.0 + self.get_margin()
+        self.0.saturating_add(self.get_margin())
     }
 
     /// The interval between cleanups of a tenant that writes continuously.
@@ -53,12 +72,12 @@ impl Retention {
         time: Timestamp,
         now: Timestamp,
     ) -> Error {
-        let reason = match time < tenant.created_at {
-            true => format!("is before tenant {:?} was created", tenant.name),
-            false => {
-                let retention = humantime::format_duration(self.0);
-                format!("is outside the retention window of {retention}")
-            }
+        let reason = if time < tenant.created_at {
+            format!("is before tenant {:?} was created", tenant.name)
+        } else if time >= now - self.0 {
+            "is in history that a shorter retention window has deleted".to_owned()
+        } else {
+            format!("is outside the retention window of {self}")
         };
         refuse_time(time, &reason, self.get_suggested_start(tenant, now))
     }

@@ -271,6 +271,7 @@ fn add_role_arguments(
             command.env("BUNTING_API_TOKEN", &configuration.api_token);
             command.arg(format!("--api-listen={}", node.get_client_address()));
             command.arg(format!("--retention={retention}"));
+            command.arg("--is-retention-unchanged");
             for proxy in configuration.find_nodes(Role::Proxy) {
                 command.arg(format!("--proxy-address={}", proxy.get_client_address()));
             }

@@ -18,6 +18,7 @@ pub(crate) struct Waiter<'a> {
     started_nodes: &'a [NodeConfiguration],
     http: reqwest::Client,
     objects: ObjectClient,
+    store_identity: tokio::sync::OnceCell<()>,
     deadline: Instant,
 }
 
@@ -34,6 +35,7 @@ impl<'a> Waiter<'a> {
             started_nodes,
             http: http.timeout(PROBE_TIMEOUT).build()?,
             objects: ObjectClient::new(&cluster.get_object_store_options())?,
+            store_identity: Default::default(),
             deadline: Instant::now() + START_TIMEOUT,
         })
     }
@@ -61,11 +63,12 @@ impl<'a> Waiter<'a> {
         }
         let key = format!("nodes/{}", node.name);
         let probe_registration = || async {
-            let record = self
-                .objects
-                .with_timeout(PROBE_TIMEOUT)
-                .head_object(&key)
-                .await?;
+            let objects = self.objects.with_timeout(PROBE_TIMEOUT);
+            let record = objects.head_object(&key).await?;
+            if record.is_none() {
+                let create = || node::create_store_identity(&objects);
+                self.store_identity.get_or_try_init(create).await?;
+            }
             record.map(drop).context("it has not registered")
         };
         self.poll_nodes(&[node], probe_registration).await

@@ -6,6 +6,7 @@ mod options;
 mod reachability;
 mod record;
 mod resident_memory;
+mod store_identity;
 mod telemetry;
 mod threads;
 mod tls;
@@ -16,6 +17,7 @@ pub use options::{NodeOptions, Secret, parse_name};
 pub use reachability::watch_reachability;
 pub use record::{Condition, NodeRecord, NodeStatus, Ping, Role};
 pub use resident_memory::limit_resident_memory;
+pub use store_identity::{StoreId, create_store_identity};
 pub use telemetry::{LogFormat, init_logging};
 pub use threads::{RuntimeThread, RuntimeThreads, get_thread_count};
 pub use tls::{TlsOptions, read_certificates};
@@ -39,8 +41,9 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 use types::{DiskId, NodeAddress, Timestamp};
 
-/// The only file that `Node::start` creates in the data directory.
-pub const LOCK_FILE_NAME: &str = "node.lock";
+const LOCK_FILE_NAME: &str = "node.lock";
+/// The subdirectories in which some role deletes files at its start.
+const CACHE_DIRECTORY_NAMES: [&str; 3] = ["cache", "computes", "layers"];
 const LISTEN_BACKLOG: u32 = 4096;
 
 /// One running server process. Cheap to clone.
@@ -57,6 +60,7 @@ pub struct Node {
     pub directory: Directory,
     /// Cancelled on SIGTERM or SIGINT.
     pub shutdown: CancellationToken,
+    store_id: tokio::sync::watch::Receiver<Option<StoreId>>,
     load: Arc<AtomicU64>,
     condition: Arc<Mutex<Condition>>,
     listener: Arc<Mutex<Option<TcpListener>>>,
@@ -80,7 +84,8 @@ impl Node {
             None => listener.local_addr()?.to_string(),
         };
         let client = rpc::Client::new(credentials.clone());
-        let objects = ObjectClient::new(&options.object_store)?;
+        let (objects, store_id) =
+            store_identity::connect_store(&options.object_store, role, &data_directory)?;
         Ok(Self {
             role,
             address: NodeAddress {
@@ -94,6 +99,7 @@ impl Node {
             credentials,
             objects,
             shutdown: watch_signals()?,
+            store_id,
             load: Arc::default(),
             condition: Arc::default(),
             listener: Arc::new(Mutex::new(Some(listener))),
@@ -102,9 +108,19 @@ impl Node {
         })
     }
 
+    /// Returns `None` until the object store is verified.
+    pub fn get_store_id(&self) -> Option<StoreId> {
+        *self.store_id.borrow()
+    }
+
     /// Sets the number of active branches, which controllers use for placement.
     pub fn set_load(&self, active_branch_count: u64) {
         self.load.store(active_branch_count, Ordering::Relaxed);
+    }
+
+    /// Replaces the text that `/metrics` appends. The recorder itself cannot remove a series.
+    pub fn set_transient_metrics(&self, text: String) {
+        *self.telemetry.transient_metrics.lock() = text;
     }
 
     /// Changes what the replies to pings report.
@@ -133,6 +149,7 @@ impl Node {
             Ok(NodeStatus {
                 record,
                 start_id,
+                store_id: node.get_store_id(),
                 clock: Timestamp::now(),
                 load: node.load.load(Ordering::Relaxed),
                 is_stopping: node.shutdown.is_cancelled(),
@@ -178,6 +195,12 @@ pub fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
 fn lock_data_directory(path: &Path) -> anyhow::Result<(PathBuf, File)> {
     let lock = || {
         std::fs::create_dir_all(path)?;
+        if !path.join(LOCK_FILE_NAME).try_exists()? {
+            for name in CACHE_DIRECTORY_NAMES {
+                let exists = path.join(name).try_exists()?;
+                anyhow::ensure!(!exists, "it has an entry {name:?} that no node created");
+            }
+        }
         let file = File::create(path.join(LOCK_FILE_NAME))?;
         file.try_lock().context("another process uses it")?;
         anyhow::Ok((path.canonicalize()?, file))

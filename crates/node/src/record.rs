@@ -45,6 +45,8 @@ pub struct NodeStatus {
     pub record: NodeRecord,
     /// Random, and different after each restart of the process.
     pub start_id: u64,
+    /// `None` until the node has verified its object store.
+    pub store_id: Option<crate::StoreId>,
     pub clock: Timestamp,
     /// The number of active branches.
     pub load: u64,

@@ -54,6 +54,7 @@ fn get_alert_counters(role: Role) -> &'static [&'static str] {
         Role::Controller => &[
             "bunting_controller_maintenance_failures_total",
             "bunting_controller_missing_confirmations_total",
+            "bunting_controller_purge_failures_total",
             "bunting_controller_verification_problems_total",
         ],
         Role::ComputeHost | Role::Proxy => &[],
@@ -63,6 +64,7 @@ fn get_alert_counters(role: Role) -> &'static [&'static str] {
 #[derive(Clone, Default)]
 pub(crate) struct Telemetry {
     is_healthy: Arc<AtomicBool>,
+    pub(crate) transient_metrics: Arc<parking_lot::Mutex<String>>,
 }
 
 impl Telemetry {
@@ -91,8 +93,10 @@ impl Telemetry {
             true => (StatusCode::OK, "serving\n"),
             false => (StatusCode::SERVICE_UNAVAILABLE, "starting or stopping\n"),
         };
+        let transient_metrics = telemetry.transient_metrics.clone();
+        let get_metrics = async move || recorder.render() + transient_metrics.lock().as_str();
         let router = axum::Router::new()
-            .route("/metrics", get(async move || recorder.render()))
+            .route("/metrics", get(get_metrics))
             .route("/health", get(get_health));
         tasks::spawn_critical_loop(
             "the metrics listener",

@@ -18,7 +18,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use object_store::ObjectStore;
 use object_store::path::Path;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 pub use error::{Error, Result};
 pub use options::{ObjectStoreOptions, is_cleartext_outside_loopback};
@@ -61,6 +61,7 @@ pub struct ObjectClient {
     shared: Arc<Shared>,
     timeout: Duration,
     is_bulk: bool,
+    gate: Option<watch::Receiver<bool>>,
 }
 
 #[derive(Debug)]
@@ -112,6 +113,7 @@ impl ObjectClient {
             shared: Arc::new(shared),
             timeout: DEFAULT_TIMEOUT,
             is_bulk: false,
+            gate: None,
         }
     }
 
@@ -133,6 +135,24 @@ impl ObjectClient {
             is_bulk: true,
             ..self.with_timeout(timeout)
         }
+    }
+
+    /// Returns a clone whose requests wait, within their timeout, until the sender has sent `true`.
+    pub fn with_gate(&self) -> (Self, watch::Sender<bool>) {
+        let (sender, receiver) = watch::channel(false);
+        let mut client = self.clone();
+        client.gate = Some(receiver);
+        (client, sender)
+    }
+
+    /// Returns one key under `prefix` for each partition. The keys contain the partition count.
+    pub fn choose_partition_keys(&self, prefix: &str) -> Vec<String> {
+        let count = self.shared.partitions.len();
+        let find_key = |index| {
+            let mut keys = (0..).map(|suffix| format!("{prefix}/{count}-{suffix}"));
+            keys.find(|key| self.get_partition_index(&Path::from(key.as_str())) == index)
+        };
+        (0..count).filter_map(find_key).collect()
     }
 
     fn get_partition_index(&self, path: &Path) -> usize {

@@ -91,6 +91,16 @@ impl Request<'_> {
     where
         F: Future<Output = object_store::Result<T>>,
     {
+        if let Some(gate) = &self.client.gate
+            && !*gate.borrow()
+        {
+            let reason = "the store is not yet verified to be this cluster's";
+            let initial_error = std::mem::replace(last_error, reason.to_owned());
+            if gate.clone().wait_for(|is_open| *is_open).await.is_err() {
+                return Err(Error::Configuration(reason.to_owned()));
+            }
+            *last_error = initial_error;
+        }
         let permits = match self.method {
             Method::Get | Method::List => &self.client.shared.read_permits,
             Method::Put | Method::Delete => &self.client.shared.write_permits,

@@ -7,6 +7,7 @@ mod import;
 mod nodes;
 mod psql;
 mod psql_arguments;
+mod retention;
 mod tenants;
 mod undo;
 
@@ -50,6 +51,8 @@ pub enum Command {
     Psql(Call<psql::PsqlOptions>),
     /// Check that a tenant's archive has no gap and that its objects are intact
     Verify(Call<tenants::VerifyOptions>),
+    /// Show or set how far back a restore reaches
+    Retention(Call<Group<retention::RetentionCommand>>),
 }
 
 impl<T: clap::Args> Call<T> {
@@ -76,5 +79,9 @@ pub async fn run_command(command: Command, output: Output) -> anyhow::Result<()>
         }
         Command::Psql(call) => call.run_command(output, psql::open_psql).await,
         Command::Verify(call) => call.run_command(output, tenants::verify_tenant).await,
+        Command::Retention(call) => {
+            call.run_command(output, retention::run_retention_command)
+                .await
+        }
     }
 }

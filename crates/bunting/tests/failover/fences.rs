@@ -193,3 +193,36 @@ async fn second_deletion_does_not_report_an_unfenced_tenant_as_absent() {
         assert_eq!(failure.get_code(), "unavailable");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unfinished_deletion_is_not_listed_and_its_logs_are_repaired() {
+    let builder =
+        configure_cluster("--log-nodes 3").with_environment("BUNTING_LOG_REPAIR_DELAY", "1s");
+    let cluster = builder.start().await;
+    cluster.create_tenant("shop").await.connect_client().await;
+    cluster
+        .inject_faults(&["--outage", "--prefix", "catalog/deleted/"])
+        .await;
+    let failure = cluster.expect_failure(&["tenant", "delete", "shop"]).await;
+    assert_eq!(failure.get_code(), "unavailable");
+    let list = cluster.run_command(&["tenant", "list"]).await;
+    assert_eq!(list["tenants"], serde_json::json!([]));
+
+    cluster.add_node("log-node").await;
+    cluster.kill_node("log-1");
+    for metric in [
+        "bunting_controller_membership_changes_total",
+        "bunting_controller_purge_failures_total",
+    ] {
+        wait_until(metric, async || {
+            cluster.read_metric("controller-1", metric).await > 0.0
+        })
+        .await;
+    }
+    cluster.clear_faults().await;
+    cluster
+        .create_tenant("shop")
+        .await
+        .wait_for_connection()
+        .await;
+}

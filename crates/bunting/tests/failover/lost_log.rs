@@ -1,6 +1,6 @@
 //! The procedure for a branch that has lost two of its three log disks.
 
-use test_cluster::{query_i64, wait_until};
+use test_cluster::{Branch, query_i64, wait_until};
 
 use crate::workload::configure_cluster;
 
@@ -29,6 +29,11 @@ async fn copy_from_the_archive_replaces_a_branch_whose_log_is_lost() {
             .contains("log disks of branch \"main\" are lost")
     })
     .await;
+    // The compute of `main` still runs, and can commit no password.
+    cluster
+        .run_command(&["tenant", "rotate-password", "shop"])
+        .await;
+    let main = Branch::from(cluster.show_branch(&main).await);
 
     let latest = cluster.show_branch(&main).await["latest_restorable"].take();
     cluster
@@ -51,7 +56,7 @@ async fn copy_from_the_archive_replaces_a_branch_whose_log_is_lost() {
 
     let client = main.wait_for_connection().await;
     client
-        .batch_execute("INSERT INTO items VALUES (0)")
+        .batch_execute("TABLE last_commit; INSERT INTO items VALUES (0)")
         .await
         .unwrap();
     assert_eq!(query_i64(&client, "SELECT count(*) FROM items").await, 101);

@@ -13,5 +13,6 @@ mod log_memory;
 mod outage;
 mod page_memory;
 mod races;
+mod settings;
 mod space;
 mod support;

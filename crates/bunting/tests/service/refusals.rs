@@ -165,3 +165,27 @@ async fn without_a_log_quorum_only_archived_times_are_restored() {
         10
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn archived_time_is_restored_although_the_first_read_of_the_archive_fails() {
+    let cluster = TestCluster::start().await;
+    let main = create_source(&cluster).await;
+    let loaded = get_current_time();
+    let client = main.connect_client().await;
+    client.batch_execute("DELETE FROM items").await.unwrap();
+    cluster.show_branch(&main).await;
+    let nodes = ["log-1", "log-2"];
+    nodes.iter().for_each(|node| cluster.pause_node(node));
+    cluster.pause_node("page-1");
+    // The page node returns while the restore waits for a log quorum.
+    let resume = async {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        cluster.resume_node("page-1");
+    };
+    let (copy, ()) = tokio::join!(cluster.restore_branch(&main, loaded), resume);
+    nodes.iter().for_each(|node| cluster.resume_node(node));
+    assert_eq!(
+        query_i64(&copy.wait_for_connection().await, COUNT).await,
+        10
+    );
+}

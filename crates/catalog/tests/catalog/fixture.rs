@@ -24,6 +24,7 @@ fn build_cluster() -> ClusterRecord {
         confirmed_incarnations: [Incarnation(40)].into(),
         destroyed_disks: [DiskId(41)].into(),
         lost_log_nodes: [("log-3".to_owned(), Timestamp(42))].into(),
+        retention: RetentionRecord::UNKNOWN,
     }
 }
 

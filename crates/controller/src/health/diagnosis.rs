@@ -171,6 +171,7 @@ mod tests {
                 };
                 let status = NodeStatus {
                     record: record.clone(),
+                    store_id: None,
                     start_id: 0,
                     clock: Timestamp::ZERO,
                     load: 0,

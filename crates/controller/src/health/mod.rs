@@ -92,7 +92,8 @@ pub async fn watch_nodes(controller: Arc<Controller>) {
         let records = controller.node.directory.get_known_nodes();
         update_observations(&controller, records);
         controller.health.get_trusted_time();
-        controller.get_topology().export_metrics();
+        let metrics = controller.get_topology().format_metrics();
+        controller.node.set_transient_metrics(metrics);
         tokio::time::sleep(DISCOVERY_INTERVAL).await;
     }
 }
@@ -119,7 +120,10 @@ async fn ping_node(controller: Arc<Controller>, target: types::NodeAddress) {
         let response = client
             .call_with_timeout(&target.address, &Ping, PING_TIMEOUT)
             .await;
-        let status = response.ok().filter(|status| status.record.node == target);
+        let status = response.ok().filter(|status| {
+            let is_own_store = |id| controller.node.get_store_id() == Some(id);
+            status.record.node == target && status.store_id.is_none_or(is_own_store)
+        });
         if record_ping(
             &mut controller.health.nodes.lock(),
             &target,

@@ -56,7 +56,7 @@ impl Controller {
         let tenant = self.get_current_tenant(&path.tenant).await?;
         let tenant = self.fail_over(tenant, None).await?;
         let branch = tenant.find_live_branch(&path.branch)?;
-        let start = self.options.retention.get_start(&tenant, now);
+        let start = self.get_retention().get_start(&tenant, now);
         let until = until.unwrap_or(Timestamp::MAX).min(now + CLOCK_SKEW_MAX);
         Ok(Scope {
             spec: tenant.build_branch_spec(branch),

@@ -7,6 +7,7 @@ mod diff;
 mod extract;
 mod history;
 mod nodes;
+mod retention;
 mod tenants;
 mod undo;
 
@@ -97,6 +98,7 @@ fn build_router(controller: Arc<Controller>) -> axum::Router {
         .merge(diff::build_routes())
         .merge(undo::build_routes())
         .merge(nodes::build_routes())
+        .merge(retention::build_routes())
         .route_layer(middleware::from_fn_with_state(
             controller.clone(),
             access::authenticate_request,

@@ -57,7 +57,7 @@ impl Controller {
             (true, _) => Ok(()),
             (false, true) => self.confirm_members(tenant, branch).await,
             // Deleting the branch lets passes and drains complete again.
-            (false, false) if branch.state != BranchState::Live => Ok(()),
+            (false, false) if tenant.is_deleted || branch.state != BranchState::Live => Ok(()),
             (false, false) => {
                 metrics::counter!("bunting_controller_missing_confirmations_total").increment(1);
                 let error = MissingConfirmation {

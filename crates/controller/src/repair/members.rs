@@ -27,6 +27,7 @@ impl RepairRate {
 /// Returns the joint configuration to complete next, or `None` if the members are the best ones.
 fn plan_joint_configuration(
     topology: &Topology,
+    tenant: &TenantRecord,
     branch: &BranchRecord,
     rebalances: bool,
 ) -> Result<Option<LogConfiguration>> {
@@ -66,7 +67,7 @@ fn plan_joint_configuration(
     match available.count() * 2 > joint.members.len() {
         true => Ok(Some(joint)),
         // Deleting a branch whose log is beyond repair lets passes and drains complete again.
-        false if branch.state != BranchState::Live => Ok(None),
+        false if tenant.is_deleted || branch.state != BranchState::Live => Ok(None),
         false => refuse("no quorum of its members is available"),
     }
 }
@@ -99,7 +100,8 @@ impl Controller {
         let branches = tenant.iter_branches().filter(|branch| !is_purging(branch));
         let results = map_branches(branches, async |branch| {
             let confirmation = self.confirm_log(&topology, tenant, branch).await;
-            let Some(joint) = plan_joint_configuration(&topology, branch, rebalances)? else {
+            let Some(joint) = plan_joint_configuration(&topology, tenant, branch, rebalances)?
+            else {
                 return confirmation.map(|()| false);
             };
             self.repair_rate.0.until_ready().await;
@@ -148,7 +150,7 @@ impl Controller {
         id: BranchId,
         configuration: LogConfiguration,
     ) -> Result<Arc<TenantRecord>> {
-        let update = self.catalog.update_tenant(tenant, move |record| {
+        let update = self.catalog.update_logs(tenant, move |record| {
             record.set_log_configuration(id, &configuration)
         });
         let tenant = update.await?;

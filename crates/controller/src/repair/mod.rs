@@ -16,7 +16,6 @@ use crate::{
     error::{Error, Result},
     placement::Topology,
 };
-use api::ErrorCode;
 use catalog::ClusterRecord;
 use futures::StreamExt;
 use node::Role;
@@ -77,6 +76,8 @@ async fn poll_cluster_record(controller: Arc<Controller>) {
         if let Ok(cluster) = controller.catalog.get_cluster().await {
             controller.remember_cluster(cluster);
         }
+        let is_cleanup_paused = !controller.cluster.lock().retention.is_known();
+        metrics::gauge!("bunting_controller_cleanup_paused").set(u8::from(is_cleanup_paused));
         metrics::gauge!("bunting_controller_repair_pending")
             .set(u8::from(controller.is_repair_pending()));
         sleep(CLUSTER_POLL_INTERVAL).await;
@@ -203,7 +204,7 @@ impl Controller {
     /// passes which are cancelled again and again still reach every tenant.
     async fn list_tenants_by_urgency(&self) -> Result<Vec<String>> {
         let running = timeout(COMPUTE_LISTING_TIMEOUT, self.list_running_computes());
-        let (running, names) = tokio::join!(running, self.catalog.list_tenants());
+        let (running, names) = tokio::join!(running, self.catalog.list_stored_tenants());
         let active: BTreeSet<String> = (running.into_iter().flatten())
             .map(|compute| compute.tenant_name)
             .collect();
@@ -236,10 +237,14 @@ impl Controller {
 
     /// Returns whether anything moved.
     async fn repair_tenant(self: &Arc<Self>, name: &str, rebalances: bool) -> Result<bool> {
-        let tenant = match self.get_current_tenant(name).await {
-            Err(error) if error.0.code == ErrorCode::NotFound => return Ok(false),
+        let tenant = match self.catalog.read_stored_tenant(name).await {
+            Err(catalog::Error::Refused(_)) => return Ok(false),
             tenant => tenant?,
         };
+        if tenant.is_deleted {
+            // The deletion ends only once every log can be fenced.
+            return self.repair_logs(tenant, false).await;
+        }
         let (logs, assignments) = tokio::join!(
             self.repair_logs(tenant.clone(), rebalances),
             self.move_assignments(tenant.clone(), rebalances)

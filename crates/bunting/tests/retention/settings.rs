@@ -1,0 +1,201 @@
+//! No mistyped flag of one node deletes data.
+
+use std::{process::Stdio, time::Duration};
+
+use test_cluster::{Branch, TestCluster, WAIT_TIMEOUT, get_current_time, query_i64, wait_until};
+use tokio::{
+    process::Command,
+    time::{sleep, timeout},
+};
+
+use crate::support::configure_cleanup;
+
+/// Returns the command of a node of `cluster` that the launcher does not start.
+fn build_node_command(cluster: &TestCluster, role: &str, name: &str) -> Command {
+    let text = std::fs::read(cluster.get_data_directory().join("cluster.json")).unwrap();
+    let configuration: serde_json::Value = serde_json::from_slice(&text).unwrap();
+    let store = &configuration["object_store"];
+    let mut command = cluster.build_command();
+    command
+        .args([role, "--name", name, "--listen"])
+        .arg(format!("127.0.0.1:{}", cluster.get_base_port() + 80))
+        .arg("--data-dir")
+        .arg(cluster.get_data_directory().join(name))
+        .env(
+            "BUNTING_CLUSTER_SECRET",
+            cluster.open_local_cluster().get_cluster_secret(),
+        )
+        .env(
+            "BUNTING_S3_ENDPOINT",
+            store["endpoints"][0].as_str().unwrap(),
+        )
+        .kill_on_drop(true);
+    for field in ["access_key_id", "secret_access_key"] {
+        command.env(
+            format!("BUNTING_S3_{}", field.to_uppercase()),
+            store[field].as_str().unwrap(),
+        );
+    }
+    command
+}
+
+async fn expect_exit(command: &mut Command, expected: &str) {
+    let output = timeout(WAIT_TIMEOUT, command.output())
+        .await
+        .unwrap()
+        .unwrap();
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert!(
+        !output.status.success() && message.contains(expected),
+        "{message}"
+    );
+}
+
+/// Returns an instant at which the table `items` had one row. It is dropped afterwards.
+async fn write_history(branch: &Branch) -> jiff::Timestamp {
+    let client = branch.wait_for_connection().await;
+    client
+        .batch_execute("CREATE TABLE items AS SELECT 1")
+        .await
+        .unwrap();
+    let time = get_current_time();
+    client.batch_execute("DROP TABLE items").await.unwrap();
+    time
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_confirmed_request_shortens_the_window_and_only_after_a_grace_period() {
+    let cluster = configure_cleanup(Duration::from_secs(10)).start().await;
+    let set_window = async |window| {
+        cluster
+            .run_command(&["retention", "set", window, "--confirm"])
+            .await
+    };
+    let expired = cluster.create_tenant("expired").await;
+    let expired_time = write_history(&expired).await;
+    let result = set_window("5s").await;
+    let grace_end: jiff::Timestamp = result["grace_ends_at"].as_str().unwrap().parse().unwrap();
+    let client = expired.connect_client().await;
+    wait_until("cleanup follows the grace period", async || {
+        // The object that holds the last commit is never deleted.
+        client.batch_execute("SELECT lo_create(0)").await.unwrap();
+        let metric = "bunting_controller_expired_log_objects_total";
+        get_current_time() > grace_end && cluster.read_metric("controller-1", metric).await > 0.0
+    })
+    .await;
+    let result = cluster.run_command(&["retention", "set", " 7 Days"]).await;
+    assert_eq!(result["retention"], "7d");
+    assert!(result["grace_ends_at"].is_null());
+    let failure = cluster.try_restore_branch(&expired, expired_time).await;
+    assert_eq!(failure.unwrap_err().get_code(), "time_out_of_range");
+    for (window, expected) in [("7s", "--confirm"), ("7", "unit"), ("1s", "minimum")] {
+        let failure = cluster.expect_failure(&["retention", "set", window]).await;
+        assert_eq!(failure.exit_code, Some(2));
+        assert!(failure.get_message().contains(expected), "{failure:?}");
+    }
+
+    let main = cluster.create_tenant("shop").await;
+    cluster.kill_node("controller-1");
+    let mut controller = build_node_command(&cluster, "controller", "mistyped")
+        .args(["--retention=5s", "--api-listen=127.0.0.1:0"])
+        .arg(format!(
+            "--proxy-address=127.0.0.1:{}",
+            cluster.get_base_port()
+        ))
+        .env("BUNTING_API_TOKEN", "sixteen-bytes-of-token")
+        .stderr(Stdio::null())
+        .spawn()
+        .unwrap();
+    let time = write_history(&main).await;
+    sleep(Duration::from_secs(9)).await;
+    controller.kill().await.unwrap();
+    cluster.start_node("controller-1").await;
+    assert_eq!(
+        cluster.run_command(&["retention", "show"]).await["retention"],
+        "7d"
+    );
+
+    assert_eq!(set_window("5s").await["retention"], "5s");
+    cluster.create_branch(&main, "deleted").await;
+    cluster
+        .run_command(&["branch", "delete", "shop", "deleted"])
+        .await;
+    sleep(Duration::from_secs(9)).await;
+    let failure = cluster.try_restore_branch(&main, time).await.unwrap_err();
+    assert!(
+        failure.get_message().contains("window of 5s"),
+        "{failure:?}"
+    );
+    set_window("7d").await;
+    cluster
+        .run_command(&["branch", "undelete", "shop", "deleted"])
+        .await;
+    let client = cluster
+        .restore_branch(&main, time)
+        .await
+        .connect_client()
+        .await;
+    assert_eq!(query_i64(&client, "TABLE items").await, 1);
+
+    let is_reported = async || {
+        cluster
+            .read_metrics("controller-1")
+            .await
+            .contains("mistyped")
+    };
+    assert!(is_reported().await);
+    cluster.run_command(&["node", "remove", "mistyped"]).await;
+    wait_until("a removed node has no series", async || {
+        !is_reported().await
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_refuses_another_store_and_another_programs_directory() {
+    let builder = TestCluster::builder().with_arguments(["--object-stores=2"]);
+    let cluster = builder.start().await;
+    let local_cluster = cluster.open_local_cluster();
+    let nodes = local_cluster.get_nodes();
+    let stores = nodes
+        .iter()
+        .filter(|node| node.name.starts_with("object-store"));
+    let urls: Vec<_> = stores
+        .map(|node| format!("http://{}", cluster.get_node(&node.name).address))
+        .collect();
+    cluster.stop_node("page-1").await;
+    let build_page_node = |endpoints: &str| {
+        let mut command = build_node_command(&cluster, "page-node", "page-1");
+        command.env("BUNTING_S3_ENDPOINT", endpoints);
+        command
+    };
+    for endpoints in [format!("{},{}", urls[1], urls[0]), urls[0].clone()] {
+        expect_exit(&mut build_page_node(&endpoints), "order of its endpoints").await;
+    }
+
+    // Under other URLs, the store without its identity stands for an empty bucket.
+    let endpoints = urls.join(",").replace("127.0.0.1", "localhost");
+    let objects = cluster.connect_object_store();
+    assert_eq!(objects.delete_prefix("identity").await.unwrap(), 2);
+    expect_exit(&mut build_page_node(&endpoints), "lacks this cluster's").await;
+    cluster.kill_node("controller-1");
+    cluster.wipe_node("controller-1");
+    cluster.start_node("controller-1").await;
+    wait_until("the store has a new identity", async || {
+        objects.list_objects("identity").await.unwrap().len() == 2
+    })
+    .await;
+    expect_exit(
+        &mut build_page_node(&endpoints),
+        "belongs to another cluster",
+    )
+    .await;
+
+    let directory = cluster.get_data_directory().join("home/computes/project");
+    std::fs::create_dir_all(&directory).unwrap();
+    for _ in 0..2 {
+        let mut command = build_node_command(&cluster, "compute-host", "home");
+        expect_exit(&mut command, "that no node created").await;
+    }
+    assert!(directory.exists());
+}

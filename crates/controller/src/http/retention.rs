@@ -1,0 +1,61 @@
+//! `/v1/retention`, for the operator.
+
+use super::{
+    Routes, State,
+    extract::{Body, Operator},
+};
+use crate::{
+    error::{Error, Result},
+    window::{Retention, parse_retention},
+};
+use axum::Json;
+use catalog::RetentionRecord;
+use types::Timestamp;
+use utoipa_axum::routes;
+
+pub fn build_routes() -> Routes {
+    Routes::new().routes(routes!(show_retention, set_retention))
+}
+
+fn describe_retention(record: RetentionRecord, now: Timestamp) -> Json<api::Retention> {
+    Json(api::Retention {
+        retention: Retention(record.window).to_string(),
+        grace_ends_at: record.find_grace_end(now).map(|time| time.to_string()),
+        is_cleanup_paused: !record.is_known(),
+    })
+}
+
+/// Show how far back a restore reaches
+#[utoipa::path(get, path = "/v1/retention", responses((status = OK, body = api::Retention)))]
+async fn show_retention(controller: State, _: Operator) -> Result<Json<api::Retention>> {
+    let record = controller.read_retention().await?;
+    Ok(describe_retention(record, Timestamp::now()))
+}
+
+/// Set how far back a restore reaches; a shortening needs `confirm`
+#[utoipa::path(put, path = "/v1/retention", request_body = api::SetRetention,
+    responses((status = OK, body = api::Retention)))]
+async fn set_retention(
+    controller: State,
+    _: Operator,
+    Body(body): Body<api::SetRetention>,
+) -> Result<Json<api::Retention>> {
+    let requested = parse_retention(&body.retention)
+        .map_err(|reason| Error::new_invalid_value(format!("invalid retention: {reason}")))?;
+    let clock = controller.start_request_clock().await;
+    let update = controller.catalog.update_cluster(|cluster| {
+        let now = clock.get_current_time();
+        cluster.retention.set_window(requested.0, body.confirm, now);
+    });
+    let cluster = update.await?;
+    let record = cluster.retention;
+    controller.remember_cluster(cluster);
+    if record.window != requested.0 {
+        return Err(Error::new_invalid_value(format!(
+            "shortening the retention from {} to {requested} deletes every tenant's older history; repeat with --confirm",
+            Retention(record.window)
+        )));
+    }
+    tracing::info!(retention = %requested, "set the retention window");
+    Ok(describe_retention(record, clock.get_current_time()))
+}
