@@ -31,6 +31,9 @@ use node::{Node, Role};
 /// Serves until SIGTERM or SIGINT, and then suspends every compute.
 pub async fn run_node(options: Options) -> anyhow::Result<()> {
     let node = Node::start(Role::ComputeHost, options.node).await?;
+    if let Err(error) = postgres::ControlGroups::move_host_to_subgroup() {
+        tracing::warn!("cannot prepare control groups for the computes: {error:#}");
+    }
     let host = Host::start(node.clone(), options.compute, options.storage)?;
     let router = service::create_router(&host);
     tasks::spawn_critical_loop(

@@ -13,6 +13,7 @@ use std::{
 };
 
 const MOUNT_POINT: &str = "/sys/fs/cgroup";
+const HOST_GROUP_NAME: &str = "host";
 const NAME_PREFIX: &str = "bunting-";
 
 /// A short period bounds how long a throttled compute pauses.
@@ -20,6 +21,7 @@ const CPU_PERIOD_MICROSECONDS: u64 = 20_000;
 /// The kernel's minimum.
 const CPU_QUOTA_MICROSECONDS_MIN: u64 = 1000;
 
+const MOVE_PASS_COUNT_MAX: u32 = 10;
 const REMOVAL_ATTEMPT_COUNT: u32 = 100;
 const REMOVAL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -46,6 +48,35 @@ enum Parent {
 }
 
 impl ControlGroups {
+    /// In version 2, a group that limits its children can hold no process. So a host that has a group
+    /// to itself, as a systemd service or a container does, moves to a subgroup. Call this before
+    /// the first compute starts.
+    pub fn move_host_to_subgroup() -> anyhow::Result<()> {
+        let memberships = fs::read_to_string("/proc/self/cgroup")?;
+        let Some(Parent::Version2(parent)) = find_parent(&memberships, "memory") else {
+            return Ok(());
+        };
+        let subgroup = parent.join(HOST_GROUP_NAME);
+        // A child, such as the credentials command, can fork or exit during a pass.
+        for _ in 0..MOVE_PASS_COUNT_MAX {
+            let members = list_internal_processes(&parent)?;
+            if members.is_empty() || members.iter().any(|pid| is_foreign_process(*pid)) {
+                break;
+            }
+            fs::create_dir_all(&subgroup)
+                .with_context(|| format!("cannot create {}", subgroup.display()))?;
+            for pid in members {
+                match fs::write(subgroup.join("cgroup.procs"), pid.to_string()) {
+                    Err(error) if error.raw_os_error() == Some(libc::ESRCH) => {}
+                    result => {
+                        result.with_context(|| format!("cannot join {}", subgroup.display()))?
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Creates no group for a limit that is `None`, because joining one delays the start.
     pub fn create(cpu_millicores: Option<u32>, memory_bytes: Option<u64>) -> anyhow::Result<Self> {
         let groups = Self::default();
@@ -94,6 +125,12 @@ impl ControlGroups {
         let (parent, values) = match parent {
             Parent::Version1(parent) => (parent, version_1_values),
             Parent::Version2(parent) => {
+                // The kernel would accept `+cpu`, and then let no process join a child group.
+                anyhow::ensure!(
+                    list_internal_processes(&parent)?.is_empty(),
+                    "{} has processes: run the compute host in a delegated control group of its own",
+                    parent.display()
+                );
                 let file = parent.join("cgroup.subtree_control");
                 fs::write(&file, format!("+{controller}"))
                     .with_context(|| format!("cannot write {}", file.display()))?;
@@ -142,10 +179,30 @@ impl Drop for ControlGroups {
     }
 }
 
-/// `memberships` has one `ID:CONTROLLERS:PATH` line per hierarchy.
-///
-/// In version 2, a group that limits its children can hold no process. The host therefore runs in a
-/// subgroup named `host` of a delegated group, and the computes' groups are its siblings.
+/// Lists the processes that keep a version 2 `group` from limiting its children.
+fn list_internal_processes(group: &Path) -> anyhow::Result<Vec<i32>> {
+    // Only the root group lacks this file, and it is exempt from the rule.
+    if !group.join("cgroup.type").try_exists()? {
+        return Ok(Vec::new());
+    }
+    let members = fs::read_to_string(group.join("cgroup.procs"))?;
+    members.lines().map(|line| Ok(line.parse()?)).collect()
+}
+
+/// Returns false for this process, its descendants, and a process that has exited. The ID 0 stands
+/// for the parent of `init`, or for a process in another PID namespace.
+fn is_foreign_process(mut pid: i32) -> bool {
+    while pid != 0 && pid != std::process::id() as i32 {
+        match procfs::process::Process::new(pid).and_then(|process| process.stat()) {
+            Ok(stat) => pid = stat.ppid,
+            Err(error) => return !matches!(error, procfs::ProcError::NotFound(_)),
+        }
+    }
+    pid == 0
+}
+
+/// `memberships` has one `ID:CONTROLLERS:PATH` line per hierarchy. In version 2, the computes'
+/// groups are siblings of the host's subgroup.
 fn find_parent(memberships: &str, controller: &str) -> Option<Parent> {
     let mut hierarchies = memberships
         .lines()
@@ -158,7 +215,7 @@ fn find_parent(memberships: &str, controller: &str) -> Option<Parent> {
     }
     let (_, path) = hierarchies.find(|(names, _)| names.is_empty())?;
     let mut parent = mount_point.join(path);
-    if parent.ends_with("host") {
+    if parent.ends_with(HOST_GROUP_NAME) {
         parent.pop();
     }
     Some(Parent::Version2(parent))
