@@ -55,5 +55,6 @@ pub struct Options {
 
 /// Serves until the process ends. Every acknowledged write is durable, so no drain is needed.
 pub async fn run_server(options: Options) -> anyhow::Result<()> {
+    let _ignored_hangups = tokio::signal::unix::signal(tokio::signal::unix::SignalKind::hangup())?;
     Server::bind(options)?.serve_requests().await
 }

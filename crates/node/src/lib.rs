@@ -209,6 +209,8 @@ fn lock_data_directory(path: &Path) -> anyhow::Result<(PathBuf, File)> {
 }
 
 fn watch_signals() -> anyhow::Result<CancellationToken> {
+    // Tokio's handler stays installed, so SIGHUP no longer ends the process.
+    drop(signal(SignalKind::hangup())?);
     let shutdown = CancellationToken::new();
     for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
         let (mut signals, shutdown) = (signal(kind)?, shutdown.clone());

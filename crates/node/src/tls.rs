@@ -1,9 +1,18 @@
 //! The certificate that a proxy or controller presents to clients.
 
 use anyhow::Context;
+use parking_lot::RwLock;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use rustls::{
+    crypto::aws_lc_rs::default_provider,
+    server::{ClientHello, ResolvesServerCert},
+    sign::CertifiedKey,
+};
 use std::path::{Path, PathBuf};
-use std::{net::SocketAddr, sync::Arc};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+const RELOAD_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct TlsOptions {
@@ -17,6 +26,7 @@ pub struct TlsOptions {
 
 impl TlsOptions {
     /// Returns `None` if no certificate is set, which only a loopback `listen` address allows.
+    /// A task on the current runtime reads the files again at intervals and on SIGHUP.
     pub fn load_server_config(
         &self,
         listen: SocketAddr,
@@ -29,21 +39,68 @@ impl TlsOptions {
             );
             return Ok(None);
         };
-        let chain = read_certificates(certificate)?;
-        let key = PrivateKeyDer::from_pem_slice(&read_pem_file(key)?).with_context(|| {
-            format!(
-                "{} is not an unencrypted private key in UTF-8 PEM",
-                key.display()
-            )
-        })?;
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let config = rustls::ServerConfig::builder_with_provider(provider)
+        let resolver = Arc::new(CertificateResolver {
+            current: RwLock::new(read_certified_key(certificate, key)?),
+            certificate_path: certificate.clone(),
+            key_path: key.clone(),
+        });
+        let reload = resolver.clone().watch_files(signal(SignalKind::hangup())?);
+        tasks::spawn_critical_loop("the certificate reload", reload);
+        let config = rustls::ServerConfig::builder_with_provider(Arc::new(default_provider()))
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
-            .with_single_cert(chain, key)
-            .with_context(|| format!("cannot use certificate {}", certificate.display()))?;
+            .with_cert_resolver(resolver);
         Ok(Some(Arc::new(config)))
     }
+}
+
+#[derive(Debug)]
+struct CertificateResolver {
+    certificate_path: PathBuf,
+    key_path: PathBuf,
+    current: RwLock<Arc<CertifiedKey>>,
+}
+
+impl ResolvesServerCert for CertificateResolver {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.current.read().clone())
+    }
+}
+
+impl CertificateResolver {
+    /// A renewal replaces the two files one after the other, so an invalid pair is not fatal.
+    async fn watch_files(self: Arc<Self>, mut hangups: Signal) {
+        loop {
+            let _ = tokio::time::timeout(RELOAD_INTERVAL, hangups.recv()).await;
+            let result = read_certified_key(&self.certificate_path, &self.key_path);
+            metrics::gauge!("bunting_tls_reload_failing").set(u8::from(result.is_err()));
+            match result {
+                Ok(renewed) if renewed.cert == self.current.read().cert => {}
+                Ok(renewed) => {
+                    *self.current.write() = renewed;
+                    tracing::info!("loaded a renewed certificate");
+                }
+                Err(error) => tracing::warn!("keeping the previous certificate: {error:#}"),
+            }
+        }
+    }
+}
+
+/// Fails if the key is not that of the certificate.
+fn read_certified_key(
+    certificate_path: &Path,
+    key_path: &Path,
+) -> anyhow::Result<Arc<CertifiedKey>> {
+    let chain = read_certificates(certificate_path)?;
+    let key = PrivateKeyDer::from_pem_slice(&read_pem_file(key_path)?).with_context(|| {
+        format!(
+            "{} is not an unencrypted private key in UTF-8 PEM",
+            key_path.display()
+        )
+    })?;
+    CertifiedKey::from_der(chain, key, &default_provider())
+        .map(Arc::new)
+        .with_context(|| format!("cannot use certificate {}", certificate_path.display()))
 }
 
 /// Removes every byte-order mark, because a bundle is often a concatenation of files. The PEM
@@ -82,8 +139,8 @@ mod tests {
         format!("\u{feff}{}", pem.replace('\n', "\r\n"))
     }
 
-    #[test]
-    fn reads_concatenated_files_with_byte_order_marks_and_crlf() {
+    #[tokio::test]
+    async fn reads_concatenated_files_with_byte_order_marks_and_crlf() {
         let [leaf, issuer] = ["leaf", "issuer"]
             .map(|name| rcgen::generate_simple_self_signed([name.to_owned()]).unwrap());
         let chain = write_file(

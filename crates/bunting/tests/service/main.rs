@@ -2,6 +2,7 @@
 
 mod access;
 mod branch_access;
+mod certificates;
 mod cut_rule;
 mod fixture;
 mod fleet;
