@@ -234,6 +234,8 @@ impl Launcher {
             .envs(&self.environment)
             .env_remove("BUNTING_ADVERTISE")
             .env_remove("BUNTING_API_TOKEN")
+            .env_remove("BUNTING_S3_CREDENTIALS_COMMAND")
+            .env_remove("BUNTING_S3_VIRTUAL_HOSTED")
             .envs(self.node_environments.get(&node.name).into_iter().flatten())
             .env("BUNTING_CLUSTER_SECRET", &configuration.cluster_secret)
             .env("BUNTING_S3_ENDPOINT", store.endpoints.join(","))

@@ -5,6 +5,7 @@
 //! segments, with or without the trailing `/`: `log/a` matches `log/a/1` and not `log/ab/1`.
 
 mod check;
+mod credentials;
 mod error;
 mod list;
 mod options;
@@ -76,7 +77,7 @@ struct Shared {
 }
 
 impl ObjectClient {
-    /// Builds an S3 client. Sends no request.
+    /// Builds an S3 client. Sends no request. With a credentials command, it needs a Tokio runtime.
     pub fn new(options: &ObjectStoreOptions) -> Result<Self> {
         let hedge_delay = Some(options.hedge_delay).filter(|delay| !delay.is_zero());
         Ok(Self::from_partitions(

@@ -2,9 +2,12 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use object_store::aws::{AmazonS3Builder, Checksum};
-use object_store::{ClientOptions, ObjectStore, RetryConfig};
+use object_store::aws::{
+    AmazonS3, AmazonS3Builder, AwsCredential, AwsCredentialProvider, Checksum,
+};
+use object_store::{ClientOptions, ObjectStore, RetryConfig, StaticCredentialProvider};
 
+use crate::credentials::CommandCredentials;
 use crate::{Error, Result};
 
 const DEFAULT_BUCKET: &str = "bunting";
@@ -30,15 +33,33 @@ pub struct ObjectStoreOptions {
     #[arg(long = "s3-region", env = "BUNTING_S3_REGION", default_value = DEFAULT_REGION)]
     pub region: String,
     /// S3 access key ID
-    #[arg(long = "s3-access-key-id", env = "BUNTING_S3_ACCESS_KEY_ID")]
+    #[arg(
+        long = "s3-access-key-id",
+        env = "BUNTING_S3_ACCESS_KEY_ID",
+        default_value = "",
+        hide_default_value = true
+    )]
     pub access_key_id: String,
     /// S3 secret access key
     #[arg(
         long = "s3-secret-access-key",
         env = "BUNTING_S3_SECRET_ACCESS_KEY",
-        hide_env_values = true
+        hide_env_values = true,
+        default_value = "",
+        hide_default_value = true
     )]
     pub secret_access_key: String,
+    /// Instead of a key, a shell command that prints temporary credentials as AWS's credential_process does
+    #[arg(
+        long = "s3-credentials-command",
+        env = "BUNTING_S3_CREDENTIALS_COMMAND",
+        value_name = "COMMAND",
+        hide_env_values = true
+    )]
+    pub credentials_command: Option<String>,
+    /// Address the bucket as BUCKET.HOST/KEY instead of HOST/BUCKET/KEY
+    #[arg(long = "s3-virtual-hosted", env = "BUNTING_S3_VIRTUAL_HOSTED", value_parser = clap::builder::BoolishValueParser::new())]
+    pub is_virtual_hosted: bool,
     /// Allow an http:// endpoint outside loopback. Tenants' data and passwords then travel in cleartext
     #[arg(long = "s3-allow-cleartext", env = "BUNTING_S3_ALLOW_CLEARTEXT")]
     pub allows_cleartext: bool,
@@ -61,26 +82,61 @@ impl ObjectStoreOptions {
             region: DEFAULT_REGION.to_owned(),
             access_key_id: access_key_id.to_owned(),
             secret_access_key: secret_access_key.to_owned(),
+            credentials_command: None,
+            is_virtual_hosted: false,
             allows_cleartext: false,
             hedge_delay: DEFAULT_HEDGE_DELAY,
         }
     }
 
     pub(crate) fn build_stores(&self) -> Result<Vec<Arc<dyn ObjectStore>>> {
-        if self.endpoints.is_empty()
-            || self.access_key_id.is_empty()
-            || self.secret_access_key.is_empty()
-        {
+        if self.endpoints.is_empty() {
             return Err(Error::Configuration(
-                "--s3-endpoint, --s3-access-key-id and --s3-secret-access-key must not be empty"
-                    .to_owned(),
+                "--s3-endpoint must not be empty".to_owned(),
             ));
         }
-        let endpoints = self.endpoints.iter();
-        endpoints.map(|url| self.build_store(url)).collect()
+        let credentials = self.build_credentials()?;
+        let build_store =
+            |url: &String| Ok(Arc::new(self.build_store(url, credentials.clone())?) as _);
+        self.endpoints.iter().map(build_store).collect()
     }
 
-    fn build_store(&self, endpoint: &str) -> Result<Arc<dyn ObjectStore>> {
+    /// Without a provider, `object_store` would call a cloud metadata address.
+    fn build_credentials(&self) -> Result<AwsCredentialProvider> {
+        let command = self.credentials_command.as_deref().unwrap_or("").trim();
+        let is_set =
+            [command, &self.access_key_id, &self.secret_access_key].map(|text| !text.is_empty());
+        match is_set {
+            [true, false, false] => Ok(Arc::new(CommandCredentials::start(command.to_owned()))),
+            [false, true, true] => Ok(Arc::new(StaticCredentialProvider::new(AwsCredential {
+                key_id: self.access_key_id.clone(),
+                secret_key: self.secret_access_key.clone(),
+                token: None,
+            }))),
+            _ => Err(Error::Configuration(
+                "set either --s3-access-key-id with --s3-secret-access-key, or --s3-credentials-command".to_owned(),
+            )),
+        }
+    }
+
+    /// `object_store` expects a virtual-hosted endpoint to contain the bucket.
+    fn format_endpoint(&self, endpoint: &str) -> Result<String> {
+        if !self.is_virtual_hosted {
+            return Ok(endpoint.to_owned());
+        }
+        let bucket = &self.bucket;
+        let is_service_domain = |domain: &str| !domain.starts_with(&format!("{bucket}."));
+        if !url::Url::parse(endpoint).is_ok_and(|url| url.domain().is_some_and(is_service_domain)) {
+            return Err(Error::Configuration(format!(
+                "with --s3-virtual-hosted, --s3-endpoint {endpoint:?} must have a DNS name that does not start with the bucket {bucket:?}"
+            )));
+        }
+        Ok(endpoint
+            .trim_end_matches('/')
+            .replacen("://", &format!("://{bucket}."), 1))
+    }
+
+    fn build_store(&self, endpoint: &str, credentials: AwsCredentialProvider) -> Result<AmazonS3> {
         let is_plain_http = endpoint.starts_with("http://");
         if !is_plain_http && !endpoint.starts_with("https://") {
             return Err(Error::Configuration(format!(
@@ -109,20 +165,19 @@ impl ObjectStoreOptions {
             max_retries: 0,
             ..RetryConfig::default()
         };
-        let store = AmazonS3Builder::new()
-            .with_endpoint(endpoint)
+        AmazonS3Builder::new()
+            .with_endpoint(self.format_endpoint(endpoint)?)
+            .with_virtual_hosted_style_request(self.is_virtual_hosted)
             .with_bucket_name(&self.bucket)
             .with_region(&self.region)
-            .with_access_key_id(&self.access_key_id)
-            .with_secret_access_key(&self.secret_access_key)
+            .with_credentials(credentials)
             .with_client_options(client_options)
             .with_retry(no_retries)
             // The store verifies a CRC of each upload, which is much cheaper than SHA-256.
             .with_unsigned_payload(true)
             .with_checksum_algorithm(Checksum::CRC64NVME)
             .build()
-            .map_err(|error| Error::Configuration(error.to_string()))?;
-        Ok(Arc::new(store))
+            .map_err(|error| Error::Configuration(error.to_string()))
     }
 }
 
@@ -146,5 +201,51 @@ impl fmt::Debug for ObjectStoreOptions {
             .field("endpoints", &self.endpoints)
             .field("bucket", &self.bucket)
             .finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use object_store::signer::Signer;
+
+    /// Signing sends no request.
+    async fn format_object_url(endpoint: &str, is_virtual_hosted: bool) -> Result<String> {
+        let options = ObjectStoreOptions {
+            is_virtual_hosted,
+            ..ObjectStoreOptions::new(Vec::new(), "id", "secret")
+        };
+        let store = options.build_store(endpoint, options.build_credentials()?)?;
+        let mut url = store
+            .signed_url(
+                "GET".parse().unwrap(),
+                &"a/b".into(),
+                Duration::from_secs(1),
+            )
+            .await
+            .unwrap();
+        url.set_query(None);
+        Ok(url.into())
+    }
+
+    #[tokio::test]
+    async fn bucket_is_in_the_host_or_in_the_path() {
+        for endpoint in ["http://localhost:9000", "http://localhost:9000/"] {
+            assert_eq!(
+                format_object_url(endpoint, true).await.unwrap(),
+                "http://bunting.localhost:9000/a/b"
+            );
+            assert_eq!(
+                format_object_url(endpoint, false).await.unwrap(),
+                "http://localhost:9000/bunting/a/b"
+            );
+        }
+        for endpoint in ["http://127.0.0.1:9000", "https://bunting.localhost"] {
+            let error = format_object_url(endpoint, true).await.unwrap_err();
+            assert!(
+                error.to_string().contains("must have a DNS name"),
+                "{error}"
+            );
+        }
     }
 }
