@@ -78,6 +78,28 @@ groups:
         labels: { severity: page }
         annotations:
           summary: No controller reports. Restores, failover and repair have stopped.
+      - alert: BuntingStateUploadStalled
+        expr: bunting_compute_pending_state_uploads > 0
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} holds the only copy of suspended unlogged tables. Its log names the error."
+      - alert: BuntingSavedStateDamaged
+        expr: increase(bunting_compute_saved_state_losses_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} read a damaged saved state, which empties unlogged tables. Its log names the object."
+      - alert: BuntingLimitsNotEnforced
+        expr: increase(bunting_compute_unenforced_limits_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot create control groups, so computes run without CPU and memory limits."
+      - alert: BuntingCertificateNotLoaded
+        expr: bunting_tls_reload_failing == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot load its certificate files, and presents the previous certificate."
       - alert: BuntingNodeDown
         expr: max by (node) (bunting_controller_node_up) == 0
         for: 5m

@@ -18,7 +18,10 @@ use std::{
     time::Duration,
 };
 use tokio::{sync::watch, task::block_in_place};
-use types::{BranchKey, Lsn, envelope::Format};
+use types::{
+    BranchKey, Lsn,
+    envelope::{EnvelopeError, Format},
+};
 
 /// The stored bytes are this envelope, compressed with zstd.
 const FORMAT: Format = Format {
@@ -38,8 +41,21 @@ fn encode_state(state: &SavedState) -> io::Result<Bytes> {
     Ok(zstd::bulk::compress(&FORMAT.encode(state), COMPRESSION_LEVEL)?.into())
 }
 
-pub fn decode_state(bytes: &[u8]) -> anyhow::Result<SavedState> {
+fn decode_state(bytes: &[u8]) -> anyhow::Result<SavedState> {
     Ok(FORMAT.decode(&zstd::decode_all(bytes)?)?)
+}
+
+/// Returns `None` for damaged `bytes`: waiting does not repair them, and the logged data must stay
+/// available. Another format version is an error, because another release can read it.
+pub fn decode_unless_damaged(location: &str, bytes: &[u8]) -> anyhow::Result<Option<SavedState>> {
+    decode_state(bytes).map(Some).or_else(|error| {
+        if let Some(EnvelopeError::UnsupportedVersion { .. }) = error.downcast_ref() {
+            return Err(error);
+        }
+        metrics::counter!("bunting_compute_saved_state_losses_total").increment(1);
+        tracing::error!("ignoring {location}, which is damaged: {error:#}");
+        Ok(None)
+    })
 }
 
 pub fn format_state_key(branch: BranchKey, stop_lsn: Lsn) -> String {
@@ -121,19 +137,17 @@ impl SavedStore {
         });
         let key = format_state_key(branch, stop_lsn);
         let state = match objects.get_object(&key).await {
-            Ok(None) => return Ok(None),
-            Ok(Some(object)) => decode_state(&object.bytes),
-            Err(error) if is_irreplaceable => {
-                return Err(error).context("cannot load the unlogged relations");
-            }
+            Ok(None) => Ok(None),
+            Ok(Some(object)) => decode_unless_damaged(&key, &object.bytes),
             Err(error) => Err(error.into()),
         };
-        // Waiting does not repair a damaged object, and the logged data must stay available.
-        let report = |error: &anyhow::Error| {
-            metrics::counter!("bunting_compute_saved_state_losses_total").increment(1);
-            tracing::error!(%branch, is_irreplaceable, "starting without {key}: {error:#}");
-        };
-        Ok(state.inspect_err(report).ok())
+        match state {
+            Err(error) if !is_irreplaceable => {
+                tracing::warn!("starting without the statistics in {key}: {error:#}");
+                Ok(None)
+            }
+            state => state.context("cannot load the unlogged relations"),
+        }
     }
 
     /// Without a `writer`, the state is recomputable, and a failed upload is not repeated.
@@ -257,6 +271,20 @@ mod tests {
         assert_eq!(
             decode_state(&encode_state(&expected).unwrap()).unwrap(),
             expected
+        );
+    }
+
+    #[test]
+    fn later_format_version_is_not_damage() {
+        let format = Format {
+            version: FORMAT.version + 1,
+            ..FORMAT
+        };
+        let bytes = zstd::bulk::compress(&format.encode(&build_fixture_state()), 1).unwrap();
+        assert!(decode_unless_damaged("later", &bytes).is_err());
+        assert_eq!(
+            decode_unless_damaged("truncated", &bytes[..9]).unwrap(),
+            None
         );
     }
 

@@ -11,7 +11,8 @@ use crate::{
     overlay::format_prefix,
     saved_state::SavedState,
     saved_store::{
-        decode_state, delete_obsolete_objects, format_file_name, format_state_key, parse_file_name,
+        decode_unless_damaged, delete_obsolete_objects, format_file_name, format_state_key,
+        parse_file_name,
     },
 };
 use bytes::Bytes;
@@ -35,6 +36,7 @@ use tokio::{
 };
 use types::{BranchKey, Lsn};
 
+const UPLOAD_COUNT_METRIC: &str = "bunting_compute_pending_state_uploads";
 const STATE_FILE_NAME: &str = "state";
 /// For the whole host. It bounds the memory of uploads, and the share of a slow link that each gets.
 const CONCURRENT_UPLOADS_MAX: usize = 8;
@@ -69,7 +71,7 @@ impl Staging {
         directory: PathBuf,
         objects: ObjectClient,
         is_disk_low: watch::Receiver<bool>,
-    ) -> io::Result<Arc<Self>> {
+    ) -> anyhow::Result<Arc<Self>> {
         let staging = Arc::new(Self {
             directory,
             objects,
@@ -77,6 +79,7 @@ impl Staging {
             permits: Semaphore::new(CONCURRENT_UPLOADS_MAX),
             uploads: Mutex::default(),
         });
+        metrics::gauge!(UPLOAD_COUNT_METRIC).set(0);
         for entry in fs::read_dir(&staging.directory)? {
             let Some(branch) = entry?.file_name().to_str().and_then(parse_file_name) else {
                 continue;
@@ -134,16 +137,12 @@ impl Staging {
     }
 
     /// Returns `None` if no state is staged, or if it is damaged, which counts as a crash.
-    pub fn read_state(&self, branch: BranchKey) -> io::Result<Option<SavedState>> {
+    pub fn read_state(&self, branch: BranchKey) -> anyhow::Result<Option<SavedState>> {
         let path = self.get_directory(branch).join(STATE_FILE_NAME);
         let Some(bytes) = map_absence(fs::read(&path))? else {
             return Ok(None);
         };
-        let report = |error: &anyhow::Error| {
-            metrics::counter!("bunting_compute_saved_state_losses_total").increment(1);
-            tracing::error!(%branch, "{} is damaged: {error:#}", path.display());
-        };
-        Ok(decode_state(&bytes).inspect_err(report).ok())
+        decode_unless_damaged(&path.to_string_lossy(), &bytes)
     }
 
     /// Returns `None` if the page object `key` is not staged.
@@ -195,7 +194,7 @@ impl Staging {
     fn update_uploads<T>(&self, change: impl FnOnce(&mut HashMap<BranchKey, Upload>) -> T) -> T {
         let mut uploads = self.uploads.lock();
         let result = change(&mut uploads);
-        metrics::gauge!("bunting_compute_pending_state_uploads").set(uploads.len() as f64);
+        metrics::gauge!(UPLOAD_COUNT_METRIC).set(uploads.len() as f64);
         result
     }
 

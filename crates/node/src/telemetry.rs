@@ -57,7 +57,11 @@ fn get_alert_counters(role: Role) -> &'static [&'static str] {
             "bunting_controller_purge_failures_total",
             "bunting_controller_verification_problems_total",
         ],
-        Role::ComputeHost | Role::Proxy => &[],
+        Role::ComputeHost => &[
+            "bunting_compute_saved_state_losses_total",
+            "bunting_compute_unenforced_limits_total",
+        ],
+        Role::Proxy => &[],
     }
 }
 

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+const RELOAD_FAILURE_METRIC: &str = "bunting_tls_reload_failing";
 const RELOAD_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, clap::Args)]
@@ -31,6 +32,7 @@ impl TlsOptions {
         &self,
         listen: SocketAddr,
     ) -> anyhow::Result<Option<Arc<rustls::ServerConfig>>> {
+        metrics::gauge!(RELOAD_FAILURE_METRIC).set(0);
         let (Some(certificate), Some(key)) = (&self.tls_certificate, &self.tls_key) else {
             anyhow::ensure!(
                 listen.ip().is_loopback(),
@@ -73,7 +75,7 @@ impl CertificateResolver {
         loop {
             let _ = tokio::time::timeout(RELOAD_INTERVAL, hangups.recv()).await;
             let result = read_certified_key(&self.certificate_path, &self.key_path);
-            metrics::gauge!("bunting_tls_reload_failing").set(u8::from(result.is_err()));
+            metrics::gauge!(RELOAD_FAILURE_METRIC).set(u8::from(result.is_err()));
             match result {
                 Ok(renewed) if renewed.cert == self.current.read().cert => {}
                 Ok(renewed) => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use test_cluster::{Signal, query_i64, try_connect, wait_until};
+use test_cluster::{ProcessId, Signal, query_i64, try_connect, wait_until};
 
 use crate::*;
 
@@ -178,6 +178,8 @@ async fn branch_leaves_its_host_only_with_its_unlogged_tables() {
     check_rows(&main).await;
 
     let second_host = get_compute_host(&cluster, &main).await;
+    let neighbor = cluster.create_tenant("neighbor").await;
+    assert_eq!(get_compute_host(&cluster, &neighbor).await, second_host);
     let third_host = cluster.add_node("compute-host").await;
     cluster.inject_faults(DENY_UPLOADS).await;
     let process = cluster.get_process(&second_host);
@@ -189,6 +191,7 @@ async fn branch_leaves_its_host_only_with_its_unlogged_tables() {
                 .contains("the exit waits for an upload")
         })
         .await;
+        assert_eq!(get_compute_host(&cluster, &neighbor).await, third_host);
         assert!(process.is_alive());
         cluster.clear_faults().await;
         wait_until("the host exits", async || !process.is_alive()).await;
@@ -209,4 +212,43 @@ async fn branch_leaves_its_host_only_with_its_unlogged_tables() {
     })
     .await;
     check_rows(&main).await;
+}
+
+#[tokio::test]
+async fn shutdown_waits_for_a_log_quorum_and_reports_a_kill() {
+    let cluster = TestCluster::start().await;
+    let main = create_unlogged_table(&cluster).await;
+    let log_nodes = ["log-1", "log-2"];
+    log_nodes.iter().for_each(|name| cluster.pause_node(name));
+    let restore_quorum = async {
+        // Exceeds the time after which a stopping host kills a compute without unlogged tables.
+        tokio::time::sleep(Duration::from_secs(9)).await;
+        log_nodes.iter().for_each(|name| cluster.resume_node(name));
+    };
+    tokio::join!(cluster.stop_node("compute-1"), restore_quorum);
+    cluster.start_node("compute-1").await;
+    check_rows(&main).await;
+
+    // The shutdown waits for the paused backend.
+    let client = main.connect_client().await;
+    let backend =
+        ProcessId::find(query_i64(&client, "SELECT pg_backend_pid()").await as i32).unwrap();
+    backend.send_signal(Signal::STOP).unwrap();
+    let crash = async {
+        wait_until("the shutdown has begun", async || {
+            cluster.show_branch(&main).await["compute"].is_null()
+        })
+        .await;
+        backend.send_signal(Signal::KILL).unwrap();
+    };
+    let (failure, ()) = tokio::join!(
+        cluster.expect_failure(&["compute", "suspend", "shop", "main"]),
+        crash
+    );
+    assert!(
+        failure
+            .get_message()
+            .contains("its unlogged tables are empty"),
+        "{failure:?}"
+    );
 }
