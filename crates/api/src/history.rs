@@ -1,5 +1,6 @@
 //! What happened in a branch: events and write activity.
 
+use crate::RowChangeKind;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -11,8 +12,12 @@ pub struct ListHistory {
     pub since: Option<String>,
     /// Defaults to now.
     pub until: Option<String>,
-    /// Only the events of this table, named with or without its schema.
+    /// Only the events of this table and its partitions, named with or without its schema.
     pub table: Option<String>,
+    /// Only the events of tables whose `schema.name` contains this text, in any letter case.
+    pub search: Option<String>,
+    /// If true, list every commit that deleted or updated rows, and no other event.
+    pub all_commits: Option<bool>,
     /// From 1 to 10,000; 100 by default. One transaction's events are never split.
     pub limit: Option<usize>,
 }
@@ -31,8 +36,9 @@ pub struct History {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct HistoryEvent {
+    /// Of a burst, that of its first commit.
     pub commit_time: String,
-    /// The instant just before the commit. A restore to it excludes this transaction.
+    /// The instant just before the commit, or before the whole burst or migration.
     pub restore_at: String,
     /// The end of the commit record.
     pub lsn: String,
@@ -46,6 +52,32 @@ pub struct HistoryEvent {
     pub row_count: Option<u64>,
     /// True if `row_count` is the planner's estimate of the table's size before the event.
     pub is_estimate: bool,
+    pub group: Option<HistoryGroup>,
+    /// The number of commits in the group, or 1.
+    pub commit_count: u64,
+    /// Absent for an event of a whole database, which only a restore reverses.
+    pub undo: Option<UndoSelection>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum HistoryGroup {
+    /// The event stands for many small commits.
+    Burst,
+    /// The event's commit is one of several that a migration tool made for one migration.
+    Migration,
+}
+
+/// The body of the undo request that reverses an event with its whole group.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct UndoSelection {
+    pub branch: String,
+    pub database: String,
+    pub commits: Vec<String>,
+    pub since: Option<String>,
+    pub until: Option<String>,
+    pub tables: Vec<String>,
+    pub only: Option<RowChangeKind>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]

@@ -1,6 +1,7 @@
 //! The handlers of `rpc::history`.
 
 use crate::branch::{Branch, BranchLease};
+use crate::changes::LineageLog;
 use crate::registry::Registry;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, try_join_all};
@@ -36,8 +37,13 @@ pub(crate) async fn list_events(
             .await
     });
     try_join_all(shards.collect::<Vec<_>>()).await?;
+    let log = LineageLog(&branch);
     branch
-        .run_with_repair(|| branch.reader.list_events(&filter, through_lsn, &pages))
+        .run_with_repair(|| {
+            branch
+                .reader
+                .list_events(&filter, through_lsn, &pages, &log)
+        })
         .await
 }
 

@@ -2,7 +2,7 @@
 
 use crate::cursor::Cursor;
 use crate::directory::Directory;
-use crate::history::{self, OpenTransactions, Recorder};
+use crate::history::{self, OpenTransactions, RecorderState};
 use crate::translator::{DatabaseCopy, Translator};
 use crate::{BranchReader, Error, Result, changes, commit_index, key};
 use bytes::{Buf, Bytes};
@@ -13,13 +13,24 @@ use tokio_util::task::AbortOnDropHandle;
 use types::envelope::Format;
 use types::{FileId, Key, LogPoint, Lsn, PAGE_BYTES, RelationId, ShardId, Timestamp};
 
-/// The state stored with each append: its `LogPoint` and the open transactions. The version is
-/// that of the key space.
+/// The version is that of the key space.
 const CHECKPOINT_FORMAT: Format = Format {
     name: "ingest checkpoint",
     magic: *b"BING",
-    version: 1,
+    version: 2,
 };
+
+/// The state stored with each append.
+#[derive(serde::Deserialize)]
+struct Checkpoint(LogPoint, RecorderState);
+
+type CheckpointVersion1 = (LogPoint, OpenTransactions);
+
+impl From<CheckpointVersion1> for Checkpoint {
+    fn from((point, open): CheckpointVersion1) -> Self {
+        Self(point, open.into())
+    }
+}
 
 /// The WAL of one batch, which bounds memory and the time for which a thread is occupied.
 /// Somewhat more than a block of the archive, so that a block is one batch.
@@ -54,25 +65,26 @@ impl BranchReader {
         Ok(self.read_checkpoint().await?.0)
     }
 
-    async fn read_checkpoint(&self) -> Result<(LogPoint, OpenTransactions)> {
+    async fn read_checkpoint(&self) -> Result<Checkpoint> {
         let checkpoint = self.layers.get_checkpoint().await?;
-        let (point, open): (LogPoint, _) = match &checkpoint.state {
-            Some(state) => (CHECKPOINT_FORMAT.decode(state))
+        let Checkpoint(point, history) = match &checkpoint.state {
+            Some(state) => CHECKPOINT_FORMAT
+                .decode_or_migrate::<CheckpointVersion1, _>(state)
                 .map_err(|error| Error::for_value("ingest checkpoint", error))?,
-            None => (self.start, OpenTransactions::default()),
+            None => Checkpoint(self.start, RecorderState::default()),
         };
         if point.lsn != checkpoint.lsn {
             let reason = format!("it is at {}, expected {}", point.lsn, checkpoint.lsn);
             return Err(Error::for_value("ingest checkpoint", reason));
         }
-        Ok((point, open))
+        Ok(Checkpoint(point, history))
     }
 }
 
 impl Ingester {
     /// Resumes at the last append. The ancestors must have ingested the branch point.
     pub async fn open(reader: Arc<BranchReader>) -> Result<Self> {
-        let (point, open) = reader.read_checkpoint().await?;
+        let Checkpoint(point, history) = reader.read_checkpoint().await?;
         let read_cursor = async {
             match reader.shard.index {
                 0 => reader.read_cursor(point.lsn).await,
@@ -92,7 +104,7 @@ impl Ingester {
                 cursor,
                 directory,
                 databases,
-                open,
+                history,
             )),
             reader,
             expired_time: None,
@@ -172,9 +184,9 @@ impl Ingester {
                 history::expire_history(time, end.lsn, &mut batch);
                 changes::expire_segments(self.reader.layers.get_horizon(), end.lsn, &mut batch);
             }
-            let open = (self.translator.history.as_ref()).map(Recorder::get_open_transactions);
+            let history = self.translator.history.as_ref().map(|it| &it.state);
             let state = CHECKPOINT_FORMAT
-                .encode(&(end, open.unwrap_or(&OpenTransactions::default())))
+                .encode(&(end, history.unwrap_or(&RecorderState::default())))
                 .into();
             let translation = Translation {
                 batch,

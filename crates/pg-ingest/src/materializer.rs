@@ -32,7 +32,11 @@ impl Materializer for PostgresMaterializer {
             })?,
             Some(Kind::Directory) => directory::apply_deltas(base, values)?,
             Some(Kind::Activity) => history::merge_activity([base].into_iter().chain(values))?,
-            Some(Kind::CommitIndex | Kind::History | Kind::ChangeIndex) => {
+            Some(Kind::History) => history::merge_history(
+                key,
+                Vec::from_iter([base].into_iter().chain(values)).concat(),
+            )?,
+            Some(Kind::CommitIndex | Kind::ChangeIndex) => {
                 Vec::from_iter([base].into_iter().chain(values)).concat()
             }
             Some(Kind::Databases | Kind::RecordIndex) | None => bail!("the key has no deltas"),

@@ -23,6 +23,10 @@ pub struct EventFilter {
     pub until: Timestamp,
     /// A table name, with or without its schema.
     pub table: Option<String>,
+    /// A part of a table's qualified name.
+    pub search: Option<String>,
+    /// Instead of the notable events, list every commit that deleted or updated rows.
+    pub lists_all_commits: bool,
     /// The events of one transaction are never split, so a page can be longer than this.
     pub event_count_max: usize,
 }
@@ -50,6 +54,22 @@ pub struct Event {
     pub detail: Option<String>,
     /// Exact for `delete` and `update`. Otherwise the planner's estimate for the table.
     pub row_count: Option<u64>,
+    pub group: Option<EventGroup>,
+}
+
+/// Commits that are reversed together.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EventGroup {
+    /// The event stands for many commits. Its time and LSN are those of the first.
+    Burst {
+        commit_count: u64,
+        last_commit_time: Timestamp,
+    },
+    /// The event's commit is one of `commits`, which include the migration tool's bookkeeping.
+    Migration {
+        first_commit_time: Timestamp,
+        commits: Vec<Lsn>,
+    },
 }
 
 /// Returns the lineage's write activity up to the committed position `through_lsn`.

@@ -14,9 +14,15 @@ pub struct HistoryOptions {
     /// [default: now]
     #[arg(long, value_name = "TIME")]
     until: Option<String>,
-    /// Only the events of this table, named with or without its schema
+    /// Only the events of this table and its partitions, named with or without its schema
     #[arg(long)]
     table: Option<String>,
+    /// Only the events of tables whose name contains this text
+    #[arg(long, value_name = "TEXT")]
+    search: Option<String>,
+    /// List every commit that deleted or updated rows, however few, and no other event
+    #[arg(long)]
+    all_commits: bool,
     /// The number of events, newest first [default: 100]
     #[arg(long, value_name = "N")]
     limit: Option<usize>,
@@ -33,6 +39,8 @@ pub async fn list_history(
         since,
         until,
         table,
+        search,
+        all_commits,
         limit,
     } = options;
     let path = ["tenants", &tenant, "branches", &branch, "history"];
@@ -43,6 +51,8 @@ pub async fn list_history(
                 since,
                 until,
                 table,
+                search,
+                all_commits: all_commits.then_some(true),
                 limit,
             },
         )
@@ -53,7 +63,13 @@ pub async fn list_history(
 fn format_history(history: &api::History) -> String {
     let rows = history.events.iter().map(|event| {
         let estimate_mark = if event.is_estimate { "~" } else { "" };
-        let object: Vec<&str> = [&event.table, &event.detail]
+        let group = event.group.map(|group| match group {
+            api::HistoryGroup::Burst => format!("(burst of {} commits)", event.commit_count),
+            api::HistoryGroup::Migration => {
+                format!("(migration of {} commits)", event.commit_count)
+            }
+        });
+        let object: Vec<&str> = [&event.table, &event.detail, &group]
             .into_iter()
             .flatten()
             .map(String::as_str)
@@ -68,6 +84,11 @@ fn format_history(history: &api::History) -> String {
                 .map(|count| format!("{estimate_mark}{count}"))
                 .unwrap_or_default(),
             event.restore_at.clone(),
+            event
+                .undo
+                .as_ref()
+                .map(format_undo_options)
+                .unwrap_or_default(),
         ]
     });
     let mut text = match history.events.is_empty() {
@@ -80,6 +101,7 @@ fn format_history(history: &api::History) -> String {
                 "OBJECT",
                 "ROWS",
                 "RESTORE AT",
+                "UNDO WITH",
             ],
             rows,
         ),
@@ -88,4 +110,31 @@ fn format_history(history: &api::History) -> String {
         text += &format!("For older events, add --until {time}");
     }
     text
+}
+
+/// Returns the options of `bunting undo`, quoted for a shell.
+fn format_undo_options(undo: &api::UndoSelection) -> String {
+    let only = undo.only.map(|kind| format!("{kind:?}").to_lowercase());
+    let options: [(&str, Vec<&String>); 7] = [
+        (
+            "branch",
+            Vec::from_iter(Some(&undo.branch).filter(|it| *it != api::DEFAULT_BRANCH)),
+        ),
+        (
+            "database",
+            Vec::from_iter(Some(&undo.database).filter(|it| *it != rpc::compute::DEFAULT_DATABASE)),
+        ),
+        ("commit", Vec::from_iter(&undo.commits)),
+        ("since", Vec::from_iter(&undo.since)),
+        ("until", Vec::from_iter(&undo.until)),
+        ("table", Vec::from_iter(&undo.tables)),
+        ("only", Vec::from_iter(&only)),
+    ];
+    let mut words = Vec::new();
+    for (name, values) in options.iter().filter(|(_, values)| !values.is_empty()) {
+        words.push(format!("--{name}").into());
+        // Quoting fails only for a NUL byte, which no name contains.
+        words.extend(values.iter().flat_map(|value| shlex::try_quote(value)));
+    }
+    escape_controls(&words.join(" "))
 }

@@ -246,3 +246,71 @@ async fn events_leave_with_the_retention_window_while_cleanup_runs() {
         assert!(!list_fields(&history["events"], "kind").contains(&"create_table".to_owned()));
     }
 }
+
+#[tokio::test]
+async fn an_event_names_the_undo_and_the_instant_for_its_whole_group() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let client = main.connect_client().await;
+    let list_events = async || cluster.run_command(&["history", "shop"]).await["events"].take();
+    for sql in [
+        CREATE_ORDERS,
+        "CREATE TABLE schema_migrations (version int)",
+        "SELECT pg_sleep(1.1)",
+        "DO $$ BEGIN FOR i IN 1..300 LOOP
+           DELETE FROM orders WHERE id = i; COMMIT; INSERT INTO orders VALUES (-i); COMMIT;
+         END LOOP; END $$",
+    ] {
+        query_rows(&client, sql).await;
+    }
+    let burst = list_events().await[0].take();
+    assert_eq!([&burst["row_count"], &burst["commit_count"]], [300, 300]);
+    let arguments = [
+        "history",
+        "shop",
+        "--all-commits",
+        "--search",
+        "RDER",
+        "--limit",
+        "1000",
+    ];
+    let commits = cluster.run_command(&arguments).await;
+    assert_eq!(list_fields(&commits["events"], "row_count"), ["1"; 300]);
+    let text = run_for_text(&cluster, &["history", "shop"]).await;
+    let words = text.lines().nth(1).unwrap().split_whitespace();
+    let options = words.skip_while(|word| !word.starts_with("--"));
+    let arguments = Vec::from_iter(["undo", "shop", "--apply"].into_iter().chain(options));
+    cluster.run_command(&arguments).await;
+    assert_eq!(
+        query_i64(&client, "SELECT count(*) FROM orders").await,
+        5300
+    );
+
+    for sql in [
+        "SELECT pg_sleep(1.1)",
+        "INSERT INTO schema_migrations VALUES (1)",
+        "ALTER TABLE orders ADD note text",
+        "ALTER TABLE orders DROP id",
+    ] {
+        query_rows(&client, sql).await;
+    }
+    let migration = list_events().await[0].take();
+    assert_eq!(migration["undo"]["commits"].as_array().unwrap().len(), 3);
+    let time = migration["restore_at"].as_str().unwrap();
+    let copy = cluster
+        .restore_branch(&main, time)
+        .await
+        .connect_client()
+        .await;
+    let sql = "SELECT count(id) FROM orders WHERE NOT EXISTS (TABLE schema_migrations)";
+    assert_eq!(query_i64(&copy, sql).await, 5300);
+
+    let sql = "DROP DATABASE app WITH (FORCE)";
+    run_for_text(&cluster, &["psql", "shop", "-d", "postgres", "-c", sql]).await;
+    let events = list_events().await;
+    assert_eq!(
+        [&events[0]["kind"], &events[0]["detail"]],
+        ["drop_database", "app"]
+    );
+    assert_eq!(events[1]["lsn"], migration["lsn"]);
+}

@@ -10,7 +10,7 @@ use crate::{
 };
 use api::time::parse_time;
 use axum::Json;
-use rpc::history::{Event, EventFilter, GetActivity, ListEvents};
+use rpc::history::{Event, EventFilter, EventGroup, GetActivity, ListEvents};
 use std::{ops::RangeInclusive, time::Duration};
 use types::{BranchSpec, CLOCK_SKEW_MAX, Lsn, Timestamp};
 use utoipa_axum::routes;
@@ -109,7 +109,9 @@ async fn list_history(
     let filter = EventFilter {
         since,
         until,
-        table: parameters.table,
+        table: parameters.table.filter(|text| !text.trim().is_empty()),
+        search: parameters.search.filter(|text| !text.trim().is_empty()),
+        lists_all_commits: parameters.all_commits.unwrap_or(false),
         event_count_max,
     };
     let request = ListEvents {
@@ -120,20 +122,61 @@ async fn list_history(
     let page = controller
         .call_while_up(&request.spec.page_shards[0].node, &request, QUERY_TIMEOUT)
         .await?;
+    let events = page.events.into_iter();
+    let events = events
+        .map(|event| describe_event(&path.branch, event))
+        .collect();
     Ok(Json(api::History {
         tenant: path.tenant,
         branch: path.branch,
         since: since.to_string(),
-        events: page.events.into_iter().map(describe_event).collect(),
+        events,
         next_until: page.next_until.map(|time| time.to_string()),
     }))
 }
 
-fn describe_event(event: Event) -> api::HistoryEvent {
+fn describe_event(branch: &str, event: Event) -> api::HistoryEvent {
+    // A restore cuts before the first commit that is stamped after its time.
+    let format_instant_before = |time: Timestamp| (time - Duration::from_micros(1)).to_string();
+    let mut restore_at = format_instant_before(event.commit_time);
+    let mut undo = api::UndoSelection {
+        branch: branch.to_owned(),
+        database: event.database.clone(),
+        ..api::UndoSelection::default()
+    };
+    let (group, commit_count) = match event.group {
+        None => {
+            undo.commits.push(event.lsn.to_string());
+            (None, 1)
+        }
+        Some(EventGroup::Migration {
+            first_commit_time,
+            commits,
+        }) => {
+            restore_at = format_instant_before(first_commit_time);
+            undo.commits.extend(commits.iter().map(Lsn::to_string));
+            (Some(api::HistoryGroup::Migration), commits.len() as u64)
+        }
+        Some(EventGroup::Burst {
+            commit_count,
+            last_commit_time,
+        }) => {
+            undo.since = Some(restore_at.clone());
+            undo.until = Some(last_commit_time.to_string());
+            undo.tables.extend(event.table.clone());
+            undo.only = Some(match &*event.kind {
+                "delete" => api::RowChangeKind::Delete,
+                _ => api::RowChangeKind::Update,
+            });
+            (Some(api::HistoryGroup::Burst), commit_count)
+        }
+    };
     api::HistoryEvent {
         commit_time: event.commit_time.to_string(),
-        // A restore cuts before the first commit that is stamped after its time.
-        restore_at: (event.commit_time - Duration::from_micros(1)).to_string(),
+        restore_at,
+        group,
+        commit_count,
+        undo: (!event.kind.ends_with("_database")).then_some(undo),
         lsn: event.lsn.to_string(),
         is_estimate: event.row_count.is_some() && !matches!(&*event.kind, "delete" | "update"),
         database: event.database,

@@ -26,11 +26,7 @@ impl BranchReader {
             return Ok(ranges);
         }
         // A commit changes no page, so a transaction that was open at `after` has earlier blocks.
-        let index = ChangeIndex {
-            reader: self,
-            log,
-            head_lsn: lsn,
-        };
+        let index = ChangeIndex::new(self, log, lsn);
         let mut collector = Collector::new(Some(&[relation]));
         collector.add_open_transactions(after, self.list_spanning_xids(after, lsn).await?);
         match index.add_earlier_changes(&mut collector).await {

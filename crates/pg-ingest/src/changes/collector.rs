@@ -6,7 +6,6 @@ use rpc::changes::{CHANGE_COUNT_MAX, COMMIT_COUNT_MAX, Change, ChangeSet, Commit
 use rpc::history::WriteCounts;
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
-use std::collections::BTreeMap;
 use types::{Lsn, RelationId};
 
 /// The files that `initdb` gives `pg_statistic`, `pg_statistic_ext_data` and their TOAST tables.
@@ -19,20 +18,37 @@ pub(super) struct IncompleteCommit {
     pub full_xids: Vec<u64>,
 }
 
+/// Sorted by file.
+pub(crate) type RowCounts = Vec<(RelationId, WriteCounts)>;
+
 struct CollectedCommit {
     commit: Commit,
     /// The changes of one transaction ID in one segment, newest segment first.
     parts: SmallVec<[(u64, Vec<Change>); 1]>,
+    /// Replaces `parts` unless the collector keeps changes.
+    counts: RowCounts,
     is_only_statistics: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Collector {
+    pub keeps_changes: bool,
     selected_relations: Option<FxHashSet<RelationId>>,
     commits: Vec<CollectedCommit>,
     pub incomplete_commits: Vec<IncompleteCommit>,
     change_count: usize,
-    counts: BTreeMap<RelationId, WriteCounts>,
+    counts: RowCounts,
+}
+
+fn count_rows(change: &Change, counts: &mut RowCounts) {
+    let index = counts.partition_point(|entry| entry.0 < change.relation);
+    if counts
+        .get(index)
+        .is_none_or(|entry| entry.0 != change.relation)
+    {
+        counts.insert(index, (change.relation, WriteCounts::default()));
+    }
+    change.count_rows(&mut counts[index].1);
 }
 
 fn check_limit(count: usize, count_max: usize, name: &str) -> Result<()> {
@@ -48,6 +64,7 @@ impl Collector {
     pub fn new(relations: Option<&[RelationId]>) -> Self {
         Self {
             selected_relations: relations.map(|relations| relations.iter().copied().collect()),
+            keeps_changes: true,
             ..Self::default()
         }
     }
@@ -103,9 +120,14 @@ impl Collector {
                 Effect::CreateFile(_) => commit.created_relations.push(relation),
                 Effect::DropFile(_) => commit.dropped_relations.push(relation),
                 Effect::Rows(change) => {
-                    change.count_rows(self.counts.entry(relation).or_default());
-                    if selected.is_none_or(|selected| selected.contains(&relation)) {
+                    count_rows(&change, &mut self.counts);
+                    if selected.is_some_and(|selected| !selected.contains(&relation)) {
+                        continue;
+                    }
+                    if self.keeps_changes {
                         changes.push(change);
+                    } else {
+                        count_rows(&change, &mut collected.counts);
                     }
                 }
             }
@@ -115,6 +137,13 @@ impl Collector {
             collected.parts.push((full_xid, changes));
         }
         check_limit(self.change_count, CHANGE_COUNT_MAX, "ranges of rows")
+    }
+
+    pub fn list_counted_commits(mut self) -> Vec<(Commit, RowCounts)> {
+        self.commits.retain(|it| !it.counts.is_empty());
+        self.commits.sort_unstable_by_key(|it| it.commit.after);
+        let commits = self.commits.into_iter();
+        commits.map(|it| (it.commit, it.counts)).collect()
     }
 
     pub fn build_change_set(mut self) -> ChangeSet {
@@ -134,7 +163,7 @@ impl Collector {
         });
         ChangeSet {
             commits: commits.collect(),
-            counts: self.counts.into_iter().collect(),
+            counts: self.counts,
         }
     }
 }
@@ -144,11 +173,12 @@ impl CollectedCommit {
         Self {
             commit,
             parts: SmallVec::new(),
+            counts: Vec::new(),
             is_only_statistics: true,
         }
     }
 
     fn is_empty(&self) -> bool {
-        self.parts.is_empty() && !self.commit.has_catalog_changes
+        self.parts.is_empty() && self.counts.is_empty() && !self.commit.has_catalog_changes
     }
 }

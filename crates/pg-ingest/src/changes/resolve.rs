@@ -1,15 +1,24 @@
 //! Finds commits in the change index, and all the changes of their transactions.
 
 use super::Part;
-use super::collector::Collector;
+use super::collector::{Collector, RowCounts};
 use super::scanner::{LogSource, Scanner};
 use crate::commit_index::COMMIT_REORDERING_MAX;
 use crate::{BranchReader, Error, Result};
-use rpc::changes::{ChangeQuery, ChangeSet, CommitSelection};
+use rpc::changes::{ChangeQuery, ChangeSet, Commit, CommitSelection};
 use rustc_hash::FxHashMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
-use types::{Lsn, Timestamp};
+use types::{Lsn, RelationId, Timestamp};
+
+const SLICE_WAL_BYTES: u64 = 16 << 20;
+
+pub(crate) struct CountedSlice {
+    /// In log order. Each has counts.
+    pub commits: Vec<(Commit, RowCounts)>,
+    /// If earlier commits may be selected too, where they end and their latest stamp.
+    pub earlier: Option<(Lsn, Timestamp)>,
+}
 
 /// The change index of a lineage, up to an ingested position.
 #[derive(Clone, Copy)]
@@ -27,17 +36,15 @@ impl BranchReader {
         lsn: Lsn,
         log: &dyn LogSource,
     ) -> Result<ChangeSet> {
-        let index = ChangeIndex {
-            reader: self,
-            log,
-            head_lsn: lsn,
-        };
+        let index = ChangeIndex::new(self, log, lsn);
         let mut collector = Collector::new(query.relations.as_deref());
         match query.selection {
             CommitSelection::Commits(ref lsns) => index.find_commits(lsns, &mut collector).await?,
+            CommitSelection::Period { since, until } if until <= since => {}
             CommitSelection::Period { since, until } => {
                 let times = since + Duration::from_micros(1)..=until;
-                index.find_period(times, &mut collector).await?;
+                let lsns = Lsn::ZERO..index.find_period_end(until).await?;
+                index.find_period(lsns, times, &mut collector).await?;
             }
         }
         index.add_earlier_changes(&mut collector).await?;
@@ -46,6 +53,34 @@ impl BranchReader {
 }
 
 impl<'a> ChangeIndex<'a> {
+    pub fn new(reader: &'a BranchReader, log: &'a dyn LogSource, head_lsn: Lsn) -> Self {
+        Self {
+            reader,
+            log,
+            head_lsn,
+        }
+    }
+
+    /// Counts the rows per file of the last commits up to `lsn` that are stamped within `times`.
+    /// With `relations` it counts only those files. Rows from before the horizon are not counted.
+    pub async fn count_rows(
+        self,
+        lsn: Lsn,
+        times: RangeInclusive<Timestamp>,
+        relations: Option<&[RelationId]>,
+    ) -> Result<CountedSlice> {
+        let mut collector = Collector::new(relations);
+        collector.keeps_changes = false;
+        let lsns = Lsn(lsn.0.saturating_sub(SLICE_WAL_BYTES))..lsn;
+        let earlier = self.find_period(lsns, times, &mut collector).await?;
+        match self.add_earlier_changes(&mut collector).await {
+            Err(Error::TransactionExpired(_)) => {}
+            result => result?,
+        }
+        let commits = collector.list_counted_commits();
+        Ok(CountedSlice { commits, earlier })
+    }
+
     fn open_scanner(self, part: Part) -> Scanner<'a> {
         Scanner::new(self.reader, self.log, self.head_lsn, part)
     }
@@ -76,12 +111,15 @@ impl<'a> ChangeIndex<'a> {
         Ok(())
     }
 
+    /// Searches from the end of `lsns` to a segment that reaches its start, and returns
+    /// [`CountedSlice::earlier`].
     async fn find_period(
         self,
+        lsns: Range<Lsn>,
         times: RangeInclusive<Timestamp>,
         collector: &mut Collector,
-    ) -> Result<()> {
-        let mut lsn = self.find_period_end(*times.end()).await?;
+    ) -> Result<Option<(Lsn, Timestamp)>> {
+        let mut lsn = lsns.end;
         let mut scanner = self.open_scanner(Part::Commits);
         while let Some(segment) = scanner.read_segment(lsn).await? {
             segment.visit_commits(|commit, effects| {
@@ -94,18 +132,25 @@ impl<'a> ChangeIndex<'a> {
                 break;
             }
             lsn = segment.header.start_lsn;
+            if lsn <= lsns.start {
+                return Ok(Some((lsn, segment.header.max_commit_time)));
+            }
             tokio::task::coop::consume_budget().await;
         }
-        Ok(())
+        Ok(None)
+    }
+
+    /// Returns a record boundary soon after the first commit that is stamped after `time`.
+    pub async fn estimate_lsn(self, time: Timestamp) -> Result<Lsn> {
+        let bound = self.reader.read_commit_index(time, self.head_lsn).await?;
+        let starts = self.log.list_branch_starts().into_iter();
+        let later_starts = starts.filter(|start| start.max_commit_time > time);
+        Ok(later_starts.map(|start| start.lsn).fold(bound, Lsn::min))
     }
 
     /// Returns a position after which every commit is stamped later than `until`.
-    async fn find_period_end(self, until: Timestamp) -> Result<Lsn> {
-        let time = until + COMMIT_REORDERING_MAX;
-        let starts = self.log.list_branch_starts().into_iter();
-        let later_starts = starts.filter(|start| start.max_commit_time > time);
-        let bound = self.reader.read_commit_index(time, self.head_lsn).await?;
-        let mut lsn = later_starts.map(|start| start.lsn).fold(bound, Lsn::min);
+    pub async fn find_period_end(self, until: Timestamp) -> Result<Lsn> {
+        let mut lsn = self.estimate_lsn(until + COMMIT_REORDERING_MAX).await?;
         // Only the headers are needed, so this reads the smaller part.
         let mut scanner = self.open_scanner(Part::OpenTransactions);
         while let Some(segment) = scanner.read_segment(lsn).await? {

@@ -18,7 +18,7 @@ pub(crate) struct SegmentWriter {
     last_commit_lsn: Lsn,
     /// The effects in this segment of each open transaction and subtransaction.
     open: FxHashMap<u32, Vec<Effect>>,
-    /// Empty lists, so that a transaction allocates nothing.
+    /// Empty lists, which the next transactions reuse.
     spare_lists: Vec<Vec<Effect>>,
     commits: PartEncoder,
 }

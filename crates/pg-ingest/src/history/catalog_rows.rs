@@ -7,6 +7,9 @@ use std::mem::offset_of;
 /// Objects below this OID, and files below this number, come from `initdb`.
 pub(super) const FIRST_USER_OID: u32 = pg_abi::FirstNormalObjectId;
 
+/// `pg_largeobject_metadata`, with one row per object. `initdb` gives its file the same number.
+pub(super) const LARGE_OBJECTS_OID: u32 = pg_abi::LargeObjectMetadataRelationId;
+
 const NAME_BYTES: usize = pg_abi::NAMEDATALEN as usize;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -17,15 +20,18 @@ pub(super) enum Catalog {
     Database,
     Namespace,
     Index,
+    DatabaseSetting,
+    Inheritance,
 }
 
 impl Catalog {
     /// The catalogs whose changes are recorded. A relation map names their files.
-    pub const TRACKED: [Self; 4] = [
+    pub const TRACKED: [Self; 5] = [
         Self::Class,
         Self::Attribute,
         Self::Procedure,
         Self::Database,
+        Self::DatabaseSetting,
     ];
 
     pub fn get_oid(self) -> u32 {
@@ -36,6 +42,8 @@ impl Catalog {
             Self::Database => pg_abi::DatabaseRelationId,
             Self::Namespace => pg_abi::NamespaceRelationId,
             Self::Index => pg_abi::IndexRelationId,
+            Self::DatabaseSetting => pg_abi::DbRoleSettingRelationId,
+            Self::Inheritance => pg_abi::InheritsRelationId,
         }
     }
 }
@@ -54,12 +62,12 @@ impl CatalogRow {
         u32::from_le_bytes(self.read_array(offset))
     }
 
-    /// `oid`, `attrelid` or `indexrelid`.
+    /// `oid`, `attrelid`, `indexrelid`, `inhrelid` or `setdatabase`.
     pub fn get_oid(&self) -> u32 {
         self.read_u32(offset_of!(FormData_pg_class, oid))
     }
 
-    /// The second column of every catalog but `pg_index`.
+    /// The second column, in a catalog of named objects.
     pub fn get_name(&self) -> String {
         let bytes = self.read_array::<NAME_BYTES>(offset_of!(FormData_pg_class, relname));
         let length = bytes
@@ -74,7 +82,8 @@ impl CatalogRow {
         self.read_u32(offset_of!(FormData_pg_class, relnamespace))
     }
 
-    pub fn get_indexed_table(&self) -> u32 {
+    /// `indrelid` or `inhparent`.
+    pub fn get_parent_oid(&self) -> u32 {
         self.read_u32(offset_of!(FormData_pg_index, indrelid))
     }
 
@@ -102,6 +111,11 @@ impl CatalogRow {
             [b'S'] => Some("sequence"),
             _ => None,
         }
+    }
+
+    /// `relispartition`.
+    pub fn is_partition(&self) -> bool {
+        self.read_array(offset_of!(FormData_pg_class, relispartition)) != [0]
     }
 
     /// `relrewrite`: the relation that this one is about to replace.

@@ -172,6 +172,21 @@ impl<'a> HeadCatalogs<'a> {
         Ok(rows.get(&key).map(|(_, row)| row.clone()))
     }
 
+    /// Returns the current tables of `database` whose names satisfy `is_selected`.
+    pub async fn list_tables(
+        &self,
+        database: u32,
+        is_selected: fn(&str) -> bool,
+    ) -> Result<Vec<Arc<CatalogRow>>> {
+        let rows = self.scan_head((database, Catalog::Class)).await?;
+        let tables = rows.iter().filter(|(key, (_, row))| {
+            matches!(key, RowKey::Oid(_))
+                && row.get_relation_type() == Some("table")
+                && is_selected(&row.get_name())
+        });
+        Ok(tables.map(|(_, (_, row))| row.clone()).collect())
+    }
+
     fn find_hint(&self, id: CatalogId, key: RowKey, lsn: Lsn) -> Option<u32> {
         let hints = self.block_hints.lock().expect("no holder panics");
         hints

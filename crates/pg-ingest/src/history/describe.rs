@@ -2,19 +2,14 @@
 
 use super::catalog_rows::{Catalog, CatalogRow, FIRST_USER_OID};
 use super::catalogs::{HeadCatalogs, RowKey, Snapshot};
-use super::summary::{ALL_RELATIONS, CommitSummary, RowOperation};
+use super::names::{DescribedEvent, describe_row_changes, quote_identifier};
+use super::summary::{ALL_RELATIONS, CommitSummary};
+use super::thresholds::LARGE_ROW_COUNT_MIN;
 use crate::Result;
-use crate::databases::GLOBAL_DATABASE;
 use rpc::history::Event;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use types::Lsn;
-
-/// An event, and the tables whose `--table` selects it: schema and name, without quoting.
-pub(super) struct DescribedEvent {
-    pub event: Event,
-    pub tables: Vec<(String, String)>,
-}
 
 /// The versions of one catalog row before and after the transaction.
 #[derive(Default)]
@@ -65,11 +60,7 @@ impl<'a> Describer<'a> {
         let before = Snapshot::new(summary.start_lsn);
         let (versions, database) = tokio::try_join!(
             catalogs.read_versions(summary),
-            catalogs.find_latest_row(
-                &before,
-                (GLOBAL_DATABASE, Catalog::Database),
-                summary.database
-            ),
+            catalogs.find_database_name(&before, summary.database),
         )?;
         let mut changes = BTreeMap::<_, RowChange>::new();
         // Half of an update would read as a drop, so one missing version discards them all.
@@ -79,7 +70,10 @@ impl<'a> Describer<'a> {
         let mut rows: Vec<_> = summary.catalog_rows.iter().zip(versions).collect();
         rows.sort_by_key(|(stored, _)| (stored.file_end_lsn.unwrap_or(Lsn::MAX), stored.is_added));
         for (stored, version) in rows {
-            if version.get_oid() < FIRST_USER_OID {
+            // The databases of the template have OIDs from `initdb`'s range.
+            let is_database =
+                matches!(stored.catalog, Catalog::Database | Catalog::DatabaseSetting);
+            if version.get_oid() < if is_database { 1 } else { FIRST_USER_OID } {
                 continue;
             }
             let column_number = match stored.catalog {
@@ -117,7 +111,7 @@ impl<'a> Describer<'a> {
             summary,
             before,
             after: Snapshot::new(summary.end_lsn),
-            database: database.map(|row| row.get_name()).unwrap_or_default(),
+            database,
             changes,
             creates_or_drops_table,
             has_other_changes,
@@ -129,7 +123,30 @@ impl<'a> Describer<'a> {
         for finding in self.list_findings().await? {
             events.push(self.build_event(finding).await?);
         }
+        let mut changes = Vec::new();
+        for &change in &self.summary.large_changes {
+            let path = self.catalogs.find_file_path(&self.before, change.relation);
+            changes.extend(path.await?.map(|path| (change, path)));
+        }
+        // Ingest cannot tell the rows of a TOAST table from others.
+        for changes in changes.chunk_by(|left, right| left.0.operation == right.0.operation) {
+            if changes.iter().map(|it| it.0.row_count).sum::<u64>() >= LARGE_ROW_COUNT_MIN {
+                events.extend(describe_row_changes(
+                    &self.build_template(),
+                    changes.to_vec(),
+                ));
+            }
+        }
         Ok(events)
+    }
+
+    fn build_template(&self) -> Event {
+        Event {
+            commit_time: self.summary.time,
+            lsn: self.summary.end_lsn,
+            database: self.database.clone(),
+            ..Event::default()
+        }
     }
 
     async fn list_findings(&self) -> Result<Vec<Finding>> {
@@ -142,6 +159,7 @@ impl<'a> Describer<'a> {
                 }
                 Catalog::Procedure => describe_object("function", change),
                 Catalog::Database => describe_object("database", change),
+                Catalog::DatabaseSetting => self.describe_setting(oid).await?,
                 _ => None,
             });
         }
@@ -166,23 +184,6 @@ impl<'a> Describer<'a> {
         }
         if self.has_other_changes {
             findings.push(Finding::new("alter_schema", None, None));
-        }
-        for change in &self.summary.large_changes {
-            let kind = match change.operation {
-                RowOperation::Delete => "delete",
-                RowOperation::Update => "update",
-            };
-            if let Some(relation) = self
-                .find_relation_by_file(change.relation.file_number)
-                .await?
-                && relation.get_oid() >= FIRST_USER_OID
-                && relation.get_relation_type().is_some()
-            {
-                findings.push(Finding {
-                    row_count: Some(change.row_count),
-                    ..Finding::new(kind, Some(relation), None)
-                });
-            }
         }
         Ok(findings)
     }
@@ -209,12 +210,14 @@ impl<'a> Describer<'a> {
         Ok(row.filter(|row| !row.is_temporary() && row.get_rewritten_relation().is_none()))
     }
 
-    /// Returns `None` for a file that the transaction itself created.
-    async fn find_relation_by_file(&self, file_number: u32) -> Result<Option<Arc<CatalogRow>>> {
-        let id = (self.summary.database, Catalog::Class);
-        self.catalogs
-            .find_row(&self.before, id, RowKey::FileNumber(file_number))
-            .await
+    /// Omits the settings that go away with their database.
+    async fn describe_setting(&self, database: u32) -> Result<Option<Finding>> {
+        if self.changes.contains_key(&(Catalog::Database, database, 0)) {
+            return Ok(None);
+        }
+        let name = self.catalogs.find_database_name(&self.before, database);
+        let name = quote_identifier(&name.await?);
+        Ok(Some(Finding::new("alter_database", None, Some(name))))
     }
 
     async fn describe_relation(&self, oid: u32, change: &RowChange) -> Result<Option<Finding>> {
@@ -232,10 +235,13 @@ impl<'a> Describer<'a> {
                 if (old.get_name(), old.get_namespace())
                     != (new.get_name(), new.get_namespace()) =>
             {
-                let (schema, name) = self.get_qualified_name(old).await?;
+                let name = self
+                    .catalogs
+                    .find_name(&self.before, self.summary.database, old)
+                    .await?;
                 (
                     format!("rename_{object_type}"),
-                    Some(format!("from {}", quote_name(&schema, &name))),
+                    Some(format!("from {name}")),
                 )
             }
             (Some(old), Some(new))
@@ -285,7 +291,7 @@ impl<'a> Describer<'a> {
             .catalogs
             .find_latest_row(snapshot, id, index.get_oid())
             .await?;
-        let Some(table_oid) = definition.map(|row| row.get_indexed_table()) else {
+        let Some(table_oid) = definition.map(|row| row.get_parent_oid()) else {
             return Ok(None);
         };
         if self.is_created_or_dropped(table_oid)
@@ -326,46 +332,28 @@ impl<'a> Describer<'a> {
         Ok(table.map(|table| Finding::new(kind, Some(table), Some(detail))))
     }
 
-    async fn get_qualified_name(&self, row: &CatalogRow) -> Result<(String, String)> {
-        let id = (self.summary.database, Catalog::Namespace);
-        let schema = match self
-            .catalogs
-            .find_latest_row(&self.before, id, row.get_namespace())
-            .await?
-        {
-            None => {
-                self.catalogs
-                    .find_row(&self.after, id, RowKey::Oid(row.get_namespace()))
-                    .await?
-            }
-            schema => schema,
-        };
-        Ok((
-            schema.map(|schema| schema.get_name()).unwrap_or_default(),
-            row.get_name(),
-        ))
-    }
-
     async fn build_event(&self, finding: Finding) -> Result<DescribedEvent> {
         let mut tables = Vec::new();
         if let Some(relation) = &finding.relation {
-            tables.push(self.get_qualified_name(relation).await?);
-            if let Some(RowChange { old: Some(old), .. }) =
-                self.changes.get(&(Catalog::Class, relation.get_oid(), 0))
-            {
-                tables.push(self.get_qualified_name(old).await?);
+            let versions = match self.changes.get(&(Catalog::Class, relation.get_oid(), 0)) {
+                Some(change) => [change.new.as_ref(), change.old.as_ref()],
+                None => [None, Some(relation)],
+            };
+            for (snapshot, row) in [&self.after, &self.before].into_iter().zip(versions) {
+                if let Some(row) = row {
+                    let path = self
+                        .catalogs
+                        .find_path(snapshot, self.summary.database, row);
+                    tables.extend(path.await?);
+                }
             }
         }
         let event = Event {
-            commit_time: self.summary.time,
-            lsn: self.summary.end_lsn,
-            database: self.database.clone(),
             kind: finding.kind,
-            table: tables
-                .first()
-                .map(|(schema, name)| quote_name(schema, name)),
+            table: tables.first().map(ToString::to_string),
             detail: finding.detail,
             row_count: finding.row_count,
+            ..self.build_template()
         };
         Ok(DescribedEvent { event, tables })
     }
@@ -382,38 +370,4 @@ fn describe_object(object_type: &str, change: &RowChange) -> Option<Finding> {
         None,
         Some(quote_identifier(&row.get_name())),
     ))
-}
-
-fn quote_identifier(name: &str) -> String {
-    let is_plain = !name.starts_with(|character: char| character.is_ascii_digit())
-        && name
-            .bytes()
-            .all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'));
-    match is_plain {
-        true => name.to_owned(),
-        false => add_quotes(name),
-    }
-}
-
-fn add_quotes(name: &str) -> String {
-    format!("\"{}\"", name.replace('"', "\"\""))
-}
-
-fn quote_name(schema: &str, name: &str) -> String {
-    format!("{}.{}", quote_identifier(schema), quote_identifier(name))
-}
-
-impl DescribedEvent {
-    /// Accepts a name with or without its schema, quoted or not, in any letter case.
-    pub fn concerns_table(&self, table: &str) -> bool {
-        let list_spellings = |name: &str| [name.to_owned(), add_quotes(name)];
-        self.tables.iter().any(|(schema, name)| {
-            let prefixes = list_spellings(schema).map(|schema| schema + ".");
-            prefixes.into_iter().chain([String::new()]).any(|prefix| {
-                list_spellings(name)
-                    .iter()
-                    .any(|name| format!("{prefix}{name}").eq_ignore_ascii_case(table.trim()))
-            })
-        })
-    }
 }

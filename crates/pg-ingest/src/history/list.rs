@@ -2,14 +2,20 @@
 
 use super::catalogs::{HeadCatalogs, PageSource};
 use super::describe::Describer;
+use super::migrations::group_migrations;
+use super::names::matches_filter;
+use super::row_events::{describe_bursts, list_commits, read_bursts};
 use super::summary::CommitSummary;
 use super::{SUMMARIES, SUMMARY_INDEX, decode_entries, get_second};
+use crate::changes::ChangeIndex;
 use crate::commit_index::COMMIT_REORDERING_MAX;
-use crate::{BranchReader, Result};
+use crate::{BranchReader, LogSource, Result};
 use futures::future::try_join_all;
 use rpc::history::{EventFilter, EventPage};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use types::{Key, Lsn, Timestamp};
+use types::{Lsn, Timestamp};
 
 const SECONDS_PER_READ: usize = 512;
 const COMMITS_IN_FLIGHT: usize = 1024;
@@ -19,6 +25,17 @@ const COMMIT_COUNT_MAX: usize = 20_000;
 const LATER_KEY_COUNT_MAX: usize = 8192;
 const LATER_SECONDS_MAX: u64 = 366 * 86_400;
 
+/// Sorts `page`, and ends it at the first change of the commit time after `event_count_max` events.
+pub(super) fn truncate_page(page: &mut EventPage, event_count_max: usize) {
+    let events = &mut page.events;
+    events.sort_by_key(|event| Reverse((event.commit_time, event.lsn)));
+    let mut indexes = event_count_max.max(1)..events.len();
+    if let Some(index) = indexes.find(|&it| events[it].commit_time < events[it - 1].commit_time) {
+        page.next_until = Some(events[index].commit_time);
+        events.truncate(index);
+    }
+}
+
 impl BranchReader {
     /// Lists the lineage's events up to the ingested position `lsn`. Only shard 0 can answer.
     pub async fn list_events(
@@ -26,6 +43,38 @@ impl BranchReader {
         filter: &EventFilter,
         lsn: Lsn,
         pages: &dyn PageSource,
+        log: &dyn LogSource,
+    ) -> Result<EventPage> {
+        if filter.until < filter.since {
+            return Ok(EventPage::default());
+        }
+        let index = ChangeIndex::new(self, log, lsn);
+        let catalogs = &HeadCatalogs::new(self, pages, lsn);
+        if filter.lists_all_commits {
+            return list_commits(index, catalogs, filter).await;
+        }
+        let mut databases = BTreeMap::new();
+        let (mut page, mut bursts) = tokio::try_join!(
+            self.describe_summaries(filter, lsn, catalogs, &mut databases),
+            read_bursts(index, filter)
+        )?;
+        bursts.retain(|burst| Some(burst.run.min_time) > page.next_until);
+        let (burst_events, ()) = tokio::try_join!(
+            describe_bursts(catalogs, filter, &bursts),
+            group_migrations(index, catalogs, &databases, &mut page.events)
+        )?;
+        page.events.extend(burst_events);
+        truncate_page(&mut page, filter.event_count_max);
+        Ok(page)
+    }
+
+    /// Adds the database of each described commit to `databases`.
+    async fn describe_summaries(
+        &self,
+        filter: &EventFilter,
+        lsn: Lsn,
+        catalogs: &HeadCatalogs<'_>,
+        databases: &mut BTreeMap<Lsn, u32>,
     ) -> Result<EventPage> {
         let (first, last) = (
             get_second(filter.since),
@@ -33,25 +82,26 @@ impl BranchReader {
         );
         let head_second = get_second(self.get_ingested_point().await?.max_commit_time);
         let index_end = head_second.clamp(last, last + LATER_SECONDS_MAX);
-        let keys = self.list_summary_keys(first..=index_end, lsn).await?;
-        let (later_keys, keys) =
-            keys.split_at(keys.partition_point(|key| *key > SUMMARIES.build_key(last)));
-        let catalogs = &HeadCatalogs::new(self, pages, lsn);
-        if head_second <= index_end && later_keys.len() <= LATER_KEY_COUNT_MAX {
-            self.read_summaries(later_keys, lsn, catalogs).await?;
+        let seconds = self.list_summary_seconds(first..=index_end, lsn).await?;
+        let (later_seconds, seconds) =
+            seconds.split_at(seconds.partition_point(|second| *second > last));
+        if head_second <= index_end && later_seconds.len() <= LATER_KEY_COUNT_MAX {
+            let summaries = self.read_summaries(later_seconds, lsn).await?;
+            catalogs.lock_relations().add_summaries(&summaries);
         } else {
             catalogs.lock_relations().add_gap(lsn);
         }
-        let group_length = match filter.table {
+        let group_length = match filter.table.as_ref().or(filter.search.as_ref()) {
             Some(_) => COMMITS_IN_FLIGHT,
             None => COMMITS_IN_FLIGHT.min(filter.event_count_max.saturating_add(32)),
         };
         let mut page = EventPage::default();
-        let (mut commit_count, mut oldest_time) = (0, Timestamp::MAX);
-        for keys in keys.chunks(SECONDS_PER_READ) {
-            let mut summaries = self.read_summaries(keys, lsn, catalogs).await?;
+        let mut oldest_time = Timestamp::MAX;
+        for seconds in seconds.chunks(SECONDS_PER_READ) {
+            let mut summaries = self.read_summaries(seconds, lsn).await?;
+            catalogs.lock_relations().add_summaries(&summaries);
             summaries.retain(|summary| (filter.since..=filter.until).contains(&summary.time));
-            summaries.sort_by_key(|summary| std::cmp::Reverse((summary.time, summary.end_lsn)));
+            summaries.sort_by_key(|summary| Reverse((summary.time, summary.end_lsn)));
             for summaries in summaries.chunks(group_length) {
                 let loads: Vec<_> = summaries
                     .iter()
@@ -63,49 +113,45 @@ impl BranchReader {
                     .map(Describer::list_events)
                     .collect();
                 for (summary, mut events) in summaries.iter().zip(try_join_all(lists).await?) {
-                    if let Some(table) = &filter.table {
-                        events.retain(|event| event.concerns_table(table));
-                    }
+                    events.retain(|event| matches_filter(&event.tables, filter));
                     let is_full = page.events.len() >= filter.event_count_max && !events.is_empty();
-                    if (is_full || commit_count >= COMMIT_COUNT_MAX) && summary.time < oldest_time {
+                    if (is_full || databases.len() >= COMMIT_COUNT_MAX)
+                        && summary.time < oldest_time
+                    {
                         page.next_until = Some(summary.time);
                         return Ok(page);
                     }
                     page.events
                         .extend(events.into_iter().map(|described| described.event));
-                    (commit_count, oldest_time) = (commit_count + 1, summary.time);
+                    databases.insert(summary.end_lsn, summary.database);
+                    oldest_time = summary.time;
                 }
             }
         }
         Ok(page)
     }
 
-    /// Returns the keys of those of `seconds` that have summaries, newest first.
-    async fn list_summary_keys(&self, seconds: RangeInclusive<u64>, lsn: Lsn) -> Result<Vec<Key>> {
+    /// Returns those of `seconds` that have summaries, newest first.
+    pub(super) async fn list_summary_seconds(
+        &self,
+        seconds: RangeInclusive<u64>,
+        lsn: Lsn,
+    ) -> Result<Vec<u64>> {
         let index_keys = SUMMARY_INDEX.list_keys(*seconds.start(), *seconds.end());
         let mut entries: Vec<u64> =
             decode_entries(&self.read_values(&index_keys, lsn).await?.concat())?;
         entries.retain(|second| seconds.contains(second));
         entries.dedup();
-        Ok(entries
-            .iter()
-            .rev()
-            .map(|second| SUMMARIES.build_key(*second))
-            .collect())
+        entries.reverse();
+        Ok(entries)
     }
 
-    /// Also adds the summaries to `catalogs`.
-    async fn read_summaries(
+    pub(super) async fn read_summaries(
         &self,
-        keys: &[Key],
+        seconds: &[u64],
         lsn: Lsn,
-        catalogs: &HeadCatalogs<'_>,
     ) -> Result<Vec<CommitSummary>> {
-        let summaries = decode_entries(&self.read_values(keys, lsn).await?.concat())?;
-        let mut relations = catalogs.lock_relations();
-        summaries
-            .iter()
-            .for_each(|summary| relations.add_summary(summary));
-        Ok(summaries)
+        let keys = Vec::from_iter(seconds.iter().map(|second| SUMMARIES.build_key(*second)));
+        decode_entries(&self.read_values(&keys, lsn).await?.concat())
     }
 }

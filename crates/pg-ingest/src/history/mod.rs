@@ -6,18 +6,23 @@
 //! `docs/internals/history.md` has the design.
 
 mod activity;
+mod bursts;
 mod catalog_rows;
 mod catalogs;
 mod describe;
 mod list;
+mod migrations;
+mod names;
 mod recorder;
 mod relation_versions;
+mod row_events;
 mod summary;
+mod thresholds;
 mod transaction;
 
 pub(crate) use activity::merge_activity;
 pub use catalogs::PageSource;
-pub(crate) use recorder::Recorder;
+pub(crate) use recorder::{Recorder, RecorderState};
 pub(crate) use transaction::OpenTransactions;
 
 use crate::key::Kind;
@@ -58,6 +63,8 @@ impl Series {
 /// The seconds in which [`SUMMARIES`] has a value.
 const SUMMARY_INDEX: Series = Series::new(Kind::History, 0, 4 * 3600);
 const SUMMARIES: Series = Series::new(Kind::History, 1, 1);
+/// By the second in which a burst starts.
+const BURSTS: Series = Series::new(Kind::History, 2, 4 * 3600);
 const ACTIVITY_BY_SECOND: Series = Series::new(Kind::Activity, 0, 300);
 const ACTIVITY_BY_MINUTE: Series = Series::new(Kind::Activity, 1, 4 * 3600);
 
@@ -73,17 +80,27 @@ fn get_second_start(second: u64) -> Timestamp {
 
 /// Deletes the keys whose span ends before `time`.
 pub(crate) fn expire_history(time: Timestamp, lsn: Lsn, batch: &mut Batch) {
-    for series in [
-        SUMMARY_INDEX,
-        SUMMARIES,
-        ACTIVITY_BY_SECOND,
-        ACTIVITY_BY_MINUTE,
+    let second = get_second(time);
+    for (series, second) in [
+        (SUMMARY_INDEX, second),
+        (SUMMARIES, second),
+        (BURSTS, second.saturating_sub(bursts::BURST_SECONDS_MAX)),
+        (ACTIVITY_BY_SECOND, second),
+        (ACTIVITY_BY_MINUTE, second),
     ] {
-        let (first_key, retained_key) = (series.build_key(0), series.build_key(get_second(time)));
+        let (first_key, retained_key) = (series.build_key(0), series.build_key(second));
         if first_key < retained_key {
             batch.delete_range(first_key..=Key(retained_key.0 - 1), lsn);
         }
     }
+}
+
+/// Returns the image of a key of [`Kind::History`], given the concatenation of its versions.
+pub(crate) fn merge_history(key: Key, value: Vec<u8>) -> Result<Vec<u8>> {
+    if key >= BURSTS.build_key(0) {
+        return bursts::merge_bursts(&value);
+    }
+    Ok(value)
 }
 
 fn encode_entry(entry: &impl Serialize, output: &mut Vec<u8>) {

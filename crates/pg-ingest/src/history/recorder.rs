@@ -1,11 +1,13 @@
 //! Watches the records that shard 0 ingests, and stores activity and notable commits. No I/O.
 
 use super::activity::push_activity;
-use super::catalog_rows::{Catalog, FIRST_USER_OID};
+use super::bursts::{BurstDetector, CommitRun};
+use super::catalog_rows::{Catalog, FIRST_USER_OID, LARGE_OBJECTS_OID};
 use super::summary::{
     ALL_RELATIONS, CatalogRowChange, CommitSummary, LargeChange, RowOperation, RowPosition,
 };
-use super::transaction::{CatalogChanges, OpenTransactions, TransactionChanges, read_inserted_row};
+use super::thresholds::{LARGE_ROW_COUNT_MIN, Thresholds, iter_changes};
+use super::transaction::{CatalogChanges, OpenTransactions, read_inserted_row};
 use super::{SUMMARIES, SUMMARY_INDEX, encode_entry, get_second};
 use crate::databases::Databases;
 use crate::directory::Directory;
@@ -17,17 +19,8 @@ use pg_wal::{Record, layout};
 use rpc::changes::{Change, Operation};
 use rpc::history::WriteCounts;
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::ops::RangeInclusive;
-use types::{Fork, LogPoint, Lsn, RelationId};
-
-/// A change is large at one row per this many blocks of the table, within `LARGE_ROW_COUNTS`.
-const BLOCKS_PER_LARGE_ROW: u32 = 4;
-const LARGE_ROW_COUNTS: RangeInclusive<u64> = 10..=1000;
-
-/// After this many large changes of one table in one period, such changes are routine there: only
-/// one that is twice as large as all of them is recorded.
-const ROUTINE_CHANGE_COUNT: u32 = 10;
-const ROUTINE_PERIOD_SECONDS: u64 = 3600;
+use serde::{Deserialize, Serialize};
+use types::{LogPoint, Lsn, RelationId};
 
 const SUBTRANSACTION_ASSIGNMENT: u8 = pg_abi::XLOG_XACT_ASSIGNMENT as u8;
 const TEMPORARY_ROW_COUNT_MAX: usize = 1 << 20;
@@ -39,18 +32,30 @@ const NAMESPACE_CACHE: u8 = pg_abi::NAMESPACEOID as u8;
 const STATISTICS_CACHE: u8 = pg_abi::STATRELATTINH as u8;
 const TYPE_CACHE: u8 = pg_abi::TYPEOID as u8;
 
-/// Only `open` must survive a restart. Without the other fields, more summaries are stored.
+/// What the ingest checkpoint keeps of a [`Recorder`].
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct RecorderState {
+    open: OpenTransactions,
+    bursts: BurstDetector,
+}
+
+impl From<OpenTransactions> for RecorderState {
+    fn from(open: OpenTransactions) -> Self {
+        let bursts = BurstDetector::default();
+        Self { open, bursts }
+    }
+}
+
+/// Only `state` must survive a restart. Without the other fields, more summaries are stored.
 #[derive(Default)]
 pub(crate) struct Recorder {
-    open: OpenTransactions,
+    pub state: RecorderState,
     /// The tracked catalogs' files, according to the relation maps.
     catalog_files: FxHashMap<RelationId, Catalog>,
     /// The rows of `pg_class` that describe temporary relations, with their OIDs.
     temporary_rows: FxHashMap<RowPosition, u32>,
     temporary_relations: FxHashSet<u32>,
-    period: u64,
-    /// The number of recorded changes in `period`, and the largest row count among them.
-    period_changes: FxHashMap<(RelationId, RowOperation), (u32, u64)>,
+    thresholds: Thresholds,
     /// The activity that is not in a batch yet, all in `second`. It ends at `commit_lsn`.
     counts: WriteCounts,
     second: u64,
@@ -59,23 +64,20 @@ pub(crate) struct Recorder {
 }
 
 impl Recorder {
-    pub fn new(open: OpenTransactions, databases: &Databases) -> Self {
+    pub fn new(state: RecorderState, databases: &Databases) -> Self {
         let mut recorder = Self {
-            open,
+            state,
             ..Self::default()
         };
         recorder.update_catalog_files(databases);
         recorder
     }
 
-    pub fn get_open_transactions(&self) -> &OpenTransactions {
-        &self.open
-    }
-
     /// Must be called after each change of a relation map. `point` is the end of its record.
     pub fn apply_relation_maps(&mut self, databases: &Databases, point: LogPoint) {
         self.update_catalog_files(databases);
         let catalogs = self
+            .state
             .open
             .0
             .values_mut()
@@ -111,9 +113,11 @@ impl Recorder {
             if let Some(&catalog) = self.catalog_files.get(&change.relation) {
                 return self.add_catalog_change(record, change, catalog);
             }
-            let changes = self.open.0.entry(record.xid).or_default();
-            if change.relation.file_number >= FIRST_USER_OID
-                && let Some(counts) = changes.get_counts(change.relation)
+            let changes = self.state.open.0.entry(record.xid).or_default();
+            if matches!(
+                change.relation.file_number,
+                LARGE_OBJECTS_OID | FIRST_USER_OID..
+            ) && let Some(counts) = changes.get_counts(change.relation)
             {
                 change.count_rows(counts);
             }
@@ -123,6 +127,7 @@ impl Recorder {
     #[cold]
     fn add_catalog_change(&mut self, record: &Record, change: Change, catalog: Catalog) {
         let changes = self
+            .state
             .open
             .0
             .entry(record.xid)
@@ -186,13 +191,13 @@ impl Recorder {
     /// `record` is a transaction record that is neither a commit nor an abort.
     pub fn add_assignment_record(&mut self, record: &Record) {
         if record.info == SUBTRANSACTION_ASSIGNMENT {
-            self.open.merge_assigned_subtransactions(record);
+            self.state.open.merge_assigned_subtransactions(record);
         }
     }
 
     /// No transaction or temporary relation survives a shutdown checkpoint.
     pub fn discard_open_transactions(&mut self) {
-        self.open.0.clear();
+        self.state.open.0.clear();
         self.temporary_rows.clear();
         self.temporary_relations.clear();
     }
@@ -206,7 +211,9 @@ impl Recorder {
         directory: &Directory,
         batch: &mut Batch,
     ) {
-        let parts = end.iter_xids().filter_map(|xid| self.open.0.remove(&xid));
+        let parts = end
+            .iter_xids()
+            .filter_map(|xid| self.state.open.0.remove(&xid));
         let changes = parts.reduce(|mut changes, part| {
             changes.add_subtransaction(part);
             changes
@@ -218,6 +225,7 @@ impl Recorder {
         let second = get_second(point.max_commit_time.max(end.time));
         if second != self.second {
             self.finish_batch(batch);
+            self.state.bursts.evict_trackers(second);
             self.second = second;
         }
         self.commit_lsn = point.lsn;
@@ -225,19 +233,41 @@ impl Recorder {
         let Some(changes) = changes else {
             return;
         };
-        let mut is_notable = !end.invalidations.is_empty();
-        for (_, counts) in &changes.relations {
-            self.counts += *counts;
-            is_notable |=
-                counts.updated_row_count.max(counts.deleted_row_count) >= *LARGE_ROW_COUNTS.start();
+        let (relations, mut total) = (&changes.relations[..], WriteCounts::default());
+        relations.iter().for_each(|(_, counts)| total += *counts);
+        self.counts += total;
+        let mut listed = Vec::new();
+        if total.updated_row_count.max(total.deleted_row_count) >= LARGE_ROW_COUNT_MIN {
+            listed = self.thresholds.select_changes(relations, second, directory);
         }
-        if is_notable {
-            self.store_summary(changes, end, point, directory, batch);
+        // An application's ordinary transactions also update rows, but they write several tables.
+        let is_lone_update = relations.len() == 1 && total.inserted_row_count == 0;
+        if total.deleted_row_count > 0 || is_lone_update {
+            let updates = iter_changes(relations, RowOperation::Update).filter(|_| is_lone_update);
+            let tracked = iter_changes(relations, RowOperation::Delete).chain(updates);
+            let commit = CommitRun::new(second, end.time, point.lsn);
+            self.thresholds.track_bursts(
+                &mut self.state.bursts,
+                tracked,
+                &listed,
+                commit,
+                directory,
+            );
+        }
+        if !(listed.is_empty() && end.invalidations.is_empty()) {
+            self.store_summary(
+                listed,
+                *changes.catalogs.unwrap_or_default(),
+                end,
+                point,
+                batch,
+            );
         }
     }
 
-    /// Adds the pending activity to `batch`.
+    /// Adds the pending activity and bursts to `batch`.
     pub fn finish_batch(&mut self, batch: &mut Batch) {
+        self.state.bursts.push_bursts(self.commit_lsn, batch);
         if self.counts.commit_count > 0 {
             push_activity(
                 self.second,
@@ -250,41 +280,23 @@ impl Recorder {
 
     fn store_summary(
         &mut self,
-        changes: TransactionChanges,
+        large_changes: Vec<LargeChange>,
+        catalogs: CatalogChanges,
         end: &TransactionEnd,
         point: LogPoint,
-        directory: &Directory,
         batch: &mut Batch,
     ) {
         let mut summary = CommitSummary {
             time: end.time,
             start_lsn: layout::get_boundary_before(point.last_record_lsn),
             end_lsn: point.lsn,
-            database: end.database,
+            database: large_changes
+                .last()
+                .map_or(end.database, |it| it.relation.database),
+            large_changes,
             ..CommitSummary::default()
         };
-        for (relation, counts) in changes.relations {
-            let block_count = directory
-                .get_block_count((relation, Fork::Main))
-                .unwrap_or(0);
-            let threshold = u64::from(block_count / BLOCKS_PER_LARGE_ROW)
-                .clamp(*LARGE_ROW_COUNTS.start(), *LARGE_ROW_COUNTS.end());
-            for (operation, row_count) in [
-                (RowOperation::Delete, counts.deleted_row_count),
-                (RowOperation::Update, counts.updated_row_count),
-            ] {
-                let change = LargeChange {
-                    relation,
-                    operation,
-                    row_count,
-                };
-                if row_count >= threshold && self.admit_change(change) {
-                    summary.database = relation.database;
-                    summary.large_changes.push(change);
-                }
-            }
-        }
-        self.add_schema_changes(&mut summary, *changes.catalogs.unwrap_or_default(), end);
+        self.add_schema_changes(&mut summary, catalogs, end);
         if summary.large_changes.is_empty()
             && summary.catalog_rows.is_empty()
             && summary.altered_relations.is_empty()
@@ -301,25 +313,6 @@ impl Recorder {
                 encode_entry(&second, output)
             });
         }
-    }
-
-    /// Returns false for a change that is routine in its table.
-    fn admit_change(&mut self, change: LargeChange) -> bool {
-        let period = self.second / ROUTINE_PERIOD_SECONDS;
-        if std::mem::replace(&mut self.period, period) != period {
-            self.period_changes.clear();
-        }
-        let (change_count, row_count_max) = self
-            .period_changes
-            .entry((change.relation, change.operation))
-            .or_default();
-        let is_unusual =
-            *change_count < ROUTINE_CHANGE_COUNT || change.row_count >= 2 * *row_count_max;
-        if is_unusual {
-            *change_count += 1;
-            *row_count_max = change.row_count.max(*row_count_max);
-        }
-        is_unusual
     }
 
     /// The commit record lists the relations and catalog caches that other sessions must reload.

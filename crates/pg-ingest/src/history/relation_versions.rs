@@ -21,10 +21,12 @@ pub(super) struct RelationVersions {
 }
 
 impl RelationVersions {
-    pub fn add_summary(&mut self, summary: &CommitSummary) {
-        let oids = summary.altered_relations.iter();
-        self.changes
-            .extend(oids.map(|oid| (*oid, summary.start_lsn)));
+    pub fn add_summaries(&mut self, summaries: &[CommitSummary]) {
+        for summary in summaries {
+            let oids = summary.altered_relations.iter();
+            self.changes
+                .extend(oids.map(|oid| (*oid, summary.start_lsn)));
+        }
     }
 
     /// Notes that summaries before `lsn` are missing, so that rows known there answer only there.

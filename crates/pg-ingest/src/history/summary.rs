@@ -27,10 +27,31 @@ pub(super) struct CommitSummary {
     pub has_other_changes: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+impl CommitSummary {
+    /// Returns true if all of `catalog_rows` are updates of `pg_class`, as in a truncation.
+    pub fn has_only_relation_updates(&self) -> bool {
+        let rows = &self.catalog_rows;
+        !rows.is_empty()
+            && rows.iter().all(|row| row.catalog == Catalog::Class)
+            && rows.iter().filter(|row| row.is_added).count() * 2 == rows.len()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) enum RowOperation {
     Update,
     Delete,
+}
+
+impl RowOperation {
+    pub const ALL: [Self; 2] = [Self::Delete, Self::Update];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Update => "update",
+            Self::Delete => "delete",
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

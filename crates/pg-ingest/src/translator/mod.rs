@@ -7,7 +7,7 @@ use crate::changes::SegmentWriter;
 use crate::cursor::Cursor;
 use crate::databases::Databases;
 use crate::directory::{Directory, ForkId};
-use crate::history::{OpenTransactions, Recorder};
+use crate::history::{Recorder, RecorderState};
 use crate::record_index::ChunkWriter;
 use crate::records::{STORAGE_CREATE, check_consumed, check_tablespace, read_relation};
 use crate::slru::SlruWriter;
@@ -53,10 +53,10 @@ impl Translator {
         cursor: Cursor,
         directory: Directory,
         databases: Databases,
-        open: OpenTransactions,
+        history: RecorderState,
     ) -> Self {
         Self {
-            history: (shard.index == 0).then(|| Recorder::new(open, &databases)),
+            history: (shard.index == 0).then(|| Recorder::new(history, &databases)),
             shard,
             cursor,
             directory,

@@ -1,10 +1,11 @@
 //! The history of real workloads, against what their statements did.
 
+use crate::changes::IndexedLineage;
 use crate::harness::{Recording, Storage, TestBranch};
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, join_all};
 use pg_ingest::PageSource;
-use rpc::history::{Event, EventFilter, EventPage, WriteCounts};
+use rpc::history::{Event, EventFilter, EventGroup, EventPage, WriteCounts};
 use std::time::Duration;
 use stock_postgres::StockPostgres;
 use types::{FileId, Lsn, Timestamp};
@@ -29,6 +30,7 @@ impl PageSource for TestBranch {
 
 struct History {
     branch: TestBranch,
+    lineage: IndexedLineage,
     end_lsn: Lsn,
     filter: EventFilter,
     _storage: Storage,
@@ -54,10 +56,13 @@ impl History {
             since,
             until,
             table: None,
+            search: None,
+            lists_all_commits: false,
             event_count_max: 1000,
         };
         Self {
             branch,
+            lineage: IndexedLineage(vec![recording.start]),
             end_lsn,
             filter,
             _storage: storage,
@@ -67,7 +72,7 @@ impl History {
     async fn list_events(&self, filter: &EventFilter) -> EventPage {
         self.branch
             .get_reader()
-            .list_events(filter, self.end_lsn, &self.branch)
+            .list_events(filter, self.end_lsn, &self.branch, &self.lineage)
             .await
             .unwrap()
     }
@@ -87,12 +92,20 @@ impl History {
 fn format_event(event: Event) -> String {
     let row_count = event.row_count.map(|count| count.to_string());
     let database = Some(event.database).filter(|name| name != "postgres");
+    let group = event.group.map(|group| match group {
+        EventGroup::Burst { commit_count, .. } => format!("burst={commit_count}"),
+        EventGroup::Migration { commits, .. } => {
+            let index = commits.iter().position(|lsn| *lsn == event.lsn).unwrap();
+            format!("migration={}/{}", index + 1, commits.len())
+        }
+    });
     let fields = [
         database,
         Some(event.kind),
         event.table,
         event.detail,
         row_count,
+        group,
     ];
     fields.into_iter().flatten().collect::<Vec<_>>().join(" ")
 }
@@ -262,8 +275,105 @@ async fn omits_routine_changes_but_not_a_larger_one() {
         "CREATE TABLE t AS SELECT generate_series(1, 500) id; {routine} UPDATE t SET id = 0"
     );
     let history = History::record(&script, usize::MAX).await;
-    let events = history.format_events(None).await;
+    let mut events = history.format_events(None).await;
+    let bursts = Vec::from_iter(events.extract_if(.., |event| event.contains("burst")));
+    assert_eq!(bursts, ["update public.t 5500 burst=51"]);
     // A new clock hour during the test admits ten more.
     assert!((12..=22).contains(&events.len()), "{events:?}");
     assert_eq!(events.last().unwrap(), "update public.t 500");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shows_cascades_partitions_large_objects_and_databases() {
+    let history = check_steps(&[
+        ("CREATE TABLE customers (id int PRIMARY KEY, logo text);", &["create_table public.customers"]),
+        ("CREATE TABLE invoices (id int REFERENCES customers ON DELETE CASCADE, body text);", &["create_table public.invoices"]),
+        ("INSERT INTO customers SELECT generate_series(0, 399);", &[]),
+        ("INSERT INTO invoices SELECT i % 400, repeat('x', 1000) FROM generate_series(1, 4800) i;", &[]),
+        ("DELETE FROM customers WHERE id = 7;", &["delete public.invoices 12", "delete public.customers 1"]),
+        ("INSERT INTO customers SELECT 400, string_agg(md5(i::text), '') FROM generate_series(1, 9000) i;", &[]),
+        ("DELETE FROM customers WHERE id = 400;", &[]),
+        ("SELECT lo_from_bytea(0, 'x') FROM generate_series(1, 200);", &[]),
+        ("SELECT lo_unlink(oid) FROM pg_largeobject_metadata;", &["delete pg_catalog.pg_largeobject 200"]),
+        ("CREATE TABLE logs (id int) PARTITION BY RANGE (id);", &["create_table public.logs"]),
+        ("CREATE TABLE low PARTITION OF logs FOR VALUES FROM (0) TO (8);", &["create_table public.low"]),
+        ("CREATE TABLE high PARTITION OF logs DEFAULT PARTITION BY RANGE (id);", &["create_table public.high"]),
+        ("CREATE TABLE leaf PARTITION OF high DEFAULT;", &["create_table public.leaf"]),
+        ("INSERT INTO logs SELECT generate_series(0, 49);", &[]),
+        ("UPDATE logs SET id = id WHERE id < 16;", &["update public.logs in 2 partitions 16"]),
+        ("DELETE FROM logs WHERE id >= 30;", &["delete public.logs in public.leaf 20"]),
+        ("TRUNCATE leaf;", &["truncate public.leaf"]),
+        ("DROP TABLE low;", &["drop_table public.low"]),
+        ("ALTER DATABASE postgres SET work_mem = '1MB';", &["alter_database postgres"]),
+        ("ALTER DATABASE postgres CONNECTION LIMIT 5;", &["alter_database postgres"]),
+    ])
+    .await;
+    assert_eq!(history.format_events(Some("logs")).await.len(), 8);
+    assert_eq!(history.format_events(Some("high")).await.len(), 5);
+    for (search, expected) in [(" VOICE", 2), ("public.\"cust", 2), ("missing", 0)] {
+        let filter = EventFilter {
+            search: Some(search.into()),
+            ..history.filter.clone()
+        };
+        assert_eq!(history.list_events(&filter).await.events.len(), expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shows_a_burst_as_one_event_or_as_all_of_its_commits() {
+    let history = check_steps(&[
+        (
+            "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 3000);",
+            &["create_table public.t"],
+        ),
+        (
+            "DO $$ BEGIN FOR i IN 1..3000 LOOP
+               DELETE FROM t WHERE id = i; PERFORM pg_switch_wal() WHERE i = 1500; COMMIT;
+             END LOOP; END $$;",
+            &["delete public.t 3000 burst=3000"],
+        ),
+        ("DROP TABLE t;", &["drop_table public.t"]),
+    ])
+    .await;
+    let mut filter = EventFilter {
+        table: Some("t".into()),
+        lists_all_commits: true,
+        event_count_max: 700,
+        ..history.filter.clone()
+    };
+    let (mut events, mut next_until) = (Vec::new(), Some(filter.until));
+    while let Some(until) = next_until {
+        filter.until = until;
+        let page = history.list_events(&filter).await;
+        assert!(page.events.len() <= 700);
+        events.extend(page.events);
+        next_until = page.next_until;
+    }
+    assert!(events.is_sorted_by(|left, right| left.lsn > right.lsn));
+    let events = Vec::from_iter(events.into_iter().map(format_event));
+    assert_eq!(events, ["delete public.t 1"; 3000]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn groups_the_commits_of_a_migration_with_its_bookkeeping() {
+    check_steps(&[
+        ("CREATE TABLE schema_migrations (version int PRIMARY KEY);", &["create_table public.schema_migrations"]),
+        ("CREATE TABLE t AS SELECT generate_series(1, 20) id; SELECT pg_sleep(2.1);", &["create_table public.t"]),
+        // The row follows the work.
+        ("ALTER TABLE t ADD a int;", &["add_column public.t a migration=1/3"]),
+        ("UPDATE t SET a = 1;", &["update public.t 20 migration=2/3"]),
+        ("INSERT INTO schema_migrations VALUES (1);", &[]),
+        ("BEGIN; ALTER TABLE t ADD b int; INSERT INTO schema_migrations VALUES (2); COMMIT;", &["add_column public.t b"]),
+        // The row precedes the work, and is updated twice.
+        ("INSERT INTO schema_migrations VALUES (3);", &[]),
+        ("ALTER TABLE t DROP a;", &["drop_column public.t a migration=2/4"]),
+        ("UPDATE schema_migrations SET version = version; UPDATE schema_migrations SET version = version;", &[]),
+        ("SELECT pg_sleep(2.1); ALTER TABLE t DROP b;", &["drop_column public.t b"]),
+        // The table is emptied and written before and after the work.
+        ("CREATE TABLE migrations (is_dirty bool); SELECT pg_sleep(2.1);", &["create_table public.migrations"]),
+        ("BEGIN; TRUNCATE migrations; INSERT INTO migrations VALUES (true); COMMIT;", &["truncate public.migrations migration=1/3"]),
+        ("DROP TABLE t;", &["drop_table public.t migration=2/3"]),
+        ("BEGIN; TRUNCATE migrations; INSERT INTO migrations VALUES (false); COMMIT;", &["truncate public.migrations migration=3/3"]),
+    ])
+    .await;
 }

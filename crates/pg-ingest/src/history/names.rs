@@ -1,0 +1,183 @@
+//! The names of tables at past positions, and the events of row changes in them.
+
+use super::catalog_rows::{Catalog, CatalogRow, FIRST_USER_OID, LARGE_OBJECTS_OID};
+use super::catalogs::{HeadCatalogs, RowKey, Snapshot};
+use super::summary::{LargeChange, RowOperation};
+use crate::Result;
+use crate::databases::GLOBAL_DATABASE;
+use rpc::history::{Event, EventFilter};
+use std::collections::BTreeMap;
+use std::fmt;
+use types::RelationId;
+
+const PARTITION_DEPTH_MAX: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct TableName {
+    schema: String,
+    name: String,
+}
+
+/// The name of a table, and then those of the partitioned tables that contain it.
+pub(super) type TablePath = Vec<TableName>;
+
+/// An event, and the tables whose `--table` selects it.
+pub(super) struct DescribedEvent {
+    pub event: Event,
+    pub tables: Vec<TableName>,
+}
+
+pub(super) fn quote_identifier(name: &str) -> String {
+    let is_plain = !name.starts_with(|character: char| character.is_ascii_digit())
+        && name
+            .bytes()
+            .all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'));
+    if is_plain {
+        name.to_owned()
+    } else {
+        add_quotes(name)
+    }
+}
+
+fn add_quotes(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+impl fmt::Display for TableName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (schema, name) = (quote_identifier(&self.schema), quote_identifier(&self.name));
+        write!(formatter, "{schema}.{name}")
+    }
+}
+
+impl TableName {
+    /// Accepts a name with or without its schema, quoted or not, in any letter case.
+    fn matches_name(&self, text: &str) -> bool {
+        let list_spellings = |name: &str| [name.to_owned(), add_quotes(name)];
+        let prefixes = list_spellings(&self.schema).map(|schema| schema + ".");
+        prefixes.into_iter().chain([String::new()]).any(|prefix| {
+            let mut names = list_spellings(&self.name).into_iter();
+            names.any(|name| format!("{prefix}{name}").eq_ignore_ascii_case(text.trim()))
+        })
+    }
+
+    /// Ignores quotes and letter case.
+    fn contains_text(&self, text: &str) -> bool {
+        let normalize = |text: &str| text.trim().replace('"', "").to_lowercase();
+        normalize(&self.to_string()).contains(&normalize(text))
+    }
+}
+
+/// Returns whether `filter` selects the events of `tables`.
+pub(super) fn matches_filter(tables: &[TableName], filter: &EventFilter) -> bool {
+    let (table, search) = (filter.table.as_ref(), filter.search.as_ref());
+    // Only the service writes there, for its record of applied undos.
+    let is_internal = tables.iter().any(|it| it.schema == "information_schema");
+    !is_internal
+        && table.is_none_or(|text| tables.iter().any(|table| table.matches_name(text)))
+        && search.is_none_or(|text| tables.iter().any(|table| table.contains_text(text)))
+}
+
+impl HeadCatalogs<'_> {
+    pub async fn find_database_name(&self, snapshot: &Snapshot, database: u32) -> Result<String> {
+        let id = (GLOBAL_DATABASE, Catalog::Database);
+        let row = self.find_latest_row(snapshot, id, database).await?;
+        Ok(row.map(|row| row.get_name()).unwrap_or_default())
+    }
+
+    /// `relation` is a row of `pg_class` whose schema exists in `snapshot`.
+    pub async fn find_name(
+        &self,
+        snapshot: &Snapshot,
+        database: u32,
+        relation: &CatalogRow,
+    ) -> Result<TableName> {
+        let id = (database, Catalog::Namespace);
+        let schema = self.find_latest_row(snapshot, id, relation.get_namespace());
+        Ok(TableName {
+            schema: schema.await?.map(|row| row.get_name()).unwrap_or_default(),
+            name: relation.get_name(),
+        })
+    }
+
+    pub async fn find_path(
+        &self,
+        snapshot: &Snapshot,
+        database: u32,
+        relation: &CatalogRow,
+    ) -> Result<TablePath> {
+        let mut path = vec![self.find_name(snapshot, database, relation).await?];
+        let mut partition = relation.is_partition().then(|| relation.get_oid());
+        let find_row =
+            |catalog, oid| self.find_row(snapshot, (database, catalog), RowKey::Oid(oid));
+        while path.len() < PARTITION_DEPTH_MAX
+            && let Some(oid) = partition
+            && let Some(link) = find_row(Catalog::Inheritance, oid).await?
+            && let Some(parent) = find_row(Catalog::Class, link.get_parent_oid()).await?
+        {
+            path.push(self.find_name(snapshot, database, &parent).await?);
+            partition = parent.is_partition().then(|| parent.get_oid());
+        }
+        Ok(path)
+    }
+
+    /// Returns `None` for a TOAST table, a catalog, and a file that is not committed in `snapshot`.
+    pub async fn find_file_path(
+        &self,
+        snapshot: &Snapshot,
+        file: RelationId,
+    ) -> Result<Option<TablePath>> {
+        let (id, key) = (
+            (file.database, Catalog::Class),
+            RowKey::FileNumber(file.file_number),
+        );
+        let Some(relation) = self.find_row(snapshot, id, key).await? else {
+            return Ok(None);
+        };
+        if relation.get_oid() == LARGE_OBJECTS_OID {
+            let (schema, name) = ("pg_catalog".into(), "pg_largeobject".into());
+            return Ok(Some(vec![TableName { schema, name }]));
+        }
+        if relation.get_oid() < FIRST_USER_OID || relation.get_relation_type().is_none() {
+            return Ok(None);
+        }
+        self.find_path(snapshot, file.database, &relation)
+            .await
+            .map(Some)
+    }
+}
+
+/// Returns one event like `template` for each operation and table, with the sum of its partitions.
+pub(super) fn describe_row_changes(
+    template: &Event,
+    changes: impl IntoIterator<Item = (LargeChange, TablePath)>,
+) -> Vec<DescribedEvent> {
+    let mut groups = BTreeMap::<(RowOperation, TableName), (u64, Vec<TablePath>)>::new();
+    for (change, path) in changes {
+        let key = (change.operation, path[path.len() - 1].clone());
+        let (row_count, paths) = groups.entry(key).or_default();
+        *row_count += change.row_count;
+        paths.push(path);
+    }
+    let events = groups
+        .into_iter()
+        .map(|((operation, table), (row_count, mut paths))| {
+            paths.sort();
+            paths.dedup();
+            let event = Event {
+                kind: operation.get_name().into(),
+                table: Some(table.to_string()),
+                detail: match &paths[..] {
+                    [path] => (path.len() > 1).then(|| format!("in {}", path[0])),
+                    _ => Some(format!("in {} partitions", paths.len())),
+                },
+                row_count: Some(row_count),
+                ..template.clone()
+            };
+            let tables = paths.concat();
+            DescribedEvent { event, tables }
+        });
+    let mut events = Vec::from_iter(events);
+    events.sort_by_key(|described| std::cmp::Reverse(described.event.row_count));
+    events
+}
