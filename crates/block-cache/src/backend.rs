@@ -294,6 +294,21 @@ impl Backend {
         }
     }
 
+    /// Yields the file number and block number of each visibility map page of `database`'s logged tables.
+    pub fn iter_visibility_map_blocks(&self, database: u32) -> impl Iterator<Item = (u32, u32)> {
+        let maps = self.cache.iter_files().filter_map(move |(file, name)| {
+            let FileId::Relation(relation, Fork::VisibilityMap) = name.file else {
+                return None;
+            };
+            let is_selected = relation.database == database
+                && name.transient_id.is_none()
+                && !self.retry_on_timeout(|| self.cache.is_unlogged(name));
+            let locate_block = move |index| (relation.file_number, name.get_first_block() + index);
+            is_selected.then(|| (0..self.cache.get_block_count(file)).map(locate_block))
+        });
+        maps.flatten()
+    }
+
     fn log_pinned_page(&self, key: BlockKey, log_page: impl Fn(&Page)) {
         let block = self.lock_block(key);
         let is_pinned = |slot: &&Slot| slot.has_flag(WRITTEN) && slot.get_pin() == Pin::Permanent;

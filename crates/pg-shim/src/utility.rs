@@ -43,6 +43,7 @@ unsafe extern "C" fn process_utility(
         if adds_members {
             service_role::check_members();
         }
+        crate::files::log_copied_visibility_maps((*statement).utilityStmt);
         if copies_sequence {
             sequences::force_sequence_logging();
         }

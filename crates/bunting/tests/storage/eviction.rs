@@ -270,6 +270,9 @@ async fn database_copies_survive_continuous_eviction() {
     let (main, client) = create_tenant(&cluster).await;
     load_table(&client, "", "logged", 8000).await;
     load_table(&client, "UNLOGGED", "unlogged", 500).await;
+    execute_sql(&client, "VACUUM FREEZE logged").await;
+    let extension = "CREATE EXTENSION pg_visibility";
+    execute_sql(&cluster.connect_as_operator(&main).await, extension).await;
     for strategy in ["file_copy", "wal_log"] {
         let sql = format!("CREATE DATABASE {strategy} TEMPLATE app STRATEGY {strategy}");
         execute_sql(&client, &sql).await;
@@ -277,6 +280,16 @@ async fn database_copies_survive_continuous_eviction() {
         check_table(&copy, "logged", 8000).await;
         check_table(&copy, "unlogged", 500).await;
     }
+    cluster.suspend_compute(&main).await;
+    let _client = main.connect_client().await;
+    let mut frozen_counts = Vec::new();
+    for database in ["app", "file_copy", "wal_log"] {
+        let operator = connect_client(&cluster.get_operator_url(&main, database).await).await;
+        let sql = "SELECT all_frozen FROM pg_visibility_map_summary('logged')";
+        frozen_counts.push(query_i64(&operator, sql).await);
+    }
+    assert!(frozen_counts[0] > 0);
+    assert_eq!(frozen_counts, [frozen_counts[0]; 3]);
 }
 
 /// The metapage of a reset index comes from its init fork. `CREATE DATABASE` writes it long before

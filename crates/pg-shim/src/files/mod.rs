@@ -12,11 +12,14 @@ mod free_space;
 mod io;
 mod paths;
 mod status;
+mod visibility_maps;
 
 use crate::symbols::{set_errno, take_inherited_descriptor};
 use block_cache::{Backend, BlockCache, CACHE_FILE_VARIABLE, MEMORY_VARIABLE, SOCKET_VARIABLE};
 use rustix::io::Errno;
 use std::sync::OnceLock;
+
+pub use visibility_maps::log_copied_visibility_maps;
 
 /// PostgreSQL's exit status for a crash, which makes the postmaster stop every process.
 const CRASH_EXIT_STATUS: i32 = 2;
