@@ -11,7 +11,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::configure_tenant;
+use crate::{configure_tenant, wait_for_lock_waiters};
 
 const OBSERVATION_TIME: Duration = Duration::from_secs(2);
 const SCHEMA: &str = "
@@ -122,10 +122,23 @@ async fn held_replies_arrive_once_the_commit_is_durable() {
     let main = create_tables(&cluster, "shop").await;
     let reader = main.connect_client().await;
     let clients = join_all(cases.iter().map(|_| main.connect_client())).await;
+    // These sessions commit before the write and read after it, with no output in between.
+    let barrier = main.connect_client().await;
+    query_text(&barrier, "SELECT pg_advisory_lock(1)").await;
+    let mut reads_after_commit = Vec::new();
+    for start in ["", "BEGIN"] {
+        let sql = format!(
+            "BEGIN; INSERT INTO copies VALUES (0); COMMIT; {start};
+             DO 'BEGIN PERFORM pg_advisory_lock_shared(1); END'; SELECT sum(value) FROM counters"
+        );
+        reads_after_commit.push(start_query(main.connect_client().await, &sql));
+    }
+    wait_for_lock_waiters(&barrier, 2).await;
     let write = "UPDATE counters SET value = 5 WHERE id = 1 AND value = 0";
     let writes = start_contended_writes(&cluster, &main, write).await;
     let is_pending = async || is_hot_row_pending(&reader).await;
     wait_until("the first writer has released its locks", is_pending).await;
+    drop(barrier);
     let mut queries = Vec::new();
     for (client, (sql, _, is_held)) in clients.into_iter().zip(cases) {
         let query = start_query(client, sql);
@@ -136,12 +149,14 @@ async fn held_replies_arrive_once_the_commit_is_durable() {
     for (query, (sql, _, is_held)) in queries.iter().zip(cases) {
         assert_eq!(query.is_finished(), !is_held, "{sql}");
     }
+    assert!(!reads_after_commit.iter().any(JoinHandle::is_finished));
     assert!(!writes.iter().any(JoinHandle::is_finished));
 
     set_log_rate(&cluster, &main, "0").await;
     for (query, (sql, expected, _)) in queries.into_iter().zip(cases) {
         assert_eq!(query.await.unwrap(), expected, "{sql}");
     }
+    assert_eq!(try_join_all(reads_after_commit).await.unwrap(), ["5", "5"]);
     assert_eq!(try_join_all(writes).await.unwrap(), ["", ""]);
 }
 

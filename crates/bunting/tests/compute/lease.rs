@@ -2,9 +2,7 @@
 
 use std::{process::Stdio, time::Duration};
 
-use test_cluster::{
-    Branch, Client, Signal, TestCluster, get_postgres_program, query_i64, wait_until,
-};
+use test_cluster::{Branch, Client, Signal, TestCluster, get_postgres_program};
 use tokio::{
     process::{Child, Command},
     time::sleep,
@@ -55,9 +53,7 @@ async fn start_blocked_sessions(branch: &Branch) -> (Client, Vec<(String, Child)
             sessions.push((format!("{mode} {version} {request}"), session.unwrap()));
         }
     }
-    let count_waiters = "SELECT count(*) FROM pg_locks WHERE NOT granted";
-    let are_blocked = async || query_i64(&holder, count_waiters).await == sessions.len() as i64;
-    wait_until("every session waits for the lock", are_blocked).await;
+    crate::wait_for_lock_waiters(&holder, sessions.len()).await;
     holder
         .batch_execute(&format!("NOTIFY events, '{MARKER}'"))
         .await

@@ -8,7 +8,7 @@ mod lifecycle;
 mod limits;
 mod pending_commits;
 
-use test_cluster::{Branch, Client, TestCluster, try_connect};
+use test_cluster::{Branch, Client, TestCluster, query_i64, try_connect, wait_until};
 
 /// Runs `bunting tenant set`, and restarts the compute so that every setting applies.
 async fn configure_tenant(cluster: &TestCluster, branch: &Branch, arguments: &[&str]) {
@@ -26,6 +26,16 @@ fn create_certificate(cluster: &TestCluster) -> [String; 2] {
     std::fs::write(&certificate, certified.cert.pem()).unwrap();
     std::fs::write(&key, certified.signing_key.serialize_pem()).unwrap();
     [certificate, key]
+}
+
+async fn wait_for_lock_waiters(monitor: &Client, waiter_count: usize) {
+    let sql = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+    let are_blocked = async || query_i64(monitor, sql).await == waiter_count as i64;
+    wait_until(
+        &format!("{waiter_count} sessions wait for a lock"),
+        are_blocked,
+    )
+    .await;
 }
 
 /// Returns the server's message for a statement that must fail.

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rand::{SeedableRng, rngs::StdRng};
-use test_cluster::{Branch, Client, TestCluster, query_i64, query_text, wait_until};
+use test_cluster::{Branch, Client, TestCluster, query_i64, query_text};
 use tokio::{task::JoinHandle, time::sleep};
 
 use crate::early_release::set_log_rate;
@@ -39,13 +39,15 @@ fn read_variable(name: &str) -> Option<usize> {
 }
 
 /// Starts `sql`, and returns once `waiter_count` sessions wait for a lock.
-async fn start_blocked_request(branch: &Branch, monitor: &Client, sql: String, waiter_count: i64) {
+async fn start_blocked_request(
+    branch: &Branch,
+    monitor: &Client,
+    sql: String,
+    waiter_count: usize,
+) {
     let client = branch.connect_client().await;
-    let condition = format!("{sql} waits for a lock");
     tokio::spawn(async move { client.batch_execute(&sql).await });
-    let count_waiters = "SELECT count(*) FROM pg_locks WHERE NOT granted";
-    let is_blocked = async || query_i64(monitor, count_waiters).await == waiter_count;
-    wait_until(&condition, is_blocked).await;
+    crate::wait_for_lock_waiters(monitor, waiter_count).await;
 }
 
 async fn start_case(
