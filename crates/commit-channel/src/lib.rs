@@ -27,6 +27,9 @@ pub const EARLY_RELEASE_VARIABLE: &str = "BUNTING_COMMIT_EARLY_RELEASE";
 /// The directory, relative to the data directory, of the only socket that admits a superuser.
 pub const OPERATOR_SOCKET_DIRECTORY: &str = "operator";
 
+/// The file, relative to the data directory, that holds the owner's SCRAM verifier.
+pub const OWNER_VERIFIER_FILE: &str = "owner_verifier";
+
 #[cfg(test)]
 mod tests;
 

@@ -2,10 +2,10 @@
 
 use crate::{
     log::Lease,
-    postgres::{self, CLIENT_SOCKET_DIRECTORY, DataDirectory, SOCKET_FILE_NAME},
+    postgres::{CLIENT_SOCKET_DIRECTORY, DataDirectory, SOCKET_FILE_NAME},
     verifiers::{OwnerVerifier, VerifierSource},
 };
-use commit_channel::OPERATOR_SOCKET_DIRECTORY;
+use commit_channel::{OPERATOR_SOCKET_DIRECTORY, OWNER_VERIFIER_FILE};
 use compute_storage::ComputeStorage;
 use parking_lot::Mutex;
 use rpc::{
@@ -24,8 +24,6 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use types::ComputeSpec;
 
-/// Bounds the wait of a connection for a password change, which needs a log quorum.
-const VERIFIER_TIMEOUT: Duration = Duration::from_secs(15);
 /// Exceeds the time in which a host that is cut off from the log nodes loses its branches.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -65,7 +63,7 @@ pub struct Endpoint {
     lease: Lease,
     /// Weak, so that a guard that outlives the server does not keep its cache file.
     storage: Weak<ComputeStorage>,
-    /// The verifier that the server is known to have stored.
+    /// The content of `OWNER_VERIFIER_FILE`. Until that exists, the owner cannot log in.
     owner_verifier: tokio::sync::Mutex<Option<String>>,
 }
 
@@ -88,30 +86,20 @@ impl Endpoint {
         }
     }
 
-    /// Makes the owner's password match the compute's latest spec. `must_write` forces a commit.
-    pub async fn apply_owner_verifier(
-        &self,
-        compute: &Compute,
-        must_write: bool,
-    ) -> rpc::Result<()> {
-        let apply = async {
-            let mut stored_verifier = self.owner_verifier.lock().await;
-            let verifier = &compute.get_owner_verifier().await;
-            if stored_verifier.as_ref() != Some(verifier) {
-                *stored_verifier = None;
-                let socket_directory = self
-                    .directory
-                    .get_short_path()
-                    .join(OPERATOR_SOCKET_DIRECTORY);
-                postgres::set_owner_verifier(&socket_directory, verifier, must_write).await?;
-                *stored_verifier = Some(verifier.clone());
-            }
-            anyhow::Ok(())
-        };
-        let result = tokio::time::timeout(VERIFIER_TIMEOUT, apply).await;
-        let result =
-            result.unwrap_or_else(|_| anyhow::bail!("setting the owner's password timed out"));
-        result.map_err(|error| ErrorKind::Unavailable.with_message(error))
+    /// Makes the owner's password match the compute's latest spec.
+    async fn apply_owner_verifier(&self, compute: &Compute) -> rpc::Result<()> {
+        let mut written_verifier = self.owner_verifier.lock().await;
+        let verifier = compute.get_owner_verifier().await;
+        if written_verifier.as_ref() != Some(&verifier) {
+            self.directory
+                .write_file(OWNER_VERIFIER_FILE, &verifier)
+                .map_err(|error| {
+                    ErrorKind::Unavailable
+                        .with_message(format!("cannot write the owner's verifier: {error}"))
+                })?;
+            *written_verifier = Some(verifier);
+        }
+        Ok(())
     }
 }
 
@@ -222,7 +210,7 @@ impl Compute {
         let Some(guard) = self.try_acquire_guard() else {
             return self.wait_until_released().await.map(|()| None);
         };
-        guard.endpoint.apply_owner_verifier(self, false).await?;
+        guard.endpoint.apply_owner_verifier(self).await?;
         Ok(Some(guard))
     }
 

@@ -99,8 +99,16 @@ impl Server {
         let ready_time = start_time.elapsed();
 
         if build.needs_self_test {
+            crate::postgres::check_owner_authentication(&directory)
+                .await
+                .map_err(unavailable)?;
             crate::postgres::run_self_test(&directory).await?;
         }
+        // The self-test ends with a real commit. The shim aborts if one passes without the quorum.
+        let must_commit = build.needs_self_test || prepared.must_commit;
+        crate::postgres::run_first_session(&directory, must_commit)
+            .await
+            .map_err(unavailable)?;
         let pid = postmaster.get_id();
         let status = ComputeStatus {
             key: spec.branch.log.key,
@@ -114,10 +122,6 @@ impl Server {
             log.get_lease(),
             Arc::downgrade(&storage),
         ));
-        // The self-test ends with a real commit. The shim aborts if one passes without the quorum.
-        endpoint
-            .apply_owner_verifier(compute, build.needs_self_test || prepared.must_commit)
-            .await?;
         host.installation.record_self_test(build);
         let total_time = start_time.elapsed();
         tracing::info!(pid, %term, ?election_time, ?preparation_time, ?ready_time, ?total_time, "started");

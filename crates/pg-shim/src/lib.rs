@@ -20,6 +20,7 @@ mod symbols;
 mod client;
 mod commit;
 mod files;
+mod owner_login;
 mod privileges;
 mod process;
 mod report;

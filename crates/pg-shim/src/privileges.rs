@@ -60,13 +60,17 @@ pub fn install_hooks() {
     }
 }
 
-/// `pg_hba.conf` cannot tell the operator's Unix socket from the one for clients.
+/// `pg_hba.conf` cannot tell the operator's Unix socket from the one for clients, and does not
+/// check the owner's password.
 unsafe extern "C" fn check_login(port: *mut Port, status: c_int) {
     if status != STATUS_OK as c_int {
         return;
     }
     // SAFETY: PostgreSQL passes its `Port`, inside the transaction that initializes the backend.
     unsafe {
+        if CStr::from_ptr((*port).user_name) == OWNER_ROLE {
+            crate::owner_login::authenticate_owner(port);
+        }
         let is_superuser = superuser_arg(get_role_oid((*port).user_name, true));
         let is_service = CStr::from_ptr((*port).user_name) == crate::service_role::SERVICE_ROLE;
         if (is_superuser || is_service) && !is_operator_socket((*port).sock) {

@@ -65,12 +65,18 @@ async fn password_opens_one_branch_and_follows_its_name_in_a_promotion() {
     assert_passwords_are_separate(&branches).await;
     let [main, copy, restored] = branches.try_into().unwrap();
 
-    let read_verifier = async |branch: &Branch| {
-        let sql = "GRANT pg_read_all_data TO owner; SELECT rolpassword FROM pg_authid WHERE rolname = 'owner'";
-        query_text(&branch.connect_client().await, sql).await
-    };
-    assert_ne!(read_verifier(&main).await, read_verifier(&copy).await);
     let session = copy.connect_client().await;
+    let sql = "GRANT pg_read_all_data TO owner; SELECT count(rolpassword) FROM pg_authid";
+    assert_eq!(query_text(&session, sql).await, "0");
+    let without_password = copy.url.replace(&format!(":{}", copy.get_password()), "");
+    assert!(try_connect(&without_password).await.is_err());
+    // A server that cannot read a verifier refuses every password.
+    let pid = cluster.get_postmaster_pid(&copy).await;
+    let path = format!("/proc/{pid}/cwd/owner_verifier");
+    std::fs::write(&path, "").unwrap();
+    assert_password_is_refused(&copy, &copy).await;
+    std::fs::remove_file(&path).unwrap();
+    assert_password_is_refused(&copy, &copy).await;
     query_rows(&session, "CREATE TABLE repaired ()").await;
 
     let promotion = cluster

@@ -1,14 +1,15 @@
 //! What the host does as the superuser.
 
-use super::ADMIN_ROLE;
+use super::{ADMIN_ROLE, DataDirectory};
 use anyhow::Context;
-use postgres_protocol::escape::escape_literal;
+use commit_channel::OPERATOR_SOCKET_DIRECTORY;
+use futures::TryFutureExt;
 use rpc::{
     ErrorKind,
     compute::{DEFAULT_DATABASE, OWNER_ROLE},
     ingress::ServiceSetup,
 };
-use std::path::Path;
+use std::{path::Path, time::Duration};
 use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage, error::SqlState};
 
 /// Belongs to the superuser, so a tenant can neither drop nor reconfigure it.
@@ -18,24 +19,39 @@ pub(super) const FALLBACK_DATABASE: &str = "postgres";
 const SESSION_OPTIONS: &str = "-c search_path=pg_catalog,pg_temp -c role=none \
     -c default_transaction_read_only=off -c lock_timeout=5s -c statement_timeout=0";
 
-/// Stores `verifier` as the owner's password if it differs or `must_write` is set. Returns once
-/// that is durable.
+/// Bounds a start's wait for its first commit, which needs a log quorum.
+const FIRST_SESSION_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Checks that the server admits sessions, and removes the owner's verifier from `pg_authid`, where
+/// 0.1.0 stored it. With `must_commit`, that removal is committed even if there is none.
 ///
 /// The default database comes first because the first client then finds its catalog pages and its
 /// relation cache file in place.
-pub async fn set_owner_verifier(
-    operator_socket_directory: &Path,
-    verifier: &str,
-    must_write: bool,
-) -> anyhow::Result<()> {
-    let attempt =
-        |database| update_verifier(operator_socket_directory, database, verifier, must_write);
-    if attempt(DEFAULT_DATABASE).await.is_ok() {
-        return Ok(());
-    }
-    attempt(FALLBACK_DATABASE)
+pub async fn run_first_session(directory: &DataDirectory, must_commit: bool) -> anyhow::Result<()> {
+    let socket_directory = directory.get_short_path().join(OPERATOR_SOCKET_DIRECTORY);
+    let attempt = |database| clear_stored_verifier(&socket_directory, database, must_commit);
+    let attempts = attempt(DEFAULT_DATABASE).or_else(|_| attempt(FALLBACK_DATABASE));
+    tokio::time::timeout(FIRST_SESSION_TIMEOUT, attempts)
         .await
-        .context("cannot set the owner's password")
+        .context("the compute's first session timed out")?
+        .context("the compute's first session failed")
+}
+
+/// Fails if the shim does not authenticate the owner, whom `pg_hba.conf` alone would admit.
+pub async fn check_owner_authentication(directory: &DataDirectory) -> anyhow::Result<()> {
+    let mut config = Config::new();
+    config
+        .host_path(directory.get_short_path().join(OPERATOR_SOCKET_DIRECTORY))
+        .user(OWNER_ROLE)
+        .password("invalid")
+        .dbname(FALLBACK_DATABASE);
+    let error = config.connect(NoTls).await.err();
+    let error = error.context("the server admits the owner with an invalid password")?;
+    anyhow::ensure!(
+        error.code() == Some(&SqlState::INVALID_PASSWORD),
+        "cannot check the owner's authentication: {error:?}"
+    );
+    Ok(())
 }
 
 /// Creates the service role, updates its memberships, and runs `setup.statements`.
@@ -75,21 +91,17 @@ pub(super) async fn connect_as_admin(
     Ok(client)
 }
 
-async fn update_verifier(
+async fn clear_stored_verifier(
     socket_directory: &Path,
     database: &str,
-    verifier: &str,
-    must_write: bool,
+    must_commit: bool,
 ) -> Result<(), tokio_postgres::Error> {
     let client = connect_as_admin(socket_directory, database).await?;
     let query = format!("SELECT rolpassword FROM pg_authid WHERE rolname = '{OWNER_ROLE}'");
-    let is_stored = |message: &SimpleQueryMessage| matches!(message, SimpleQueryMessage::Row(row) if row.get(0) == Some(verifier));
-    if !must_write && client.simple_query(&query).await?.iter().any(is_stored) {
-        return Ok(());
+    let has_verifier = |message: &SimpleQueryMessage| matches!(message, SimpleQueryMessage::Row(row) if row.get(0).is_some());
+    if must_commit || client.simple_query(&query).await?.iter().any(has_verifier) {
+        let statement = format!("ALTER ROLE {OWNER_ROLE} PASSWORD NULL");
+        client.batch_execute(&statement).await?;
     }
-    let statement = format!(
-        "ALTER ROLE {OWNER_ROLE} PASSWORD {}",
-        escape_literal(verifier)
-    );
-    client.batch_execute(&statement).await
+    Ok(())
 }

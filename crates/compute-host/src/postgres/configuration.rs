@@ -3,7 +3,7 @@
 use super::{ADMIN_ROLE, CLIENT_SOCKET_DIRECTORY, server_log};
 use crate::options::Limits;
 use commit_channel::{OPERATOR_SOCKET_DIRECTORY, WAITER_COUNT_MAX};
-use rpc::compute::SERVICE_ROLE;
+use rpc::compute::{OWNER_ROLE, SERVICE_ROLE};
 use std::{fmt::Write, str::FromStr};
 
 /// Connections beyond the tenant's limit, for the host and the operator.
@@ -167,10 +167,12 @@ impl Configuration<'_> {
     }
 
     /// Formats `pg_hba.conf`. The shim refuses the service role and every superuser outside the
-    /// operator socket. No line admits a replication connection.
+    /// operator socket, and itself runs the SCRAM exchange of the owner. No line admits a replication
+    /// connection.
     pub fn format_authentication_rules() -> String {
         format!(
-            "local all {ADMIN_ROLE},{SERVICE_ROLE} trust\n\
+            "local all {ADMIN_ROLE},{SERVICE_ROLE},{OWNER_ROLE} trust\n\
+             host all {OWNER_ROLE} all trust\n\
              local all all scram-sha-256\n\
              host all all all scram-sha-256\n"
         )

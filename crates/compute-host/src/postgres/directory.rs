@@ -54,10 +54,13 @@ impl DataDirectory {
         create_private_directory(&self.path.join(name), self.get_owner_id())
     }
 
+    /// Replaces the file atomically, and follows no link that a running server could have created.
     pub fn write_file(&self, name: &str, contents: &str) -> io::Result<()> {
-        let path = self.path.join(name);
-        std::fs::write(&path, contents)?;
-        chown(path, self.get_owner_id(), self.get_owner_id())
+        let mut file = tempfile::NamedTempFile::new_in(&self.path)?;
+        io::Write::write_all(&mut file, contents.as_bytes())?;
+        std::os::unix::fs::fchown(&file, self.get_owner_id(), self.get_owner_id())?;
+        file.persist(self.path.join(name))?;
+        Ok(())
     }
 
     /// Returns a command that runs as the directory's owner, with `PGDATA` naming the directory.

@@ -537,6 +537,7 @@ pub const FMGR_ABI_EXTRA: &::std::ffi::CStr = c"PostgreSQL";
 pub const INDEX_MAX_KEYS: u32 = 32;
 pub const FLOAT8PASSBYVAL: u32 = 1;
 pub const STATUS_OK: u32 = 0;
+pub const STATUS_EOF: i32 = -2;
 pub const DEBUG5: u32 = 10;
 pub const WARNING: u32 = 19;
 pub const ERROR: u32 = 21;
@@ -1823,6 +1824,15 @@ pub type HeapTuple = *mut HeapTupleData;
 pub type XLogRecPtr = uint64;
 pub type TimeLineID = uint32;
 pub type TimestampTz = int64;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct StringInfoData {
+    pub data: *mut ffi::c_char,
+    pub len: ffi::c_int,
+    pub maxlen: ffi::c_int,
+    pub cursor: ffi::c_int,
+}
+pub type StringInfo = *mut StringInfoData;
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct pairingheap_node {
@@ -5374,6 +5384,29 @@ pub struct PQcommMethods {
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct pg_be_sasl_mech {
+    pub get_mechanisms:
+        ::std::option::Option<unsafe extern "C" fn(port: *mut Port, buf: StringInfo)>,
+    pub init: ::std::option::Option<
+        unsafe extern "C" fn(
+            port: *mut Port,
+            mech: *const ffi::c_char,
+            shadow_pass: *const ffi::c_char,
+        ) -> *mut ffi::c_void,
+    >,
+    pub exchange: ::std::option::Option<
+        unsafe extern "C" fn(
+            state: *mut ffi::c_void,
+            input: *const ffi::c_char,
+            inputlen: ffi::c_int,
+            output: *mut *mut ffi::c_char,
+            outputlen: *mut ffi::c_int,
+            logdetail: *mut *const ffi::c_char,
+        ) -> ffi::c_int,
+    >,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct RegisteredBgWorker {
     pub rw_worker: BackgroundWorker,
     pub rw_backend: *mut bkend,
@@ -5838,6 +5871,13 @@ unsafe extern "C" {
     pub static mut ClientAuthentication_hook: ClientAuthentication_hook_type;
     pub static mut PqCommMethods: *const PQcommMethods;
     pub fn pq_putemptymessage(msgtype: ffi::c_char);
+    pub fn CheckSASLAuth(
+        mech: *const pg_be_sasl_mech,
+        port: *mut Port,
+        shadow_pass: *mut ffi::c_char,
+        logdetail: *mut *const ffi::c_char,
+    ) -> ffi::c_int;
+    pub static pg_be_scram_mech: pg_be_sasl_mech;
     pub static mut InterruptPending: sig_atomic_t;
     pub static mut QueryCancelPending: sig_atomic_t;
     pub static mut ProcDiePending: sig_atomic_t;
@@ -5867,6 +5907,7 @@ unsafe extern "C" {
     pub fn SyncRepCleanupAtProcExit();
     pub fn assign_synchronous_commit(newval: ffi::c_int, extra: *mut ffi::c_void);
     pub static mut BufferDescriptors: *mut BufferDescPadded;
+    pub fn proc_exit(code: ffi::c_int) -> !;
     pub fn GetLockNameFromTagType(locktag_type: uint16) -> *const ffi::c_char;
     pub fn GetRunningTransactionData() -> RunningTransactions;
     pub fn GetOldestActiveTransactionId() -> TransactionId;
