@@ -1,0 +1,149 @@
+//! The differences between two states of the catalogs, and the closed list of reversible ones.
+
+use super::creation::{Creation, StatementKind, list_dependencies};
+use super::entries::{Address, Entries, Entry};
+use crate::{Result, Session};
+use std::collections::HashSet;
+
+const NAME_FIELDS: [&str; 13] = [
+    "attname", "conname", "nspname", "polname", "proname", "pronamespace", "relname", "relnamespace", "stxname",
+    "stxnamespace", "tgname", "typname", "typnamespace",
+];
+pub(super) const NOT_NULL_FIELD: &str = "attnotnull";
+/// A row of these catalogs comes and goes with its relation.
+const RELATION_PART_CATALOGS: [&str; 4] = ["pg_index", "pg_partitioned_table", "pg_rewrite", "pg_sequence"];
+/// A row of these catalogs may come and go with the statement of its parent table's row.
+const TABLE_PART_CATALOGS: [&str; 5] = ["pg_attrdef", "pg_attribute", "pg_constraint", "pg_index", "pg_trigger"];
+
+pub(super) enum Change {
+    Drop(Entry),
+    Create(Entry),
+    Alter { old: Entry, new: Entry, fields: Vec<String> },
+}
+
+impl Change {
+    /// Returns the earlier entry if there are two.
+    pub fn get_entry(&self) -> &Entry {
+        match self {
+            Self::Drop(entry) | Self::Create(entry) | Self::Alter { old: entry, .. } => entry,
+        }
+    }
+
+    pub fn get_address(&self) -> Address {
+        self.get_entry().id.address
+    }
+
+    pub fn alters_field(&self, names: &[&str]) -> bool {
+        matches!(self, Self::Alter { fields, .. } if fields.iter().any(|it| names.contains(&it.as_str())))
+    }
+
+    pub fn is_rename(&self) -> bool {
+        self.alters_field(&NAME_FIELDS)
+    }
+
+    /// Describes the change, or with `is_reversed` its reversal.
+    fn describe_change(&self, is_reversed: bool) -> String {
+        let entry = self.get_entry();
+        let (object, catalog) = (&entry.description, entry.id.catalog.as_str());
+        if let Self::Alter { new, fields, .. } = self {
+            if !fields.iter().all(|it| NAME_FIELDS.contains(&it.as_str())) {
+                return format!("alter {object} ({catalog}.{})", fields.join(", "));
+            }
+            let (from, to) = if is_reversed { (new, entry) } else { (entry, new) };
+            return format!("rename {} to {}", from.description, to.description);
+        }
+        let is_creation = matches!(self, Self::Create(_)) != is_reversed;
+        let verb = if is_creation { "create" } else { "drop" };
+        match catalog {
+            "pg_inherits" if is_creation => format!("attach {object} to its parent"),
+            "pg_inherits" => format!("detach {object} from its parent"),
+            "pg_description" | "pg_shdescription" => format!("{verb} comment on {object}"),
+            "pg_auth_members" => format!("{verb} membership of {object}"),
+            "pg_rewrite" => format!("{verb} rule {} on {object}", entry.fields["rulename"]),
+            "pg_db_role_setting" | "pg_ts_config_map" => format!("alter {object} ({catalog})"),
+            _ => format!("{verb} {object}"),
+        }
+    }
+}
+
+pub(super) fn list_changes(before: Entries, mut after: Entries) -> Vec<Change> {
+    let mut changes = Vec::new();
+    for (id, old) in before {
+        let Some(new) = after.remove(&id) else {
+            changes.push(Change::Drop(old));
+            continue;
+        };
+        let names = old.fields.keys();
+        let fields: Vec<_> = names.filter(|name| old.fields[*name] != new.fields[*name]).cloned().collect();
+        if !fields.is_empty() {
+            changes.push(Change::Alter { old, new, fields });
+        }
+    }
+    changes.extend(after.into_values().map(Change::Create));
+    changes
+}
+
+/// Omits the parts of a table that is itself created or dropped.
+pub(super) fn describe_changes<'a>(changes: impl IntoIterator<Item = &'a Change>, is_reversed: bool) -> Vec<String> {
+    let changes = Vec::from_iter(changes);
+    let is_whole_relation = |change: &Change| change.get_entry().id.catalog == "pg_class" && !matches!(change, Change::Alter { .. });
+    let relations: HashSet<u32> = changes.iter().filter(|it| is_whole_relation(it)).map(|it| it.get_address().oid).collect();
+    let is_implied = |change: &Change| {
+        let entry = change.get_entry();
+        let is_table = is_whole_relation(change) && entry.table_oid == Some(entry.id.address.oid);
+        !is_table && entry.table_oid.is_some_and(|oid| relations.contains(&oid))
+    };
+    let mut seen = HashSet::new();
+    changes.into_iter().filter(|change| !is_implied(change))
+        .map(|change| change.describe_change(is_reversed))
+        .filter(|description| seen.insert(description.clone()))
+        .collect()
+}
+
+/// `creations` have the statements of the dropped and of the created entries. The verification in the
+/// transaction refuses what passes here and yet is not reversed exactly.
+pub(super) fn list_irreversible<'a>(changes: &'a [Change], creations: [&Creation; 2]) -> Vec<&'a Change> {
+    let statements = creations.into_iter().flat_map(|it| &it.statements);
+    let defined: HashSet<(Address, &str)> = statements
+        .filter(|it| matches!(it.kind, StatementKind::Definition | StatementKind::Attachment))
+        .map(|it| (it.address, it.catalog.as_str()))
+        .collect();
+    let is_reversible = |change: &Change| {
+        if let Change::Alter { fields, .. } = change {
+            return fields.iter().all(|it| NAME_FIELDS.contains(&it.as_str()) || it == NOT_NULL_FIELD);
+        }
+        let entry = change.get_entry();
+        let (address, catalog) = (entry.id.address, entry.id.catalog.as_str());
+        let get_field = |name: &str| entry.fields.get(name).and_then(|value| value.as_str());
+        let is_user_rule = get_field("rulename").is_some_and(|name| name != "_RETURN");
+        defined.contains(&(address, catalog))
+            || TABLE_PART_CATALOGS.contains(&catalog)
+            || catalog == "pg_description"
+            || matches!(get_field("relkind"), Some("i" | "I"))
+            || RELATION_PART_CATALOGS.contains(&catalog) && defined.contains(&(address, "pg_class")) && !is_user_rule
+    };
+    changes.iter().filter(|change| !is_reversible(change)).collect()
+}
+
+/// Removes and returns the changes of `table_oids`, with the dropped schemas, types, sequences and
+/// functions that they need.
+pub(super) async fn extract_table_changes(
+    before: &Session,
+    changes: &mut Vec<Change>,
+    table_oids: &HashSet<u32>,
+) -> Result<Vec<Change>> {
+    let is_in_table = |change: &&Change| change.get_entry().table_oid.is_some_and(|oid| table_oids.contains(&oid));
+    let mut pending: HashSet<Address> = changes.iter().filter(is_in_table).map(Change::get_address).collect();
+    let mut selected = Vec::new();
+    while !pending.is_empty() {
+        selected.extend(changes.extract_if(.., |change| pending.contains(&change.get_address())));
+        let dependencies = list_dependencies(before, &Vec::from_iter(pending)).await?;
+        let required: HashSet<Address> = dependencies.into_values().flatten().collect();
+        pending = changes.iter()
+            .filter(|change| matches!(change, Change::Drop(entry) if entry.table_oid.is_none() && entry.id.catalog != "pg_description"))
+            .map(Change::get_address)
+            .filter(|address| required.contains(address))
+            .collect();
+    }
+    Ok(selected)
+}

@@ -1,0 +1,104 @@
+//! The statements that create catalog entries, in an order that satisfies their dependencies.
+
+use super::entries::{Address, query_addresses};
+use crate::{Result, Session};
+use serde::Deserialize;
+use std::collections::HashMap;
+
+/// The lowest rank in `statements.sql` that follows the rows.
+const FIRST_RANK_AFTER_ROWS: i32 = 50;
+
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum StatementKind {
+    /// Creates the object.
+    Definition,
+    /// Makes the table a partition.
+    Attachment,
+    Property,
+    /// The text is a JSON array of the command, the object's schema and the new owner.
+    Owner,
+    /// The text is a query that returns the command.
+    Query,
+}
+
+#[derive(Clone, Deserialize)]
+pub(super) struct Statement {
+    #[serde(flatten)]
+    pub address: Address,
+    pub catalog: String,
+    rank: i32,
+    pub kind: StatementKind,
+    pub text: String,
+}
+
+#[derive(Default)]
+pub(super) struct Creation {
+    pub statements: Vec<Statement>,
+    /// The number of statements that precede the rows.
+    pub early_count: usize,
+    /// The objects that the statements name.
+    pub referenced: Vec<Address>,
+}
+
+pub(super) async fn list_dependencies(
+    session: &Session,
+    addresses: &[Address],
+) -> Result<HashMap<Address, Vec<Address>>> {
+    #[derive(Deserialize)]
+    struct Dependencies {
+        #[serde(flatten)]
+        address: Address,
+        referenced: Vec<Address>,
+    }
+    let query = include_str!("dependencies.sql");
+    let rows: Vec<Dependencies> = query_addresses(session, query, addresses, &[]).await?;
+    Ok(rows.into_iter().map(|row| (row.address, row.referenced)).collect())
+}
+
+/// Each element of `entries` is an address and a catalog's name.
+pub(super) async fn plan_creation(session: &Session, entries: Vec<(Address, String)>) -> Result<Creation> {
+    let (addresses, catalogs): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
+    let query = include_str!("statements.sql");
+    let mut statements: Vec<Statement> = query_addresses(session, query, &addresses, &[&catalogs]).await?;
+    for statement in &mut statements {
+        if statement.kind == StatementKind::Query {
+            statement.text = session.query_values(&statement.text, &[]).await?.remove(0);
+        }
+    }
+    let dependencies = list_dependencies(session, &addresses).await?;
+    let mut creation = sort_statements(&statements, &dependencies);
+    creation.referenced = dependencies.into_values().flatten().chain(addresses).collect();
+    Ok(creation)
+}
+
+/// Keeps the order of the ranks, but moves each definition before the first statement that needs it.
+fn sort_statements(statements: &[Statement], dependencies: &HashMap<Address, Vec<Address>>) -> Creation {
+    let definitions: HashMap<Address, usize> = statements.iter().enumerate()
+        .filter(|(_, statement)| statement.kind == StatementKind::Definition)
+        .map(|(index, statement)| (statement.address, index))
+        .collect();
+    let mut creation = Creation::default();
+    let mut is_visited = vec![false; statements.len()];
+    for (root_index, root) in statements.iter().enumerate() {
+        let mut stack = Vec::from_iter((!is_visited[root_index]).then_some(root_index));
+        while let Some(&index) = stack.last() {
+            is_visited[index] = true;
+            let address = &statements[index].address;
+            let required_index = dependencies.get(address).into_iter().flatten().chain([address])
+                .filter_map(|it| definitions.get(it).or(definitions.get(&it.get_whole_object())))
+                .find(|index| !is_visited[**index]);
+            match required_index {
+                Some(index) => stack.push(*index),
+                None => {
+                    creation.statements.push(statements[index].clone());
+                    stack.pop();
+                }
+            }
+        }
+        if root.rank < FIRST_RANK_AFTER_ROWS {
+            creation.early_count = creation.statements.len();
+        }
+    }
+    creation
+}

@@ -1,0 +1,137 @@
+//! Catalog rows in a form that can be compared between two states of a database.
+
+use crate::{Result, Session};
+use serde::{Deserialize, de::DeserializeOwned};
+use std::collections::{BTreeMap, HashSet};
+use tokio_postgres::types::ToSql;
+
+/// The catalogs that `entries.sql` lacks, and whose rows each are one object with an OID.
+const OTHER_CATALOGS: [&str; 21] = [
+    "pg_amop", "pg_amproc", "pg_cast", "pg_collation", "pg_conversion", "pg_default_acl", "pg_extension",
+    "pg_foreign_data_wrapper", "pg_foreign_server", "pg_language", "pg_opclass", "pg_operator", "pg_opfamily",
+    "pg_publication", "pg_publication_namespace", "pg_publication_rel", "pg_subscription", "pg_transform",
+    "pg_ts_config", "pg_ts_dict", "pg_user_mapping",
+];
+
+/// Omits temporary objects, TOAST indexes, and the undo ledger.
+const SELECT_DETAILS: &str = "
+SELECT catalog, class::int8, oid::int8, sub, key, table_oid::int8, fields,
+  pg_describe_object(class, oid, sub) AS description,
+  concat(definition, fields - '{attributes, bound, owned_by}'::text[] - ARRAY(
+      SELECT attname::text FROM pg_attribute WHERE attrelid = catalog::regclass AND atttypid = ANY (
+        '{oid, oid[], oidvector, regproc, int2[], int2vector, pg_node_tree, aclitem[]}'::regtype[])),
+    (SELECT concat(owner::regrole, ARRAY(
+        SELECT item::text FROM unnest(coalesce(acl, acldefault(acl_kind::\"char\", owner))) item ORDER BY 1))
+     FROM ownerships o WHERE (o.class, o.oid, o.sub) = (e.class, e.oid, e.sub)
+       AND catalog IN (e.class::regclass::text, 'pg_attribute'))) AS definition
+FROM entries e
+WHERE definition IS DISTINCT FROM 'derived' AND coalesce(
+    (SELECT relnamespace::regnamespace::text FROM pg_class WHERE oid = table_oid), fields ->> 'nspname',
+    (pg_identify_object(class, oid, sub)).schema, '') !~ '^(pg_temp|pg_toast|information_schema$)'";
+
+/// Identifies an object as `pg_depend` does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Deserialize)]
+pub(super) struct Address {
+    pub oid: u32,
+    /// The OID of the object's catalog.
+    pub class: u32,
+    /// A column's `attnum`, or 0.
+    pub sub: i32,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+pub(super) struct EntryId {
+    #[serde(flatten)]
+    pub address: Address,
+    pub catalog: String,
+    /// Distinguishes an object's rows in one catalog.
+    key: String,
+}
+
+#[derive(Clone, Deserialize)]
+pub(super) struct Entry {
+    #[serde(flatten)]
+    pub id: EntryId,
+    /// The table or view that the object is, or belongs to.
+    pub table_oid: Option<u32>,
+    pub fields: BTreeMap<String, serde_json::Value>,
+    /// The object's type and name, such as `column id of table public.users`.
+    pub description: String,
+    /// Has no OID, so it is equal for an object and its exact recreation.
+    pub definition: String,
+}
+
+pub(super) type Entries = BTreeMap<EntryId, Entry>;
+
+impl Address {
+    /// Returns a column's table, and any other object itself.
+    pub fn get_whole_object(self) -> Self {
+        Self { sub: 0, ..self }
+    }
+}
+
+/// Runs `query`, which continues `common.sql`, with the parts of `addresses` as $1 to $3.
+pub(super) async fn query_addresses<T: DeserializeOwned>(
+    session: &Session,
+    query: &str,
+    addresses: &[Address],
+    other_parameters: &[&(dyn ToSql + Sync)],
+) -> Result<Vec<T>> {
+    if addresses.is_empty() {
+        return Ok(Vec::new());
+    }
+    let parts = addresses.iter().map(|it| (it.class, it.oid, it.sub));
+    let (classes, oids, subs): (Vec<_>, Vec<_>, Vec<_>) = parts.collect();
+    let mut parameters: Vec<&(dyn ToSql + Sync)> = vec![&classes, &oids, &subs];
+    parameters.extend(other_parameters);
+    let query = format!("{}{query}", include_str!("common.sql"));
+    session.query_records(&query, &parameters).await
+}
+
+fn format_query(select: &str) -> String {
+    let other_entries = OTHER_CATALOGS.map(|catalog| {
+        format!(
+            "UNION ALL SELECT '{catalog}', tableoid, oid, 0, '', NULL, xmin, to_jsonb(o), NULL \
+             FROM {catalog} o WHERE oid >= 16384\n"
+        )
+    });
+    format!(
+        "{}, entries AS ({}{}) {select}",
+        include_str!("common.sql"),
+        include_str!("entries.sql"),
+        other_entries.concat()
+    )
+}
+
+pub(super) async fn list_entries(
+    session: &Session,
+    condition: &str,
+    parameters: &[&(dyn ToSql + Sync)],
+) -> Result<Entries> {
+    let query = format_query(&format!("{SELECT_DETAILS} AND {condition}"));
+    let entries: Vec<Entry> = session.query_records(&query, parameters).await?;
+    Ok(entries.into_iter().map(|entry| (entry.id.clone(), entry)).collect())
+}
+
+pub(super) async fn list_entries_by_oid(session: &Session, oids: &[u32]) -> Result<Entries> {
+    if oids.is_empty() {
+        return Ok(Entries::new());
+    }
+    list_entries(session, "oid = ANY ($1)", &[&oids]).await
+}
+
+/// Returns the OIDs of the objects whose entries differ between the two sessions.
+pub(super) async fn list_changed_oids(before: &Session, after: &Session) -> Result<Vec<u32>> {
+    #[derive(PartialEq, Eq, Hash, Deserialize)]
+    struct Digest {
+        oid: u32,
+        digest: String,
+    }
+    let query = format_query(
+        "SELECT oid::int8, md5(string_agg(digest, '' ORDER BY digest)) AS digest
+         FROM entries, md5(concat(catalog, sub, key, fields)) digest GROUP BY oid",
+    );
+    let (before, after) = tokio::try_join!(before.query_records(&query, &[]), after.query_records(&query, &[]))?;
+    let [before, after] = [before, after].map(HashSet::<Digest>::from_iter);
+    Ok(before.symmetric_difference(&after).map(|it| it.oid).collect())
+}

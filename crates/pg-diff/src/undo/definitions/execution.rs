@@ -1,0 +1,234 @@
+//! Runs schema reversals in a repair's transaction, and verifies their result.
+//!
+//! A definition names other objects as they were called before its step. Those that were renamed since
+//! get that name again until the end of the transaction, so each name resolves to the original object.
+
+use super::changes::Change;
+use super::creation::{Statement, StatementKind};
+use super::entries::{Entry, list_entries, list_entries_by_oid};
+use super::objects::{Names, find_object, list_objects};
+use super::{SchemaReversal, refuse_changes};
+use crate::Result;
+use crate::repair::transaction::Transaction;
+use crate::sql::format_literal;
+use api::{ApiError, ErrorCode};
+use postgres_protocol::escape::escape_identifier;
+use std::collections::HashSet;
+
+/// Tenant-defined code may have changed these since the transaction began.
+const DEFINITION_SETTINGS: &str = "SET LOCAL ROLE NONE; SET LOCAL search_path = pg_catalog, pg_temp;
+SET LOCAL standard_conforming_strings = on; SET LOCAL check_function_bodies = off";
+
+const CAN_CREATE: &str = "SELECT coalesce(
+  has_schema_privilege(to_regrole($1), to_regnamespace($2), 'CREATE'), true)";
+
+pub(crate) struct SchemaExecution<'a> {
+    /// Newest step first.
+    reversals: &'a [SchemaReversal],
+    /// The names that renamed objects must have at the end of the transaction.
+    final_names: Names,
+}
+
+impl<'a> SchemaExecution<'a> {
+    /// Drops what the steps created, and recreates the tables and columns that they dropped.
+    pub async fn run_before_rows(transaction: &mut Transaction<'_>, reversals: &'a [SchemaReversal]) -> Result<Self> {
+        let mut execution = Self { reversals, final_names: Names::new() };
+        if reversals.is_empty() {
+            return Ok(execution);
+        }
+        let search_path: Vec<String> = transaction.session.query_values("SHOW search_path", &[]).await?;
+        transaction.run_statement(DEFINITION_SETTINGS).await?;
+        for reversal in reversals {
+            execution.set_names(transaction, &execution.final_names.clone()).await?;
+            reversal.check_later_changes(transaction).await?;
+            reversal.drop_created_objects(transaction).await?;
+            execution.set_names(transaction, &reversal.names).await?;
+            for address in reversal.list_renamed() {
+                execution.final_names.extend(reversal.names.get(&address).map(|name| (address, name.clone())));
+            }
+            let creation = &reversal.creation;
+            run_creation(transaction, &creation.statements[..creation.early_count]).await?;
+        }
+        let restore_path = format!("SELECT FROM set_config('search_path', {}, true)", format_literal(&search_path[0]));
+        transaction.run_statement(restore_path).await?;
+        Ok(execution)
+    }
+
+    /// Recreates everything else, and fails unless the definitions equal those before the steps.
+    pub async fn run_after_rows(mut self, transaction: &mut Transaction<'_>) -> Result<()> {
+        for reversal in self.reversals {
+            transaction.run_statement(DEFINITION_SETTINGS).await?;
+            self.set_names(transaction, &reversal.names).await?;
+            let creation = &reversal.creation;
+            run_creation(transaction, &creation.statements[creation.early_count..]).await?;
+            reversal.verify_definitions(transaction).await?;
+        }
+        self.set_names(transaction, &self.final_names.clone()).await
+    }
+
+    /// Gives each existing object its name in `names`. Two objects may exchange their names, so all
+    /// get a temporary name first.
+    async fn set_names(&mut self, transaction: &mut Transaction<'_>, names: &Names) -> Result<()> {
+        let session = transaction.session;
+        let mut objects = list_objects(session, &Vec::from_iter(names.keys().copied())).await?;
+        objects.retain(|object| object.name != names[&object.address]);
+        for is_temporary in [true, false] {
+            for original in &objects {
+                let (address, expected) = (original.address, &names[&original.address]);
+                self.final_names.entry(address).or_insert_with(|| original.name.clone());
+                if !is_temporary
+                    && original.name.namespace != expected.namespace
+                    && let Some(schema_address) = expected.get_schema_address()
+                    && let Some(schema) = find_object(session, schema_address).await?
+                    && let Some(command) = find_object(session, address).await?.and_then(|it| it.move_command)
+                {
+                    let schema = escape_identifier(&schema.name.name);
+                    run_command(transaction, &format!("{command} SET SCHEMA {schema}")).await?;
+                }
+                let mut name = expected.name.clone();
+                if is_temporary {
+                    name = format!("bunting_undo_{}_{}", address.oid, address.sub);
+                }
+                let object = find_object(session, address).await?;
+                let object = object.filter(|object| object.name.name != name);
+                if let Some(command) = object.and_then(|object| object.rename_command) {
+                    run_command(transaction, &format!("{command} TO {}", escape_identifier(&name))).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl SchemaReversal {
+    /// Returns the OIDs of the objects that the step created or altered.
+    fn list_surviving_oids(&self) -> Vec<u32> {
+        let changes = self.changes.iter().filter(|change| !matches!(change, Change::Drop(_)));
+        changes.map(|change| change.get_address().oid).collect()
+    }
+
+    /// Fails if the reversal would overwrite a definition or drop data of a later commit.
+    async fn check_later_changes(&self, transaction: &mut Transaction<'_>) -> Result<()> {
+        let session = transaction.session;
+        let mut rewritten = HashSet::new();
+        for object in list_objects(session, &Vec::from_iter(self.digests.keys().copied())).await? {
+            transaction.run_statements(Vec::from_iter(object.lock_command.clone())).await?;
+            let expected = &self.digests[&object.address];
+            if object.compute_digest(session).await?.as_ref() != Some(expected) {
+                rewritten.insert(object.address);
+            }
+            transaction.add_block_to_script(&format!(
+                "BEGIN IF ({}) <> '{expected}' THEN RAISE 'conflict: a later commit has written a table or column that \
+                 this script drops'; END IF; END",
+                object.digest_query.unwrap_or_default()
+            ));
+        }
+        let current = list_entries_by_oid(session, &self.list_surviving_oids()).await?;
+        for change in &self.changes {
+            let (entry, fields) = match change {
+                Change::Drop(_) => continue,
+                Change::Create(entry) => (entry, Vec::from_iter(entry.fields.keys())),
+                Change::Alter { new, fields, .. } => (new, Vec::from_iter(fields)),
+            };
+            let differs = |now: &Entry| fields.iter().any(|name| now.fields[*name] != entry.fields[*name]);
+            let action = match current.get(&entry.id) {
+                None => "dropped",
+                Some(now) if differs(now) => "altered",
+                Some(_) if rewritten.contains(&entry.id.address) => "written",
+                Some(_) => continue,
+            };
+            return Err(report_conflict(format!("a later commit has {action} {}", entry.description)));
+        }
+        Ok(())
+    }
+
+    /// No command has `CASCADE`, but a table or column takes its indexes and constraints with it. So
+    /// this fails if any entry disappears that the step did not create.
+    async fn drop_created_objects(&self, transaction: &mut Transaction<'_>) -> Result<()> {
+        if self.removal.statements.is_empty() {
+            return Ok(());
+        }
+        let session = transaction.session;
+        let table_oids: Vec<u32> = self.changes.iter().filter_map(|it| it.get_entry().table_oid).collect();
+        let mut lost = list_entries(session, "table_oid = ANY ($1)", &[&table_oids]).await?;
+        for statement in self.removal.statements.iter().rev() {
+            if !matches!(statement.kind, StatementKind::Definition | StatementKind::Attachment) {
+                continue;
+            }
+            let object = find_object(session, statement.address).await?;
+            let command = object.and_then(|object| match statement.kind {
+                StatementKind::Attachment => object.detach_command,
+                _ => object.drop_command,
+            });
+            if let Some(command) = command {
+                run_command(transaction, &command).await?;
+            }
+        }
+        let remaining = list_entries(session, "table_oid = ANY ($1)", &[&table_oids]).await?;
+        lost.retain(|id, _| !remaining.contains_key(id));
+        for change in &self.changes {
+            lost.remove(&change.get_entry().id);
+        }
+        match lost.values().next() {
+            Some(entry) => Err(report_conflict(format!("the reversal would also drop {}", entry.description))),
+            None => Ok(()),
+        }
+    }
+
+    async fn verify_definitions(&self, transaction: &Transaction<'_>) -> Result<()> {
+        let condition = "(age(xmin) <= 0 OR oid = ANY ($1))";
+        let current = list_entries(transaction.session, condition, &[&self.list_surviving_oids()]).await?;
+        let get_identity = |it: &Entry| [&it.id.catalog, &it.description, &it.definition].map(String::clone);
+        let identities: HashSet<_> = current.values().map(get_identity).collect();
+        let is_reversed = |change: &Change| match change {
+            Change::Drop(entry) => identities.contains(&get_identity(entry)),
+            Change::Create(entry) => !current.contains_key(&entry.id),
+            Change::Alter { old, fields, .. } => current.get(&old.id)
+                .is_some_and(|now| fields.iter().all(|name| now.fields[name] == old.fields[name])),
+        };
+        let unreversed: Vec<_> = self.changes.iter().filter(|change| !is_reversed(change)).collect();
+        if unreversed.is_empty() {
+            return Ok(());
+        }
+        Err(refuse_changes(unreversed))
+    }
+}
+
+async fn run_creation(transaction: &mut Transaction<'_>, statements: &[Statement]) -> Result<()> {
+    for statement in statements {
+        if statement.kind != StatementKind::Owner {
+            run_command(transaction, &statement.text).await?;
+            continue;
+        }
+        let (mut command, schema, owner): (String, Option<String>, String) =
+            serde_json::from_str(&statement.text).map_err(|error| ErrorCode::Internal.with_message(error))?;
+        // PostgreSQL requires this privilege of a new owner, who may have lost it.
+        let can_create: Vec<bool> = transaction.session.query_values(CAN_CREATE, &[&owner, &schema]).await?;
+        if let Some(schema) = schema.filter(|_| !can_create[0]) {
+            command = format!(
+                "GRANT CREATE ON SCHEMA {schema} TO {owner};\n{command};\nREVOKE CREATE ON SCHEMA {schema} FROM {owner}"
+            );
+        }
+        run_command(transaction, &command).await?;
+    }
+    Ok(())
+}
+
+/// `command` was valid before its step, so a later commit is the usual cause of its failure.
+async fn run_command(transaction: &mut Transaction<'_>, command: &str) -> Result<()> {
+    transaction.run_statement(command).await.map_err(|error| {
+        let first_line = command.lines().next().unwrap_or_default().trim_end_matches([' ', '(']);
+        let cause = format!("`{first_line}` failed: {}", error.message);
+        match error.code {
+            ErrorCode::Conflict | ErrorCode::InvalidValue => report_conflict(cause),
+            ErrorCode::Forbidden => ErrorCode::Irreversible.with_message(cause),
+            _ => error,
+        }
+    })
+}
+
+fn report_conflict(cause: String) -> ApiError {
+    ErrorCode::Conflict.with_message(format!(
+        "nothing was changed, because of a schema conflict, which --skip-conflicts does not skip: {cause}"
+    ))
+}

@@ -1,0 +1,177 @@
+//! The reversal of DDL.
+//!
+//! **Invariant:** every catalog row that differs between the snapshots before and after a step is
+//! reversed and verified in the undo's transaction, reported as left out, or refused by name.
+
+mod changes;
+mod creation;
+mod entries;
+mod execution;
+mod objects;
+
+pub(crate) use execution::SchemaExecution;
+
+use crate::{Result, Session};
+use api::{ApiError, ErrorCode};
+use changes::{Change, NOT_NULL_FIELD, describe_changes, extract_table_changes};
+use creation::{Creation, plan_creation};
+use entries::{Address, Entry, list_entries, list_entries_by_oid};
+use objects::Names;
+use std::collections::{HashMap, HashSet};
+
+const REFUSALS_LISTED_MAX: usize = 20;
+
+/// The statements that surround the reversal of one step's rows.
+#[derive(Default)]
+pub struct SchemaReversal {
+    /// Created empty before the rows. The row engine fills them.
+    pub recreated_tables: Vec<RecreatedTable>,
+    /// Added without a default before the rows. The row engine fills them.
+    pub recreated_columns: Vec<RecreatedColumn>,
+    /// The OIDs of the tables that the step created. They are dropped before the rows.
+    pub dropped_tables: HashSet<u32>,
+    pub descriptions: Vec<String>,
+    /// The step's changes outside the selected tables.
+    pub left_out: Vec<String>,
+    changes: Vec<Change>,
+    /// Recreates what the step dropped.
+    creation: Creation,
+    /// Would create what the step created, which is dropped in the opposite order.
+    removal: Creation,
+    /// Of the data in the tables and columns that the step created.
+    digests: HashMap<Address, String>,
+    /// The names that `creation` uses, and the earlier names of what the step renamed.
+    names: Names,
+}
+
+pub struct RecreatedTable {
+    /// Its OID before the step.
+    pub oid: u32,
+    /// With its schema, and quoted for SQL.
+    pub name: String,
+}
+
+pub struct RecreatedColumn {
+    pub table_oid: u32,
+    /// Its `attnum` before the step.
+    pub number: i16,
+    /// Not quoted.
+    pub name: String,
+}
+
+/// Plans the reversal of the catalog changes between two snapshots: those of `table_oids`, or all.
+/// Both sessions must have the search path `pg_catalog`.
+pub async fn plan_reversal(
+    before: &Session,
+    after: &Session,
+    table_oids: Option<&HashSet<u32>>,
+) -> Result<SchemaReversal> {
+    let oids = entries::list_changed_oids(before, after).await?;
+    let (old, new) = tokio::try_join!(list_entries_by_oid(before, &oids), list_entries_by_oid(after, &oids))?;
+    let mut left_out = changes::list_changes(old, new);
+    let changes = match table_oids {
+        Some(oids) => extract_table_changes(before, &mut left_out, oids).await?,
+        None => std::mem::take(&mut left_out),
+    };
+    let mut reversal = plan_changes(before, after, changes).await?;
+    reversal.left_out = describe_changes(&left_out, false);
+    let mut named = std::mem::take(&mut reversal.creation.referenced);
+    named.extend(reversal.list_renamed());
+    reversal.names = objects::list_names(before, &named).await?;
+    Ok(reversal)
+}
+
+/// Plans the creation of what `new` lacks of the tables `table_oids` of `old`. It matches objects by
+/// name, because two branches can give one OID to different objects.
+pub async fn plan_restoration(old: &Session, new: &Session, table_oids: &HashSet<u32>) -> Result<SchemaReversal> {
+    let (old_entries, new_entries) = tokio::try_join!(list_entries(old, "true", &[]), list_entries(new, "true", &[]))?;
+    let get_name = |entry: &Entry| (entry.id.catalog.clone(), entry.description.clone());
+    let present: HashSet<_> = new_entries.values().map(get_name).collect();
+    let missing = old_entries.into_values().filter(|entry| !present.contains(&get_name(entry)));
+    let mut missing = missing.map(Change::Drop).collect();
+    let changes = extract_table_changes(old, &mut missing, table_oids).await?;
+    plan_changes(old, new, changes).await
+}
+
+async fn plan_changes(before: &Session, after: &Session, changes: Vec<Change>) -> Result<SchemaReversal> {
+    let (mut dropped, mut created) = (Vec::new(), Vec::new());
+    for change in &changes {
+        let (address, catalog) = (change.get_address(), change.get_entry().id.catalog.clone());
+        match change {
+            Change::Drop(_) => dropped.push((address, catalog)),
+            Change::Create(_) => created.push((address, catalog)),
+            _ if change.alters_field(&[NOT_NULL_FIELD]) => dropped.push((address, NOT_NULL_FIELD.to_owned())),
+            Change::Alter { .. } => {}
+        }
+    }
+    let created_addresses: HashSet<_> = created.iter()
+        .filter(|(_, catalog)| matches!(catalog.as_str(), "pg_class" | "pg_attribute"))
+        .map(|(address, _)| *address).collect();
+    let (creation, removal) = tokio::try_join!(plan_creation(before, dropped), plan_creation(after, created))?;
+    let irreversible = changes::list_irreversible(&changes, [&creation, &removal]);
+    if !irreversible.is_empty() {
+        return Err(refuse_changes(irreversible));
+    }
+    let mut reversal = SchemaReversal {
+        descriptions: describe_changes(&changes, true),
+        changes,
+        creation,
+        removal,
+        ..SchemaReversal::default()
+    };
+    let is_outermost = |address: &&Address| address.sub == 0 || !created_addresses.contains(&address.get_whole_object());
+    let outermost: Vec<_> = created_addresses.iter().filter(is_outermost).copied().collect();
+    for object in objects::list_objects(after, &outermost).await? {
+        if let Some(digest) = object.compute_digest(after).await? {
+            let Address { oid, sub, .. } = object.address;
+            reversal.digests.insert(object.address, digest);
+            reversal.dropped_tables.extend((sub == 0).then_some(oid));
+        }
+    }
+    reversal.add_recreated_objects(before).await?;
+    Ok(reversal)
+}
+
+impl SchemaReversal {
+    fn list_renamed(&self) -> Vec<Address> {
+        let renames = self.changes.iter().filter(|change| change.is_rename());
+        renames.map(Change::get_address).collect()
+    }
+
+    async fn add_recreated_objects(&mut self, before: &Session) -> Result<()> {
+        let mut relation_oid = None;
+        // A relation's entry directly precedes those of its columns.
+        for change in &self.changes {
+            let Change::Drop(Entry { id, fields, .. }) = change else {
+                continue;
+            };
+            let Address { oid, sub, .. } = id.address;
+            if id.catalog == "pg_class" {
+                relation_oid = Some(oid);
+                if fields["relkind"] == "r" {
+                    let name = before.query_values("SELECT $1::oid::regclass::text", &[&oid]).await?.remove(0);
+                    self.recreated_tables.push(RecreatedTable { oid, name });
+                }
+            } else if id.catalog == "pg_attribute" && relation_oid != Some(oid) && fields["attgenerated"] == "" {
+                self.recreated_columns.push(RecreatedColumn {
+                    table_oid: oid,
+                    number: sub as i16,
+                    name: fields["attname"].as_str().unwrap_or_default().to_owned(),
+                });
+            }
+        }
+        Ok(())
+    }
+}
+
+fn refuse_changes(changes: Vec<&Change>) -> ApiError {
+    let mut descriptions = describe_changes(changes, false);
+    if descriptions.len() > REFUSALS_LISTED_MAX {
+        let omitted_count = descriptions.split_off(REFUSALS_LISTED_MAX).len();
+        descriptions.push(format!("and {omitted_count} more"));
+    }
+    ErrorCode::Irreversible.with_message(format!(
+        "undo cannot reverse: {}\nNothing was changed. --table limits an undo to the changes of some tables.",
+        descriptions.join("; ")
+    ))
+}

@@ -1,0 +1,50 @@
+-- The existing objects among the addresses $1 to $3, with the commands that rename and drop them. An
+-- inherited object has no commands, because it follows its parent.
+SELECT e.class::int8, e.oid::int8, e.sub, name, namespace::int8, rename_command, move_command, drop_command,
+       (SELECT format('ALTER TABLE %s DETACH PARTITION %s', inhparent::regclass, identity) FROM pg_inherits
+        WHERE type = 'table' AND inhrelid = e.oid AND inhseqno = 1) AS detach_command,
+       -- Of a table's rows, or of a column's values with the keys of their rows.
+       (SELECT format('SELECT concat(count(*), '' '', sum(hashtextextended(ROW(%s)::text, 0))) FROM ONLY %s t%s',
+           CASE e.sub WHEN 0 THEN 't.*' ELSE format('%I, %s', name, coalesce(
+             (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_index JOIN pg_attribute
+                ON attrelid = indrelid AND attnum = ANY (indkey) WHERE indrelid = c.oid AND indisprimary), 'xmin')) END,
+           c.oid::regclass, CASE WHEN e.sub > 0 THEN format(' WHERE num_nulls(%I) = 0', name) END)
+        FROM pg_class c WHERE (c.tableoid, c.oid) = (e.class, e.oid) AND relkind = 'r') AS digest_query,
+       CASE WHEN type IN ('table', 'table column') THEN 'LOCK ' || e.oid::regclass END AS lock_command
+FROM unnest($1::oid[], $2::oid[], $3::int[]) e (class, oid, sub), pg_identify_object(class, oid, sub) i (type, schema, local_name, identity),
+  concat(upper(replace(type, 'statistics object', 'statistics')), ' ', identity) target, LATERAL (
+  SELECT nspname AS name, NULL::oid AS namespace, format('ALTER %s RENAME', target) AS rename_command,
+         NULL AS move_command, 'DROP ' || target AS drop_command
+  FROM pg_namespace n WHERE (n.tableoid, n.oid) = (e.class, e.oid)
+  UNION ALL
+  SELECT name, namespace, format('ALTER %s RENAME', target), 'ALTER ' || target, 'DROP ' || target FROM (
+    SELECT tableoid, oid, typname, typnamespace FROM pg_type
+    WHERE typarray <> 0 AND NOT EXISTS (SELECT FROM pg_class WHERE oid = typrelid AND relkind <> 'c')
+    UNION ALL SELECT tableoid, oid, proname, pronamespace FROM pg_proc
+    UNION ALL SELECT tableoid, oid, stxname, stxnamespace FROM pg_statistic_ext) o (class, oid, name, namespace)
+  WHERE (o.class, o.oid) = (e.class, e.oid)
+  UNION ALL
+  SELECT relname, relnamespace, format('ALTER %s RENAME', target),
+         CASE WHEN type <> 'index' AND objid IS NULL THEN 'ALTER ' || target END,
+         CASE WHEN deptype = 'i' THEN (SELECT format('ALTER TABLE %s ALTER %I DROP IDENTITY', attrelid::regclass, attname)
+                                       FROM pg_attribute WHERE (attrelid, attnum) = (refobjid, refobjsubid))
+              WHEN type <> 'index' OR NOT relispartition THEN 'DROP ' || target END
+  FROM pg_class c LEFT JOIN sequence_owners ON objid = c.oid
+  WHERE (c.tableoid, c.oid, 0) = (e.class, e.oid, e.sub) AND relkind <> 'c'
+  UNION ALL
+  SELECT name, NULL, prefix || format(' RENAME %s %I', keyword, name), NULL, prefix || format(' DROP %s %I', keyword, name) FROM (
+    SELECT attname, 'COLUMN', CASE attinhcount WHEN 0 THEN 'ALTER TABLE ' || attrelid::regclass END FROM pg_attribute
+    WHERE (attrelid, attnum) = (e.oid, e.sub) AND NOT attisdropped AND type IN ('table column', 'view column')
+    UNION ALL
+    SELECT conname, 'CONSTRAINT', CASE WHEN contypid <> 0 THEN 'ALTER DOMAIN ' || contypid::regtype
+                                       WHEN coninhcount = 0 THEN 'ALTER TABLE ' || conrelid::regclass END
+    FROM pg_constraint k WHERE (k.tableoid, k.oid) = (e.class, e.oid)) o (name, keyword, prefix)
+  UNION ALL
+  SELECT name, NULL, 'ALTER ' || own_target || ' RENAME', NULL, 'DROP ' || own_target FROM (
+    SELECT tableoid, oid, tgname, CASE tgparentid WHEN 0 THEN target END FROM pg_trigger
+    UNION ALL SELECT tableoid, oid, polname, target FROM pg_policy) o (class, oid, name, own_target)
+  WHERE (o.class, o.oid) = (e.class, e.oid)
+  UNION ALL
+  SELECT '', NULL, NULL, NULL, format('ALTER TABLE ONLY %s ALTER %I DROP DEFAULT', adrelid::regclass, attname)
+  FROM pg_attrdef d JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE (d.tableoid, d.oid) = (e.class, e.oid)
+) o

@@ -1,0 +1,169 @@
+-- The statements that recreate the entries with the catalogs $4 and the addresses $1 to $3. Ranks
+-- below 50 precede the rows. The catalog `attnotnull` stands for that field of an existing column.
+, entries AS (
+  SELECT e.*, identity, type FROM unnest($1::oid[], $2::oid[], $3::int[], $4::text[]) e (class, oid, sub, catalog),
+    pg_identify_object(class, oid, sub)
+), columns AS NOT MATERIALIZED (
+  SELECT a.*, typstorage, concat_ws(' ', quote_ident(attname), format_type(atttypid, atttypmod),
+           'COLLATE ' || nullif(attcollation, typcollation)::regcollation,
+           (SELECT format('GENERATED ALWAYS AS (%s) %s', pg_get_expr(adbin, adrelid),
+                          CASE attgenerated WHEN 's' THEN 'STORED' ELSE 'VIRTUAL' END)
+            FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum AND attgenerated <> '')) AS definition,
+         format('ALTER TABLE ONLY %s ALTER %I', attrelid::regclass, attname) AS alter_column
+  FROM pg_attribute a JOIN pg_type t ON t.oid = atttypid WHERE attnum > 0
+)
+SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL (
+  SELECT 10 AS rank, 'definition' AS kind, 'CREATE SCHEMA ' || identity AS text WHERE catalog = 'pg_namespace'
+  UNION ALL
+  SELECT 20, 'definition', CASE typtype
+      WHEN 'e' THEN format('CREATE TYPE %s AS ENUM (%s)', identity,
+        (SELECT string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = t.oid))
+      WHEN 'c' THEN format('CREATE TYPE %s AS (%s)', identity,
+        (SELECT string_agg(definition, ', ' ORDER BY attnum) FROM columns WHERE attrelid = typrelid))
+      WHEN 'd' THEN concat_ws(' ', 'CREATE DOMAIN', identity, 'AS', format_type(typbasetype, typtypmod),
+        'COLLATE ' || nullif(typcollation, 0)::regcollation, 'DEFAULT (' || pg_get_expr(typdefaultbin, 0) || ')',
+        CASE WHEN typnotnull THEN 'NOT NULL' END) END
+  FROM pg_type t WHERE catalog = 'pg_type' AND t.oid = e.oid
+  UNION ALL
+  -- A function's body has no recorded dependencies, so all functions precede the rows.
+  SELECT 48, 'definition', regexp_replace(pg_get_functiondef(p.oid), '^CREATE OR REPLACE', 'CREATE')
+  FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+  WHERE catalog = 'pg_proc' AND p.oid = e.oid AND prokind <> 'a' AND lanpltrusted
+  UNION ALL
+  SELECT v.* FROM pg_sequence LEFT JOIN sequence_owners ON objid = seqrelid
+    LEFT JOIN columns ON attrelid = refobjid AND attnum = refobjsubid,
+    format('INCREMENT %s MINVALUE %s MAXVALUE %s START %s CACHE %s%s', seqincrement, seqmin, seqmax, seqstart, seqcache,
+           CASE WHEN seqcycle THEN ' CYCLE' END) options,
+    LATERAL (VALUES
+      (30, 'definition', CASE WHEN deptype IS DISTINCT FROM 'i' THEN
+         format('CREATE SEQUENCE %s AS %s %s', identity, seqtypid::regtype, options) END),
+      (58, 'definition', CASE deptype WHEN 'i' THEN format('%s ADD GENERATED %s AS IDENTITY (SEQUENCE NAME %s %s)',
+         format('ALTER TABLE %s ALTER %I', attrelid::regclass, attname),
+         CASE attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END, identity, options) END),
+      (CASE deptype WHEN 'i' THEN 59 ELSE 31 END, 'query', format(
+         'SELECT format(''SELECT FROM setval(%%L, %%s, %%L)'', %L, last_value, is_called) FROM %s', identity, identity)),
+      (90, 'property', CASE deptype WHEN 'a' THEN
+         format('ALTER SEQUENCE %s OWNED BY %s.%I', identity, attrelid::regclass, attname) END)) v
+  WHERE catalog = 'pg_class' AND seqrelid = e.oid
+  UNION ALL
+  SELECT v.* FROM pg_class c,
+    LATERAL (SELECT ' WITH (' || string_agg(format('%s%s = %L', prefix, option_name, option_value), ', ') || ')' AS options
+      FROM (VALUES ('', reloptions), ('toast.', (SELECT reloptions FROM pg_class WHERE oid = c.reltoastrelid))) o (prefix, list),
+        pg_options_to_table(list)) o,
+    LATERAL (VALUES
+      (40, 'definition', CASE WHEN relkind <> 'v' THEN format('CREATE TABLE %s (%s)%s%s', identity,
+         (SELECT string_agg(concat(E'\n  ', definition, CASE WHEN attnotnull THEN ' NOT NULL' END), ',' ORDER BY attnum)
+          FROM columns WHERE attrelid = c.oid), ' PARTITION BY ' || pg_get_partkeydef(c.oid), options) END),
+      (80, 'definition', format(E'CREATE VIEW %s%s AS\n', identity, options) || rtrim(pg_get_viewdef(c.oid), ';')),
+      (90, 'property', format('ALTER TABLE %s ', identity) || nullif(concat_ws(', ',
+         CASE WHEN relrowsecurity THEN 'ENABLE ROW LEVEL SECURITY' END,
+         CASE WHEN relforcerowsecurity THEN 'FORCE ROW LEVEL SECURITY' END,
+         CASE WHEN relkind <> 'v' THEN 'REPLICA IDENTITY ' || CASE relreplident WHEN 'f' THEN 'FULL' WHEN 'n' THEN 'NOTHING' END END), ''))) v
+  WHERE catalog = 'pg_class' AND c.oid = e.oid AND relkind IN ('r', 'p', 'v') AND relpersistence = 'p'
+  UNION ALL
+  SELECT v.rank, v.kind, v.text FROM columns JOIN pg_class c ON c.oid = attrelid,
+    LATERAL (SELECT attrelid NOT IN (SELECT oid FROM entries WHERE catalog = 'pg_class') AS has_table) t,
+    LATERAL (VALUES
+      ('pg_attribute', CASE attgenerated WHEN '' THEN 45 ELSE 50 END, 'definition',
+       CASE WHEN has_table AND attinhcount = 0 AND relkind IN ('r', 'p') THEN
+         format('ALTER TABLE %s ADD COLUMN %s', attrelid::regclass, definition) END),
+      -- Rows that were inserted without the column.
+      ('pg_attribute', 56, 'property', CASE WHEN has_table AND attnotnull AND atthasdef AND attgenerated = '' THEN
+         format('UPDATE ONLY %s SET %2$I = DEFAULT WHERE num_nulls(%2$I) = 1', attrelid::regclass, attname) END),
+      (catalog, 57, 'property', CASE WHEN has_table AND attnotnull THEN
+         format('ALTER TABLE %s%s ALTER %I SET NOT NULL', CASE relkind WHEN 'r' THEN 'ONLY ' END, attrelid::regclass, attname) END),
+      ('attnotnull', CASE relkind WHEN 'p' THEN 45 ELSE 46 END, 'property', CASE WHEN NOT attnotnull THEN
+         format('ALTER TABLE %s%s ALTER %I DROP NOT NULL', CASE relkind WHEN 'r' THEN 'ONLY ' END, attrelid::regclass, attname) END),
+      ('pg_attribute', 46, 'property', alter_column || ' SET STORAGE ' || CASE nullif(attstorage, typstorage)
+         WHEN 'p' THEN 'PLAIN' WHEN 'e' THEN 'EXTERNAL' WHEN 'm' THEN 'MAIN' WHEN 'x' THEN 'EXTENDED' END),
+      ('pg_attribute', 46, 'property',
+       alter_column || ' SET COMPRESSION ' || CASE attcompression WHEN 'p' THEN 'pglz' WHEN 'l' THEN 'lz4' END),
+      ('pg_attribute', 90, 'property', alter_column || ' SET STATISTICS ' || nullif(attstattarget, -1)),
+      ('pg_attribute', 90, 'property', alter_column || ' SET (' || array_to_string(attoptions, ', ') || ')')
+    ) v (entry_catalog, rank, kind, text)
+  WHERE catalog IN ('pg_attribute', 'attnotnull') AND catalog = entry_catalog AND attrelid = e.oid AND attnum = e.sub
+  UNION ALL
+  SELECT 55, 'definition', format('%s SET DEFAULT %s', alter_column, pg_get_expr(adbin, adrelid))
+  FROM pg_attrdef d JOIN columns ON attrelid = adrelid AND attnum = adnum
+  WHERE catalog = 'pg_attrdef' AND d.oid = e.oid AND attgenerated = ''
+  UNION ALL
+  -- A partition's indexes and constraints come first. Those of its parent then adopt them.
+  SELECT v.* FROM pg_index JOIN pg_class c ON c.oid = indexrelid, LATERAL (VALUES
+      (69 - (SELECT count(*)::int FROM pg_partition_ancestors(indrelid)), 'definition',
+       CASE WHEN indisvalid AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = indrelid AND conindid = c.oid AND contype <> 'f')
+         THEN CASE relkind WHEN 'i' THEN pg_get_indexdef(c.oid)
+           ELSE regexp_replace(pg_get_indexdef(c.oid), '^(CREATE (UNIQUE )?INDEX ([^ "]+|("[^"]*")+) ON) ONLY', '\1') END END),
+      (90, 'property', CASE WHEN indisclustered THEN format('ALTER TABLE %s CLUSTER ON %I', indrelid::regclass, relname) END),
+      (90, 'property', CASE WHEN indisreplident THEN
+         format('ALTER TABLE %s REPLICA IDENTITY USING INDEX %I', indrelid::regclass, relname) END),
+      (90, 'property', CASE relkind WHEN 'i' THEN
+         format('ALTER INDEX %s SET (', identity) || array_to_string(reloptions, ', ') || ')' END)) v
+  WHERE catalog = 'pg_class' AND c.oid = e.oid
+  UNION ALL
+  SELECT CASE WHEN contypid <> 0 THEN 21
+              WHEN contype <> 'f' THEN 69 - (SELECT count(*)::int FROM pg_partition_ancestors(conrelid))
+              -- The row engine then reports each row whose referenced row was deleted since.
+              WHEN relkind = 'r' AND conrelid IN (SELECT oid FROM entries WHERE catalog = 'pg_class')
+                AND conindid NOT IN (SELECT oid FROM entries WHERE catalog = 'pg_class')
+                AND pg_partition_root(confrelid) IS NULL THEN 47
+              ELSE 75 END,
+         'definition',
+         format('ALTER %s ADD CONSTRAINT %I %s', coalesce('TABLE ' || c.oid::regclass, 'DOMAIN ' || contypid::regtype),
+                conname, pg_get_constraintdef(k.oid))
+  FROM pg_constraint k LEFT JOIN pg_class c ON c.oid = conrelid
+  WHERE catalog = 'pg_constraint' AND k.oid = e.oid AND (conislocal OR relispartition)
+  UNION ALL
+  SELECT 70, 'attachment',
+         format('ALTER TABLE %s ATTACH PARTITION %s ', inhparent::regclass, identity) || pg_get_expr(relpartbound, c.oid)
+  FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid WHERE catalog = 'pg_inherits' AND c.oid = e.oid
+  UNION ALL
+  SELECT v.* FROM pg_trigger t, LATERAL (VALUES
+      (80, 'definition', CASE tgparentid WHEN 0 THEN pg_get_triggerdef(t.oid) END),
+      (90, 'property', format('ALTER TABLE ONLY %s ', tgrelid::regclass)
+         || CASE tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'R' THEN 'ENABLE REPLICA' WHEN 'A' THEN 'ENABLE ALWAYS' END
+         || format(' TRIGGER %I', tgname))) v
+  WHERE catalog = 'pg_trigger' AND t.oid = e.oid
+  UNION ALL
+  SELECT 80, 'definition', concat_ws(' ', format('CREATE POLICY %I ON %s', polname, polrelid::regclass),
+      CASE WHEN NOT polpermissive THEN 'AS RESTRICTIVE' END,
+      'FOR ' || CASE polcmd WHEN 'r' THEN 'SELECT' WHEN 'a' THEN 'INSERT' WHEN 'w' THEN 'UPDATE' WHEN 'd' THEN 'DELETE' END,
+      'TO ' || array_to_string(nullif(polroles, '{0}')::regrole[], ', '),
+      'USING (' || pg_get_expr(polqual, polrelid) || ')', 'WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')')
+  FROM pg_policy p WHERE catalog = 'pg_policy' AND p.oid = e.oid
+  UNION ALL
+  SELECT 80, 'definition', pg_get_statisticsobjdef(e.oid) WHERE catalog = 'pg_statistic_ext'
+  UNION ALL
+  SELECT 91, 'property', format('COMMENT ON %s IS %L', CASE
+      WHEN e.sub > 0 THEN 'COLUMN ' || identity
+      WHEN type = 'table constraint' THEN 'CONSTRAINT ' || identity
+      WHEN type = 'domain constraint' THEN
+        (SELECT format('CONSTRAINT %I ON DOMAIN %s', conname, contypid::regtype) FROM pg_constraint WHERE oid = e.oid)
+      ELSE upper(type) || ' ' || identity END, description)
+  FROM pg_description WHERE catalog = 'pg_description' AND (classoid, objoid, objsubid) = (e.class, e.oid, e.sub)
+  UNION ALL
+  SELECT 93, 'owner', json_build_array(format('ALTER %s %s OWNER TO %s', keyword, identity, owner::regrole),
+                                       namespace::regnamespace, owner::regrole)::text
+  FROM ownerships o WHERE (o.class, o.oid, o.sub) = (e.class, e.oid, 0) AND e.class::regclass::text = catalog AND keyword IS NOT NULL
+  UNION ALL
+  -- A grant option lets PostgreSQL choose among several grantors, unless the role is set.
+  SELECT 95, 'property', concat_ws(E';\n',
+      CASE o.sub WHEN 0 THEN format('REVOKE ALL ON %s FROM PUBLIC, %s', target, owner::regrole) END,
+      (SELECT string_agg(format(
+           CASE WHEN acl::text LIKE '%*%' THEN 'SET LOCAL ROLE %2$s; %1$s; SET LOCAL ROLE NONE' ELSE '%s' END,
+           format('GRANT %s ON %s TO %s%s', privileges, target, coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'),
+                  CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END), grantor::regrole), E';\n' ORDER BY grantor <> owner, number)
+       FROM (SELECT grantor, grantee, is_grantable, min(ordinality) AS number,
+                    string_agg(concat(privilege_type, column_list), ', ') AS privileges
+             FROM aclexplode(nullif(acl, '{}')) WITH ORDINALITY GROUP BY 1, 2, 3) grants))
+  FROM ownerships o, concat(keyword, ' ', (pg_identify_object(e.class, e.oid, 0)).identity) target,
+    LATERAL (SELECT (SELECT format(' (%I)', attname) FROM pg_attribute WHERE (attrelid, attnum) = (o.oid, o.sub))) a (column_list)
+  WHERE (o.class, o.oid, o.sub) = (e.class, e.oid, e.sub) AND catalog IN (e.class::regclass::text, 'pg_attribute')
+    AND keyword IS NOT NULL AND acl IS NOT NULL
+  UNION ALL
+  SELECT 96, 'definition', string_agg(format('ALTER DEFAULT PRIVILEGES FOR ROLE %s IN SCHEMA %s GRANT %s ON %s TO %s%s',
+      defaclrole::regrole, defaclnamespace::regnamespace, privilege_type,
+      CASE defaclobjtype WHEN 'r' THEN 'TABLES' WHEN 'S' THEN 'SEQUENCES' WHEN 'f' THEN 'FUNCTIONS' ELSE 'TYPES' END,
+      coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'), CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END), E';\n')
+  FROM pg_default_acl d, aclexplode(defaclacl) WHERE catalog = 'pg_default_acl' AND d.oid = e.oid AND defaclnamespace <> 0
+) s
+WHERE s.text IS NOT NULL ORDER BY rank, e.oid, e.sub
