@@ -17,7 +17,8 @@ pub(super) const FALLBACK_DATABASE: &str = "postgres";
 
 /// These take precedence over a tenant's `ALTER DATABASE ... SET`.
 const SESSION_OPTIONS: &str = "-c search_path=pg_catalog,pg_temp -c role=none \
-    -c default_transaction_read_only=off -c lock_timeout=5s -c statement_timeout=0";
+    -c default_transaction_read_only=off -c lock_timeout=5s -c statement_timeout=0 \
+    -c idle_session_timeout=0 -c local_preload_libraries=";
 
 /// Bounds a start's wait for its first commit, which needs a log quorum.
 const FIRST_SESSION_TIMEOUT: Duration = Duration::from_secs(15);

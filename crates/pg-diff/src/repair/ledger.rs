@@ -5,6 +5,8 @@
 
 use super::constraints::{CONFLICTS, SKIPPED, format_is_reversed};
 use super::report::{format_kind, format_kind_literal};
+use super::transaction::Transaction;
+use crate::Result;
 use crate::sql::{format_literal, join_list};
 use api::RowChangeKind;
 use std::ops::Range;
@@ -43,6 +45,33 @@ impl Ledger {
   SELECT entry.id, s.id FROM {LEDGER} entry, {staging} s WHERE {is_entry} AND (entry.kind IS NULL OR entry.kind = {kind})
   EXCEPT SELECT entry.id, unnest(skipped_ids) FROM {LEDGER} entry WHERE {is_entry}) reversed (entry_id, change_id))"
         )
+    }
+
+    /// Writes an entry for `pg_class`, unless an undo of the same commits has made these schema changes.
+    /// Returns whether it did.
+    pub(super) async fn record_schema_changes(
+        &self,
+        transaction: &mut Transaction<'_>,
+        descriptions: &[String],
+    ) -> Result<bool> {
+        let (commits, is_named) = (self.format_commits(), self.format_is_named());
+        let digest = format!("md5({})", format_literal(&descriptions.join(";")));
+        let fields = format!("{commits}, 'pg_class'::regclass::oid, {digest}");
+        let query =
+            format!("SELECT true FROM {LEDGER} WHERE (commits, table_oid, kind) = ({fields})");
+        let is_new = transaction
+            .session
+            .query_values::<bool>(&query, &[])
+            .await?
+            .is_empty();
+        if is_new {
+            let statements = format!(
+                "DELETE FROM {LEDGER} entry WHERE {is_named} AND table_oid = 'pg_class'::regclass AND NOT commits && {commits};
+INSERT INTO {LEDGER} VALUES (gen_random_uuid(), {fields}, '{{}}')"
+            );
+            transaction.run_statement(statements).await?;
+        }
+        Ok(is_new)
     }
 
     /// Without a key, nothing else tells whether an undo of overlapping commits has restored a row.

@@ -15,12 +15,13 @@ mod privileges;
 pub(crate) mod report;
 mod stage;
 mod target;
-mod transaction;
+pub(crate) mod transaction;
 
 use crate::session::{FORMAT_SETTINGS, SESSION_SETTINGS};
 use crate::spool::Spool;
 use crate::sql::{format_literal, join_list};
 use crate::undo::Options;
+use crate::undo::definitions::{SchemaExecution, SchemaReversal};
 use crate::{Output, Result, Session};
 use api::{ErrorCode, UndoMode, UndoResult, UndoTable};
 use input::{Identity, TableChanges};
@@ -50,10 +51,10 @@ SELECT FROM set_config('search_path', format('pg_catalog, %s, pg_temp', coalesce
 pub(crate) struct Repair {
     pub spool: Arc<Spool>,
     pub options: Options,
-    pub before_rows: Vec<String>,
+    /// Newest step first.
+    pub schema_reversals: Vec<SchemaReversal>,
     pub tables: BTreeMap<Identity<u32>, TableChanges>,
     pub large_objects: Option<LargeObjects>,
-    pub after_rows: Vec<String>,
     pub ledger: Option<Ledger>,
     /// The parts of the result that are known before the transaction.
     pub initial_result: UndoResult,
@@ -98,10 +99,9 @@ impl Repair {
         Ok(Self {
             spool: Spool::create()?,
             options,
-            before_rows: Vec::new(),
+            schema_reversals: Vec::new(),
             tables: BTreeMap::new(),
             large_objects: None,
-            after_rows: Vec::new(),
             ledger: None,
             initial_result: UndoResult::default(),
         })
@@ -166,7 +166,19 @@ impl Repair {
                 .run_statement(format!("LOCK {LEDGER} IN EXCLUSIVE MODE"))
                 .await?;
         }
-        transaction.run_statements(self.before_rows.clone()).await?;
+        let mut reversals = &self.schema_reversals[..];
+        result.schema_changes = reversals
+            .iter()
+            .flat_map(|it| it.descriptions.clone())
+            .collect();
+        if let Some(ledger) = self.ledger.as_ref().filter(|_| !reversals.is_empty())
+            && !ledger
+                .record_schema_changes(transaction, &result.schema_changes)
+                .await?
+        {
+            (reversals, result.schema_changes) = (&[], Vec::new());
+        }
+        let schema = SchemaExecution::run_before_rows(transaction, reversals).await?;
         let targets = self.lock_tables(transaction, &mut result).await?;
         let change_count = targets.iter().map(Target::count_changes).sum();
         output.report_progress("loading changes", change_count);
@@ -220,6 +232,7 @@ impl Repair {
             result.tables.iter().map(report::sum_counts).sum(),
         );
         self.apply_actions(transaction, &targets, &sets).await?;
+        schema.run_after_rows(transaction).await?;
         transaction.add_to_script(bypass.end);
         Ok(result)
     }
@@ -361,7 +374,6 @@ impl Repair {
                     .filter_map(|column| apply::advance_sequence(target, column)),
             );
         }
-        statements.extend_from_slice(&self.after_rows);
         transaction.run_statements(statements).await
     }
 }

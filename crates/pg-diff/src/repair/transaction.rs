@@ -20,7 +20,7 @@ pub(super) enum Statement {
     },
 }
 
-pub(super) struct Transaction<'a> {
+pub(crate) struct Transaction<'a> {
     pub session: &'a Session,
     spool: &'a Arc<Spool>,
     statements: Vec<Statement>,

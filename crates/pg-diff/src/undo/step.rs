@@ -116,11 +116,14 @@ impl StepReader<'_> {
             tokio::try_join!(list_tables(&pools[0]), list_tables(&pools[1]))?;
         let acquire_sessions =
             || async { tokio::try_join!(pools[0].acquire_session(), pools[1].acquire_session()) };
-        let mut refilled_tables = HashSet::new();
+        let (mut refilled_tables, mut dropped_tables) = (HashSet::new(), HashSet::new());
         if step.has_catalog_changes {
             let (before, after) = acquire_sessions().await?;
-            let reversal =
-                definitions::plan_reversal(&before, &after, &step, &self.repair.options).await?;
+            // `--only` selects a kind of row change, and so no schema change.
+            let no_tables = self.repair.options.only.map(|_| HashSet::new());
+            let table_oids = no_tables.as_ref().or(self.selection.as_ref());
+            let reversal = definitions::plan_reversal(&before, &after, table_oids).await?;
+            dropped_tables.clone_from(&reversal.dropped_tables);
             refilled_tables.extend(
                 reversal
                     .recreated_columns
@@ -151,7 +154,9 @@ impl StepReader<'_> {
             let table = versions.get_first();
             let mut changes = files.remove(&table.filenode).unwrap_or_default();
             let is_refilled = refilled_tables.contains(oid);
-            if changes.is_empty() && !versions.has_other_file() && !is_refilled {
+            if changes.is_empty() && !versions.has_other_file() && !is_refilled
+                || dropped_tables.contains(oid)
+            {
                 continue;
             }
             if let Some((_, column)) = CATALOGS.iter().find(|catalog| catalog.0 == *oid) {
@@ -214,14 +219,19 @@ impl StepReader<'_> {
     }
 
     fn add_schema_reversal(&mut self, reversal: SchemaReversal) {
-        self.repair.before_rows.extend(reversal.before_rows);
-        self.repair.after_rows.extend(reversal.after_rows);
-        for table in reversal.recreated_tables {
-            self.recreated_tables.insert(table.oid, table.name);
+        for table in &reversal.recreated_tables {
+            self.recreated_tables.insert(table.oid, table.name.clone());
         }
-        for column in reversal.recreated_columns {
+        for column in &reversal.recreated_columns {
             self.recreated_columns
-                .insert((column.table_oid, column.number), column.name);
+                .insert((column.table_oid, column.number), column.name.clone());
+        }
+        let result = &mut self.repair.initial_result;
+        result
+            .left_out_schema_changes
+            .extend_from_slice(&reversal.left_out);
+        if !reversal.descriptions.is_empty() {
+            self.repair.schema_reversals.push(reversal);
         }
     }
 

@@ -3,22 +3,48 @@
 use super::creation::{Creation, StatementKind, list_dependencies};
 use super::entries::{Address, Entries, Entry};
 use crate::{Result, Session};
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 const NAME_FIELDS: [&str; 13] = [
-    "attname", "conname", "nspname", "polname", "proname", "pronamespace", "relname", "relnamespace", "stxname",
-    "stxnamespace", "tgname", "typname", "typnamespace",
+    "attname",
+    "conname",
+    "nspname",
+    "polname",
+    "proname",
+    "pronamespace",
+    "relname",
+    "relnamespace",
+    "stxname",
+    "stxnamespace",
+    "tgname",
+    "typname",
+    "typnamespace",
 ];
 pub(super) const NOT_NULL_FIELD: &str = "attnotnull";
 /// A row of these catalogs comes and goes with its relation.
-const RELATION_PART_CATALOGS: [&str; 4] = ["pg_index", "pg_partitioned_table", "pg_rewrite", "pg_sequence"];
+const RELATION_PART_CATALOGS: [&str; 4] = [
+    "pg_index",
+    "pg_partitioned_table",
+    "pg_rewrite",
+    "pg_sequence",
+];
 /// A row of these catalogs may come and go with the statement of its parent table's row.
-const TABLE_PART_CATALOGS: [&str; 5] = ["pg_attrdef", "pg_attribute", "pg_constraint", "pg_index", "pg_trigger"];
+const TABLE_PART_CATALOGS: [&str; 5] = [
+    "pg_attrdef",
+    "pg_attribute",
+    "pg_constraint",
+    "pg_index",
+    "pg_trigger",
+];
 
 pub(super) enum Change {
     Drop(Entry),
     Create(Entry),
-    Alter { old: Entry, new: Entry, fields: Vec<String> },
+    Alter {
+        old: Entry,
+        new: Entry,
+        fields: Vec<String>,
+    },
 }
 
 impl Change {
@@ -49,7 +75,11 @@ impl Change {
             if !fields.iter().all(|it| NAME_FIELDS.contains(&it.as_str())) {
                 return format!("alter {object} ({catalog}.{})", fields.join(", "));
             }
-            let (from, to) = if is_reversed { (new, entry) } else { (entry, new) };
+            let (from, to) = if is_reversed {
+                (new, entry)
+            } else {
+                (entry, new)
+            };
             return format!("rename {} to {}", from.description, to.description);
         }
         let is_creation = matches!(self, Self::Create(_)) != is_reversed;
@@ -74,7 +104,10 @@ pub(super) fn list_changes(before: Entries, mut after: Entries) -> Vec<Change> {
             continue;
         };
         let names = old.fields.keys();
-        let fields: Vec<_> = names.filter(|name| old.fields[*name] != new.fields[*name]).cloned().collect();
+        let fields: Vec<_> = names
+            .filter(|name| old.fields[*name] != new.fields[*name])
+            .cloned()
+            .collect();
         if !fields.is_empty() {
             changes.push(Change::Alter { old, new, fields });
         }
@@ -84,17 +117,28 @@ pub(super) fn list_changes(before: Entries, mut after: Entries) -> Vec<Change> {
 }
 
 /// Omits the parts of a table that is itself created or dropped.
-pub(super) fn describe_changes<'a>(changes: impl IntoIterator<Item = &'a Change>, is_reversed: bool) -> Vec<String> {
+pub(super) fn describe_changes<'a>(
+    changes: impl IntoIterator<Item = &'a Change>,
+    is_reversed: bool,
+) -> Vec<String> {
     let changes = Vec::from_iter(changes);
-    let is_whole_relation = |change: &Change| change.get_entry().id.catalog == "pg_class" && !matches!(change, Change::Alter { .. });
-    let relations: HashSet<u32> = changes.iter().filter(|it| is_whole_relation(it)).map(|it| it.get_address().oid).collect();
+    let is_whole_relation = |change: &Change| {
+        change.get_entry().id.catalog == "pg_class" && !matches!(change, Change::Alter { .. })
+    };
+    let relations: HashSet<u32> = changes
+        .iter()
+        .filter(|it| is_whole_relation(it))
+        .map(|it| it.get_address().oid)
+        .collect();
     let is_implied = |change: &Change| {
         let entry = change.get_entry();
         let is_table = is_whole_relation(change) && entry.table_oid == Some(entry.id.address.oid);
         !is_table && entry.table_oid.is_some_and(|oid| relations.contains(&oid))
     };
     let mut seen = HashSet::new();
-    changes.into_iter().filter(|change| !is_implied(change))
+    changes
+        .into_iter()
+        .filter(|change| !is_implied(change))
         .map(|change| change.describe_change(is_reversed))
         .filter(|description| seen.insert(description.clone()))
         .collect()
@@ -102,48 +146,88 @@ pub(super) fn describe_changes<'a>(changes: impl IntoIterator<Item = &'a Change>
 
 /// `creations` have the statements of the dropped and of the created entries. The verification in the
 /// transaction refuses what passes here and yet is not reversed exactly.
-pub(super) fn list_irreversible<'a>(changes: &'a [Change], creations: [&Creation; 2]) -> Vec<&'a Change> {
+pub(super) fn list_irreversible<'a>(
+    changes: &'a [Change],
+    creations: [&Creation; 2],
+) -> Vec<&'a Change> {
     let statements = creations.into_iter().flat_map(|it| &it.statements);
     let defined: HashSet<(Address, &str)> = statements
-        .filter(|it| matches!(it.kind, StatementKind::Definition | StatementKind::Attachment))
+        .filter(|it| {
+            matches!(
+                it.kind,
+                StatementKind::Definition | StatementKind::Attachment
+            )
+        })
         .map(|it| (it.address, it.catalog.as_str()))
         .collect();
     let is_reversible = |change: &Change| {
         if let Change::Alter { fields, .. } = change {
-            return fields.iter().all(|it| NAME_FIELDS.contains(&it.as_str()) || it == NOT_NULL_FIELD);
+            return fields
+                .iter()
+                .all(|it| NAME_FIELDS.contains(&it.as_str()) || it == NOT_NULL_FIELD);
         }
         let entry = change.get_entry();
         let (address, catalog) = (entry.id.address, entry.id.catalog.as_str());
         let get_field = |name: &str| entry.fields.get(name).and_then(|value| value.as_str());
+        // A snapshot lacks the values of an unlogged table's column.
+        if matches!(change, Change::Drop(_)) && get_field("table_persistence") == Some("u") {
+            return false;
+        }
         let is_user_rule = get_field("rulename").is_some_and(|name| name != "_RETURN");
         defined.contains(&(address, catalog))
             || TABLE_PART_CATALOGS.contains(&catalog)
             || catalog == "pg_description"
             || matches!(get_field("relkind"), Some("i" | "I"))
-            || RELATION_PART_CATALOGS.contains(&catalog) && defined.contains(&(address, "pg_class")) && !is_user_rule
+            || RELATION_PART_CATALOGS.contains(&catalog)
+                && defined.contains(&(address, "pg_class"))
+                && !is_user_rule
     };
-    changes.iter().filter(|change| !is_reversible(change)).collect()
+    changes
+        .iter()
+        .filter(|change| !is_reversible(change))
+        .collect()
 }
 
-/// Removes and returns the changes of `table_oids`, with the dropped schemas, types, sequences and
-/// functions that they need.
-pub(super) async fn extract_table_changes(
+/// Removes and returns the changes that `is_selected` accepts. Adds the dropped schemas, types, sequences
+/// and functions that they need, and the views, constraints and indexes that were dropped with them,
+/// unless those need another dropped table.
+pub(super) async fn extract_changes(
     before: &Session,
     changes: &mut Vec<Change>,
-    table_oids: &HashSet<u32>,
+    is_selected: impl Fn(&Entry) -> bool,
 ) -> Result<Vec<Change>> {
-    let is_in_table = |change: &&Change| change.get_entry().table_oid.is_some_and(|oid| table_oids.contains(&oid));
-    let mut pending: HashSet<Address> = changes.iter().filter(is_in_table).map(Change::get_address).collect();
-    let mut selected = Vec::new();
-    while !pending.is_empty() {
-        selected.extend(changes.extract_if(.., |change| pending.contains(&change.get_address())));
-        let dependencies = list_dependencies(before, &Vec::from_iter(pending)).await?;
-        let required: HashSet<Address> = dependencies.into_values().flatten().collect();
-        pending = changes.iter()
-            .filter(|change| matches!(change, Change::Drop(entry) if entry.table_oid.is_none() && entry.id.catalog != "pg_description"))
-            .map(Change::get_address)
-            .filter(|address| required.contains(address))
+    let addresses = Vec::from_iter(changes.iter().map(Change::get_address));
+    let dependencies = list_dependencies(before, &addresses).await?;
+    let iter_required = |address: &Address| dependencies.get(address).into_iter().flatten();
+    let entries = changes.iter().map(Change::get_entry);
+    let mut selected: HashSet<_> = entries.filter(|it| is_selected(it)).map(|it| it.id.address).collect();
+    let dropped: HashMap<Address, &Entry> = changes.iter()
+        .filter(|change| matches!(change, Change::Drop(entry) if entry.id.catalog != "pg_description"))
+        // An object's own entry precedes those of its parts.
+        .rev()
+        .map(|change| (change.get_address(), change.get_entry()))
+        .collect();
+    loop {
+        let required: HashSet<_> = selected.iter().flat_map(iter_required).collect();
+        let is_added = |address: &Address, entry: &Entry| {
+            if entry.table_oid.is_none() {
+                return required.contains(address);
+            }
+            let is_table = entry.fields.get("relkind").is_some_and(|kind| kind == "r" || kind == "p");
+            let whole_object = address.get_whole_object();
+            let mut table_parts = iter_required(address).chain([&whole_object])
+                .filter(|it| it.oid != address.oid || address.sub > 0 && *it != address)
+                .filter(|it| dropped.get(it).is_some_and(|entry| entry.table_oid.is_some()))
+                .peekable();
+            !is_table && table_parts.peek().is_some() && table_parts.all(|it| selected.contains(it))
+        };
+        let added: Vec<_> = dropped.iter()
+            .filter(|(address, entry)| !selected.contains(address) && is_added(address, entry))
+            .map(|(address, _)| *address)
             .collect();
+        if added.is_empty() {
+            return Ok(changes.extract_if(.., |change| selected.contains(&change.get_address())).collect());
+        }
+        selected.extend(added);
     }
-    Ok(selected)
 }

@@ -53,14 +53,21 @@ pub(super) async fn list_dependencies(
     }
     let query = include_str!("dependencies.sql");
     let rows: Vec<Dependencies> = query_addresses(session, query, addresses, &[]).await?;
-    Ok(rows.into_iter().map(|row| (row.address, row.referenced)).collect())
+    Ok(rows
+        .into_iter()
+        .map(|row| (row.address, row.referenced))
+        .collect())
 }
 
 /// Each element of `entries` is an address and a catalog's name.
-pub(super) async fn plan_creation(session: &Session, entries: Vec<(Address, String)>) -> Result<Creation> {
+pub(super) async fn plan_creation(
+    session: &Session,
+    entries: Vec<(Address, String)>,
+) -> Result<Creation> {
     let (addresses, catalogs): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
     let query = include_str!("statements.sql");
-    let mut statements: Vec<Statement> = query_addresses(session, query, &addresses, &[&catalogs]).await?;
+    let mut statements: Vec<Statement> =
+        query_addresses(session, query, &addresses, &[&catalogs]).await?;
     for statement in &mut statements {
         if statement.kind == StatementKind::Query {
             statement.text = session.query_values(&statement.text, &[]).await?.remove(0);
@@ -68,13 +75,22 @@ pub(super) async fn plan_creation(session: &Session, entries: Vec<(Address, Stri
     }
     let dependencies = list_dependencies(session, &addresses).await?;
     let mut creation = sort_statements(&statements, &dependencies);
-    creation.referenced = dependencies.into_values().flatten().chain(addresses).collect();
+    creation.referenced = dependencies
+        .into_values()
+        .flatten()
+        .chain(addresses)
+        .collect();
     Ok(creation)
 }
 
 /// Keeps the order of the ranks, but moves each definition before the first statement that needs it.
-fn sort_statements(statements: &[Statement], dependencies: &HashMap<Address, Vec<Address>>) -> Creation {
-    let definitions: HashMap<Address, usize> = statements.iter().enumerate()
+fn sort_statements(
+    statements: &[Statement],
+    dependencies: &HashMap<Address, Vec<Address>>,
+) -> Creation {
+    let definitions: HashMap<Address, usize> = statements
+        .iter()
+        .enumerate()
         .filter(|(_, statement)| statement.kind == StatementKind::Definition)
         .map(|(index, statement)| (statement.address, index))
         .collect();
@@ -85,8 +101,16 @@ fn sort_statements(statements: &[Statement], dependencies: &HashMap<Address, Vec
         while let Some(&index) = stack.last() {
             is_visited[index] = true;
             let address = &statements[index].address;
-            let required_index = dependencies.get(address).into_iter().flatten().chain([address])
-                .filter_map(|it| definitions.get(it).or(definitions.get(&it.get_whole_object())))
+            let required_index = dependencies
+                .get(address)
+                .into_iter()
+                .flatten()
+                .chain([address])
+                .filter_map(|it| {
+                    definitions
+                        .get(it)
+                        .or(definitions.get(&it.get_whole_object()))
+                })
                 .find(|index| !is_visited[**index]);
             match required_index {
                 Some(index) => stack.push(*index),

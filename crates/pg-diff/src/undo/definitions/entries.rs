@@ -7,10 +7,27 @@ use tokio_postgres::types::ToSql;
 
 /// The catalogs that `entries.sql` lacks, and whose rows each are one object with an OID.
 const OTHER_CATALOGS: [&str; 21] = [
-    "pg_amop", "pg_amproc", "pg_cast", "pg_collation", "pg_conversion", "pg_default_acl", "pg_extension",
-    "pg_foreign_data_wrapper", "pg_foreign_server", "pg_language", "pg_opclass", "pg_operator", "pg_opfamily",
-    "pg_publication", "pg_publication_namespace", "pg_publication_rel", "pg_subscription", "pg_transform",
-    "pg_ts_config", "pg_ts_dict", "pg_user_mapping",
+    "pg_amop",
+    "pg_amproc",
+    "pg_cast",
+    "pg_collation",
+    "pg_conversion",
+    "pg_default_acl",
+    "pg_extension",
+    "pg_foreign_data_wrapper",
+    "pg_foreign_server",
+    "pg_language",
+    "pg_opclass",
+    "pg_operator",
+    "pg_opfamily",
+    "pg_publication",
+    "pg_publication_namespace",
+    "pg_publication_rel",
+    "pg_subscription",
+    "pg_transform",
+    "pg_ts_config",
+    "pg_ts_dict",
+    "pg_user_mapping",
 ];
 
 /// Omits temporary objects, TOAST indexes, and the undo ledger.
@@ -110,7 +127,10 @@ pub(super) async fn list_entries(
 ) -> Result<Entries> {
     let query = format_query(&format!("{SELECT_DETAILS} AND {condition}"));
     let entries: Vec<Entry> = session.query_records(&query, parameters).await?;
-    Ok(entries.into_iter().map(|entry| (entry.id.clone(), entry)).collect())
+    Ok(entries
+        .into_iter()
+        .map(|entry| (entry.id.clone(), entry))
+        .collect())
 }
 
 pub(super) async fn list_entries_by_oid(session: &Session, oids: &[u32]) -> Result<Entries> {
@@ -131,7 +151,13 @@ pub(super) async fn list_changed_oids(before: &Session, after: &Session) -> Resu
         "SELECT oid::int8, md5(string_agg(digest, '' ORDER BY digest)) AS digest
          FROM entries, md5(concat(catalog, sub, key, fields)) digest GROUP BY oid",
     );
-    let (before, after) = tokio::try_join!(before.query_records(&query, &[]), after.query_records(&query, &[]))?;
+    let (before, after) = tokio::try_join!(
+        before.query_records(&query, &[]),
+        after.query_records(&query, &[])
+    )?;
     let [before, after] = [before, after].map(HashSet::<Digest>::from_iter);
-    Ok(before.symmetric_difference(&after).map(|it| it.oid).collect())
+    Ok(before
+        .symmetric_difference(&after)
+        .map(|it| it.oid)
+        .collect())
 }

@@ -20,7 +20,9 @@ FROM pg_class c WHERE oid >= 16384 AND relkind NOT IN ('c', 't')
 UNION ALL
 SELECT 'pg_attribute', c.tableoid, attrelid, attnum, '', attrelid, a.xmin,
        to_jsonb(a) - '{attnum, attndims, attcacheoff, atthasdef, atthasmissing, attmissingval, attidentity,
-         attislocal, attinhcount}'::text[],
+         attislocal, attinhcount}'::text[] || jsonb_build_object('table_persistence', relpersistence,
+         -- PostgreSQL gives each new column a version in this option.
+         'attoptions', ARRAY(SELECT option FROM unnest(attoptions) option WHERE option !~ '^pg_attver=')),
        concat(atttypid::regtype, ' ', attcollation::regcollation)
 FROM pg_attribute a JOIN pg_class c ON c.oid = attrelid
 WHERE attrelid >= 16384 AND attnum > 0 AND NOT attisdropped AND relkind NOT IN ('i', 'I', 'S', 'c', 't')
@@ -63,7 +65,9 @@ SELECT 'pg_policy', tableoid, oid, 0, '', polrelid, xmin, to_jsonb(p),
        ARRAY[polroles::regrole[]::text, pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)]::text
 FROM pg_policy p
 UNION ALL
-SELECT 'pg_statistic_ext', tableoid, oid, 0, '', stxrelid, xmin, to_jsonb(s), pg_get_statisticsobjdef(oid)
+SELECT 'pg_statistic_ext', tableoid, oid, 0, '', stxrelid, xmin, to_jsonb(s),
+       -- It lists the columns in the table's order, which a recreated column changes.
+       ARRAY(SELECT regexp_split_to_table(pg_get_statisticsobjdef(oid), ',? ') ORDER BY 1)::text
 FROM pg_statistic_ext s
 UNION ALL
 SELECT 'pg_type', tableoid, oid, 0, '', NULL, xmin,

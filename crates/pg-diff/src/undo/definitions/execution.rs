@@ -5,8 +5,8 @@
 
 use super::changes::Change;
 use super::creation::{Statement, StatementKind};
-use super::entries::{Entry, list_entries, list_entries_by_oid};
-use super::objects::{Names, find_object, list_objects};
+use super::entries::{Address, Entry, list_entries, list_entries_by_oid};
+use super::objects::{Name, Names, find_object, list_objects};
 use super::{SchemaReversal, refuse_changes};
 use crate::Result;
 use crate::repair::transaction::Transaction;
@@ -16,11 +16,18 @@ use postgres_protocol::escape::escape_identifier;
 use std::collections::HashSet;
 
 /// Tenant-defined code may have changed these since the transaction began.
-const DEFINITION_SETTINGS: &str = "SET LOCAL ROLE NONE; SET LOCAL search_path = pg_catalog, pg_temp;
+const DEFINITION_SETTINGS: &str =
+    "SET LOCAL ROLE NONE; SET LOCAL search_path = pg_catalog, pg_temp;
 SET LOCAL standard_conforming_strings = on; SET LOCAL check_function_bodies = off";
 
 const CAN_CREATE: &str = "SELECT coalesce(
   has_schema_privilege(to_regrole($1), to_regnamespace($2), 'CREATE'), true)";
+
+const FIND_RELATION: &str = "SELECT oid FROM pg_class WHERE (tableoid, relname, relnamespace) = ($1, $2, $3)";
+
+/// The tables $1 and their partitions.
+const LIST_PARTITIONS: &str =
+    "SELECT unnest($1::oid[]) UNION SELECT relid FROM unnest($1) root, pg_partition_tree(root)";
 
 pub(crate) struct SchemaExecution<'a> {
     /// Newest step first.
@@ -31,25 +38,44 @@ pub(crate) struct SchemaExecution<'a> {
 
 impl<'a> SchemaExecution<'a> {
     /// Drops what the steps created, and recreates the tables and columns that they dropped.
-    pub async fn run_before_rows(transaction: &mut Transaction<'_>, reversals: &'a [SchemaReversal]) -> Result<Self> {
-        let mut execution = Self { reversals, final_names: Names::new() };
+    pub async fn run_before_rows(
+        transaction: &mut Transaction<'_>,
+        reversals: &'a [SchemaReversal],
+    ) -> Result<Self> {
+        let mut execution = Self {
+            reversals,
+            final_names: Names::new(),
+        };
         if reversals.is_empty() {
             return Ok(execution);
         }
-        let search_path: Vec<String> = transaction.session.query_values("SHOW search_path", &[]).await?;
+        let search_path: Vec<String> = transaction
+            .session
+            .query_values("SHOW search_path", &[])
+            .await?;
         transaction.run_statement(DEFINITION_SETTINGS).await?;
         for reversal in reversals {
-            execution.set_names(transaction, &execution.final_names.clone()).await?;
+            execution
+                .set_names(transaction, &execution.final_names.clone())
+                .await?;
             reversal.check_later_changes(transaction).await?;
             reversal.drop_created_objects(transaction).await?;
             execution.set_names(transaction, &reversal.names).await?;
             for address in reversal.list_renamed() {
-                execution.final_names.extend(reversal.names.get(&address).map(|name| (address, name.clone())));
+                execution.final_names.extend(
+                    reversal
+                        .names
+                        .get(&address)
+                        .map(|name| (address, name.clone())),
+                );
             }
             let creation = &reversal.creation;
             run_creation(transaction, &creation.statements[..creation.early_count]).await?;
         }
-        let restore_path = format!("SELECT FROM set_config('search_path', {}, true)", format_literal(&search_path[0]));
+        let restore_path = format!(
+            "SELECT FROM set_config('search_path', {}, true)",
+            format_literal(&search_path[0])
+        );
         transaction.run_statement(restore_path).await?;
         Ok(execution)
     }
@@ -67,32 +93,54 @@ impl<'a> SchemaExecution<'a> {
     }
 
     /// Gives each existing object its name in `names`. Two objects may exchange their names, so all
-    /// get a temporary name first.
+    /// get a temporary name first. So does another relation that has one of the names.
     async fn set_names(&mut self, transaction: &mut Transaction<'_>, names: &Names) -> Result<()> {
         let session = transaction.session;
         let mut objects = list_objects(session, &Vec::from_iter(names.keys().copied())).await?;
         objects.retain(|object| object.name != names[&object.address]);
+        let mut names = names.clone();
+        for index in 0..objects.len() {
+            let address = objects[index].address;
+            let Name { name, namespace } = &names[&address];
+            let holder_oids = session.query_values(FIND_RELATION, &[&address.class, name, namespace]).await?;
+            if let Some(holder) = holder_oids.first().map(|&oid| Address { oid, ..address })
+                && !names.contains_key(&holder)
+                && let Some(object) = find_object(session, holder).await?
+            {
+                let name = format_temporary_name(holder);
+                names.insert(holder, Name { name, ..object.name });
+                objects.push(object);
+            }
+        }
         for is_temporary in [true, false] {
             for original in &objects {
                 let (address, expected) = (original.address, &names[&original.address]);
-                self.final_names.entry(address).or_insert_with(|| original.name.clone());
+                self.final_names
+                    .entry(address)
+                    .or_insert_with(|| original.name.clone());
                 if !is_temporary
                     && original.name.namespace != expected.namespace
                     && let Some(schema_address) = expected.get_schema_address()
                     && let Some(schema) = find_object(session, schema_address).await?
-                    && let Some(command) = find_object(session, address).await?.and_then(|it| it.move_command)
+                    && let Some(command) = find_object(session, address)
+                        .await?
+                        .and_then(|it| it.move_command)
                 {
                     let schema = escape_identifier(&schema.name.name);
                     run_command(transaction, &format!("{command} SET SCHEMA {schema}")).await?;
                 }
                 let mut name = expected.name.clone();
                 if is_temporary {
-                    name = format!("bunting_undo_{}_{}", address.oid, address.sub);
+                    name = format_temporary_name(address);
                 }
                 let object = find_object(session, address).await?;
                 let object = object.filter(|object| object.name.name != name);
                 if let Some(command) = object.and_then(|object| object.rename_command) {
-                    run_command(transaction, &format!("{command} TO {}", escape_identifier(&name))).await?;
+                    run_command(
+                        transaction,
+                        &format!("{command} TO {}", escape_identifier(&name)),
+                    )
+                    .await?;
                 }
             }
         }
@@ -103,7 +151,10 @@ impl<'a> SchemaExecution<'a> {
 impl SchemaReversal {
     /// Returns the OIDs of the objects that the step created or altered.
     fn list_surviving_oids(&self) -> Vec<u32> {
-        let changes = self.changes.iter().filter(|change| !matches!(change, Change::Drop(_)));
+        let changes = self
+            .changes
+            .iter()
+            .filter(|change| !matches!(change, Change::Drop(_)));
         changes.map(|change| change.get_address().oid).collect()
     }
 
@@ -112,7 +163,9 @@ impl SchemaReversal {
         let session = transaction.session;
         let mut rewritten = HashSet::new();
         for object in list_objects(session, &Vec::from_iter(self.digests.keys().copied())).await? {
-            transaction.run_statements(Vec::from_iter(object.lock_command.clone())).await?;
+            transaction
+                .run_statements(Vec::from_iter(object.lock_command.clone()))
+                .await?;
             let expected = &self.digests[&object.address];
             if object.compute_digest(session).await?.as_ref() != Some(expected) {
                 rewritten.insert(object.address);
@@ -130,29 +183,46 @@ impl SchemaReversal {
                 Change::Create(entry) => (entry, Vec::from_iter(entry.fields.keys())),
                 Change::Alter { new, fields, .. } => (new, Vec::from_iter(fields)),
             };
-            let differs = |now: &Entry| fields.iter().any(|name| now.fields[*name] != entry.fields[*name]);
+            let differs = |now: &Entry| {
+                fields
+                    .iter()
+                    .any(|name| now.fields[*name] != entry.fields[*name])
+            };
             let action = match current.get(&entry.id) {
                 None => "dropped",
                 Some(now) if differs(now) => "altered",
                 Some(_) if rewritten.contains(&entry.id.address) => "written",
                 Some(_) => continue,
             };
-            return Err(report_conflict(format!("a later commit has {action} {}", entry.description)));
+            return Err(report_conflict(format!(
+                "a later commit has {action} {}",
+                entry.description
+            )));
         }
         Ok(())
     }
 
-    /// No command has `CASCADE`, but a table or column takes its indexes and constraints with it. So
+    /// No command has `CASCADE`, but a table or column is dropped with its indexes and partitions. So
     /// this fails if any entry disappears that the step did not create.
     async fn drop_created_objects(&self, transaction: &mut Transaction<'_>) -> Result<()> {
         if self.removal.statements.is_empty() {
             return Ok(());
         }
         let session = transaction.session;
-        let table_oids: Vec<u32> = self.changes.iter().filter_map(|it| it.get_entry().table_oid).collect();
+        let table_oids: Vec<u32> = self
+            .changes
+            .iter()
+            .filter_map(|it| it.get_entry().table_oid)
+            .collect();
+        let table_oids: Vec<u32> = session
+            .query_values(LIST_PARTITIONS, &[&table_oids])
+            .await?;
         let mut lost = list_entries(session, "table_oid = ANY ($1)", &[&table_oids]).await?;
         for statement in self.removal.statements.iter().rev() {
-            if !matches!(statement.kind, StatementKind::Definition | StatementKind::Attachment) {
+            if !matches!(
+                statement.kind,
+                StatementKind::Definition | StatementKind::Attachment
+            ) {
                 continue;
             }
             let object = find_object(session, statement.address).await?;
@@ -170,28 +240,48 @@ impl SchemaReversal {
             lost.remove(&change.get_entry().id);
         }
         match lost.values().next() {
-            Some(entry) => Err(report_conflict(format!("the reversal would also drop {}", entry.description))),
+            Some(entry) => Err(report_conflict(format!(
+                "the reversal would also drop {}",
+                entry.description
+            ))),
             None => Ok(()),
         }
     }
 
     async fn verify_definitions(&self, transaction: &Transaction<'_>) -> Result<()> {
         let condition = "(age(xmin) <= 0 OR oid = ANY ($1))";
-        let current = list_entries(transaction.session, condition, &[&self.list_surviving_oids()]).await?;
-        let get_identity = |it: &Entry| [&it.id.catalog, &it.description, &it.definition].map(String::clone);
+        let current = list_entries(
+            transaction.session,
+            condition,
+            &[&self.list_surviving_oids()],
+        )
+        .await?;
+        let get_identity =
+            |it: &Entry| [&it.id.catalog, &it.description, &it.definition].map(String::clone);
         let identities: HashSet<_> = current.values().map(get_identity).collect();
         let is_reversed = |change: &Change| match change {
             Change::Drop(entry) => identities.contains(&get_identity(entry)),
             Change::Create(entry) => !current.contains_key(&entry.id),
-            Change::Alter { old, fields, .. } => current.get(&old.id)
-                .is_some_and(|now| fields.iter().all(|name| now.fields[name] == old.fields[name])),
+            Change::Alter { old, fields, .. } => current.get(&old.id).is_some_and(|now| {
+                fields
+                    .iter()
+                    .all(|name| now.fields[name] == old.fields[name])
+            }),
         };
-        let unreversed: Vec<_> = self.changes.iter().filter(|change| !is_reversed(change)).collect();
+        let unreversed: Vec<_> = self
+            .changes
+            .iter()
+            .filter(|change| !is_reversed(change))
+            .collect();
         if unreversed.is_empty() {
             return Ok(());
         }
         Err(refuse_changes(unreversed))
     }
+}
+
+fn format_temporary_name(address: Address) -> String {
+    format!("bunting_undo_{}_{}", address.oid, address.sub)
 }
 
 async fn run_creation(transaction: &mut Transaction<'_>, statements: &[Statement]) -> Result<()> {
@@ -201,9 +291,13 @@ async fn run_creation(transaction: &mut Transaction<'_>, statements: &[Statement
             continue;
         }
         let (mut command, schema, owner): (String, Option<String>, String) =
-            serde_json::from_str(&statement.text).map_err(|error| ErrorCode::Internal.with_message(error))?;
+            serde_json::from_str(&statement.text)
+                .map_err(|error| ErrorCode::Internal.with_message(error))?;
         // PostgreSQL requires this privilege of a new owner, who may have lost it.
-        let can_create: Vec<bool> = transaction.session.query_values(CAN_CREATE, &[&owner, &schema]).await?;
+        let can_create: Vec<bool> = transaction
+            .session
+            .query_values(CAN_CREATE, &[&owner, &schema])
+            .await?;
         if let Some(schema) = schema.filter(|_| !can_create[0]) {
             command = format!(
                 "GRANT CREATE ON SCHEMA {schema} TO {owner};\n{command};\nREVOKE CREATE ON SCHEMA {schema} FROM {owner}"
@@ -217,7 +311,11 @@ async fn run_creation(transaction: &mut Transaction<'_>, statements: &[Statement
 /// `command` was valid before its step, so a later commit is the usual cause of its failure.
 async fn run_command(transaction: &mut Transaction<'_>, command: &str) -> Result<()> {
     transaction.run_statement(command).await.map_err(|error| {
-        let first_line = command.lines().next().unwrap_or_default().trim_end_matches([' ', '(']);
+        let first_line = command
+            .lines()
+            .next()
+            .unwrap_or_default()
+            .trim_end_matches([' ', '(']);
         let cause = format!("`{first_line}` failed: {}", error.message);
         match error.code {
             ErrorCode::Conflict | ErrorCode::InvalidValue => report_conflict(cause),

@@ -13,7 +13,7 @@ pub(crate) use execution::SchemaExecution;
 
 use crate::{Result, Session};
 use api::{ApiError, ErrorCode};
-use changes::{Change, NOT_NULL_FIELD, describe_changes, extract_table_changes};
+use changes::{Change, NOT_NULL_FIELD, describe_changes, extract_changes};
 use creation::{Creation, plan_creation};
 use entries::{Address, Entry, list_entries, list_entries_by_oid};
 use objects::Names;
@@ -67,10 +67,14 @@ pub async fn plan_reversal(
     table_oids: Option<&HashSet<u32>>,
 ) -> Result<SchemaReversal> {
     let oids = entries::list_changed_oids(before, after).await?;
-    let (old, new) = tokio::try_join!(list_entries_by_oid(before, &oids), list_entries_by_oid(after, &oids))?;
+    let (old, new) = tokio::try_join!(
+        list_entries_by_oid(before, &oids),
+        list_entries_by_oid(after, &oids)
+    )?;
     let mut left_out = changes::list_changes(old, new);
     let changes = match table_oids {
-        Some(oids) => extract_table_changes(before, &mut left_out, oids).await?,
+        Some(oids) => { let is_selected = |entry: &Entry| entry.table_oid.is_some_and(|oid| oids.contains(&oid));
+extract_changes(before, &mut left_out, is_selected).await? }
         None => std::mem::take(&mut left_out),
     };
     let mut reversal = plan_changes(before, after, changes).await?;
@@ -81,33 +85,59 @@ pub async fn plan_reversal(
     Ok(reversal)
 }
 
-/// Plans the creation of what `new` lacks of the tables `table_oids` of `old`. It matches objects by
-/// name, because two branches can give one OID to different objects.
-pub async fn plan_restoration(old: &Session, new: &Session, table_oids: &HashSet<u32>) -> Result<SchemaReversal> {
-    let (old_entries, new_entries) = tokio::try_join!(list_entries(old, "true", &[]), list_entries(new, "true", &[]))?;
+/// Plans the creation in `new` of tables and columns of `old`, with the related objects that `new` lacks.
+/// A column is a table's OID and an `attnum`.
+/// Related objects are matched by name, because two branches can give one OID to different objects.
+pub async fn plan_restoration(
+    old: &Session,
+    new: &Session,
+    table_oids: &HashSet<u32>,
+    columns: &[(u32, i16)],
+) -> Result<SchemaReversal> {
+    let (old_entries, new_entries) = tokio::try_join!(
+        list_entries(old, "true", &[]),
+        list_entries(new, "true", &[])
+    )?;
     let get_name = |entry: &Entry| (entry.id.catalog.clone(), entry.description.clone());
     let present: HashSet<_> = new_entries.values().map(get_name).collect();
-    let missing = old_entries.into_values().filter(|entry| !present.contains(&get_name(entry)));
+    let missing = old_entries
+        .into_values()
+        .filter(|entry| !present.contains(&get_name(entry)));
     let mut missing = missing.map(Change::Drop).collect();
-    let changes = extract_table_changes(old, &mut missing, table_oids).await?;
+    let is_selected = |entry: &Entry| {
+        let Address { oid, sub, .. } = entry.id.address;
+        entry.table_oid.is_some_and(|oid| table_oids.contains(&oid)) || columns.contains(&(oid, sub as i16))
+    };
+    let changes = extract_changes(old, &mut missing, is_selected).await?;
     plan_changes(old, new, changes).await
 }
 
-async fn plan_changes(before: &Session, after: &Session, changes: Vec<Change>) -> Result<SchemaReversal> {
+async fn plan_changes(
+    before: &Session,
+    after: &Session,
+    changes: Vec<Change>,
+) -> Result<SchemaReversal> {
     let (mut dropped, mut created) = (Vec::new(), Vec::new());
     for change in &changes {
         let (address, catalog) = (change.get_address(), change.get_entry().id.catalog.clone());
         match change {
             Change::Drop(_) => dropped.push((address, catalog)),
             Change::Create(_) => created.push((address, catalog)),
-            _ if change.alters_field(&[NOT_NULL_FIELD]) => dropped.push((address, NOT_NULL_FIELD.to_owned())),
+            _ if change.alters_field(&[NOT_NULL_FIELD]) => {
+                dropped.push((address, NOT_NULL_FIELD.to_owned()))
+            }
             Change::Alter { .. } => {}
         }
     }
-    let created_addresses: HashSet<_> = created.iter()
+    let created_addresses: HashSet<_> = created
+        .iter()
         .filter(|(_, catalog)| matches!(catalog.as_str(), "pg_class" | "pg_attribute"))
-        .map(|(address, _)| *address).collect();
-    let (creation, removal) = tokio::try_join!(plan_creation(before, dropped), plan_creation(after, created))?;
+        .map(|(address, _)| *address)
+        .collect();
+    let (creation, removal) = tokio::try_join!(
+        plan_creation(before, dropped),
+        plan_creation(after, created)
+    )?;
     let irreversible = changes::list_irreversible(&changes, [&creation, &removal]);
     if !irreversible.is_empty() {
         return Err(refuse_changes(irreversible));
@@ -119,8 +149,14 @@ async fn plan_changes(before: &Session, after: &Session, changes: Vec<Change>) -
         removal,
         ..SchemaReversal::default()
     };
-    let is_outermost = |address: &&Address| address.sub == 0 || !created_addresses.contains(&address.get_whole_object());
-    let outermost: Vec<_> = created_addresses.iter().filter(is_outermost).copied().collect();
+    let is_outermost = |address: &&Address| {
+        address.sub == 0 || !created_addresses.contains(&address.get_whole_object())
+    };
+    let outermost: Vec<_> = created_addresses
+        .iter()
+        .filter(is_outermost)
+        .copied()
+        .collect();
     for object in objects::list_objects(after, &outermost).await? {
         if let Some(digest) = object.compute_digest(after).await? {
             let Address { oid, sub, .. } = object.address;
@@ -149,10 +185,16 @@ impl SchemaReversal {
             if id.catalog == "pg_class" {
                 relation_oid = Some(oid);
                 if fields["relkind"] == "r" {
-                    let name = before.query_values("SELECT $1::oid::regclass::text", &[&oid]).await?.remove(0);
+                    let name = before
+                        .query_values("SELECT $1::oid::regclass::text", &[&oid])
+                        .await?
+                        .remove(0);
                     self.recreated_tables.push(RecreatedTable { oid, name });
                 }
-            } else if id.catalog == "pg_attribute" && relation_oid != Some(oid) && fields["attgenerated"] == "" {
+            } else if id.catalog == "pg_attribute"
+                && relation_oid != Some(oid)
+                && fields["attgenerated"] == ""
+            {
                 self.recreated_columns.push(RecreatedColumn {
                     table_oid: oid,
                     number: sub as i16,

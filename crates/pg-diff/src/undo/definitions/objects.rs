@@ -35,7 +35,11 @@ pub(super) struct Object {
 
 impl Name {
     pub fn get_schema_address(&self) -> Option<Address> {
-        self.namespace.map(|oid| Address { oid, class: PG_NAMESPACE_OID, sub: 0 })
+        self.namespace.map(|oid| Address {
+            oid,
+            class: PG_NAMESPACE_OID,
+            sub: 0,
+        })
     }
 }
 

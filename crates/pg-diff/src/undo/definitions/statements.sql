@@ -42,7 +42,7 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
          CASE attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END, identity, options) END),
       (CASE deptype WHEN 'i' THEN 59 ELSE 31 END, 'query', format(
          'SELECT format(''SELECT FROM setval(%%L, %%s, %%L)'', %L, last_value, is_called) FROM %s', identity, identity)),
-      (90, 'property', CASE deptype WHEN 'a' THEN
+      (94, 'property', CASE deptype WHEN 'a' THEN
          format('ALTER SEQUENCE %s OWNED BY %s.%I', identity, attrelid::regclass, attname) END)) v
   WHERE catalog = 'pg_class' AND seqrelid = e.oid
   UNION ALL
@@ -79,7 +79,8 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
       ('pg_attribute', 46, 'property',
        alter_column || ' SET COMPRESSION ' || CASE attcompression WHEN 'p' THEN 'pglz' WHEN 'l' THEN 'lz4' END),
       ('pg_attribute', 90, 'property', alter_column || ' SET STATISTICS ' || nullif(attstattarget, -1)),
-      ('pg_attribute', 90, 'property', alter_column || ' SET (' || array_to_string(attoptions, ', ') || ')')
+      ('pg_attribute', 90, 'property', alter_column || ' SET ('
+         || (SELECT string_agg(option, ', ') FROM unnest(attoptions) option WHERE option !~ '^pg_attver=') || ')')
     ) v (entry_catalog, rank, kind, text)
   WHERE catalog IN ('pg_attribute', 'attnotnull') AND catalog = entry_catalog AND attrelid = e.oid AND attnum = e.sub
   UNION ALL
@@ -144,6 +145,7 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
   SELECT 93, 'owner', json_build_array(format('ALTER %s %s OWNER TO %s', keyword, identity, owner::regrole),
                                        namespace::regnamespace, owner::regrole)::text
   FROM ownerships o WHERE (o.class, o.oid, o.sub) = (e.class, e.oid, 0) AND e.class::regclass::text = catalog AND keyword IS NOT NULL
+    AND NOT EXISTS (SELECT FROM sequence_owners WHERE objid = e.oid AND deptype = 'i')
   UNION ALL
   -- A grant option lets PostgreSQL choose among several grantors, unless the role is set.
   SELECT 95, 'property', concat_ws(E';\n',
