@@ -23,7 +23,8 @@ SET LOCAL standard_conforming_strings = on; SET LOCAL check_function_bodies = of
 const CAN_CREATE: &str = "SELECT coalesce(
   has_schema_privilege(to_regrole($1), to_regnamespace($2), 'CREATE'), true)";
 
-const FIND_RELATION: &str = "SELECT oid FROM pg_class WHERE (tableoid, relname, relnamespace) = ($1, $2, $3)";
+const FIND_RELATION: &str =
+    "SELECT oid FROM pg_class WHERE (tableoid, relname, relnamespace) = ($1, $2, $3)";
 
 /// The tables $1 and their partitions.
 const LIST_PARTITIONS: &str =
@@ -102,13 +103,21 @@ impl<'a> SchemaExecution<'a> {
         for index in 0..objects.len() {
             let address = objects[index].address;
             let Name { name, namespace } = &names[&address];
-            let holder_oids = session.query_values(FIND_RELATION, &[&address.class, name, namespace]).await?;
+            let holder_oids = session
+                .query_values(FIND_RELATION, &[&address.class, name, namespace])
+                .await?;
             if let Some(holder) = holder_oids.first().map(|&oid| Address { oid, ..address })
                 && !names.contains_key(&holder)
                 && let Some(object) = find_object(session, holder).await?
             {
                 let name = format_temporary_name(holder);
-                names.insert(holder, Name { name, ..object.name });
+                names.insert(
+                    holder,
+                    Name {
+                        name,
+                        ..object.name
+                    },
+                );
                 objects.push(object);
             }
         }
