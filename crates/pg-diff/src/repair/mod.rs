@@ -232,8 +232,8 @@ impl Repair {
             result.tables.iter().map(report::sum_counts).sum(),
         );
         self.apply_actions(transaction, &targets, &sets).await?;
-        schema.run_after_rows(transaction).await?;
         transaction.add_to_script(bypass.end);
+        schema.run_after_rows(transaction).await?;
         Ok(result)
     }
 

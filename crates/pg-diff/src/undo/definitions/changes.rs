@@ -200,9 +200,15 @@ pub(super) async fn extract_changes(
     let dependencies = list_dependencies(before, &addresses).await?;
     let iter_required = |address: &Address| dependencies.get(address).into_iter().flatten();
     let entries = changes.iter().map(Change::get_entry);
-    let mut selected: HashSet<_> = entries.filter(|it| is_selected(it)).map(|it| it.id.address).collect();
-    let dropped: HashMap<Address, &Entry> = changes.iter()
-        .filter(|change| matches!(change, Change::Drop(entry) if entry.id.catalog != "pg_description"))
+    let mut selected: HashSet<_> = entries
+        .filter(|it| is_selected(it))
+        .map(|it| it.id.address)
+        .collect();
+    let dropped: HashMap<Address, &Entry> = changes
+        .iter()
+        .filter(
+            |change| matches!(change, Change::Drop(entry) if entry.id.catalog != "pg_description"),
+        )
         // An object's own entry precedes those of its parts.
         .rev()
         .map(|change| (change.get_address(), change.get_entry()))
@@ -213,20 +219,31 @@ pub(super) async fn extract_changes(
             if entry.table_oid.is_none() {
                 return required.contains(address);
             }
-            let is_table = entry.fields.get("relkind").is_some_and(|kind| kind == "r" || kind == "p");
+            let is_table = entry
+                .fields
+                .get("relkind")
+                .is_some_and(|kind| kind == "r" || kind == "p");
             let whole_object = address.get_whole_object();
-            let mut table_parts = iter_required(address).chain([&whole_object])
+            let mut table_parts = iter_required(address)
+                .chain([&whole_object])
                 .filter(|it| it.oid != address.oid || address.sub > 0 && *it != address)
-                .filter(|it| dropped.get(it).is_some_and(|entry| entry.table_oid.is_some()))
+                .filter(|it| {
+                    dropped
+                        .get(it)
+                        .is_some_and(|entry| entry.table_oid.is_some())
+                })
                 .peekable();
             !is_table && table_parts.peek().is_some() && table_parts.all(|it| selected.contains(it))
         };
-        let added: Vec<_> = dropped.iter()
+        let added: Vec<_> = dropped
+            .iter()
             .filter(|(address, entry)| !selected.contains(address) && is_added(address, entry))
             .map(|(address, _)| *address)
             .collect();
         if added.is_empty() {
-            return Ok(changes.extract_if(.., |change| selected.contains(&change.get_address())).collect());
+            return Ok(changes
+                .extract_if(.., |change| selected.contains(&change.get_address()))
+                .collect());
         }
         selected.extend(added);
     }

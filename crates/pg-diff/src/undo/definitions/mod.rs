@@ -73,8 +73,11 @@ pub async fn plan_reversal(
     )?;
     let mut left_out = changes::list_changes(old, new);
     let changes = match table_oids {
-        Some(oids) => { let is_selected = |entry: &Entry| entry.table_oid.is_some_and(|oid| oids.contains(&oid));
-extract_changes(before, &mut left_out, is_selected).await? }
+        Some(oids) => {
+            let is_selected =
+                |entry: &Entry| entry.table_oid.is_some_and(|oid| oids.contains(&oid));
+            extract_changes(before, &mut left_out, is_selected).await?
+        }
         None => std::mem::take(&mut left_out),
     };
     let mut reversal = plan_changes(before, after, changes).await?;
@@ -106,7 +109,8 @@ pub async fn plan_restoration(
     let mut missing = missing.map(Change::Drop).collect();
     let is_selected = |entry: &Entry| {
         let Address { oid, sub, .. } = entry.id.address;
-        entry.table_oid.is_some_and(|oid| table_oids.contains(&oid)) || columns.contains(&(oid, sub as i16))
+        entry.table_oid.is_some_and(|oid| table_oids.contains(&oid))
+            || columns.contains(&(oid, sub as i16))
     };
     let changes = extract_changes(old, &mut missing, is_selected).await?;
     plan_changes(old, new, changes).await
