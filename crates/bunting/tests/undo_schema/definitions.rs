@@ -264,7 +264,7 @@ async fn selects_ddl_by_table_and_commit_and_writes_scripts() {
 
     let undo = run_mistake(
         &main,
-        "DROP SCHEMA billing CASCADE; DROP TABLE users CASCADE",
+        r#"DROP SCHEMA billing CASCADE; DROP TABLE users, "Blog Posts" CASCADE"#,
     )
     .await;
     let after_mistake = dump_branch(&main).await;
@@ -275,9 +275,11 @@ async fn selects_ddl_by_table_and_commit_and_writes_scripts() {
             .unwrap()
             .contains(&"create table public.users".into())
     );
+    query_rows(&client, r#"REVOKE "Migrator" FROM owner"#).await;
     let script = run_undo(&cluster, &undo, &["--sql"]).await.unwrap();
     assert_dumps_equal(&dump_branch(&main).await, &after_mistake, "preview");
     query_rows(&client, script["sql"].as_str().unwrap()).await;
+    query_rows(&client, r#"GRANT "Migrator" TO owner"#).await;
     assert_dumps_equal(&dump_branch(&main).await, &expected, "script");
     assert_eq!(
         query_text(&client, "SELECT nextval('billing.numbers')").await,

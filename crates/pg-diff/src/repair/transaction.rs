@@ -102,7 +102,7 @@ impl<'a> Transaction<'a> {
     }
 
     /// Applies `elevation` to every statement after the first, which begins the transaction.
-    pub fn enclose_script(&mut self, elevation: Elevation) {
+    pub(super) fn enclose_script(&mut self, elevation: Elevation) {
         self.statements
             .splice(1..1, elevation.begin.into_iter().map(Statement::Text));
         self.add_to_script(elevation.end);

@@ -223,17 +223,19 @@ pub(super) async fn extract_changes(
                 .fields
                 .get("relkind")
                 .is_some_and(|kind| kind == "r" || kind == "p");
-            let whole_object = address.get_whole_object();
             let mut table_parts = iter_required(address)
-                .chain([&whole_object])
-                .filter(|it| it.oid != address.oid || address.sub > 0 && *it != address)
+                .copied()
+                .chain([address.get_whole_object()])
+                .filter(|it| it.oid != address.oid || address.sub > 0 && it != address)
                 .filter(|it| {
                     dropped
                         .get(it)
                         .is_some_and(|entry| entry.table_oid.is_some())
                 })
                 .peekable();
-            !is_table && table_parts.peek().is_some() && table_parts.all(|it| selected.contains(it))
+            !is_table
+                && table_parts.peek().is_some()
+                && table_parts.all(|it| selected.contains(&it))
         };
         let added: Vec<_> = dropped
             .iter()
