@@ -67,7 +67,7 @@ impl Ledger {
         if is_new {
             let statements = format!(
                 "DELETE FROM {LEDGER} entry WHERE {is_named} AND table_oid = 'pg_class'::regclass AND NOT commits && {commits};
-INSERT INTO {LEDGER} VALUES (gen_random_uuid(), {fields}, '{{}}')"
+INSERT INTO {LEDGER} VALUES (gen_random_uuid(), {fields}, false, '{{}}')"
             );
             transaction.run_statement(statements).await?;
         }
