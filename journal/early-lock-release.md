@@ -1,6 +1,7 @@
 # Early lock release
 
-This entry was written after the design, from the code, its history and the notes on a prototype.
+The sections up to "Limits" describe 0.1.0, and were written after its design, from the code, its history and
+the notes on a prototype. [Hold by default](#hold-by-default) replaced its way of deciding who waits.
 
 ## Problem
 
@@ -61,3 +62,83 @@ ran at 1,703 tps with the feature and 1,580 without, so its bookkeeping costs no
   switch.
 - An interactive transaction is never released early, because its successor would wait at its next reply
   instead. pgbench's tpcb-like script therefore gains nothing.
+
+## Hold by default
+
+### Problem
+
+0.1.0 had two more holes. A parallel worker could call `pg_xact_status`, and noted the dependency in its own
+memory, which the leader never read. And `SELECT ... WHERE state = 'new' LIMIT 1` skipped the old version of
+an updated row and stopped before it reached the new one. All three holes had one cause: the shim listed the
+ways to depend on a pending commit, and a way that it missed did not wait.
+
+### Options
+
+| Option | Result |
+|---|---|
+| Patch both holes | Rejected: nothing would exclude a fourth |
+| Turn the feature off | Safe. Writers of a hot row lose a factor of 10 or more |
+| Hold all output in `send`, except the reply to the session's own commit (9c7de1b) | Safe, with a proof of three sentences. Readers lose a factor of 6 to 10 |
+| **The same, and exempt a lookup of a durable row by a unique key** (96da3fb) | Chosen. Those readers lose nothing measurable |
+| Also exempt queries on tables without a pending commit | Not built. It needs complete read and write sets, which is what failed |
+| Hide pending commits from readers' snapshots | Not built. No reader would wait, but pruning and index cleanup would have to be held back too |
+
+64 clients of `zipf-update` and 8 uniform readers, a 1 ms round trip, runs of 2 s in alternation. **These are rough
+figures**: development builds on 32 shared cores with a load average of 49 to 77.
+
+```sh
+bunting bench pgbench --scale 10 --script zipf-update --clients 64 --readers 8 --duration 2s --round-trip 1ms
+```
+
+| Design | Thousand writes a second | Thousand reads a second | Read p50, ms |
+|---|---|---|---|
+| 0.1.0 | 23.7, 17.6, 9.5 | 41.6, 36.5, 13.1 | 0.14, 0.11, 0.10 |
+| Off | 1.7, 1.9, 1.1 | 37.2, 37.5, 16.8 | 0.12, 0.12, 0.05 |
+| Hold all output | 20.8, 17.3, 8.0 | 4.9, 3.8, 2.1 | 1.82, 2.08, 3.17 |
+| Exempt key lookups | 24.4, 19.3, 11.9 | 41.1, 36.6, 16.8 | 0.14, 0.12, 0.05 |
+
+Readers of the hot row itself made 3.4, 3.8 and 4.1 thousand reads a second, against 3.2, 2.3 and 3.6 in 0.1.0.
+
+### What the other statements pay
+
+The third row shows the cost for a statement that is not a key lookup, which in 0.1.0 did not wait unless it touched
+the contended table. Two writers of one row could thus slow a whole database. So the registry keeps a balance: each
+contended commit adds the number of lock waiters, each held reply subtracts one, and nothing is released early while
+the balance is negative. It has no part in the safety argument.
+
+pgbench with writers of one row and 16 readers of 11-row ranges of another table, no added round trip, runs of
+2 s. The load average was 93 to 140, so only the readers' figures with two writers are above the noise.
+
+| Writers | Balance | Writes a second | Thousand reads a second |
+|---|---|---|---|
+| 2 | Without | 729, 992, 183 | 15.2, 16.3, 4.3 |
+| 2 | With | 689, 675, 42 | 55.4, 50.8, 67.5 |
+| 32 | Without | 5,990, 5,180, 6,431 | 15.1, 14.9, 12.0 |
+| 32 | With | 3,350, 5,674, 5,844 | 9.9, 11.5, 13.8 |
+
+### Does the test find holes?
+
+`pending_commits` runs 720 probes against 12 lost commits. On 0.1.0, seeds 1 to 3 report 7, 12 and 7 disclosures; those
+of seed 1 are four through parallel workers and three through a skipped row. The new design has none, also with 4,320
+probes of seed 2. Removing one condition of the key lookup at a time gave these results with seed 1:
+
+| Condition removed | Disclosures |
+|---|---|
+| Only built-in immutable functions | 3 |
+| A whole unique key | 5 |
+| No array of keys | 2 |
+| The row's creator is durable | 4 |
+| One plan, and nothing else before it | 10 |
+| No release with subtransactions | 1 |
+| No release with catalog changes | 1 |
+
+The test's first version reported 20 disclosures on 0.1.0. It counted "postmaster exited during a parallel transaction",
+which the kill itself causes, as an answer.
+
+### Commits without logged changes
+
+A commit that wrote only unlogged rows was asynchronous, so it was acknowledged with no log node running, and it could publish what
+its transaction had read from a pending commit without waiting for the log. 0.1.0 had a separate wait for the latter. Now
+every commit record waits for the quorum, which removes that case from the proof. Writers of unlogged and temporary tables pay one
+commit latency; that cost was not measured. `NOTIFY` alone waits after it has released its locks, because PostgreSQL
+serializes notifying transactions on one lock.
