@@ -97,6 +97,12 @@ fn format_connection_string(database: &str, route: &str) -> String {
     format!("postgresql://?dbname={database}&options={options}")
 }
 
+/// Returns `url` with empty values for `PGHOSTADDR` and `PGOPTIONS`, where those are meant for
+/// another server.
+pub fn override_environment(url: &str) -> anyhow::Result<String> {
+    Ok(Url::parse_with_params(url, [("hostaddr", ""), ("options", "")])?.into())
+}
+
 fn create_command(program: &str) -> Command {
     let path = local_cluster::find_postgres_program(None, program);
     Command::new(path.unwrap_or_else(|_| program.into()))

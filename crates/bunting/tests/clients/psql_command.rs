@@ -1,4 +1,4 @@
-//! `bunting psql` runs its SQL on the named branch, or not at all.
+//! Commands that start psql run their SQL on the named branch, or not at all.
 
 use std::net::TcpListener;
 
@@ -31,7 +31,7 @@ async fn no_argument_or_variable_selects_another_server() {
     let service_path = cluster.get_scratch_directory().join("services");
     let service = format!("[unrelated]\nhost=127.0.0.2\nport={port}\n");
     std::fs::write(&service_path, service).unwrap();
-    let build_command = |arguments: &str| {
+    let create_command = || {
         let mut command = cluster.build_command();
         command.env("PGSERVICEFILE", &service_path).envs([
             ("PGSERVICE", "unrelated"),
@@ -44,6 +44,10 @@ async fn no_argument_or_variable_selects_another_server() {
             ("PGPASSWORD", "secret"),
             ("PGOPTIONS", "-c default_transaction_read_only=on"),
         ]);
+        command
+    };
+    let build_command = |arguments: &str| {
+        let mut command = create_command();
         command
             .args(["psql", "shop", "copy"])
             .args(arguments.split('|'));
@@ -98,5 +102,16 @@ async fn no_argument_or_variable_selects_another_server() {
         let stderr = String::from_utf8_lossy(&output.stderr);
         assert!(stderr.contains("is not allowed"), "{arguments}: {stderr}");
     }
+    // In an import, the variables apply only to the source.
+    let sql = "CREATE TABLE items AS SELECT 7";
+    main.connect_client()
+        .await
+        .batch_execute(sql)
+        .await
+        .unwrap();
+    let source = format!("--from={}?hostaddr=127.0.0.1", main.url);
+    run_command(create_command().args(["tenant", "import", "blog", &source])).await;
+    let output = run_command(create_command().args(["psql", "blog", "-XAtc", "TABLE items"])).await;
+    assert_eq!(output, "7");
     assert!(listener.accept().is_err(), "psql used another server");
 }

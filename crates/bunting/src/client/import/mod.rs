@@ -97,11 +97,12 @@ pub async fn import_tenant(
         .await?;
     let mut progress = Progress::new(source.estimated_row_count);
     let copy = async {
-        locale.apply_to_database(&branch.url).await?;
+        let target_url = super::psql::override_environment(&branch.url)?;
+        locale.apply_to_database(&target_url).await?;
         copy_database(
             source_url,
             &source,
-            &branch.url,
+            &target_url,
             options.skip_unsupported,
             &mut progress,
         )
