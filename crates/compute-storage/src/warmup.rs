@@ -20,8 +20,8 @@ const SHARED_CATALOGS: &[u32] = &[
 ];
 /// What the relation cache and the planner read for a first query, with their indexes.
 const DATABASE_CATALOGS: &[u32] = &[
-    1247, 1255, 2601, 2602, 2603, 2610, 2615, 2616, 2617, 2619, 2653, 2654, 2655, 2662, 2663, 2678,
-    2679, 2684, 2685, 2687, 2688, 2689, 2690, 2696, 2703, 3379,
+    1247, 1255, 2601, 2602, 2603, 2605, 2610, 2615, 2616, 2617, 2619, 2653, 2654, 2655, 2661, 2662,
+    2663, 2678, 2679, 2684, 2685, 2686, 2687, 2688, 2689, 2690, 2696, 2703, 3379,
 ];
 const CATALOG_BLOCK_COUNT: u32 = 5;
 /// `pg_class`, `pg_attribute` and its index, with their block counts. The first two are scanned.

@@ -30,11 +30,14 @@ const PASSED_FUNCTIONS: &[&str] = &[
      longjmp optarg opterr optind raise sem_* setenv setitimer setsid sigaction sigaddset sigdelset
      sigemptyset sigfillset siglongjmp sigprocmask sigsetjmp stack_chk_* system time unsetenv waitpid",
     // Memory, text, locales and numbers.
-    "atoi atol bcmp bind_textdomain_codeset bindtextdomain bsearch calloc ctype_* dcgettext
+    "bcmp bind_textdomain_codeset bindtextdomain bsearch calloc ctype_* dcgettext
      dcngettext explicit_bzero free freelocale frexp isinf* isnan* isw* ldexp localeconv malloc mb*
      memchr memcmp memcpy memmem memmove mempcpy memrchr memset* newlocale nl_langinfo* rawmemchr
      realloc setlocale snprintf sprintf srandom sscanf stp* str* textdomain timingsafe_* tolower*
      toupper* tow* uselocale wcs*",
+    // What an optimizing compiler inlines.
+    "abs ato* ffs* fpclassify hton* isalnum* isalpha* isblank* iscntrl* isdigit* isgraph* islower*
+     isprint* ispunct* isspace* isupper* isxdigit* labs llabs ntoh* signbit*",
 ];
 
 const C_LIBRARIES: &str = "ld-linux* libc libdl libpthread librt";

@@ -9,8 +9,10 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-/// Reads one row through a unique index of two columns.
-const LOOKUP: &CStr = c"SELECT xmin FROM pg_attribute WHERE attrelid = 1259 AND attnum = 1 LIMIT 1";
+/// Reads one row through a unique index of two columns. The queries here quote their numbers,
+/// because resolving a cast would fetch ten more catalog pages during a start.
+const LOOKUP: &CStr =
+    c"SELECT xmin FROM pg_attribute WHERE attrelid = '1259' AND attnum = '1' LIMIT 1";
 
 unsafe fn get_first_element<T>(list: *const List) -> *mut T {
     // SAFETY: the callers pass lists of pointers.
@@ -81,11 +83,11 @@ pub unsafe fn check_plans() -> Outcome {
     let is_lookup = |sql| unsafe { inspect_query(sql, |query| find_unique_scan(query).is_some()) };
     check!(is_lookup(LOOKUP));
     for other_query in [
-        c"SELECT xmin FROM pg_attribute WHERE attrelid = 1259",
-        c"SELECT xmin FROM pg_class WHERE oid > 4000000000",
-        c"SELECT xmin FROM pg_class WHERE oid = ANY ('{1249,1259}')",
-        c"SELECT xmin, (SELECT 1) FROM pg_class WHERE oid = 1259",
-        c"SELECT xmin FROM pg_index WHERE indrelid = 1259",
+        c"SELECT xmin FROM pg_attribute WHERE attrelid = '1259'",
+        c"SELECT xmin FROM pg_attribute WHERE attrelid = '1259' AND attnum < '2'",
+        c"SELECT xmin FROM pg_attribute WHERE attrelid = ANY ('{1249,1259}') AND attnum = '1'",
+        c"SELECT xmin, (SELECT 1) FROM pg_attribute WHERE attrelid = '1259' AND attnum = '1'",
+        c"SELECT xmin FROM pg_index WHERE indrelid = '1259'",
     ] {
         check!(!is_lookup(other_query));
     }
