@@ -101,6 +101,9 @@ pub struct Undelete {
 pub struct Promote {
     /// The branch whose name and URL the promoted branch takes. Defaults to `main`.
     pub replace: Option<String>,
+    /// Leaves the sequences as they are, so they can repeat values of the replaced branch.
+    #[serde(default)]
+    pub skip_sequences: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -118,6 +118,7 @@ impl TenantRecord {
             state: BranchState::Live,
             creation: new.operation,
             promotion: None,
+            is_promotion_pending: false,
             created_at: new.created_at,
             expires_at: new.expires_at,
             source: new.source,
@@ -222,6 +223,7 @@ impl TenantRecord {
         self.get_branch_mut(replaced)?.password_seed = Some(replaced_seed);
         let branch = self.get_branch_mut(promoted)?;
         branch.promotion = Some((operation, replaced));
+        branch.is_promotion_pending = true;
         branch.password_seed = password_seed;
         // A token keeps its authority only if it had it over both branches.
         if branch.manager != manager {
@@ -235,6 +237,11 @@ impl TenantRecord {
             branch.expires_at = None;
             branch.writer_generation += 1;
         }
+        Ok(())
+    }
+
+    pub fn finish_promotion(&mut self, id: BranchId) -> Result<(), Refusal> {
+        self.get_branch_mut(id)?.is_promotion_pending = false;
         Ok(())
     }
 

@@ -56,6 +56,8 @@ pub struct BranchRecord {
     pub creation: OperationId,
     /// The last promotion of this branch, and the branch that it replaced.
     pub promotion: Option<(OperationId, BranchId)>,
+    /// Set until that promotion has advanced this branch's sequences. No client is admitted meanwhile.
+    pub is_promotion_pending: bool,
     pub created_at: Timestamp,
     pub expires_at: Option<Timestamp>,
     /// The branch that the user branched from, which the API reports as the parent.
@@ -175,6 +177,13 @@ impl TenantRecord {
                 Some((id, replaced)) if id == operation => Some((branch.id, replaced)),
                 _ => None,
             })
+    }
+
+    /// Returns the pending promotion of the live branch `id`, with the branch that it has replaced.
+    pub fn find_pending_promotion(&self, id: BranchId) -> Option<(OperationId, BranchId)> {
+        let branch = self.branches.get(&id)?;
+        let is_pending = branch.is_promotion_pending && branch.state == BranchState::Live;
+        branch.promotion.filter(|_| is_pending)
     }
 
     /// Returns `base`, with a numeric suffix if a branch has or reserves that name.

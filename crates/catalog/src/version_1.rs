@@ -193,6 +193,7 @@ impl From<BranchRecord> for crate::BranchRecord {
             state: old.state,
             creation: old.creation,
             promotion: old.promotion,
+            is_promotion_pending: false,
             created_at: old.created_at,
             expires_at: old.expires_at,
             source: old.source,

@@ -226,6 +226,7 @@ impl Controller {
         name: &str,
         promoted_name: String,
         replaced_name: String,
+        skips_sequences: bool,
         operation: OperationId,
         authority: Authority,
     ) -> Result<api::Promotion> {
@@ -251,21 +252,33 @@ impl Controller {
                 },
                 // An interrupted promotion may have left an earlier branch of that name unfenced.
                 self.release_name(&tenant, &replaced_name),
-                self.schedule_fences(name),
             )?;
+            if !skips_sequences {
+                self.prepare_promotion(&tenant, [promoted.id, replaced.id])
+                    .await?;
+            }
+            self.schedule_fences(name).await?;
             let prefix = &replaced_name[..replaced_name.len().min(REPLACED_NAME_PREFIX_BYTES_MAX)];
             let base = format!("{prefix}-before-{}", format_compact_time(Timestamp::now()));
             let replaced_seed = PasswordSeed::generate();
             let update = self.update_once(&tenant, operation, None, move |record| {
                 let promoted = record.find_managed_branch(&promoted_name, authority)?.id;
                 let replaced = record.find_managed_branch(&replaced_name, authority)?.id;
+                let is_pending = |id| record.find_pending_promotion(id).is_some();
+                if !skips_sequences && (is_pending(promoted) || is_pending(replaced)) {
+                    return Err(Refusal::Outdated);
+                }
                 record.promote_branch(
                     operation,
                     promoted,
                     replaced,
                     &record.choose_free_name(&base),
                     replaced_seed,
-                )
+                )?;
+                if skips_sequences {
+                    record.finish_promotion(promoted)?;
+                }
+                Ok(())
             });
             tenant = update.await?;
         }
@@ -279,6 +292,11 @@ impl Controller {
             Error::new_unavailable(format!(
                 "the branch is promoted, but connections to {:?} stay open until its log nodes answer: {error}",
                 previous.branch
+            ))
+        })?;
+        self.complete_promotion(&tenant, promoted).await.map_err(|error| {
+            Error::new_unavailable(format!(
+                "the branch is promoted, but admits no client until its sequences are advanced, which the next connection retries: {error}"
             ))
         })?;
         Ok(api::Promotion {

@@ -84,6 +84,18 @@ impl Controller {
             let (controller, name) = (self.clone(), name.clone());
             tokio::spawn(async move { controller.schedule_cleanup(&name).await });
         }
+        while is_wake && select_branch(&tenant, &request.branch)?.is_promotion_pending {
+            let (controller, id) = (self.clone(), select_branch(&tenant, &request.branch)?.id);
+            // A task of its own, because the work can outlast the proxy's timeout.
+            let task =
+                tokio::spawn(async move { controller.complete_promotion(&tenant, id).await });
+            tenant = task
+                .await
+                .map_err(Error::new_unavailable)?
+                .map_err(|error| {
+                    Error::new_unavailable(format!("the branch's promotion is unfinished: {error}"))
+                })?;
+        }
         // A move returns the current record, in which a promotion may have given the name to another
         // branch. No fence would stop that record's spec for `id`.
         Ok(tenant.build_compute_spec(select_branch(&tenant, &request.branch)?))
@@ -109,22 +121,22 @@ impl Controller {
         request: &R,
         timeout: Duration,
     ) -> rpc::Result<R::Response> {
-        let wait_until_down = async {
-            loop {
-                tokio::time::sleep(DOWN_POLL_INTERVAL).await;
-                if self.get_topology().is_down(node) {
-                    // A node that has just come back gets the time that a ping needs to notice.
-                    tokio::time::sleep(DOWN_POLL_INTERVAL * 5).await;
-                    if self.get_topology().is_down(node) {
-                        break;
-                    }
-                }
-            }
-        };
         tokio::select! {
             response = self.node.client.call_with_timeout(&node.address, request, timeout) => response,
-            () = wait_until_down => {
-                Err(rpc::ErrorKind::Unavailable.with_message(format!("{} is down", node.name)))
+            error = self.wait_until_down(node) => Err(error),
+        }
+    }
+
+    pub async fn wait_until_down(&self, node: &NodeAddress) -> rpc::Error {
+        loop {
+            tokio::time::sleep(DOWN_POLL_INTERVAL).await;
+            if self.get_topology().is_down(node) {
+                // A node that has just come back gets the time that a ping needs to notice.
+                tokio::time::sleep(DOWN_POLL_INTERVAL * 5).await;
+                if self.get_topology().is_down(node) {
+                    let message = format!("{} is down", node.name);
+                    return rpc::ErrorKind::Unavailable.with_message(message);
+                }
             }
         }
     }

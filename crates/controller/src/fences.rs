@@ -51,7 +51,7 @@ impl Controller {
     }
 
     /// Fences the selected branches, and records the fences that succeed.
-    async fn record_fences(
+    pub async fn record_fences(
         &self,
         tenant: &Arc<TenantRecord>,
         is_selected: impl Fn(&BranchRecord) -> bool,

@@ -18,6 +18,7 @@ mod logs;
 mod maintenance;
 mod nodes;
 mod placement;
+mod promotion;
 mod purge;
 mod repair;
 mod request_clock;
@@ -95,6 +96,7 @@ struct Controller {
     scheduled_visits: Cache<String, Timestamp>,
     collections: retention::Collections,
     purges: purge::Purges,
+    promotion_locks: promotion::PromotionLocks,
 }
 
 pub async fn run_node(options: Options) -> anyhow::Result<()> {
@@ -116,6 +118,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         scheduled_visits: Cache::new(SCHEDULED_TENANTS_CACHED_MAX),
         collections: Default::default(),
         purges: Default::default(),
+        promotion_locks: Default::default(),
         node: node.clone(),
     });
     let router = rpc::Router::new()

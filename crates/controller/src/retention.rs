@@ -93,7 +93,8 @@ impl Controller {
         // Read after `now`, so that a paused controller cannot apply an outdated window to a later time.
         let kept_window = Retention(self.read_retention().await?.get_kept_window(now));
         let horizon_time = now - kept_window.get_cleanup_age();
-        let fenced = self.complete_fences(&tenant).await;
+        let promoted = self.complete_promotions(&tenant).await;
+        let fenced = self.complete_fences(&tenant).await.and(promoted);
         let mut tenant = self.fail_over(tenant, None).await?;
         for branch in tenant.clone().iter_branches() {
             if branch.state == BranchState::Live

@@ -52,7 +52,7 @@ impl Controller {
         setup: &ServiceSetup,
     ) -> Result<ServiceDatabase> {
         let open = |tenant: Arc<TenantRecord>| async move {
-            let branch = tenant.get_live_branch(id)?;
+            let branch = tenant.get_branch(id)?;
             let mut lineage = tenant.iter_lineage(branch);
             let segment = lineage.find(|segment| segment.start.lsn <= lsn);
             let mut spec = tenant.build_compute_spec(segment.ok_or(Refusal::BelowHorizon)?);
@@ -97,6 +97,11 @@ impl Controller {
 
 impl ServiceDatabase {
     pub async fn open_session(&self) -> Result<Session> {
+        self.open_session_in(&self.database).await
+    }
+
+    /// Opens another database of the same server, in which the set-up's statements have not run.
+    pub async fn open_session_in(&self, database: &str) -> Result<Session> {
         let login = ServiceLogin {
             snapshot: self.snapshot,
             setup: None,
@@ -107,7 +112,7 @@ impl ServiceDatabase {
         let mut config = pg_diff::Config::new();
         config
             .user(SERVICE_ROLE)
-            .dbname(&self.database)
+            .dbname(database)
             .application_name("bunting undo")
             // A backend whose controller has failed must release its locks, also inside a long query.
             .options("-c client_connection_check_interval=200ms");

@@ -101,7 +101,7 @@ impl Session {
             .await
     }
 
-    pub(crate) async fn run_statements(&self, statements: &str) -> Result<()> {
+    pub async fn run_statements(&self, statements: &str) -> Result<()> {
         let result = self.client.batch_execute(statements).await;
         self.check_result(result).await
     }
@@ -127,7 +127,7 @@ impl Session {
     }
 
     /// Returns each row as a struct whose fields have the names of the columns.
-    pub(crate) async fn query_records<T: DeserializeOwned>(
+    pub async fn query_records<T: DeserializeOwned>(
         &self,
         query: &str,
         parameters: &[&(dyn ToSql + Sync)],

@@ -78,6 +78,9 @@ pub enum BranchCommand {
         /// The branch whose name and URL it takes
         #[arg(long, value_name = "BRANCH", default_value = api::DEFAULT_BRANCH)]
         replace: String,
+        /// Do not advance sequences past the replaced branch's values, such as when it cannot be read
+        #[arg(long)]
+        skip_sequences: bool,
     },
     /// Set or remove the time at which a branch is deleted
     Expire {
@@ -183,9 +186,14 @@ pub async fn run_branch_command(
                 output,
             )
         }
-        BranchCommand::Promote { branch, replace } => {
+        BranchCommand::Promote {
+            branch,
+            replace,
+            skip_sequences,
+        } => {
             let body = api::Promote {
                 replace: Some(replace),
+                skip_sequences,
             };
             let promotion: api::Promotion = service
                 .call_endpoint(Method::POST, &branch.build_path(&["promote"]), &body)

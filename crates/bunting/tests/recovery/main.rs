@@ -6,6 +6,7 @@ mod console;
 mod diff;
 mod history;
 mod import;
+mod sequences;
 mod timing;
 mod undo_rows;
 mod walkthrough;

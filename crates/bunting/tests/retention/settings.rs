@@ -63,6 +63,50 @@ async fn write_history(branch: &Branch) -> jiff::Timestamp {
     time
 }
 
+/// Calls `write_history`, and lets a controller with `--retention=5s` run until that has left its window.
+async fn write_under_mistyped_controller(
+    cluster: &TestCluster,
+    branch: &Branch,
+) -> jiff::Timestamp {
+    let mut controller = build_node_command(cluster, "controller", "mistyped")
+        .args(["--retention=5s", "--api-listen=127.0.0.1:0"])
+        .arg(format!(
+            "--proxy-address=127.0.0.1:{}",
+            cluster.get_base_port()
+        ))
+        .env("BUNTING_API_TOKEN", "sixteen-bytes-of-token")
+        .stderr(Stdio::null())
+        .spawn()
+        .unwrap();
+    let time = write_history(branch).await;
+    sleep(Duration::from_secs(9)).await;
+    controller.kill().await.unwrap();
+    time
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn flag_deletes_nothing_at_the_first_start_after_an_upgrade() {
+    let cluster = configure_cleanup(Duration::from_secs(3600)).start().await;
+    let main = cluster.create_tenant("shop").await;
+    cluster.kill_node("controller-1");
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
+    let update =
+        catalog.update_cluster(|record| record.retention = catalog::RetentionRecord::UNKNOWN);
+    update.await.unwrap();
+    let time = write_under_mistyped_controller(&cluster, &main).await;
+    assert!(!catalog.get_cluster().await.unwrap().retention.is_known());
+    cluster.start_node("controller-1").await;
+    assert_eq!(
+        cluster.run_command(&["retention", "show"]).await["retention"],
+        "1h"
+    );
+    let copy = cluster.restore_branch(&main, time).await;
+    assert_eq!(
+        query_i64(&copy.connect_client().await, "TABLE items").await,
+        1
+    );
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn only_a_confirmed_request_shortens_the_window_and_only_after_a_grace_period() {
     let cluster = configure_cleanup(Duration::from_secs(10)).start().await;
@@ -96,19 +140,7 @@ async fn only_a_confirmed_request_shortens_the_window_and_only_after_a_grace_per
 
     let main = cluster.create_tenant("shop").await;
     cluster.kill_node("controller-1");
-    let mut controller = build_node_command(&cluster, "controller", "mistyped")
-        .args(["--retention=5s", "--api-listen=127.0.0.1:0"])
-        .arg(format!(
-            "--proxy-address=127.0.0.1:{}",
-            cluster.get_base_port()
-        ))
-        .env("BUNTING_API_TOKEN", "sixteen-bytes-of-token")
-        .stderr(Stdio::null())
-        .spawn()
-        .unwrap();
-    let time = write_history(&main).await;
-    sleep(Duration::from_secs(9)).await;
-    controller.kill().await.unwrap();
+    let time = write_under_mistyped_controller(&cluster, &main).await;
     cluster.start_node("controller-1").await;
     assert_eq!(
         cluster.run_command(&["retention", "show"]).await["retention"],

@@ -32,6 +32,7 @@ fn build_branch(id: u64, state: BranchState) -> (BranchId, Arc<BranchRecord>) {
         name: format!("branch-{id}"),
         state,
         creation: OperationId(12),
+        is_promotion_pending: false,
         promotion: Some((OperationId(13), BranchId(14))),
         created_at: Timestamp(15),
         expires_at: Some(Timestamp(16)),

@@ -214,6 +214,7 @@ async fn promote_branch(
             &path.tenant,
             path.branch,
             replaced,
+            body.skip_sequences,
             operation,
             caller.get_authority(),
         )

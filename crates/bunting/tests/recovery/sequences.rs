@@ -1,0 +1,178 @@
+//! A promoted branch issues no sequence value that the replaced branch has issued.
+
+use test_cluster::{Branch, TestCluster, connect_client, query_i64, query_text, wait_until};
+
+use crate::run_sql;
+
+/// The statements before the branch point, on `main` and on the copy, and the next value of `$sequence`.
+const CASES: [(&str, &str, &str, i64); 14] = [
+    ("CREATE SEQUENCE $sequence", "DRAW(1, 100)", "", 101),
+    ("CREATE SEQUENCE $sequence", "DRAW(1, 5)", "DRAW(1, 100)", 101),
+    ("CREATE SEQUENCE $sequence", "", "", 1),
+    ("CREATE SEQUENCE $sequence INCREMENT -2", "DRAW(1, 50)", "", -101),
+    ("CREATE SEQUENCE $sequence CACHE 500", "DRAW(1, 1)", "", 501),
+    ("CREATE UNLOGGED SEQUENCE $sequence", "DRAW(1, 100)", "", 101),
+    (
+        "CREATE SEQUENCE $sequence",
+        "ALTER SEQUENCE $sequence RESTART 700",
+        "",
+        700,
+    ),
+    (
+        "CREATE SEQUENCE $sequence MAXVALUE 99 CYCLE START 90",
+        "DRAW(1, 50)",
+        "DRAW(1, 3)",
+        41,
+    ),
+    (
+        "CREATE SEQUENCE $sequence",
+        "DRAW(1, 100); ALTER SEQUENCE $sequence RENAME TO renamed",
+        "",
+        101,
+    ),
+    (
+        "CREATE SEQUENCE $sequence",
+        "DROP SEQUENCE $sequence; CREATE SEQUENCE $sequence START 80; DRAW(1, 1)",
+        "",
+        81,
+    ),
+    (
+        "CREATE TABLE invoices (id int GENERATED ALWAYS AS IDENTITY (SEQUENCE NAME $sequence))",
+        "DRAW(1, 100)",
+        "",
+        101,
+    ),
+    (
+        "CREATE TABLE orders (id int NOT NULL); CREATE SEQUENCE $sequence OWNED BY orders.id",
+        "DROP SEQUENCE $sequence; ALTER TABLE orders ALTER id ADD GENERATED ALWAYS AS IDENTITY (START 60)",
+        "",
+        60,
+    ),
+    (
+        "CREATE ROLE clerk; GRANT clerk TO owner; GRANT CREATE ON SCHEMA public TO clerk;
+         CREATE SEQUENCE $sequence; GRANT USAGE ON $sequence TO PUBLIC; ALTER SEQUENCE $sequence OWNER TO clerk;
+         REVOKE clerk FROM owner",
+        "DRAW(1, 100)",
+        "",
+        101,
+    ),
+    (
+        "CREATE SEQUENCE $sequence;
+         CREATE FUNCTION setval(text, text, bool) RETURNS int LANGUAGE sql AS 'SELECT 1 / 0';
+         ALTER DATABASE app SET search_path = public, pg_catalog",
+        "DRAW(1, 100)",
+        "",
+        101,
+    ),
+];
+
+fn expand_case(index: usize, sql: &str) -> String {
+    sql.replace("DRAW", "SELECT nextval('$sequence') FROM generate_series")
+        .replace("$sequence", &format!("\"Case; {index}\""))
+}
+
+fn select_database(branch: &Branch, database: &str) -> Branch {
+    let mut branch = branch.clone();
+    branch.url = branch.url.replace("/app", &format!("/{database}"));
+    branch
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn promotion_advances_every_kind_of_shared_sequence() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    for name in ["second", "closed"] {
+        run_sql(&main, &format!("CREATE DATABASE {name}")).await;
+        run_sql(&select_database(&main, name), "CREATE SEQUENCE ids").await;
+    }
+    for (index, case) in CASES.iter().enumerate() {
+        run_sql(&main, &expand_case(index, case.0)).await;
+    }
+    let copy = cluster.create_branch(&main, "copy").await;
+    // After a crash, `main` continues from the same logged OID as the copy.
+    cluster
+        .run_command(&["compute", "restart", "shop", "main", "--kill"])
+        .await;
+    let mut oids = Vec::new();
+    for (branch, name, start) in [(&main, "on_main", 500), (&copy, "on_copy", 1)] {
+        let sql = format!("CREATE SEQUENCE {name} START {start}; SELECT '{name}'::regclass::oid");
+        oids.push(query_text(&branch.wait_for_connection().await, &sql).await);
+    }
+    assert_eq!(oids[0], oids[1]);
+    for (index, case) in CASES.iter().enumerate() {
+        run_sql(&main, &expand_case(index, case.1)).await;
+        run_sql(&copy, &expand_case(index, case.2)).await;
+    }
+    for name in ["second", "closed"] {
+        run_sql(&select_database(&main, name), "SELECT setval('ids', 100)").await;
+    }
+    run_sql(&main, "ALTER DATABASE second RENAME TO renamed").await;
+    run_sql(&main, "ALTER DATABASE closed CONNECTION LIMIT 0").await;
+    run_sql(
+        &main,
+        "REVOKE CONNECT ON DATABASE closed FROM PUBLIC, owner",
+    )
+    .await;
+    run_sql(&copy, "ALTER DATABASE closed ALLOW_CONNECTIONS false").await;
+
+    cluster
+        .run_command(&["branch", "promote", "shop", "copy"])
+        .await;
+    let client = main.connect_client().await;
+    for (index, case) in CASES.iter().enumerate() {
+        let value = query_i64(&client, &expand_case(index, "DRAW(1, 1)")).await;
+        assert_eq!(value, case.3, "{case:?}");
+    }
+    assert_eq!(query_i64(&client, "SELECT nextval('on_copy')").await, 1);
+    let sql = "SELECT datallowconn FROM pg_database WHERE datname = 'closed'";
+    assert_eq!(query_text(&client, sql).await, "f");
+    run_sql(&main, "ALTER DATABASE closed ALLOW_CONNECTIONS true").await;
+    for name in ["second", "closed"] {
+        let client = connect_client(&select_database(&main, name).url).await;
+        assert_eq!(query_i64(&client, "SELECT nextval('ids')").await, 101);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn first_client_gets_new_values_after_the_controller_dies_during_a_promotion() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    run_sql(&main, "CREATE SEQUENCE ids").await;
+    let objects = cluster.connect_object_store();
+    for (name, value, deletes_previous) in [("first", 100, false), ("second", 200, true)] {
+        cluster.create_branch(&main, name).await;
+        run_sql(&main, &format!("SELECT setval('ids', {value})")).await;
+        // The clean stop of the replaced compute waits for this, after the catalog write.
+        cluster
+            .inject_faults(&["--outage", "--method", "PUT", "--prefix", "compute/"])
+            .await;
+        let read_record = async || objects.get_object("catalog/tenants/shop").await.unwrap();
+        let initial_record = read_record().await;
+        let kill_controller = async {
+            wait_until("the names are exchanged", async || {
+                read_record().await != initial_record
+            })
+            .await;
+            cluster.kill_node("controller-1");
+        };
+        let arguments = ["branch", "promote", "shop", name];
+        let (result, ()) = tokio::join!(cluster.try_run(&arguments), kill_controller);
+        assert!(result.is_err());
+        cluster.clear_faults().await;
+        cluster.start_node("controller-1").await;
+        if deletes_previous {
+            let promoted = cluster.show_branch(&main).await;
+            let previous = promoted["parent"].as_str().unwrap();
+            cluster
+                .run_command(&["branch", "delete", "shop", previous])
+                .await;
+        }
+        let draw =
+            async |_| query_i64(&main.wait_for_connection().await, "SELECT nextval('ids')").await;
+        // A cached route can reach the replaced branch until it is fenced.
+        cluster.restart_node("proxy-1").await;
+        let mut values = futures::future::join_all((0..8).map(draw)).await;
+        values.sort_unstable();
+        assert_eq!(values, Vec::from_iter(value + 1..=value + 8));
+    }
+}

@@ -1,0 +1,154 @@
+//! The steps of a promotion that keep sequence values from repeating.
+//!
+//! The catalog write that exchanges the names also sets the promoted branch's `is_promotion_pending`.
+//! The request, a client's route lookup or a maintenance visit then fences both branches, advances the
+//! sequences, and clears it.
+//!
+//! Invariant: no proxy gets a route to a branch whose promotion is pending.
+
+mod merge;
+mod sequence;
+mod server;
+
+use crate::{
+    Controller,
+    error::{Error, Result},
+    retention::is_purging,
+};
+use api::ErrorCode;
+use catalog::TenantRecord;
+use quick_cache::sync::Cache;
+use std::{convert::Infallible, sync::Arc, time::Duration};
+use tokio::{sync::Mutex, time::sleep};
+use types::BranchId;
+
+const ATTEMPT_COUNT_MAX: u32 = 3;
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(600);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+const TRACKED_PROMOTIONS_MAX: usize = 1000;
+
+/// Makes concurrent callers share one attempt. Safety does not depend on it.
+pub struct PromotionLocks(Cache<BranchId, Arc<Mutex<()>>>);
+
+impl Default for PromotionLocks {
+    fn default() -> Self {
+        Self(Cache::new(TRACKED_PROMOTIONS_MAX))
+    }
+}
+
+impl Controller {
+    /// Fails unless both branches can be read, because a promotion admits no client until they are.
+    pub async fn prepare_promotion(
+        &self,
+        tenant: &Arc<TenantRecord>,
+        ids: [BranchId; 2],
+    ) -> Result<()> {
+        let prepare = async {
+            for id in ids {
+                self.complete_promotion(tenant, id).await?;
+            }
+            let open = |tenant: Arc<TenantRecord>| async move {
+                let servers = ids.map(|id| self.open_server(&tenant, id));
+                futures::future::try_join_all(servers).await.map(drop)
+            };
+            self.retry_on_computes(tenant.clone(), ids, open).await
+        };
+        prepare.await.map_err(|error| {
+            Error::new_unavailable(format!(
+                "nothing is promoted, because the sequences cannot be read; --skip-sequences promotes without them: {error}"
+            ))
+        })
+    }
+
+    pub async fn complete_promotions(&self, tenant: &Arc<TenantRecord>) -> Result<()> {
+        for id in tenant.branches.keys() {
+            self.complete_promotion(tenant, *id).await?;
+        }
+        Ok(())
+    }
+
+    /// If `tenant` shows an unfinished promotion of branch `id`, returns a record from after its end.
+    pub async fn complete_promotion(
+        &self,
+        tenant: &Arc<TenantRecord>,
+        id: BranchId,
+    ) -> Result<Arc<TenantRecord>> {
+        if tenant.find_pending_promotion(id).is_none() {
+            return Ok(tenant.clone());
+        }
+        let create_lock = || Ok::<_, Infallible>(Arc::default());
+        let Ok(lock) = self.promotion_locks.0.get_or_insert_with(&id, create_lock);
+        let _guard = lock.lock().await;
+        let tenant = self.get_current_tenant(&tenant.name).await?;
+        let Some(source @ (_, replaced)) = tenant.find_pending_promotion(id) else {
+            return Ok(tenant);
+        };
+        // Only a branch that is deleted for a whole retention window is purged.
+        if tenant.get_branch(replaced).is_ok_and(|it| !is_purging(it)) {
+            let ids = [id, replaced];
+            futures::future::try_join_all(ids.map(|id| self.revoke_writer(&tenant, id))).await?;
+            // A caller that finds the fences recorded does not stop the computes that start next.
+            let fenced = self.record_fences(&tenant, |branch| ids.contains(&branch.id));
+            let merge = |tenant: Arc<TenantRecord>| async move {
+                if tenant.find_pending_promotion(id) != Some(source) {
+                    return Ok(());
+                }
+                self.merge_sequences(&tenant, id, replaced).await?;
+                self.finish_promotion(&tenant, id).await
+            };
+            self.retry_on_computes(fenced.await?, ids, merge).await?;
+        } else {
+            self.finish_promotion(&tenant, id).await?;
+        }
+        Ok(self.catalog.get_tenant(&tenant.name, Duration::MAX).await?)
+    }
+
+    async fn finish_promotion(&self, tenant: &TenantRecord, id: BranchId) -> Result<()> {
+        let source = tenant.find_pending_promotion(id);
+        let update = self.catalog.update_tenant(tenant, move |record| {
+            if record.find_pending_promotion(id) == source {
+                record.finish_promotion(id)?;
+            }
+            Ok(())
+        });
+        Ok(update.await.map(drop)?)
+    }
+
+    /// Repeats the idempotent `operation` if the compute of one of the branches `ids` fails under it.
+    async fn retry_on_computes<F: Future<Output = Result<()>>>(
+        &self,
+        mut tenant: Arc<TenantRecord>,
+        ids: [BranchId; 2],
+        operation: impl Fn(Arc<TenantRecord>) -> F,
+    ) -> Result<()> {
+        let mut attempt_count = 0;
+        loop {
+            for id in ids {
+                tenant = self.fail_over(tenant, Some(id)).await?;
+            }
+            let hosts = ids
+                .iter()
+                .filter_map(|id| tenant.branches.get(id))
+                .map(|it| &it.compute_host);
+            let nodes = hosts.chain(tenant.page_shards.iter().map(|shard| &shard.node));
+            let failures =
+                futures::future::select_all(nodes.map(|node| Box::pin(self.wait_until_down(node))));
+            let result = tokio::select! {
+                result = operation(tenant.clone()) => result,
+                (error, ..) = failures => Err(error.into()),
+                () = sleep(ATTEMPT_TIMEOUT) => {
+                    return Err(Error::new_unavailable(format!("timed out after {ATTEMPT_TIMEOUT:?}")));
+                }
+            };
+            attempt_count += 1;
+            let is_transient = result
+                .as_ref()
+                .is_err_and(|error| error.0.code == ErrorCode::Unavailable);
+            if !is_transient || attempt_count == ATTEMPT_COUNT_MAX {
+                return result;
+            }
+            sleep(RETRY_DELAY).await;
+            tenant = self.get_current_tenant(&tenant.name).await?;
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Reads and sets the sequences of one server as the service role, which is not a superuser.
+
+use super::sequence::{Sequence, State};
+use crate::{error::Result, service_sessions::ServiceDatabase};
+use catalog::Refusal;
+use pg_diff::Session;
+use postgres_protocol::escape::escape_identifier;
+use serde::Deserialize;
+
+/// Bounds the locks of one transaction.
+const SEQUENCES_PER_BATCH: usize = 100;
+
+/// No tenant role can create a sequence in the superuser's databases. A limit of -2 marks a database
+/// whose drop was interrupted.
+const LIST_DATABASES: &str = "
+SELECT d.oid::int8, datname AS name, datallowconn AS allows_connections,
+    datconnlimit AS connection_limit, has_database_privilege(d.oid, 'CONNECT') AS may_connect
+FROM pg_database d JOIN pg_roles r ON r.oid = datdba WHERE NOT rolsuper AND datconnlimit <> -2";
+
+#[derive(Deserialize)]
+pub struct Database {
+    pub oid: u32,
+    pub name: String,
+    allows_connections: bool,
+    connection_limit: i32,
+    may_connect: bool,
+}
+
+pub struct Server {
+    service: ServiceDatabase,
+    session: Session,
+    pub databases: Vec<Database>,
+}
+
+impl Server {
+    pub async fn open(service: ServiceDatabase) -> Result<Self> {
+        let session = service.open_session().await?;
+        let databases = session.query_records(LIST_DATABASES, &[]).await?;
+        Ok(Self {
+            service,
+            session,
+            databases,
+        })
+    }
+
+    /// A database that refuses connections accepts them for the duration of this login.
+    pub async fn open_session(&self, database: &Database) -> Result<Session> {
+        let name = escape_identifier(&database.name);
+        let (mut before_login, mut after_login) = (String::new(), String::new());
+        if !database.allows_connections || database.connection_limit == 0 {
+            let format_statement = |is_allowed, limit| {
+                format!(
+                    "ALTER DATABASE {name} ALLOW_CONNECTIONS {is_allowed} CONNECTION LIMIT {limit};"
+                )
+            };
+            before_login += &format_statement(true, 1);
+            after_login +=
+                &format_statement(database.allows_connections, database.connection_limit);
+        }
+        if !database.may_connect {
+            before_login += &format!("GRANT CONNECT ON DATABASE {name} TO CURRENT_ROLE");
+            after_login += &format!("REVOKE CONNECT ON DATABASE {name} FROM CURRENT_ROLE");
+        }
+        self.session.run_statements(&before_login).await?;
+        let session = self.service.open_session_in(&database.name).await;
+        self.session.run_statements(&after_login).await?;
+        let session = session?;
+        let settings = "SET search_path = pg_catalog; SET lock_timeout = '10s'; SET jit = off";
+        session.run_statements(settings).await?;
+        Ok(session)
+    }
+
+    pub async fn read_sequences(&self, database: &Database) -> Result<Vec<Sequence>> {
+        read_sequences(&self.open_session(database).await?).await
+    }
+}
+
+pub async fn read_sequences(session: &Session) -> Result<Vec<Sequence>> {
+    let query = include_str!("sequences.sql");
+    let mut sequences: Vec<Sequence> = session.query_records(query, &[]).await?;
+    for batch in sequences.chunks_mut(SEQUENCES_PER_BATCH) {
+        let states = read_states(session, batch).await?;
+        for (sequence, state) in batch.iter_mut().zip(states) {
+            sequence.state = state;
+        }
+    }
+    Ok(sequences)
+}
+
+async fn read_states(session: &Session, sequences: &[Sequence]) -> Result<Vec<State>> {
+    let format_query = |(index, Sequence { name, .. }): (usize, &Sequence)| {
+        format!("SELECT {index} AS index, last_value, is_called FROM {name}")
+    };
+    let queries: Vec<_> = sequences.iter().enumerate().map(format_query).collect();
+    let query = queries.join(" UNION ALL ") + " ORDER BY 1";
+    Ok(session.query_records(&query, &[]).await?)
+}
+
+/// Gives each sequence its new state, and returns once every state that `session` has read is durable.
+///
+/// Invariant: a sequence changes only while it has the state that was read, under a lock that
+/// excludes `nextval`. A controller that resumes after another has finished therefore moves none back.
+pub async fn write_states(session: &Session, changes: &[(Sequence, State)]) -> Result<()> {
+    for batch in changes.chunks(SEQUENCES_PER_BATCH) {
+        let sequences: Vec<_> = batch.iter().map(|(sequence, _)| sequence.clone()).collect();
+        let mut script = "BEGIN;".to_owned();
+        for Sequence { name, owner, .. } in &sequences {
+            // LOCK does not accept a sequence, and this changes nothing.
+            if let Some(owner) = owner {
+                script += &format!("ALTER SEQUENCE {name} OWNER TO {owner};");
+            }
+        }
+        session.run_statements(&script).await?;
+        script.clear();
+        for ((sequence, new), current) in batch.iter().zip(read_states(session, &sequences).await?)
+        {
+            if current != sequence.state && current != *new {
+                return Err(Refusal::Outdated.into());
+            }
+            let State {
+                last_value,
+                is_called,
+            } = new;
+            script += &format!(
+                "SELECT setval('{}', '{last_value}', {is_called});",
+                sequence.oid
+            );
+        }
+        session.run_statements(&(script + "COMMIT")).await?;
+    }
+    // `setval` outlasts a rollback, so an interrupted attempt may have left states that are not durable.
+    Ok(session
+        .run_statements("SELECT pg_current_xact_id()")
+        .await?)
+}
