@@ -280,3 +280,26 @@ async fn copy_pages(
     push_images(&mut images, batch);
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keeps_the_open_transactions_of_a_version_1_checkpoint() {
+        let version_1 = Format {
+            version: 1,
+            ..CHECKPOINT_FORMAT
+        };
+        // Transaction 9 has deleted 12 rows of file 100.
+        let fields: [u8; 13] = [64, 32, 10, 1, 9, 1, 5, 100, 0, 0, 0, 12, 0];
+        let stored = version_1.encode(&fields);
+        let decoded = CHECKPOINT_FORMAT.decode_or_migrate::<CheckpointVersion1, _>(&stored);
+        let Checkpoint(point, history) = decoded.unwrap();
+        let tracker_count = 0u8;
+        assert_eq!(
+            CHECKPOINT_FORMAT.encode(&(point, history)),
+            CHECKPOINT_FORMAT.encode(&(fields, tracker_count))
+        );
+    }
+}

@@ -139,6 +139,13 @@ impl Collector {
         check_limit(self.change_count, CHANGE_COUNT_MAX, "ranges of rows")
     }
 
+    /// No commit may be incomplete, because this changes their indexes.
+    pub fn remove_empty_commits(&mut self) {
+        if self.selected_relations.is_some() {
+            self.commits.retain(|commit| !commit.is_empty());
+        }
+    }
+
     pub fn list_counted_commits(mut self) -> Vec<(Commit, RowCounts)> {
         self.commits.retain(|it| !it.counts.is_empty());
         self.commits.sort_unstable_by_key(|it| it.commit.after);

@@ -7,7 +7,7 @@ use crate::commit_index::COMMIT_REORDERING_MAX;
 use crate::{BranchReader, Error, Result};
 use rpc::changes::{ChangeQuery, ChangeSet, Commit, CommitSelection};
 use rustc_hash::FxHashMap;
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 use types::{Lsn, RelationId, Timestamp};
 
@@ -43,8 +43,13 @@ impl BranchReader {
             CommitSelection::Period { since, until } if until <= since => {}
             CommitSelection::Period { since, until } => {
                 let times = since + Duration::from_micros(1)..=until;
-                let lsns = Lsn::ZERO..index.find_period_end(until).await?;
-                index.find_period(lsns, times, &mut collector).await?;
+                let mut next = Some(index.find_period_end(until).await?);
+                while let Some(lsn) = next {
+                    let earlier = index.find_slice(lsn, times.clone(), &mut collector).await?;
+                    index.add_earlier_changes(&mut collector).await?;
+                    collector.remove_empty_commits();
+                    next = earlier.map(|(lsn, _)| lsn);
+                }
             }
         }
         index.add_earlier_changes(&mut collector).await?;
@@ -71,8 +76,7 @@ impl<'a> ChangeIndex<'a> {
     ) -> Result<CountedSlice> {
         let mut collector = Collector::new(relations);
         collector.keeps_changes = false;
-        let lsns = Lsn(lsn.0.saturating_sub(SLICE_WAL_BYTES))..lsn;
-        let earlier = self.find_period(lsns, times, &mut collector).await?;
+        let earlier = self.find_slice(lsn, times, &mut collector).await?;
         match self.add_earlier_changes(&mut collector).await {
             Err(Error::TransactionExpired(_)) => {}
             result => result?,
@@ -111,15 +115,14 @@ impl<'a> ChangeIndex<'a> {
         Ok(())
     }
 
-    /// Searches from the end of `lsns` to a segment that reaches its start, and returns
-    /// [`CountedSlice::earlier`].
-    async fn find_period(
+    /// Searches about [`SLICE_WAL_BYTES`] before `lsn`, and returns [`CountedSlice::earlier`].
+    async fn find_slice(
         self,
-        lsns: Range<Lsn>,
+        mut lsn: Lsn,
         times: RangeInclusive<Timestamp>,
         collector: &mut Collector,
     ) -> Result<Option<(Lsn, Timestamp)>> {
-        let mut lsn = lsns.end;
+        let start_lsn = Lsn(lsn.0.saturating_sub(SLICE_WAL_BYTES));
         let mut scanner = self.open_scanner(Part::Commits);
         while let Some(segment) = scanner.read_segment(lsn).await? {
             segment.visit_commits(|commit, effects| {
@@ -132,7 +135,7 @@ impl<'a> ChangeIndex<'a> {
                 break;
             }
             lsn = segment.header.start_lsn;
-            if lsn <= lsns.start {
+            if lsn <= start_lsn {
                 return Ok(Some((lsn, segment.header.max_commit_time)));
             }
             tokio::task::coop::consume_budget().await;

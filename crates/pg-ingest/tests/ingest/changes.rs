@@ -282,6 +282,9 @@ async fn a_branch_sees_no_change_of_its_parent_after_the_branch_point() {
     append_delete(&mut log, 1002, 20_005);
     child.ingest_wal(log.take_wal()).await;
     log.append_padding(1000);
+    for _ in 0..20 {
+        log.append_padding(1 << 20);
+    }
     log.append_commit(1002, get_time(40));
     child.ingest_wal(log.take_wal()).await;
 
