@@ -1,6 +1,6 @@
 //! The comparison of two branches. Its response is a stream of JSON lines, one `DiffEntry` each.
 
-use crate::ApiError;
+use crate::{ApiError, UndoResult};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use utoipa::ToSchema;
@@ -17,9 +17,12 @@ pub struct Diff {
     /// Compare these tables, with their rows. Without any, the whole schema is compared.
     #[serde(default)]
     pub tables: Vec<String>,
-    /// Instead of the differences, send a script that puts the old rows back into the new branch.
+    /// Instead of the differences, send a script that inserts the missing rows into the new branch.
     #[serde(default)]
     pub sql: bool,
+    /// With `sql`: also give the changed rows their old values.
+    #[serde(default)]
+    pub overwrite: bool,
 }
 
 /// A complete response ends with `summary` or `error`.
@@ -75,6 +78,9 @@ pub struct RowDifference {
 pub struct DiffSummary {
     pub schema_difference_count: u64,
     pub tables: Vec<TableSummary>,
+    /// With `sql`: what the script would do now. It skips conflicts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub script: Option<Box<UndoResult>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -83,5 +89,9 @@ pub struct TableSummary {
     pub missing_row_count: u64,
     pub changed_row_count: u64,
     pub added_row_count: u64,
-    pub equal_row_count: u64,
+    /// Null if only the blocks that changed were read.
+    pub equal_row_count: Option<u64>,
+    /// With `sql` and without `overwrite`: the changed rows that the script leaves as they are.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub left_row_count: Option<u64>,
 }

@@ -48,7 +48,6 @@ impl Controller {
     /// Returns the blocks of the file `relation` whose visible rows can differ between two
     /// branches, in snapshots that were taken before the call. A range can end at `u32::MAX`, as
     /// after a truncation or if the history since the branches diverged has expired.
-    #[allow(dead_code)]
     pub async fn list_diverged_blocks(
         &self,
         tenant: &TenantRecord,
@@ -80,7 +79,7 @@ impl Controller {
 }
 
 /// Returns the end of the log that the lineages of `branches` share.
-fn find_divergence(tenant: &TenantRecord, branches: [&BranchRecord; 2]) -> Option<Lsn> {
+pub fn find_divergence(tenant: &TenantRecord, branches: [&BranchRecord; 2]) -> Option<Lsn> {
     let [left, right] = branches.map(|branch| -> Vec<(BranchId, Lsn)> {
         let mut end_lsn = Lsn::MAX;
         let lineage = tenant.iter_lineage(branch);

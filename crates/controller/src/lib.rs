@@ -8,6 +8,7 @@ mod branches;
 mod changes;
 mod cleanup_clock;
 mod computes;
+mod diff;
 mod early_start;
 mod error;
 mod fences;

@@ -18,7 +18,7 @@ use rpc::{
 };
 use std::{collections::HashMap, sync::Arc};
 use tokio::sync::OnceCell;
-use types::{BranchId, Lsn, Timestamp};
+use types::{BranchId, Lsn, RelationId, Timestamp};
 
 /// Each step starts two snapshot computes.
 const STEP_COUNT_MAX: usize = 100;
@@ -57,6 +57,34 @@ impl Snapshots for SnapshotComputes<'_> {
         let open = async { cell.get_or_try_init(start).await?.open_session().await };
         open.await.map_err(|error| error.0)
     }
+
+    async fn list_commits(
+        &self,
+        since: Timestamp,
+        file: RelationId,
+    ) -> pg_diff::Result<Option<Vec<Commit>>> {
+        let Undo {
+            controller,
+            tenant,
+            branch,
+            ..
+        } = self.undo;
+        let until = controller.start_request_clock().await.received_at;
+        let query = ChangeQuery {
+            selection: CommitSelection::Period { since, until },
+            relations: Some(vec![file]),
+        };
+        let resolve = async {
+            controller
+                .resolve_changes(tenant, tenant.get_live_branch(*branch)?, query)
+                .await
+        };
+        match resolve.await {
+            Ok(changes) => Ok(Some(changes.commits)),
+            Err(error) if error.0.code == ErrorCode::LimitExceeded => Ok(None),
+            Err(error) => Err(error.0),
+        }
+    }
 }
 
 impl Undo {
@@ -85,7 +113,7 @@ impl Undo {
     async fn run_engine(
         &self,
         commits: Vec<Commit>,
-        (target, head): (Session, Lsn),
+        (database, target, head): (ServiceDatabase, Session, Lsn),
         output: &mut Output,
     ) -> Result<UndoResult> {
         let commits = self.select_commits(commits, &target.list_databases().await?)?;
@@ -97,7 +125,7 @@ impl Undo {
         let steps = group_into_steps(commits)?;
         let plan = Plan::read(&snapshots, steps, head, self.options.clone(), output).await?;
         drop(snapshots);
-        let mut result = plan.execute(target, self.mode, output).await?;
+        let mut result = plan.execute(&database, target, self.mode, output).await?;
         result.commit_count = commit_count;
         if let CommitSelection::Period { since, until } = self.selection {
             (result.since, result.until) = (Some(since.to_string()), Some(until.to_string()));
@@ -107,7 +135,7 @@ impl Undo {
 
     /// Opens the session of the undo's transaction. Unless that commits, it runs on a snapshot
     /// compute of the branch's head, so that it locks nothing on the branch. Also returns that head.
-    async fn open_target(&self) -> Result<(Session, Lsn)> {
+    async fn open_target(&self) -> Result<(ServiceDatabase, Session, Lsn)> {
         let (controller, tenant) = (&self.controller, &self.tenant);
         let mut live = None;
         // A script needs the set-up on the branch too.
@@ -125,7 +153,8 @@ impl Undo {
             Some(live) if self.mode == UndoMode::Apply => live,
             _ => self.open_snapshot(head, &self.database, SETUP_SQL).await?,
         };
-        Ok((database.open_session().await?, head))
+        let session = database.open_session().await?;
+        Ok((database, session, head))
     }
 
     async fn open_snapshot(

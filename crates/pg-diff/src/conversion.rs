@@ -1,7 +1,8 @@
 //! Checks that a column whose type has changed can store the old values. PostgreSQL rounds a number
 //! or truncates a time on input without an error.
 
-use crate::table::{Column, TablePair};
+use crate::repair::catalog::Column;
+use crate::table::{ColumnPair, TablePair};
 use crate::{Result, Session, refuse_request};
 use api::ErrorCode;
 
@@ -10,11 +11,12 @@ pub(crate) async fn check_conversions(
     new: &Session,
     table: &TablePair,
 ) -> Result<()> {
-    let Some(new_table) = &table.new else {
-        return Ok(());
-    };
-    for column in &table.columns {
-        let Some(new_column) = new_table.find_column(&column.name) else {
+    for ColumnPair {
+        old: column,
+        new: new_column,
+    } in &table.columns
+    {
+        let Some(new_column) = new_column else {
             continue;
         };
         if new_column.type_name == column.type_name || new_column.generation_expression.is_some() {
@@ -29,7 +31,7 @@ pub(crate) async fn check_conversions(
         return Err(refuse_request(format!(
             "in branch {:?}, column {}.{} has type {}, which cannot store the old values of type {} ({reason}); \
              give it the same type in both branches with ALTER TABLE first",
-            new.branch, table.name, column.quoted_name, new_column.type_name, column.type_name
+            new.branch, table.old.name, column.quoted_name, new_column.type_name, column.type_name
         )));
     }
     Ok(())
@@ -49,7 +51,7 @@ async fn find_changed_value(
         true => format!("{stored}::numeric <> ({value})::numeric"),
         false => format!("{stored}::{old_type}::text <> {value}"),
     };
-    let target = &table.old.target;
+    let target = table.old.format_source();
     let query = format!("SELECT left({value}, 100) FROM {target} t WHERE {condition} LIMIT 1");
     let find = async {
         let find_type = "SELECT WHERE to_regtype($1) IS NOT NULL";

@@ -1,10 +1,13 @@
-//! Compares two PostgreSQL databases: their schemas, and the rows of tables by primary key.
+//! Compares two PostgreSQL databases, and reverses changes of one.
 //!
-//! Each comparison is a merge of two sorted `COPY` streams, so memory does not grow with the
-//! tables. Both sides are read in one read-only snapshot each, with the rights of their sessions.
+//! A `Comparison` lists the differences of schemas, and of rows by primary key. It merges two sorted
+//! `COPY` streams from one read-only snapshot each, so memory does not grow with the tables. Its script
+//! and the module `undo` share the module `repair`, which puts rows back.
 
+mod candidates;
 mod conversion;
 mod merge;
+mod names;
 mod output;
 mod repair;
 mod rows;
@@ -20,87 +23,123 @@ pub use output::Output;
 pub use session::Session;
 pub use tokio_postgres::Config;
 
-use api::{ApiError, DiffEntry, DiffSummary, ErrorCode};
+use api::{ApiError, Diff, DiffEntry, DiffSummary, ErrorCode, UndoMode};
+use std::ops::Range;
 use table::TablePair;
+use types::RelationId;
 
 pub type Result<T> = std::result::Result<T, ApiError>;
 
 const TABLE_COUNT_MAX: usize = 1000;
 
+/// What the storage knows about the two compared branches.
+pub trait Branches: Send + Sync {
+    /// Returns the blocks of `file` whose rows can differ in snapshots that were taken before the call.
+    fn list_diverged_blocks(
+        &self,
+        file: RelationId,
+    ) -> impl Future<Output = Result<Vec<Range<u32>>>> + Send;
+    /// Opens the database as it was where the branches diverged, if they have a common ancestor.
+    fn open_ancestor_session(&self) -> impl Future<Output = Result<Option<Session>>> + Send;
+    /// Opens a copy of the new branch, on which a script's transaction is run and rolled back.
+    fn open_scratch_session(&self) -> impl Future<Output = Result<Session>> + Send;
+}
+
 /// A comparison whose tables are resolved, and that has sent nothing yet.
-pub struct Comparison {
+pub struct Comparison<B> {
+    branches: B,
+    request: Diff,
     old: Session,
     new: Session,
     tables: Vec<TablePair>,
-    writes_sql: bool,
 }
 
-impl Comparison {
+impl<B: Branches> Comparison<B> {
     /// Refuses a table that does not exist or has no primary key, and a script that would store
     /// other values than the old ones.
-    pub async fn prepare(
-        old: Session,
-        new: Session,
-        table_names: &[String],
-        writes_sql: bool,
-    ) -> Result<Self> {
-        if writes_sql && table_names.is_empty() {
+    pub async fn prepare(branches: B, old: Session, new: Session, request: Diff) -> Result<Self> {
+        if request.sql && request.tables.is_empty() {
             return Err(refuse_request("a script needs at least one table"));
         }
-        check_table_count(table_names.len())?;
-        let mut names = Vec::new();
-        for name in table_names {
-            let name = table::resolve_name(&old, name).await?;
-            let descendants = table::list_descendants(&old, &name).await?;
+        if request.overwrite && !request.sql {
+            return Err(refuse_request("overwrite needs sql"));
+        }
+        check_table_count(request.tables.len())?;
+        let mut old_names = Vec::new();
+        for name in &request.tables {
+            let name = names::resolve_name(&old, name).await?;
+            let descendants = names::list_descendants(&old, &name).await?;
             for name in std::iter::once(name).chain(descendants) {
-                if !names.contains(&name) {
-                    names.push(name);
+                if !old_names.contains(&name) {
+                    old_names.push(name);
                 }
-                check_table_count(names.len())?;
+                check_table_count(old_names.len())?;
             }
         }
-        tokio::try_join!(old.begin_snapshot(&names), new.begin_snapshot(&names))?;
-        let mut tables = Vec::new();
-        for name in &names {
-            let table = TablePair::load(&old, &new, name.clone(), &names).await?;
-            if writes_sql {
-                conversion::check_conversions(&old, &new, &table).await?;
-            }
-            tables.push(table);
-        }
-        Ok(Self {
+        let mut comparison = Self {
+            branches,
+            request,
             old,
             new,
-            tables: table::sort_by_references(tables),
-            writes_sql,
-        })
+            tables: Vec::new(),
+        };
+        let mut new_names = Vec::new();
+        for name in &old_names {
+            new_names.push(table::find_new_name(&comparison, name).await?);
+        }
+        tokio::try_join!(
+            comparison.old.begin_snapshot(&old_names),
+            comparison.new.begin_snapshot(&new_names)
+        )?;
+        for (old_name, new_name) in old_names.iter().zip(&new_names) {
+            let table = TablePair::load(&comparison, old_name, new_name).await?;
+            if comparison.request.sql {
+                conversion::check_conversions(&comparison.old, &comparison.new, &table).await?;
+            }
+            comparison.tables.push(table);
+        }
+        Ok(comparison)
     }
 
     /// Sends every entry to `output`, and ends with a summary or an error.
     pub async fn write_differences(self, mut output: Output) {
-        let last_entry = match self.compare_branches(&mut output).await {
-            Ok(summary) => DiffEntry::Summary(summary),
-            Err(error) => DiffEntry::Error(error),
+        let summary = if self.request.sql {
+            self.write_script(&mut output).await
+        } else {
+            self.list_differences(&mut output).await
         };
-        // The receiver may have gone away.
+        // The sessions are closed by now. The receiver may have gone away.
+        let last_entry = summary.map_or_else(DiffEntry::Error, DiffEntry::Summary);
         let _ = output.write_last_entry(&last_entry).await;
     }
 
-    async fn compare_branches(&self, output: &mut Output) -> Result<DiffSummary> {
-        let mut summary = DiffSummary::default();
-        if self.writes_sql {
-            summary.tables =
-                script::write_script(&self.old, &self.new, &self.tables, output).await?;
-            return Ok(summary);
-        }
-        summary.schema_difference_count =
+    async fn write_script(self, output: &mut Output) -> Result<DiffSummary> {
+        let (repair, tables) = script::build_repair(&self).await?;
+        drop((self.old, self.new));
+        let session = self.branches.open_scratch_session().await?;
+        let header = script::format_header(&self.request);
+        let result = repair
+            .execute(&session, None, UndoMode::Sql, &header, output)
+            .await?;
+        Ok(DiffSummary {
+            schema_difference_count: 0,
+            tables,
+            script: Some(Box::new(result)),
+        })
+    }
+
+    async fn list_differences(self, output: &mut Output) -> Result<DiffSummary> {
+        let schema_difference_count =
             schema::compare_schemas(&self.old, &self.new, &self.tables, output).await?;
+        let mut tables = Vec::new();
         for table in &self.tables {
-            summary
-                .tables
-                .push(rows::list_differences(&self.old, &self.new, table, output).await?);
+            tables.push(rows::list_differences(&self, table, output).await?);
         }
-        Ok(summary)
+        Ok(DiffSummary {
+            schema_difference_count,
+            tables,
+            script: None,
+        })
     }
 }
 

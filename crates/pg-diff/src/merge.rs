@@ -144,6 +144,8 @@ pub(crate) struct Merge<'a> {
     old: Side<'a>,
     new: Side<'a>,
     orders: &'a [KeyOrder],
+    /// Further fields do not make two rows differ.
+    compared_field_count: usize,
     subject: &'a str,
     pub equal_row_count: u64,
 }
@@ -153,6 +155,7 @@ impl<'a> Merge<'a> {
     pub async fn open(
         [(old, old_query), (new, new_query)]: [(&'a Session, Option<&str>); 2],
         orders: &'a [KeyOrder],
+        compared_field_count: usize,
         subject: &'a str,
     ) -> Result<Self> {
         let (old, new) = tokio::try_join!(Side::open(old, old_query), Side::open(new, new_query))?;
@@ -160,6 +163,7 @@ impl<'a> Merge<'a> {
             old,
             new,
             orders,
+            compared_field_count,
             subject,
             equal_row_count: 0,
         })
@@ -181,7 +185,12 @@ impl<'a> Merge<'a> {
                 Ordering::Equal => {
                     let old = self.old.take_row(orders, subject).await?;
                     let new = self.new.take_row(orders, subject).await?;
-                    if old == new {
+                    let count = self.compared_field_count;
+                    if old
+                        .iter_fields()
+                        .take(count)
+                        .eq(new.iter_fields().take(count))
+                    {
                         self.equal_row_count += 1;
                         continue;
                     }

@@ -1,8 +1,9 @@
 //! Lists the rows of a table that differ.
 
-use crate::merge::{Merge, Pair, Row};
-use crate::table::TablePair;
-use crate::{Output, Result, Session};
+use crate::candidates::find_candidates;
+use crate::merge::{Merge, Pair};
+use crate::table::{Side, TablePair};
+use crate::{Branches, Comparison, Output, Result};
 use api::{ColumnValues, DiffEntry, RowDifference, TableSummary};
 
 /// The differences of one table, counted as they are read.
@@ -12,14 +13,27 @@ pub(crate) struct Differences<'a> {
 }
 
 impl<'a> Differences<'a> {
-    pub async fn open(old: &'a Session, new: &'a Session, table: &'a TablePair) -> Result<Self> {
-        let summary = TableSummary {
-            table: table.name.clone(),
-            ..TableSummary::default()
-        };
+    pub async fn open(
+        comparison: &'a Comparison<impl Branches>,
+        table: &'a TablePair,
+    ) -> Result<Self> {
+        let Comparison { old, new, .. } = comparison;
+        let candidates = find_candidates(comparison, table).await?;
+        let [old_source, new_source] = &candidates.sources;
+        let old_query = table.select_sorted_rows(Side::Old, old_source);
+        let new_query = table
+            .new
+            .as_ref()
+            .map(|_| table.select_sorted_rows(Side::New, new_source));
+        let queries = [(old, Some(&*old_query)), (new, new_query.as_deref())];
+        let field_count = table.key_orders.len() + table.columns.len();
         Ok(Self {
-            merge: table.open_merge(old, new).await?,
-            summary,
+            merge: Merge::open(queries, &table.key_orders, field_count, &table.old.name).await?,
+            summary: TableSummary {
+                table: table.old.name.clone(),
+                equal_row_count: candidates.other_row_count,
+                ..TableSummary::default()
+            },
         })
     }
 
@@ -36,19 +50,21 @@ impl<'a> Differences<'a> {
 
     pub fn into_summary(self) -> TableSummary {
         TableSummary {
-            equal_row_count: self.merge.equal_row_count,
+            equal_row_count: self
+                .summary
+                .equal_row_count
+                .map(|count| count + self.merge.equal_row_count),
             ..self.summary
         }
     }
 }
 
 pub(crate) async fn list_differences(
-    old: &Session,
-    new: &Session,
+    comparison: &Comparison<impl Branches>,
     table: &TablePair,
     output: &mut Output,
 ) -> Result<TableSummary> {
-    let mut differences = Differences::open(old, new, table).await?;
+    let mut differences = Differences::open(comparison, table).await?;
     while let Some(pair) = differences.read_pair().await? {
         output
             .send_entry(&DiffEntry::Row(describe_pair(table, &pair)))
@@ -59,12 +75,12 @@ pub(crate) async fn list_differences(
 
 fn describe_pair(table: &TablePair, pair: &Pair) -> RowDifference {
     let (change, row, old, new) = pair.get_parts();
-    let (old, new) = (old.map(Row::list_values), new.map(Row::list_values));
+    let [old, new] = [old, new].map(|row| Some(table.parse_row(row?).values));
     let select_values =
         |values: &[Option<&str>], is_selected: &dyn Fn(usize) -> bool| -> ColumnValues {
             let columns = table.columns.iter().zip(values).enumerate();
             (columns.filter(|(index, _)| is_selected(*index)))
-                .map(|(_, (column, value))| (column.name.clone(), value.map(str::to_owned)))
+                .map(|(_, (column, value))| (column.old.name.clone(), value.map(str::to_owned)))
                 .collect()
         };
     let is_key = |index| index < table.key_orders.len();
@@ -74,8 +90,8 @@ fn describe_pair(table: &TablePair, pair: &Pair) -> RowDifference {
     };
     RowDifference {
         change,
-        table: table.name.clone(),
-        key: select_values(&row.list_values(), &is_key),
+        table: table.old.name.clone(),
+        key: select_values(&table.parse_row(row).values, &is_key),
         old: old.as_ref().map(|values| select_values(values, &is_listed)),
         new: new.as_ref().map(|values| select_values(values, &is_listed)),
     }

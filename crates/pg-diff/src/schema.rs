@@ -18,6 +18,7 @@ pub(crate) async fn compare_schemas(
 ) -> Result<u64> {
     let names: Vec<String> = tables
         .iter()
+        .flat_map(|pair| std::iter::once(&pair.old).chain(&pair.new))
         .map(|table| escape_literal(&table.name))
         .collect();
     let condition = match names.is_empty() {
@@ -32,6 +33,7 @@ pub(crate) async fn compare_schemas(
     let mut merge = Merge::open(
         [(old, Some(&query)), (new, Some(&query))],
         &KEY_ORDERS,
+        usize::MAX,
         "the schema",
     )
     .await?;

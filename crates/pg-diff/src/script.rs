@@ -1,296 +1,164 @@
-//! Writes the SQL that puts the old branch's missing and changed rows back into the new branch.
+//! Turns the differences of tables into a repair of the new branch.
 //!
-//! The script is one transaction whose `COMMIT` is written last, so an incomplete script changes
-//! nothing. Names reach it only as the server quoted them, and values only as escaped literals.
+//! Two snapshots cannot tell a mistake from an intended write. So the repair inserts the missing rows
+//! and fills the missing columns, keeps the added rows, and changes other values only on request.
 
-use crate::merge::{Pair, Row};
+use crate::merge::Pair;
+use crate::repair::Repair;
+use crate::repair::input::{Batch, ChangeWriter, Identity, REFILL_BIT, SourceColumn, TableChanges};
 use crate::rows::Differences;
-use crate::session::FORMAT_SETTINGS;
-use crate::sql::{format_literal, join_list};
-use crate::table::{Column, TablePair};
-use crate::{Output, Result, Session};
-use api::{DiffEntry, TableSummary};
+use crate::sql::encode_field;
+use crate::table::{ParsedRow, TablePair};
+use crate::undo::{Options, definitions};
+use crate::{Branches, Comparison, Result};
+use api::{Diff, TableSummary};
+use std::collections::{BTreeMap, HashSet};
 
-/// The text after which an `INSERT` statement ends, and a part of the script is sent.
-const STATEMENT_BYTES: usize = 64 << 10;
-
-pub(crate) async fn write_script(
-    old: &Session,
-    new: &Session,
-    tables: &[TablePair],
-    output: &mut Output,
-) -> Result<Vec<TableSummary>> {
-    let (old_branch, new_branch) = (&old.branch, &new.branch);
-    let text = format!(
-        "-- Puts the rows of branch {old_branch:?} back into branch {new_branch:?}. Review it, then run it on {new_branch:?}.\n\
-         -- Rows that only {new_branch:?} has are kept. An UPDATE skips a row that has changed again since.\n\
-         -- BEFORE row triggers and INSTEAD rules are disabled for this transaction. Other triggers fire.\n\
-         BEGIN;\n{FORMAT_SETTINGS}SET CONSTRAINTS ALL DEFERRED;\n"
-    );
-    let mut writer = ScriptWriter {
-        old,
-        new,
-        text,
-        is_in_insert: false,
-        output,
+pub(crate) fn format_header(request: &Diff) -> String {
+    let Diff {
+        old_branch,
+        new_branch,
+        ..
+    } = request;
+    let changed_rows = if request.overwrite {
+        "Changed values are overwritten, unless they have changed again."
+    } else {
+        "Changed rows are kept too, because --overwrite was not given."
     };
-    let mut summaries = Vec::new();
-    // PostgreSQL refuses to alter a table that has deferred checks pending.
-    for table in tables {
-        writer.text += &format_definitions(table);
-    }
-    let existing_tables = || tables.iter().flat_map(|table| &table.new);
-    for table in existing_tables() {
-        writer.text += &table.disable_statements;
-    }
-    let mut deferred_tables = Vec::new();
-    for (index, table) in tables.iter().enumerate() {
-        // A later table's trigger may maintain a column of this one, such as a count. If the update
-        // runs after that trigger, it skips the row, and the change is not applied twice.
-        let defers_updates = (tables[index + 1..].iter().flat_map(|later| &later.new))
-            .any(|later| later.has_after_trigger);
-        let pass = match table.refers_to(&table.name) {
-            true => Pass::SingleInsert,
-            false if defers_updates => Pass::Inserts,
-            false => Pass::All,
+    format!(
+        "-- Puts the rows of branch {old_branch:?} back into branch {new_branch:?}. Review it, then run it on {new_branch:?}.\n\
+         -- Rows that only {new_branch:?} has are kept. {changed_rows}\n\
+         -- No trigger fires. A row that would violate a constraint is skipped with a warning.\n"
+    )
+}
+
+pub(crate) async fn build_repair(
+    comparison: &Comparison<impl Branches>,
+) -> Result<(Repair, Vec<TableSummary>)> {
+    let mut repair = Repair::new(Options {
+        merges_columns: true,
+        skips_conflicts: true,
+        ..Options::default()
+    })?;
+    let (mut summaries, mut next_id) = (Vec::new(), 0);
+    let (mut missing_tables, mut missing_columns) = (HashSet::new(), Vec::new());
+    for table in &comparison.tables {
+        summaries.push(add_differences(comparison, table, &mut repair, &mut next_id).await?);
+        let oids = || {
+            table
+                .old
+                .leaves
+                .iter()
+                .map(|leaf| leaf.oid)
+                .chain([table.old.oid])
         };
-        writer.text.push('\n');
-        summaries.push(writer.write_rows(table, pass).await?);
-        if let Some((parent, bound)) = find_attachment(table) {
-            writer.text += &format!(
-                "ALTER TABLE {parent} ATTACH PARTITION {} {bound};\n",
-                table.name
+        let Some(new) = &table.new else {
+            missing_tables.extend(oids());
+            continue;
+        };
+        for leaf in &table.old.leaves {
+            let has_rows = repair
+                .tables
+                .contains_key(&Identity::Name(leaf.name.clone()));
+            if has_rows && new.leaves.iter().all(|new| new.name != leaf.name) {
+                missing_tables.insert(leaf.oid);
+            }
+        }
+        for pair in table.columns.iter().filter(|pair| pair.new.is_none()) {
+            for oid in oids() {
+                let query = "SELECT attnum FROM pg_attribute WHERE attrelid = $1 AND attname = $2";
+                let numbers: Vec<i16> = comparison
+                    .old
+                    .query_values(query, &[&oid, &pair.old.name])
+                    .await?;
+                missing_columns.extend(numbers.into_iter().map(|number| (oid, number)));
+            }
+        }
+    }
+    if !missing_tables.is_empty() || !missing_columns.is_empty() {
+        let Comparison { old, new, .. } = comparison;
+        repair.schema_reversals.push(
+            definitions::plan_restoration(old, new, &missing_tables, &missing_columns).await?,
+        );
+    }
+    Ok((repair, summaries))
+}
+
+async fn add_differences(
+    comparison: &Comparison<impl Branches>,
+    table: &TablePair,
+    repair: &mut Repair,
+    next_id: &mut u64,
+) -> Result<TableSummary> {
+    let overwrites = comparison.request.overwrite;
+    let columns = Vec::from_iter(table.columns.iter().map(|pair| SourceColumn {
+        identity: Identity::Name(pair.new.as_ref().unwrap_or(&pair.old).name.clone()),
+        definition: pair.old.clone(),
+        is_complete: true,
+    }));
+    let mut differences = Differences::open(comparison, table).await?;
+    let (mut writers, mut left_row_count) = (BTreeMap::new(), 0);
+    while let Some(pair) = differences.read_pair().await? {
+        let (mut old, new) = match &pair {
+            Pair::Missing(old) => (table.parse_row(old), None),
+            Pair::Changed { old, new } => (table.parse_row(old), Some(table.parse_row(new))),
+            Pair::Added(_) => continue,
+        };
+        let mut id = *next_id;
+        *next_id += 1;
+        if let Some(new) = new.as_ref().filter(|_| !overwrites) {
+            let mut is_left = false;
+            for (index, pair) in table.columns.iter().enumerate() {
+                if pair.new.is_some() && old.values[index] != new.values[index] {
+                    (old.values[index], is_left) = (new.values[index], true);
+                }
+            }
+            left_row_count += u64::from(is_left);
+            id |= REFILL_BIT;
+        }
+        let leaf = new.as_ref().unwrap_or(&old).leaf.to_owned();
+        let writer = writers
+            .entry(leaf)
+            .or_insert_with(|| ChangeWriter::new(&repair.spool, &columns));
+        let versions = [Some(old), new].map(|row| row.map(encode_version));
+        let [old, new] = versions
+            .each_ref()
+            .map(|fields| Some(Vec::from_iter(fields.as_ref()?.iter().map(Vec::as_slice))));
+        writer
+            .write_change(id, old.as_deref(), new.as_deref())
+            .await?;
+    }
+    for (name, writer) in writers {
+        let mut new_leaves = table.new.iter().flat_map(|new| &new.leaves);
+        let batch = Batch {
+            step_index: 0,
+            columns: columns.clone(),
+            new_filenode: new_leaves
+                .find(|leaf| leaf.name == name)
+                .map(|leaf| leaf.file.file_number),
+            changes: writer.into_changes().await?,
+        };
+        if batch.changes.count_rows() > 0 {
+            // A partition may be compared both by itself and with its partitioned table.
+            repair.tables.insert(
+                Identity::Name(name.clone()),
+                TableChanges {
+                    last_name: name,
+                    batches: vec![batch],
+                },
             );
         }
-        if defers_updates {
-            deferred_tables.push(table);
-        } else if pass != Pass::All {
-            writer.write_rows(table, Pass::Updates).await?;
-        }
     }
-    while let Some(table) = deferred_tables.pop() {
-        writer.write_rows(table, Pass::Updates).await?;
-    }
-    writer.text += "\nSET CONSTRAINTS ALL IMMEDIATE;\n";
-    for table in existing_tables() {
-        writer.text += &table.enable_statements;
-    }
-    for table in tables {
-        for column in &table.columns {
-            writer.text.extend(format_sequence_update(table, column));
-        }
-    }
-    writer.text += "\nCOMMIT;\n";
-    writer.send_text().await?;
-    Ok(summaries)
+    Ok(TableSummary {
+        left_row_count: (!overwrites).then_some(left_row_count),
+        ..differences.into_summary()
+    })
 }
 
-/// A foreign key is checked at the end of a statement. The rows of a table that refers to itself
-/// are therefore inserted by one statement, before any update.
-#[derive(Clone, Copy, PartialEq)]
-enum Pass {
-    All,
-    Inserts,
-    SingleInsert,
-    Updates,
-}
-
-struct ScriptWriter<'a> {
-    old: &'a Session,
-    new: &'a Session,
-    text: String,
-    is_in_insert: bool,
-    output: &'a mut Output,
-}
-
-impl ScriptWriter<'_> {
-    async fn send_text(&mut self) -> Result<()> {
-        self.output
-            .send_entry(&DiffEntry::Sql(std::mem::take(&mut self.text)))
-            .await
-    }
-
-    fn end_insert(&mut self) {
-        if std::mem::take(&mut self.is_in_insert) {
-            self.text += ";\n";
-        }
-    }
-
-    async fn write_rows(&mut self, table: &TablePair, pass: Pass) -> Result<TableSummary> {
-        let mut differences = Differences::open(self.old, self.new, table).await?;
-        let writable: Vec<usize> = (0..table.columns.len())
-            .filter(|index| is_writable(table, &table.columns[*index]))
-            .collect();
-        let names = join_list(
-            writable
-                .iter()
-                .map(|index| table.columns[*index].quoted_name.clone()),
-        );
-        let insert = format!(
-            "INSERT INTO {} ({names}) OVERRIDING SYSTEM VALUE VALUES\n  ",
-            table.name
-        );
-        while let Some(pair) = differences.read_pair().await? {
-            match pair {
-                Pair::Missing(row) if pass != Pass::Updates => {
-                    let values = row.list_values();
-                    self.text += if std::mem::replace(&mut self.is_in_insert, true) {
-                        ",\n  "
-                    } else {
-                        &insert
-                    };
-                    self.text += &format!(
-                        "({})",
-                        join_list(writable.iter().map(|index| format_value(values[*index])))
-                    );
-                }
-                Pair::Changed { old, new } if matches!(pass, Pass::All | Pass::Updates) => {
-                    self.end_insert();
-                    self.text += &format_update(table, &writable, &old, &new);
-                }
-                _ => {}
-            }
-            if self.text.len() >= STATEMENT_BYTES {
-                if pass != Pass::SingleInsert {
-                    self.end_insert();
-                }
-                self.send_text().await?;
-            }
-        }
-        self.end_insert();
-        Ok(differences.into_summary())
-    }
-}
-
-fn is_writable(table: &TablePair, column: &Column) -> bool {
-    let new_column = table
-        .new
-        .as_ref()
-        .and_then(|new| new.find_column(&column.name));
-    new_column.unwrap_or(column).generation_expression.is_none()
-}
-
-/// The literal has no type, so PostgreSQL parses it as the column's.
-fn format_value(value: Option<&str>) -> String {
-    value.map_or("NULL".to_owned(), format_literal)
-}
-
-/// Returns nothing if only generated columns differ.
-fn format_update(table: &TablePair, writable: &[usize], old: &Row, new: &Row) -> String {
-    let (old, new) = (old.list_values(), new.list_values());
-    let changed = writable
-        .iter()
-        .copied()
-        .filter(|index| old[*index] != new[*index]);
-    let format_equation = |index: usize| {
-        format!(
-            "{} = {}",
-            table.columns[index].quoted_name,
-            format_value(old[index])
-        )
-    };
-    let assignments = join_list(changed.clone().map(format_equation));
-    if assignments.is_empty() {
-        return String::new();
-    }
-    let guards = changed.map(|index| match new[index] {
-        None => format!("{}::text IS NULL", table.columns[index].quoted_name),
-        value => format!(
-            "{}::text = {}",
-            table.columns[index].quoted_name,
-            format_value(value)
-        ),
-    });
-    let conditions: Vec<String> = (0..table.key_orders.len())
-        .map(format_equation)
-        .chain(guards)
-        .collect();
-    let target = &table.new.as_ref().unwrap_or(&table.old).target;
-    format!(
-        "UPDATE {target} SET {assignments} WHERE {};\n",
-        conditions.join(" AND ")
-    )
-}
-
-/// Advances a restarted sequence past the restored values that the old branch's sequence issued.
-/// If there are none, the argument of `setval` is NULL and it does nothing.
-fn format_sequence_update(table: &TablePair, column: &Column) -> Option<String> {
-    let old_value = column.sequence.as_ref()?.last_value?;
-    let column = table.new.as_ref()?.find_column(&column.name)?;
-    let sequence = column.sequence.as_ref().filter(|_| column.is_number())?;
-    let (aggregate, sign, after, before) = match sequence.is_ascending {
-        true => ("max", '+', ">=", "<="),
-        false => ("min", '-', "<=", ">="),
-    };
-    let name = &column.quoted_name;
-    Some(format!(
-        "SELECT setval({}, {aggregate}({name})::bigint) FROM {} WHERE {name} {before} {old_value} \
-         AND {name} {after} (SELECT last_value {sign} is_called::int FROM {});\n",
-        format_literal(&sequence.name),
-        table.name,
-        sequence.name
-    ))
-}
-
-/// Returns the parent and the bound of a partition that the script creates. It is attached after
-/// its rows are inserted, so that the parent's triggers do not fire.
-fn find_attachment(table: &TablePair) -> Option<(&String, &String)> {
-    table
-        .available_parents
-        .first()
-        .zip(table.old.partition_bound.as_ref())
-}
-
-/// Recreates the table, or the columns, that the new branch lacks.
-fn format_definitions(table: &TablePair) -> String {
-    const NOTE: &str = "\n-- Defaults, indexes and other constraints are not recreated. The schema comparison lists them.\n";
-    let format_column = |column: &Column| {
-        let mut definition = format!("{} {}", column.quoted_name, column.type_name);
-        if let Some(collation) = &column.collation {
-            definition += &format!(" COLLATE {collation}");
-        }
-        match &column.generation_expression {
-            // PostgreSQL refuses a child's own expression for an inherited generated column.
-            Some(_) if column.is_inherited && !table.available_parents.is_empty() => definition,
-            Some(expression) => format!("{definition} GENERATED ALWAYS AS ({expression}) STORED"),
-            None => definition,
-        }
-    };
-    let (name, columns) = (&table.name, table.old.columns.iter());
-    if let Some(new) = &table.new {
-        // An inheritance child gets the column from its parent's statement.
-        let missing = columns.filter(|column| new.find_column(&column.name).is_none());
-        return match join_list(
-            missing.map(|column| format!("ADD COLUMN IF NOT EXISTS {}", format_column(column))),
-        ) {
-            additions if additions.is_empty() => additions,
-            additions => format!("{NOTE}ALTER TABLE {name} {additions};\n"),
-        };
-    }
-    let mut definitions: String = columns
-        .map(|column| {
-            format!(
-                "  {}{},\n",
-                format_column(column),
-                if column.is_required { " NOT NULL" } else { "" }
-            )
-        })
-        .collect();
-    let key = join_list(
-        table.columns[..table.key_orders.len()]
-            .iter()
-            .map(|column| column.quoted_name.clone()),
-    );
-    let mut inheritance = String::new();
-    if let Some((parent, _)) = find_attachment(table) {
-        definitions = format!(
-            "  LIKE {parent} INCLUDING CONSTRAINTS INCLUDING DEFAULTS INCLUDING GENERATED,\n"
-        );
-    } else if !table.available_parents.is_empty() {
-        inheritance = format!(" INHERITS ({})", table.available_parents.join(", "));
-    }
-    let schema = &table.old.quoted_schema;
-    format!(
-        "{NOTE}CREATE SCHEMA IF NOT EXISTS {schema};\nCREATE TABLE {name} (\n{definitions}  PRIMARY KEY ({key})\n){inheritance};\n"
-    )
+fn encode_version(row: ParsedRow) -> Vec<Vec<u8>> {
+    row.header
+        .into_iter()
+        .chain(row.values)
+        .map(encode_field)
+        .collect()
 }

@@ -63,6 +63,21 @@ const COPY_ESCAPES: [(char, char); 7] = [
     ('\u{b}', 'v'),
 ];
 
+/// Returns `value` in the text format of `COPY`.
+pub(crate) fn encode_field(value: Option<&str>) -> Vec<u8> {
+    let Some(value) = value else {
+        return NULL_FIELD.to_vec();
+    };
+    let mut field = String::with_capacity(value.len());
+    for character in value.chars() {
+        match COPY_ESCAPES.iter().find(|escape| escape.0 == character) {
+            Some((_, letter)) => field.extend(['\\', *letter]),
+            None => field.push(character),
+        }
+    }
+    field.into()
+}
+
 /// Returns the value of a field in the text format of `COPY`.
 pub(crate) fn decode_field(field: &str) -> Option<String> {
     if field.as_bytes() == NULL_FIELD {

@@ -1,319 +1,297 @@
 //! A table's columns in both branches, and the queries that read its rows in key order.
 
-use crate::merge::{KeyOrder, Merge};
-use crate::{Result, Session, refuse_request};
-use api::ErrorCode;
+use crate::merge::{KeyOrder, Row};
+use crate::names::report_missing_table;
+use crate::repair::catalog::{Column, list_columns};
+use crate::sql::{format_literal, join_list};
+use crate::{Branches, Comparison, Result, Session, refuse_request};
+use serde::Deserialize;
+use types::RelationId;
 
-/// An exact name wins. Otherwise the text is an SQL name, found through the search path.
-const FIND_BY_EXACT_NAME: &str = "
-SELECT pg_catalog.format('%I.%I', nspname, relname)
-FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
-WHERE relkind IN ('r', 'p') AND relpersistence <> 't'
-  AND $1::text IN (relname::text, nspname || '.' || relname) LIMIT 10";
-const FIND_BY_SQL_NAME: &str = "
-SELECT pg_catalog.format('%I.%I', nspname, relname)
-FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
-WHERE relkind IN ('r', 'p') AND c.oid = pg_catalog.to_regclass($1)";
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Side {
+    Old,
+    New,
+}
 
-const LIST_INHERITANCE_DESCENDANTS: &str = "
-WITH RECURSIVE descendants AS (
-  SELECT inhrelid FROM pg_catalog.pg_inherits WHERE inhparent = pg_catalog.to_regclass($1)
-  UNION
-  SELECT i.inhrelid FROM descendants d JOIN pg_catalog.pg_inherits i ON inhparent = d.inhrelid)
-SELECT pg_catalog.format('%I.%I', nspname, relname)
-FROM descendants JOIN pg_catalog.pg_class c ON c.oid = inhrelid JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
-WHERE relkind = 'r' AND relpersistence <> 't' AND NOT relispartition ORDER BY 1";
-
-const FIND_TABLE: &str = include_str!("table.sql");
-const LIST_COLUMNS: &str = include_str!("columns.sql");
-
-#[derive(Clone)]
-pub(crate) struct Sequence {
+/// A table or a partition that has rows of its own.
+#[derive(Deserialize)]
+pub(crate) struct Leaf {
+    pub oid: u32,
     pub name: String,
-    pub is_ascending: bool,
-    /// `None` if it has issued no value, or the session may not read it.
-    pub last_value: Option<i64>,
+    pub is_logged: bool,
+    pub file: RelationId,
+    pub block_count: u32,
+    partition_constraint: String,
 }
 
-#[derive(Clone)]
-pub(crate) struct Column {
-    pub name: String,
-    pub quoted_name: String,
-    pub type_name: String,
-    pub is_required: bool,
-    pub is_inherited: bool,
-    pub generation_expression: Option<String>,
-    /// The one-based position in the primary key.
-    pub key_position: Option<i32>,
-    /// `None` for the type's default.
-    pub collation: Option<String>,
-    /// The sequence of its default or identity.
-    pub sequence: Option<Sequence>,
-}
-
-impl Column {
-    pub fn is_integer(&self) -> bool {
-        matches!(&*self.type_name, "smallint" | "integer" | "bigint")
-    }
-
-    pub fn is_number(&self) -> bool {
-        let name = &*self.type_name;
-        self.is_integer()
-            || matches!(name, "numeric" | "real" | "double precision")
-            || name.starts_with("numeric(") && name.ends_with(')')
-    }
-}
-
+#[derive(Deserialize)]
 pub(crate) struct Table {
-    /// What follows `FROM` or `UPDATE`.
-    pub target: String,
-    pub quoted_schema: String,
-    referenced_tables: Vec<String>,
-    is_partitioned: bool,
-    parents: Vec<String>,
-    pub partition_bound: Option<String>,
-    pub has_after_trigger: bool,
-    /// Disables the `BEFORE` row triggers and `INSTEAD` rules, which can change or discard a row.
-    pub disable_statements: String,
-    /// Reverts `disable_statements`.
-    pub enable_statements: String,
-    /// In the table's order.
-    pub columns: Vec<Column>,
+    pub oid: u32,
+    /// With its schema, and quoted for SQL.
+    pub name: String,
+    pub is_partitioned: bool,
+    key_names: Vec<String>,
+    pub leaves: Vec<Leaf>,
+}
+
+pub(crate) struct ColumnPair {
+    pub old: Column,
+    /// `None` if the new branch lacks the column.
+    pub new: Option<Column>,
 }
 
 pub(crate) struct TablePair {
-    /// With its schema, and quoted for SQL.
-    pub name: String,
     pub old: Table,
     /// `None` if the new branch lacks the table.
     pub new: Option<Table>,
     /// The compared columns: the old table's primary key, and then its other columns.
-    pub columns: Vec<Column>,
+    pub columns: Vec<ColumnPair>,
     pub key_orders: Vec<KeyOrder>,
-    /// If the new branch lacks the table, its parents that exist there or that the script creates.
-    pub available_parents: Vec<String>,
+    /// Whether an old row is read with the leaf of the new branch that it belongs to.
+    routes_rows: bool,
 }
 
-/// Must be called outside a transaction, which an invalid SQL name would abort.
-pub(crate) async fn resolve_name(session: &Session, name: &str) -> Result<String> {
-    let name = name.trim();
-    let client = &session.client;
-    let mut rows = session
-        .check_result(client.query(FIND_BY_EXACT_NAME, &[&name]).await)
-        .await?;
-    if rows.len() != 1
-        && let Ok(found) = client.query(FIND_BY_SQL_NAME, &[&name]).await
-        && !found.is_empty()
-    {
-        rows = found;
-    }
-    let names: Vec<String> = rows.iter().filter_map(|row| row.try_get(0).ok()).collect();
-    match &names[..] {
-        [name] => Ok(name.clone()),
-        [] => Err(report_missing_table(session, name)),
-        _ => Err(refuse_request(format!(
-            "table {name:?} is ambiguous; name one of {}",
-            names.join(", ")
-        ))),
-    }
-}
-
-/// A statement on `name` also changes the rows of these tables. Partitions are not included.
-pub(crate) async fn list_descendants(session: &Session, name: &str) -> Result<Vec<String>> {
-    let rows = session
-        .client
-        .query(LIST_INHERITANCE_DESCENDANTS, &[&name])
-        .await;
-    let names = rows.and_then(|rows| rows.iter().map(|row| row.try_get(0)).collect());
-    session.check_result(names).await
-}
-
-fn report_missing_table(session: &Session, name: &str) -> api::ApiError {
-    ErrorCode::NotFound.with_message(format!("branch {:?} has no table {name:?}", session.branch))
+/// A row of `TablePair::select_sorted_rows`.
+pub(crate) struct ParsedRow<'a> {
+    pub values: Vec<Option<&'a str>>,
+    /// `ctid` and `xmin`.
+    pub header: [Option<&'a str>; 2],
+    /// The name of its leaf in the new branch, which may lack that leaf.
+    pub leaf: &'a str,
 }
 
 impl Table {
     async fn load(session: &Session, name: &str) -> Result<Option<Self>> {
-        let load = async {
-            let Some(row) = session.client.query_opt(FIND_TABLE, &[&name]).await? else {
-                return Ok(None);
-            };
-            let mut columns = Vec::new();
-            for row in session
-                .client
-                .query(LIST_COLUMNS, &[&row.try_get::<_, u32>("oid")?])
-                .await?
-            {
-                let sequence = match row.try_get("sequence_name")? {
-                    Some(name) => Some(Sequence {
-                        name,
-                        is_ascending: row.try_get("is_ascending")?,
-                        last_value: row.try_get("last_value")?,
-                    }),
-                    None => None,
-                };
-                columns.push(Column {
-                    name: row.try_get("name")?,
-                    quoted_name: row.try_get("quoted_name")?,
-                    type_name: row.try_get("type_name")?,
-                    is_required: row.try_get("is_required")?,
-                    is_inherited: row.try_get("is_inherited")?,
-                    generation_expression: row.try_get("generation_expression")?,
-                    key_position: row.try_get("key_position")?,
-                    collation: row.try_get("collation")?,
-                    sequence,
-                });
-            }
-            let is_partitioned = row.try_get("is_partitioned")?;
-            Ok(Some(Self {
-                target: if is_partitioned {
-                    name.to_owned()
-                } else {
-                    format!("ONLY {name}")
-                },
-                is_partitioned,
-                quoted_schema: row.try_get("quoted_schema")?,
-                referenced_tables: row.try_get("referenced_tables")?,
-                parents: row.try_get("parents")?,
-                partition_bound: row.try_get("partition_bound")?,
-                has_after_trigger: row.try_get("has_after_trigger")?,
-                disable_statements: row.try_get("disable_statements")?,
-                enable_statements: row.try_get("enable_statements")?,
-                columns,
-            }))
-        };
-        session.check_result(load.await).await
+        Ok(session
+            .query_records(include_str!("table.sql"), &[&name])
+            .await?
+            .pop())
     }
 
-    pub fn find_column(&self, name: &str) -> Option<&Column> {
-        self.columns.iter().find(|column| column.name == name)
+    /// What follows `FROM`.
+    pub fn format_source(&self) -> String {
+        let only = if self.is_partitioned { "" } else { "ONLY " };
+        format!("{only}{}", self.name)
+    }
+}
+
+impl ColumnPair {
+    pub fn get_column(&self, side: Side) -> Option<&Column> {
+        match side {
+            Side::Old => Some(&self.old),
+            Side::New => self.new.as_ref(),
+        }
+    }
+
+    /// Its value in the row `t`. A missing column reads as NULL.
+    pub fn format_text(&self, side: Side) -> String {
+        let column = self.get_column(side);
+        let value = column.map_or("NULL".to_owned(), |column| {
+            format!("t.{}", column.quoted_name)
+        });
+        format!("{value}::text COLLATE \"C\"")
+    }
+
+    /// A text that is equal for equal keys.
+    fn format_key_text(&self, side: Side) -> String {
+        let are_both =
+            |is_match: fn(&Column) -> bool| is_match(&self.old) && self.new.iter().all(is_match);
+        let name = &self.get_column(side).unwrap_or(&self.old).quoted_name;
+        if are_both(Column::is_numeric) {
+            format!("trim_scale(t.{name})::text COLLATE \"C\"")
+        } else if are_both(|column| column.base_type.ends_with(".citext")) {
+            format!("lower(t.{name}::text COLLATE \"default\") COLLATE \"C\"")
+        } else {
+            self.format_text(side)
+        }
+    }
+}
+
+/// Returns the highest `attnum` of the table where the branches diverged, or `None` if it did not exist.
+/// Later tables and columns of the two branches can have equal numbers by chance.
+async fn count_shared_columns(branches: &impl Branches, table_oid: u32) -> Result<Option<i16>> {
+    let Some(session) = branches.open_ancestor_session().await? else {
+        return Ok(None);
+    };
+    let query = "SELECT relnatts FROM pg_catalog.pg_class WHERE oid = $1";
+    Ok(session.query_values(query, &[&table_oid]).await?.pop())
+}
+
+/// Matches a renamed column by its number, and any other by its name.
+async fn match_columns(
+    comparison: &Comparison<impl Branches>,
+    old: &Table,
+    new: Option<&Table>,
+) -> Result<Vec<ColumnPair>> {
+    let new_oid = new.map_or(0, |new| new.oid);
+    let (old_columns, mut new_columns) = tokio::try_join!(
+        list_columns(&comparison.old, old.oid),
+        list_columns(&comparison.new, new_oid)
+    )?;
+    let has_other_name = |old: &Column| {
+        new_columns
+            .iter()
+            .any(|new| new.number == old.number && new.name != old.name)
+    };
+    let mut shared_count = None;
+    if old.oid == new_oid && old_columns.iter().any(has_other_name) {
+        shared_count = count_shared_columns(&comparison.branches, old.oid).await?;
+    }
+    let mut pairs = Vec::new();
+    for old in old_columns {
+        let is_shared =
+            |new: &mut Column| new.number == old.number && Some(old.number) <= shared_count;
+        let new = new_columns.extract_if(.., is_shared).next();
+        pairs.push(ColumnPair { old, new });
+    }
+    for pair in pairs.iter_mut().filter(|pair| pair.new.is_none()) {
+        pair.new = new_columns
+            .extract_if(.., |new| new.name == pair.old.name)
+            .next();
+    }
+    Ok(pairs)
+}
+
+/// Returns the name in the new branch of the old branch's table `name`, which may have been renamed.
+pub(crate) async fn find_new_name(
+    comparison: &Comparison<impl Branches>,
+    name: &str,
+) -> Result<String> {
+    let oid: u32 = comparison
+        .old
+        .query_values("SELECT $1::text::regclass::oid", &[&name])
+        .await?[0];
+    let query = "SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class WHERE oid = $1 AND to_regclass($2) IS NULL";
+    match comparison
+        .new
+        .query_values(query, &[&oid, &name])
+        .await?
+        .pop()
+    {
+        Some(new_name)
+            if count_shared_columns(&comparison.branches, oid)
+                .await?
+                .is_some() =>
+        {
+            Ok(new_name)
+        }
+        _ => Ok(name.to_owned()),
     }
 }
 
 impl TablePair {
     pub async fn load(
-        old_session: &Session,
-        new_session: &Session,
-        name: String,
-        compared_names: &[String],
+        comparison: &Comparison<impl Branches>,
+        name: &str,
+        new_name: &str,
     ) -> Result<Self> {
         let (old, new) = tokio::try_join!(
-            Table::load(old_session, &name),
-            Table::load(new_session, &name)
+            Table::load(&comparison.old, name),
+            Table::load(&comparison.new, new_name)
         )?;
-        let old = old.ok_or_else(|| report_missing_table(old_session, &name))?;
-        let mut columns = old.columns.clone();
-        columns.sort_by_key(|column| column.key_position.unwrap_or(i32::MAX));
-        let mut key_orders = Vec::new();
-        for column in columns
-            .iter()
-            .filter(|column| column.key_position.is_some())
-        {
-            let new_column = new
-                .as_ref()
-                .map_or(Some(column), |new| new.find_column(&column.name));
-            let new_column = new_column.ok_or_else(|| {
-                let (branch, column) = (&new_session.branch, &column.quoted_name);
-                refuse_request(format!(
-                    "in branch {branch:?}, {name} lacks the primary key column {column}"
-                ))
-            })?;
-            key_orders.push(match column.is_integer() && new_column.is_integer() {
-                true => KeyOrder::Integer,
-                false => KeyOrder::Text,
-            });
-        }
-        if key_orders.is_empty() {
+        let old = old.ok_or_else(|| report_missing_table(&comparison.old, name))?;
+        if old.key_names.is_empty() {
             return Err(refuse_request(format!(
-                "{name} has no primary key, so its rows cannot be matched"
+                "{name} has no primary key, so its rows cannot be matched; `bunting undo` needs none"
             )));
         }
-        let mut available_parents = Vec::new();
-        for parent in old.parents.iter().filter(|_| new.is_none()) {
-            // The script creates no partitioned table.
-            let is_available = match Table::load(new_session, parent).await? {
-                Some(parent) => parent.is_partitioned == old.partition_bound.is_some(),
-                None => old.partition_bound.is_none() && compared_names.contains(parent),
-            };
-            if is_available {
-                available_parents.push(parent.clone());
+        let mut columns = match_columns(comparison, &old, new.as_ref()).await?;
+        columns.sort_by_key(|pair| {
+            old.key_names
+                .iter()
+                .position(|key| *key == pair.old.name)
+                .unwrap_or(usize::MAX)
+        });
+        let mut key_orders = Vec::new();
+        for pair in &columns[..old.key_names.len()] {
+            if new.is_some() && pair.new.is_none() {
+                let (branch, column) = (&comparison.new.branch, &pair.old.quoted_name);
+                return Err(refuse_request(format!(
+                    "in branch {branch:?}, {name} lacks the primary key column {column}"
+                )));
             }
+            let is_integer = pair.old.is_integer() && pair.new.iter().all(Column::is_integer);
+            key_orders.push(if is_integer {
+                KeyOrder::Integer
+            } else {
+                KeyOrder::Text
+            });
         }
         Ok(Self {
-            name,
             old,
             new,
             columns,
             key_orders,
-            available_parents,
+            routes_rows: comparison.request.sql,
         })
     }
 
-    pub fn refers_to(&self, name: &str) -> bool {
-        let table = self.new.as_ref().unwrap_or(&self.old);
-        table
-            .referenced_tables
+    pub fn list_key_texts(&self, side: Side) -> Vec<String> {
+        self.columns[..self.key_orders.len()]
             .iter()
-            .any(|referenced| referenced == name)
+            .map(|pair| pair.format_key_text(side))
+            .collect()
     }
 
-    pub async fn open_merge<'a>(&'a self, old: &'a Session, new: &'a Session) -> Result<Merge<'a>> {
-        let (old_query, new_query) = (
-            self.build_query(&self.old),
-            self.new.as_ref().map(|new| self.build_query(new)),
-        );
-        Merge::open(
-            [(old, Some(&old_query)), (new, new_query.as_deref())],
-            &self.key_orders,
-            &self.name,
-        )
-        .await
-    }
-
-    /// A column that `table` lacks reads as NULL. Integer and UUID keys can use their index.
-    fn build_query(&self, table: &Table) -> String {
-        let columns: Vec<_> = self
-            .columns
-            .iter()
-            .map(|column| table.find_column(&column.name))
-            .collect();
-        let values = columns.iter().map(|column| match column {
-            Some(column) => format!("t.{}::text", column.quoted_name),
-            None => "NULL::text".to_owned(),
-        });
-        let sort_keys = columns
-            .iter()
-            .flatten()
-            .zip(&self.key_orders)
-            .map(|(column, order)| {
-                match *order == KeyOrder::Integer || column.type_name == "uuid" {
-                    true => format!("t.{}", column.quoted_name),
-                    false => format!("t.{}::text COLLATE \"C\"", column.quoted_name),
-                }
-            });
-        let (values, sort_keys): (Vec<_>, Vec<_>) = (values.collect(), sort_keys.collect());
+    /// `source` follows `FROM`, and has the alias `t`. No sort key matches an index, because an index
+    /// scan would read the table in random order.
+    pub fn select_sorted_rows(&self, side: Side, source: &str) -> String {
+        let keys = self.list_key_texts(side);
+        let values = join_list(self.columns.iter().map(|pair| pair.format_text(side)));
+        let sort_keys = join_list(keys.iter().zip(&self.key_orders).map(
+            |(key, order)| match order {
+                KeyOrder::Integer => format!("({key})::int8"),
+                KeyOrder::Text => key.clone(),
+            },
+        ));
+        let (keys, leaf) = (join_list(keys), self.format_leaf_name(side));
         format!(
-            "SELECT {} FROM {} t ORDER BY {}",
-            values.join(", "),
-            table.target,
-            sort_keys.join(", ")
+            "SELECT {keys}, {values}, t.ctid::text, t.xmin::text, {leaf} FROM {source} ORDER BY {sort_keys}"
         )
     }
-}
 
-/// Puts each table after its parents and those that its foreign keys refer to, as far as no cycle
-/// prevents it.
-pub(crate) fn sort_by_references(mut remaining: Vec<TablePair>) -> Vec<TablePair> {
-    let mut sorted = Vec::new();
-    while !remaining.is_empty() {
-        let is_ready = |table: &TablePair| {
-            !remaining.iter().any(|other| {
-                other.name != table.name
-                    && (table.refers_to(&other.name) || table.old.parents.contains(&other.name))
-            })
-        };
-        let index = remaining.iter().position(is_ready).unwrap_or(0);
-        sorted.push(remaining.remove(index));
+    pub fn parse_row<'a>(&self, row: &'a Row) -> ParsedRow<'a> {
+        let mut values = row.list_values().split_off(self.key_orders.len());
+        let extras = values.split_off(self.columns.len());
+        ParsedRow {
+            values,
+            header: [extras[0], extras[1]],
+            leaf: extras[2].unwrap_or_default(),
+        }
     }
-    sorted
+
+    /// An old row that no partition of the new branch accepts keeps its own leaf.
+    fn format_leaf_name(&self, side: Side) -> String {
+        let own_leaf = "t.tableoid::regclass::text";
+        let Some(new) = self
+            .new
+            .as_ref()
+            .filter(|_| self.routes_rows && side == Side::Old)
+        else {
+            return own_leaf.to_owned();
+        };
+        if !new.is_partitioned {
+            return format!("{}::text", format_literal(&new.name));
+        }
+        let format_case = |leaf: &Leaf| {
+            format!(
+                " WHEN {} THEN {}",
+                leaf.partition_constraint,
+                format_literal(&leaf.name)
+            )
+        };
+        let cases: String = new.leaves.iter().map(format_case).collect();
+        let rename_column = |pair: &ColumnPair| {
+            Some(format!(
+                "t.{} AS {}",
+                pair.old.quoted_name,
+                pair.new.as_ref()?.quoted_name
+            ))
+        };
+        let renamed = join_list(self.columns.iter().filter_map(rename_column));
+        format!(
+            "(SELECT CASE WHEN false THEN ''{cases} ELSE {own_leaf} END FROM (SELECT {renamed}) renamed)"
+        )
+    }
 }

@@ -1,21 +1,45 @@
 //! Comparisons of two databases of a stock server: `old`, and a damaged copy `new`.
 
 use api::{ApiError, Change, DiffEntry, ErrorCode};
-use pg_diff::{Comparison, Output, Session};
+use pg_diff::{Branches, Comparison, Output, Session};
+use std::ops::Range;
+use std::sync::Arc;
 use stock_postgres::StockPostgres;
 use tokio::net::UnixStream;
+use types::RelationId;
 
-struct Databases(StockPostgres);
+#[derive(Clone)]
+struct Databases(Arc<StockPostgres>);
+
+impl Branches for Databases {
+    async fn list_diverged_blocks(&self, _: RelationId) -> pg_diff::Result<Vec<Range<u32>>> {
+        Ok(std::iter::once(0..u32::MAX).collect())
+    }
+
+    async fn open_ancestor_session(&self) -> pg_diff::Result<Option<Session>> {
+        Ok(Some(self.open_session("old").await))
+    }
+
+    async fn open_scratch_session(&self) -> pg_diff::Result<Session> {
+        let server = self.0.clone();
+        let copy = move || {
+            server.run_sql("DROP DATABASE IF EXISTS scratch; CREATE DATABASE scratch TEMPLATE new")
+        };
+        tokio::task::spawn_blocking(copy).await.unwrap();
+        Ok(self.open_session("scratch").await)
+    }
+}
 
 impl Databases {
     fn create(setup: &str, damage: &str) -> Self {
         let server = StockPostgres::initialize("");
         server.start();
         server.run_sql(&format!(
-            "CREATE ROLE owner LOGIN; CREATE DATABASE old OWNER owner;\n\\c old owner\n{setup};\n\\c postgres postgres\n\
+            "CREATE ROLE owner LOGIN; GRANT SET ON PARAMETER session_replication_role TO owner;
+             CREATE DATABASE old OWNER owner;\n\\c old owner\n{setup};\n\\c postgres postgres\n\
              CREATE DATABASE new TEMPLATE old OWNER owner;\n\\c new owner\n{damage};"
         ));
-        Self(server)
+        Self(Arc::new(server))
     }
 
     async fn open_session(&self, database: &str) -> Session {
@@ -24,7 +48,9 @@ impl Databases {
             .unwrap();
         Session::connect(
             database,
-            tokio_postgres::Config::new().user("owner").dbname(database),
+            tokio_postgres::Config::new()
+                .user("postgres")
+                .dbname(database),
             stream,
         )
         .await
@@ -36,12 +62,17 @@ impl Databases {
         tables: &[&str],
         writes_sql: bool,
     ) -> Result<Vec<DiffEntry>, ApiError> {
-        let tables: Vec<String> = tables.iter().map(|table| table.to_string()).collect();
+        let request = api::Diff {
+            tables: tables.iter().map(|table| table.to_string()).collect(),
+            sql: writes_sql,
+            overwrite: writes_sql,
+            ..api::Diff::default()
+        };
         let comparison = Comparison::prepare(
+            self.clone(),
             self.open_session("old").await,
             self.open_session("new").await,
-            &tables,
-            writes_sql,
+            request,
         )
         .await?;
         let (output, mut receiver) = Output::create_channel();
@@ -227,10 +258,10 @@ async fn puts_back_dropped_objects_and_rows_with_foreign_keys() {
 async fn refuses_what_it_cannot_compare_exactly() {
     let databases = Databases::create(
         "CREATE TABLE heap (a int); CREATE TABLE repeated (id int PRIMARY KEY); CREATE TABLE rekeyed (id int PRIMARY KEY);
-         CREATE TABLE hidden (id int PRIMARY KEY); CREATE TABLE wide (id int PRIMARY KEY, body text);
+         CREATE TABLE wide (id int PRIMARY KEY, body text);
          CREATE SCHEMA a; CREATE SCHEMA b; CREATE TABLE a.twin (); CREATE TABLE b.twin ()",
-        "ALTER TABLE repeated DROP CONSTRAINT repeated_pkey; INSERT INTO repeated VALUES (1), (1); ALTER TABLE rekeyed RENAME id TO key;
-         ALTER TABLE hidden ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; INSERT INTO wide VALUES (1, repeat('x', 70000000))",
+        "ALTER TABLE repeated DROP CONSTRAINT repeated_pkey; INSERT INTO repeated VALUES (1), (1); ALTER TABLE rekeyed DROP id;
+         INSERT INTO wide VALUES (1, repeat('x', 70000000))",
     );
     for (table, code, expected) in [
         ("no such table", ErrorCode::NotFound, "has no table"),
@@ -242,7 +273,7 @@ async fn refuses_what_it_cannot_compare_exactly() {
             "lacks the primary key column id",
         ),
         ("repeated", ErrorCode::InvalidValue, "not unique"),
-        ("hidden", ErrorCode::Forbidden, "row-level security"),
+        ("pg_authid", ErrorCode::Forbidden, "system catalog"),
         ("wide", ErrorCode::LimitExceeded, "longer than 64 MiB"),
     ] {
         let error = databases.compare_tables(&[table], false).await.unwrap_err();
@@ -255,8 +286,7 @@ async fn refuses_what_it_cannot_compare_exactly() {
 
 #[tokio::test]
 async fn restores_exact_values_despite_triggers_and_rules() {
-    for tables in [&["users", "orders"][..], &["orders"]] {
-        let databases = Databases::create(
+    let databases = Databases::create(
             "CREATE TABLE users (id int PRIMARY KEY, password text, order_count int) PARTITION BY RANGE (id);
              CREATE TABLE all_users PARTITION OF users DEFAULT;
              CREATE TABLE orders (id int PRIMARY KEY, user_id int REFERENCES users DEFERRABLE);
@@ -272,17 +302,13 @@ async fn restores_exact_values_despite_triggers_and_rules() {
              CREATE TRIGGER count AFTER INSERT OR DELETE ON orders FOR EACH ROW EXECUTE FUNCTION count_orders()",
             "DELETE FROM orders; DELETE FROM users WHERE id = 2",
         );
-        databases.run_sql("new", &databases.build_script(tables).await);
-        databases.assert_same_results(&[
-            match tables.contains(&"users") {
-                true => "TABLE users",
-                false => "SELECT * FROM users WHERE id = 1",
-            },
-            "TABLE orders",
-            "SELECT tgrelid, tgname, tgenabled FROM pg_trigger",
-            "SELECT ev_enabled FROM pg_rewrite WHERE rulename = 'discard'",
-        ]);
-    }
+    databases.run_sql("new", &databases.build_script(&["users", "orders"]).await);
+    databases.assert_same_results(&[
+        "TABLE users",
+        "TABLE orders",
+        "SELECT tgrelid, tgname, tgenabled FROM pg_trigger",
+        "SELECT ev_enabled FROM pg_rewrite WHERE rulename = 'discard'",
+    ]);
 }
 
 #[tokio::test]
@@ -362,10 +388,30 @@ async fn locks_tables_against_a_rewrite_after_the_snapshot() {
         databases.open_session("old").await,
         databases.open_session("new").await,
     );
-    let _comparison = Comparison::prepare(old, new, &["t".to_owned()], false)
+    let request = api::Diff {
+        tables: vec!["t".to_owned()],
+        ..api::Diff::default()
+    };
+    let _comparison = Comparison::prepare(databases.clone(), old, new, request)
         .await
         .unwrap();
     let count_locks =
         "SELECT count(*) FROM pg_locks WHERE relation = 't'::regclass AND mode = 'AccessShareLock'";
     assert_eq!(databases.run_sql("new", count_locks), "2");
+}
+
+#[tokio::test]
+async fn matches_renamed_objects_and_equal_keys() {
+    let databases = Databases::create(
+        "CREATE EXTENSION citext; CREATE TABLE t (email citext, version numeric, name text, PRIMARY KEY (email, version));
+         INSERT INTO t VALUES ('a', 1, 'x'), ('b', 2, 'y'); CREATE VIEW v AS TABLE t",
+        "ALTER TABLE t RENAME name TO full_name; ALTER TABLE t RENAME email TO address; ALTER TABLE t ADD name text;
+         DELETE FROM t WHERE version = 2; UPDATE t SET address = 'A', version = 1.0; ALTER TABLE t RENAME TO users",
+    );
+    databases.run_sql("new", &databases.build_script(&["t"]).await);
+    databases.assert_same_results(&["TABLE v"]);
+    assert_eq!(
+        databases.run_sql("new", "SELECT count(name), to_regclass('t') FROM users"),
+        "0|"
+    );
 }

@@ -21,9 +21,12 @@ pub struct DiffOptions {
     /// Compare this table's rows by primary key; may be repeated [default: the whole schema, without rows]
     #[arg(long = "table", value_name = "TABLE")]
     tables: Vec<String>,
-    /// Write a script that puts the old branch's missing and changed rows back into the new one
+    /// Write a script that inserts the rows that the new branch lacks
     #[arg(long, requires = "tables")]
     sql: bool,
+    /// Let the script also give changed rows their old values, even if the change was intended
+    #[arg(long, requires = "sql")]
+    overwrite: bool,
     /// [default: app]
     #[arg(long)]
     database: Option<String>,
@@ -40,6 +43,7 @@ pub async fn compare_branches(
         new_branch,
         tables,
         sql,
+        overwrite,
         database,
     } = options;
     let request = api::Diff {
@@ -48,6 +52,7 @@ pub async fn compare_branches(
         database,
         tables,
         sql,
+        overwrite,
     };
     let response = service
         .open_stream(Method::POST, &["tenants", &tenant, "diff"], &request)
@@ -208,15 +213,41 @@ impl Printer {
             ));
         }
         lines.extend(summary.tables.iter().map(|table| {
+            let equal_count = table
+                .equal_row_count
+                .map_or("the others".to_owned(), |count| count.to_string());
             format!(
-                "Rows of {} in {new_branch}: {} missing, {} changed, {} added, {} equal",
+                "Rows of {} in {new_branch}: {} missing, {} changed, {} added, {equal_count} equal",
                 escape_controls(&table.table),
                 table.missing_row_count,
                 table.changed_row_count,
                 table.added_row_count,
-                table.equal_row_count,
             )
         }));
+        let left_count: u64 = summary
+            .tables
+            .iter()
+            .filter_map(|table| table.left_row_count)
+            .sum();
+        if left_count > 0 {
+            lines.push(format!("Changed rows that the script leaves as they are: {left_count}. --overwrite includes them."));
+        }
+        if let Some(result) = summary
+            .script
+            .as_ref()
+            .filter(|result| result.conflict_count > 0)
+        {
+            let skipped_count = result.conflict_count + result.dependent_row_count;
+            lines.push(format!(
+                "Rows that the script skips because of conflicts: {skipped_count}"
+            ));
+            lines.extend(
+                result
+                    .conflicts
+                    .iter()
+                    .map(|conflict| escape_controls(&format_conflict(conflict))),
+            );
+        }
         match sql {
             true => eprintln!("{}", lines.join("\n")),
             false => writeln!(self.stdout, "{}", lines.join("\n"))?,
@@ -260,4 +291,9 @@ pub fn format_values(values: &ColumnValues) -> String {
         None => format!("{name}=NULL"),
     });
     fields.collect::<Vec<_>>().join(" ")
+}
+
+pub(super) fn format_conflict(conflict: &api::UndoConflict) -> String {
+    let key = format_values(&conflict.key);
+    format!("{} {key}: {}", conflict.table, conflict.reason)
 }

@@ -8,7 +8,7 @@ use api::{ErrorCode, RowChangeKind, UndoEntry, UndoMode, UndoProgress, UndoResul
 use reqwest::Method;
 
 use super::Service;
-use super::diff::{format_values, read_lines};
+use super::diff::{format_conflict, read_lines};
 use crate::output::{Output, PrintedError, escape_controls, format_table};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
@@ -175,18 +175,7 @@ fn format_result(result: &UndoResult, mode: UndoMode) -> String {
             .map(|line| escape_controls(line) + "\n")
             .collect::<String>()
     };
-    let conflicts: Vec<_> = result
-        .conflicts
-        .iter()
-        .map(|conflict| {
-            format!(
-                "{} {}: {}",
-                conflict.table,
-                format_values(&conflict.key),
-                conflict.reason
-            )
-        })
-        .collect();
+    let conflicts: Vec<_> = result.conflicts.iter().map(format_conflict).collect();
     let conflicts_title = format!(
         "Conflicts ({} of {})",
         conflicts.len(),
@@ -208,6 +197,12 @@ fn format_result(result: &UndoResult, mode: UndoMode) -> String {
         if !body.is_empty() {
             text += &format!("\n{title}:\n{body}");
         }
+    }
+    if result.dependent_row_count > 0 {
+        text += &format!(
+            "Rows that depend on a conflict: {}\n",
+            result.dependent_row_count
+        );
     }
     if result.error.is_some() {
         text

@@ -1,7 +1,7 @@
 //! `bunting diff` on the cluster. The crate `pg-diff` tests the comparison itself.
 
 use crate::{create_token, list_fields, run_for_text, run_sql};
-use serde_json::json;
+use serde_json::{Value, json};
 use test_cluster::{TestCluster, query_i64, query_text, wait_until};
 
 #[tokio::test]
@@ -27,6 +27,13 @@ async fn a_script_puts_the_rows_back_and_keeps_later_ones() {
     let script = run_for_text(&cluster, &arguments).await;
     assert!(cluster.run_command(&arguments).await["sql"] == script);
     run_sql(&main, &script).await;
+    let summary = &cluster.run_command(&arguments).await["summary"]["tables"][0];
+    assert_eq!(
+        [&summary["missing_row_count"], &summary["left_row_count"]],
+        [0, 1]
+    );
+    let arguments = [&arguments[..], &["--overwrite"]].concat();
+    run_sql(&main, &run_for_text(&cluster, &arguments).await).await;
     let checksum = "SELECT md5(string_agg(t::text, '' ORDER BY id)) FROM t WHERE id > 0";
     let client = main.connect_client().await;
     assert_eq!(
@@ -62,7 +69,7 @@ async fn a_script_restores_the_same_values_after_an_editor_has_saved_it() {
 #[tokio::test]
 async fn a_comparison_has_only_the_rights_of_the_tenant() {
     let cluster = TestCluster::start().await;
-    let main = cluster.create_tenant("shop").await;
+    cluster.create_tenant("shop").await;
     cluster.create_tenant("other").await;
     let token = create_token(&cluster, "shop").await;
     for (method, path, expected) in [
@@ -91,14 +98,8 @@ async fn a_comparison_has_only_the_rights_of_the_tenant() {
         );
     }
 
-    run_sql(
-        &main,
-        "CREATE TABLE unreadable (id int PRIMARY KEY); REVOKE ALL ON unreadable FROM owner",
-    )
-    .await;
     for (arguments, code) in [
         (["--table", "pg_authid"], "forbidden"),
-        (["--table", "unreadable"], "forbidden"),
         (["--table", "t; SELECT 1"], "not_found"),
         (["--database", "host=other dbname=app"], "not_found"),
     ] {
@@ -114,12 +115,12 @@ async fn a_comparison_has_only_the_rights_of_the_tenant() {
 }
 
 #[tokio::test]
-async fn an_unfinished_comparison_is_reported_and_released() {
+async fn a_paused_reader_holds_no_lock() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     cluster.create_branch(&main, "empty").await;
-    run_sql(&main, "CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t SELECT id, repeat('x', 100000) FROM generate_series(1, 2000) id").await;
-    let body = json!({"old_branch": "main", "new_branch": "empty", "tables": ["t"], "sql": true});
+    run_sql(&main, "CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t SELECT id, repeat('x', 100000) FROM generate_series(1, 500) id").await;
+    let body = json!({"old_branch": "main", "new_branch": "empty", "tables": ["t"]});
     let open_stream = async || {
         cluster
             .build_api_request("POST", "/v1/tenants/shop/diff")
@@ -129,30 +130,64 @@ async fn an_unfinished_comparison_is_reported_and_released() {
             .unwrap()
     };
 
-    // Nothing reads these responses, so their comparisons wait.
+    // Nothing reads these responses.
     let mut responses = Vec::new();
     for _ in 0..4 {
         responses.push(open_stream().await.error_for_status().unwrap());
     }
     assert_eq!(open_stream().await.status(), 429);
+    run_sql(&main, "SET lock_timeout = '60s'; TRUNCATE t").await;
     responses.truncate(1);
-    let client = main.connect_client().await;
-    let count_sessions =
-        "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'bunting diff'";
     wait_until("the abandoned comparisons have ended", async || {
-        query_i64(&client, count_sessions).await == 1
+        open_stream().await.status() == 200
     })
     .await;
-
-    cluster
-        .run_command(&["compute", "restart", "shop", "main", "--kill"])
-        .await;
     let text = responses.remove(0).text().await.unwrap();
-    assert!(
-        text.lines()
-            .last()
-            .unwrap()
-            .starts_with(r#"{"error":{"code":"unavailable""#)
+    let entries = text
+        .lines()
+        .map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let ids = entries.filter_map(|entry| entry["row"]["key"]["id"].as_str()?.parse::<u32>().ok());
+    assert!(ids.eq(1..=500));
+    assert!(text.lines().last().unwrap().starts_with(r#"{"summary""#));
+}
+
+#[tokio::test]
+async fn a_large_table_is_compared_by_its_changed_blocks() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let setup = "CREATE TYPE size AS ENUM ('s', 'm'); CREATE TABLE t (id text PRIMARY KEY, size size, padding char(500)) WITH (fillfactor = 10);
+        INSERT INTO t SELECT generate_series(1, 5000), 's', ''; INSERT INTO t VALUES ('m', 'm', '');
+        INSERT INTO t SELECT generate_series(5001, 5010), 's', '';
+        ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY p ON t USING (id <> 'm')";
+    run_sql(&main, setup).await;
+    // This transaction changes a block before the branches diverge, and commits afterwards.
+    let client = main.connect_client().await;
+    client
+        .batch_execute("BEGIN; DELETE FROM t WHERE id = '7'")
+        .await
+        .unwrap();
+    run_sql(&main, "DELETE FROM t WHERE id = '1'").await;
+    let copy = cluster.create_branch(&main, "copy").await;
+    client
+        .batch_execute(
+            "UPDATE t SET size = NULL WHERE id = '3000'; INSERT INTO t VALUES ('new'); COMMIT",
+        )
+        .await
+        .unwrap();
+    run_sql(&copy, "DELETE FROM t WHERE id = '4000'").await;
+    let arguments = ["diff", "shop", "copy", "main", "--table", "t"];
+    let diff = cluster.run_command(&arguments).await;
+    assert_eq!(
+        list_fields(&diff["rows"], "change"),
+        ["changed", "added", "missing", "added"]
     );
-    assert!(!text.contains("COMMIT"));
+    assert_eq!(diff["summary"]["tables"][0]["equal_row_count"], Value::Null);
+
+    // This changes a row without changing its block.
+    run_sql(&main, "ALTER TYPE size RENAME VALUE 'm' TO 'l'").await;
+    let summary = &cluster.run_command(&arguments).await["summary"]["tables"][0];
+    assert_eq!(
+        [&summary["changed_row_count"], &summary["equal_row_count"]],
+        [2, 5006]
+    );
 }

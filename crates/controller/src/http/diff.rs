@@ -1,14 +1,11 @@
 //! The comparison of two branches of one tenant.
-//!
-//! The controller logs in as the tenant's owner role, with its password, through the same ingress
-//! as a proxy. A request can therefore reach no other host, and no more than the branch's URL does.
 
 use super::{
     Routes, State,
     extract::{Body, TenantPath, check_name},
 };
 use crate::{
-    Controller,
+    diff::ComparedBranches,
     error::{Error, Result},
 };
 use api::ErrorCode;
@@ -16,14 +13,10 @@ use axum::{
     http::header::CONTENT_TYPE,
     response::{IntoResponse, Response},
 };
-use catalog::TenantRecord;
 use parking_lot::Mutex;
-use pg_diff::{Comparison, Output, Session};
-use rpc::{
-    compute::{DEFAULT_DATABASE, OWNER_ROLE},
-    ingress::{self, Admission, ConnectClient},
-};
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use pg_diff::Output;
+use rpc::{compute::DEFAULT_DATABASE, ingress::ServiceSetup};
+use std::{convert::Infallible, time::Duration};
 use types::TenantId;
 use utoipa_axum::routes;
 
@@ -65,40 +58,6 @@ pub fn build_routes() -> Routes {
     Routes::new().routes(routes!(compare_branches))
 }
 
-impl Controller {
-    async fn open_owner_session(
-        &self,
-        tenant: &Arc<TenantRecord>,
-        branch_name: &str,
-        database: &str,
-    ) -> Result<Session> {
-        let id = tenant.find_live_branch(branch_name)?.id;
-        let tenant = self.fail_over(tenant.clone(), Some(id)).await?;
-        let spec = tenant.build_compute_spec(tenant.get_live_branch(id)?);
-        let password = spec.owner_password.clone();
-        let mut stream = self.node.client.open_stream(&spec.host.address).await?;
-        ingress::write_value(
-            &mut stream,
-            &ConnectClient {
-                spec,
-                may_start: true,
-                service: None,
-            },
-        )
-        .await?;
-        ingress::read_value::<rpc::Result<Admission>>(&mut stream).await??;
-        let address = ingress::get_socket(&stream).local_addr();
-        ingress::start_relay(&mut stream, address.map_err(Error::new_unavailable)?).await?;
-        let mut config = pg_diff::Config::new();
-        config
-            .user(OWNER_ROLE)
-            .password(password.0)
-            .dbname(database)
-            .application_name("bunting diff");
-        Ok(Session::connect(branch_name, &config, stream).await?)
-    }
-}
-
 /// Stream the differences between two branches, or a script that puts the old rows back
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/diff", params(TenantPath), request_body = api::Diff,
     responses((status = OK, body = api::DiffEntry, content_type = "application/x-ndjson")))]
@@ -112,13 +71,17 @@ async fn compare_branches(
     check_sql_names(database, &body.tables)?;
     let tenant = controller.get_current_tenant(&path.tenant).await?;
     let permit = Permit::acquire(tenant.id)?;
-    let prepare = async {
-        let (old, new) = tokio::try_join!(
-            controller.open_owner_session(&tenant, &old_branch, database),
-            controller.open_owner_session(&tenant, &new_branch, database),
-        )?;
-        Result::Ok(Comparison::prepare(old, new, &body.tables, body.sql).await?)
+    let branches = ComparedBranches {
+        controller: controller.0,
+        old: tenant.find_live_branch(&old_branch)?.clone(),
+        new: tenant.find_live_branch(&new_branch)?.clone(),
+        tenant,
+        setup: ServiceSetup {
+            database: database.to_owned(),
+            statements: String::new(),
+        },
     };
+    let prepare = branches.prepare_comparison(body);
     let comparison =
         (tokio::time::timeout(PREPARATION_TIMEOUT, prepare).await).map_err(|_| {
             Error::new_unavailable(format!(

@@ -81,14 +81,10 @@ pub(super) fn apply_actions(target: &Target) -> Vec<String> {
 /// argument of `setval` is NULL and it does nothing.
 pub(super) fn advance_sequence(target: &Target, column: &TargetColumn) -> Option<String> {
     let (old_value, definition) = (column.old_sequence_value?, &column.definition);
-    let is_number = matches!(
-        definition.base_type.split('(').next()?,
-        "smallint" | "integer" | "bigint" | "numeric"
-    );
     let sequence = definition
         .sequence
         .as_ref()
-        .filter(|_| is_number && target.has_deletes())?;
+        .filter(|_| definition.is_number() && target.has_deletes())?;
     let (aggregate, sign, after, before) = if sequence.is_ascending {
         ("max", '+', ">=", "<=")
     } else {

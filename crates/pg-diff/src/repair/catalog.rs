@@ -3,6 +3,7 @@
 
 use crate::{Result, Session};
 use serde::Deserialize;
+use std::collections::BTreeSet;
 
 #[derive(Clone, Deserialize)]
 pub(crate) struct Sequence {
@@ -25,6 +26,9 @@ pub(crate) struct Column {
     /// That transaction also made the last change of the table's definition or file.
     pub is_altered_with_table: bool,
     pub has_missing_value: bool,
+    pub type_name: String,
+    /// The enum labels and composite fields that decide the text of a stored value.
+    pub type_parts: BTreeSet<String>,
     /// The type below all domains.
     pub base_type: String,
     pub collation_clause: String,
@@ -38,6 +42,23 @@ pub(crate) struct Column {
     pub domain_checks: Vec<String>,
     /// The sequence of its default or identity.
     pub sequence: Option<Sequence>,
+}
+
+impl Column {
+    pub fn is_integer(&self) -> bool {
+        matches!(&*self.base_type, "smallint" | "integer" | "bigint")
+    }
+
+    pub fn is_numeric(&self) -> bool {
+        let name = &*self.base_type;
+        name == "numeric" || name.starts_with("numeric(") && name.ends_with(')')
+    }
+
+    pub fn is_number(&self) -> bool {
+        self.is_integer()
+            || self.is_numeric()
+            || matches!(&*self.base_type, "real" | "double precision")
+    }
 }
 
 #[derive(Deserialize)]
@@ -94,10 +115,11 @@ impl IndexPart {
     }
 }
 
-/// A unique index or an exclusion constraint.
+/// A B-tree index or an exclusion constraint.
 #[derive(Deserialize)]
 pub(super) struct Index {
     pub name: String,
+    pub is_constraint: bool,
     pub is_immediate: bool,
     pub is_exclusion: bool,
     pub is_valid: bool,
@@ -108,10 +130,18 @@ pub(super) struct Index {
     pub parts: Vec<IndexPart>,
 }
 
+impl Index {
+    /// Whether it finds every row by equality.
+    pub fn is_total(&self) -> bool {
+        self.is_valid && !self.is_exclusion && self.predicate.is_none()
+    }
+}
+
 #[derive(Deserialize)]
 pub(super) struct ForeignKeySide {
     pub name: String,
-    pub is_partitioned: bool,
+    /// What follows `FROM`.
+    pub source: String,
     /// The table and its partitions.
     pub table_oids: Vec<u32>,
     pub columns: Vec<String>,

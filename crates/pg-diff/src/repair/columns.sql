@@ -15,6 +15,16 @@ SELECT attnum AS number, attname AS name, quote_ident(attname) AS quoted_name,
        ARRAY(SELECT pg_get_expr(conbin, 0) FROM pg_constraint WHERE contypid = ANY (domains) AND contype = 'c'
              UNION ALL
              SELECT 'num_nulls(VALUE) = 0' FROM pg_type WHERE oid = ANY (domains) AND typnotnull) AS domain_checks,
+       ARRAY(WITH RECURSIVE parts (type, part) AS (
+                 SELECT atttypid, NULL::text COLLATE "C"
+                 UNION
+                 SELECT inner_part.* FROM parts, LATERAL (SELECT * FROM pg_type WHERE oid = type AND type >= 16384 OFFSET 0) t, LATERAL (
+                     SELECT unnest(ARRAY[typbasetype, typelem]), NULL
+                     UNION ALL SELECT rngsubtype, NULL FROM pg_range WHERE type IN (rngtypid, rngmultitypid)
+                     UNION ALL SELECT 0, concat(e.oid, ':', enumlabel) FROM pg_enum e WHERE enumtypid = type
+                     UNION ALL SELECT a.atttypid, concat(typrelid, ':', a.attnum, ':', a.atttypid)
+                               FROM pg_attribute a WHERE a.attrelid = typrelid AND a.attnum > 0) inner_part)
+             SELECT part FROM parts WHERE part IS NOT NULL) AS type_parts,
        CASE WHEN seqrelid IS NOT NULL THEN json_build_object(
            'name', seqrelid::regclass, 'is_ascending', seqincrement > 0,
            'last_value', CASE WHEN has_sequence_privilege(seqrelid, 'SELECT') THEN pg_sequence_last_value(seqrelid) END)

@@ -5,7 +5,7 @@
 
 use super::catalog::{ForeignKey, ForeignKeyPart, ForeignKeySide, Operator};
 use super::constraints::CONFLICTS;
-use super::plan::{ID, KEEPS, TID};
+use super::plan::{CONFLICT, ID, KEEPS, TID};
 use super::target::Target;
 use crate::sql::{
     continue_list, format_is_identical, format_literal, join_conditions, join_list, join_with,
@@ -40,13 +40,8 @@ impl<'a> Side<'a> {
     }
 
     fn select_current(&self) -> String {
-        let only = if self.definition.is_partitioned {
-            ""
-        } else {
-            "ONLY "
-        };
-        let (keys, table) = (self.format_keys("t"), &self.definition.name);
-        format!("(SELECT t.tableoid AS table_oid, t.ctid AS tid{keys} FROM {only}{table} t)")
+        let (keys, table) = (self.format_keys("t"), &self.definition.source);
+        format!("(SELECT t.tableoid AS table_oid, t.ctid AS tid{keys} FROM {table} t)")
     }
 
     /// Returns `None` if `select` does for each table.
@@ -70,6 +65,27 @@ impl<'a> Side<'a> {
         })
     }
 
+    /// As `select_added`, with the rows that would get a key if they were no conflict. A restored child
+    /// depends on such a row even if another row has that key now: it does not belong to that one.
+    fn select_restored(&self) -> Option<String> {
+        let added = self.select_added()?;
+        let conflicts = self.unite_queries(|target| {
+            let columns = self
+                .definition
+                .columns
+                .iter()
+                .filter_map(|name| target.find_column(name));
+            let keys = continue_list(columns.clone().map(|column| format!("s.{}", column.old)));
+            let is_same_key = join_conditions(columns.map(|column| column.format_is_kept("s")));
+            let (staging, plan) = (&target.staging, &target.plan);
+            Some(format!(
+                "SELECT s.id{keys} FROM {staging} s JOIN {plan} p ON p.{ID} = s.id \
+                 WHERE p.{CONFLICT} IS NOT NULL AND NOT ({is_same_key})"
+            ))
+        })?;
+        Some(format!("({added} UNION ALL {conflicts})"))
+    }
+
     /// Selects the current rows that are deleted or get another key.
     fn select_removed(&self) -> Option<String> {
         self.unite_queries(|target| {
@@ -84,12 +100,11 @@ impl<'a> Side<'a> {
 
     /// Compares the planned row `p` with its current version `t`.
     fn format_is_same_key(&self) -> String {
-        let columns = self.targets[0].columns.iter();
-        let key = columns.filter(|column| {
-            self.definition
-                .columns
-                .contains(&column.definition.quoted_name)
-        });
+        let key = self
+            .definition
+            .columns
+            .iter()
+            .filter_map(|name| self.targets[0].find_column(name));
         join_conditions(key.map(|column| {
             let planned_value = format!("p.{}", column.definition.quoted_name);
             format_is_identical(&planned_value, &column.format_current_value())
@@ -114,7 +129,7 @@ pub(super) fn check_foreign_key(key: &ForeignKey, targets: &[Target]) -> Vec<Str
     };
     let is_reference = format_match("parent", "child", |part| &part.child_operator);
     // Returns the ID of the action that adds a matching parent, and the join that finds it.
-    let join_added_parents = |is_match: String| match parent.select_added() {
+    let join_added_parents = |added: Option<String>, is_match: String| match added {
         Some(added) => (
             "added.id",
             format!("\nLEFT JOIN {added} added ON {is_match}"),
@@ -129,12 +144,15 @@ pub(super) fn check_foreign_key(key: &ForeignKey, targets: &[Target]) -> Vec<Str
         );
         let (reason, current_parents) = (format_literal(&reason), parent.select_current());
         let keys = join_list((0..key.parts.len()).map(|number| format!("child.key_{number}")));
-        let (added_id, join) =
-            join_added_parents(format_match("added", "child", |part| &part.child_operator));
+        let (added_id, join) = join_added_parents(
+            parent.select_restored(),
+            format_match("added", "child", |part| &part.child_operator),
+        );
         statements.push(format!(
             "INSERT INTO {CONFLICTS} SELECT child.id, CASE WHEN {added_id} IS NULL THEN {reason} END, {added_id}
 FROM {added_children} child{join}
-WHERE num_nulls({keys}) < 1 AND NOT EXISTS (SELECT FROM {current_parents} parent WHERE {is_reference} FOR KEY SHARE)"
+WHERE num_nulls({keys}) < 1
+  AND ({added_id} IS NOT NULL OR NOT EXISTS (SELECT FROM {current_parents} parent WHERE {is_reference} FOR KEY SHARE))"
         ));
         if key.is_match_full {
             let part_count = key.parts.len();
@@ -149,9 +167,10 @@ WHERE num_nulls({keys}) < 1 AND NOT EXISTS (SELECT FROM {current_parents} parent
             key.child.name, key.name
         );
         let reason = format_literal(&reason);
-        let (added_id, join) = join_added_parents(format_match("added", "parent", |part| {
-            &part.parent_operator
-        }));
+        let (added_id, join) = join_added_parents(
+            parent.select_added(),
+            format_match("added", "parent", |part| &part.parent_operator),
+        );
         let check_children = |children: &str, removed_id: &str, removed_join: &str| {
             format!(
                 "INSERT INTO {CONFLICTS} SELECT id, CASE WHEN required_id IS NULL THEN {reason} END, required_id FROM (

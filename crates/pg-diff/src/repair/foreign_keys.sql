@@ -10,7 +10,7 @@ SELECT quote_ident(conname) AS name, confmatchtype = 'f' AS is_match_full, sides
 FROM pg_constraint c, LATERAL (SELECT ARRAY(
     SELECT json_build_object(
         'name', (pg_identify_object('pg_class'::regclass, relation, 0)).identity,
-        'is_partitioned', (SELECT relkind = 'p' FROM pg_class WHERE oid = relation),
+        'source', (SELECT concat(CASE WHEN relkind <> 'p' THEN 'ONLY ' END, oid::regclass) FROM pg_class WHERE oid = relation),
         'table_oids', relation::int8 || ARRAY(SELECT relid::int8 FROM pg_partition_tree(relation)),
         'columns', ARRAY(SELECT (SELECT quote_ident(attname) FROM pg_attribute WHERE (attrelid, attnum) = (relation, number))
                          FROM unnest(numbers) number))

@@ -98,7 +98,8 @@ impl<'a> ChangeWriter<'a> {
         }
     }
 
-    /// `old` and `new` are the fields of a version. An update that changes no value is omitted.
+    /// `old` and `new` are the fields of a version. An update that changes no value is omitted, unless
+    /// it may continue a change of an earlier step.
     pub async fn write_change(
         &mut self,
         id: u64,
@@ -113,7 +114,7 @@ impl<'a> ChangeWriter<'a> {
         match (old, new) {
             (None, _) => self.changes.insert_count += 1,
             (_, None) => self.changes.delete_count += 1,
-            _ if (0..self.columns.len()).all(is_kept) => return Ok(()),
+            _ if id >> STEP_SHIFT == 0 && (0..self.columns.len()).all(is_kept) => return Ok(()),
             _ => {
                 self.changes.update_count += 1;
                 for (index, is_updated) in self.changes.is_updated.iter_mut().enumerate() {

@@ -85,6 +85,16 @@ FROM {staging} WHERE new_version IS NULL AND EXISTS (
         )
     }
 
+    /// Deletes the entries of the reversed undos for tables in which those changed no remaining value,
+    /// as when they only filled a column that is now dropped again.
+    pub(super) fn delete_other_entries(&self, staged_table_oids: &str) -> String {
+        let (commits, is_named) = (self.format_commits(), self.format_is_named());
+        format!(
+            "DELETE FROM {LEDGER} entry WHERE {is_named} AND NOT commits && {commits} AND NOT has_restored_rows \
+             AND table_oid <> ALL ('pg_class'::regclass::oid || ARRAY[{staged_table_oids}]::oid[])"
+        )
+    }
+
     /// Also deletes the entries of the undos that are reversed, unless their commits are reversed too.
     pub(super) fn write_entry(
         &self,

@@ -13,20 +13,24 @@ pub(crate) mod ledger;
 mod plan;
 mod privileges;
 pub(crate) mod report;
+mod selection;
 mod stage;
 mod target;
 pub(crate) mod transaction;
+mod warm_up;
+
+pub use warm_up::Database;
 
 use crate::session::{FORMAT_SETTINGS, SESSION_SETTINGS};
 use crate::spool::Spool;
-use crate::sql::{format_literal, join_list};
 use crate::undo::Options;
 use crate::undo::definitions::{SchemaExecution, SchemaReversal};
 use crate::{Output, Result, Session};
-use api::{ErrorCode, UndoMode, UndoResult, UndoTable};
+use api::{ErrorCode, UndoMode, UndoResult};
 use input::{Identity, TableChanges};
 use large_objects::LargeObjects;
 use ledger::{LEDGER, Ledger};
+use selection::StagedSet;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use target::Target;
@@ -56,42 +60,9 @@ pub(crate) struct Repair {
     pub tables: BTreeMap<Identity<u32>, TableChanges>,
     pub large_objects: Option<LargeObjects>,
     pub ledger: Option<Ledger>,
+    pub reports_progress: bool,
     /// The parts of the result that are known before the transaction.
     pub initial_result: UndoResult,
-}
-
-/// The staged changes of a table, or those of the large objects.
-struct StagedSet<'a> {
-    reported_name: &'a str,
-    table_oid: String,
-    staging: &'a str,
-    /// The changes that have an action.
-    planned_changes: String,
-    /// The expression that identifies a change to the user.
-    key: String,
-    /// The condition under which the request does not select the change `s`.
-    is_left_out: Option<String>,
-}
-
-impl StagedSet<'_> {
-    /// Returns the actions that the removed changes would have had.
-    async fn remove_changes(
-        &self,
-        transaction: &mut Transaction<'_>,
-        condition: &str,
-    ) -> Result<UndoTable> {
-        let counts = report::count_actions(
-            transaction.session,
-            self.reported_name,
-            self.staging,
-            condition,
-        )
-        .await?;
-        transaction
-            .run_statement(format!("DELETE FROM {} s WHERE {condition}", self.staging))
-            .await?;
-        Ok(counts)
-    }
 }
 
 impl Repair {
@@ -103,22 +74,28 @@ impl Repair {
             tables: BTreeMap::new(),
             large_objects: None,
             ledger: None,
+            reports_progress: false,
             initial_result: UndoResult::default(),
         })
     }
 
-    /// `script_header` is the comment that a script starts with.
+    /// `script_header` is the comment that a script starts with. With the `database` of `session`, other
+    /// sessions read pages in advance.
     pub async fn execute(
         &self,
         session: &Session,
+        database: Option<&dyn Database>,
         mode: UndoMode,
-        script_header: impl FnOnce(&UndoResult) -> String,
+        script_header: &str,
         output: &mut Output,
     ) -> Result<UndoResult> {
         let mut attempt_count = 1;
         let (mut transaction, mut result) = loop {
             let mut transaction = Transaction::new(session, &self.spool);
-            let error = match self.run_transaction(&mut transaction, output).await {
+            let error = match self
+                .run_transaction(&mut transaction, database, output)
+                .await
+            {
                 Ok(result) => break (transaction, result),
                 Err(error) => error,
             };
@@ -143,9 +120,7 @@ impl Repair {
             })
             .await?;
         if mode == UndoMode::Sql && result.error.is_none() {
-            transaction
-                .write_script(&script_header(&result), output)
-                .await?;
+            transaction.write_script(script_header, output).await?;
         }
         Ok(result)
     }
@@ -154,8 +129,14 @@ impl Repair {
     async fn run_transaction(
         &self,
         transaction: &mut Transaction<'_>,
+        database: Option<&dyn Database>,
         output: &Output,
     ) -> Result<UndoResult> {
+        let report_progress = |step, row_count| {
+            if self.reports_progress {
+                output.report_progress(step, row_count);
+            }
+        };
         let mut result = self.initial_result.clone();
         let begin = format!(
             "BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE;\nSET LOCAL ROLE NONE;\n{FORMAT_SETTINGS}{SESSION_SETTINGS}{TRANSACTION_SETTINGS}"
@@ -181,7 +162,7 @@ impl Repair {
         let schema = SchemaExecution::run_before_rows(transaction, reversals).await?;
         let targets = self.lock_tables(transaction, &mut result).await?;
         let change_count = targets.iter().map(Target::count_changes).sum();
-        output.report_progress("loading changes", change_count);
+        report_progress("loading changes", change_count);
         stage::stage_changes(transaction, &targets, self.options.merges_columns).await?;
         if let Some(objects) = &self.large_objects {
             objects.stage_changes(transaction).await?;
@@ -190,7 +171,7 @@ impl Repair {
         for set in &sets {
             self.select_changes(transaction, set, &mut result).await?;
         }
-        output.report_progress("locking and checking rows", change_count);
+        report_progress("locking and checking rows", change_count);
         let session = transaction.session;
         let mut table_oids: Vec<u32> = targets.iter().map(|target| target.table.oid).collect();
         let keys = catalog::list_foreign_keys(session, &table_oids).await?;
@@ -200,7 +181,11 @@ impl Repair {
         );
         let bypass = privileges::plan_row_security_bypass(session, &table_oids).await?;
         transaction.add_to_script(bypass.begin);
+        if let Some(database) = database {
+            warm_up::warm_up_pages(session, database, &targets, &keys).await?;
+        }
         self.find_conflicts(transaction, &targets, &keys).await?;
+        let mut listed_ids = Vec::new();
         let has_conflicts = report::count_conflicts(session, &mut result).await? > 0;
         for set in &sets {
             let counts =
@@ -213,6 +198,7 @@ impl Repair {
                     set.staging,
                     &set.key,
                     &mut result.conflicts,
+                    &mut listed_ids,
                 )
                 .await?;
             }
@@ -227,7 +213,7 @@ impl Repair {
         }
         transaction
             .add_block_to_script(&constraints::report_conflicts(self.options.skips_conflicts));
-        output.report_progress(
+        report_progress(
             "writing rows",
             result.tables.iter().map(report::sum_counts).sum(),
         );
@@ -263,63 +249,6 @@ impl Repair {
                 .await?;
         }
         Ok(targets)
-    }
-
-    /// The large objects come last, because their selection follows that of the rows.
-    fn list_staged_sets<'a>(&self, targets: &'a [Target]) -> Vec<StagedSet<'a>> {
-        let only = self.options.only.map(report::format_kind_literal);
-        let is_other_kind = only.map(|kind| format!("{} <> {kind}", report::format_kind()));
-        let mut sets = Vec::new();
-        for target in targets {
-            let pairs = target.list_identifying_columns().into_iter().map(|column| {
-                let (name, old, new) = (format_literal(&column.definition.name), &column.old, &column.new);
-                format!("{name}, (CASE WHEN new_version IS NULL THEN {old} ELSE {new} END)::text COLLATE \"C\"")
-            });
-            sets.push(StagedSet {
-                reported_name: &target.table.root_name,
-                table_oid: target.format_oid(),
-                staging: &target.staging,
-                planned_changes: report::select_planned_changes(&target.plan),
-                key: format!("json_object(ARRAY[{}]::text[])", join_list(pairs)),
-                is_left_out: is_other_kind.clone(),
-            });
-        }
-        if self.large_objects.is_some() {
-            let is_unnamed = (!self.options.tables.is_empty()).then(|| "true".to_owned());
-            let is_unreferenced = large_objects::format_is_unreferenced(targets);
-            sets.push(StagedSet {
-                reported_name: large_objects::TABLE_NAME,
-                table_oid: format!("'{}'::regclass::oid", large_objects::TABLE_NAME),
-                staging: large_objects::STAGING,
-                planned_changes: large_objects::STAGING.to_owned(),
-                key: "json_build_object('loid', object_oid::text)".to_owned(),
-                is_left_out: is_unnamed
-                    .or(is_other_kind)
-                    .map(|condition| format!("{condition} AND {is_unreferenced}")),
-            });
-        }
-        sets
-    }
-
-    /// Removes the changes that an earlier undo has reversed, and those that the request leaves out.
-    async fn select_changes(
-        &self,
-        transaction: &mut Transaction<'_>,
-        set: &StagedSet<'_>,
-        result: &mut UndoResult,
-    ) -> Result<()> {
-        if let Some(ledger) = &self.ledger {
-            let was_reversed = ledger.format_was_reversed(set.staging, &set.table_oid);
-            let counts = set.remove_changes(transaction, &was_reversed).await?;
-            result.already_reversed_row_count += report::sum_counts(&counts);
-        }
-        if let Some(is_left_out) = &set.is_left_out {
-            report::add_counts(
-                &mut result.left_out,
-                set.remove_changes(transaction, is_left_out).await?,
-            );
-        }
-        Ok(())
     }
 
     async fn find_conflicts(
@@ -361,6 +290,8 @@ impl Repair {
         }
         let mut statements: Vec<String> = targets.iter().flat_map(apply::apply_actions).collect();
         if let Some(ledger) = &self.ledger {
+            let table_oids = crate::sql::join_list(sets.iter().map(|set| &set.table_oid));
+            statements.push(ledger.delete_other_entries(&table_oids));
             statements.extend(
                 sets.iter()
                     .map(|set| ledger.write_entry(set.staging, &set.table_oid, self.options.only)),

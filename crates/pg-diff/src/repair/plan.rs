@@ -21,7 +21,7 @@ use crate::sql::continue_list;
 pub(super) const ID: &str = "\"undo id\"";
 pub(super) const TID: &str = "\"undo tid\"";
 pub(super) const KEEPS: &str = "\"undo keeps\"";
-const CONFLICT: &str = "\"undo conflict\"";
+pub(super) const CONFLICT: &str = "\"undo conflict\"";
 const WRITTEN_AGAIN: &str = "'the row was written again'";
 
 pub(super) async fn plan_actions(

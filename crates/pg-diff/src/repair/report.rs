@@ -88,21 +88,37 @@ pub(super) async fn count_conflicts(session: &Session, result: &mut UndoResult) 
     Ok(counts[0] as u64)
 }
 
-/// `key` is an expression over `staging` that returns a JSON object.
+#[derive(serde::Deserialize)]
+struct ListedConflict {
+    id: i64,
+    #[serde(flatten)]
+    conflict: UndoConflict,
+}
+
+/// `key` is an expression over `staging` that returns a JSON object. `listed_ids` keeps a row that moved
+/// from being listed for both partitions.
 pub(super) async fn list_conflicts(
     session: &Session,
     table: &str,
     staging: &str,
     key: &str,
     conflicts: &mut Vec<UndoConflict>,
+    listed_ids: &mut Vec<i64>,
 ) -> Result<()> {
     let query = format!(
-        "SELECT $1::text AS table, {key} AS key, reason FROM {staging}
+        "SELECT id, $1::text AS table, {key} AS key, reason FROM {staging}
          JOIN (SELECT id, min(reason) AS reason FROM {CONFLICTS} WHERE required_id IS NULL GROUP BY id) c USING (id)
+         WHERE id <> ALL ($2)
          ORDER BY id LIMIT {}",
         UNDO_CONFLICTS_LISTED_MAX - conflicts.len()
     );
-    conflicts.extend(session.query_records(&query, &[&table]).await?);
+    let records = session
+        .query_records(&query, &[&table, &*listed_ids])
+        .await?;
+    for ListedConflict { id, conflict } in records {
+        listed_ids.push(id);
+        conflicts.push(conflict);
+    }
     Ok(())
 }
 

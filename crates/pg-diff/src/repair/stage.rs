@@ -58,7 +58,12 @@ pub(super) async fn stage_changes(
     }
     transaction.create_table(MOVES, "id int8").await?;
     if !partitions.is_empty() {
-        let select_ids = |target: &&Target| format!("SELECT DISTINCT id FROM {}", target.staging);
+        let select_ids = |target: &&Target| {
+            format!(
+                "SELECT DISTINCT id FROM {} WHERE num_nulls(old_version, new_version) = 1",
+                target.staging
+            )
+        };
         let ids = join_with(" UNION ALL ", partitions.iter().map(select_ids));
         let statement = format!(
             "INSERT INTO {MOVES} SELECT id FROM ({ids}) ids GROUP BY id HAVING count(*) > 1;\nCREATE INDEX ON {MOVES} (id)"
@@ -72,7 +77,7 @@ pub(super) async fn stage_changes(
                 .run_statement(pair_deletes_with_inserts(target))
                 .await?;
         }
-        if has_pairs || target.batches.len() > 1 {
+        if has_pairs || target.batches[0].step_index > 0 {
             transaction
                 .run_statement(delete_empty_changes(target))
                 .await?;

@@ -21,7 +21,9 @@ pub(super) struct TargetColumn {
 pub(super) struct Target<'a> {
     pub table: Table,
     pub columns: Vec<TargetColumn>,
+    /// Those that are constraints.
     pub indexes: Vec<Index>,
+    pub other_indexes: Vec<Index>,
     pub batches: &'a [Batch],
     /// The temporary table of its changes.
     pub staging: String,
@@ -49,7 +51,8 @@ impl SourceColumn {
         let is_altered = column.is_altered_with_table
             && source.version != column.version
             && !source.has_missing_value;
-        !is_rewritten || has_same_type && !is_altered
+        source.type_parts.is_subset(&column.type_parts)
+            && (!is_rewritten || has_same_type && !is_altered)
     }
 }
 
@@ -65,10 +68,12 @@ impl<'a> Target<'a> {
             catalog::list_columns(session, table.oid),
             catalog::list_indexes(session, table.oid)
         )?;
+        let (indexes, other_indexes) = indexes.into_iter().partition(|index| index.is_constraint);
         let mut target = Self {
             table,
             columns: Vec::new(),
             indexes,
+            other_indexes,
             batches,
             staging: format!("pg_temp.undo_changes_{index}"),
             plan: format!("pg_temp.undo_plan_{index}"),
@@ -89,7 +94,7 @@ impl<'a> Target<'a> {
                     if !source.is_compatible(column, is_rewritten) =>
                 {
                     let reason = format!("the type of column {} has changed", column.quoted_name);
-                    target.incompatibility = Some(reason);
+                    target.incompatibility.get_or_insert(reason);
                 }
                 _ => {}
             }
@@ -153,24 +158,31 @@ impl<'a> Target<'a> {
         updated.any(|column| expression.contains(&column.definition.quoted_name))
     }
 
+    pub fn find_column(&self, quoted_name: &str) -> Option<&TargetColumn> {
+        self.columns
+            .iter()
+            .find(|column| column.definition.quoted_name == quoted_name)
+    }
+
     pub fn format_oid(&self) -> String {
         format!("{}::regclass::oid", format_literal(&self.table.name))
     }
 
     /// Returns the index that identifies a row across its versions, with the column of each part.
     pub fn find_key(&self) -> Option<(&Index, Vec<&TargetColumn>)> {
-        let is_total =
-            |index: &&Index| index.is_valid && !index.is_exclusion && index.predicate.is_none();
-        self.indexes.iter().filter(is_total).find_map(|index| {
-            let columns = index.parts.iter().map(|part| {
-                self.columns.iter().find(|column| {
-                    column.definition.number == part.column_number
-                        && column.definition.is_required
-                        && column.is_complete
-                })
-            });
-            Some((index, columns.collect::<Option<_>>()?))
-        })
+        self.indexes
+            .iter()
+            .filter(|index| index.is_total())
+            .find_map(|index| {
+                let columns = index.parts.iter().map(|part| {
+                    self.columns.iter().find(|column| {
+                        column.definition.number == part.column_number
+                            && column.definition.is_required
+                            && column.is_complete
+                    })
+                });
+                Some((index, columns.collect::<Option<_>>()?))
+            })
     }
 
     /// Compares two rows by the key. `format_operands` returns a column's value in each.

@@ -6,18 +6,21 @@
 pub mod definitions;
 mod large_objects;
 mod net;
+mod refill;
 mod sessions;
 mod step;
 mod versions;
 
+pub use crate::repair::Database;
+
 use crate::repair::Repair;
-use crate::{Output, Result, Session, table};
+use crate::{Output, Result, Session, names};
 use api::{ErrorCode, RowChangeKind, UndoMode, UndoResult};
 use rpc::changes::Commit;
 use sessions::SessionPool;
 use std::collections::{HashMap, HashSet};
 use step::StepReader;
-use types::Lsn;
+use types::{Lsn, RelationId, Timestamp};
 
 /// A superuser must run this in a database before `Plan::execute` or a script runs there.
 pub const SETUP_SQL: &str = include_str!("setup.sql");
@@ -48,6 +51,12 @@ pub struct Step {
 pub trait Snapshots: Sync {
     /// May be called several times for one `lsn`, also concurrently.
     fn open_session(&self, lsn: Lsn) -> impl Future<Output = Result<Session>> + Send;
+    /// Returns the commits stamped after `since` that changed `file`, or `None` if there are too many.
+    fn list_commits(
+        &self,
+        since: Timestamp,
+        file: RelationId,
+    ) -> impl Future<Output = Result<Option<Vec<Commit>>>> + Send;
 }
 
 #[derive(Clone, Debug, Default)]
@@ -75,10 +84,16 @@ impl Plan {
             repair: Repair::new(options)?,
             output,
             selection: None,
+            head,
+            last_commit_time: steps
+                .last()
+                .and_then(|step| step.commits.last())
+                .map_or(Timestamp::ZERO, |commit| commit.time),
             step_count: steps.len(),
             recreated_tables: HashMap::new(),
             recreated_columns: HashMap::new(),
         };
+        reader.repair.reports_progress = true;
         let ledger = reader.repair.ledger.get_or_insert_default();
         ledger.commits = steps.iter().map(|step| step.before..step.after).collect();
         let first_lsn = steps.first().map_or(head, |step| step.before);
@@ -97,12 +112,13 @@ impl Plan {
     /// Only `UndoMode::Apply` commits. The other modes run the same transaction and roll it back.
     pub async fn execute(
         self,
+        database: &dyn Database,
         now: Session,
         mode: UndoMode,
         output: &mut Output,
     ) -> Result<UndoResult> {
         self.0
-            .execute(&now, mode, |_| SCRIPT_HEADER.to_owned(), output)
+            .execute(&now, Some(database), mode, SCRIPT_HEADER, output)
             .await
     }
 }
@@ -135,7 +151,7 @@ async fn select_tables<S: Snapshots>(
 async fn find_tables(pool: &SessionPool<'_, impl Snapshots>, name: &str) -> Result<Vec<u32>> {
     let session = pool.acquire_session().await?;
     session.run_statements("SET search_path = public").await?;
-    let resolved = table::resolve_name(&session, name).await;
+    let resolved = names::resolve_name(&session, name).await;
     session
         .run_statements("SET search_path = pg_catalog")
         .await?;

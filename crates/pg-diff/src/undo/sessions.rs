@@ -12,8 +12,8 @@ const SCAN_SETTINGS: &str =
     "SET synchronize_seqscans = off; SET max_parallel_workers_per_gather = 0";
 
 pub(super) struct SessionPool<'a, S> {
-    snapshots: &'a S,
-    lsn: Lsn,
+    pub snapshots: &'a S,
+    pub lsn: Lsn,
     idle_sessions: Mutex<Vec<Session>>,
 }
 

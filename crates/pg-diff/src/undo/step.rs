@@ -15,6 +15,7 @@ use crate::{Output, Result};
 use api::{ErrorCode, UndoTable};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use types::{Lsn, Timestamp};
 
 /// The IDs of a scan's changes are its number within the step, shifted by this, plus the row's.
 const SCAN_SHIFT: u32 = 32;
@@ -42,6 +43,8 @@ pub(super) struct StepReader<'a> {
     /// The OIDs of the selected tables, or `None` for all.
     pub selection: Option<HashSet<u32>>,
     pub step_count: usize,
+    pub last_commit_time: Timestamp,
+    pub head: Lsn,
     /// The names under which the steps read so far recreate a table or a column.
     pub recreated_tables: HashMap<u32, String>,
     pub recreated_columns: HashMap<(u32, i16), String>,
@@ -193,11 +196,14 @@ impl StepReader<'_> {
                     .named_entry_ids
                     .extend(ids);
             } else {
-                if !self.is_selected(*oid) {
+                let stays_dropped =
+                    versions.tables[1].is_none() && !self.recreated_tables.contains_key(oid);
+                let is_selected = self.is_selected(*oid) && !stays_dropped;
+                if !is_selected {
                     self.leave_out_changes(versions, &mut changes, &selected_files)
                         .await?;
                 }
-                if self.is_selected(*oid) || !changes.is_empty() {
+                if is_selected || !changes.is_empty() {
                     self.read_table(versions, &changes, is_refilled, step_index, table_number)
                         .await?;
                 }
@@ -306,17 +312,8 @@ impl StepReader<'_> {
         };
         let columns = self.describe_columns(table.oid, first_columns);
         let describe_source = |side: usize, present_columns: &[Column]| {
-            let find_name = |column: &Column| {
-                let present = present_columns
-                    .iter()
-                    .find(|it| it.number == column.number)?;
-                Some(present.quoted_name.clone())
-            };
-            Source {
-                pool: &versions.pools[side],
-                name: &versions.tables[side].as_ref().unwrap_or(table).name,
-                columns: first_columns.iter().map(find_name).collect(),
-            }
+            let name = &versions.tables[side].as_ref().unwrap_or(table).name;
+            Source::new(&versions.pools[side], name, &columns, present_columns)
         };
         let reader = VersionReader {
             spool: &self.repair.spool,
@@ -340,9 +337,12 @@ impl StepReader<'_> {
         } else {
             changes = reader.read_changes(net_changes, id_base).await?;
             if is_refilled {
+                // A later step's own changes are joined to these by the key.
+                let is_last_step = step_index + 1 == self.step_count as u64;
+                let later = is_last_step.then_some((self.last_commit_time, self.head));
                 changes.append_changes(
                     reader
-                        .read_dropped_values(net_changes, get_scan_id_base(0))
+                        .read_dropped_values(table.oid, net_changes, later, get_scan_id_base(0))
                         .await?,
                 );
             }

@@ -3,15 +3,15 @@
 use super::Snapshots;
 use super::net::NetChange;
 use super::sessions::{PooledSession, SessionPool};
-use crate::repair::input::{ChangeWriter, Changes, HEADER_FIELD_COUNT, REFILL_BIT, SourceColumn};
+use crate::repair::catalog::Column;
+use crate::repair::input::{ChangeWriter, Changes, SourceColumn};
 use crate::spool::Spool;
-use crate::sql::{NULL_FIELD, join_with};
+use crate::sql::join_with;
 use crate::{Output, Result};
 use api::ErrorCode;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use rpc::changes::Position;
-use std::collections::HashSet;
 use std::pin::Pin;
 use std::sync::Arc;
 use tokio_postgres::CopyOutStream;
@@ -19,7 +19,7 @@ use tokio_postgres::CopyOutStream;
 /// A session waits for one page at a time, so scattered rows are read by several.
 const SESSION_COUNT_MAX: usize = 32;
 const CHUNK_ROW_COUNT_MIN: usize = 200;
-const CHUNK_ROW_COUNT_MAX: usize = 20_000;
+pub(super) const CHUNK_ROW_COUNT_MAX: usize = 20_000;
 const PROGRESS_INTERVAL_ROW_COUNT: u64 = 100_000;
 
 /// A table in one snapshot.
@@ -30,14 +30,33 @@ pub(super) struct Source<'a, S> {
     pub columns: Vec<Option<String>>,
 }
 
-struct VersionStream<'a> {
+pub(super) struct VersionStream<'a> {
     // Dropped before its session is reused.
     lines: Pin<Box<CopyOutStream>>,
     session: PooledSession<'a>,
 }
 
 impl<'a, S: Snapshots> Source<'a, S> {
-    fn select_versions(&self) -> String {
+    pub fn new(
+        pool: &'a SessionPool<'a, S>,
+        name: &'a str,
+        columns: &[SourceColumn],
+        present_columns: &[Column],
+    ) -> Self {
+        let find_name = |column: &SourceColumn| {
+            let present = present_columns
+                .iter()
+                .find(|it| it.number == column.definition.number)?;
+            Some(present.quoted_name.clone())
+        };
+        Self {
+            pool,
+            name,
+            columns: columns.iter().map(find_name).collect(),
+        }
+    }
+
+    pub(super) fn select_versions(&self) -> String {
         let values = self
             .columns
             .iter()
@@ -46,14 +65,17 @@ impl<'a, S: Snapshots> Source<'a, S> {
         format!("SELECT {fields} FROM ONLY {} t", self.name)
     }
 
-    async fn open_stream(&self, query: &str) -> Result<VersionStream<'a>> {
+    pub(super) async fn open_stream(&self, query: &str) -> Result<VersionStream<'a>> {
         let session = self.pool.acquire_session().await?;
         let lines = session.copy_lines(query).await?;
         Ok(VersionStream { lines, session })
     }
 
     /// The versions arrive in the order of `positions`. Without any, no session is needed.
-    async fn fetch_versions(&self, positions: Vec<Position>) -> Result<Option<VersionStream<'a>>> {
+    pub(super) async fn fetch_versions(
+        &self,
+        positions: Vec<Position>,
+    ) -> Result<Option<VersionStream<'a>>> {
         if positions.is_empty() {
             return Ok(None);
         }
@@ -78,23 +100,23 @@ pub(super) fn select_by_position(
     )
 }
 
-fn format_tid(position: Position) -> String {
+pub(super) fn format_tid(position: Position) -> String {
     format!("({},{})", position.block, position.item)
 }
 
-fn split_line(line: &[u8]) -> Vec<&[u8]> {
+pub(super) fn split_line(line: &[u8]) -> Vec<&[u8]> {
     let line = line.strip_suffix(b"\n").unwrap_or(line);
     line.split(|byte| *byte == b'\t').collect()
 }
 
 impl VersionStream<'_> {
-    async fn read_line(&mut self) -> Result<Option<Bytes>> {
+    pub(super) async fn read_line(&mut self) -> Result<Option<Bytes>> {
         self.session.check_result(self.lines.try_next().await).await
     }
 }
 
 /// Reads the next line if there is a `position`, which that line must have.
-async fn read_version(
+pub(super) async fn read_version(
     stream: &mut Option<VersionStream<'_>>,
     position: Option<Position>,
 ) -> Result<Option<Bytes>> {
@@ -118,7 +140,7 @@ pub(super) struct VersionReader<'a, S> {
 }
 
 impl<S: Snapshots> VersionReader<'_, S> {
-    fn report_progress(&self, previous_count: u64, row_count: u64) {
+    pub(super) fn report_progress(&self, previous_count: u64, row_count: u64) {
         if row_count / PROGRESS_INTERVAL_ROW_COUNT > previous_count / PROGRESS_INTERVAL_ROW_COUNT {
             self.output
                 .report_progress(&format!("reading {}", self.old.name), row_count);
@@ -175,38 +197,6 @@ impl<S: Snapshots> VersionReader<'_, S> {
             let fields = &split_line(&line)[..];
             let (old, new) = (is_before.then_some(fields), (!is_before).then_some(fields));
             writer.write_change(id_base + row_count, old, new).await?;
-            self.report_progress(row_count, row_count + 1);
-            row_count += 1;
-        }
-        writer.into_changes().await
-    }
-
-    /// Takes the drop of columns as an update of each row that `changes` leave alone.
-    pub async fn read_dropped_values(
-        &self,
-        changes: &[NetChange],
-        id_base: u64,
-    ) -> Result<Changes> {
-        let changed_tids: HashSet<Vec<u8>> = changes
-            .iter()
-            .filter_map(|change| Some(format_tid(change.old?).into()))
-            .collect();
-        let mut stream = self.old.open_stream(&self.old.select_versions()).await?;
-        let mut writer = ChangeWriter::new(self.spool, self.columns);
-        let mut row_count = 0;
-        while let Some(line) = stream.read_line().await? {
-            let old = split_line(&line);
-            if !changed_tids.contains(old[0]) {
-                let mut new = old.clone();
-                for (field, name) in new[HEADER_FIELD_COUNT..].iter_mut().zip(&self.new.columns) {
-                    if name.is_none() {
-                        *field = NULL_FIELD;
-                    }
-                }
-                writer
-                    .write_change(REFILL_BIT | (id_base + row_count), Some(&old), Some(&new))
-                    .await?;
-            }
             self.report_progress(row_count, row_count + 1);
             row_count += 1;
         }

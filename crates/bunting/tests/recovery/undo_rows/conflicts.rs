@@ -37,6 +37,39 @@ async fn keeps_rows_that_were_written_again() {
             ..Case::default()
         },
         Case {
+            name: "renamed-label",
+            setup: "CREATE TYPE size AS ENUM ('a', 'b'); CREATE TABLE t (sizes size[]); INSERT INTO t VALUES ('{a}')",
+            mistake: "DELETE FROM t",
+            later: "ALTER TYPE size RENAME VALUE 'a' TO 'c'; ALTER TYPE size RENAME VALUE 'b' TO 'a'",
+            query: "SELECT count(*) FROM t",
+            expected: Some("0"),
+            expected_result: "conflict_count=1",
+            ..Case::default()
+        },
+        Case {
+            name: "dropped-column",
+            setup: "CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t VALUES (1, 'a'), (2, 'b'), (3, 'c');
+                CREATE TABLE heap AS TABLE t",
+            mistake: "ALTER TABLE t DROP note; ALTER TABLE heap DROP note",
+            later: "UPDATE t SET id = 4 WHERE id = 1; DELETE FROM t WHERE id = 2;; INSERT INTO t VALUES (1), (2);
+                UPDATE heap SET id = 5 WHERE id = 1; DELETE FROM heap WHERE id = 2; ALTER TABLE heap RENAME id TO n",
+            query: "TABLE t; TABLE heap",
+            expected: Some("1|NULL 2|NULL 3|c 3|c 4|a 5|a"),
+            expected_result: "heap+0~2-0 t+0~2-0",
+            ..Case::default()
+        },
+        Case {
+            name: "dropped-column-and-move",
+            setup: "CREATE TABLE t (id int PRIMARY KEY, note text) PARTITION BY LIST (id); CREATE TABLE low PARTITION OF t FOR VALUES IN (1, 2);
+                CREATE TABLE high PARTITION OF t DEFAULT; INSERT INTO t VALUES (1, 'a'), (2, 'b')",
+            mistake: "ALTER TABLE t DROP note",
+            later: "UPDATE t SET id = 3 WHERE id = 1",
+            query: "TABLE t",
+            expected: Some("2|b 3|NULL"),
+            expected_result: "t+0~1-0 conflict_count=1",
+            ..Case::default()
+        },
+        Case {
             name: "changed-definition",
             setup: "CREATE TABLE t AS SELECT generate_series(100, 200, 100) AS cents; CREATE TABLE dropped AS SELECT 1",
             mistake: "DELETE FROM t WHERE cents = 100; DELETE FROM dropped",
@@ -76,6 +109,17 @@ async fn violates_no_constraint() {
             query: "TABLE parent; TABLE child",
             expected: Some("3 3 5 5"),
             expected_result: "child+0~0-1 parent+0~0-1 conflict_count=3",
+            ..Case::default()
+        },
+        Case {
+            name: "reused-key",
+            setup: "CREATE TABLE users (name text PRIMARY KEY); INSERT INTO users VALUES ('a'), ('b'), ('c');
+                CREATE TABLE cards (name text REFERENCES users ON DELETE CASCADE ON UPDATE CASCADE); INSERT INTO cards TABLE users",
+            mistake: "DELETE FROM users WHERE name <> 'b'; UPDATE users SET name = 'x'",
+            later: "UPDATE users SET name = name; INSERT INTO users VALUES ('a'), ('b')",
+            query: "TABLE cards",
+            expected: Some("c x"),
+            expected_result: "cards+1~0-0 users+1~0-0 conflict_count=2 dependent_row_count=2",
             ..Case::default()
         },
         Case {

@@ -121,7 +121,9 @@ async fn check_undo(
         "{name}"
     );
     assert_eq!(read_state(main, query).await, expected, "{name}");
-    for branch in [&copy, main] {
+    // A script that recreates a column fails if the column exists.
+    let run_count = if case.mistake.contains("DROP") { 1 } else { 2 };
+    for branch in &[&copy, main][..run_count] {
         let result = branch
             .wait_for_connection()
             .await

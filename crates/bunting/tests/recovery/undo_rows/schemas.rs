@@ -140,6 +140,16 @@ async fn restores_the_rows_of_any_table() {
             ..Case::default()
         },
         Case {
+            name: "later-rewrite",
+            setup: "CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t VALUES (1, 'a'), (2, 'b')",
+            mistake: "DELETE FROM t WHERE id = 1",
+            later: "ALTER TABLE t ADD number serial",
+            query: "SELECT id, note, number > 1 FROM t",
+            expected: Some("1|a|t 2|b|f"),
+            expected_result: "t+1~0-0",
+            ..Case::default()
+        },
+        Case {
             name: "later-migration",
             setup: "CREATE TABLE t (id int PRIMARY KEY, name varchar(5), obsolete int); INSERT INTO t VALUES (1, 'a', 0), (2, 'b', 0)",
             mistake: "DELETE FROM t WHERE id = 1; UPDATE t SET name = 'x'",

@@ -30,7 +30,6 @@ async fn reports_what_a_selection_leaves_out() {
 }
 
 #[tokio::test]
-#[ignore = "needs history --all-commits"]
 async fn keeps_the_commits_between_the_named_ones() {
     let cluster = TestCluster::start().await;
     for (name, arguments, expected, expected_result) in [
@@ -52,7 +51,7 @@ async fn keeps_the_commits_between_the_named_ones() {
             "CREATE TABLE t (id int PRIMARY KEY, a int, b int); INSERT INTO t SELECT generate_series(1, 5), 0, 0",
             "UPDATE t SET a = 1 WHERE id <= 3; DELETE FROM t WHERE id = 5; INSERT INTO t VALUES (6, 0, 0)",
             "UPDATE t SET b = 7 WHERE id IN (2, 3, 4)",
-            "UPDATE t SET a = 2 WHERE id <= 2; DELETE FROM t WHERE id IN (3, 6); INSERT INTO t VALUES (5, 5, 5)",
+            "UPDATE t SET a = id WHERE id <= 2; DELETE FROM t WHERE id IN (3, 6); INSERT INTO t VALUES (5, 5, 5)",
         ] {
             run_sql(&main, transaction).await;
         }

@@ -1,7 +1,8 @@
 -- The existing objects among the addresses $1 to $3, with the commands that rename and drop them. An
 -- inherited object has no commands, because it follows its parent.
 SELECT e.class::int8, e.oid::int8, e.sub, name, namespace::int8, rename_command, move_command, drop_command,
-       (SELECT format('ALTER TABLE %s DETACH PARTITION %s', inhparent::regclass, identity) FROM pg_inherits
+       (SELECT format(CASE WHEN pg_partition_root(inhrelid) IS NULL THEN 'ALTER TABLE %2$s NO INHERIT %1$s'
+                           ELSE 'ALTER TABLE %s DETACH PARTITION %s' END, inhparent::regclass, identity) FROM pg_inherits
         WHERE type = 'table' AND inhrelid = e.oid AND inhseqno = 1) AS detach_command,
        -- Of a table's rows, or of a column's values with the keys of their rows.
        (SELECT format('SELECT concat(count(*), '' '', sum(hashtextextended(ROW(%s)::text, 0))) FROM ONLY %s t%s',

@@ -115,7 +115,8 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
   WHERE catalog = 'pg_constraint' AND k.oid = e.oid AND (conislocal OR relispartition)
   UNION ALL
   SELECT 70, 'attachment',
-         format('ALTER TABLE %s ATTACH PARTITION %s ', inhparent::regclass, identity) || pg_get_expr(relpartbound, c.oid)
+         coalesce(format('ALTER TABLE %s ATTACH PARTITION %s ', inhparent::regclass, identity) || pg_get_expr(relpartbound, c.oid),
+                  format('ALTER TABLE %s INHERIT %s', identity, inhparent::regclass))
   FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid WHERE catalog = 'pg_inherits' AND c.oid = e.oid
   UNION ALL
   SELECT v.* FROM pg_trigger t, LATERAL (VALUES

@@ -1,0 +1,101 @@
+//! Selects the staged changes that a repair reverses.
+
+use super::target::Target;
+use super::transaction::Transaction;
+use super::{Repair, large_objects, report};
+use crate::Result;
+use crate::sql::{format_literal, join_list};
+use api::{UndoResult, UndoTable};
+
+/// The staged changes of a table, or those of the large objects.
+pub(super) struct StagedSet<'a> {
+    pub reported_name: &'a str,
+    pub table_oid: String,
+    pub staging: &'a str,
+    /// The changes that have an action.
+    pub planned_changes: String,
+    /// The expression that identifies a change to the user.
+    pub key: String,
+    /// The condition under which the request does not select the change `s`.
+    is_left_out: Option<String>,
+}
+
+impl StagedSet<'_> {
+    /// Returns the actions that the removed changes would have had.
+    async fn remove_changes(
+        &self,
+        transaction: &mut Transaction<'_>,
+        condition: &str,
+    ) -> Result<UndoTable> {
+        let counts = report::count_actions(
+            transaction.session,
+            self.reported_name,
+            self.staging,
+            condition,
+        )
+        .await?;
+        transaction
+            .run_statement(format!("DELETE FROM {} s WHERE {condition}", self.staging))
+            .await?;
+        Ok(counts)
+    }
+}
+
+impl Repair {
+    /// The large objects come last, because their selection follows that of the rows.
+    pub(super) fn list_staged_sets<'a>(&self, targets: &'a [Target]) -> Vec<StagedSet<'a>> {
+        let only = self.options.only.map(report::format_kind_literal);
+        let is_other_kind = only.map(|kind| format!("{} <> {kind}", report::format_kind()));
+        let mut sets = Vec::new();
+        for target in targets {
+            let pairs = target.list_identifying_columns().into_iter().map(|column| {
+                let (name, old, new) = (format_literal(&column.definition.name), &column.old, &column.new);
+                format!("{name}, (CASE WHEN new_version IS NULL THEN {old} ELSE {new} END)::text COLLATE \"C\"")
+            });
+            sets.push(StagedSet {
+                reported_name: &target.table.root_name,
+                table_oid: target.format_oid(),
+                staging: &target.staging,
+                planned_changes: report::select_planned_changes(&target.plan),
+                key: format!("json_object(ARRAY[{}]::text[])", join_list(pairs)),
+                is_left_out: is_other_kind.clone(),
+            });
+        }
+        if self.large_objects.is_some() {
+            let is_unnamed = (!self.options.tables.is_empty()).then(|| "true".to_owned());
+            let is_unreferenced = large_objects::format_is_unreferenced(targets);
+            sets.push(StagedSet {
+                reported_name: large_objects::TABLE_NAME,
+                table_oid: format!("'{}'::regclass::oid", large_objects::TABLE_NAME),
+                staging: large_objects::STAGING,
+                planned_changes: large_objects::STAGING.to_owned(),
+                key: "json_build_object('loid', object_oid::text)".to_owned(),
+                is_left_out: is_unnamed
+                    .or(is_other_kind)
+                    .map(|condition| format!("{condition} AND {is_unreferenced}")),
+            });
+        }
+        sets
+    }
+
+    /// Removes the changes that an earlier undo has reversed, and those that the request leaves out.
+    pub(super) async fn select_changes(
+        &self,
+        transaction: &mut Transaction<'_>,
+        set: &StagedSet<'_>,
+        result: &mut UndoResult,
+    ) -> Result<()> {
+        if let Some(ledger) = &self.ledger {
+            let was_reversed = ledger.format_was_reversed(set.staging, &set.table_oid);
+            let counts = set.remove_changes(transaction, &was_reversed).await?;
+            result.already_reversed_row_count += report::sum_counts(&counts);
+        }
+        if let Some(is_left_out) = &set.is_left_out {
+            report::add_counts(
+                &mut result.left_out,
+                set.remove_changes(transaction, is_left_out).await?,
+            );
+        }
+        Ok(())
+    }
+}
