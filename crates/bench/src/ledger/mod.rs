@@ -23,6 +23,7 @@ use tokio_postgres::binary_copy::BinaryCopyInWriter;
 use tokio_postgres::types::Type;
 
 pub use check::Depth;
+pub(crate) use dense::SELECTED_ROW_COUNT;
 pub(crate) use dense_queries::{Execution, Plan, Query};
 pub use load::{Load, LoadOptions};
 

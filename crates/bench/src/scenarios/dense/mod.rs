@@ -3,6 +3,7 @@
 
 mod promotion;
 mod reads;
+mod undo;
 
 use std::time::Duration;
 
@@ -40,10 +41,20 @@ enum Phase {
     Commits,
     /// Each query on a new copy
     WarmReads,
+    /// The undo of a delete of 10,000 scattered rows
+    Undo,
+    /// The same, if the delete's transaction stays open for 60 s
+    LongUndo,
+    /// The undo of a delete and of an update of a million rows
+    BulkUndo,
+    /// The comparison of a copy's largest table with the source's
+    Diff,
     /// The commit rate in the first seconds of a promoted copy
     Promotion,
     /// Each query on a new copy, with an empty page node whose disk cache is 1.5% of the data
     ColdReads,
+    /// The phase undo with such a page node
+    ColdUndo,
 }
 
 /// The loaded tenant.
@@ -83,6 +94,11 @@ pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::
                     .await?
             }
             Phase::WarmReads => tenant.measure_warm_reads().await?,
+            Phase::Undo => tenant.measure_scattered_undo().await?,
+            Phase::LongUndo => tenant.measure_long_transaction_undo().await?,
+            Phase::BulkUndo => tenant.measure_bulk_undo().await?,
+            Phase::ColdUndo => tenant.measure_cold_undo().await?,
+            Phase::Diff => tenant.measure_diff().await?,
             Phase::Promotion => tenant.measure_promotion().await?,
             Phase::ColdReads => tenant.measure_cold_reads().await?,
         };

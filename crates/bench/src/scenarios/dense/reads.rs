@@ -55,20 +55,28 @@ impl Tenant<'_> {
         Ok(figures)
     }
 
-    pub(super) async fn measure_cold_reads(&self) -> anyhow::Result<Figures> {
-        let options = &self.options.main_job.ledger;
-        let load_options = LoadOptions {
+    pub(super) fn get_cold_load_options(&self) -> LoadOptions {
+        LoadOptions {
             rate: Some(self.options.cold_rate.into()),
-            ..options.get_load_options()
-        };
-        let cache_bytes = options.dense_size.unwrap_or_default().as_u64() as f64 * COLD_CACHE_SHARE;
+            ..self.options.main_job.ledger.get_load_options()
+        }
+    }
+
+    pub(super) async fn empty_page_nodes(&self) -> anyhow::Result<()> {
+        let size = self.options.main_job.ledger.dense_size.unwrap_or_default();
+        let cache_bytes = size.as_u64() as f64 * COLD_CACHE_SHARE;
+        self.system
+            .get_bunting()?
+            .replace_page_nodes(cache_bytes as u64)
+            .await
+    }
+
+    pub(super) async fn measure_cold_reads(&self) -> anyhow::Result<Figures> {
+        let load_options = self.get_cold_load_options();
         let mut figures = Figures::default();
         for &plan in list_selected(&self.options.plans) {
             let (name, query) = (format_plan_name(plan), self.ledger.choose_query(plan));
-            self.system
-                .get_bunting()?
-                .replace_page_nodes(cache_bytes as u64)
-                .await?;
+            self.empty_page_nodes().await?;
             self.measure_copy(&query, load_options, &format!("{name}.cold"), &mut figures)
                 .await?;
         }
