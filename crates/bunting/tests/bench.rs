@@ -48,7 +48,7 @@ async fn main_job_reports_bunting_and_the_peer() {
 #[tokio::test]
 async fn dense_scenario_checks_every_plan() {
     let options = "--size=10MB --clients=8 --rate=200 --duration=2s --warm-up=2s --restores=1";
-    let report = run_bench(&format!("dense {options}")).await;
+    let report = run_bench(&format!("dense {options} --open-duration=100ms")).await;
     let names = [
         "tps",
         "restore_p99_ms",
@@ -57,6 +57,9 @@ async fn dense_scenario_checks_every_plan() {
         "toast.cold_pages",
         "first_scan.cold_ms",
         "promotion.mean_percent",
+        "undo.scattered_ms",
+        "undo.bulk_update_rows_per_second",
+        "diff.full_ms",
     ];
     assert_positive(&report["bunting"], &names);
 }

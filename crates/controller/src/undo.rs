@@ -10,10 +10,11 @@ use catalog::TenantRecord;
 use parking_lot::Mutex;
 use pg_diff::{
     Output, Session,
-    undo::{Options, Plan, SETUP_SQL, Snapshots, Step},
+    undo::{Options, Plan, SETUP_SQL, Snapshots, Step, list_unselected_files},
 };
 use rpc::{
-    changes::{ChangeQuery, Commit, CommitSelection},
+    changes::{ChangeQuery, ChangeSet, Commit, CommitSelection},
+    history::WriteCounts,
     ingress::ServiceSetup,
 };
 use std::{collections::HashMap, sync::Arc};
@@ -24,6 +25,8 @@ use types::{BranchId, Lsn, RelationId, Timestamp};
 const STEP_COUNT_MAX: usize = 100;
 /// The engine reads one step after another, so older snapshot computes are stopped.
 const IDLE_SNAPSHOT_COUNT_MAX: usize = 4;
+/// The changes of an unselected table with this many commits in a period are counted, but not listed.
+const BUSY_COMMIT_COUNT: u64 = 1000;
 /// Belongs to the superuser, so it exists at every LSN.
 const MAINTENANCE_DATABASE: &str = "postgres";
 
@@ -90,16 +93,23 @@ impl Snapshots for SnapshotComputes<'_> {
 impl Undo {
     pub async fn reverse_commits(&self, output: &mut Output) -> Result<UndoResult> {
         output.report_progress("finding the commits", 0);
-        let query = ChangeQuery {
-            selection: self.selection.clone(),
-            relations: None,
-        };
+        // This only counts the changes, if `select_changes` resolves them afterwards.
+        let changes = self.resolve_changes(self.may_omit_files().then(Vec::new));
         let branch = self.tenant.get_live_branch(self.branch)?;
-        let changes = self.controller.resolve_changes(&self.tenant, branch, query);
-        let (changes, target) = tokio::try_join!(changes, async { Ok(self.open_target().await) })?;
+        let (mut changes, target) =
+            tokio::try_join!(changes, async { Ok(self.open_target().await) })?;
+        let mut omitted_files = HashMap::new();
+        if let Ok((_, session, _)) = &target
+            && self.may_omit_files()
+        {
+            (changes, omitted_files) = self.select_changes(session, changes).await?;
+        }
         let first_time = changes.commits.iter().map(|commit| commit.time).min();
         let result = match target {
-            Ok(target) => self.run_engine(changes.commits, target, output).await,
+            Ok(target) => {
+                self.run_engine(changes.commits, omitted_files, target, output)
+                    .await
+            }
             Err(error) => Err(self.explain_missing_database(&changes.commits, error).await),
         };
         result.map_err(|mut error| {
@@ -110,9 +120,45 @@ impl Undo {
         })
     }
 
+    async fn resolve_changes(&self, relations: Option<Vec<RelationId>>) -> Result<ChangeSet> {
+        let query = ChangeQuery {
+            selection: self.selection.clone(),
+            relations,
+        };
+        let branch = self.tenant.get_live_branch(self.branch)?;
+        self.controller
+            .resolve_changes(&self.tenant, branch, query)
+            .await
+    }
+
+    fn may_omit_files(&self) -> bool {
+        matches!(self.selection, CommitSelection::Period { .. }) && !self.options.tables.is_empty()
+    }
+
+    /// Resolves a period without the changes of busy tables that are not selected, which could exceed
+    /// the limits of a `ChangeSet`. Also returns their counts from `counted`, by file number.
+    async fn select_changes(
+        &self,
+        session: &Session,
+        counted: ChangeSet,
+    ) -> Result<(ChangeSet, HashMap<u32, WriteCounts>)> {
+        let unselected = list_unselected_files(session, &self.options.tables).await?;
+        let (mut files, mut omitted_files) = (Vec::new(), HashMap::new());
+        for (file, counts) in counted.counts {
+            if unselected.contains(&file) && counts.commit_count >= BUSY_COMMIT_COUNT {
+                omitted_files.insert(file.file_number, counts);
+            } else {
+                files.push(file);
+            }
+        }
+        let relations = (!omitted_files.is_empty()).then_some(files);
+        Ok((self.resolve_changes(relations).await?, omitted_files))
+    }
+
     async fn run_engine(
         &self,
         commits: Vec<Commit>,
+        omitted_files: HashMap<u32, WriteCounts>,
         (database, target, head): (ServiceDatabase, Session, Lsn),
         output: &mut Output,
     ) -> Result<UndoResult> {
@@ -122,7 +168,10 @@ impl Undo {
             undo: self,
             databases: Mutex::default(),
         };
-        let steps = group_into_steps(commits)?;
+        let mut steps = group_into_steps(commits, !omitted_files.is_empty())?;
+        if let Some(step) = steps.first_mut() {
+            step.omitted_files = omitted_files;
+        }
         let plan = Plan::read(&snapshots, steps, head, self.options.clone(), output).await?;
         drop(snapshots);
         let mut result = plan.execute(&database, target, self.mode, output).await?;
@@ -236,16 +285,18 @@ fn build_setup(database: &str, statements: &str) -> ServiceSetup {
     }
 }
 
-fn group_into_steps(commits: Vec<Commit>) -> Result<Vec<Step>> {
+/// With `has_omitted_commits`, the commits between `commits` are named too.
+fn group_into_steps(commits: Vec<Commit>, has_omitted_commits: bool) -> Result<Vec<Step>> {
     let mut steps: Vec<Step> = Vec::new();
     for commit in commits {
         let mut step = steps
-            .pop_if(|step| step.after == commit.previous)
+            .pop_if(|step| has_omitted_commits || step.after == commit.previous)
             .unwrap_or(Step {
                 before: commit.before,
                 after: commit.after,
                 has_catalog_changes: false,
                 commits: Vec::new(),
+                omitted_files: HashMap::new(),
             });
         step.after = commit.after;
         step.has_catalog_changes |= commit.has_catalog_changes;

@@ -17,6 +17,7 @@ use crate::repair::Repair;
 use crate::{Output, Result, Session, names};
 use api::{ErrorCode, RowChangeKind, UndoMode, UndoResult};
 use rpc::changes::Commit;
+use rpc::history::WriteCounts;
 use sessions::SessionPool;
 use std::collections::{HashMap, HashSet};
 use step::StepReader;
@@ -45,6 +46,8 @@ pub struct Step {
     pub has_catalog_changes: bool,
     /// Those of the repaired database, in log order.
     pub commits: Vec<Commit>,
+    /// By file number: the operations on unselected tables that `commits` lack.
+    pub omitted_files: HashMap<u32, WriteCounts>,
 }
 
 /// The database at past positions of the log.
@@ -121,6 +124,26 @@ impl Plan {
             .execute(&now, Some(database), mode, SCRIPT_HEADER, output)
             .await
     }
+}
+
+/// Returns files whose changes an undo of the tables `names` does not need.
+pub async fn list_unselected_files(now: &Session, names: &[String]) -> Result<HashSet<RelationId>> {
+    let mut oids: Vec<u32> = Vec::new();
+    for name in names {
+        match names::resolve_name(now, name).await {
+            Ok(name) => oids.extend(now.query_values::<u32>(LIST_DESCENDANTS, &[&name]).await?),
+            // A table that was renamed since could be any.
+            Err(error) if error.code == ErrorCode::NotFound => return Ok(HashSet::new()),
+            Err(error) => return Err(error),
+        }
+    }
+    let query = "
+SELECT relfilenode::int8 AS file_number, d.oid::int8 AS database FROM pg_class c, pg_database d
+WHERE datname = current_database() AND relkind IN ('r', 't') AND c.oid >= 16384 AND relnamespace <> 'information_schema'::regnamespace
+  AND coalesce(pg_partition_root(c.oid), c.oid) NOT IN (SELECT coalesce(pg_partition_root(oid), oid) FROM unnest($1::oid[]) oid)";
+    Ok(HashSet::from_iter(
+        now.query_records(query, &[&oids]).await?,
+    ))
 }
 
 /// Returns the OIDs of the tables that each name has in the first pair of snapshots that knows it.

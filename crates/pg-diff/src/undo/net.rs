@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, HashMap};
 /// `old` is visible before the first commit, and `new` after the last.
 #[derive(Clone, Copy)]
 pub(super) struct NetChange {
-    /// Depends only on the commits. Both halves of a move to another partition have the same.
+    /// Depends only on what the commits did to its partition tree. Both halves of a move to another partition have the same.
     pub id: u64,
     pub old: Option<Position>,
     pub new: Option<Position>,
@@ -35,12 +35,17 @@ pub(super) fn list_net_changes(
         }
     }
     let mut files = BTreeMap::<u32, Vec<NetChange>>::new();
-    for (id, row) in (0..).zip(rows) {
+    let mut row_counts = HashMap::new();
+    for row in rows {
         let [(old_filenode, old), (new_filenode, new)] = [row.old, row.new].map(|version| {
             version
                 .map(|(file, position)| (file.file_number, position))
                 .unzip()
         });
+        let row_count = row_counts
+            .entry(old_filenode.or(new_filenode).and_then(&find_root))
+            .or_insert(0);
+        let id = std::mem::replace(row_count, *row_count + 1);
         let mut add_change = |filenode, old, new, other_filenode| {
             files.entry(filenode).or_default().push(NetChange {
                 id,

@@ -65,6 +65,8 @@ impl<S: Snapshots> VersionReader<'_, S> {
             Some((time, _)) => self.list_later_changes(table_oid, time, &head_pool).await?,
             None => Default::default(),
         };
+        let added: HashSet<_> = step_changes.iter().map(|change| change.new).collect();
+        later_changes.retain(|change| !added.contains(&change.old));
         // A moved row is not followed. Without `REFILL_BIT`, its absence is a conflict.
         let is_move = |change: &mut NetChange| change.new.is_some_and(|new| new >= OTHER_PARTITION);
         let moves = later_changes.extract_if(.., is_move);

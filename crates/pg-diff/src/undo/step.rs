@@ -13,12 +13,15 @@ use crate::repair::ledger::LEDGER;
 use crate::repair::report::add_counts;
 use crate::{Output, Result};
 use api::{ErrorCode, UndoTable};
+use rpc::history::WriteCounts;
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use types::{Lsn, Timestamp};
 
-/// The IDs of a scan's changes are its number within the step, shifted by this, plus the row's.
-const SCAN_SHIFT: u32 = 32;
+/// Each table has this many ranges of change IDs: one for a scan before the step, one for a scan after
+/// it, and one for the logged changes of the partition tree that it is the first table of.
+const ID_RANGE_COUNT: u64 = 3;
+const ID_RANGE_SHIFT: u32 = 32;
 
 /// The logged tables that users have created, and the catalogs with the OIDs $1.
 const LIST_TABLES: &str = "
@@ -153,8 +156,18 @@ impl StepReader<'_> {
         let files = tokio::task::spawn_blocking(list_changes).await;
         let mut files = files.map_err(|error| ErrorCode::Internal.with_message(error))?;
         let mut object_oids = BTreeSet::new();
+        let mut tree_numbers = HashMap::new();
         for (table_number, (oid, versions)) in (1..).zip(&all_versions) {
             let table = versions.get_first();
+            let tree_number = *tree_numbers.entry(table.root_oid).or_insert(table_number);
+            let id_bases =
+                [(table_number, 0), (table_number, 1), (tree_number, 2)].map(|(number, range)| {
+                    step_index << STEP_SHIFT | (ID_RANGE_COUNT * number + range) << ID_RANGE_SHIFT
+                });
+            if let Some(counts) = step.omitted_files.get(&table.filenode) {
+                self.leave_out_operations(table, counts)?;
+                continue;
+            }
             let mut changes = files.remove(&table.filenode).unwrap_or_default();
             let is_refilled = refilled_tables.contains(oid);
             if changes.is_empty() && !versions.has_other_file() && !is_refilled
@@ -204,7 +217,7 @@ impl StepReader<'_> {
                         .await?;
                 }
                 if is_selected || !changes.is_empty() {
-                    self.read_table(versions, &changes, is_refilled, step_index, table_number)
+                    self.read_table(versions, &changes, is_refilled, step_index, id_bases)
                         .await?;
                 }
             }
@@ -239,6 +252,24 @@ impl StepReader<'_> {
         if !reversal.descriptions.is_empty() {
             self.repair.schema_reversals.push(reversal);
         }
+    }
+
+    fn leave_out_operations(&mut self, table: &Table, counts: &WriteCounts) -> Result<()> {
+        if self.is_selected(table.oid) {
+            let message = format!(
+                "another table now has the name of {}; select it by its current name",
+                table.name
+            );
+            return Err(ErrorCode::InvalidValue.with_message(message));
+        }
+        let counts = UndoTable {
+            table: table.root_name.clone(),
+            inserted: counts.deleted_row_count,
+            updated: counts.updated_row_count,
+            deleted: counts.inserted_row_count,
+        };
+        add_counts(&mut self.repair.initial_result.left_out, counts);
+        Ok(())
     }
 
     /// Counts the changes of a table that is not selected, and keeps only the moves from or to a
@@ -300,7 +331,7 @@ impl StepReader<'_> {
         net_changes: &[NetChange],
         is_refilled: bool,
         step_index: u64,
-        table_number: u64,
+        id_bases: [u64; 3],
     ) -> Result<()> {
         let table = versions.get_first();
         let (old_columns, new_columns) =
@@ -322,27 +353,22 @@ impl StepReader<'_> {
             old: describe_source(0, &old_columns),
             new: describe_source(1, &new_columns),
         };
-        let id_base = step_index << STEP_SHIFT;
-        let get_scan_id_base =
-            |side: usize| id_base + ((2 * table_number + side as u64) << SCAN_SHIFT);
         let mut changes = Changes::default();
         if versions.has_other_file() {
             for side in [0, 1] {
                 if versions.tables[side].is_some() {
-                    changes.append_changes(
-                        reader.read_table(side == 0, get_scan_id_base(side)).await?,
-                    );
+                    changes.append_changes(reader.read_table(side == 0, id_bases[side]).await?);
                 }
             }
         } else {
-            changes = reader.read_changes(net_changes, id_base).await?;
+            changes = reader.read_changes(net_changes, id_bases[2]).await?;
             if is_refilled {
                 // A later step's own changes are joined to these by the key.
                 let is_last_step = step_index + 1 == self.step_count as u64;
                 let later = is_last_step.then_some((self.last_commit_time, self.head));
                 changes.append_changes(
                     reader
-                        .read_dropped_values(table.oid, net_changes, later, get_scan_id_base(0))
+                        .read_dropped_values(table.oid, net_changes, later, id_bases[0])
                         .await?,
                 );
             }

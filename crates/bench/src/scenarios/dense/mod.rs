@@ -33,6 +33,9 @@ pub(crate) struct Options {
     /// The source's transactions per second in the phase cold-reads, where its page node is empty too
     #[arg(long, value_name = "TPS", default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
     cold_rate: u32,
+    /// How long the mistake's transaction stays open in the phase long-undo
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    open_duration: Duration,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -43,7 +46,7 @@ enum Phase {
     WarmReads,
     /// The undo of a delete of 10,000 scattered rows
     Undo,
-    /// The same, if the delete's transaction stays open for 60 s
+    /// The same, if the delete's transaction stays open
     LongUndo,
     /// The undo of a delete and of an update of a million rows
     BulkUndo,

@@ -11,9 +11,6 @@ use crate::report::Figures;
 use crate::scenarios::main_job::get_latency;
 
 const BULK_ROW_COUNT: i64 = 1_000_000;
-const OPEN_DURATION: Duration = Duration::from_secs(60);
-/// The time between a mistake and its undo, in which the usual commit latency is measured.
-const BASELINE_DURATION: Duration = Duration::from_secs(5);
 
 struct Mistake {
     name: &'static str,
@@ -52,7 +49,7 @@ impl Tenant<'_> {
 
     pub(super) async fn measure_long_transaction_undo(&self) -> anyhow::Result<Figures> {
         self.measure_undo(Mistake {
-            open_duration: OPEN_DURATION,
+            open_duration: self.options.open_duration,
             ..self.choose_scattered_delete("long_transaction")
         })
         .await
@@ -134,7 +131,9 @@ impl Tenant<'_> {
                 .start_load(&self.source.url, self.get_cold_load_options())
                 .await?;
         }
-        tokio::time::sleep(BASELINE_DURATION).await;
+        // The usual commit latency is measured in this time.
+        let baseline_duration = self.options.main_job.ledger.warm_up / 4;
+        tokio::time::sleep(baseline_duration).await;
         let start = Timestamp::now();
         bunting
             .run_command(&["undo", tenant, "--commit", lsn, "--apply"])
@@ -153,7 +152,7 @@ impl Tenant<'_> {
             expected.0 as f64 / seconds,
         );
         for (label, start, end) in [
-            ("before", start - BASELINE_DURATION, start),
+            ("before", start - baseline_duration, start),
             ("during", start, end),
         ] {
             let latencies = self

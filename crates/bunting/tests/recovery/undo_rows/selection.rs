@@ -122,3 +122,16 @@ async fn restores_a_row_without_a_key_once() {
     );
     assert_eq!(read_notes().await, "a b");
 }
+
+#[tokio::test]
+async fn only_counts_the_changes_of_a_busy_table_that_is_not_selected() {
+    check_cases(&[Case {
+        name: "busy",
+        setup: "CREATE TABLE t AS SELECT generate_series(1, 5) AS id; CREATE TABLE busy (id int)",
+        mistake: "DO $$BEGIN FOR n IN 1..1000 LOOP INSERT INTO busy VALUES (n); DELETE FROM t WHERE id * 300 = n; COMMIT; END LOOP; END$$",
+        arguments: &["--table", "t"],
+        query: "TABLE t",
+        expected_result: "t+3~0-0 left_out:busy+0~0-1000",
+        ..Case::default()
+    }]).await;
+}
