@@ -83,7 +83,15 @@ async fn promotion_advances_every_kind_of_shared_sequence() {
     let main = cluster.create_tenant("shop").await;
     for name in ["second", "closed"] {
         run_sql(&main, &format!("CREATE DATABASE {name}")).await;
-        run_sql(&select_database(&main, name), "CREATE SEQUENCE ids").await;
+        // `ids` follows several batches of other sequences.
+        let sql: String = (0..150)
+            .map(|index| format!("CREATE SEQUENCE other_{index};"))
+            .collect();
+        run_sql(
+            &select_database(&main, name),
+            &(sql + "CREATE SEQUENCE ids"),
+        )
+        .await;
     }
     for (index, case) in CASES.iter().enumerate() {
         run_sql(&main, &expand_case(index, case.0)).await;
@@ -104,7 +112,11 @@ async fn promotion_advances_every_kind_of_shared_sequence() {
         run_sql(&copy, &expand_case(index, case.2)).await;
     }
     for name in ["second", "closed"] {
-        run_sql(&select_database(&main, name), "SELECT setval('ids', 100)").await;
+        run_sql(
+            &select_database(&main, name),
+            "SELECT setval(seqrelid, 100) FROM pg_sequence",
+        )
+        .await;
     }
     run_sql(&main, "ALTER DATABASE second RENAME TO renamed").await;
     run_sql(&main, "ALTER DATABASE closed CONNECTION LIMIT 0").await;

@@ -61,7 +61,7 @@ impl Base<'_> {
             && let Some(server) = &self.server
             && let Some(database) = server.databases.iter().find(|it| it.oid == database_oid)
         {
-            let sequences = server.read_sequences(database).await?;
+            let (sequences, _) = server.read_sequences(database).await?;
             let states = sequences.iter().map(|it| (it.oid, it.state));
             self.states.insert(database_oid, states.collect());
         }
@@ -113,10 +113,9 @@ impl Controller {
                 if !is_match {
                     continue;
                 }
-                let others = source.read_sequences(other).await?;
+                let (others, _) = source.read_sequences(other).await?;
                 if !others.is_empty() {
-                    let session = target.open_session(database).await?;
-                    let sequences = server::read_sequences(&session).await?;
+                    let (sequences, session) = target.read_sequences(database).await?;
                     let changes = plan_changes(sequences, &others, &mut base, shared_oid).await?;
                     server::write_states(&session, &changes).await?;
                 }

@@ -3,12 +3,16 @@
 use super::sequence::{Sequence, State};
 use crate::{error::Result, service_sessions::ServiceDatabase};
 use catalog::Refusal;
+use futures::{StreamExt, TryStreamExt};
 use pg_diff::Session;
 use postgres_protocol::escape::escape_identifier;
 use serde::Deserialize;
 
 /// Bounds the locks of one transaction.
-const SEQUENCES_PER_BATCH: usize = 100;
+const SEQUENCES_PER_WRITE: usize = 100;
+/// A sequence's page can cost one object-store request, and a session reads them in series.
+const SEQUENCES_PER_READ: usize = 25;
+const CONCURRENT_READS_MAX: usize = 32;
 
 /// No tenant role can create a sequence in the superuser's databases. A limit of -2 marks a database
 /// whose drop was interrupted.
@@ -62,29 +66,44 @@ impl Server {
             after_login += &format!("REVOKE CONNECT ON DATABASE {name} FROM CURRENT_ROLE");
         }
         self.session.run_statements(&before_login).await?;
-        let session = self.service.open_session_in(&database.name).await;
+        let session = self.log_in(database).await;
         self.session.run_statements(&after_login).await?;
-        let session = session?;
+        session
+    }
+
+    async fn log_in(&self, database: &Database) -> Result<Session> {
+        let session = self.service.open_session_in(&database.name).await?;
         let settings = "SET search_path = pg_catalog; SET lock_timeout = '10s'; SET jit = off";
         session.run_statements(settings).await?;
         Ok(session)
     }
 
-    pub async fn read_sequences(&self, database: &Database) -> Result<Vec<Sequence>> {
-        read_sequences(&self.open_session(database).await?).await
-    }
-}
-
-pub async fn read_sequences(session: &Session) -> Result<Vec<Sequence>> {
-    let query = include_str!("sequences.sql");
-    let mut sequences: Vec<Sequence> = session.query_records(query, &[]).await?;
-    for batch in sequences.chunks_mut(SEQUENCES_PER_BATCH) {
-        let states = read_states(session, batch).await?;
-        for (sequence, state) in batch.iter_mut().zip(states) {
-            sequence.state = state;
+    /// Also returns a session that was open throughout, and so ends if the compute has restarted since.
+    pub async fn read_sequences(&self, database: &Database) -> Result<(Vec<Sequence>, Session)> {
+        let session = self.open_session(database).await?;
+        let query = include_str!("sequences.sql");
+        let mut sequences: Vec<Sequence> = session.query_records(query, &[]).await?;
+        let mut reads = Vec::new();
+        for (index, batch) in sequences.chunks_mut(SEQUENCES_PER_READ).enumerate() {
+            let session = &session;
+            reads.push(async move {
+                // Beyond the database's connection limit, batches share the first session.
+                let own_session = if index > 0 {
+                    self.log_in(database).await.ok()
+                } else {
+                    None
+                };
+                let states = read_states(own_session.as_ref().unwrap_or(session), batch).await?;
+                for (sequence, state) in batch.iter_mut().zip(states) {
+                    sequence.state = state;
+                }
+                Result::Ok(())
+            });
         }
+        let results = futures::stream::iter(reads).buffer_unordered(CONCURRENT_READS_MAX);
+        results.try_collect::<()>().await?;
+        Ok((sequences, session))
     }
-    Ok(sequences)
 }
 
 async fn read_states(session: &Session, sequences: &[Sequence]) -> Result<Vec<State>> {
@@ -96,12 +115,12 @@ async fn read_states(session: &Session, sequences: &[Sequence]) -> Result<Vec<St
     Ok(session.query_records(&query, &[]).await?)
 }
 
-/// Gives each sequence its new state, and returns once every state that `session` has read is durable.
+/// Gives each sequence its new state, and returns once every state that was read is durable.
 ///
 /// Invariant: a sequence changes only while it has the state that was read, under a lock that
 /// excludes `nextval`. A controller that resumes after another has finished therefore moves none back.
 pub async fn write_states(session: &Session, changes: &[(Sequence, State)]) -> Result<()> {
-    for batch in changes.chunks(SEQUENCES_PER_BATCH) {
+    for batch in changes.chunks(SEQUENCES_PER_WRITE) {
         let sequences: Vec<_> = batch.iter().map(|(sequence, _)| sequence.clone()).collect();
         let mut script = "BEGIN;".to_owned();
         for Sequence { name, owner, .. } in &sequences {

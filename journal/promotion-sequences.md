@@ -1,0 +1,39 @@
+# Sequences in a promotion
+
+## Problem
+
+A copy was promoted after `main` had inserted 100 more orders. It issued the same keys again, and
+merging the previous branch overwrote new rows.
+
+## Options
+
+Only the last was built.
+
+| Option | Objection |
+|---|---|
+| Advance before the names are exchanged | The replaced branch issues values until it is fenced |
+| The compute host does it as the superuser | `is_called = false` is readable only by name, and a tenant can put a view under that name between two statements |
+| Read the replaced branch from a snapshot compute | It lacks unlogged sequences, and is up to 32 values ahead, which matters in a short cycle. Kept for a deleted branch and a lost log |
+| Match by OID | Both branches continue from the same logged OID. The test gets equal OIDs for two unrelated sequences at its first try |
+| A flag in the catalog withholds the route; a controller uses service sessions | Chosen. Any controller can repeat the work, and no host or proxy changes |
+
+An equal OID counts only if a snapshot at the divergence has it. The same snapshot tells which branch
+has gone further around a cycle, which two values alone cannot. It starts only for those two cases.
+
+A controller can resume after another has finished and clients have drawn values. Each write therefore
+compares the state under a lock. `LOCK` does not take a sequence; `ALTER SEQUENCE ... OWNER TO` its owner does.
+
+## Cost
+
+Time from the start of `bunting branch promote` to the first `nextval`, with both computes running and every
+sequence changed. Development build, default object-store profile, a shared 32-core machine with a load
+average above 30, three alternating runs each.
+
+| Sequences | `--skip-sequences` | One session | Up to 32 sessions |
+|---|---|---|---|
+| 1 | 0.31–0.46 s | 0.57–0.72 s | 0.72–0.75 s |
+| 2,000 | 0.47–0.64 s | 42.3–42.6 s | 2.7–3.2 s |
+
+I had expected the reads to be local. A saved state holds only 512 pages inline, and 1,488 object-store
+reads in series explain the 42 s. Prefetching a saved state's sequence pages would remove most of the
+rest, and help every wake of such a tenant. It was not tried.
