@@ -225,6 +225,7 @@ async fn no_role_gains_access_to_rows() {
         "CREATE ROLE web; CREATE ROLE author; CREATE ROLE gateway NOINHERIT IN ROLE author;
          CREATE ROLE contractors; CREATE ROLE team IN ROLE contractors; CREATE ROLE intern IN ROLE team;
          CREATE ROLE owner; CREATE ROLE customer IN ROLE owner;
+         REVOKE CONNECT ON DATABASE source FROM PUBLIC; GRANT CONNECT ON DATABASE source TO reader, author;
          CREATE TABLE salaries AS SELECT generate_series(1, 10) id; ALTER TABLE salaries ENABLE ROW LEVEL SECURITY;
          CREATE POLICY visible ON salaries USING (id < 6); GRANT SELECT ON salaries TO author, intern;
          CREATE POLICY limited ON salaries AS RESTRICTIVE TO contractors USING (id < 3);
@@ -258,6 +259,9 @@ async fn no_role_gains_access_to_rows() {
     for query in [
         "SELECT has_table_privilege('gateway', 'salaries', 'SELECT')",
         "SELECT has_table_privilege('customer', 'salaries', 'SELECT')",
+        "SELECT has_database_privilege('web', current_database(), 'CONNECT')",
+        "SELECT has_database_privilege('author', current_database(), 'CONNECT')",
+        "SELECT has_database_privilege('web', current_database(), 'TEMPORARY')",
         "SELECT pg_has_role('intern', 'contractors', 'USAGE')",
         "SELECT has_schema_privilege('web', 'public', 'USAGE')",
     ] {

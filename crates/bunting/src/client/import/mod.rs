@@ -34,6 +34,12 @@ FROM json_each(:'roles') roles, json_array_elements_text(roles.value) parent_nam
 WHERE parent.rolname = parent_name AND member.rolname = roles.key AND NOT (parent.rolsuper OR member.rolsuper)
   AND parent.rolname <> current_user \\gexec";
 
+/// Only the listed privilege names reach the statement, because the source supplies `privileges`.
+const COPY_DATABASE_PRIVILEGES: &str = "
+SELECT format('REVOKE ALL ON DATABASE %I FROM PUBLIC', current_database()) \\gexec
+SELECT format('GRANT %s ON DATABASE %I TO %s', item ->> 1, current_database(), coalesce(quote_ident(item ->> 0), 'PUBLIC'))
+FROM jsonb_array_elements(:'privileges') item WHERE item ->> 1 IN ('CONNECT', 'TEMPORARY', 'CREATE') \\gexec";
+
 /// Compares names without quotes, because the keywords that need them differ between versions.
 const REVOKE_FROM_PUBLIC: &str = "
 SET search_path = pg_catalog;
@@ -161,6 +167,13 @@ async fn copy_database(
             "these roles were created without LOGIN or a password: {roles}"
         ));
     }
+    let privileges = serde_json::to_string(&source.database_privileges)?;
+    run_psql(
+        target_url,
+        COPY_DATABASE_PRIVILEGES,
+        &[("privileges", &privileges)],
+    )
+    .await?;
     let (archive, mut omissions) =
         copy_objects(source_url, source, target_url, skip_unsupported, progress).await?;
     progress.start_step("Analyzing tables");

@@ -27,6 +27,8 @@ pub struct Source {
     pub estimated_row_count: u64,
     /// Each role to create, with those among them that it is a member of.
     pub roles: BTreeMap<String, Vec<String>>,
+    /// A role, or `None` for `PUBLIC`, with one of its privileges on the database.
+    pub database_privileges: Vec<(Option<String>, String)>,
     pub noinherit_roles: Vec<String>,
     owner_members: Vec<String>,
     /// The names of the functions in `unproven_object_ids`, by OID.

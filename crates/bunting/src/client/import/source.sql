@@ -74,6 +74,12 @@ SELECT convert_from(convert(convert_to(json_build_object(
     WHERE oid >= 16384 AND (oid IN (TABLE unproven_objects) OR NOT has_function_privilege('public', oid, 'EXECUTE'))
     UNION ALL
     SELECT 'public' FROM pg_namespace WHERE nspname = 'public' AND NOT has_schema_privilege('public', oid, 'USAGE')),
+  -- Each privilege on the database that a copied role has, or PUBLIC, whose name is null.
+  'database_privileges', ARRAY(
+    SELECT json_build_array(rolname, privilege)
+    FROM (SELECT rolname FROM copied_roles UNION ALL SELECT NULL) roles, unnest(ARRAY['CONNECT', 'TEMPORARY', 'CREATE']) privilege
+    WHERE has_database_privilege(coalesce(rolname, 'public'), current_database(), privilege)
+      AND (rolname IS NULL OR NOT has_database_privilege('public', current_database(), privilege))),
   'noinherit_roles', ARRAY(SELECT rolname FROM copied_roles JOIN pg_roles USING (rolname) WHERE NOT rolinherit),
   'owner_members', ARRAY(
     SELECT rolname FROM copied_roles JOIN pg_auth_members ON member = id WHERE pg_get_userbyid(roleid) = 'owner' ORDER BY 1),
