@@ -178,6 +178,7 @@ impl Controller {
             Ok(())
         });
         update.await?;
+        tracing::info!(tenant = name, id = %tenant.id, "deleted a tenant");
         Ok(())
     }
 
