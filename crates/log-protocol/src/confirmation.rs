@@ -5,10 +5,13 @@
 
 use crate::Rank;
 use serde::{Deserialize, Serialize};
+use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 use types::{Incarnation, LogConfiguration};
 
 /// Changes whenever a member's replies stop being valid together with other members' earlier ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize_tuple, Deserialize_tuple,
+)]
 pub struct Epoch {
     pub incarnation: Incarnation,
     /// Counts the inquiries and the confirmation within `incarnation`.

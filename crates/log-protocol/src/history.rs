@@ -1,10 +1,11 @@
 //! Positions in a log, and the term that wrote each range of it.
 
 use serde::{Deserialize, Serialize};
+use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 use types::{Frame, LogPoint, Lsn, Term, Timestamp};
 
 /// A frame boundary. Two logs that contain the same position are identical up to it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize_tuple, Deserialize_tuple)]
 pub struct LogPosition {
     pub lsn: Lsn,
     /// The term of the frame that ends here; zero at the log's start.

@@ -1,4 +1,6 @@
 //! Messages to and from an acceptor. Each request has one reply.
+//!
+//! Names are part of the encoding, so those in every append and acknowledgement have one letter.
 
 use crate::{Epoch, LogPosition, TermHistory};
 use serde::{Deserialize, Serialize};
@@ -12,15 +14,21 @@ pub type Rank = (Term, Lsn);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Request {
+    #[serde(rename = "k")]
     pub key: BranchKey,
     /// The disk identity of the member that is addressed.
+    #[serde(rename = "d")]
     pub disk: DiskId,
     /// The generation of the sender's configuration.
+    #[serde(rename = "g")]
     pub generation: u32,
     /// The reply repeats it.
+    #[serde(rename = "r")]
     pub round: u32,
     /// Creates the log or installs a newer configuration. Omitted on the commit path.
+    #[serde(rename = "s")]
     pub spec: Option<Box<LogSpec>>,
+    #[serde(rename = "c")]
     pub command: Command,
 }
 
@@ -47,10 +55,15 @@ pub enum Command {
     /// Adopts the history of an elected writer, and truncates the log where it differs.
     Synchronize { history: TermHistory },
     /// Appends consecutive frames, if any, and advances the two positions.
+    #[serde(rename = "A")]
     Append {
+        #[serde(rename = "t")]
         term: Term,
+        #[serde(rename = "f")]
         frames: Vec<Frame>,
+        #[serde(rename = "c")]
         commit: LogPosition,
+        #[serde(rename = "a")]
         archived: LogPosition,
     },
     /// `requested_at` is the writer's monotonic time, which the reply repeats.
@@ -75,11 +88,16 @@ pub enum Command {
     reason = "nearly every reply is the large one"
 )]
 pub enum Reply {
+    #[serde(rename = "A")]
     Answered {
+        #[serde(rename = "r")]
         round: u32,
+        #[serde(rename = "s")]
         status: Status,
         /// The acceptor's configuration, if its generation exceeds the request's.
+        #[serde(rename = "c")]
         configuration: Option<Box<LogConfiguration>>,
+        #[serde(rename = "a")]
         answer: Answer,
     },
     /// The node's disk is not the addressed one, so the node is not that member.
@@ -92,21 +110,32 @@ pub enum Reply {
 /// An acceptor's state after a request. Its term and its log, up to `end`, are durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Status {
+    #[serde(rename = "g")]
     pub generation: u32,
+    #[serde(rename = "p")]
     pub epoch: Epoch,
     /// False if the acceptor may have forgotten a vote or a frame.
+    #[serde(rename = "f")]
     pub is_confirmed: bool,
     /// The acceptor accepts no frames from a lower term.
+    #[serde(rename = "t")]
     pub term: Term,
     /// Whether the log is a prefix of the log of `term`'s writer.
+    #[serde(rename = "s")]
     pub is_synchronized: bool,
+    #[serde(rename = "l")]
     pub last_log_term: Term,
+    #[serde(rename = "e")]
     pub end: LogPosition,
+    #[serde(rename = "c")]
     pub commit: LogPosition,
+    #[serde(rename = "a")]
     pub archived: LogPosition,
     /// How long a writer with a lower term may still hold this acceptor's lease.
+    #[serde(default, skip_serializing_if = "Duration::is_zero")]
     pub prior_term_lease: Duration,
     /// How long a lease granted under a lower generation may still last.
+    #[serde(default, skip_serializing_if = "Duration::is_zero")]
     pub prior_configuration_lease: Duration,
 }
 
@@ -119,6 +148,7 @@ impl Status {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Answer {
+    #[serde(rename = "A")]
     Accepted,
     /// Answers `Query`.
     History(TermHistory),

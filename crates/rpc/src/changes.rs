@@ -2,6 +2,7 @@
 
 use crate::history::WriteCounts;
 use serde::{Deserialize, Serialize};
+use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use types::{BranchSpec, Lsn, RelationId, ShardId, Timestamp};
@@ -96,14 +97,16 @@ pub enum Operation {
 }
 
 /// The `ctid` of a row version.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize_tuple, Deserialize_tuple,
+)]
 pub struct Position {
     pub block: u32,
     pub item: u16,
 }
 
 /// One operation on each of `row_count` consecutive items of a block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize_tuple, Deserialize_tuple)]
 pub struct Change {
     pub relation: RelationId,
     pub operation: Operation,

@@ -1,12 +1,11 @@
 //! The calling side: a small pool of multiplexed connections to each address.
 
 use crate::{
-    Credentials, Error, ErrorKind, Request, Result, Stream,
+    Credentials, Error, ErrorKind, Request, Result, Stream, encoding,
     handshake::{self, ConnectionKind},
     ingress::get_socket,
-    wire,
+    wire::{self, IncomingMessage, OutgoingMessage},
 };
-use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
     collections::HashMap,
@@ -41,13 +40,13 @@ struct ClientState {
 
 /// Dropping it closes `queue`, which ends the connection's task.
 struct Connection {
-    queue: mpsc::Sender<Vec<u8>>,
+    queue: mpsc::Sender<OutgoingMessage>,
     calls: Arc<Mutex<Calls>>,
 }
 
 #[derive(Default)]
 struct Calls {
-    pending: HashMap<u64, oneshot::Sender<Bytes>>,
+    pending: HashMap<u64, oneshot::Sender<IncomingMessage>>,
     response_count: u64,
     /// Why the connection ended. Once set, `pending` stays empty.
     failure: Option<String>,
@@ -106,13 +105,16 @@ impl Client {
         timeout: Duration,
     ) -> Result<R::Response> {
         let call_id = self.inner.next_call_id.fetch_add(1, Ordering::Relaxed);
-        let message = wire::encode_message(call_id, &(R::METHOD, request))?;
-        let body = self
+        let message = OutgoingMessage::new(call_id, R::METHOD, encoding::encode_value(request)?)?;
+        let response = self
             .get_connection(address)
             .exchange_messages(call_id, message, timeout)
             .await
             .map_err(|reason| build_unavailable_error(R::METHOD, address, &reason))?;
-        wire::decode_value::<Result<R::Response>>(&body)?.0
+        if response.label == wire::ERROR_LABEL {
+            return Err(encoding::decode_value(&response.body)?);
+        }
+        R::decode_response(response.body)
     }
 
     /// Opens a connection of its own, on the current runtime, to the node's stream handler.
@@ -171,9 +173,9 @@ impl Connection {
     async fn exchange_messages(
         &self,
         call_id: u64,
-        message: Vec<u8>,
+        message: OutgoingMessage,
         timeout: Duration,
-    ) -> std::result::Result<Bytes, String> {
+    ) -> std::result::Result<IncomingMessage, String> {
         let (sender, receiver) = oneshot::channel();
         let response_count = {
             let mut calls = self.calls.lock();
@@ -206,7 +208,7 @@ async fn run_connection(
     address: &str,
     credentials: &Credentials,
     window_bytes: Option<usize>,
-    queue: mpsc::Receiver<Vec<u8>>,
+    queue: mpsc::Receiver<OutgoingMessage>,
     calls: &Mutex<Calls>,
 ) -> io::Result<()> {
     let stream = handshake::connect_stream(address, ConnectionKind::Calls, credentials).await?;
@@ -218,12 +220,12 @@ async fn run_connection(
     let mut input = BufReader::with_capacity(wire::BUFFER_BYTES, input);
     let read_responses = async {
         loop {
-            let (call_id, body) = wire::read_message(&mut input).await?;
+            let response = wire::read_message(&mut input).await?;
             let mut calls = calls.lock();
             calls.response_count += 1;
-            if let Some(sender) = calls.pending.remove(&call_id) {
+            if let Some(sender) = calls.pending.remove(&response.call_id) {
                 // The caller may have been dropped since.
-                let _ = sender.send(body);
+                let _ = sender.send(response);
             }
         }
     };

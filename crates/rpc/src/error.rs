@@ -20,6 +20,8 @@ pub enum ErrorKind {
     InvalidRequest,
     /// Stored data is damaged or undecodable. Retrying does not help.
     Corrupt,
+    /// Also stands for a kind that only a later version knows.
+    #[serde(other)]
     Internal,
 }
 

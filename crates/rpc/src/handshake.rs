@@ -14,8 +14,11 @@ use tokio_util::either::Either;
 /// TLS buffers its output, so call `flush` after writing.
 pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
-/// The magic number and the protocol version.
-const PROTOCOL: [u8; 6] = *b"BNTRP1";
+const MAGIC: [u8; 5] = *b"BNTRP";
+/// Covers the handshake and the framing. Messages change without it.
+const PROTOCOL_VERSION: u8 = b'2';
+const RELEASE_0_1_PROTOCOL_VERSION: u8 = b'1';
+const UPGRADE_ADVICE: &str = "0.1.0 cannot share a cluster with a later version: stop every node, and start all with the new binary";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The kernel closes a connection whose peer acknowledges nothing for this long.
 const PEER_TIMEOUT: Duration = Duration::from_secs(15);
@@ -42,11 +45,18 @@ impl IncomingStream {
         configure_socket(&socket)?;
         let mut preamble = [0; 8];
         timeout(HANDSHAKE_TIMEOUT, socket.read_exact(&mut preamble)).await??;
-        let (kind, uses_tls) = match preamble.strip_prefix(&PROTOCOL) {
-            Some([0, tls @ (0 | 1)]) => (ConnectionKind::Calls, *tls == 1),
-            Some([1, tls @ (0 | 1)]) => (ConnectionKind::Stream, *tls == 1),
-            _ => return Err(io::Error::other("unknown protocol or protocol version")),
+        let Some(
+            &[
+                version @ (PROTOCOL_VERSION | RELEASE_0_1_PROTOCOL_VERSION),
+                kind @ (0 | 1),
+                tls @ (0 | 1),
+            ],
+        ) = preamble.strip_prefix(&MAGIC)
+        else {
+            return Err(io::Error::other("unknown protocol or protocol version"));
         };
+        let kind = [ConnectionKind::Calls, ConnectionKind::Stream][usize::from(kind)];
+        let uses_tls = tls == 1;
         if !uses_tls && !is_loopback(&socket)? {
             return Err(io::Error::other("TLS is required outside loopback"));
         }
@@ -55,7 +65,30 @@ impl IncomingStream {
             uses_tls,
             credentials,
         };
+        if version == RELEASE_0_1_PROTOCOL_VERSION {
+            timeout(HANDSHAKE_TIMEOUT, incoming.refuse_release_0_1()).await??;
+            return Err(io::Error::other(UPGRADE_ADVICE));
+        }
         Ok((kind, incoming))
+    }
+
+    /// Answers the first request with `Unavailable` in the encoding of 0.1.0, which reports it.
+    /// The reply is shorter than a log stream's header would announce, so no log client decodes it.
+    async fn refuse_release_0_1(self) -> io::Result<()> {
+        let peer = self.socket.peer_addr()?;
+        let mut stream = self.authenticate_peer().await?;
+        tracing::warn!(%peer, "refused a node that runs 0.1.0. {UPGRADE_ADVICE}");
+        let mut header = [0; 12];
+        stream.read_exact(&mut header).await?;
+        let (error_variant, unavailable_variant) = (1u8, 0u8);
+        let body = postcard::to_stdvec(&(error_variant, unavailable_variant, UPGRADE_ADVICE))
+            .map_err(io::Error::other)?;
+        header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
+        stream.write_all(&[&header[..], &body].concat()).await?;
+        stream.shutdown().await?;
+        // Closing with unread input would reset the connection, which can discard the reply.
+        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await?;
+        Ok(())
     }
 
     /// Lets the handler change the TLS configuration of this one connection.
@@ -86,11 +119,37 @@ pub(crate) async fn connect_stream(
     kind: ConnectionKind,
     credentials: &Credentials,
 ) -> io::Result<Stream> {
+    let connect = |version| connect_with_version(address, version, kind, credentials);
+    let result = connect(PROTOCOL_VERSION).await;
+    // 0.1.0 closes the connection without a reason.
+    if let Err(error) = &result
+        && matches!(
+            error.kind(),
+            io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset
+        )
+        && connect(RELEASE_0_1_PROTOCOL_VERSION).await.is_ok()
+    {
+        let message = format!("the node at {address} runs 0.1.0. {UPGRADE_ADVICE}");
+        // A current node completes that handshake too, and may have started since.
+        return connect(PROTOCOL_VERSION).await.map_err(|_| {
+            tracing::warn!("{message}");
+            io::Error::other(message)
+        });
+    }
+    result
+}
+
+async fn connect_with_version(
+    address: &str,
+    version: u8,
+    kind: ConnectionKind,
+    credentials: &Credentials,
+) -> io::Result<Stream> {
     let handshake = async {
         let mut socket = TcpStream::connect(address).await?;
         configure_socket(&socket)?;
         let uses_tls = credentials.encrypts_loopback || !is_loopback(&socket)?;
-        let preamble = [&PROTOCOL[..], &[kind as u8, uses_tls.into()]].concat();
+        let preamble = [&MAGIC[..], &[version, kind as u8, uses_tls.into()]].concat();
         socket.write_all(&preamble).await?;
         let mut stream = match uses_tls {
             true => {

@@ -5,7 +5,7 @@
 //! [`start_relay`] and relays the client's bytes, in which case the host passes the stream to the
 //! postmaster. The compute does not suspend while the host holds the stream.
 
-use crate::{ErrorKind, Result, Stream, wire};
+use crate::{ErrorKind, Result, Stream, encoding, wire};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{io, net::SocketAddr, path::PathBuf};
@@ -105,9 +105,9 @@ fn allow_backpressure(stream: &Stream) -> io::Result<()> {
 }
 
 pub async fn write_value(stream: &mut Stream, value: &impl Serialize) -> Result<()> {
-    let message = wire::encode_message(0, value)?;
+    let message = wire::OutgoingMessage::new(0, "", encoding::encode_value(value)?)?;
     let write = async {
-        stream.write_all(&message).await?;
+        message.write_to(stream).await?;
         stream.flush().await
     };
     write
@@ -118,6 +118,6 @@ pub async fn write_value(stream: &mut Stream, value: &impl Serialize) -> Result<
 /// Reads no byte past the value.
 pub async fn read_value<T: DeserializeOwned>(stream: &mut Stream) -> Result<T> {
     let message = wire::read_message(stream).await;
-    let (_, body) = message.map_err(|error| ErrorKind::Unavailable.with_message(error))?;
-    Ok(wire::decode_value(&body)?.0)
+    let message = message.map_err(|error| ErrorKind::Unavailable.with_message(error))?;
+    encoding::decode_value(&message.body)
 }

@@ -8,6 +8,7 @@ mod client;
 pub mod compute;
 pub mod controller;
 mod credentials;
+pub mod encoding;
 mod error;
 mod handshake;
 pub mod history;

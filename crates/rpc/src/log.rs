@@ -1,5 +1,6 @@
 //! Requests that a log node serves to writers and controllers, and the encoding of its streams.
 
+use crate::encoding;
 use bytes::{Buf, BufMut, BytesMut};
 use log_protocol::{Command, LogPosition, Reply, Request};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -36,7 +37,7 @@ pub struct ArchiveLog {
 }
 
 /// A stream message: the lengths of its body (4) and of its frames (4), a session ID (8), all
-/// little-endian, then a postcard body and encoded frames. A reply repeats its request's session
+/// little-endian, then the body and the encoded frames. A reply repeats its request's session
 /// ID. Sessions share a stream; the requests of one are handled, and answered, in order.
 const HEADER_BYTES: usize = 16;
 const MESSAGE_BYTES_MAX: usize = 2 * FRAME_PAYLOAD_BYTES_MAX;
@@ -70,10 +71,29 @@ pub fn decode_reply(input: &mut BytesMut) -> io::Result<Option<(u64, Reply)>> {
     Ok(decode_message(input)?.map(|(session_id, reply, _)| (session_id, reply)))
 }
 
+/// Unlike `BufMut::writer`, inlines each small write (journal/message-encoding.md).
+struct BufferWriter<'a>(&'a mut BytesMut);
+
+impl io::Write for BufferWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 fn encode_message(session_id: u64, body: &impl Serialize, frames: &[Frame], output: &mut BytesMut) {
     let start = output.len();
     output.put_bytes(0, HEADER_BYTES);
-    postcard::to_io(body, output.writer()).expect("log messages must serialize");
+    encoding::append_value(&mut BufferWriter(output), body).expect("log messages must serialize");
     let body_length = output.len() - start - HEADER_BYTES;
     frames.iter().for_each(|frame| frame.encode(output));
     let frames_length = output.len() - start - HEADER_BYTES - body_length;
@@ -83,9 +103,32 @@ fn encode_message(session_id: u64, body: &impl Serialize, frames: &[Frame], outp
     header.put_u64_le(session_id);
 }
 
+/// Skips a message that this version cannot decode, so that the other sessions continue.
 fn decode_message<T: DeserializeOwned>(
     input: &mut BytesMut,
 ) -> io::Result<Option<(u64, T, Vec<Frame>)>> {
+    while let Some((session_id, body_end, length)) = find_complete_message(input)? {
+        let body = match encoding::decode_value(&input[HEADER_BYTES..body_end]) {
+            Ok(body) => body,
+            Err(error) => {
+                tracing::warn!(session_id, %error, "skipped a log message");
+                input.advance(length);
+                continue;
+            }
+        };
+        input.advance(body_end);
+        let mut encoded_frames = input.split_to(length - body_end).freeze();
+        let mut frames = Vec::new();
+        while !encoded_frames.is_empty() {
+            frames.push(Frame::decode(&mut encoded_frames).map_err(io::Error::other)?);
+        }
+        return Ok(Some((session_id, body, frames)));
+    }
+    Ok(None)
+}
+
+/// Returns the first message's session ID, the end of its body, and its length.
+fn find_complete_message(input: &mut BytesMut) -> io::Result<Option<(u64, usize, usize)>> {
     let Some(mut header) = input.get(..HEADER_BYTES) else {
         return Ok(None);
     };
@@ -101,12 +144,5 @@ fn decode_message<T: DeserializeOwned>(
         input.reserve(length - input.len());
         return Ok(None);
     }
-    let body = postcard::from_bytes(&input[HEADER_BYTES..body_end]).map_err(io::Error::other)?;
-    input.advance(body_end);
-    let mut encoded_frames = input.split_to(length - body_end).freeze();
-    let mut frames = Vec::new();
-    while !encoded_frames.is_empty() {
-        frames.push(Frame::decode(&mut encoded_frames).map_err(io::Error::other)?);
-    }
-    Ok(Some((session_id, body, frames)))
+    Ok(Some((session_id, body_end, length)))
 }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 use types::{
     BlockRange, BranchId, BranchKey, BranchSpec, Fork, LogPoint, Lsn, RelationId, ShardId, Slru,
     TenantId, Timestamp,
@@ -10,7 +11,6 @@ use types::{
 crate::define_requests! {
     OpenBranch => (),
     GetBootState => BootState,
-    GetPages => Bytes,
     WaitForIngest => IngestStatus,
     FindCut => LogPoint,
     ResolveLsn => LogPoint,
@@ -57,7 +57,7 @@ pub struct DatabaseFiles {
     pub forks: Vec<ForkSize>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize_tuple, Deserialize_tuple)]
 pub struct ForkSize {
     pub relation: RelationId,
     pub fork: Fork,
@@ -84,6 +84,20 @@ pub struct GetPages {
     pub ranges: Vec<BlockRange>,
     /// The limit on this node for all of the tenant's computes together.
     pub pages_per_second_max: Option<u64>,
+}
+
+/// The response's body is the pages themselves, which neither side copies.
+impl crate::Request for GetPages {
+    const METHOD: &'static str = "GetPages";
+    type Response = Bytes;
+
+    fn encode_response(pages: Bytes) -> crate::Result<Bytes> {
+        Ok(pages)
+    }
+
+    fn decode_response(body: Bytes) -> crate::Result<Bytes> {
+        Ok(body)
+    }
 }
 
 /// Returns when `lsn` is ingested, or after a second. Each call keeps the branch open.

@@ -1,7 +1,7 @@
 //! Bounds the memory of large responses, from their construction until the socket has taken them.
 
-use crate::client::CONNECTIONS_PER_ADDRESS;
-use std::{cell::Cell, sync::Arc};
+use crate::{client::CONNECTIONS_PER_ADDRESS, wire::OutgoingMessage};
+use std::{borrow::Borrow, cell::Cell, sync::Arc};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// All connections of one client that reads slowly hold at most half of the limit.
@@ -20,12 +20,12 @@ struct Reservation(Vec<OwnedSemaphorePermit>);
 
 /// An encoded response, which releases its memory when it is dropped.
 pub(crate) struct Response {
-    message: Vec<u8>,
+    message: OutgoingMessage,
     _reservation: Reservation,
 }
 
-impl AsRef<[u8]> for Response {
-    fn as_ref(&self) -> &[u8] {
+impl Borrow<OutgoingMessage> for Response {
+    fn borrow(&self) -> &OutgoingMessage {
         &self.message
     }
 }
@@ -46,12 +46,14 @@ impl ResponseMemory {
     }
 
     /// Runs `call`, and keeps as much of its reservation as its message occupies.
-    pub async fn run_call(self, call: impl Future<Output = Option<Vec<u8>>>) -> Option<Response> {
+    pub async fn run_call(
+        self,
+        call: impl Future<Output = Option<OutgoingMessage>>,
+    ) -> Option<Response> {
         let call = async { Some((call.await?, CALL.with(|(_, reserved)| reserved.take()))) };
-        let (mut message, mut reservation) = CALL.scope((self, Cell::default()), call).await?;
+        let (message, mut reservation) = CALL.scope((self, Cell::default()), call).await?;
         for permit in &mut reservation.0 {
-            message.shrink_to_fit();
-            drop(permit.split(permit.num_permits().saturating_sub(message.len())));
+            drop(permit.split(permit.num_permits().saturating_sub(message.body.len())));
         }
         Some(Response {
             message,

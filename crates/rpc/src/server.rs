@@ -1,8 +1,10 @@
 //! The serving side: accepts connections and dispatches each request to its handler.
 
 use crate::{
-    Credentials, ErrorKind, IncomingStream, Request, Result, Stream, handshake::ConnectionKind,
-    response_memory::ResponseMemory, wire,
+    Credentials, ErrorKind, IncomingStream, Request, Result, Stream, encoding,
+    handshake::ConnectionKind,
+    response_memory::ResponseMemory,
+    wire::{self, IncomingMessage, OutgoingMessage},
 };
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -23,7 +25,7 @@ const CALLS_PER_CONNECTION_MAX: usize = 16_384;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Takes a call ID and a request body, and returns the encoded response.
-type Handler = Box<dyn Fn(u64, Bytes) -> BoxFuture<'static, Result<Vec<u8>>> + Send + Sync>;
+type Handler = Box<dyn Fn(u64, Bytes) -> BoxFuture<'static, Result<OutgoingMessage>> + Send + Sync>;
 
 #[derive(Default)]
 pub struct Router {
@@ -56,11 +58,11 @@ impl Router {
             Box::pin(async move {
                 let (state, handler, duration, errors) = &*shared;
                 let start = Instant::now();
-                let (request, _) = wire::decode_value(&body)?;
+                let request = encoding::decode_value(&body)?;
                 let response = handler(state.clone(), request).await;
                 duration.record(start.elapsed());
                 errors.increment(response.is_err().into());
-                wire::encode_message(call_id, &response)
+                OutgoingMessage::new(call_id, "", R::encode_response(response?)?)
             })
         });
         let previous = self.handlers.insert(R::METHOD, handler);
@@ -133,12 +135,12 @@ impl Router {
         let read_requests = async {
             loop {
                 let permit = permits.clone().acquire_owned().await;
-                let (call_id, body) = wire::read_message(&mut input).await?;
-                let call = self.dispatch_call(call_id, body);
+                let request = wire::read_message(&mut input).await?;
+                let call_id = request.call_id;
+                let call = self.dispatch_call(request);
                 let (responses, memory) = (responses.clone(), memory.clone());
                 tokio::spawn(async move {
-                    let encode_error =
-                        |error| wire::encode_message(call_id, &Result::<()>::Err(error));
+                    let encode_error = |error| OutgoingMessage::from_error(call_id, &error);
                     let call = async { run_call(call).await.or_else(encode_error).ok() };
                     if let Some(response) = memory.run_call(call).await {
                         // The connection may have closed since.
@@ -156,19 +158,20 @@ impl Router {
 
     fn dispatch_call(
         &self,
-        call_id: u64,
-        body: Bytes,
-    ) -> Result<BoxFuture<'static, Result<Vec<u8>>>> {
-        let (method, request) = wire::decode_value::<&str>(&body)?;
+        request: IncomingMessage,
+    ) -> Result<BoxFuture<'static, Result<OutgoingMessage>>> {
+        let method = &*String::from_utf8_lossy(&request.label);
         let handler = self.handlers.get(method).ok_or_else(|| {
             ErrorKind::InvalidRequest.with_message(format!("this node does not serve {method}"))
         })?;
-        Ok(handler(call_id, body.slice_ref(request)))
+        Ok(handler(request.call_id, request.body))
     }
 }
 
 /// Turns a handler's panic into an error, so that the caller does not wait for its timeout.
-async fn run_call(call: Result<BoxFuture<'static, Result<Vec<u8>>>>) -> Result<Vec<u8>> {
+async fn run_call(
+    call: Result<BoxFuture<'static, Result<OutgoingMessage>>>,
+) -> Result<OutgoingMessage> {
     let outcome = tasks::catch_panic("the handler", call?).await;
     outcome.unwrap_or_else(|panic| Err(ErrorKind::Internal.with_message(panic)))
 }

@@ -1,53 +1,80 @@
-//! Message framing: a little-endian length (4), a call ID (8), then a postcard body.
+//! Message framing: the body's length (4), a call ID (8), the label's length (1), the label, and
+//! the body. Integers are little-endian.
 //!
-//! A request's body is its method name and the request; a response's is a `Result`.
+//! A request's label is its method name. A response has none, or `ERROR_LABEL` with an `Error`.
 
-use crate::{ErrorKind, Result};
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use std::io;
+use crate::{Error, ErrorKind, Result, encoding};
+use bytes::{Buf, BufMut, Bytes};
+use std::{borrow::Borrow, io};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter},
     sync::mpsc,
 };
 
-const HEADER_BYTES: usize = 12;
+const HEADER_BYTES: usize = 13;
+pub(crate) const ERROR_LABEL: &str = "Error";
 const BODY_BYTES_MAX: usize = 512 << 20;
 pub(crate) const BUFFER_BYTES: usize = 64 << 10;
 pub(crate) const SEND_QUEUE_MESSAGES_MAX: usize = 256;
 
-pub(crate) fn encode_message(call_id: u64, body: &impl Serialize) -> Result<Vec<u8>> {
-    let mut message = Vec::with_capacity(256);
-    message.resize(HEADER_BYTES, 0);
-    let mut message = postcard::to_extend(body, message)
-        .map_err(|error| ErrorKind::Internal.with_message(error))?;
-    let length = message.len() - HEADER_BYTES;
-    if length > BODY_BYTES_MAX {
-        return Err(ErrorKind::LimitExceeded.with_message(format!(
-            "message of {length} bytes exceeds the limit of {BODY_BYTES_MAX}"
-        )));
+/// The body stays in its own allocation, so that pages reach the socket without a copy.
+pub(crate) struct OutgoingMessage {
+    header: Vec<u8>,
+    pub body: Bytes,
+}
+
+impl OutgoingMessage {
+    pub fn new(call_id: u64, label: &str, body: Bytes) -> Result<Self> {
+        let length = body.len();
+        if length > BODY_BYTES_MAX {
+            return Err(ErrorKind::LimitExceeded.with_message(format!(
+                "message of {length} bytes exceeds the limit of {BODY_BYTES_MAX}"
+            )));
+        }
+        let mut header = Vec::with_capacity(HEADER_BYTES + label.len());
+        header.put_u32_le(length as u32);
+        header.put_u64_le(call_id);
+        header.put_u8(
+            label
+                .len()
+                .try_into()
+                .expect("label must be below 256 bytes"),
+        );
+        header.put_slice(label.as_bytes());
+        Ok(Self { header, body })
     }
-    message[..4].copy_from_slice(&(length as u32).to_le_bytes());
-    message[4..HEADER_BYTES].copy_from_slice(&call_id.to_le_bytes());
-    Ok(message)
+
+    pub fn from_error(call_id: u64, error: &Error) -> Result<Self> {
+        Self::new(call_id, ERROR_LABEL, encoding::encode_value(error)?)
+    }
+
+    pub async fn write_to(&self, output: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        let mut buffers = Buf::chain(&self.header[..], &self.body[..]);
+        output.write_all_buf(&mut buffers).await
+    }
 }
 
-/// Decodes a value from the front of `body` and returns it with the remaining bytes.
-pub(crate) fn decode_value<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<(T, &'a [u8])> {
-    postcard::take_from_bytes(body).map_err(|error| {
-        ErrorKind::InvalidRequest.with_message(format!("undecodable message: {error}"))
-    })
+pub(crate) struct IncomingMessage {
+    pub call_id: u64,
+    pub label: Bytes,
+    pub body: Bytes,
 }
 
-/// Returns the next message's call ID and body.
-pub(crate) async fn read_message(input: &mut (impl AsyncRead + Unpin)) -> io::Result<(u64, Bytes)> {
-    let length = input.read_u32_le().await? as usize;
-    let call_id = input.read_u64_le().await?;
+pub(crate) async fn read_message(
+    input: &mut (impl AsyncRead + Unpin),
+) -> io::Result<IncomingMessage> {
+    let mut header = [0; HEADER_BYTES];
+    input.read_exact(&mut header).await?;
+    let mut header = &header[..];
+    let length = header.get_u32_le() as usize;
+    let call_id = header.get_u64_le();
+    let label_length = usize::from(header.get_u8());
     if length > BODY_BYTES_MAX {
         return Err(io::Error::other(format!(
             "message of {length} bytes exceeds the limit of {BODY_BYTES_MAX}"
         )));
     }
+    let length = label_length + length;
     let mut body = Vec::with_capacity(length);
     let mut input = input.take(length as u64);
     while body.len() < length {
@@ -55,17 +82,23 @@ pub(crate) async fn read_message(input: &mut (impl AsyncRead + Unpin)) -> io::Re
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
     }
-    Ok((call_id, body.into()))
+    let mut body = Bytes::from(body);
+    let label = body.split_to(label_length);
+    Ok(IncomingMessage {
+        call_id,
+        label,
+        body,
+    })
 }
 
 /// Writes queued messages, flushing whenever the queue is empty, until all senders are dropped.
 pub(crate) async fn write_messages(
     output: impl AsyncWrite + Unpin,
-    mut queue: mpsc::Receiver<impl AsRef<[u8]>>,
+    mut queue: mpsc::Receiver<impl Borrow<OutgoingMessage>>,
 ) -> io::Result<()> {
     let mut output = BufWriter::with_capacity(BUFFER_BYTES, output);
     while let Some(message) = queue.recv().await {
-        output.write_all(message.as_ref()).await?;
+        message.borrow().write_to(&mut output).await?;
         if queue.is_empty() {
             output.flush().await?;
         }

@@ -1,6 +1,7 @@
 //! Random identifiers. An identifier is never reused, so object keys built from one are not either.
 
 use serde::{Deserialize, Serialize};
+use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 use std::{fmt, num::ParseIntError, str::FromStr};
 
 macro_rules! define_id {
@@ -64,7 +65,9 @@ impl TemplateId {
 }
 
 /// Identifies one branch, and so one log. Displays as `tenant/branch`, its infix in object keys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize_tuple, Deserialize_tuple,
+)]
 pub struct BranchKey {
     pub tenant: TenantId,
     pub branch: BranchId,

@@ -1,6 +1,7 @@
 //! Addresses of pages, and their distribution over shards.
 
 use serde::{Deserialize, Serialize};
+use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 use std::fmt;
 
 pub const PAGE_BYTES: usize = pg_abi::BLCKSZ as usize;
@@ -15,7 +16,9 @@ const STRIPE_BLOCK_COUNT: u32 = 2048;
 pub struct Key(pub u128);
 
 /// A relation's storage. Tenants have no tablespaces: `database` is 0 for `global/`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize_tuple, Deserialize_tuple,
+)]
 pub struct RelationId {
     pub database: u32,
     pub file_number: u32,
@@ -59,7 +62,7 @@ pub enum FileId {
     Slru(Slru),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize_tuple, Deserialize_tuple)]
 pub struct BlockRange {
     pub file: FileId,
     pub first_block: u32,
@@ -68,7 +71,9 @@ pub struct BlockRange {
 
 /// One of a tenant's `count` shards. `count` is a power of two, so doubling it splits shard
 /// `index` into `index` and `index + count`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize_tuple, Deserialize_tuple,
+)]
 pub struct ShardId {
     pub index: u8,
     pub count: u8,
