@@ -211,7 +211,7 @@ pub fn create_command(
     libraries.push(command.get_variable("LD_PRELOAD").unwrap_or_default());
     command.set_variable("LD_PRELOAD", libraries);
     // Without it, libpq inside the server looks up a user ID that has no name.
-    command.set_variable("PGUSER", rpc::compute::OWNER_ROLE);
+    command.set_variable("PGUSER", types::names::OWNER_ROLE);
 
     let configuration = Configuration {
         tenant_name: &spec.tenant_name,

@@ -7,13 +7,14 @@ use crate::{
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use pg_wal::{CHECKPOINT_BYTES, CheckPoint, RECORD_HEADER_BYTES, layout};
-use rpc::compute::{DEFAULT_DATABASE, OWNER_ROLE, TEMPLATE_FORMAT, Template};
 use std::{
     fs,
     io::{Seek, Write},
     path::Path,
 };
 use tokio::io::AsyncReadExt;
+use types::names::{DEFAULT_DATABASE, OWNER_ROLE};
+use types::template::{TEMPLATE_FORMAT, Template};
 use types::{LogPoint, POSTGRES_MAJOR_VERSION, TemplateId, TemplateInfo, Timestamp};
 
 const STORED_DIRECTORIES: [&str; 4] = ["global", "base", "pg_xact", "pg_multixact"];

@@ -9,9 +9,9 @@ use block_cache::{
     BlockCache, CACHE_FILE_VARIABLE, FileName, Geometry, MEMORY_VARIABLE, SOCKET_VARIABLE,
 };
 use pg_boot::{BootCheckpoint, DataDirectory, Owner, ends_with_checkpoint};
-use rpc::page::BootState;
 use std::{collections::HashMap, os::fd::OwnedFd, path::PathBuf, sync::Arc};
 use tokio::net::UnixDatagram;
+use types::boot::BootState;
 use types::{BlockRange, ComputeSpec, Fork, Lsn, PAGE_BYTES, Timestamp};
 
 /// Twice the saved state that is loaded at start.

@@ -4,10 +4,8 @@ use crate::pacer::Pacer;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use rpc::{
-    ErrorKind,
-    page::{BootState, GetBootState, GetPages, OpenBranch, WaitForIngest},
-};
+use rpc::ErrorKind;
+use rpc::page::{GetBootState, GetPages, OpenBranch, WaitForIngest};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{
@@ -20,6 +18,7 @@ use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep, timeout},
 };
+use types::boot::BootState;
 use types::{BlockRange, BranchKey, ComputeSpec, FileId, Lsn, PAGE_BYTES, ShardId};
 
 /// A cold read may wait for a slow object store. A new shard assignment ends a call sooner.

@@ -6,8 +6,8 @@
 use crate::compute::{Compute, retry_on_timeout};
 use block_cache::{FileName, Priority};
 use pg_wal::CheckPoint;
-use rpc::page::BootState;
 use std::sync::Arc;
+use types::boot::BootState;
 use types::{FileId, Fork, RelationId, Slru};
 
 /// The highest OID of a database that `initdb` creates. The default database has the next one in use,

@@ -11,9 +11,9 @@ use catalog::{
     Authority, BranchRecord, BranchState, OperationId, PasswordSeed, Refusal, TenantRecord,
 };
 use futures::TryFutureExt;
-use rpc::compute::{DEFAULT_DATABASE, OWNER_ROLE};
 use std::{net::SocketAddr, time::Duration};
 use types::Timestamp;
+use types::names::{DEFAULT_DATABASE, OWNER_ROLE};
 
 /// Leaves room in a name for the suffix that a promotion adds.
 const REPLACED_NAME_PREFIX_BYTES_MAX: usize = 32;

@@ -3,10 +3,9 @@
 use crate::{Controller, error::Result};
 use catalog::{BranchRecord, TenantRecord};
 use futures::future::try_join_all;
-use rpc::changes::{
-    ChangeQuery, ChangeSet, CommitSelection, ListChangedBlocks, ResolveChanges, merge_block_ranges,
-};
+use rpc::lineage::{ListChangedBlocks, ResolveChanges};
 use std::{ops::Range, time::Duration};
+use types::changes::{ChangeQuery, ChangeSet, CommitSelection, merge_block_ranges};
 use types::{BranchId, Lsn, RelationId, ShardId};
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(600);

@@ -6,12 +6,10 @@ use crate::{
 };
 use catalog::{Refusal, TenantRecord};
 use pg_diff::Session;
-use rpc::{
-    Stream,
-    compute::SERVICE_ROLE,
-    ingress::{self, Admission, ConnectClient, ServiceLogin, ServiceSetup, SnapshotSpec},
-};
+use rpc::Stream;
+use rpc::ingress::{self, Admission, ConnectClient, ServiceLogin, ServiceSetup, SnapshotSpec};
 use std::sync::Arc;
+use types::names::SERVICE_ROLE;
 use types::{BranchId, ComputeSpec, Lsn};
 
 /// One database of a server in which the service role is set up. A snapshot compute runs until this

@@ -12,13 +12,11 @@ use pg_diff::{
     Output, Session,
     undo::{Options, Plan, SETUP_SQL, Snapshots, Step, list_unselected_files},
 };
-use rpc::{
-    changes::{ChangeQuery, ChangeSet, Commit, CommitSelection},
-    history::WriteCounts,
-    ingress::ServiceSetup,
-};
+use rpc::ingress::ServiceSetup;
 use std::{collections::HashMap, sync::Arc};
 use tokio::sync::OnceCell;
+use types::changes::{ChangeQuery, ChangeSet, Commit, CommitSelection};
+use types::history::WriteCounts;
 use types::{BranchId, Lsn, RelationId, Timestamp};
 
 /// Each step starts two snapshot computes.

@@ -7,9 +7,9 @@ use crate::{
 };
 use catalog::{BranchRecord, TenantRecord};
 use log_archive::Archive;
-use rpc::compute::{TEMPLATE_FORMAT, Template};
 use rpc::page::{VerifyBranch, VerifyReport};
 use std::time::Duration;
+use types::template::{TEMPLATE_FORMAT, Template};
 
 const VERIFY_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 

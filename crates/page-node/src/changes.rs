@@ -1,4 +1,4 @@
-//! The handlers of `rpc::changes`.
+//! The handlers of `ResolveChanges` and `ListChangedBlocks`.
 
 use crate::branch::Branch;
 use crate::history::open_first_shard;
@@ -7,8 +7,9 @@ use crate::registry::Registry;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
 use pg_ingest::LogSource;
-use rpc::changes::{ChangeSet, ListChangedBlocks, ResolveChanges};
+use rpc::lineage::{ListChangedBlocks, ResolveChanges};
 use std::{ops::Range, sync::Arc};
+use types::changes::ChangeSet;
 use types::{LogPoint, Lsn};
 
 pub(crate) async fn resolve_changes(

@@ -1,4 +1,4 @@
-//! The handlers of `rpc::history`.
+//! The handlers of `ListEvents` and `GetActivity`.
 
 use crate::branch::{Branch, BranchLease};
 use crate::changes::LineageLog;
@@ -6,9 +6,10 @@ use crate::registry::Registry;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, try_join_all};
 use pg_ingest::PageSource;
-use rpc::history::{Activity, EventPage, GetActivity, ListEvents};
+use rpc::lineage::{GetActivity, ListEvents};
 use rpc::page::{GetPages, OpenBranch};
 use std::sync::Arc;
+use types::history::{Activity, EventPage};
 use types::{BlockRange, BranchSpec, FileId, Lsn, PAGE_BYTES, ShardId};
 
 pub(crate) async fn list_events(

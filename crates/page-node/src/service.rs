@@ -6,13 +6,13 @@ use crate::registry::Registry;
 use bytes::Bytes;
 use layers::MissPolicy;
 use rpc::page::{
-    BootState, CloseBranches, CollectGarbage, FindCut, FlushBranch, GetBootState, GetPages,
-    IngestStatus, OpenBranch, PAGES_PER_REQUEST_MAX, ResolveLsn, VerifyBranch, VerifyReport,
-    WaitForIngest,
+    CloseBranches, CollectGarbage, FindCut, FlushBranch, GetBootState, GetPages, IngestStatus,
+    OpenBranch, PAGES_PER_REQUEST_MAX, ResolveLsn, VerifyBranch, VerifyReport, WaitForIngest,
 };
 use rpc::{ErrorKind, Result, Router};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep_until, timeout};
+use types::boot::BootState;
 use types::{BranchSpec, LogPoint, Lsn, ShardId};
 
 const INGEST_POLL_TIMEOUT: Duration = Duration::from_secs(1);

@@ -3,10 +3,11 @@
 use object_client::ObjectClient;
 use parking_lot::Mutex;
 use pg_ingest::TemplateState;
-use rpc::{ErrorKind, compute::TEMPLATE_FORMAT};
+use rpc::ErrorKind;
 use std::{collections::HashMap, sync::Arc};
 use tokio::sync::OnceCell;
 use types::TemplateId;
+use types::template::TEMPLATE_FORMAT;
 
 pub(crate) struct Templates {
     objects: ObjectClient,

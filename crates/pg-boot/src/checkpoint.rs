@@ -3,7 +3,7 @@
 use crate::ControlFile;
 use bytes::Bytes;
 use pg_wal::{CheckPoint, Encoder, NewRecord, layout, xlog_info};
-use rpc::page::BootState;
+use types::boot::BootState;
 use types::{Lsn, Timestamp};
 
 pub struct BootCheckpoint {

@@ -3,13 +3,13 @@
 use crate::{BootCheckpoint, ControlFile};
 use anyhow::Context;
 use pg_wal::layout::{self, SEGMENT_BYTES};
-use rpc::page::DatabaseFiles;
 use std::{
     fs::{DirBuilder, File},
     io,
     os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, chown, fchown},
     path::Path,
 };
+use types::boot::DatabaseFiles;
 
 /// A user ID and a group ID.
 pub type Owner = (u32, u32);

@@ -1,8 +1,8 @@
 //! The relation forks and SLRU segments that a starting server must find.
 
 use pg_wal::CheckPoint;
-use rpc::page::BootState;
 use std::collections::HashSet;
+use types::boot::BootState;
 use types::{BlockRange, FileId, Fork, Slru};
 
 /// Lists the files as crash recovery would leave them. The main fork of an unlogged relation has

@@ -3,9 +3,9 @@
 use crate::databases::Databases;
 use crate::{BranchReader, Error, Result, key, slru};
 use bytes::Bytes;
-use rpc::page::{BootState, DatabaseFiles, ForkSize};
 use std::collections::BTreeMap;
 use types::Lsn;
+use types::boot::{BootState, DatabaseFiles, ForkSize};
 
 impl BranchReader {
     /// `lsn` must be a record boundary. Only shard 0 can answer. All reads are concurrent.

@@ -1,7 +1,7 @@
 //! The little that ingest needs to know about heap records and heap pages.
 
 use pg_wal::{FieldReader, Record, ResourceManager};
-use rpc::changes::{Change, Operation, Position};
+use types::changes::{Change, Operation, Position};
 
 pub(crate) const OPERATION_MASK: u8 = pg_abi::XLOG_HEAP_OPMASK as u8;
 pub(crate) const DELETE: u8 = pg_abi::XLOG_HEAP_DELETE as u8;

@@ -12,8 +12,8 @@ use anyhow::Context;
 use layers::{Batch, VersionKind};
 use pg_redo::Page;
 use pg_wal::FieldReader;
-use rpc::page::SlruSegment;
 use std::ops::Range;
+use types::boot::SlruSegment;
 use types::{FileId, Lsn, Slru};
 
 pub(crate) const SLRUS: [Slru; 3] = [

@@ -7,8 +7,8 @@ use crate::{key, record_index};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use pg_wal::{CheckPoint, FieldReader};
-use rpc::compute::Template;
 use std::{collections::BTreeMap, ops::RangeInclusive};
+use types::template::Template;
 use types::{FileId, Fork, Key, PAGE_BYTES, POSTGRES_MAJOR_VERSION, RelationId, Slru};
 
 const CONTROL_FILE_CHECKPOINT_OFFSET: usize = pg_abi::offsets::CONTROL_CHECKPOINT;

@@ -5,7 +5,7 @@
 
 use crate::refusal::Refusal;
 use bytes::Bytes;
-use rpc::compute::{OWNER_ROLE, ROUTE_PARAMETER};
+use types::names::{OWNER_ROLE, ROUTE_PARAMETER};
 
 /// The length and the protocol version.
 const HEADER_BYTES: usize = 8;

@@ -1,18 +1,7 @@
 //! Requests that a compute host serves.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use types::{BranchKey, ComputeSpec, TemplateInfo, Term, envelope::Format};
-
-/// The role and the database that every template contains and every branch URL names.
-pub const OWNER_ROLE: &str = "owner";
-pub const DEFAULT_DATABASE: &str = "app";
-
-/// The role of a controller's sessions. It is created on a branch at its first use.
-pub const SERVICE_ROLE: &str = "pg_bunting_service";
-
-/// The startup parameter, passed through `options`, whose value is `tenant.branch`.
-pub const ROUTE_PARAMETER: &str = "bunting.route";
+use types::{BranchKey, ComputeSpec, TemplateInfo, Term};
 
 crate::define_requests! {
     StartCompute => ComputeStatus,
@@ -95,21 +84,6 @@ pub struct ComputeStatus {
     pub term: Term,
 }
 
-/// Initializes a data directory and uploads it as a [`Template`] under a new ID.
+/// Initializes a data directory and uploads it as a template under a new ID.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BuildTemplate;
-
-/// The object at `TemplateId::get_object_key` is this envelope, compressed with zstd.
-pub const TEMPLATE_FORMAT: Format = Format {
-    name: "template",
-    magic: *b"BTPL",
-    version: 1,
-};
-
-/// A cleanly stopped data directory.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Template {
-    pub info: TemplateInfo,
-    /// The files under `global`, `base`, `pg_xact` and `pg_multixact`, by relative path.
-    pub files: Vec<(String, Bytes)>,
-}

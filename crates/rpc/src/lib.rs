@@ -3,7 +3,6 @@
 //! A connection carries either calls or one raw byte stream. Both ends prove that they know the
 //! cluster secret, and every connection that leaves the loopback interface is encrypted.
 
-pub mod changes;
 mod client;
 pub mod compute;
 pub mod controller;
@@ -11,8 +10,8 @@ mod credentials;
 pub mod encoding;
 mod error;
 mod handshake;
-pub mod history;
 pub mod ingress;
+pub mod lineage;
 pub mod log;
 pub mod page;
 mod request;

@@ -11,6 +11,7 @@ crate::define_requests! {
     CallAcceptor => Reply,
     ReadStoredFrames => Vec<Frame>,
     ArchiveLog => LogPosition,
+    ExchangeArchived => PeerLog,
 }
 
 /// One protocol request, handled like one that arrives on a stream.
@@ -34,6 +35,22 @@ pub struct ReadStoredFrames {
 pub struct ArchiveLog {
     pub key: BranchKey,
     pub lsn: Lsn,
+}
+
+/// Sent between the members of a log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExchangeArchived {
+    pub key: BranchKey,
+    pub archived: LogPosition,
+    /// The sender's rank, if its own upload has just advanced `archived`.
+    pub uploader_rank: Option<usize>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerLog {
+    Absent,
+    Deleted,
+    Archived(LogPosition),
 }
 
 /// A stream message: the lengths of its body (4) and of its frames (4), a session ID (8), all
@@ -71,29 +88,10 @@ pub fn decode_reply(input: &mut BytesMut) -> io::Result<Option<(u64, Reply)>> {
     Ok(decode_message(input)?.map(|(session_id, reply, _)| (session_id, reply)))
 }
 
-/// Unlike `BufMut::writer`, inlines each small write (journal/message-encoding.md).
-struct BufferWriter<'a>(&'a mut BytesMut);
-
-impl io::Write for BufferWriter<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.write_all(bytes).map(|()| bytes.len())
-    }
-
-    #[inline]
-    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.0.extend_from_slice(bytes);
-        Ok(())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
 fn encode_message(session_id: u64, body: &impl Serialize, frames: &[Frame], output: &mut BytesMut) {
     let start = output.len();
     output.put_bytes(0, HEADER_BYTES);
-    encoding::append_value(&mut BufferWriter(output), body).expect("log messages must serialize");
+    encoding::append_value(&mut output.writer(), body).expect("log messages must serialize");
     let body_length = output.len() - start - HEADER_BYTES;
     frames.iter().for_each(|frame| frame.encode(output));
     let frames_length = output.len() - start - HEADER_BYTES - body_length;

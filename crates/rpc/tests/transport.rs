@@ -18,6 +18,35 @@ struct Hang;
 struct Panic;
 #[derive(Serialize, Deserialize)]
 struct Unrouted;
+/// Two versions of the same requests.
+mod earlier {
+    #[derive(serde::Serialize, serde::Deserialize)]
+    pub struct Add {
+        pub value: u32,
+        pub removed: Option<u32>,
+        pub mode: Mode,
+    }
+    #[derive(serde::Serialize, serde::Deserialize)]
+    pub enum Mode {
+        Known,
+    }
+    rpc::define_requests! { Add => (u32, Option<u32>) }
+}
+mod later {
+    #[derive(serde::Serialize, serde::Deserialize)]
+    pub struct Add {
+        pub added: Vec<String>,
+        pub mode: Mode,
+        pub value: u64,
+    }
+    #[derive(serde::Serialize, serde::Deserialize)]
+    pub enum Mode {
+        Added,
+        Known,
+    }
+    rpc::define_requests! { Add => (u32, Option<u32>) }
+}
+
 rpc::define_requests! { Echo => Bytes, Hang => (), Panic => (), Unrouted => () }
 
 async fn start_server(address: &str) -> (String, JoinHandle<()>) {
@@ -27,6 +56,9 @@ async fn start_server(address: &str) -> (String, JoinHandle<()>) {
         .add_route((), |(), request: Echo| async move { Ok(request.0) })
         .add_route((), |(), _: Hang| std::future::pending())
         .add_route((), |(), _: Panic| async { panic!("expected by the test") })
+        .add_route((), async |(), add: earlier::Add| {
+            Ok((add.value, add.removed))
+        })
         .route_streams(|incoming| {
             tokio::spawn(async move {
                 let mut stream = incoming.authenticate_peer().await?;
@@ -115,4 +147,38 @@ async fn classifies_failures_and_reconnects() {
             .await
             .is_ok()
     );
+}
+
+#[tokio::test]
+async fn accepts_changed_fields_and_fails_only_the_call_with_an_unknown_variant() {
+    let (address, _server) = start_server("127.0.0.1:0").await;
+    // A pool with a receive window has one connection.
+    let client = create_client(SECRET, false).create_separate_pool(Some(1 << 20));
+    let send_request = async |mode| {
+        let request = later::Add {
+            added: vec!["ignored".into()],
+            mode,
+            value: 7,
+        };
+        client.send_request(&address, &request).await
+    };
+    let (unknown, known) = tokio::join!(
+        send_request(later::Mode::Added),
+        send_request(later::Mode::Known)
+    );
+    assert!(
+        unknown
+            .unwrap_err()
+            .message
+            .contains("unknown variant `Added`")
+    );
+    assert_eq!(known, Ok((7, None)));
+
+    let later_error = serde_json::json!({"kind": "Added", "message": "text"});
+    let body = rpc::encoding::encode_value(&later_error).unwrap();
+    assert_eq!(
+        rpc::encoding::decode_value(&body),
+        Ok(ErrorKind::Internal.with_message("text"))
+    );
+    assert_eq!(rpc::encoding::decode_value(&body), Ok(()));
 }

@@ -102,6 +102,11 @@ impl TestCluster {
         Self::builder().start().await
     }
 
+    /// Selects the binary of later commands, and of the nodes that they start.
+    pub fn set_binary(&mut self, binary: PathBuf) {
+        self.binary = binary;
+    }
+
     /// The cluster's nodes use ports from here upward. Those from 80 to 98 above it are the test's.
     pub fn get_base_port(&self) -> u16 {
         self.ports.base_port

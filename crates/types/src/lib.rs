@@ -1,12 +1,17 @@
 //! Identifiers, log positions and descriptions that every role shares. No I/O.
 
+pub mod boot;
+pub mod changes;
 pub mod encoding;
 pub mod envelope;
 mod frame;
+pub mod history;
 mod id;
 mod log;
+pub mod names;
 mod page;
 mod spec;
+pub mod template;
 mod time;
 
 pub use frame::{FRAME_HEADER_BYTES, FRAME_PAYLOAD_BYTES_MAX, Frame, FrameError};

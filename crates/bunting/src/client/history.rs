@@ -122,7 +122,7 @@ fn format_undo_options(undo: &api::UndoSelection) -> String {
         ),
         (
             "database",
-            Vec::from_iter(Some(&undo.database).filter(|it| *it != rpc::compute::DEFAULT_DATABASE)),
+            Vec::from_iter(Some(&undo.database).filter(|it| *it != types::names::DEFAULT_DATABASE)),
         ),
         ("commit", Vec::from_iter(&undo.commits)),
         ("since", Vec::from_iter(&undo.since)),

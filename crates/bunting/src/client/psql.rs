@@ -7,7 +7,7 @@ use std::process::Command;
 use anyhow::Context;
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use reqwest::Url;
-use rpc::compute::{DEFAULT_DATABASE, OWNER_ROLE, ROUTE_PARAMETER};
+use types::names::{DEFAULT_DATABASE, OWNER_ROLE, ROUTE_PARAMETER};
 
 use super::Service;
 use super::psql_arguments::{Database, PsqlArguments, parse_arguments};

@@ -8,7 +8,7 @@ use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 
 use api::{ApiError, ErrorCode};
-use rpc::compute::DEFAULT_DATABASE;
+use types::names::DEFAULT_DATABASE;
 
 /// The short and long names of psql's options that require a value.
 const VALUE_OPTIONS: [(u8, &str); 14] = [

@@ -4,9 +4,9 @@ use futures::TryStreamExt;
 use log_archive::Archive;
 use object_client::ObjectClient;
 use pg_boot::ControlFile;
-use rpc::compute::{TEMPLATE_FORMAT, Template};
 use stock_postgres::StockPostgres;
 use test_cluster::{Branch, TestCluster};
+use types::template::{TEMPLATE_FORMAT, Template};
 use types::{BranchKey, Lsn, PAGE_BYTES};
 
 use crate::psql::SUPERUSER;

@@ -9,4 +9,5 @@ mod lost_log;
 mod maintenance;
 mod partial_failures;
 mod stalled_reads;
+mod upgrade;
 mod workload;

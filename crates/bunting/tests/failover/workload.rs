@@ -22,7 +22,10 @@ pub fn configure_cluster(arguments: &str) -> Builder {
 
 impl Workload {
     pub async fn start(builder: Builder) -> Self {
-        let cluster = builder.start().await;
+        Self::create(builder.start().await).await
+    }
+
+    pub async fn create(cluster: TestCluster) -> Self {
         let main = cluster.create_tenant("ledger").await;
         let ledger = Ledger::create(&main.url, 1000, 8).await.unwrap();
         Self {

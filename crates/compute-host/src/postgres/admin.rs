@@ -4,13 +4,11 @@ use super::{ADMIN_ROLE, DataDirectory};
 use anyhow::Context;
 use commit_channel::OPERATOR_SOCKET_DIRECTORY;
 use futures::TryFutureExt;
-use rpc::{
-    ErrorKind,
-    compute::{DEFAULT_DATABASE, OWNER_ROLE},
-    ingress::ServiceSetup,
-};
+use rpc::ErrorKind;
+use rpc::ingress::ServiceSetup;
 use std::{path::Path, time::Duration};
 use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage, error::SqlState};
+use types::names::{DEFAULT_DATABASE, OWNER_ROLE};
 
 /// Belongs to the superuser, so a tenant can neither drop nor reconfigure it.
 pub(super) const FALLBACK_DATABASE: &str = "postgres";

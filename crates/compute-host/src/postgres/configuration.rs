@@ -3,8 +3,8 @@
 use super::{ADMIN_ROLE, CLIENT_SOCKET_DIRECTORY, server_log};
 use crate::options::Limits;
 use commit_channel::{OPERATOR_SOCKET_DIRECTORY, WAITER_COUNT_MAX};
-use rpc::compute::{OWNER_ROLE, SERVICE_ROLE};
 use std::{fmt::Write, str::FromStr};
+use types::names::{OWNER_ROLE, SERVICE_ROLE};
 
 /// Connections beyond the tenant's limit, for the host and the operator.
 const RESERVED_CONNECTION_COUNT: u32 = 3;

@@ -5,9 +5,10 @@ use super::{
     admin::{FALLBACK_DATABASE, connect_as_admin},
 };
 use commit_channel::{OPERATOR_SOCKET_DIRECTORY, SELF_TEST_PASSED, SELF_TEST_SCRIPT};
-use rpc::{ErrorKind, compute::DEFAULT_DATABASE};
+use rpc::ErrorKind;
 use std::path::Path;
 use tokio_postgres::SimpleQueryMessage;
+use types::names::DEFAULT_DATABASE;
 
 /// As for the owner's password, the default database comes first, although its owner's settings
 /// can make the test fail there.

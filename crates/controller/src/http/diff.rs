@@ -15,9 +15,10 @@ use axum::{
 };
 use parking_lot::Mutex;
 use pg_diff::Output;
-use rpc::{compute::DEFAULT_DATABASE, ingress::ServiceSetup};
+use rpc::ingress::ServiceSetup;
 use std::{convert::Infallible, time::Duration};
 use types::TenantId;
+use types::names::DEFAULT_DATABASE;
 use utoipa_axum::routes;
 
 const COMPARISON_COUNT_MAX: usize = 32;

@@ -10,8 +10,9 @@ use crate::{
 };
 use api::time::parse_time;
 use axum::Json;
-use rpc::history::{Event, EventFilter, EventGroup, GetActivity, ListEvents};
+use rpc::lineage::{GetActivity, ListEvents};
 use std::{ops::RangeInclusive, time::Duration};
+use types::history::{Event, EventFilter, EventGroup};
 use types::{BranchSpec, CLOCK_SKEW_MAX, Lsn, Timestamp};
 use utoipa_axum::routes;
 

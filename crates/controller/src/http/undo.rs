@@ -11,7 +11,8 @@ use crate::{
 };
 use api::{UndoEntry, time::parse_time};
 use axum::response::Response;
-use rpc::{changes::CommitSelection, compute::DEFAULT_DATABASE};
+use types::changes::CommitSelection;
+use types::names::DEFAULT_DATABASE;
 use types::{Lsn, Timestamp};
 use utoipa_axum::routes;
 

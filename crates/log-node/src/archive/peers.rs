@@ -3,28 +3,11 @@
 use crate::shared::Shared;
 use futures::future::join_all;
 use log_protocol::{AcceptorState, Command, LogPosition, Request};
-use serde::{Deserialize, Serialize};
+use rpc::log::{ExchangeArchived, PeerLog};
 use std::{sync::Arc, time::Duration};
 use types::{BranchKey, DiskId};
 
-rpc::define_requests! { ExchangeArchived => PeerLog }
-
 const CALL_TIMEOUT: Duration = Duration::from_millis(500);
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ExchangeArchived {
-    key: BranchKey,
-    archived: LogPosition,
-    /// The sender's rank, if its own upload has just advanced `archived`.
-    uploader_rank: Option<usize>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum PeerLog {
-    Absent,
-    Deleted,
-    Archived(LogPosition),
-}
 
 /// Returns the position of `disk` in the order in which members become the uploader. The order
 /// differs between branches, which spreads the uploads over the nodes.

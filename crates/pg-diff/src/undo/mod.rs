@@ -16,11 +16,11 @@ pub use crate::repair::Database;
 use crate::repair::Repair;
 use crate::{Output, Result, Session, names};
 use api::{ErrorCode, RowChangeKind, UndoMode, UndoResult};
-use rpc::changes::Commit;
-use rpc::history::WriteCounts;
 use sessions::SessionPool;
 use std::collections::{HashMap, HashSet};
 use step::StepReader;
+use types::changes::Commit;
+use types::history::WriteCounts;
 use types::{Lsn, RelationId, Timestamp};
 
 /// A superuser must run this in a database before `Plan::execute` or a script runs there.

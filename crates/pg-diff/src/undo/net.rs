@@ -1,7 +1,7 @@
 //! The net effect of consecutive commits, as pairs of row versions.
 
-use rpc::changes::{Commit, Position, RowChange};
 use std::collections::{BTreeMap, HashMap};
+use types::changes::{Commit, Position, RowChange};
 
 /// `old` is visible before the first commit, and `new` after the last.
 #[derive(Clone, Copy)]

@@ -10,10 +10,10 @@ use crate::Result;
 use crate::repair::catalog::list_columns;
 use crate::repair::input::{ChangeWriter, Changes, HEADER_FIELD_COUNT, REFILL_BIT};
 use crate::sql::NULL_FIELD;
-use rpc::changes::{Operation, Position};
 use serde::Deserialize;
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
+use types::changes::{Operation, Position};
 use types::{Lsn, RelationId, Timestamp};
 
 /// A commit can be stamped earlier than one that precedes it in the log.

@@ -13,9 +13,9 @@ use crate::repair::ledger::LEDGER;
 use crate::repair::report::add_counts;
 use crate::{Output, Result};
 use api::{ErrorCode, UndoTable};
-use rpc::history::WriteCounts;
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use types::history::WriteCounts;
 use types::{Lsn, Timestamp};
 
 /// Each table has this many ranges of change IDs: one for a scan before the step, one for a scan after

@@ -11,10 +11,10 @@ use crate::{Output, Result};
 use api::ErrorCode;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use rpc::changes::Position;
 use std::pin::Pin;
 use std::sync::Arc;
 use tokio_postgres::CopyOutStream;
+use types::changes::Position;
 
 /// A session waits for one page at a time, so scattered rows are read by several.
 const SESSION_COUNT_MAX: usize = 32;

@@ -4,8 +4,8 @@ use super::collector::Collector;
 use super::{ChangeIndex, LogSource};
 use crate::slru::TransactionStatus;
 use crate::{BranchReader, Error, Result, key};
-use rpc::changes::{Operation, merge_block_ranges};
 use std::ops::Range;
+use types::changes::{Operation, merge_block_ranges};
 use types::{FileId, Fork, Lsn, RelationId, Slru};
 
 const ALL_BLOCKS: Range<u32> = 0..u32::MAX;

@@ -2,10 +2,10 @@
 
 use super::format::{Effect, Effects, Header};
 use crate::{Error, Result};
-use rpc::changes::{CHANGE_COUNT_MAX, COMMIT_COUNT_MAX, Change, ChangeSet, Commit};
-use rpc::history::WriteCounts;
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
+use types::changes::{CHANGE_COUNT_MAX, COMMIT_COUNT_MAX, Change, ChangeSet, Commit};
+use types::history::WriteCounts;
 use types::{Lsn, RelationId};
 
 /// The files that `initdb` gives `pg_statistic`, `pg_statistic_ext_data` and their TOAST tables.

@@ -2,8 +2,8 @@
 
 use crate::{Error, Result};
 use bytes::Bytes;
-use rpc::changes::{Change, Commit, Operation, Position};
 use serde::{Deserialize, Serialize};
+use types::changes::{Change, Commit, Operation, Position};
 use types::{Lsn, RelationId, Timestamp, encoding::append_value};
 
 /// Record boundaries are multiples of this.

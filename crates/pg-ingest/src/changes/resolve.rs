@@ -5,10 +5,10 @@ use super::collector::{Collector, RowCounts};
 use super::scanner::{LogSource, Scanner};
 use crate::commit_index::COMMIT_REORDERING_MAX;
 use crate::{BranchReader, Error, Result};
-use rpc::changes::{ChangeQuery, ChangeSet, Commit, CommitSelection};
 use rustc_hash::FxHashMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
+use types::changes::{ChangeQuery, ChangeSet, Commit, CommitSelection};
 use types::{Lsn, RelationId, Timestamp};
 
 const SLICE_WAL_BYTES: u64 = 16 << 20;

@@ -9,8 +9,8 @@ use crate::slru::TransactionStatus;
 use anyhow::Result;
 use layers::{Batch, VersionKind};
 use pg_wal::{FieldReader, Record, ResourceManager};
-use rpc::changes::Change;
 use rustc_hash::FxHashMap;
+use types::changes::Change;
 use types::{Lsn, RelationId, encoding::append_value};
 
 pub(crate) struct SegmentWriter {

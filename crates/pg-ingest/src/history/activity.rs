@@ -4,7 +4,7 @@ use super::{ACTIVITY_BY_MINUTE, ACTIVITY_BY_SECOND, Series, decode_entries, enco
 use super::{get_second, get_second_start};
 use crate::{BranchReader, Result};
 use layers::{Batch, VersionKind};
-use rpc::history::{Activity, WriteCounts};
+use types::history::{Activity, WriteCounts};
 use types::{Lsn, Timestamp};
 
 /// Each series with the seconds that one of its entries covers.

@@ -6,10 +6,10 @@ use super::names::{DescribedEvent, describe_row_changes, quote_identifier};
 use super::summary::{ALL_RELATIONS, CommitSummary};
 use super::thresholds::LARGE_ROW_COUNT_MIN;
 use crate::Result;
-use rpc::history::Event;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use types::Lsn;
+use types::history::Event;
 
 /// The versions of one catalog row before and after the transaction.
 #[derive(Default)]

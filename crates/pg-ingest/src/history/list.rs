@@ -11,10 +11,10 @@ use crate::changes::ChangeIndex;
 use crate::commit_index::COMMIT_REORDERING_MAX;
 use crate::{BranchReader, LogSource, Result};
 use futures::future::try_join_all;
-use rpc::history::{EventFilter, EventPage};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use types::history::{EventFilter, EventPage};
 use types::{Lsn, Timestamp};
 
 const SECONDS_PER_READ: usize = 512;

@@ -7,9 +7,9 @@ use super::summary::CommitSummary;
 use crate::changes::ChangeIndex;
 use crate::{Error, Result};
 use futures::future::try_join_all;
-use rpc::history::{Event, EventGroup};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+use types::history::{Event, EventGroup};
 use types::{Lsn, RelationId, Timestamp};
 
 /// Parts of the names that common tools give their bookkeeping tables.

@@ -5,10 +5,10 @@ use super::catalogs::{HeadCatalogs, RowKey, Snapshot};
 use super::summary::{LargeChange, RowOperation};
 use crate::Result;
 use crate::databases::GLOBAL_DATABASE;
-use rpc::history::{Event, EventFilter};
 use std::collections::BTreeMap;
 use std::fmt;
 use types::RelationId;
+use types::history::{Event, EventFilter};
 
 const PARTITION_DEPTH_MAX: usize = 64;
 

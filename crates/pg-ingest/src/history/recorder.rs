@@ -16,10 +16,10 @@ use crate::records::TransactionEnd;
 use crate::slru::TransactionStatus;
 use layers::{Batch, VersionKind};
 use pg_wal::{Record, layout};
-use rpc::changes::{Change, Operation};
-use rpc::history::WriteCounts;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
+use types::changes::{Change, Operation};
+use types::history::WriteCounts;
 use types::{LogPoint, Lsn, RelationId};
 
 const SUBTRANSACTION_ASSIGNMENT: u8 = pg_abi::XLOG_XACT_ASSIGNMENT as u8;

@@ -11,8 +11,8 @@ use crate::Result;
 use crate::changes::ChangeIndex;
 use crate::commit_index::COMMIT_REORDERING_MAX;
 use futures::future::try_join_all;
-use rpc::history::{Event, EventFilter, EventGroup, EventPage};
 use std::collections::{BTreeMap, BTreeSet};
+use types::history::{Event, EventFilter, EventGroup, EventPage};
 use types::{Lsn, RelationId};
 
 const LOOKUPS_IN_FLIGHT: usize = 256;

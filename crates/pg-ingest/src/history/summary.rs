@@ -1,8 +1,8 @@
 //! The stored form of a notable commit.
 
 use super::catalog_rows::Catalog;
-use rpc::changes::RowVersion;
 use serde::{Deserialize, Serialize};
+use types::changes::RowVersion;
 use types::{Lsn, RelationId, Timestamp};
 
 /// In place of an OID, as in the message that invalidates every relation.

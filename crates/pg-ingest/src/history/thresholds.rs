@@ -3,8 +3,8 @@
 use super::bursts::{BurstDetector, CommitRun, Target};
 use super::summary::{LargeChange, RowOperation};
 use crate::directory::Directory;
-use rpc::history::WriteCounts;
 use rustc_hash::FxHashMap;
+use types::history::WriteCounts;
 use types::{Fork, RelationId};
 
 /// A change is large at one row per this many blocks of the table, within the bounds below.

@@ -3,12 +3,12 @@
 use super::catalog_rows::{Catalog, CatalogRow};
 use super::summary::CatalogRowChange;
 use pg_wal::Record;
-use rpc::history::WriteCounts;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::collections::hash_map::Entry;
 use types::RelationId;
+use types::history::WriteCounts;
 
 /// A logged tuple starts with five bytes of its header, and then continues at byte 23.
 const LOGGED_HEADER_BYTES: usize = pg_abi::SizeOfHeapHeader as usize;

@@ -5,12 +5,12 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
 use pg_ingest::{LogSource, key::Kind};
 use pg_wal::{BlockReference, DEFAULT_TABLESPACE, NewRecord, ResourceManager};
-use rpc::changes::{
-    ChangeQuery, ChangeSet, Commit, CommitSelection, Position, RowChange, RowVersion,
-};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use stock_postgres::StockPostgres;
+use types::changes::{
+    ChangeQuery, ChangeSet, Commit, CommitSelection, Position, RowChange, RowVersion,
+};
 use types::{Fork, Key, LogPoint, Lsn, RelationId, Timestamp};
 
 const DATABASE: u32 = 5;

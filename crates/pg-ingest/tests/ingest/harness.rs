@@ -5,10 +5,10 @@ use layers::{BranchOptions, Store, StoreOptions};
 use object_client::ObjectClient;
 use pg_ingest::{BranchReader, Ingester, PostgresMaterializer, TemplateState};
 use pg_wal::{Decoder, Encoder, NewRecord, ResourceManager};
-use rpc::compute::Template;
 use std::sync::Arc;
 use stock_postgres::StockPostgres;
 use tempfile::TempDir;
+use types::template::Template;
 use types::{
     BlockRange, BranchId, BranchKey, FileId, LogPoint, Lsn, ShardId, TemplateId, TemplateInfo,
     TenantId, Timestamp,

@@ -5,9 +5,9 @@ use crate::harness::{Recording, Storage, TestBranch};
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, join_all};
 use pg_ingest::PageSource;
-use rpc::history::{Event, EventFilter, EventGroup, EventPage, WriteCounts};
 use std::time::Duration;
 use stock_postgres::StockPostgres;
+use types::history::{Event, EventFilter, EventGroup, EventPage, WriteCounts};
 use types::{FileId, Lsn, Timestamp};
 
 /// Small enough that transactions span restarts of ingest.

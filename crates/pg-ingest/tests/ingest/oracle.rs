@@ -3,8 +3,8 @@
 use crate::harness::{Recording, TestBranch};
 use bytes::Bytes;
 use pg_wal::CheckPoint;
-use rpc::page::{BootState, ForkSize};
 use std::collections::{BTreeMap, BTreeSet};
+use types::boot::{BootState, ForkSize};
 use types::{FileId, Fork, LogPoint, Lsn, PAGE_BYTES, Slru};
 
 type Files = BTreeMap<String, Bytes>;

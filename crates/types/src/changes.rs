@@ -1,39 +1,15 @@
-//! Requests for the row versions and blocks that commits changed, which page nodes serve.
+//! The row versions and blocks that commits changed.
 
 use crate::history::WriteCounts;
+use crate::{Lsn, RelationId, Timestamp};
 use serde::{Deserialize, Serialize};
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
-use types::{BranchSpec, Lsn, RelationId, ShardId, Timestamp};
-
-crate::define_requests! {
-    ResolveChanges => ChangeSet,
-    ListChangedBlocks => Vec<Range<u32>>,
-}
 
 /// These bound the memory of one [`ChangeSet`]. A larger selection fails with `LimitExceeded`.
 pub const COMMIT_COUNT_MAX: usize = 500_000;
 pub const CHANGE_COUNT_MAX: usize = 8_000_000;
-
-/// Sent to every shard. The union of the responses has each block of `relation` whose visible rows
-/// can differ between the record boundary `after` and the committed position `through_lsn`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListChangedBlocks {
-    pub spec: BranchSpec,
-    pub shard: ShardId,
-    pub relation: RelationId,
-    pub after: Lsn,
-    pub through_lsn: Lsn,
-}
-
-/// Sent to shard 0. Searches the lineage up to the committed position `through_lsn`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ResolveChanges {
-    pub spec: BranchSpec,
-    pub through_lsn: Lsn,
-    pub query: ChangeQuery,
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChangeQuery {

@@ -1,20 +1,7 @@
-//! Requests for a branch's history, which shard 0 of its page nodes serves.
+//! The events and the write activity in a branch's history.
 
+use crate::{Lsn, Timestamp};
 use serde::{Deserialize, Serialize};
-use types::{BranchSpec, Lsn, Timestamp};
-
-crate::define_requests! {
-    ListEvents => EventPage,
-    GetActivity => Activity,
-}
-
-/// Returns the newest events of the lineage up to the committed position `through_lsn`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListEvents {
-    pub spec: BranchSpec,
-    pub through_lsn: Lsn,
-    pub filter: EventFilter,
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EventFilter {
@@ -70,16 +57,6 @@ pub enum EventGroup {
         first_commit_time: Timestamp,
         commits: Vec<Lsn>,
     },
-}
-
-/// Returns the lineage's write activity up to the committed position `through_lsn`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetActivity {
-    pub spec: BranchSpec,
-    pub through_lsn: Lsn,
-    pub since: Timestamp,
-    pub until: Timestamp,
-    pub interval_count_max: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

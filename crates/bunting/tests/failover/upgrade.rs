@@ -1,0 +1,49 @@
+//! A rolling upgrade from `BUNTING_TEST_EARLIER_BINARY`, which defaults to the current binary.
+
+use crate::workload::{Workload, configure_cluster, wait_for_three_log_copies};
+use std::path::PathBuf;
+use test_cluster::{get_binary_path, get_current_time};
+
+/// Roles alternate, so that each calls both earlier and later versions.
+const UPGRADE_ORDER: [&str; 10] = [
+    "log-1",
+    "page-1",
+    "controller-1",
+    "compute-1",
+    "log-2",
+    "proxy-1",
+    "compute-2",
+    "page-2",
+    "controller-2",
+    "log-3",
+];
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rolling_upgrade_keeps_every_commit_and_restores_exactly() {
+    let earlier_binary = std::env::var_os("BUNTING_TEST_EARLIER_BINARY");
+    let mut cluster =
+        configure_cluster("--log-nodes 3 --page-nodes 2 --compute-hosts 2 --controllers 2")
+            .prepare();
+    cluster.set_binary(earlier_binary.map_or_else(get_binary_path, PathBuf::from));
+    cluster.start_all_nodes().await;
+    let mut workload = Workload::create(cluster).await;
+    let load = workload.start_load().await;
+    let time_before_upgrade = get_current_time();
+    workload.cluster.set_binary(get_binary_path());
+    let cluster = &workload.cluster;
+    for name in UPGRADE_ORDER {
+        cluster.stop_node(name).await;
+        cluster.start_node(name).await;
+        let executable = std::fs::read_link(format!("/proc/{}/exe", cluster.get_process(name).pid));
+        assert_eq!(
+            executable.unwrap(),
+            get_binary_path().canonicalize().unwrap()
+        );
+        workload.wait_for_commits().await;
+        wait_for_three_log_copies(cluster, &workload.main).await;
+        workload.check_restore(get_current_time()).await;
+    }
+    load.stop_writers().await.unwrap();
+    workload.check_branch().await;
+    workload.check_restore(time_before_upgrade).await;
+}

@@ -1,0 +1,11 @@
+//! Names that every tenant has.
+
+/// The role and the database that every template contains and every branch URL names.
+pub const OWNER_ROLE: &str = "owner";
+pub const DEFAULT_DATABASE: &str = "app";
+
+/// The role of a controller's sessions. It is created on a branch at its first use.
+pub const SERVICE_ROLE: &str = "pg_bunting_service";
+
+/// The startup parameter, passed through `options`, whose value is `tenant.branch`.
+pub const ROUTE_PARAMETER: &str = "bunting.route";
