@@ -2,7 +2,7 @@
 
 use crate::shared::Shared;
 use futures::future::join_all;
-use log_protocol::{AcceptorState, Command, LogPosition, Request};
+use log_protocol::{AcceptorState, Command, Request};
 use rpc::log::{ExchangeArchived, PeerLog};
 use std::{sync::Arc, time::Duration};
 use types::{BranchKey, DiskId};
