@@ -9,7 +9,7 @@ export PATH := $(TOOLS)/bin:$(TOOLS)/postgresql/usr/lib/postgresql/15/bin:$(PATH
 FAKETIME := usr/lib/$(shell uname -m)-linux-gnu/faketime/libfaketime.so.1
 export BUNTING_FAKETIME_LIBRARY ?= $(firstword $(wildcard /$(FAKETIME)) $(TOOLS)/faketime/$(FAKETIME))
 
-.PHONY: abi build demo test test-conda test-cuts test-seaweedfs fixture simulate plant-bugs test-retention-full lint postgresql chromium console-tools nextest fault-test faketime
+.PHONY: abi build demo test test-conda test-cuts test-undo test-seaweedfs fixture simulate plant-bugs test-retention-full lint postgresql chromium console-tools nextest fault-test faketime
 
 build: postgresql
 	cargo build --release --locked --package bunting
@@ -32,6 +32,11 @@ test-conda: postgresql nextest
 
 test-cuts: postgresql
 	BUNTING_TEST_CUT_COUNT=$(or $(CUT_COUNT),200) cargo test --locked --package bunting --test exactness -- --nocapture any_cut
+
+# Generated undos against a twin branch. Each run takes new seeds, unless SEED names the first.
+test-undo: postgresql
+	BUNTING_TEST_SEED=$(or $(SEED),$$(date +%s)000) BUNTING_TEST_CASE_COUNT=$(or $(CASE_COUNT),1000) \
+		cargo test --locked --package bunting --test recovery -- --nocapture undo_twin
 
 test-seaweedfs: postgresql
 	test -x $(WEED) || micromamba create --yes --prefix $(TOOLS)/seaweedfs --channel conda-forge seaweedfs

@@ -9,6 +9,7 @@ mod import;
 mod sequences;
 mod timing;
 mod undo_rows;
+mod undo_twin;
 mod walkthrough;
 
 use serde_json::Value;

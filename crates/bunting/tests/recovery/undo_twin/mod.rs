@@ -1,0 +1,74 @@
+//! A property test of `bunting undo` over generated schemas, mistakes and later writes.
+//!
+//! An oracle decides which rows conflict. A twin branch gets only the other commits' row changes
+//! and those of the skipped rows, and must equal the branch after the undo.
+//!
+//! Each case has its own seed. `BUNTING_TEST_SEED` is the first, and `BUNTING_TEST_CASE_COUNT` their number.
+
+mod case;
+mod oracle;
+mod outcomes;
+mod record;
+mod report;
+mod schema;
+mod statements;
+mod twin;
+mod workload;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::panic::AssertUnwindSafe;
+
+use futures::{FutureExt, StreamExt};
+use test_cluster::TestCluster;
+
+use crate::get_size;
+
+const DEFAULT_CASE_COUNT: u64 = 60;
+const CONCURRENT_CASE_COUNT: usize = 6;
+
+#[tokio::test]
+async fn generated_undos_match_a_twin_branch() {
+    let first_seed = get_size("BUNTING_TEST_SEED", 0);
+    let case_count = get_size("BUNTING_TEST_CASE_COUNT", DEFAULT_CASE_COUNT);
+    let cluster = &TestCluster::start().await;
+    let run_case = async |seed: u64| {
+        let main = cluster.create_tenant(&format!("seed-{seed}")).await;
+        let transcript = RefCell::default();
+        let check = case::check_case(cluster, &main, seed, &transcript);
+        let result = AssertUnwindSafe(check).catch_unwind().await;
+        if result.is_err() {
+            let path = format!("{}/undo-seed-{seed}.sql", env!("CARGO_TARGET_TMPDIR"));
+            std::fs::write(&path, transcript.take()).unwrap();
+            eprintln!(
+                "seed {seed} failed. Its statements are in {path}. \
+                 Repeat it with: make test-undo SEED={seed} CASE_COUNT=1"
+            );
+        }
+        cluster
+            .run_command(&["tenant", "delete", &main.tenant])
+            .await;
+        result.map_err(|_| seed)
+    };
+    let mut results = futures::stream::iter(first_seed..first_seed + case_count)
+        .map(run_case)
+        .buffer_unordered(CONCURRENT_CASE_COUNT);
+    let mut coverage = BTreeMap::<&str, usize>::new();
+    let mut failed_seeds = Vec::new();
+    while let Some(result) = results.next().await {
+        match result {
+            Ok(counts) => {
+                for (name, count) in counts {
+                    *coverage.entry(name).or_default() += count;
+                }
+            }
+            Err(seed) => failed_seeds.push(seed),
+        }
+    }
+    println!("{case_count} cases from seed {first_seed}: {coverage:?}");
+    assert!(failed_seeds.is_empty(), "failed seeds: {failed_seeds:?}");
+    assert!(
+        case_count < DEFAULT_CASE_COUNT || coverage.values().all(|count| *count > 0),
+        "the generator no longer covers every kind of case: {coverage:?}"
+    );
+}

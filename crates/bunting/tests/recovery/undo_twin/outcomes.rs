@@ -1,0 +1,123 @@
+//! Decides whether the reversal of a row violates a constraint.
+
+use std::collections::BTreeMap;
+
+use super::record::{Key, Record, Row, RowId, get_key};
+use super::schema::Schema;
+
+/// The values that each row can have after the undo.
+pub struct Outcomes<'a> {
+    pub schema: &'a Schema,
+    pub record: &'a Record,
+    pub replacements: &'a [[RowId; 2]],
+    pub rows: BTreeMap<RowId, Vec<Option<&'a Row>>>,
+    /// Whether a violation counts only if it occurs with all those values, or already with one.
+    pub is_certain: bool,
+}
+
+impl Outcomes<'_> {
+    /// Counts the rows that have `key` in all their outcomes if `is_certain`, or else in any.
+    fn count_rows(
+        &self,
+        table_index: usize,
+        columns: &[String],
+        key: &Key,
+        is_certain: bool,
+    ) -> usize {
+        let has_key = |row: &Option<&Row>| get_key(*row, columns).as_ref() == Some(key);
+        let rows = self
+            .rows
+            .iter()
+            .filter(|(id, _)| id.table_index == table_index);
+        rows.filter(|(_, values)| {
+            if is_certain {
+                values.iter().all(has_key)
+            } else {
+                values.iter().any(has_key)
+            }
+        })
+        .count()
+    }
+
+    fn is_key_missing(&self, table_index: usize, key: &Key) -> bool {
+        let columns = &self.schema.tables[table_index].key_columns;
+        self.count_rows(table_index, columns, key, !self.is_certain) == 0
+    }
+
+    fn is_key_referenced(&self, parent_index: usize, key: &Key) -> bool {
+        self.schema.tables.iter().enumerate().any(|(index, table)| {
+            table.foreign_keys.iter().any(|foreign_key| {
+                foreign_key.parent_index == parent_index
+                    && self.count_rows(index, &foreign_key.columns, key, self.is_certain) > 0
+            })
+        })
+    }
+
+    /// Whether `child_id` would refer to another row than it did, because its parent does not get `key` back.
+    fn has_wrong_parent(&self, child_id: RowId, parent_index: usize, key: &Key) -> bool {
+        let columns = &self.schema.tables[parent_index].key_columns;
+        let lacks_key = |row: &Option<&Row>| get_key(*row, columns).as_ref() != Some(key);
+        let list_mistakes = |id: &RowId| {
+            self.record.changes[id]
+                .iter()
+                .filter(|change| change.is_mistake)
+        };
+        let mut former_parents = self.record.changes.keys().filter(|id| {
+            id.table_index == parent_index
+                && list_mistakes(id).any(|change| {
+                    let get_literals = |row: &Row| {
+                        Vec::from_iter(columns.iter().map(|column| row[column].clone()))
+                    };
+                    !lacks_key(&change.old.as_ref())
+                        && change.old.as_ref().map(get_literals)
+                            != change.new.as_ref().map(get_literals)
+                })
+        });
+        former_parents.any(|id| {
+            let values = self.rows.get(id).map_or(&[None][..], Vec::as_slice);
+            if !self.is_certain {
+                return values.iter().any(lacks_key)
+                    || values.contains(&self.record.current.rows.get(id));
+            }
+            let first_change = list_mistakes(&child_id).next().unwrap();
+            values.iter().all(lacks_key)
+                && !self
+                    .replacements
+                    .iter()
+                    .any(|[deleted_id, _]| deleted_id == id)
+                && first_change.old_parents.contains(&(*id, key.clone()))
+        })
+    }
+
+    pub fn violates_constraint(
+        &self,
+        id: RowId,
+        current: Option<&Row>,
+        reversed: Option<&Row>,
+    ) -> bool {
+        let index = id.table_index;
+        let table = &self.schema.tables[index];
+        let is_duplicate = |columns: &[String]| {
+            get_key(reversed, columns)
+                .is_some_and(|key| self.count_rows(index, columns, &key, self.is_certain) > 1)
+        };
+        let lacks_parent = table.foreign_keys.iter().any(|foreign_key| {
+            get_key(reversed, &foreign_key.columns).is_some_and(|key| {
+                let is_restored = get_key(current, &foreign_key.columns).as_ref() != Some(&key);
+                self.is_key_missing(foreign_key.parent_index, &key)
+                    || (is_restored && self.has_wrong_parent(id, foreign_key.parent_index, &key))
+            })
+        });
+        let removes_referenced_key = table.has_key
+            && get_key(current, &table.key_columns).is_some_and(|key| {
+                self.is_key_missing(index, &key) && self.is_key_referenced(index, &key)
+            });
+        // Both values have one digit, so their literals compare as the numbers do.
+        let fails_check = table.has_check && reversed.is_some_and(|row| row["low"] > row["high"]);
+        fails_check
+            || lacks_parent
+            || removes_referenced_key
+            || (table.has_key && is_duplicate(&table.key_columns))
+            || (table.has_unique_code && is_duplicate(&["code".to_owned()]))
+    }
+}
