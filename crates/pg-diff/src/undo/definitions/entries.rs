@@ -113,7 +113,7 @@ fn format_query(select: &str) -> String {
         )
     });
     format!(
-        "{}, entries AS ({}{}) {select}",
+        "{}, entries AS NOT MATERIALIZED ({}{}) {select}",
         include_str!("common.sql"),
         include_str!("entries.sql"),
         other_entries.concat()
@@ -140,16 +140,21 @@ pub(super) async fn list_entries_by_oid(session: &Session, oids: &[u32]) -> Resu
     list_entries(session, "oid = ANY ($1)", &[&oids]).await
 }
 
-/// Returns the OIDs of the objects whose entries differ between the two sessions.
+/// Returns the OIDs of the objects whose entries may differ between the two sessions.
 pub(super) async fn list_changed_oids(before: &Session, after: &Session) -> Result<Vec<u32>> {
     #[derive(PartialEq, Eq, Hash, Deserialize)]
     struct Digest {
         oid: u32,
         digest: String,
     }
+    // Comparing `xmin` is faster, but misses the fields that an entry takes from other catalogs.
     let query = format_query(
         "SELECT oid::int8, md5(string_agg(digest, '' ORDER BY digest)) AS digest
-         FROM entries, md5(concat(catalog, sub, key, fields)) digest GROUP BY oid",
+         FROM (SELECT oid, md5(concat(catalog, fields)) AS digest FROM entries
+               WHERE catalog IN ('pg_class', 'pg_sequence', 'pg_type')
+               UNION ALL SELECT oid, concat_ws(' ', catalog, sub, key, xmin) FROM entries
+               WHERE catalog NOT IN ('pg_class', 'pg_sequence', 'pg_type')) digests
+         GROUP BY oid",
     );
     let (before, after) = tokio::try_join!(
         before.query_records(&query, &[]),
