@@ -82,7 +82,7 @@ pub struct UndoResult {
     pub until: Option<String>,
     /// The undo's own schema changes, such as `create table public.orders`.
     pub schema_changes: Vec<String>,
-    /// The commits' schema changes that `tables` or `only` excludes, such as `drop view public.report`.
+    /// The commits' schema changes that `tables` or `only` excludes, and their maintenance commands.
     pub left_out_schema_changes: Vec<String>,
     /// The undo's own row changes.
     pub tables: Vec<UndoTable>,

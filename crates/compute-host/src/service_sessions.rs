@@ -8,6 +8,7 @@ use crate::{
 };
 use rpc::{
     Stream,
+    compute::SERVICE_ROLE,
     ingress::{self, Admission, ServiceLogin},
 };
 use std::{path::PathBuf, sync::Arc};
@@ -54,8 +55,12 @@ async fn prepare_server(
         let guard = host.acquire_compute(spec).await?;
         (guard.get_operator_socket_directory(), Either::Left(guard))
     };
-    if let Some(setup) = &login.setup {
-        postgres::set_up_service_role(&socket_directory, setup).await?;
+    if let Some(mut setup) = login.setup {
+        // This covers the password verifiers, which tenant-defined code cannot keep on a snapshot.
+        if login.snapshot.is_some() {
+            setup.statements += &format!("; GRANT pg_read_all_data TO {SERVICE_ROLE}");
+        }
+        postgres::set_up_service_role(&socket_directory, &setup).await?;
     }
     Ok((guard, socket_directory))
 }

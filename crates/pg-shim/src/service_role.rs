@@ -60,7 +60,12 @@ pub unsafe fn check_command(statement: *mut Node, context: ProcessUtilityContext
     // SAFETY: a tag's name is a static string.
     unsafe {
         let command = CStr::from_ptr(GetCommandTagName(CreateCommandTag(statement)));
-        if is_nested && IS_SERVICE_SESSION.load(Relaxed) && !NESTED_COMMANDS.contains(&command) {
+        // A trusted extension's script runs as a superuser.
+        if is_nested
+            && IS_SERVICE_SESSION.load(Relaxed)
+            && !NESTED_COMMANDS.contains(&command)
+            && !pg_abi::superuser()
+        {
             NESTED_COMMAND.raise_error();
         }
         MEMBERSHIP_COMMANDS.contains(&command)

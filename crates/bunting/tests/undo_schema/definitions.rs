@@ -10,7 +10,7 @@ const CONCURRENT_CASE_COUNT: usize = 4;
 const LIST_ROWS: &str = "
 SELECT oid::regclass || unnest(xpath('//json/text()', query_to_xml(
   format('SELECT to_jsonb(t) AS json FROM ONLY %s t', oid::regclass), false, false, '')))::text
-FROM pg_class WHERE relkind = 'r' AND relnamespace::regnamespace::text !~ '^(pg_|information_schema)'";
+FROM pg_class WHERE relkind IN ('r', 'm') AND relnamespace::regnamespace::text !~ '^(pg_|information_schema)'";
 
 /// Mistakes, and the commits that follow them.
 const REVERSIBLE: &[(&str, &str)] = &[
@@ -19,6 +19,10 @@ const REVERSIBLE: &[(&str, &str)] = &[
     ("DROP SCHEMA billing CASCADE", ""),
     ("DROP TYPE billing.state CASCADE", "ALTER SCHEMA billing RENAME TO sales"),
     ("DROP TABLE events CASCADE", ""),
+    ("DROP SCHEMA public CASCADE", ""),
+    ("ALTER TABLE users ADD is_new bool NOT NULL DEFAULT false; COMMENT ON COLUMN users.is_new IS 'x'
+      COMMENT ON TABLE users IS 'y'; COMMENT ON TABLE audit IS 'z'; CREATE EXTENSION pg_trgm", "INSERT INTO users (id, email) VALUES (9, 'd@x')"),
+    ("DELETE FROM audit; REFRESH MATERIALIZED VIEW constants\nREINDEX TABLE CONCURRENTLY users", ""),
     ("DROP TABLE events_2025 CASCADE", "CREATE INDEX later_index ON ONLY tickets (year)"),
     ("ALTER TABLE users DROP name CASCADE", "UPDATE users SET plan = 'paid' WHERE id = 2"),
     ("ALTER TABLE users DROP plan", "INSERT INTO users (id, email) VALUES (9, 'd@x'); ALTER TABLE users ADD age int"),
@@ -48,25 +52,25 @@ const REFUSED: &[(&str, &str, &str, &str)] = &[
         "alter column title of table public.audit",
     ),
     (
-        "DELETE FROM audit; DROP MATERIALIZED VIEW constants",
+        "DELETE FROM audit; DROP COLLATION other.plain",
         "",
         "irreversible",
-        "drop materialized view public.constants",
+        "drop collation other.plain",
     ),
     (
-        "DROP EXTENSION citext CASCADE",
+        "DROP PUBLICATION feed",
         "",
         "irreversible",
-        "drop extension citext",
+        "drop publication feed",
     ),
     (
-        "DROP TABLE sessions",
+        "DROP TABLE other.sessions",
         "",
         "irreversible",
-        "drop table public.sessions",
+        "drop table other.sessions",
     ),
     (
-        "ALTER TABLE sessions DROP token",
+        "ALTER TABLE other.sessions DROP token",
         "",
         "irreversible",
         "drop column token",

@@ -69,10 +69,17 @@ CREATE TABLE events_2026_all PARTITION OF events_2026 DEFAULT;
 CREATE TABLE tickets (year int, event_id int, FOREIGN KEY (year, event_id) REFERENCES events);
 
 CREATE MATERIALIZED VIEW constants AS SELECT 1 AS one;
-CREATE UNLOGGED TABLE sessions (id int, token text);
+CREATE PUBLICATION feed FOR TABLE users (id, email) WHERE (id > 0) WITH (publish = insert);
+CREATE SCHEMA other;
+CREATE COLLATION other.plain FROM "C";
+CREATE UNLOGGED TABLE other.sessions (id int, token text);
 
 INSERT INTO users (email, name, plan) VALUES ('A@x', 'Ann', 'paid'), ('b@x', 'Bo', 'free'), ('c@x', NULL, 'free');
 INSERT INTO "Blog Posts" (user_id, "Title", tags) VALUES (1, 'first', '{a,b}'), (2, 'second', NULL);
 INSERT INTO billing.invoices (user_id, state, items) VALUES (1, 'paid', '{"(tea,2.50)"}'), (1, 'open', '{}');
 INSERT INTO events VALUES (2025, 1, 1, 'old'), (2026, 1, 1, 'new');
 INSERT INTO tickets VALUES (2026, 1);
+CREATE MATERIALIZED VIEW totals AS SELECT count(*) FROM billing.invoices;
+CREATE UNIQUE INDEX ON totals (count);
+ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO web;
+ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC;

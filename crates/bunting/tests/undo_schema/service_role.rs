@@ -9,6 +9,7 @@ CREATE ROLE migrator;
 CREATE ROLE web;
 GRANT migrator, web TO owner;
 GRANT CREATE ON SCHEMA public TO migrator;
+CREATE TABLE verifier_access (is_allowed boolean);
 CREATE TABLE commands (command text, outcome text);
 INSERT INTO commands VALUES ('GRANT migrator TO web'), ('GRANT ALL ON public.documents TO web'),
   ('CREATE FUNCTION public.read_all() RETURNS bigint SECURITY DEFINER RETURN 1'),
@@ -18,6 +19,7 @@ DECLARE next_command text;
 BEGIN
   IF session_user = 'owner' THEN RETURN true; END IF;
   RESET ROLE;
+  INSERT INTO public.verifier_access SELECT has_table_privilege('pg_authid', 'SELECT');
   FOR next_command IN SELECT command FROM public.commands WHERE outcome IS NULL LOOP
     BEGIN
       EXECUTE next_command;
@@ -64,6 +66,10 @@ async fn service_role_reaches_every_table_and_leaks_no_privilege() {
     assert_eq!(
         query_text(&client, "SELECT count(*) FROM documents").await,
         "10"
+    );
+    assert_eq!(
+        query_text(&client, "SELECT bool_or(is_allowed) FROM verifier_access").await,
+        "f"
     );
     let outcome = query_text(&client, "SELECT DISTINCT outcome FROM commands").await;
     assert!(

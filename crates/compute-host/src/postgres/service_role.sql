@@ -14,7 +14,7 @@ BEGIN
     END IF;
     FOR role_name IN
         SELECT rolname FROM pg_authid tenant_role
-        WHERE (rolname !~ '^pg_' OR rolname IN ('pg_read_all_data', 'pg_write_all_data'))
+        WHERE (rolname !~ '^pg_' OR rolname = 'pg_write_all_data')
             AND NOT EXISTS (
                 SELECT FROM pg_auth_members
                 WHERE roleid = tenant_role.oid AND member = to_regrole('pg_bunting_service'))

@@ -63,6 +63,11 @@ impl Change {
         matches!(self, Self::Alter { fields, .. } if fields.iter().any(|it| names.contains(&it.as_str())))
     }
 
+    /// True for `REFRESH MATERIALIZED VIEW` and `CLUSTER`, which need no reversal.
+    pub fn is_maintenance(&self) -> bool {
+        matches!(self, Self::Alter { fields, .. } if fields == &["contents"] || fields == &["indisclustered"])
+    }
+
     pub fn is_rename(&self) -> bool {
         self.alters_field(&NAME_FIELDS)
     }
@@ -113,7 +118,35 @@ pub(super) fn list_changes(before: Entries, mut after: Entries) -> Vec<Change> {
         }
     }
     changes.extend(after.into_values().map(Change::Create));
+    let rebuilt_oids = list_rebuilt_indexes(&changes);
+    changes.retain(|change| !rebuilt_oids.contains(&change.get_address().oid));
     changes
+}
+
+/// Returns both OIDs of each index that was replaced by an equal one, as in `REINDEX CONCURRENTLY`.
+fn list_rebuilt_indexes(changes: &[Change]) -> HashSet<u32> {
+    // An index that was dropped with its column or constraint must be recreated with it.
+    let altered_tables: HashSet<_> = changes
+        .iter()
+        .map(Change::get_entry)
+        .filter(|entry| matches!(entry.id.catalog.as_str(), "pg_attribute" | "pg_constraint"))
+        .map(|entry| entry.table_oid)
+        .collect();
+    let mut oids: HashMap<&str, Vec<u32>> = HashMap::new();
+    for change in changes {
+        if let Change::Drop(entry) | Change::Create(entry) = change
+            && entry.id.catalog == "pg_index"
+            && !altered_tables.contains(&entry.table_oid)
+        {
+            oids.entry(&entry.definition)
+                .or_default()
+                .push(entry.id.address.oid);
+        }
+    }
+    oids.into_values()
+        .filter(|oids| oids.len() == 2)
+        .flatten()
+        .collect()
 }
 
 /// Omits the parts of a table that is itself created or dropped.
@@ -162,9 +195,9 @@ pub(super) fn list_irreversible<'a>(
         .collect();
     let is_reversible = |change: &Change| {
         if let Change::Alter { fields, .. } = change {
-            return fields
-                .iter()
-                .all(|it| NAME_FIELDS.contains(&it.as_str()) || it == NOT_NULL_FIELD);
+            return fields.iter().all(|it| {
+                NAME_FIELDS.contains(&it.as_str()) || it == NOT_NULL_FIELD || it == "comment"
+            });
         }
         let entry = change.get_entry();
         let (address, catalog) = (entry.id.address, entry.id.catalog.as_str());

@@ -7,7 +7,7 @@ WITH RECURSIVE sequence_owners AS NOT MATERIALIZED (
   UNION ALL
   SELECT tableoid, oid, 0, relowner, relnamespace, relacl, CASE relkind WHEN 'S' THEN 's' ELSE 'r' END,
          CASE relkind WHEN 'S' THEN 'SEQUENCE' ELSE 'TABLE' END
-  FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'S')
+  FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'm', 'S')
   UNION ALL
   SELECT c.tableoid, attrelid, attnum::int, relowner, NULL, attacl, 'c', 'TABLE'
   FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE attacl IS NOT NULL
@@ -17,6 +17,8 @@ WITH RECURSIVE sequence_owners AS NOT MATERIALIZED (
   SELECT tableoid, oid, 0, proowner, pronamespace, proacl, 'f', 'ROUTINE' FROM pg_proc
   UNION ALL
   SELECT tableoid, oid, 0, stxowner, stxnamespace, NULL, 'c', 'STATISTICS' FROM pg_statistic_ext
+  UNION ALL
+  SELECT tableoid, oid, 0, extowner, NULL, NULL, 'c', NULL FROM pg_extension
   UNION ALL
   SELECT tableoid, oid, 0, defaclrole, NULL, defaclacl, 'c', NULL FROM pg_default_acl
 )

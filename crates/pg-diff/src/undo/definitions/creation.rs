@@ -16,6 +16,8 @@ pub(super) enum StatementKind {
     /// Makes the table a partition.
     Attachment,
     Property,
+    /// The text ends with a list of roles.
+    Revocation,
     /// The text is a JSON array of the command, the object's schema and the new owner.
     Owner,
     /// The text is a query that returns the command.

@@ -10,7 +10,7 @@
     JOIN pg_depend ON (classid, objid) = (part.class, part.oid) AND part.sub IN (0, objsubid) AND deptype IN ('n', 'a', 'i')
   UNION
   SELECT class, oid, sub, d.refclassid, d.refobjid, d.refobjsubid FROM edges e
-    JOIN pg_depend d ON (d.classid, d.objid, d.objsubid) = (e.refclassid, e.refobjid, 0) AND deptype = 'i'
+    JOIN pg_depend d ON (d.classid, d.objid, d.objsubid) = (e.refclassid, e.refobjid, 0) AND deptype IN ('i', 'e')
 )
 SELECT class::int8, oid::int8, sub,
        json_agg(json_build_object('class', refclassid::int8, 'oid', refobjid::int8, 'sub', refobjsubid)) AS referenced

@@ -6,9 +6,7 @@ use std::collections::{BTreeMap, HashSet};
 use tokio_postgres::types::ToSql;
 
 /// The catalogs that `entries.sql` lacks, and whose rows each are one object with an OID.
-const OTHER_CATALOGS: [&str; 21] = [
-    "pg_amop",
-    "pg_amproc",
+const OTHER_CATALOGS: [&str; 17] = [
     "pg_cast",
     "pg_collation",
     "pg_conversion",
@@ -23,18 +21,22 @@ const OTHER_CATALOGS: [&str; 21] = [
     "pg_publication",
     "pg_publication_namespace",
     "pg_publication_rel",
-    "pg_subscription",
     "pg_transform",
     "pg_ts_config",
     "pg_ts_dict",
-    "pg_user_mapping",
 ];
 
-/// Omits temporary objects, TOAST indexes, and the undo ledger.
+/// Only a snapshot's sessions may read this catalog. The compute host maintains the service role.
+const ROLE_ENTRIES: &str = "
+UNION ALL SELECT 'pg_authid', tableoid, oid, 0, '', NULL, xmin,
+  to_jsonb(r) || jsonb_build_object('rolpassword', CASE WHEN rolname <> 'owner' THEN md5(rolpassword) END), NULL
+FROM pg_authid r WHERE rolname !~ '^pg_'";
+
+/// Omits temporary objects, TOAST indexes, the members of extensions, and the undo ledger.
 const SELECT_DETAILS: &str = "
 SELECT catalog, class::int8, oid::int8, sub, key, table_oid::int8, fields,
   pg_describe_object(class, oid, sub) AS description,
-  concat(definition, fields - '{attributes, bound, owned_by}'::text[] - ARRAY(
+  concat(definition, fields - '{attributes, bound, contents, owned_by}'::text[] - ARRAY(
       SELECT attname::text FROM pg_attribute WHERE attrelid = catalog::regclass AND atttypid = ANY (
         '{oid, oid[], oidvector, regproc, int2[], int2vector, pg_node_tree, aclitem[]}'::regtype[])),
     (SELECT concat(owner::regrole, ARRAY(
@@ -42,9 +44,12 @@ SELECT catalog, class::int8, oid::int8, sub, key, table_oid::int8, fields,
      FROM ownerships o WHERE (o.class, o.oid, o.sub) = (e.class, e.oid, e.sub)
        AND catalog IN (e.class::regclass::text, 'pg_attribute'))) AS definition
 FROM entries e
-WHERE definition IS DISTINCT FROM 'derived' AND coalesce(
+WHERE definition IS DISTINCT FROM 'derived'
+  AND (class, oid) NOT IN (SELECT classid, objid FROM pg_depend WHERE deptype = 'e') AND coalesce(
     (SELECT relnamespace::regnamespace::text FROM pg_class WHERE oid = table_oid), fields ->> 'nspname',
     (pg_identify_object(class, oid, sub)).schema, '') !~ '^(pg_temp|pg_toast|information_schema$)'";
+
+pub(super) const HAS_OID: &str = "oid = ANY ($1)";
 
 /// Identifies an object as `pg_depend` does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Deserialize)]
@@ -105,7 +110,7 @@ pub(super) async fn query_addresses<T: DeserializeOwned>(
     session.query_records(&query, &parameters).await
 }
 
-fn format_query(select: &str) -> String {
+fn format_query(role_entries: &str, select: &str) -> String {
     let other_entries = OTHER_CATALOGS.map(|catalog| {
         format!(
             "UNION ALL SELECT '{catalog}', tableoid, oid, 0, '', NULL, xmin, to_jsonb(o), NULL \
@@ -113,7 +118,7 @@ fn format_query(select: &str) -> String {
         )
     });
     format!(
-        "{}, entries AS NOT MATERIALIZED ({}{}) {select}",
+        "{}, entries AS NOT MATERIALIZED ({}{}{role_entries}) {select}",
         include_str!("common.sql"),
         include_str!("entries.sql"),
         other_entries.concat()
@@ -125,7 +130,16 @@ pub(super) async fn list_entries(
     condition: &str,
     parameters: &[&(dyn ToSql + Sync)],
 ) -> Result<Entries> {
-    let query = format_query(&format!("{SELECT_DETAILS} AND {condition}"));
+    query_entries(session, "", condition, parameters).await
+}
+
+async fn query_entries(
+    session: &Session,
+    role_entries: &str,
+    condition: &str,
+    parameters: &[&(dyn ToSql + Sync)],
+) -> Result<Entries> {
+    let query = format_query(role_entries, &format!("{SELECT_DETAILS} AND {condition}"));
     let entries: Vec<Entry> = session.query_records(&query, parameters).await?;
     Ok(entries
         .into_iter()
@@ -133,15 +147,11 @@ pub(super) async fn list_entries(
         .collect())
 }
 
-pub(super) async fn list_entries_by_oid(session: &Session, oids: &[u32]) -> Result<Entries> {
-    if oids.is_empty() {
-        return Ok(Entries::new());
-    }
-    list_entries(session, "oid = ANY ($1)", &[&oids]).await
-}
-
-/// Returns the OIDs of the objects whose entries may differ between the two sessions.
-pub(super) async fn list_changed_oids(before: &Session, after: &Session) -> Result<Vec<u32>> {
+/// Returns each snapshot's entries of the objects that may differ between the two.
+pub(super) async fn list_changed_entries(
+    before: &Session,
+    after: &Session,
+) -> Result<(Entries, Entries)> {
     #[derive(PartialEq, Eq, Hash, Deserialize)]
     struct Digest {
         oid: u32,
@@ -149,6 +159,7 @@ pub(super) async fn list_changed_oids(before: &Session, after: &Session) -> Resu
     }
     // Comparing `xmin` is faster, but misses the fields that an entry takes from other catalogs.
     let query = format_query(
+        ROLE_ENTRIES,
         "SELECT oid::int8, md5(string_agg(digest, '' ORDER BY digest)) AS digest
          FROM (SELECT oid, md5(concat(catalog, fields)) AS digest FROM entries
                WHERE catalog IN ('pg_class', 'pg_sequence', 'pg_type')
@@ -156,13 +167,13 @@ pub(super) async fn list_changed_oids(before: &Session, after: &Session) -> Resu
                WHERE catalog NOT IN ('pg_class', 'pg_sequence', 'pg_type')) digests
          GROUP BY oid",
     );
-    let (before, after) = tokio::try_join!(
+    let (old, new) = tokio::try_join!(
         before.query_records(&query, &[]),
         after.query_records(&query, &[])
     )?;
-    let [before, after] = [before, after].map(HashSet::<Digest>::from_iter);
-    Ok(before
-        .symmetric_difference(&after)
-        .map(|it| it.oid)
-        .collect())
+    let [old, new] = [old, new].map(HashSet::<Digest>::from_iter);
+    let oids: Vec<u32> = old.symmetric_difference(&new).map(|it| it.oid).collect();
+    let parameters: [&(dyn ToSql + Sync); 1] = [&oids];
+    let list_details = |session| query_entries(session, ROLE_ENTRIES, HAS_OID, &parameters);
+    tokio::try_join!(list_details(before), list_details(after))
 }

@@ -36,7 +36,7 @@ FROM pg_index i WHERE indexrelid >= 16384
 UNION ALL
 -- A partition's copy of a foreign key becomes a key of its own when the partition is detached.
 SELECT 'pg_constraint', tableoid, oid, 0, '', nullif(conrelid, 0), xmin,
-       to_jsonb(k) - '{conparentid, conislocal, coninhcount, connoinherit, connamespace}'::text[],
+       to_jsonb(k) - '{conparentid, conislocal, coninhcount, connoinherit, connamespace, conindid}'::text[],
        CASE WHEN contype = 'f' AND conparentid <> 0 THEN 'derived' ELSE pg_get_constraintdef(oid) END
 FROM pg_constraint k WHERE oid >= 16384 AND contype NOT IN ('n', 't')
 UNION ALL
@@ -100,11 +100,6 @@ FROM pg_ts_config_map m WHERE mapcfg >= 16384
 UNION ALL
 SELECT 'pg_database', tableoid, oid, 0, '', NULL, xmin, to_jsonb(d) - '{datfrozenxid, datminmxid}'::text[], NULL
 FROM pg_database d
-UNION ALL
--- The compute host sets the owner's password, and maintains the service role.
-SELECT 'pg_authid', tableoid, oid, 0, '', NULL, xmin,
-       to_jsonb(r) || jsonb_build_object('rolpassword', CASE WHEN rolname <> 'owner' THEN md5(rolpassword) END), NULL
-FROM pg_authid r WHERE rolname !~ '^pg_'
 UNION ALL
 SELECT 'pg_auth_members', 'pg_authid'::regclass::oid, member, 0, (roleid, grantor)::text, NULL, xmin, to_jsonb(m), NULL
 FROM pg_auth_members m WHERE pg_get_userbyid(member) !~ '^pg_'

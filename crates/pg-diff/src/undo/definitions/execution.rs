@@ -5,7 +5,7 @@
 
 use super::changes::Change;
 use super::creation::{Statement, StatementKind};
-use super::entries::{Address, Entry, list_entries, list_entries_by_oid};
+use super::entries::{Address, Entry, HAS_OID, list_entries};
 use super::objects::{Name, Names, find_object, list_objects};
 use super::{SchemaReversal, refuse_changes};
 use crate::Result;
@@ -22,6 +22,9 @@ SET LOCAL standard_conforming_strings = on; SET LOCAL check_function_bodies = of
 
 const CAN_CREATE: &str = "SELECT coalesce(
   has_schema_privilege(to_regrole($1), to_regnamespace($2), 'CREATE'), true)";
+
+/// The role that runs a script creates objects with its default privileges.
+const LIST_DEFAULT_GRANTEES: &str = "SELECT DISTINCT ', ' || grantee::regrole FROM pg_default_acl, aclexplode(nullif(defaclacl, '{}')) WHERE grantee <> 0";
 
 const FIND_RELATION: &str =
     "SELECT oid FROM pg_class WHERE (tableoid, relname, relnamespace) = ($1, $2, $3)";
@@ -185,7 +188,7 @@ impl SchemaReversal {
                 object.digest_query.unwrap_or_default()
             ));
         }
-        let current = list_entries_by_oid(session, &self.list_surviving_oids()).await?;
+        let current = list_entries(session, HAS_OID, &[&self.list_surviving_oids()]).await?;
         for change in &self.changes {
             let (entry, fields) = match change {
                 Change::Drop(_) => continue,
@@ -294,9 +297,17 @@ fn format_temporary_name(address: Address) -> String {
 }
 
 async fn run_creation(transaction: &mut Transaction<'_>, statements: &[Statement]) -> Result<()> {
+    let default_grantees: Vec<String> = transaction
+        .session
+        .query_values(LIST_DEFAULT_GRANTEES, &[])
+        .await?;
     for statement in statements {
         if statement.kind != StatementKind::Owner {
-            run_command(transaction, &statement.text).await?;
+            let mut command = statement.text.clone();
+            if statement.kind == StatementKind::Revocation {
+                command += &default_grantees.concat();
+            }
+            run_command(transaction, &command).await?;
             continue;
         }
         let (mut command, schema, owner): (String, Option<String>, String) =

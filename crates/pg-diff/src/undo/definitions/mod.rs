@@ -15,7 +15,7 @@ use crate::{Result, Session};
 use api::{ApiError, ErrorCode};
 use changes::{Change, NOT_NULL_FIELD, describe_changes, extract_changes};
 use creation::{Creation, plan_creation};
-use entries::{Address, Entry, list_entries, list_entries_by_oid};
+use entries::{Address, Entry, list_entries};
 use objects::Names;
 use std::collections::{HashMap, HashSet};
 
@@ -31,7 +31,7 @@ pub struct SchemaReversal {
     /// The OIDs of the tables that the step created. They are dropped before the rows.
     pub dropped_tables: HashSet<u32>,
     pub descriptions: Vec<String>,
-    /// The step's changes outside the selected tables.
+    /// The step's changes outside the selected tables, and its maintenance commands.
     pub left_out: Vec<String>,
     changes: Vec<Change>,
     /// Recreates what the step dropped.
@@ -66,13 +66,9 @@ pub async fn plan_reversal(
     after: &Session,
     table_oids: Option<&HashSet<u32>>,
 ) -> Result<SchemaReversal> {
-    let oids = entries::list_changed_oids(before, after).await?;
-    let (old, new) = tokio::try_join!(
-        list_entries_by_oid(before, &oids),
-        list_entries_by_oid(after, &oids)
-    )?;
+    let (old, new) = entries::list_changed_entries(before, after).await?;
     let mut left_out = changes::list_changes(old, new);
-    let changes = match table_oids {
+    let mut changes = match table_oids {
         Some(oids) => {
             let is_selected =
                 |entry: &Entry| entry.table_oid.is_some_and(|oid| oids.contains(&oid));
@@ -80,6 +76,7 @@ pub async fn plan_reversal(
         }
         None => std::mem::take(&mut left_out),
     };
+    left_out.extend(changes.extract_if(.., |change| change.is_maintenance()));
     let mut reversal = plan_changes(before, after, changes).await?;
     reversal.left_out = describe_changes(&left_out, false);
     let mut named = std::mem::take(&mut reversal.creation.referenced);
@@ -125,6 +122,7 @@ async fn plan_changes(
     for change in &changes {
         let (address, catalog) = (change.get_address(), change.get_entry().id.catalog.clone());
         match change {
+            _ if catalog == "pg_description" => dropped.push((address, catalog)),
             Change::Drop(_) => dropped.push((address, catalog)),
             Change::Create(_) => created.push((address, catalog)),
             _ if change.alters_field(&[NOT_NULL_FIELD]) => {

@@ -4,12 +4,18 @@ SELECT e.class::int8, e.oid::int8, e.sub, name, namespace::int8, rename_command,
        (SELECT format(CASE WHEN pg_partition_root(inhrelid) IS NULL THEN 'ALTER TABLE %2$s NO INHERIT %1$s'
                            ELSE 'ALTER TABLE %s DETACH PARTITION %s' END, inhparent::regclass, identity) FROM pg_inherits
         WHERE type = 'table' AND inhrelid = e.oid AND inhseqno = 1) AS detach_command,
-       -- Of a table's rows, or of a column's values with the keys of their rows.
+       -- Of a table's rows, or of the keys and values of the rows in which a column differs from its
+       -- constant default.
        (SELECT format('SELECT concat(count(*), '' '', sum(hashtextextended(ROW(%s)::text, 0))) FROM ONLY %s t%s',
            CASE e.sub WHEN 0 THEN 't.*' ELSE format('%I, %s', name, coalesce(
              (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_index JOIN pg_attribute
                 ON attrelid = indrelid AND attnum = ANY (indkey) WHERE indrelid = c.oid AND indisprimary), 'xmin')) END,
-           c.oid::regclass, CASE WHEN e.sub > 0 THEN format(' WHERE num_nulls(%I) = 0', name) END)
+           c.oid::regclass, CASE WHEN e.sub > 0 THEN (
+             SELECT format(' WHERE %I::text IS DISTINCT FROM (%s)::%s::text', attname,
+                           coalesce(pg_get_expr(adbin, adrelid), 'NULL'), format_type(atttypid, atttypmod))
+             FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+               AND (attgenerated <> '' OR adbin::text !~ ':funcformat 0|SQLVALUEFUNCTION')
+             WHERE (attrelid, attnum) = (e.oid, e.sub)) END)
         FROM pg_class c WHERE (c.tableoid, c.oid) = (e.class, e.oid) AND relkind = 'r') AS digest_query,
        CASE WHEN type IN ('table', 'table column') THEN 'LOCK ' || e.oid::regclass END AS lock_command
 FROM unnest($1::oid[], $2::oid[], $3::int[]) e (class, oid, sub), pg_identify_object(class, oid, sub) i (type, schema, local_name, identity),
@@ -48,4 +54,9 @@ FROM unnest($1::oid[], $2::oid[], $3::int[]) e (class, oid, sub), pg_identify_ob
   UNION ALL
   SELECT '', NULL, NULL, NULL, format('ALTER TABLE ONLY %s ALTER %I DROP DEFAULT', adrelid::regclass, attname)
   FROM pg_attrdef d JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE (d.tableoid, d.oid) = (e.class, e.oid)
+  UNION ALL
+  SELECT '', NULL, NULL, NULL, 'DROP ' || target WHERE type = 'extension' AND identity IS NOT NULL
+  UNION ALL
+  SELECT '', NULL, NULL, NULL, format('ALTER PUBLICATION %I DROP TABLE ONLY %s', pubname, prrelid::regclass)
+  FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid WHERE (r.tableoid, r.oid) = (e.class, e.oid)
 ) o

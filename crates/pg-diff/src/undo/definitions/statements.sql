@@ -15,6 +15,15 @@
 SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL (
   SELECT 10 AS rank, 'definition' AS kind, 'CREATE SCHEMA ' || identity AS text WHERE catalog = 'pg_namespace'
   UNION ALL
+  SELECT 15, 'definition', format('SET LOCAL ROLE %s; CREATE EXTENSION %I SCHEMA %s VERSION %L; SET LOCAL ROLE NONE',
+                                  extowner::regrole, extname, extnamespace::regnamespace, extversion)
+  FROM pg_extension x WHERE catalog = 'pg_extension' AND x.oid = e.oid
+  UNION ALL
+  SELECT 92, 'definition', concat(format('ALTER PUBLICATION %I ADD TABLE ONLY %s', pubname, prrelid::regclass),
+      (SELECT ' (' || string_agg(quote_ident(attname), ', ') || ')' FROM pg_attribute WHERE attrelid = prrelid AND attnum = ANY (prattrs)),
+      ' WHERE (' || pg_get_expr(prqual, prrelid) || ')')
+  FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid WHERE catalog = 'pg_publication_rel' AND r.oid = e.oid
+  UNION ALL
   SELECT 20, 'definition', CASE typtype
       WHEN 'e' THEN format('CREATE TYPE %s AS ENUM (%s)', identity,
         (SELECT string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = t.oid))
@@ -51,15 +60,17 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
       FROM (VALUES ('', reloptions), ('toast.', (SELECT reloptions FROM pg_class WHERE oid = c.reltoastrelid))) o (prefix, list),
         pg_options_to_table(list)) o,
     LATERAL (VALUES
-      (40, 'definition', CASE WHEN relkind <> 'v' THEN format('CREATE TABLE %s (%s)%s%s', identity,
+      (40, 'definition', CASE WHEN relkind IN ('r', 'p') THEN format('CREATE TABLE %s (%s)%s%s', identity,
          (SELECT string_agg(concat(E'\n  ', definition, CASE WHEN attnotnull THEN ' NOT NULL' END), ',' ORDER BY attnum)
           FROM columns WHERE attrelid = c.oid), ' PARTITION BY ' || pg_get_partkeydef(c.oid), options) END),
-      (80, 'definition', format(E'CREATE VIEW %s%s AS\n', identity, options) || rtrim(pg_get_viewdef(c.oid), ';')),
+      (80, 'definition', format(E'CREATE %s %s%s AS\n', upper(type), identity, options) || rtrim(pg_get_viewdef(c.oid), ';')
+         || CASE relkind WHEN 'm' THEN ' WITH NO DATA' ELSE '' END),
+      (97, 'property', CASE WHEN relkind = 'm' AND relispopulated THEN 'REFRESH MATERIALIZED VIEW ' || identity END),
       (90, 'property', format('ALTER TABLE %s ', identity) || nullif(concat_ws(', ',
          CASE WHEN relrowsecurity THEN 'ENABLE ROW LEVEL SECURITY' END,
          CASE WHEN relforcerowsecurity THEN 'FORCE ROW LEVEL SECURITY' END,
-         CASE WHEN relkind <> 'v' THEN 'REPLICA IDENTITY ' || CASE relreplident WHEN 'f' THEN 'FULL' WHEN 'n' THEN 'NOTHING' END END), ''))) v
-  WHERE catalog = 'pg_class' AND c.oid = e.oid AND relkind IN ('r', 'p', 'v') AND relpersistence = 'p'
+         CASE WHEN relkind IN ('r', 'p') THEN 'REPLICA IDENTITY ' || CASE relreplident WHEN 'f' THEN 'FULL' WHEN 'n' THEN 'NOTHING' END END), ''))) v
+  WHERE catalog = 'pg_class' AND c.oid = e.oid AND relkind IN ('r', 'p', 'v', 'm') AND relpersistence = 'p'
   UNION ALL
   SELECT v.rank, v.kind, v.text FROM columns JOIN pg_class c ON c.oid = attrelid,
     LATERAL (SELECT attrelid NOT IN (SELECT oid FROM entries WHERE catalog = 'pg_class') AS has_table) t,
@@ -140,28 +151,30 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
       WHEN type = 'table constraint' THEN 'CONSTRAINT ' || identity
       WHEN type = 'domain constraint' THEN
         (SELECT format('CONSTRAINT %I ON DOMAIN %s', conname, contypid::regtype) FROM pg_constraint WHERE oid = e.oid)
-      ELSE upper(type) || ' ' || identity END, description)
-  FROM pg_description WHERE catalog = 'pg_description' AND (classoid, objoid, objsubid) = (e.class, e.oid, e.sub)
+      ELSE upper(replace(type, 'statistics object', 'statistics')) || ' ' || identity END,
+      (SELECT description FROM pg_description WHERE (classoid, objoid, objsubid) = (e.class, e.oid, e.sub)))
+  WHERE catalog = 'pg_description' AND identity IS NOT NULL
   UNION ALL
   SELECT 93, 'owner', json_build_array(format('ALTER %s %s OWNER TO %s', keyword, identity, owner::regrole),
                                        namespace::regnamespace, owner::regrole)::text
   FROM ownerships o WHERE (o.class, o.oid, o.sub) = (e.class, e.oid, 0) AND e.class::regclass::text = catalog AND keyword IS NOT NULL
     AND NOT EXISTS (SELECT FROM sequence_owners WHERE objid = e.oid AND deptype = 'i')
   UNION ALL
-  -- A grant option lets PostgreSQL choose among several grantors, unless the role is set.
-  SELECT 95, 'property', concat_ws(E';\n',
-      CASE o.sub WHEN 0 THEN format('REVOKE ALL ON %s FROM PUBLIC, %s', target, owner::regrole) END,
-      (SELECT string_agg(format(
+  SELECT v.* FROM ownerships o, concat(keyword, ' ', (pg_identify_object(e.class, e.oid, 0)).identity) target,
+    LATERAL (SELECT (SELECT format(' (%I)', attname) FROM pg_attribute WHERE (attrelid, attnum) = (o.oid, o.sub))) a (column_list),
+    LATERAL (VALUES
+      (95, 'revocation', CASE o.sub WHEN 0 THEN format('REVOKE ALL ON %s FROM PUBLIC, %s', target, owner::regrole) END),
+      -- A grant option lets PostgreSQL choose among several grantors, unless the role is set.
+      (95, 'property', (SELECT string_agg(format(
            CASE WHEN acl::text LIKE '%*%' THEN 'SET LOCAL ROLE %2$s; %1$s; SET LOCAL ROLE NONE' ELSE '%s' END,
            format('GRANT %s ON %s TO %s%s', privileges, target, coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'),
                   CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END), grantor::regrole), E';\n' ORDER BY grantor <> owner, number)
        FROM (SELECT grantor, grantee, is_grantable, min(ordinality) AS number,
                     string_agg(concat(privilege_type, column_list), ', ') AS privileges
-             FROM aclexplode(nullif(acl, '{}')) WITH ORDINALITY GROUP BY 1, 2, 3) grants))
-  FROM ownerships o, concat(keyword, ' ', (pg_identify_object(e.class, e.oid, 0)).identity) target,
-    LATERAL (SELECT (SELECT format(' (%I)', attname) FROM pg_attribute WHERE (attrelid, attnum) = (o.oid, o.sub))) a (column_list)
+             FROM aclexplode(nullif(coalesce(acl, acldefault(acl_kind::"char", owner)), '{}')) WITH ORDINALITY
+             GROUP BY 1, 2, 3) grants))) v
   WHERE (o.class, o.oid, o.sub) = (e.class, e.oid, e.sub) AND catalog IN (e.class::regclass::text, 'pg_attribute')
-    AND keyword IS NOT NULL AND acl IS NOT NULL
+    AND keyword <> 'STATISTICS'
   UNION ALL
   SELECT 96, 'definition', string_agg(format('ALTER DEFAULT PRIVILEGES FOR ROLE %s IN SCHEMA %s GRANT %s ON %s TO %s%s',
       defaclrole::regrole, defaclnamespace::regnamespace, privilege_type,
@@ -169,4 +182,4 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
       coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'), CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END), E';\n')
   FROM pg_default_acl d, aclexplode(defaclacl) WHERE catalog = 'pg_default_acl' AND d.oid = e.oid AND defaclnamespace <> 0
 ) s
-WHERE s.text IS NOT NULL ORDER BY rank, e.oid, e.sub
+WHERE s.text IS NOT NULL ORDER BY rank, e.oid, e.sub, s.kind <> 'revocation'
