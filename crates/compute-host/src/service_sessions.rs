@@ -8,13 +8,12 @@ use crate::{
 };
 use rpc::{
     Stream,
-    compute::SERVICE_ROLE,
     ingress::{self, Admission, ServiceLogin},
 };
 use std::{path::PathBuf, sync::Arc};
 use tokio::{io::AsyncWriteExt, net::UnixStream};
 use tokio_util::either::Either;
-use types::ComputeSpec;
+use types::{ComputeSpec, names::SERVICE_ROLE};
 
 const RELAY_BUFFER_BYTES: usize = 256 << 10;
 

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, HashSet};
 use tokio_postgres::types::ToSql;
 
 /// The catalogs that `entries.sql` lacks, and whose rows each are one object with an OID.
-const OTHER_CATALOGS: [&str; 17] = [
+const OTHER_CATALOGS: [&str; 16] = [
     "pg_cast",
     "pg_collation",
     "pg_conversion",
@@ -20,7 +20,6 @@ const OTHER_CATALOGS: [&str; 17] = [
     "pg_opfamily",
     "pg_publication",
     "pg_publication_namespace",
-    "pg_publication_rel",
     "pg_transform",
     "pg_ts_config",
     "pg_ts_dict",

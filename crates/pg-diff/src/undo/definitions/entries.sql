@@ -107,3 +107,6 @@ UNION ALL
 SELECT 'pg_db_role_setting', CASE setrole WHEN 0 THEN 'pg_database' ELSE 'pg_authid' END::regclass::oid,
        coalesce(nullif(setrole, 0), setdatabase), 0, setdatabase::text, NULL, xmin, to_jsonb(s), NULL
 FROM pg_db_role_setting s
+UNION ALL
+SELECT 'pg_publication_rel', tableoid, oid, 0, '', prrelid, xmin, to_jsonb(r), pg_get_expr(prqual, prrelid)
+FROM pg_publication_rel r
