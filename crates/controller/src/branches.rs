@@ -1,14 +1,17 @@
 //! Describing, deleting, recovering and promoting branches.
 
-use crate::{
-    Controller,
-    error::{Error, Result},
-    fork::format_compact_time,
-    logs::get_latest_instant,
-    placement::compute_hash,
-};
+use crate::Controller;
 use catalog::{
     Authority, BranchRecord, BranchState, OperationId, PasswordSeed, Refusal, TenantRecord,
+};
+use control_protocol::{
+    ClusterView, Storage, computes,
+    error::{Error, Result},
+    fences,
+    fork::format_compact_time,
+    logs::{self, get_latest_instant},
+    placement::compute_hash,
+    records,
 };
 use futures::TryFutureExt;
 use std::{net::SocketAddr, time::Duration};
@@ -97,19 +100,19 @@ impl Controller {
         authority: Authority,
     ) -> Result<api::BranchDetails> {
         let now = self.start_request_clock().await.received_at;
-        let mut tenant = self.get_tenant_with_branch(name, branch_name).await?;
+        let mut tenant = records::get_tenant_with_branch(self, name, branch_name).await?;
         let (branch, (archived, compute, available_log_node_count)) = loop {
             let branch = tenant.find_managed_branch(branch_name, authority)?;
             let mut is_outdated = false;
             let find_latest = async {
-                let head = self.reach_head(&tenant, branch).await?;
+                let head = logs::reach_head(self, &tenant, branch).await?;
                 is_outdated = head.term.get_writer_generation() > branch.writer_generation;
-                self.archive_head(&head).await
+                logs::archive_head(self, &head).await
             };
             let state = tokio::join!(
                 tokio::time::timeout(LATEST_INSTANT_TIMEOUT, find_latest),
-                self.get_compute(&tenant, branch),
-                self.count_available_members(&tenant, branch)
+                computes::get_compute(self, &tenant, branch),
+                logs::count_available_members(self, &tenant, branch)
             );
             if !is_outdated {
                 break (branch, state);
@@ -123,7 +126,7 @@ impl Controller {
         };
         let latest = match archived {
             Ok(Ok(())) => now,
-            _ => match self.get_archived_reach(&tenant, branch).await {
+            _ => match logs::get_archived_reach(self, &tenant, branch).await {
                 Ok((_, latest)) => latest,
                 Err(_) => get_latest_instant(branch, branch.horizon.cut.max_commit_time),
             },
@@ -157,7 +160,7 @@ impl Controller {
         let id = tenant.resolve_branch(operation, |record| record.find_live_branch(branch_name))?;
         let now = self.start_request_clock().await.received_at;
         tokio::try_join!(
-            self.schedule_fences(&tenant.name),
+            fences::schedule_fences(self, &tenant.name),
             self.schedule_visit_after(&tenant.name, self.get_retention().get_cleanup_age()),
         )?;
         let update = self.update_once(&tenant, operation, Some(id), move |record| {
@@ -166,7 +169,7 @@ impl Controller {
         });
         let tenant = update.await?;
         if tenant.get_live_branch(id).is_err() {
-            self.revoke_writer(&tenant, id).await.map_err(|error| {
+            fences::revoke_writer(self, &tenant, id).await.map_err(|error| {
                 Error::new_unavailable(format!(
                     "branch {branch_name:?} is deleted, but stays reachable until its log nodes answer: {error}"
                 ))
@@ -186,8 +189,8 @@ impl Controller {
         let tenant = self.get_current_tenant(name).await?;
         let id =
             tenant.resolve_branch(operation, |record| record.find_deleted_branch(branch_name))?;
-        let tenant = self.release_name(&tenant, branch_name).await?;
-        let tenant = self.release_name(&tenant, &new_name).await?;
+        let tenant = fences::release_name(self, &tenant, branch_name).await?;
+        let tenant = fences::release_name(self, &tenant, &new_name).await?;
         let update = self.update_once(&tenant, operation, Some(id), move |record| {
             record.check_authority(id, authority)?;
             record.undelete_branch(id, &new_name)
@@ -243,21 +246,21 @@ impl Controller {
                 tenant.find_managed_branch(&replaced_name, authority)?,
             );
             tokio::try_join!(
-                self.reach_head(&tenant, promoted),
+                logs::reach_head(self, &tenant, promoted),
                 async {
-                    match self.is_quorum_destroyed(replaced) {
+                    match logs::is_quorum_destroyed(self, replaced) {
                         true => Ok(()),
-                        false => self.reach_head(&tenant, replaced).await.map(drop),
+                        false => logs::reach_head(self, &tenant, replaced).await.map(drop),
                     }
                 },
                 // An interrupted promotion may have left an earlier branch of that name unfenced.
-                self.release_name(&tenant, &replaced_name),
+                fences::release_name(self, &tenant, &replaced_name),
             )?;
             if !skips_sequences {
                 self.prepare_promotion(&tenant, [promoted.id, replaced.id])
                     .await?;
             }
-            self.schedule_fences(name).await?;
+            fences::schedule_fences(self, name).await?;
             let prefix = &replaced_name[..replaced_name.len().min(REPLACED_NAME_PREFIX_BYTES_MAX)];
             let base = format!("{prefix}-before-{}", format_compact_time(Timestamp::now()));
             let replaced_seed = PasswordSeed::generate();
@@ -284,8 +287,8 @@ impl Controller {
         }
         let (promoted, replaced) = tenant.find_promotion(operation).ok_or(Refusal::Outdated)?;
         let fences = tokio::try_join!(
-            self.revoke_writer(&tenant, replaced),
-            self.revoke_writer(&tenant, promoted)
+            fences::revoke_writer(self, &tenant, replaced),
+            fences::revoke_writer(self, &tenant, promoted)
         );
         let previous = self.describe_branch(&tenant, tenant.get_branch(replaced)?, authority)?;
         fences.map_err(|error| {

@@ -1,7 +1,8 @@
 //! Asks the page service what commits changed. Starts no compute.
 
-use crate::{Controller, error::Result};
+use crate::Controller;
 use catalog::{BranchRecord, TenantRecord};
+use control_protocol::{ClusterView, calls::call_while_up, error::Result, logs};
 use futures::future::try_join_all;
 use rpc::lineage::{ListChangedBlocks, ResolveChanges};
 use std::{ops::Range, time::Duration};
@@ -32,11 +33,11 @@ impl Controller {
         }
         let request = ResolveChanges {
             spec: tenant.build_branch_spec(branch),
-            through_lsn: self.reach_head(tenant, branch).await?.position.lsn,
+            through_lsn: logs::reach_head(self, tenant, branch).await?.position.lsn,
             query,
         };
         let node = &tenant.page_shards[0].node;
-        let changes = self.call_while_up(node, &request, QUERY_TIMEOUT).await?;
+        let changes = call_while_up(self, node, &request, QUERY_TIMEOUT).await?;
         changes
             .commits
             .iter()
@@ -58,7 +59,7 @@ impl Controller {
         };
         let (count, mut calls) = (tenant.page_shards.len() as u8, Vec::new());
         for branch in branches {
-            let through_lsn = self.reach_head(tenant, branch).await?.position.lsn;
+            let through_lsn = logs::reach_head(self, tenant, branch).await?.position.lsn;
             for (index, shard) in (0..count).zip(&tenant.page_shards) {
                 let request = ListChangedBlocks {
                     spec: tenant.build_branch_spec(branch),
@@ -68,8 +69,7 @@ impl Controller {
                     through_lsn,
                 };
                 calls.push(async move {
-                    self.call_while_up(&shard.node, &request, QUERY_TIMEOUT)
-                        .await
+                    call_while_up(self, &shard.node, &request, QUERY_TIMEOUT).await
                 });
             }
         }

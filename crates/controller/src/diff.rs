@@ -1,7 +1,8 @@
 //! Gives a comparison its sessions, and what the storage knows about the two branches.
 
-use crate::{Controller, changes::find_divergence, error::Result};
+use crate::{Controller, changes::find_divergence};
 use catalog::{BranchRecord, TenantRecord};
+use control_protocol::{error::Result, logs};
 use pg_diff::{Branches, Comparison, Session};
 use rpc::ingress::ServiceSetup;
 use std::{ops::Range, sync::Arc};
@@ -59,7 +60,7 @@ impl Branches for ComparedBranches {
 
     async fn open_scratch_session(&self) -> pg_diff::Result<Session> {
         let open = async {
-            let head = self.controller.reach_head(&self.tenant, &self.new).await?;
+            let head = logs::reach_head(self.controller.as_ref(), &self.tenant, &self.new).await?;
             self.open_snapshot_session(head.position.lsn).await
         };
         open.await.map_err(|error| error.0)

@@ -3,8 +3,9 @@
 //! No client can reach that compute before the branch is published, because routes come from the
 //! catalog. If the branch is never published, its compute and its log are removed.
 
-use crate::{Controller, error::Result};
-use catalog::{NewBranch, TenantRecord};
+use crate::Controller;
+use catalog::{PasswordSeed, TenantRecord};
+use control_protocol::{BranchFactory, error::Result};
 use std::{sync::Arc, time::Duration};
 use tokio::task::JoinHandle;
 use types::BranchId;
@@ -19,24 +20,33 @@ pub struct EarlyStart {
     start: JoinHandle<()>,
 }
 
-impl Controller {
-    pub fn start_early(&self, tenant: &TenantRecord, new: &NewBranch) -> Result<EarlyStart> {
-        let mut draft = tenant.clone();
-        let name = draft.choose_free_name(&new.name);
-        draft.add_branch(NewBranch {
-            name,
-            ..new.clone()
-        })?;
-        let start = self.start_in_background(draft.build_compute_spec(draft.get_branch(new.id)?));
-        Ok(EarlyStart {
-            draft,
-            branch: new.id,
-            start,
-        })
+impl BranchFactory for Controller {
+    type EarlyStart = EarlyStart;
+
+    fn generate_branch_identity(&self) -> (BranchId, PasswordSeed) {
+        (BranchId::generate(), PasswordSeed::generate())
     }
 
-    /// Runs after the attempt to publish, whatever its outcome.
-    pub async fn finalize_early_start(self: Arc<Self>, early_start: EarlyStart) {
+    fn start_early(&self, draft: TenantRecord, branch: BranchId) -> EarlyStart {
+        let start = self.start_in_background(draft.build_compute_spec(&draft.branches[&branch]));
+        EarlyStart {
+            draft,
+            branch,
+            start,
+        }
+    }
+
+    fn finish_early_start(&self, early_start: EarlyStart) {
+        let controller = self
+            .weak_self
+            .upgrade()
+            .expect("`self` is borrowed from this `Arc`");
+        tokio::spawn(controller.finalize_early_start(early_start));
+    }
+}
+
+impl Controller {
+    async fn finalize_early_start(self: Arc<Self>, early_start: EarlyStart) {
         let EarlyStart {
             draft,
             branch,

@@ -2,44 +2,44 @@
 //!
 //! A controller keeps no state of its own. Every decision is a compare-and-swap in the catalog, so
 //! any controller serves any request, and background work is safe when two of them run it.
+//! Restores, fences, moves, membership changes and horizons are decided in `control_protocol`.
 
 mod branches;
 #[allow(dead_code)]
 mod changes;
 mod cleanup_clock;
-mod computes;
 mod diff;
 mod early_start;
-mod error;
-mod fences;
-mod fork;
+mod environment;
 mod health;
 mod http;
-mod logs;
 mod maintenance;
 mod nodes;
-mod placement;
 mod promotion;
 mod purge;
 mod repair;
 mod request_clock;
-mod retention;
+mod routes;
 mod service_sessions;
 mod stored_window;
 mod tenants;
 mod tokens;
 mod undo;
 mod verify;
-mod window;
+mod visit;
 
 use catalog::{Catalog, ClusterRecord};
+use control_protocol::window::{self, Retention};
 use health::Health;
 use node::{Node, NodeOptions, Role, Secret, TlsOptions};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    sync::{Arc, Weak},
+    time::{Duration, Instant},
+};
 use types::Timestamp;
-use window::Retention;
 
 const API_TOKEN_BYTES_MIN: usize = 16;
 const SCHEDULED_TENANTS_CACHED_MAX: usize = 100_000;
@@ -84,18 +84,20 @@ pub struct Options {
 }
 
 struct Controller {
+    weak_self: Weak<Self>,
+    started_at: Instant,
     options: Options,
     node: Node,
     catalog: Arc<Catalog>,
     logs: log_client::LogClient,
     health: Health,
-    repair_rate: repair::RepairRate,
+    repair_rate: environment::RepairRate,
     rate_limits: http::RateLimits,
     /// The last cluster record that was read.
     cluster: Mutex<ClusterRecord>,
     /// By tenant name, the due time of a maintenance visit that is known to be scheduled.
     scheduled_visits: Cache<String, Timestamp>,
-    collections: retention::Collections,
+    collections: visit::Collections,
     purges: purge::Purges,
     promotion_locks: promotion::PromotionLocks,
 }
@@ -108,8 +110,10 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     let node = Node::start(Role::Controller, options.node.clone()).await?;
     let tls = options.tls.load_server_config(options.api_listen)?;
     let listener = node::bind_listener(options.api_listen)?;
-    let controller = Arc::new(Controller {
-        repair_rate: repair::RepairRate::new(options.log_repair_rate),
+    let controller = Arc::new_cyclic(|weak_self| Controller {
+        weak_self: weak_self.clone(),
+        started_at: Instant::now(),
+        repair_rate: environment::RepairRate::new(options.log_repair_rate),
         options,
         catalog: Catalog::new(&node.objects),
         logs: log_client::LogClient::new(node.client.clone()),
@@ -123,8 +127,8 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         node: node.clone(),
     });
     let router = rpc::Router::new()
-        .add_route(controller.clone(), computes::get_compute_spec)
-        .add_route(controller.clone(), logs::read_current_log);
+        .add_route(controller.clone(), routes::get_compute_spec)
+        .add_route(controller.clone(), routes::read_current_log);
     let background = async {
         let prepare = async {
             check_object_store(&node).await?;
@@ -159,7 +163,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
 async fn wait_for_discovery(controller: &Controller) {
     const TIMEOUT: Duration = Duration::from_secs(3);
     const POLL_INTERVAL: Duration = Duration::from_millis(10);
-    let started_at = std::time::Instant::now();
+    let started_at = Instant::now();
     while controller.check_readiness().is_err() && started_at.elapsed() < TIMEOUT {
         tokio::time::sleep(POLL_INTERVAL).await;
     }

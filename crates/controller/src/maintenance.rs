@@ -1,8 +1,9 @@
 //! Runs each tenant's background work when the catalog's schedule says that it is due.
 
-use crate::{Controller, error::Result, placement::compute_hash, purge::record_purge_failure};
+use crate::{Controller, purge::record_purge_failure};
 use api::ErrorCode;
 use catalog::Visit;
+use control_protocol::{ClusterView, Storage, computes, error::Result, placement::compute_hash};
 use futures::StreamExt;
 use parking_lot::Mutex;
 use std::{
@@ -53,7 +54,7 @@ async fn schedule_active_tenants(controller: Arc<Controller>) {
         let interval = controller.get_retention().get_cleanup_interval();
         tokio::time::sleep(interval.min(ACTIVITY_POLL_INTERVAL_MAX)).await;
         let topology = controller.get_topology();
-        let computes = controller.list_running_computes().await;
+        let computes = computes::list_running_computes(controller.as_ref()).await;
         let names: BTreeSet<String> = (computes.into_iter())
             .map(|compute| compute.tenant_name)
             .filter(|name| {
@@ -91,7 +92,7 @@ impl Controller {
     }
 
     /// Rounds up to a grid that depends on the tenant, so that visits for several reasons merge.
-    pub async fn schedule_visit_after(&self, name: &str, delay: Duration) -> Result<()> {
+    pub fn choose_visit_time(&self, name: &str, delay: Duration) -> Timestamp {
         let step = self
             .get_retention()
             .get_cleanup_interval()
@@ -100,11 +101,7 @@ impl Controller {
             .max(1) as i64;
         let phase = (compute_hash(0, name) % step as u64) as i64;
         let earliest = (self.get_schedule_time() + delay).0;
-        self.schedule_visit(
-            name,
-            Timestamp(earliest + (phase - earliest).rem_euclid(step)),
-        )
-        .await
+        Timestamp(earliest + (phase - earliest).rem_euclid(step))
     }
 
     /// Runs `change`, which gives a branch the expiry `expires_at`, and schedules a visit for it.

@@ -1,11 +1,12 @@
 //! Listing, draining and removing nodes.
 
-use crate::{
-    Controller,
+use crate::Controller;
+use api::{ErrorCode, NodeState};
+use control_protocol::{
+    ClusterView,
     error::{Error, Result},
     placement::{LOG_MEMBER_COUNT, NodeView, Topology},
 };
-use api::{ErrorCode, NodeState};
 use node::Role;
 
 /// Covers two listings of the nodes and a ping.

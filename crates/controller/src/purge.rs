@@ -4,12 +4,15 @@
 //! it returns. The catalog therefore forgets a branch or a tenant only after passes over a grace
 //! period have found no object while every node was up, or else after the retention window.
 
-use crate::{
-    Controller,
-    error::Result,
-    retention::{is_purging, map_branches},
-};
+use crate::Controller;
 use catalog::{BranchRecord, BranchState, TenantRecord};
+use control_protocol::{
+    ClusterView,
+    calls::call_while_up,
+    computes,
+    error::Result,
+    records::{is_purging, map_branches},
+};
 use futures::{StreamExt, future::try_join_all};
 use node::Role;
 use quick_cache::sync::Cache;
@@ -208,9 +211,23 @@ impl Controller {
         Ok(false)
     }
 
+    /// A member that is lost for good is left out, so that it cannot block a purge.
+    async fn delete_log(&self, tenant: &TenantRecord, branch: &BranchRecord) -> Result<()> {
+        let topology = self.get_topology();
+        let mut spec = tenant.build_log_spec(branch);
+        spec.configuration.members = spec.configuration.iter_members().cloned().collect();
+        spec.configuration.next_members = None;
+        (spec.configuration.members).retain(|member| {
+            topology
+                .find_node(&member.node.name)
+                .is_some_and(|node| !node.is_lost)
+        });
+        Ok(self.logs.delete_log(&spec).await?)
+    }
+
     async fn stop_branch(&self, tenant: &TenantRecord, branch: &BranchRecord) -> Result<()> {
         let deleted = self.delete_log(tenant, branch).await;
-        let stopped = self.stop_compute(tenant, branch, StopMode::Kill).await;
+        let stopped = computes::stop_compute(self, tenant, branch, StopMode::Kill).await;
         // A compute on a host that is down can no longer commit, and stops when it finds that out.
         deleted.and(stopped.or_else(
             |error| match self.get_topology().is_down(&branch.compute_host) {
@@ -227,14 +244,10 @@ impl Controller {
             .filter(|host| host.is_answering);
         let kills = hosts.map(async |host| {
             let host = &host.record.node;
-            for compute in self
-                .call_while_up(host, &ListComputes, CLOSE_TIMEOUT)
-                .await?
-            {
+            for compute in call_while_up(self, host, &ListComputes, CLOSE_TIMEOUT).await? {
                 let (key, mode) = (compute.key, StopMode::Kill);
                 if key.tenant == tenant {
-                    self.call_while_up(host, &StopCompute { key, mode }, CLOSE_TIMEOUT)
-                        .await?;
+                    call_while_up(self, host, &StopCompute { key, mode }, CLOSE_TIMEOUT).await?;
                 }
             }
             Ok::<_, rpc::Error>(())
@@ -250,7 +263,7 @@ impl Controller {
             .iter_role(Role::PageNode)
             .filter(|node| node.is_answering);
         try_join_all(
-            nodes.map(|node| self.call_while_up(&node.record.node, &request, CLOSE_TIMEOUT)),
+            nodes.map(|node| call_while_up(self, &node.record.node, &request, CLOSE_TIMEOUT)),
         )
         .await?;
         Ok(())

@@ -4,34 +4,20 @@
 //! would take a future instant for a past one, and restore a copy that lacks commits.
 
 use crate::Controller;
+use control_protocol::{Clock, ClusterView, clock::RequestClock};
 use futures::{StreamExt, stream::FuturesUnordered};
 use node::{Ping, Role};
 use std::time::Duration;
-use tokio::time::Instant;
 use types::{CLOCK_SKEW_MAX, Timestamp};
 
 const WITNESS_COUNT: usize = 3;
 const PING_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Advances with the monotonic clock, so a step of the wall clock does not affect it.
-#[derive(Clone, Copy, Debug)]
-pub struct RequestClock {
-    /// Not before the request arrived, and already in the past.
-    pub received_at: Timestamp,
-    origin: Instant,
-}
-
-impl RequestClock {
-    pub fn get_current_time(&self) -> Timestamp {
-        self.received_at + self.origin.elapsed()
-    }
-}
-
 impl Controller {
     /// Uses this controller's clock once a log node agrees with it, and otherwise the lower median
     /// of all clocks.
     pub async fn start_request_clock(&self) -> RequestClock {
-        let (own_time, origin) = (Timestamp::now(), Instant::now());
+        let (own_time, origin) = (Timestamp::now(), self.get_monotonic_time());
         let topology = self.get_topology();
         let witnesses = topology
             .iter_role(Role::LogNode)
@@ -47,7 +33,7 @@ impl Controller {
         }];
         while let Some(response) = pings.next().await {
             let Ok(status) = response else { continue };
-            let latest_time = clocks[0].get_current_time() + CLOCK_SKEW_MAX;
+            let latest_time = clocks[0].get_current_time(self) + CLOCK_SKEW_MAX;
             if (own_time - CLOCK_SKEW_MAX..=latest_time).contains(&status.clock) {
                 // Within the tolerated skew, `own_time` can still be in that node's future.
                 if status.clock < own_time {
@@ -57,7 +43,7 @@ impl Controller {
             }
             clocks.push(RequestClock {
                 received_at: status.clock,
-                origin: Instant::now(),
+                origin: self.get_monotonic_time(),
             });
         }
         clocks.sort_by_key(|clock| clock.received_at);

@@ -1,10 +1,11 @@
 //! Sessions of the service role, on a branch's compute or on a snapshot compute of its past.
 
-use crate::{
-    Controller,
+use crate::Controller;
+use catalog::{Refusal, TenantRecord};
+use control_protocol::{
+    ClusterView, assignments,
     error::{Error, Result},
 };
-use catalog::{Refusal, TenantRecord};
 use pg_diff::Session;
 use rpc::Stream;
 use rpc::ingress::{self, Admission, ConnectClient, ServiceLogin, ServiceSetup, SnapshotSpec};
@@ -38,7 +39,7 @@ impl Controller {
             self.open_database(spec, None, branch.name.clone(), setup)
                 .await
         };
-        self.run_with_failover(tenant.clone(), Some(id), open).await
+        assignments::run_with_failover(self, tenant.clone(), Some(id), open).await
     }
 
     /// Starts a snapshot compute at `lsn`, a committed record boundary in the lineage of branch `id`.
@@ -67,7 +68,7 @@ impl Controller {
             let label = format!("{} at {lsn}", branch.name);
             self.open_database(spec, Some(snapshot), label, setup).await
         };
-        self.run_with_failover(tenant.clone(), None, open).await
+        assignments::run_with_failover(self, tenant.clone(), None, open).await
     }
 
     async fn open_database(

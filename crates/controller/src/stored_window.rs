@@ -1,24 +1,14 @@
-//! Reads the retention window from the cluster record, and stores this controller's flag there.
+//! Stores this controller's `--retention` in the cluster record.
 
-use crate::{Controller, error::Result, window::Retention};
+use crate::Controller;
 use api::ErrorCode;
-use catalog::{ClusterRecord, RetentionRecord};
+use catalog::ClusterRecord;
+use control_protocol::ClusterView;
 use std::time::Duration;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 impl Controller {
-    /// Returns the window of the last cluster record that was read. Cleanup must not rely on it.
-    pub fn get_retention(&self) -> Retention {
-        Retention(self.cluster.lock().retention.window)
-    }
-
-    /// Returns a record that was current during the call.
-    pub async fn read_retention(&self) -> Result<RetentionRecord> {
-        self.remember_cluster(self.catalog.get_cluster().await?);
-        Ok(self.cluster.lock().retention)
-    }
-
     /// Waits through an outage of the object store.
     pub async fn store_retention_flag(&self) -> anyhow::Result<()> {
         let flag = self.options.retention_flag;

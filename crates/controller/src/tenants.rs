@@ -1,20 +1,20 @@
 //! Creating, configuring and deleting tenants.
 
-use crate::{
-    Controller,
-    error::{Error, Result},
-    retention::try_for_each_branch,
-};
+use crate::Controller;
 use api::ErrorCode;
 use catalog::{Authority, NewBranch, OperationId, PasswordSeed, Refusal, TenantRecord};
+use control_protocol::{
+    ClusterView, Storage, computes,
+    error::{Error, Result},
+    fences,
+    records::{RECORD_AGE_MAX, try_for_each_branch},
+};
 use node::Role;
 use rand::distr::{Alphanumeric, SampleString};
 use rpc::compute::BuildTemplate;
 use std::{sync::Arc, time::Duration};
 use types::{BranchId, ComputeSettings, PageShard, Password, TemplateInfo, TenantId, Timestamp};
 
-/// How outdated a record may be where a compare-and-swap or a fence catches the consequences.
-pub const RECORD_AGE_MAX: Duration = Duration::from_secs(1);
 const SECRET_CHARACTER_COUNT: usize = 28;
 const SHARD_COUNT_MAX: u8 = 64;
 const TEMPLATE_BUILD_TIMEOUT: Duration = Duration::from_secs(120);
@@ -35,40 +35,6 @@ fn generate_password_key() -> Password {
 }
 
 impl Controller {
-    pub async fn get_current_tenant(&self, name: &str) -> Result<Arc<TenantRecord>> {
-        Ok(self.catalog.get_tenant(name, Duration::ZERO).await?)
-    }
-
-    /// Returns a record at most `age_max` old or, while the catalog is unavailable, the cached one.
-    pub async fn get_available_tenant(
-        &self,
-        name: &str,
-        age_max: Duration,
-    ) -> Result<Arc<TenantRecord>> {
-        const READ_TIMEOUT: Duration = Duration::from_secs(1);
-        let read = self.catalog.get_tenant(name, age_max);
-        let Some(cached) = self.catalog.get_cached_tenant(name, Duration::MAX) else {
-            return Ok(read.await?);
-        };
-        match tokio::time::timeout(READ_TIMEOUT, read).await {
-            Err(_) | Ok(Err(catalog::Error::Unavailable(_))) => Ok(cached),
-            Ok(result) => Ok(result?),
-        }
-    }
-
-    /// Like `get_available_tenant`, but only a current record proves that `branch` is absent.
-    pub async fn get_tenant_with_branch(
-        &self,
-        name: &str,
-        branch: &str,
-    ) -> Result<Arc<TenantRecord>> {
-        let tenant = self.get_available_tenant(name, Duration::ZERO).await?;
-        match tenant.find_live_branch(branch) {
-            Ok(_) => Ok(tenant),
-            Err(_) => self.get_current_tenant(name).await,
-        }
-    }
-
     /// Applies a client's request to the record, unless an earlier attempt of `operation` has.
     pub async fn update_once(
         &self,
@@ -193,7 +159,7 @@ impl Controller {
             tracing::info!(tenant = name, %error, "fencing computes that did not stop");
         }
         let fences = try_for_each_branch(tenant.iter_branches(), async |branch| {
-            match self.fence_if_needed(&tenant, branch).await {
+            match fences::fence_if_needed(self, &tenant, branch).await {
                 // A log is deleted only after another attempt has completed every fence.
                 Err(error) if error.0.code == ErrorCode::NotFound => Ok(()),
                 result => result,
@@ -248,7 +214,7 @@ impl Controller {
             Ok(())
         });
         let tenant = update.await?;
-        self.update_running_computes(&tenant).await?;
+        computes::update_running_computes(self, &tenant).await?;
         Ok(tenant)
     }
 
@@ -267,7 +233,7 @@ impl Controller {
         let tenant = update.await?;
         // Until then, another controller may start a compute from its cached record.
         tokio::time::sleep(RECORD_AGE_MAX * 2).await;
-        self.distribute_password(&tenant).await.map_err(|error| {
+        computes::distribute_password(self, &tenant).await.map_err(|error| {
             Error::new_unavailable(format!(
                 "the password is replaced, but a compute may still accept the previous one; repeat the rotation: {error}"
             ))
@@ -336,7 +302,7 @@ impl Controller {
             });
             tenant = update.await?;
         }
-        self.update_running_computes(&tenant).await?;
+        computes::update_running_computes(self, &tenant).await?;
         Ok(tenant)
     }
 }

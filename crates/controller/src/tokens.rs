@@ -1,7 +1,8 @@
 //! The API tokens that reach one tenant.
 
-use crate::{Controller, error::Result, tenants::RECORD_AGE_MAX};
+use crate::Controller;
 use catalog::{OperationId, TokenHash, TokenScope};
+use control_protocol::{Storage, error::Result, records::RECORD_AGE_MAX};
 
 const TOKEN_SECRET_BYTES: usize = 20;
 

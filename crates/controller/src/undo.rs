@@ -1,12 +1,12 @@
 //! Runs an undo: finds the commits, starts the computes that the engine reads, and runs the engine.
 
-use crate::{
-    Controller,
-    error::{Error, Result},
-    service_sessions::ServiceDatabase,
-};
+use crate::{Controller, service_sessions::ServiceDatabase};
 use api::{ErrorCode, UndoMode, UndoResult};
 use catalog::TenantRecord;
+use control_protocol::{
+    error::{Error, Result},
+    logs,
+};
 use parking_lot::Mutex;
 use pg_diff::{
     Output, Session,
@@ -194,7 +194,11 @@ impl Undo {
                     .await?,
             );
         }
-        let head = controller.reach_head(tenant, tenant.get_live_branch(self.branch)?);
+        let head = logs::reach_head(
+            controller.as_ref(),
+            tenant,
+            tenant.get_live_branch(self.branch)?,
+        );
         let head = head.await?.position.lsn;
         let database = match live {
             Some(live) if self.mode == UndoMode::Apply => live,
@@ -314,7 +318,10 @@ fn group_into_steps(commits: Vec<Commit>, has_omitted_commits: bool) -> Result<V
 
 fn format_restore_commands(tenant: &str, branch: &str, first_commit_time: Timestamp) -> String {
     let time = Timestamp(first_commit_time.0 - 1);
-    let name = format!("before-{}", crate::fork::format_compact_time(time));
+    let name = format!(
+        "before-{}",
+        control_protocol::fork::format_compact_time(time)
+    );
     format!(
         "\nThese commands return the whole branch to the instant before the commits, without any \
          later commit:\n  bunting restore {tenant} --from {branch} --at {time} --name {name}\n  \

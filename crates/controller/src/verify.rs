@@ -1,11 +1,14 @@
 //! Checks that the archive has no gap and that every needed object is intact.
 
-use crate::{
-    Controller,
-    error::Result,
-    retention::{is_purging, iter_shards, map_branches},
-};
+use crate::Controller;
 use catalog::{BranchRecord, TenantRecord};
+use control_protocol::{
+    Storage, assignments,
+    calls::call_while_up,
+    error::Result,
+    logs,
+    records::{is_purging, iter_shards, map_branches},
+};
 use log_archive::Archive;
 use rpc::page::{VerifyBranch, VerifyReport};
 use std::time::Duration;
@@ -21,7 +24,7 @@ impl Controller {
     ) -> Result<api::Verification> {
         let tenant = self.get_current_tenant(name).await?;
         let verify = |tenant| self.verify_tenant(tenant, branch_name);
-        self.run_with_failover(tenant, None, verify).await
+        assignments::run_with_failover(self, tenant, None, verify).await
     }
 
     async fn verify_tenant(
@@ -109,7 +112,7 @@ impl Controller {
                 shard,
                 horizon_lsn: branch.horizon.cut.lsn,
             };
-            let layers = self.call_while_up(node, &request, VERIFY_TIMEOUT).await?;
+            let layers = call_while_up(self, node, &request, VERIFY_TIMEOUT).await?;
             report.object_count += layers.object_count;
             report.byte_count += layers.byte_count;
             report.problems.extend(layers.problems);
@@ -124,7 +127,7 @@ impl Controller {
         branch: &BranchRecord,
     ) -> Result<VerifyReport> {
         let archive = Archive::new(self.node.objects.clone(), tenant.get_key(branch));
-        let end = self.get_archived_position(tenant, branch).await?.lsn;
+        let end = logs::get_archived_position(self, tenant, branch).await?.lsn;
         let mut start = branch.horizon.cut.lsn;
         loop {
             let report = archive.verify_range(start..end.max(start)).await?;

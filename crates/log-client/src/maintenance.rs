@@ -28,9 +28,9 @@ pub struct Head {
     pub position: LogPosition,
     /// The archived position at the time.
     pub archived: LogPosition,
-    key: BranchKey,
+    pub key: BranchKey,
     /// The members, those that are known to have committed `position` first.
-    addresses: Vec<String>,
+    pub addresses: Vec<String>,
 }
 
 /// What the catalog has published about one log.
@@ -79,6 +79,25 @@ pub enum MemberState {
     /// Its node has another disk, or no longer holds the log.
     Absent,
     Unreachable,
+}
+
+impl From<Reply> for MemberState {
+    /// `reply` answers a `Command::Query`.
+    fn from(reply: Reply) -> Self {
+        let Reply::Answered {
+            status,
+            answer: Answer::History(_),
+            ..
+        } = reply
+        else {
+            return Self::Absent;
+        };
+        if status.is_confirmed {
+            Self::Confirmed
+        } else {
+            Self::Unconfirmed
+        }
+    }
 }
 
 impl LogClient {
@@ -181,18 +200,9 @@ impl LogClient {
         let request = CallAcceptor(Request::new(spec, member.disk, Command::Query));
         let (client, address) = (&self.driver.client, &member.node.address);
         let reply = client.call_with_timeout(address, &request, PROBE_TIMEOUT);
-        match reply.await {
-            Ok(Reply::Answered {
-                status,
-                answer: Answer::History(_),
-                ..
-            }) => match status.is_confirmed {
-                true => MemberState::Confirmed,
-                false => MemberState::Unconfirmed,
-            },
-            Ok(_) => MemberState::Absent,
-            Err(_) => MemberState::Unreachable,
-        }
+        reply
+            .await
+            .map_or(MemberState::Unreachable, MemberState::from)
     }
 
     async fn notify_members(

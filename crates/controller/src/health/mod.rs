@@ -2,9 +2,9 @@
 
 mod diagnosis;
 
-use crate::{
-    Controller,
-    cleanup_clock::CleanupClock,
+use crate::{Controller, cleanup_clock::CleanupClock};
+use control_protocol::{
+    ClusterView,
     placement::{NodeView, Topology},
 };
 use diagnosis::{Observation, Observations};
@@ -40,8 +40,12 @@ impl Health {
     }
 }
 
-impl Controller {
-    pub fn get_topology(&self) -> Topology {
+impl ClusterView for Controller {
+    fn inspect_cluster<T>(&self, inspect: impl FnOnce(&catalog::ClusterRecord) -> T) -> T {
+        inspect(&self.cluster.lock())
+    }
+
+    fn get_topology(&self) -> Topology {
         let (draining_nodes, lost_log_nodes) = {
             let cluster = self.cluster.lock();
             (

@@ -1,12 +1,7 @@
 //! Who calls, which operations they may call, and how often.
 
 use super::{State, extract::receive_body};
-use crate::{
-    Controller,
-    error::{Error, Result},
-    tenants::RECORD_AGE_MAX,
-    tokens::hash_token,
-};
+use crate::{Controller, tokens::hash_token};
 use api::ErrorCode;
 use axum::{
     extract::{ConnectInfo, MatchedPath, Request},
@@ -15,6 +10,10 @@ use axum::{
     response::Response,
 };
 use catalog::Authority;
+use control_protocol::{
+    error::{Error, Result},
+    records::RECORD_AGE_MAX,
+};
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use quick_cache::sync::Cache;
 use std::{

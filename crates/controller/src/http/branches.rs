@@ -8,13 +8,15 @@ use super::{
         require_operator,
     },
 };
-use crate::{
-    error::{Error, Result},
-    fork::{ForkRequest, Target},
-};
 use api::time::{parse_expiry, parse_time};
 use axum::{Extension, Json};
 use catalog::Refusal;
+use control_protocol::{
+    Storage, computes,
+    error::{Error, Result},
+    fork::{self, ForkRequest, Target},
+    records,
+};
 use rpc::compute::StopMode;
 use types::Timestamp;
 use utoipa_axum::routes;
@@ -41,7 +43,10 @@ async fn run_fork(
     path: TenantPath,
     request: ForkRequest,
 ) -> Result<Json<api::Branch>> {
-    let tenant = controller.fork_branch(&path.tenant, &request).await?;
+    let fork = fork::fork_branch(controller.as_ref(), &path.tenant, &request);
+    let tenant = controller
+        .change_expiry(&path.tenant, request.expires_at, fork)
+        .await?;
     let branch = tenant
         .find_created_branch(request.operation)
         .ok_or(Refusal::Outdated)?;
@@ -143,9 +148,8 @@ async fn get_url(
     Extension(caller): Extension<Caller>,
     path: BranchPath,
 ) -> Result<Json<api::Branch>> {
-    let tenant = controller
-        .get_tenant_with_branch(&path.tenant, &path.branch)
-        .await?;
+    let tenant =
+        records::get_tenant_with_branch(controller.as_ref(), &path.tenant, &path.branch).await?;
     let branch = tenant.find_live_branch(&path.branch)?;
     controller
         .describe_branch(&tenant, branch, caller.get_authority())
@@ -263,9 +267,14 @@ async fn restart_compute(
         StopMode::Suspend
     };
     let compute = Some(
-        controller
-            .restart_compute(&tenant, &branch, mode, caller.get_authority())
-            .await?,
+        computes::restart_compute(
+            controller.as_ref(),
+            &tenant,
+            &branch,
+            mode,
+            caller.get_authority(),
+        )
+        .await?,
     );
     Ok(Json(api::ComputeState {
         tenant,
@@ -282,9 +291,13 @@ async fn suspend_compute(
     Extension(caller): Extension<Caller>,
     BranchPath { tenant, branch }: BranchPath,
 ) -> Result<Json<api::ComputeState>> {
-    controller
-        .suspend_compute(&tenant, &branch, caller.get_authority())
-        .await?;
+    computes::suspend_compute(
+        controller.as_ref(),
+        &tenant,
+        &branch,
+        caller.get_authority(),
+    )
+    .await?;
     Ok(Json(api::ComputeState {
         tenant,
         branch,

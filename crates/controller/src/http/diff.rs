@@ -4,14 +4,15 @@ use super::{
     Routes, State,
     extract::{Body, TenantPath, check_name},
 };
-use crate::{
-    diff::ComparedBranches,
-    error::{Error, Result},
-};
+use crate::diff::ComparedBranches;
 use api::ErrorCode;
 use axum::{
     http::header::CONTENT_TYPE,
     response::{IntoResponse, Response},
+};
+use control_protocol::{
+    Storage,
+    error::{Error, Result},
 };
 use parking_lot::Mutex;
 use pg_diff::Output;

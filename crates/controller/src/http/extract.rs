@@ -1,10 +1,6 @@
 //! Checked parts of a request. A handler gets a tenant's name only if the caller may reach it.
 
 use super::access::Caller;
-use crate::{
-    error::{Error, Result},
-    placement::compute_hash,
-};
 use api::ErrorCode;
 use axum::{
     body::Bytes,
@@ -12,6 +8,10 @@ use axum::{
     http::request::Parts,
 };
 use catalog::{Authority, OperationId};
+use control_protocol::{
+    error::{Error, Result},
+    placement::compute_hash,
+};
 use serde::{Deserialize, de::DeserializeOwned};
 use std::time::Duration;
 use utoipa::IntoParams;

@@ -4,12 +4,15 @@ use super::{
     Routes, State,
     extract::{BranchPath, Parameters},
 };
-use crate::{
-    Controller,
-    error::{Error, Result},
-};
+use crate::Controller;
 use api::time::parse_time;
 use axum::Json;
+use control_protocol::{
+    ClusterView, Storage, assignments,
+    calls::call_while_up,
+    error::{Error, Result},
+    logs,
+};
 use rpc::lineage::{GetActivity, ListEvents};
 use std::{ops::RangeInclusive, time::Duration};
 use types::history::{Event, EventFilter, EventGroup};
@@ -55,13 +58,13 @@ impl Controller {
             )));
         }
         let tenant = self.get_current_tenant(&path.tenant).await?;
-        let tenant = self.fail_over(tenant, None).await?;
+        let tenant = assignments::fail_over(self, tenant, None).await?;
         let branch = tenant.find_live_branch(&path.branch)?;
         let start = self.get_retention().get_start(&tenant, now);
         let until = until.unwrap_or(Timestamp::MAX).min(now + CLOCK_SKEW_MAX);
         Ok(Scope {
             spec: tenant.build_branch_spec(branch),
-            through_lsn: self.reach_head(&tenant, branch).await?.position.lsn,
+            through_lsn: logs::reach_head(self, &tenant, branch).await?.position.lsn,
             since: since.unwrap_or(start).max(start),
             until,
         })
@@ -120,9 +123,13 @@ async fn list_history(
         through_lsn,
         filter,
     };
-    let page = controller
-        .call_while_up(&request.spec.page_shards[0].node, &request, QUERY_TIMEOUT)
-        .await?;
+    let page = call_while_up(
+        controller.as_ref(),
+        &request.spec.page_shards[0].node,
+        &request,
+        QUERY_TIMEOUT,
+    )
+    .await?;
     let events = page.events.into_iter();
     let events = events
         .map(|event| describe_event(&path.branch, event))
@@ -221,9 +228,13 @@ async fn get_activity(
         until,
         interval_count_max,
     };
-    let activity = controller
-        .call_while_up(&request.spec.page_shards[0].node, &request, QUERY_TIMEOUT)
-        .await?;
+    let activity = call_while_up(
+        controller.as_ref(),
+        &request.spec.page_shards[0].node,
+        &request,
+        QUERY_TIMEOUT,
+    )
+    .await?;
     let intervals = activity
         .intervals
         .into_iter()

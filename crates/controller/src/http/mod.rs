@@ -11,10 +11,7 @@ mod retention;
 mod tenants;
 mod undo;
 
-use crate::{
-    Controller,
-    error::{Error, Result},
-};
+use crate::Controller;
 use api::{ErrorBody, ErrorCode};
 use axum::{
     Json,
@@ -25,6 +22,7 @@ use axum::{
     routing::get,
 };
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
+use control_protocol::error::{Error, Result};
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 use tokio::{net::TcpListener, time::Instant};
 use utoipa::{
@@ -52,13 +50,6 @@ type Routes = OpenApiRouter<Arc<Controller>>;
     components(schemas(ErrorBody))
 )]
 struct Document;
-
-impl IntoResponse for Error {
-    fn into_response(self) -> Response {
-        let status = StatusCode::from_u16(self.0.code.get_http_status()).expect("a valid status");
-        (status, Json(ErrorBody { error: self.0 })).into_response()
-    }
-}
 
 pub async fn serve_api(
     controller: Arc<Controller>,

@@ -4,8 +4,8 @@ use super::{
     Routes, State,
     extract::{NodePath, Operator},
 };
-use crate::error::Result;
 use axum::Json;
+use control_protocol::error::Result;
 use utoipa_axum::routes;
 
 pub fn build_routes() -> Routes {

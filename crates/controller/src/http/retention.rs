@@ -4,12 +4,13 @@ use super::{
     Routes, State,
     extract::{Body, Operator},
 };
-use crate::{
+use axum::Json;
+use catalog::RetentionRecord;
+use control_protocol::{
+    Storage,
     error::{Error, Result},
     window::{Retention, parse_retention},
 };
-use axum::Json;
-use catalog::RetentionRecord;
 use types::Timestamp;
 use utoipa_axum::routes;
 
@@ -44,7 +45,7 @@ async fn set_retention(
         .map_err(|reason| Error::new_invalid_value(format!("invalid retention: {reason}")))?;
     let clock = controller.start_request_clock().await;
     let update = controller.catalog.update_cluster(|cluster| {
-        let now = clock.get_current_time();
+        let now = clock.get_current_time(controller.as_ref());
         cluster.retention.set_window(requested.0, body.confirm, now);
     });
     let cluster = update.await?;
@@ -57,5 +58,8 @@ async fn set_retention(
         )));
     }
     tracing::info!(retention = %requested, "set the retention window");
-    Ok(describe_retention(record, clock.get_current_time()))
+    Ok(describe_retention(
+        record,
+        clock.get_current_time(controller.as_ref()),
+    ))
 }

@@ -5,13 +5,14 @@ use super::{
     access::Caller,
     extract::{Body, Idempotency, Operator, TenantPath, check_name},
 };
-use crate::{
-    branches::get_page_node_names,
-    error::{Error, Result},
-};
+use crate::branches::get_page_node_names;
 use api::ErrorCode;
 use axum::{Extension, Json};
 use catalog::{Authority, BranchState, Refusal, TenantRecord, TokenScope};
+use control_protocol::{
+    Storage,
+    error::{Error, Result},
+};
 use utoipa_axum::routes;
 
 const REPORTED_PROBLEMS_MAX: usize = 100;

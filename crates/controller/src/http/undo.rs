@@ -5,12 +5,13 @@ use super::{
     diff::{Permit, check_sql_names, stream_entries},
     extract::{Body, TenantPath, check_branch_name},
 };
-use crate::{
-    error::{Error, Result},
-    undo::Undo,
-};
+use crate::undo::Undo;
 use api::{UndoEntry, time::parse_time};
 use axum::response::Response;
+use control_protocol::{
+    Storage,
+    error::{Error, Result},
+};
 use types::changes::CommitSelection;
 use types::names::DEFAULT_DATABASE;
 use types::{Lsn, Timestamp};

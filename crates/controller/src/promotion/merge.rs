@@ -8,8 +8,9 @@ use super::{
     sequence::{Sequence, State},
     server::{self, Server},
 };
-use crate::{Controller, error::Result};
+use crate::Controller;
 use catalog::{BranchRecord, BranchState, TenantRecord};
+use control_protocol::{error::Result, logs};
 use rpc::ingress::ServiceSetup;
 use std::{collections::HashMap, sync::Arc};
 use types::{BranchId, Lsn};
@@ -77,10 +78,10 @@ impl Controller {
         id: BranchId,
     ) -> Result<Server> {
         let (branch, setup) = (tenant.get_branch(id)?, build_setup());
-        let lsn = if self.is_quorum_destroyed(branch) {
-            self.get_archived_position(tenant, branch).await?.lsn
+        let lsn = if logs::is_quorum_destroyed(self, branch) {
+            logs::get_archived_position(self, tenant, branch).await?.lsn
         } else if branch.state != BranchState::Live {
-            self.reach_head(tenant, branch).await?.position.lsn
+            logs::reach_head(self, tenant, branch).await?.position.lsn
         } else {
             return Server::open(self.open_live_database(tenant, id, &setup).await?).await;
         };

@@ -10,13 +10,16 @@ mod merge;
 mod sequence;
 mod server;
 
-use crate::{
-    Controller,
-    error::{Error, Result},
-    retention::is_purging,
-};
+use crate::Controller;
 use api::ErrorCode;
 use catalog::TenantRecord;
+use control_protocol::{
+    Storage, assignments,
+    calls::wait_until_down,
+    error::{Error, Result},
+    fences,
+    records::is_purging,
+};
 use quick_cache::sync::Cache;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::{sync::Mutex, time::sleep};
@@ -86,9 +89,10 @@ impl Controller {
         // Only a branch that is deleted for a whole retention window is purged.
         if tenant.get_branch(replaced).is_ok_and(|it| !is_purging(it)) {
             let ids = [id, replaced];
-            futures::future::try_join_all(ids.map(|id| self.revoke_writer(&tenant, id))).await?;
+            futures::future::try_join_all(ids.map(|id| fences::revoke_writer(self, &tenant, id)))
+                .await?;
             // A caller that finds the fences recorded does not stop the computes that start next.
-            let fenced = self.record_fences(&tenant, |branch| ids.contains(&branch.id));
+            let fenced = fences::record_fences(self, &tenant, |branch| ids.contains(&branch.id));
             let merge = |tenant: Arc<TenantRecord>| async move {
                 if tenant.find_pending_promotion(id) != Some(source) {
                     return Ok(());
@@ -124,15 +128,16 @@ impl Controller {
         let mut attempt_count = 0;
         loop {
             for id in ids {
-                tenant = self.fail_over(tenant, Some(id)).await?;
+                tenant = assignments::fail_over(self, tenant, Some(id)).await?;
             }
             let hosts = ids
                 .iter()
                 .filter_map(|id| tenant.branches.get(id))
                 .map(|it| &it.compute_host);
             let nodes = hosts.chain(tenant.page_shards.iter().map(|shard| &shard.node));
-            let failures =
-                futures::future::select_all(nodes.map(|node| Box::pin(self.wait_until_down(node))));
+            let failures = futures::future::select_all(
+                nodes.map(|node| Box::pin(wait_until_down(self, node))),
+            );
             let result = tokio::select! {
                 result = operation(tenant.clone()) => result,
                 (error, ..) = failures => Err(error.into()),

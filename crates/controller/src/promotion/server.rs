@@ -1,8 +1,9 @@
 //! Reads and sets the sequences of one server as the service role, which is not a superuser.
 
 use super::sequence::{Sequence, State};
-use crate::{error::Result, service_sessions::ServiceDatabase};
+use crate::service_sessions::ServiceDatabase;
 use catalog::Refusal;
+use control_protocol::error::Result;
 use futures::{StreamExt, TryStreamExt};
 use pg_diff::Session;
 use postgres_protocol::escape::escape_identifier;

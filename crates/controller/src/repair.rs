@@ -3,20 +3,16 @@
 //!
 //! The cluster record holds the hash of the topology for which a pass has completed. One
 //! controller runs passes until that hash is the current one. Computes and page shards leave a
-//! failed node on demand instead, in `Controller::fail_over`.
+//! failed node on demand instead, in `fail_over`.
 
-mod assignments;
-mod confirmation;
-mod members;
-
-pub use members::RepairRate;
-
-use crate::{
-    Controller,
+use crate::Controller;
+use catalog::{ClusterRecord, TenantRecord};
+use control_protocol::{
+    ClusterView, assignments, computes,
     error::{Error, Result},
+    members,
     placement::Topology,
 };
-use catalog::ClusterRecord;
 use futures::StreamExt;
 use node::Role;
 use rand::seq::SliceRandom;
@@ -203,7 +199,10 @@ impl Controller {
     /// Returns the tenants with a running compute first. The order is otherwise random, so that
     /// passes which are cancelled again and again still reach every tenant.
     async fn list_tenants_by_urgency(&self) -> Result<Vec<String>> {
-        let running = timeout(COMPUTE_LISTING_TIMEOUT, self.list_running_computes());
+        let running = timeout(
+            COMPUTE_LISTING_TIMEOUT,
+            computes::list_running_computes(self),
+        );
         let (running, names) = tokio::join!(running, self.catalog.list_stored_tenants());
         let active: BTreeSet<String> = (running.into_iter().flatten())
             .map(|compute| compute.tenant_name)
@@ -243,12 +242,44 @@ impl Controller {
         };
         if tenant.is_deleted {
             // The deletion ends only once every log can be fenced.
-            return self.repair_logs(tenant, false).await;
+            return members::repair_logs(self.as_ref(), tenant, false).await;
         }
         let (logs, assignments) = tokio::join!(
-            self.repair_logs(tenant.clone(), rebalances),
+            members::repair_logs(self.as_ref(), tenant.clone(), rebalances),
             self.move_assignments(tenant.clone(), rebalances)
         );
         Ok(logs? | assignments?)
+    }
+
+    /// Returns whether anything moved.
+    async fn move_assignments(
+        self: &Arc<Self>,
+        mut tenant: Arc<TenantRecord>,
+        rebalances: bool,
+    ) -> Result<bool> {
+        let topology = self.get_topology();
+        let plan = assignments::plan_hand_over(self.as_ref(), &topology, &tenant, rebalances).await;
+        let is_moving = plan.is_some();
+        if let Some(plan) = plan {
+            // A task of its own, because a later pass would not repeat the steps after the update.
+            let controller = self.clone();
+            let task = tokio::spawn(async move {
+                assignments::hand_over(controller.as_ref(), tenant, plan).await
+            });
+            tenant = task.await.map_err(Error::new_unavailable)??;
+        }
+        let hosts = tenant.iter_branches().map(|branch| &branch.compute_host);
+        let mut nodes = tenant
+            .page_shards
+            .iter()
+            .map(|shard| &shard.node)
+            .chain(hosts);
+        match nodes.find(|node| topology.is_draining(node)) {
+            Some(node) => Err(Error::new_unavailable(format!(
+                "no node can take over from {}",
+                node.name
+            ))),
+            None => Ok(is_moving),
+        }
     }
 }

@@ -1,6 +1,11 @@
 //! The controller's failures, and their forms in the REST API and in RPC.
 
-use api::{ApiError, ErrorCode};
+use api::{ApiError, ErrorBody, ErrorCode};
+use axum::{
+    Json,
+    http::StatusCode,
+    response::{IntoResponse, Response},
+};
 use catalog::Refusal;
 
 pub type Result<T> = std::result::Result<T, Error>;
@@ -100,5 +105,12 @@ impl From<Error> for rpc::Error {
             _ => rpc::ErrorKind::Internal,
         };
         kind.with_message(error)
+    }
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.0.code.get_http_status()).expect("a valid status");
+        (status, Json(ErrorBody { error: self.0 })).into_response()
     }
 }

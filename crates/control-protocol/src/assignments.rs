@@ -1,0 +1,267 @@
+//! Moves page shards and computes to other nodes.
+
+use crate::{
+    Environment,
+    calls::call_while_up,
+    clock::run_until_timeout,
+    computes::{self, STOP_TIMEOUT},
+    error::Result,
+    fences,
+    placement::Topology,
+    records::map_branches,
+};
+use api::ErrorCode;
+use catalog::{BranchRecord, TenantRecord};
+use rpc::compute::{HandOverCompute, ReleaseCompute};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use types::{BranchId, NodeAddress, PageShard};
+
+/// Covers the pings that follow a refused connection until its node counts as down.
+const DETECTION_TIMEOUT: Duration = Duration::from_secs(1);
+const DETECTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A client waits for a move off an overloaded host, which is optional.
+const OPTIONAL_MOVE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The move of a shard or a compute, which applies only if it still has `generation`.
+#[derive(Clone)]
+struct Move<T> {
+    subject: T,
+    generation: u32,
+    target: NodeAddress,
+}
+
+pub struct HandOverPlan {
+    shards: Vec<Move<usize>>,
+    computes: Vec<Move<BranchId>>,
+}
+
+fn plan_shard_moves(
+    topology: &Topology,
+    tenant: &TenantRecord,
+    should_leave: impl Fn(&NodeAddress) -> bool,
+) -> Vec<Move<usize>> {
+    let mut placed: Vec<PageShard> = tenant.page_shards.clone();
+    placed.retain(|shard| !should_leave(&shard.node));
+    let mut moves = Vec::new();
+    for (index, shard) in tenant.page_shards.iter().enumerate() {
+        if should_leave(&shard.node)
+            && let Ok(target) = topology.choose_page_node(tenant.id, &placed)
+            && target.can_take_over_from(topology, &shard.node)
+        {
+            let node = target.record.node.clone();
+            moves.extend((node != shard.node).then(|| Move {
+                subject: index,
+                generation: shard.assignment_generation,
+                target: node.clone(),
+            }));
+            placed.push(PageShard { node, ..*shard });
+        }
+    }
+    moves
+}
+
+fn plan_compute_move(topology: &Topology, branch: &BranchRecord) -> Option<Move<BranchId>> {
+    let target = topology.choose_compute_host(branch.id).ok()?;
+    let is_better = target.can_take_over_from(topology, &branch.compute_host)
+        && target.record.node != branch.compute_host;
+    is_better.then(|| Move {
+        subject: branch.id,
+        generation: branch.writer_generation,
+        target: target.record.node.clone(),
+    })
+}
+
+/// Moves the tenant's page shards, and the compute of `branch`, off nodes that are down.
+pub async fn fail_over(
+    environment: &impl Environment,
+    tenant: Arc<TenantRecord>,
+    branch: Option<BranchId>,
+) -> Result<Arc<TenantRecord>> {
+    let topology = environment.get_topology();
+    let shards = plan_shard_moves(&topology, &tenant, |node| topology.is_down(node));
+    let compute = (branch.map(|id| tenant.get_branch(id)).transpose()?)
+        .filter(|branch| topology.is_down(&branch.compute_host))
+        .and_then(|branch| plan_compute_move(&topology, branch));
+    apply_moves(environment, tenant, shards, Vec::from_iter(compute)).await
+}
+
+/// Moves the compute of branch `id` if it is suspended and its host is overloaded or stopping.
+/// Returns the record with which to start it.
+pub async fn leave_overloaded_host(
+    environment: &impl Environment,
+    tenant: Arc<TenantRecord>,
+    id: BranchId,
+) -> Arc<TenantRecord> {
+    let topology = environment.get_topology();
+    let should_leave = |host: &NodeAddress| {
+        topology.is_overloaded(host)
+            || topology
+                .find_node(&host.name)
+                .is_some_and(|node| !node.is_answering && !node.is_down)
+    };
+    let try_move = async {
+        let branch = (tenant.get_live_branch(id).ok())
+            .filter(|branch| should_leave(&branch.compute_host))?;
+        let planned = plan_compute_move(&topology, branch)?;
+        let request = ReleaseCompute {
+            key: tenant.get_key(branch),
+            writer_generation: branch.writer_generation,
+            cpu_percent_min: topology.get_overload_percent(),
+        };
+        let is_released =
+            environment.send_request(&branch.compute_host, &request, OPTIONAL_MOVE_TIMEOUT);
+        let computes = is_released.await.ok()?.then(|| vec![planned])?;
+        apply_moves(environment, tenant.clone(), Vec::new(), computes)
+            .await
+            .ok()
+    };
+    let moved = run_until_timeout(environment, OPTIONAL_MOVE_TIMEOUT, try_move).await;
+    moved.flatten().unwrap_or(tenant)
+}
+
+/// Runs the idempotent `operation` after `fail_over`, and once more if it has failed on a node
+/// that was not known to be down yet.
+pub async fn run_with_failover<T, F: Future<Output = Result<T>>>(
+    environment: &impl Environment,
+    tenant: Arc<TenantRecord>,
+    branch: Option<BranchId>,
+    operation: impl Fn(Arc<TenantRecord>) -> F,
+) -> Result<T> {
+    let tenant = fail_over(environment, tenant, branch).await?;
+    let error = match operation(tenant.clone()).await {
+        Err(error) if error.0.code == ErrorCode::Unavailable => error,
+        result => return result,
+    };
+    let deadline = environment.get_monotonic_time() + DETECTION_TIMEOUT;
+    while environment.get_monotonic_time() < deadline {
+        let current = fail_over(environment, tenant.clone(), branch).await?;
+        if current.version != tenant.version {
+            return operation(current).await;
+        }
+        environment.sleep_for(DETECTION_POLL_INTERVAL).await;
+    }
+    Err(error)
+}
+
+/// Plans the moves off draining nodes or, with `rebalances`, to the preferred ones.
+pub async fn plan_hand_over(
+    environment: &impl Environment,
+    topology: &Topology,
+    tenant: &TenantRecord,
+    rebalances: bool,
+) -> Option<HandOverPlan> {
+    let should_leave = |node: &NodeAddress| rebalances || topology.is_draining(node);
+    let shards = plan_shard_moves(topology, tenant, should_leave);
+    let mut computes = Vec::new();
+    for branch in tenant.iter_branches() {
+        if should_leave(&branch.compute_host)
+                && let Some(planned) = plan_compute_move(topology, branch)
+                // Rebalancing alone never closes a client's connection.
+                && (topology.is_draining(&branch.compute_host)
+                    || computes::get_compute(environment, tenant, branch).await.is_none())
+        {
+            computes.push(planned);
+        }
+    }
+    let is_moving = !shards.is_empty() || !computes.is_empty();
+    is_moving.then_some(HandOverPlan { shards, computes })
+}
+
+pub async fn hand_over(
+    environment: &impl Environment,
+    tenant: Arc<TenantRecord>,
+    HandOverPlan { shards, computes }: HandOverPlan,
+) -> Result<Arc<TenantRecord>> {
+    if !computes.is_empty() {
+        // No session ends for a move that the object store is known to refuse.
+        fences::schedule_fences(environment, &tenant.name).await?;
+    }
+    let moves: BTreeMap<_, _> = computes
+        .into_iter()
+        .map(|planned| (planned.subject, planned))
+        .collect();
+    let branches = tenant
+        .iter_branches()
+        .filter(|branch| moves.contains_key(&branch.id));
+    let move_compute =
+        |branch: &BranchRecord| hand_over_compute(environment, &tenant, moves[&branch.id].clone());
+    let results = map_branches(branches, move_compute).await;
+    let latest = results.iter().flatten().max_by_key(|record| record.version);
+    let moves_shards = !shards.is_empty();
+    let updated = apply_moves(
+        environment,
+        latest.unwrap_or(&tenant).clone(),
+        shards,
+        Vec::new(),
+    )
+    .await?;
+    if moves_shards {
+        computes::update_running_computes(environment, &updated).await?;
+    }
+    results
+        .into_iter()
+        .find_map(Result::err)
+        .map_or(Ok(updated), Err)
+}
+
+/// Unless its host is down, a compute moves only once the next host can load its saved state.
+async fn hand_over_compute(
+    environment: &impl Environment,
+    tenant: &Arc<TenantRecord>,
+    planned: Move<BranchId>,
+) -> Result<Arc<TenantRecord>> {
+    let branch = tenant.get_branch(planned.subject)?;
+    let host = &branch.compute_host;
+    let request = HandOverCompute {
+        key: tenant.get_key(branch),
+        writer_generation: planned.generation,
+        may_end_sessions: environment.get_topology().is_draining(host),
+    };
+    match call_while_up(environment, host, &request, STOP_TIMEOUT).await {
+        Ok(false) => return Ok(tenant.clone()),
+        Err(error) if !environment.get_topology().is_down(host) => return Err(error.into()),
+        Ok(true) | Err(_) => {}
+    }
+    let updated = apply_moves(environment, tenant.clone(), Vec::new(), vec![planned]).await?;
+    fences::complete_fence(environment, &updated, updated.get_branch(branch.id)?).await?;
+    Ok(updated)
+}
+
+async fn apply_moves(
+    environment: &impl Environment,
+    tenant: Arc<TenantRecord>,
+    shards: Vec<Move<usize>>,
+    computes: Vec<Move<BranchId>>,
+) -> Result<Arc<TenantRecord>> {
+    if shards.is_empty() && computes.is_empty() {
+        return Ok(tenant);
+    }
+    let (shard_count, compute_count) = (shards.len(), computes.len());
+    if compute_count > 0 {
+        fences::schedule_fences(environment, &tenant.name).await?;
+    }
+    let update = environment.update_tenant(&tenant, move |record| {
+        for planned in &shards {
+            let shard = &mut record.page_shards[planned.subject];
+            if shard.assignment_generation == planned.generation {
+                shard.node = planned.target.clone();
+                shard.assignment_generation += 1;
+            }
+        }
+        for planned in &computes {
+            // A branch that was purged since needs no host.
+            let _ = record.move_compute(planned.subject, planned.generation, &planned.target);
+        }
+        Ok(())
+    });
+    let tenant = update.await?;
+    tracing::info!(
+        tenant = tenant.name,
+        shard_count,
+        compute_count,
+        "reassigned"
+    );
+    metrics::counter!("bunting_controller_shard_moves_total").increment(shard_count as u64);
+    metrics::counter!("bunting_controller_compute_moves_total").increment(compute_count as u64);
+    Ok(tenant)
+}

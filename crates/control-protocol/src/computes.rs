@@ -1,0 +1,236 @@
+//! Finding, starting and stopping computes, and moving them off failed nodes.
+
+use crate::{
+    Environment, assignments,
+    calls::call_while_up,
+    error::{Error, Result},
+    fences, logs,
+    records::{self, try_for_each_branch},
+};
+use catalog::{Authority, BranchRecord, BranchState, TenantRecord};
+use futures::{
+    StreamExt,
+    future::{join_all, try_join_all},
+};
+use rpc::compute::{
+    ComputeStatus, GetCompute, ListComputes, StartCompute, StopCompute, StopMode, UpdateCompute,
+};
+use std::{sync::Arc, time::Duration};
+use types::{BranchId, NodeAddress};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+pub const START_TIMEOUT: Duration = Duration::from_secs(60);
+pub const STOP_TIMEOUT: Duration = Duration::from_secs(120);
+const CONCURRENT_UPDATES_MAX: usize = 64;
+
+/// Returns `None` also if the compute's host does not answer. While a fence is pending, the
+/// previous writer may run on any host.
+pub async fn get_compute(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> Option<api::Compute> {
+    let request = GetCompute {
+        key: tenant.get_key(branch),
+    };
+    let ask_host = async |host| {
+        let status = call_while_up(environment, host, &request, STATUS_TIMEOUT).await;
+        Some(describe_compute(host, &status.ok()??))
+    };
+    let topology = environment.get_topology();
+    match ask_host(&branch.compute_host).await {
+        None if branch.is_fence_pending() => {
+            let other_hosts =
+                (topology.iter_live_compute_hosts()).filter(|host| **host != branch.compute_host);
+            let computes = join_all(other_hosts.map(ask_host)).await;
+            computes
+                .into_iter()
+                .flatten()
+                .max_by_key(|compute| compute.term)
+        }
+        compute => compute,
+    }
+}
+
+pub async fn stop_compute(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+    mode: StopMode,
+) -> Result<()> {
+    let key = tenant.get_key(branch);
+    Ok(call_while_up(
+        environment,
+        &branch.compute_host,
+        &StopCompute { key, mode },
+        STOP_TIMEOUT,
+    )
+    .await?)
+}
+
+pub async fn restart_compute(
+    environment: &impl Environment,
+    name: &str,
+    branch_name: &str,
+    mode: StopMode,
+    authority: Authority,
+) -> Result<api::Compute> {
+    let tenant = records::get_tenant_with_branch(environment, name, branch_name).await?;
+    let id = tenant.find_managed_branch(branch_name, authority)?.id;
+    let restart = |tenant: Arc<TenantRecord>| async move {
+        stop_compute(environment, &tenant, tenant.get_live_branch(id)?, mode).await?;
+        let tenant = assignments::leave_overloaded_host(environment, tenant, id).await;
+        let branch = tenant.get_live_branch(id)?;
+        let request = StartCompute {
+            spec: tenant.build_compute_spec(branch),
+        };
+        let status = call_while_up(environment, &branch.compute_host, &request, START_TIMEOUT);
+        Ok(describe_compute(&branch.compute_host, &status.await?))
+    };
+    assignments::run_with_failover(environment, tenant, Some(id), restart).await
+}
+
+/// If the compute's host is down, fences its writer instead.
+pub async fn suspend_compute(
+    environment: &impl Environment,
+    name: &str,
+    branch_name: &str,
+    authority: Authority,
+) -> Result<()> {
+    let tenant = environment.get_current_tenant(name).await?;
+    let id = tenant.find_managed_branch(branch_name, authority)?.id;
+    let suspend = |tenant: Arc<TenantRecord>| async move {
+        stop_compute(
+            environment,
+            &tenant,
+            tenant.get_live_branch(id)?,
+            StopMode::Suspend,
+        )
+        .await
+    };
+    run_or_fence(environment, tenant, id, suspend).await
+}
+
+/// Returns once each compute of `tenant`, now or at a later start, has its password or is fenced.
+pub async fn distribute_password(
+    environment: &impl Environment,
+    tenant: &Arc<TenantRecord>,
+) -> Result<()> {
+    let ids: Vec<BranchId> = (tenant.iter_branches())
+        .filter(|branch| {
+            branch.state == BranchState::Live || fences::needs_fence(environment, branch)
+        })
+        .map(|branch| branch.id)
+        .collect();
+    let update_branch = |id| {
+        run_or_fence(environment, tenant.clone(), id, move |tenant| async move {
+            let branch = tenant.get_branch(id)?;
+            if logs::is_quorum_destroyed(environment, branch) {
+                // Its compute can neither commit the password nor start again.
+                return stop_compute(environment, &tenant, branch, StopMode::Kill).await;
+            }
+            update_compute(environment, &tenant, branch, true).await
+        })
+    };
+    // A failing branch must not keep the password from the others.
+    let updates = futures::stream::iter(ids).map(update_branch);
+    let results: Vec<_> = updates
+        .buffer_unordered(CONCURRENT_UPDATES_MAX)
+        .collect()
+        .await;
+    store_rotation_marks(environment, &tenant.name).await?;
+    results.into_iter().collect()
+}
+
+/// A host may lose its disk. A query stores a branch's marked configuration on its log quorum.
+async fn store_rotation_marks(environment: &impl Environment, name: &str) -> Result<()> {
+    let tenant = environment.get_current_tenant(name).await?;
+    let branches = (tenant.iter_branches()).filter(|branch| {
+        branch.state == BranchState::Live && !logs::is_quorum_destroyed(environment, branch)
+    });
+    try_for_each_branch(branches, |branch| {
+        logs::reach_head(environment, &tenant, branch)
+    })
+    .await
+}
+
+/// Runs `operation` on the compute of branch `id` unless its host is down, and fences all earlier
+/// writers.
+async fn run_or_fence<F: Future<Output = Result<()>>>(
+    environment: &impl Environment,
+    tenant: Arc<TenantRecord>,
+    id: BranchId,
+    operation: impl Fn(Arc<TenantRecord>) -> F,
+) -> Result<()> {
+    let (writer_generation, operation) = (tenant.get_branch(id)?.writer_generation, &operation);
+    let attempt = |tenant: Arc<TenantRecord>| async move {
+        let branch = tenant.get_branch(id)?;
+        if branch.state == BranchState::Live && branch.writer_generation == writer_generation {
+            operation(tenant.clone()).await?;
+        }
+        fences::fence_if_needed(environment, &tenant, branch).await
+    };
+    assignments::run_with_failover(environment, tenant, Some(id), attempt).await
+}
+
+/// Returns the computes on the hosts that answer.
+pub async fn list_running_computes(environment: &impl Environment) -> Vec<ComputeStatus> {
+    let topology = environment.get_topology();
+    let calls = (topology.iter_live_compute_hosts())
+        .map(|host| call_while_up(environment, host, &ListComputes, STATUS_TIMEOUT));
+    join_all(calls)
+        .await
+        .into_iter()
+        .flatten()
+        .flatten()
+        .collect()
+}
+
+/// Gives each running compute of `tenant` its current spec, if its host answers.
+pub async fn update_running_computes(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+) -> Result<()> {
+    let running = list_running_computes(environment).await;
+    let branches = (running.iter())
+        .filter(|compute| compute.key.tenant == tenant.id)
+        .filter_map(|compute| tenant.get_live_branch(compute.key.branch).ok());
+    try_join_all(branches.map(|branch| update_compute(environment, tenant, branch, false))).await?;
+    Ok(())
+}
+
+/// Tells a running compute, and through it the page nodes, of a new log configuration. A
+/// writer that misses this learns it from the log nodes, or asks when it stalls.
+pub fn update_compute_in_background(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) {
+    let request = UpdateCompute {
+        spec: tenant.build_compute_spec(branch),
+        is_rotation: false,
+    };
+    environment.send_in_background(&branch.compute_host, request);
+}
+
+async fn update_compute(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+    is_rotation: bool,
+) -> Result<()> {
+    let request = UpdateCompute {
+        is_rotation,
+        spec: tenant.build_compute_spec(branch),
+    };
+    let response = call_while_up(environment, &branch.compute_host, &request, START_TIMEOUT).await;
+    response.map_err(Error::from)
+}
+
+fn describe_compute(host: &NodeAddress, status: &ComputeStatus) -> api::Compute {
+    api::Compute {
+        host: host.name.clone(),
+        pid: status.pid,
+        term: status.term.0,
+    }
+}

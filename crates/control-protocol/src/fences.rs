@@ -1,0 +1,142 @@
+//! Ends the writers that the catalog no longer names.
+//!
+//! A successor fences the previous writer only if a client starts it. Until then, cached routes
+//! reach the previous one. A fence therefore stays pending in the record until it has
+//! succeeded, and a visit completes those that no request has.
+
+use crate::{
+    Environment, RecordChange, computes,
+    error::{Error, Result},
+    logs,
+    records::{is_purging, map_branches},
+};
+use catalog::{BranchRecord, TenantRecord};
+use rpc::compute::StopMode;
+use std::{sync::Arc, time::Duration};
+use types::BranchId;
+
+/// Exceeds the time of a catalog write, and that in which a successor normally wins its election.
+const FENCE_VISIT_DELAY: Duration = Duration::from_secs(10);
+
+/// Must precede the catalog write that moves, promotes or deletes a branch of tenant `name`.
+pub async fn schedule_fences(environment: &impl Environment, name: &str) -> Result<()> {
+    environment
+        .schedule_visit_after(name, FENCE_VISIT_DELAY)
+        .await
+}
+
+/// A log that has lost most of its disks can neither be fenced nor grant a lease.
+pub fn needs_fence(environment: &impl Environment, branch: &BranchRecord) -> bool {
+    branch.is_fence_pending()
+        && !is_purging(branch)
+        && !logs::is_quorum_destroyed(environment, branch)
+}
+
+pub async fn complete_fences(
+    environment: &impl Environment,
+    tenant: &Arc<TenantRecord>,
+) -> Result<()> {
+    record_fences(environment, tenant, |branch| {
+        needs_fence(environment, branch)
+    })
+    .await
+    .map(drop)
+}
+
+/// Returns a record in which the branches of `tenant` no longer reserve `name`.
+pub async fn release_name(
+    environment: &impl Environment,
+    tenant: &Arc<TenantRecord>,
+    name: &str,
+) -> Result<Arc<TenantRecord>> {
+    record_fences(environment, tenant, |branch| branch.reserves_name(name))
+        .await
+        .map_err(|error| {
+            Error::new_unavailable(format!(
+                "the name {name:?} is not free until its previous branch is fenced: {error}"
+            ))
+        })
+}
+
+/// Fences the selected branches, and records the fences that succeed.
+pub async fn record_fences(
+    environment: &impl Environment,
+    tenant: &Arc<TenantRecord>,
+    is_selected: impl Fn(&BranchRecord) -> bool,
+) -> Result<Arc<TenantRecord>> {
+    let selected: Vec<_> = tenant
+        .iter_branches()
+        .filter(|branch| is_selected(branch))
+        .collect();
+    let results = map_branches(selected.into_iter(), async |branch| {
+        fence_if_needed(environment, tenant, branch).await?;
+        Ok((branch.id, branch.writer_generation))
+    })
+    .await;
+    let mut updated = tenant.clone();
+    let fenced: Vec<_> = results.iter().flatten().copied().collect();
+    if !fenced.is_empty() {
+        updated = environment
+            .update_tenant(tenant, build_fence_change(fenced))
+            .await?;
+    }
+    results
+        .into_iter()
+        .try_for_each(|result| result.map(drop))?;
+    Ok(updated)
+}
+
+/// Fences `branch`, and records that in the background, where many fences share one write.
+pub async fn complete_fence(
+    environment: &impl Environment,
+    tenant: &Arc<TenantRecord>,
+    branch: &BranchRecord,
+) -> Result<()> {
+    if needs_fence(environment, branch) {
+        logs::fence_log(environment, tenant, branch).await?;
+        let fenced = vec![(branch.id, branch.writer_generation)];
+        // If the write fails, a visit repeats the fence.
+        environment.update_tenant_in_background(tenant, build_fence_change(fenced));
+    }
+    Ok(())
+}
+
+/// Returns once no compute of an earlier writer generation can commit or answer a read.
+pub async fn revoke_writer(
+    environment: &impl Environment,
+    tenant: &Arc<TenantRecord>,
+    id: BranchId,
+) -> Result<()> {
+    let branch = tenant.get_branch(id)?;
+    if !branch.is_fence_pending() {
+        // A repeated request must not stop the successor.
+        return Ok(());
+    }
+    // A clean stop keeps unlogged tables and releases the lease. The fence does not need it.
+    if let Err(error) = computes::stop_compute(environment, tenant, branch, StopMode::Suspend).await
+    {
+        tracing::info!(branch = %id, %error, "fencing a compute that did not stop");
+    }
+    complete_fence(environment, tenant, branch).await
+}
+
+pub async fn fence_if_needed(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> Result<()> {
+    match needs_fence(environment, branch) {
+        true => logs::fence_log(environment, tenant, branch).await,
+        false => Ok(()),
+    }
+}
+
+/// `fenced` holds the writer generation with which each branch's log was fenced.
+fn build_fence_change(fenced: Vec<(BranchId, u32)>) -> impl RecordChange {
+    move |record: &mut TenantRecord| {
+        for (id, generation) in &fenced {
+            record.record_fence(*id, *generation);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,454 @@
+//! Creating a branch: at its source's head, or at a past instant.
+//!
+//! The steps are: reach the position, find the cut, archive through it, and publish. They use the
+//! cached record; the compare-and-swap that publishes checks what they assumed about it.
+
+use crate::{
+    Environment, assignments,
+    calls::call_while_up,
+    clock::{RequestClock, run_until_timeout},
+    error::{Error, Result},
+    fences, logs,
+    records::{self, RECORD_AGE_MAX},
+    window::refuse_time,
+};
+use api::ErrorCode;
+use catalog::{Authority, BranchRecord, NewBranch, OperationId, Refusal, TenantRecord};
+use log_client::Head;
+use rpc::page::{FindCut, ResolveLsn};
+use std::{sync::Arc, time::Duration};
+use types::{BranchId, LogPoint, Lsn, Timestamp};
+
+const FORK_TIMEOUT: Duration = Duration::from_secs(55);
+const RETENTION_READ_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug)]
+pub enum Target {
+    Head,
+    Time(Timestamp),
+    Lsn(Lsn),
+}
+
+#[derive(Clone, Debug)]
+pub struct ForkRequest {
+    pub operation: OperationId,
+    pub source: String,
+    /// `None` derives a free name from the target time.
+    pub name: Option<String>,
+    pub target: Target,
+    pub expires_at: Option<Timestamp>,
+    pub clock: RequestClock,
+    pub authority: Authority,
+}
+
+/// Why one attempt failed.
+enum Failure {
+    /// A page node or the catalog did not serve, or the record changed. Another attempt may work.
+    Transient(Error),
+    /// Final, unless the attempt used an outdated record.
+    Refused(Error),
+}
+
+impl<E: Into<Error>> From<E> for Failure {
+    fn from(error: E) -> Self {
+        Self::Refused(error.into())
+    }
+}
+
+/// The branch whose own log holds the cut, and how far to search it.
+pub struct Reach<'a> {
+    pub branch: &'a BranchRecord,
+    pub through_lsn: Lsn,
+    /// Present if `through_lsn` may not be archived yet.
+    head: Option<Head>,
+}
+
+/// Returns a published record that holds the branch created by `request.operation`.
+pub async fn fork_branch(
+    environment: &impl Environment,
+    name: &str,
+    request: &ForkRequest,
+) -> Result<Arc<TenantRecord>> {
+    let deadline = environment.get_monotonic_time() + FORK_TIMEOUT;
+    let mut tenant = environment.get_tenant(name, Duration::MAX).await?;
+    // Rereading meanwhile spares the compare-and-swap a conflict after another controller's write.
+    environment.prefetch_tenant(name, RECORD_AGE_MAX);
+    loop {
+        let failure = match try_fork(environment, &tenant, request, deadline).await {
+            Ok(tenant) => return Ok(tenant),
+            Err(failure) => failure,
+        };
+        let current = records::get_available_tenant(environment, name, Duration::ZERO).await?;
+        if current.find_created_branch(request.operation).is_some() {
+            return Ok(current);
+        }
+        let has_time = environment.get_monotonic_time() + RETRY_DELAY < deadline;
+        match failure {
+            Failure::Transient(_) if has_time => environment.sleep_for(RETRY_DELAY).await,
+            Failure::Refused(_) if has_time && differs_for(request, &tenant, &current) => {}
+            Failure::Transient(error) | Failure::Refused(error) => {
+                return Err(explain_failure(environment, &current, request, error));
+            }
+        }
+        tenant = current;
+    }
+}
+
+/// Adds the nearest reachable instant to a refusal that cleanup caused.
+fn explain_failure(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    request: &ForkRequest,
+    error: Error,
+) -> Error {
+    let is_bare = error.0.code == ErrorCode::TimeOutOfRange && error.0.nearest_reachable.is_none();
+    match request.target {
+        Target::Time(time) if is_bare => environment.get_retention().refuse_early_time(
+            tenant,
+            time,
+            request.clock.get_current_time(environment),
+        ),
+        _ => error,
+    }
+}
+
+async fn try_fork(
+    environment: &impl Environment,
+    tenant: &Arc<TenantRecord>,
+    request: &ForkRequest,
+    deadline: Duration,
+) -> std::result::Result<Arc<TenantRecord>, Failure> {
+    if tenant.find_created_branch(request.operation).is_some() {
+        return Ok(tenant.clone());
+    }
+    let mut tenant = assignments::fail_over(environment, tenant.clone(), None).await?;
+    if let Some(name) = &request.name {
+        tenant = fences::release_name(environment, &tenant, name).await?;
+        tenant.check_name_is_free(name)?;
+    }
+    let source = tenant.find_live_branch(&request.source)?;
+    let reach = reach_target(environment, &tenant, source, request).await?;
+    let archive = async {
+        let Some(head) = &reach.head else {
+            return Ok(());
+        };
+        let Err(cause) = logs::archive_head(environment, head).await else {
+            return Ok(());
+        };
+        reach_archive(environment, &tenant, source, request, &cause).await?;
+        // The archive has passed the target meanwhile, so the next attempt needs no upload.
+        Err(Failure::Transient(cause))
+    };
+    let mut early_start = None;
+    let prepare = async {
+        let cut = find_start(environment, &tenant, &reach, request.target, deadline).await;
+        let cut = cut.map_err(|error| match error.0.code {
+            ErrorCode::Unavailable => Failure::Transient(error),
+            _ => Failure::Refused(error),
+        })?;
+        let new = plan_branch(environment, request, source.id, reach.branch.id, cut)?;
+        if let Target::Time(_) = request.target {
+            early_start = Some(environment.start_early(build_draft(&tenant, &new)?, new.id));
+        }
+        Ok::<_, Failure>(new)
+    };
+    let outcome = match futures::try_join!(prepare, archive) {
+        Ok((new, ())) => publish_branch(environment, &tenant, source, request, new).await,
+        Err(failure) => Err(failure),
+    };
+    if let Some(early_start) = early_start {
+        environment.finish_early_start(early_start);
+    }
+    outcome
+}
+
+async fn reach_target<'a>(
+    environment: &impl Environment,
+    tenant: &'a TenantRecord,
+    source: &'a BranchRecord,
+    request: &ForkRequest,
+) -> std::result::Result<Reach<'a>, Failure> {
+    let reach_head = async || match logs::reach_head(environment, tenant, source).await {
+        Ok(head) => Ok(Reach {
+            branch: source,
+            through_lsn: head.position.lsn,
+            head: Some(head),
+        }),
+        Err(cause) => reach_archive(environment, tenant, source, request, &cause).await,
+    };
+    let Target::Time(time) = request.target else {
+        return reach_head().await;
+    };
+    let is_early = || {
+        time < environment
+            .get_retention()
+            .get_start(tenant, request.clock.received_at)
+    };
+    if is_early() {
+        // Another controller may have lengthened the window. In an outage the cached one stands.
+        let _ = run_until_timeout(
+            environment,
+            RETENTION_READ_TIMEOUT,
+            environment.read_retention(),
+        )
+        .await;
+    }
+    if is_early() {
+        let now = request.clock.get_current_time(environment);
+        return Err(environment
+            .get_retention()
+            .refuse_early_time(tenant, time, now)
+            .into());
+    }
+    if time > request.clock.received_at {
+        let archive = async {
+            logs::archive_head(
+                environment,
+                &logs::reach_head(environment, tenant, source).await?,
+            )
+            .await
+        };
+        return match archive.await {
+            Ok(()) => Err(refuse_time(time, "is in the future", request.clock.received_at).into()),
+            Err(cause) => reach_archive(environment, tenant, source, request, &cause).await,
+        };
+    }
+    let segment = tenant.find_segment(source, time);
+    let through_lsn = match segment.end {
+        Some(end) => end,
+        None => match logs::get_archived_reach(environment, tenant, source).await {
+            Ok((archived_lsn, latest)) if time <= latest => archived_lsn,
+            _ => return reach_head().await,
+        },
+    };
+    Ok(Reach {
+        branch: segment.branch,
+        through_lsn,
+        head: None,
+    })
+}
+
+/// Reaches the target through the archive alone, after `cause` has kept the head from it.
+async fn reach_archive<'a>(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    source: &'a BranchRecord,
+    request: &ForkRequest,
+    cause: &Error,
+) -> std::result::Result<Reach<'a>, Failure> {
+    let name = &source.name;
+    let unavailable =
+        Error::new_unavailable(format!("cannot archive the head of {name:?}: {cause}"));
+    let Target::Time(time) = request.target else {
+        return Err(unavailable.into());
+    };
+    // An archive that cannot be read may hold `time`.
+    let reach = logs::get_archived_reach(environment, tenant, source).await;
+    let (through_lsn, latest) = reach.map_err(|_| Failure::Transient(unavailable.clone()))?;
+    let latest = latest.min(request.clock.received_at);
+    if time <= latest {
+        return Ok(Reach {
+            branch: source,
+            through_lsn,
+            head: None,
+        });
+    }
+    let now = request.clock.get_current_time(environment);
+    if latest < environment.get_retention().get_suggested_start(tenant, now) {
+        return Err(unavailable.into());
+    }
+    let reason = format!("is past the last archived point of {name:?} ({cause})");
+    Err(refuse_time(time, &reason, latest).into())
+}
+
+async fn find_start(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    reach: &Reach<'_>,
+    target: Target,
+    deadline: Duration,
+) -> Result<LogPoint> {
+    let (branch, through_lsn) = (reach.branch, reach.through_lsn);
+    let timeout = deadline.saturating_sub(environment.get_monotonic_time());
+    match target {
+        Target::Head => {
+            find_cut(
+                environment,
+                tenant,
+                branch,
+                Timestamp::MAX,
+                through_lsn,
+                timeout,
+            )
+            .await
+        }
+        Target::Time(time) => {
+            query_cut(
+                environment,
+                tenant,
+                branch,
+                time,
+                through_lsn,
+                timeout,
+                true,
+            )
+            .await
+        }
+        Target::Lsn(lsn) if (branch.start.lsn..=through_lsn).contains(&lsn) => {
+            let request = ResolveLsn {
+                spec: tenant.build_branch_spec(branch),
+                lsn,
+            };
+            Ok(call_while_up(environment, &tenant.page_shards[0].node, &request, timeout).await?)
+        }
+        Target::Lsn(lsn) => Err(Error::new_invalid_value(format!(
+            "LSN {lsn} is outside the branch's own log, {} to {through_lsn}",
+            branch.start.lsn
+        ))),
+    }
+}
+
+/// Returns the cut for `time` in `branch`'s own log up to the committed `through_lsn`.
+pub async fn find_cut(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+    time: Timestamp,
+    through_lsn: Lsn,
+    timeout: Duration,
+) -> Result<LogPoint> {
+    query_cut(
+        environment,
+        tenant,
+        branch,
+        time,
+        through_lsn,
+        timeout,
+        false,
+    )
+    .await
+}
+
+async fn query_cut(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+    time: Timestamp,
+    through_lsn: Lsn,
+    timeout: Duration,
+    expects_boot: bool,
+) -> Result<LogPoint> {
+    if through_lsn == branch.start.lsn {
+        return Ok(branch.start);
+    }
+    let request = FindCut {
+        spec: tenant.build_branch_spec(branch),
+        time,
+        through_lsn,
+        expects_boot,
+    };
+    Ok(call_while_up(environment, &tenant.page_shards[0].node, &request, timeout).await?)
+}
+
+/// Each attempt takes a new ID, because an earlier one may have used its ID with another start.
+fn plan_branch(
+    environment: &impl Environment,
+    request: &ForkRequest,
+    source: BranchId,
+    parent: BranchId,
+    start: LogPoint,
+) -> Result<NewBranch> {
+    let topology = environment.get_topology();
+    let (id, password_seed) = environment.generate_branch_identity();
+    let default_name = || {
+        let time = match request.target {
+            Target::Time(time) => time,
+            _ => request.clock.received_at,
+        };
+        format!("restore-{}", format_compact_time(time))
+    };
+    Ok(NewBranch {
+        id,
+        operation: request.operation,
+        name: request.name.clone().unwrap_or_else(default_name),
+        created_at: request.clock.get_current_time(environment),
+        expires_at: request.expires_at,
+        source: Some(source),
+        parent: Some(parent),
+        password_seed,
+        manager: request.authority,
+        start,
+        log_configuration: topology.choose_log_configuration(id)?,
+        compute_host: topology.choose_compute_host(id)?.record.node.clone(),
+    })
+}
+
+async fn publish_branch(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    source: &BranchRecord,
+    request: &ForkRequest,
+    new: NewBranch,
+) -> std::result::Result<Arc<TenantRecord>, Failure> {
+    let (source, has_default_name) = (source.clone(), request.name.is_none());
+    let update = environment.update_tenant(tenant, move |record| {
+        if record.find_created_branch(new.operation).is_some() {
+            return Ok(());
+        }
+        // The head was read from this configuration, so it must have been current throughout.
+        if !is_same_source(record.find_live_branch(&source.name)?, &source) {
+            return Err(Refusal::Outdated);
+        }
+        let mut new = new.clone();
+        if has_default_name {
+            new.name = record.choose_free_name(&new.name);
+        }
+        record.add_branch(new)
+    });
+    update.await.map_err(|error| match error {
+        catalog::Error::Refused(Refusal::Outdated) => Failure::Transient(error.into()),
+        error => Failure::Refused(error.into()),
+    })
+}
+
+/// Returns `tenant` as it would be with `new` published.
+fn build_draft(tenant: &TenantRecord, new: &NewBranch) -> Result<TenantRecord> {
+    let mut draft = tenant.clone();
+    let name = draft.choose_free_name(&new.name);
+    draft.add_branch(NewBranch {
+        name,
+        ..new.clone()
+    })?;
+    Ok(draft)
+}
+
+fn is_same_source(left: &BranchRecord, right: &BranchRecord) -> bool {
+    left.id == right.id && left.log_configuration == right.log_configuration
+}
+
+/// Returns whether `current` differs from `used` in anything that can change the outcome.
+fn differs_for(request: &ForkRequest, used: &TenantRecord, current: &TenantRecord) -> bool {
+    let is_name_free = |tenant: &TenantRecord| {
+        request
+            .name
+            .as_ref()
+            .is_none_or(|name| tenant.find_live_branch(name).is_err())
+    };
+    let sources = (
+        used.find_live_branch(&request.source),
+        current.find_live_branch(&request.source),
+    );
+    let has_same_source = match sources {
+        (Ok(left), Ok(right)) => is_same_source(left, right),
+        (left, right) => left.is_ok() == right.is_ok(),
+    };
+    !has_same_source || is_name_free(used) != is_name_free(current)
+}
+
+/// Formats `time` for a branch name: `20270106T130509Z`.
+pub fn format_compact_time(time: Timestamp) -> String {
+    let text = time.to_string();
+    let seconds = text.split('.').next().unwrap_or_default();
+    format!("{}Z", seconds.replace(['-', ':', ' '], ""))
+}

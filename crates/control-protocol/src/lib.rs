@@ -1,0 +1,26 @@
+//! A controller's decisions, one module per job, without I/O, clocks, randomness or tasks.
+//!
+//! Each procedure reaches the outside only through an [`Environment`]. The controller implements
+//! that with sockets and the object store, and the seeded simulation with simulated ones.
+//!
+//! Invariant: a procedure is safe to drop at any `await`, and safe beside another controller's.
+
+pub mod assignments;
+pub mod calls;
+pub mod clock;
+pub mod computes;
+mod confirmation;
+mod environment;
+pub mod error;
+pub mod fences;
+pub mod fork;
+pub mod logs;
+pub mod members;
+pub mod placement;
+pub mod records;
+pub mod retention;
+pub mod window;
+
+pub use environment::{
+    BranchFactory, Clock, ClusterView, Environment, LogNodes, Network, RecordChange, Storage,
+};

@@ -1,0 +1,288 @@
+//! The controller's operations on a branch's log, each with a timeout.
+
+use crate::{
+    Environment,
+    clock::run_until_timeout,
+    error::{Error, Result},
+    fork,
+    placement::Topology,
+};
+use catalog::{BranchRecord, TenantRecord};
+use log_client::{CatalogLog, Head, LogPosition, MaintenanceError, MemberState};
+use std::time::Duration;
+use types::{DiskId, LogConfiguration, LogMember, LogSpec, Lsn, Timestamp};
+
+/// Covers an election that has to wait for a lost writer's lease.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(8);
+const ARCHIVED_POSITION_TIMEOUT: Duration = Duration::from_secs(1);
+const SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_secs(60);
+const NO_QUORUM: &str = "fewer than two of its log nodes answered";
+
+pub struct ArchiveEnd {
+    pub lsn: Lsn,
+    pub max_commit_time: Timestamp,
+}
+
+/// Returns the latest instant that is restorable from an archive that ends at `max_commit_time`.
+pub fn get_latest_instant(branch: &BranchRecord, max_commit_time: Timestamp) -> Timestamp {
+    // A commit that is not archived yet can carry the same timestamp as the last one that is.
+    (max_commit_time - Duration::from_micros(1)).max(branch.created_at)
+}
+
+async fn run_with_timeout<T, E: Into<Error>>(
+    environment: &impl Environment,
+    timeout: Duration,
+    failure: &str,
+    operation: impl Future<Output = std::result::Result<T, E>>,
+) -> Result<T> {
+    match run_until_timeout(environment, timeout, operation).await {
+        Some(result) => result.map_err(Into::into),
+        None => Err(Error::new_unavailable(format!(
+            "{failure} within {timeout:?}"
+        ))),
+    }
+}
+
+/// A removed node that has registered again with its disk is not destroyed.
+fn is_disk_destroyed(environment: &impl Environment, disk: DiskId) -> bool {
+    let is_declared =
+        environment.inspect_cluster(|cluster| cluster.destroyed_disks.contains(&disk));
+    is_declared
+        && (environment.get_topology().nodes.iter()).all(|node| node.record.disk != Some(disk))
+}
+
+/// Returns whether most members' disks are declared destroyed, or replaced on their nodes.
+pub fn is_quorum_destroyed(environment: &impl Environment, branch: &BranchRecord) -> bool {
+    let (topology, members) = (
+        environment.get_topology(),
+        &branch.log_configuration.members,
+    );
+    let destroyed = (members.iter()).filter(|member| {
+        is_disk_destroyed(environment, member.disk) || topology.is_disk_replaced(member)
+    });
+    destroyed.count() * 2 > members.len()
+}
+
+/// Runs `operation`, and starts a new writer generation whenever it requires one.
+async fn maintain_log<T, F: Future<Output = std::result::Result<T, MaintenanceError>>>(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+    operation: impl Fn(CatalogLog) -> F,
+) -> Result<T> {
+    let mut log = CatalogLog::new(tenant.build_log_spec(branch), branch.writer_generation);
+    log.destroyed_disks = branch
+        .log_configuration
+        .iter_members()
+        .map(|member| member.disk)
+        .filter(|disk| is_disk_destroyed(environment, *disk))
+        .collect();
+    loop {
+        let generation = match operation(log.clone()).await {
+            Ok(value) => return Ok(value),
+            Err(MaintenanceError::Failed(error)) => return Err(error.into()),
+            Err(MaintenanceError::ElectionAbandoned { term }) => term.get_writer_generation(),
+        };
+        let id = branch.id;
+        let update = environment.update_logs(tenant, move |record| {
+            let host = record.get_branch(id)?.compute_host.clone();
+            record.move_compute(id, generation, &host)
+        });
+        log.writer_generation = update.await?.get_branch(id)?.writer_generation;
+    }
+}
+
+/// Returns a committed position at or above every commit acknowledged before the call.
+pub async fn reach_head(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> Result<Head> {
+    if is_quorum_destroyed(environment, branch) {
+        return Err(Error::new_unavailable(format!(
+            "most log disks of branch {:?} are lost; restore it to its latest restorable instant, and promote the copy",
+            branch.name
+        )));
+    }
+    let head = maintain_log(environment, tenant, branch, |log| async move {
+        environment.reach_head(&log).await
+    });
+    run_with_timeout(environment, QUORUM_TIMEOUT, NO_QUORUM, head).await
+}
+
+pub async fn archive_head(environment: &impl Environment, head: &Head) -> Result<()> {
+    let failure = "the object store confirmed no upload";
+    run_with_timeout(
+        environment,
+        ARCHIVE_TIMEOUT,
+        failure,
+        environment.archive_head(head),
+    )
+    .await
+    .map(drop)
+}
+
+pub async fn get_archived_position(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> Result<ArchiveEnd> {
+    if is_quorum_destroyed(environment, branch) {
+        return read_archive_end(environment, tenant, branch).await;
+    }
+    let spec = tenant.build_log_spec(branch);
+    let LogPosition {
+        lsn,
+        max_commit_time,
+        ..
+    } = run_with_timeout(
+        environment,
+        ARCHIVED_POSITION_TIMEOUT,
+        NO_QUORUM,
+        environment.get_archived(&spec),
+    )
+    .await?;
+    Ok(ArchiveEnd {
+        lsn,
+        max_commit_time,
+    })
+}
+
+async fn read_archive_end(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> Result<ArchiveEnd> {
+    let read = async {
+        let lsn = environment
+            .find_archive_end(tenant.get_key(branch), branch.horizon.cut.lsn)
+            .await?;
+        let last_commit = fork::find_cut(
+            environment,
+            tenant,
+            branch,
+            Timestamp::MAX,
+            lsn,
+            ARCHIVE_TIMEOUT,
+        )
+        .await?;
+        Ok::<_, Error>(ArchiveEnd {
+            lsn,
+            max_commit_time: last_commit.max_commit_time,
+        })
+    };
+    run_with_timeout(
+        environment,
+        ARCHIVE_TIMEOUT,
+        "the archive was not read",
+        read,
+    )
+    .await
+}
+
+/// Returns an archived LSN, and the latest instant whose cut is certain to lie at or below it.
+/// Without a log quorum, the archive itself answers.
+pub async fn get_archived_reach(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> Result<(Lsn, Timestamp)> {
+    if is_quorum_destroyed(environment, branch) {
+        // No further commit can be archived, so the last one is restorable too.
+        let end = read_archive_end(environment, tenant, branch).await?;
+        return Ok((end.lsn, end.max_commit_time.max(branch.created_at)));
+    }
+    let end = match get_archived_position(environment, tenant, branch).await {
+        Ok(end) => end,
+        Err(_) => read_archive_end(environment, tenant, branch).await?,
+    };
+    Ok((end.lsn, get_latest_instant(branch, end.max_commit_time)))
+}
+
+/// Returns once no writer of an earlier generation than the record's can commit or serve a read.
+pub async fn fence_log(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> Result<()> {
+    let fence = maintain_log(environment, tenant, branch, |log| async move {
+        environment.fence_writers(&log).await
+    });
+    run_with_timeout(environment, QUORUM_TIMEOUT, NO_QUORUM, fence).await
+}
+
+/// After it succeeds, the catalog may replace the joint configuration by its next members.
+pub async fn complete_joint_phase(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> Result<()> {
+    let failure = "the new members did not catch up";
+    let synchronization = maintain_log(environment, tenant, branch, |log| async move {
+        environment.synchronize_members(&log).await
+    });
+    run_with_timeout(
+        environment,
+        SYNCHRONIZATION_TIMEOUT,
+        failure,
+        synchronization,
+    )
+    .await
+}
+
+pub async fn confirm_members(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> Result<()> {
+    let failure = "the restarted members were not confirmed";
+    let confirmation = maintain_log(environment, tenant, branch, |log| async move {
+        environment.confirm_members(&log).await
+    });
+    run_with_timeout(environment, QUORUM_TIMEOUT, failure, confirmation).await
+}
+
+/// Lets the members that `joint` removes discard their copies. Safety does not depend on it.
+pub fn announce_configuration(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+    joint: &LogConfiguration,
+) {
+    let spec = tenant.build_log_spec(branch);
+    let mut removed = joint.members.clone();
+    removed.retain(|member| !spec.configuration.members.contains(member));
+    environment.retire_members(spec, removed);
+}
+
+pub async fn probe_members(
+    environment: &impl Environment,
+    topology: &Topology,
+    spec: &LogSpec,
+    members: &[LogMember],
+) -> Vec<MemberState> {
+    let probes = members.iter().map(|member| async move {
+        match topology.is_down(&member.node) {
+            true if is_disk_destroyed(environment, member.disk) => MemberState::Absent,
+            true => MemberState::Unreachable,
+            false => environment.probe_member(spec, member).await,
+        }
+    });
+    futures::future::join_all(probes).await
+}
+
+/// Counts the members that answer and are confirmed. A node that a membership change adds
+/// counts once the change is complete.
+pub async fn count_available_members(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> usize {
+    let (topology, spec) = (environment.get_topology(), tenant.build_log_spec(branch));
+    let states = probe_members(environment, &topology, &spec, &spec.configuration.members).await;
+    states
+        .into_iter()
+        .filter(|state| *state == MemberState::Confirmed)
+        .count()
+}

@@ -1,0 +1,247 @@
+//! Expires branches, advances horizons and removes the history below them.
+//!
+//! The order is fixed: make the layers durable through the cut, publish the horizon, and only then
+//! delete. Cleanup always acts on a published record, never on the one that was proposed.
+
+use crate::{
+    Environment, assignments,
+    calls::call_while_up,
+    error::{Error, Result},
+    fences, fork, logs,
+    records::{is_purging, iter_shards, map_branches},
+    window::Retention,
+};
+use catalog::{BranchRecord, BranchState, Horizon, Refusal, TenantRecord};
+use futures::future::try_join_all;
+use rpc::page::{CollectGarbage, FlushBranch};
+use std::{sync::Arc, time::Duration};
+use types::{BranchId, Lsn, Timestamp};
+
+const PAGE_NODE_TIMEOUT: Duration = Duration::from_secs(600);
+/// A tenant with less unexpired log than this is visited only a few times per window.
+const BUSY_LOG_BYTES_MIN: u64 = 64 << 20;
+
+/// What one visit found out about a branch.
+pub struct Progress {
+    branch: BranchId,
+    horizon: Option<Horizon>,
+    /// The size and the last commit time of the committed log above the horizon, if it has commits.
+    unexpired: Option<(u64, Timestamp)>,
+}
+
+#[derive(Clone, Copy)]
+pub struct CleanupTime {
+    pub now: Timestamp,
+    /// History before this instant may be removed.
+    horizon_time: Timestamp,
+}
+
+pub struct HorizonAdvance {
+    /// The published record.
+    pub tenant: Arc<TenantRecord>,
+    pub progress: Vec<Progress>,
+    /// Why some branch's horizon did not advance.
+    pub failure: Option<Error>,
+}
+
+pub fn iter_collectable_branches(tenant: &TenantRecord) -> impl Iterator<Item = &BranchRecord> {
+    tenant
+        .iter_branches()
+        .filter(|branch| !is_purging(branch) && branch.horizon.cut.lsn > branch.start.lsn)
+}
+
+pub async fn read_cleanup_time(environment: &impl Environment) -> Result<CleanupTime> {
+    let now = environment.get_trusted_time();
+    let now = now.ok_or_else(|| Error::new_unavailable("no log node confirms the time"))?;
+    // Read after `now`, so that a paused controller cannot apply an outdated window to a later time.
+    let kept_window = Retention(environment.read_retention().await?.get_kept_window(now));
+    let horizon_time = now - kept_window.get_cleanup_age();
+    Ok(CleanupTime { now, horizon_time })
+}
+
+/// Deletes the expired branches, and publishes each branch's new horizon.
+pub async fn advance_horizons(
+    environment: &impl Environment,
+    tenant: Arc<TenantRecord>,
+    CleanupTime { now, horizon_time }: CleanupTime,
+) -> Result<HorizonAdvance> {
+    let mut tenant = assignments::fail_over(environment, tenant, None).await?;
+    for branch in tenant.clone().iter_branches() {
+        if branch.state == BranchState::Live && branch.expires_at.is_some_and(|time| time <= now) {
+            tenant = expire_branch(environment, &tenant, branch, now).await?;
+        }
+    }
+    let kept = tenant.iter_branches().filter(|branch| !is_purging(branch));
+    let results = map_branches(kept, |branch| {
+        find_horizon(environment, &tenant, branch, horizon_time)
+    })
+    .await;
+    // One failing branch must not stop the cleanup of the others.
+    let failure = results
+        .iter()
+        .find_map(|result| result.as_ref().err().cloned());
+    let progress: Vec<Progress> = results.into_iter().flatten().collect();
+    let tenant = publish_horizons(environment, &tenant, &progress, horizon_time, now).await?;
+    Ok(HorizonAdvance {
+        tenant,
+        progress,
+        failure,
+    })
+}
+
+async fn expire_branch(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+    now: Timestamp,
+) -> Result<Arc<TenantRecord>> {
+    let (id, deleted_at) = (branch.id, environment.get_wall_time());
+    let update = environment.update_tenant(tenant, move |record| {
+        // The user may have moved the expiry since the record was read.
+        match record.get_branch(id)?.expires_at {
+            Some(time) if time <= now => record.delete_branch(id, deleted_at),
+            _ => Ok(()),
+        }
+    });
+    let tenant = update.await?;
+    if tenant.get_live_branch(id).is_err() {
+        fences::revoke_writer(environment, &tenant, id).await?;
+    }
+    Ok(tenant)
+}
+
+async fn find_horizon(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+    time: Timestamp,
+) -> Result<Progress> {
+    let archived = logs::get_archived_position(environment, tenant, branch).await?;
+    let (mut cut, mut horizon) = (branch.horizon.cut, None);
+    let has_newer_commits = |cut: types::LogPoint| archived.max_commit_time > cut.max_commit_time;
+    if has_newer_commits(cut) && time > branch.created_at.max(branch.horizon.time) {
+        cut = fork::find_cut(
+            environment,
+            tenant,
+            branch,
+            time,
+            archived.lsn,
+            PAGE_NODE_TIMEOUT,
+        )
+        .await?;
+    }
+    if cut.lsn > branch.horizon.cut.lsn {
+        let spec = tenant.build_branch_spec(branch);
+        let flushes = iter_shards(tenant).map(|(shard, node)| {
+            let request = FlushBranch {
+                spec: spec.clone(),
+                shard,
+                lsn: cut.lsn,
+            };
+            async move { call_while_up(environment, node, &request, PAGE_NODE_TIMEOUT).await }
+        });
+        try_join_all(flushes).await?;
+        horizon = Some(Horizon { time, cut });
+    }
+    Ok(Progress {
+        branch: branch.id,
+        horizon,
+        unexpired: has_newer_commits(cut)
+            .then_some((archived.lsn.bytes_since(cut.lsn), archived.max_commit_time)),
+    })
+}
+
+async fn publish_horizons(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    progress: &[Progress],
+    horizon_time: Timestamp,
+    now: Timestamp,
+) -> Result<Arc<TenantRecord>> {
+    let horizons: Vec<_> = progress
+        .iter()
+        .filter_map(|each| Some((each.branch, each.horizon?)))
+        .collect();
+    let shard_count = tenant.page_shards.len();
+    let update = environment.update_tenant(tenant, move |record| {
+        // Shards that a split has added since were not flushed.
+        if record.page_shards.len() != shard_count {
+            return Err(Refusal::Outdated);
+        }
+        for (id, horizon) in &horizons {
+            // A branch that another controller has purged needs no horizon.
+            let _ = record.advance_horizon(*id, *horizon);
+        }
+        record.start_purges(horizon_time, now);
+        Ok(())
+    });
+    Ok(update.await?)
+}
+
+/// `tenant` must be a published record, and `pins` its branch points in `branch`.
+pub async fn collect_garbage(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+    pins: Vec<Lsn>,
+) -> Result<()> {
+    let spec = tenant.build_branch_spec(branch);
+    let collections = iter_shards(tenant).map(|(shard, node)| {
+        let request = CollectGarbage {
+            spec: spec.clone(),
+            shard,
+            horizon: branch.horizon.cut,
+            horizon_time: branch.horizon.time,
+            pins: pins.clone(),
+        };
+        async move { call_while_up(environment, node, &request, PAGE_NODE_TIMEOUT).await }
+    });
+    let (collected, deleted) = futures::join!(
+        try_join_all(collections),
+        environment.delete_archive_below(tenant.get_key(branch), branch.horizon.cut.lsn)
+    );
+    collected?;
+    metrics::counter!("bunting_controller_expired_log_objects_total").increment(deleted? as u64);
+    Ok(())
+}
+
+pub fn choose_next_delay(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    progress: &[Progress],
+    now: Timestamp,
+) -> Option<Duration> {
+    let retention = environment.get_retention();
+    let (interval, age) = (
+        retention.get_cleanup_interval(),
+        retention.get_cleanup_age(),
+    );
+    let for_history = progress
+        .iter()
+        .filter_map(|each| match (each.unexpired, each.horizon) {
+            (Some((byte_count, _)), _) if byte_count >= BUSY_LOG_BYTES_MIN => Some(interval),
+            (Some((_, last_commit)), _) => {
+                Some((last_commit + age).duration_since(now).min(age / 4))
+            }
+            // The collection at the last horizon is repeated.
+            (None, Some(_)) => Some(interval),
+            (None, None) => None,
+        });
+    let parents: std::collections::BTreeSet<_> = tenant
+        .iter_branches()
+        .filter_map(|branch| branch.parent)
+        .collect();
+    let for_deletions = tenant
+        .iter_branches()
+        .filter_map(|branch| match branch.state {
+            BranchState::Deleted { at } if !parents.contains(&branch.id) => {
+                Some((at + age).duration_since(now))
+            }
+            BranchState::Purging { .. } => Some(Duration::ZERO),
+            _ => None,
+        });
+    for_history
+        .chain(for_deletions)
+        .min()
+        .map(|delay| delay.max(interval))
+}

@@ -1,0 +1,168 @@
+//! The real clocks, object store and network behind `control_protocol`.
+
+use crate::Controller;
+use catalog::{RetentionRecord, TenantRecord};
+use control_protocol::{Clock, LogNodes, Network, RecordChange, Storage, error::Result};
+use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
+use log_archive::Archive;
+use log_client::{CatalogLog, Head, LogPosition, MaintenanceError, MemberState};
+use std::{num::NonZeroU32, result::Result as StdResult, sync::Arc, time::Duration};
+use types::{BranchKey, LogMember, LogSpec, Lsn, NodeAddress, Timestamp};
+
+/// Spaces the starts of membership changes evenly.
+pub struct RepairRate(DefaultDirectRateLimiter);
+
+impl RepairRate {
+    pub fn new(changes_per_second: NonZeroU32) -> Self {
+        let quota = Quota::per_second(changes_per_second).allow_burst(NonZeroU32::MIN);
+        Self(RateLimiter::direct(quota))
+    }
+}
+
+impl Clock for Controller {
+    fn get_monotonic_time(&self) -> Duration {
+        self.started_at.elapsed()
+    }
+
+    fn get_wall_time(&self) -> Timestamp {
+        Timestamp::now()
+    }
+
+    fn get_trusted_time(&self) -> Option<Timestamp> {
+        self.health.get_trusted_time()
+    }
+
+    async fn sleep_for(&self, duration: Duration) {
+        tokio::time::sleep(duration).await;
+    }
+}
+
+impl Storage for Controller {
+    async fn get_tenant(
+        &self,
+        name: &str,
+        age_max: Duration,
+    ) -> StdResult<Arc<TenantRecord>, catalog::Error> {
+        self.catalog.get_tenant(name, age_max).await
+    }
+
+    fn get_cached_tenant(&self, name: &str) -> Option<Arc<TenantRecord>> {
+        self.catalog.get_cached_tenant(name, Duration::MAX)
+    }
+
+    fn prefetch_tenant(&self, name: &str, age_max: Duration) {
+        let (catalog, name) = (self.catalog.clone(), name.to_owned());
+        tokio::spawn(async move { catalog.get_tenant(&name, age_max).await });
+    }
+
+    async fn update_tenant(
+        &self,
+        tenant: &TenantRecord,
+        change: impl RecordChange,
+    ) -> StdResult<Arc<TenantRecord>, catalog::Error> {
+        self.catalog.update_tenant(tenant, change).await
+    }
+
+    fn update_tenant_in_background(&self, tenant: &Arc<TenantRecord>, change: impl RecordChange) {
+        let (catalog, tenant) = (self.catalog.clone(), tenant.clone());
+        tokio::spawn(async move {
+            if let Err(error) = catalog.update_tenant(&tenant, change).await {
+                tracing::debug!(tenant = tenant.name, %error, "a background update failed");
+            }
+        });
+    }
+
+    async fn update_logs(
+        &self,
+        tenant: &TenantRecord,
+        change: impl RecordChange,
+    ) -> StdResult<Arc<TenantRecord>, catalog::Error> {
+        self.catalog.update_logs(tenant, change).await
+    }
+
+    async fn read_retention(&self) -> Result<RetentionRecord> {
+        self.remember_cluster(self.catalog.get_cluster().await?);
+        Ok(self.cluster.lock().retention)
+    }
+
+    async fn schedule_visit_after(&self, name: &str, delay: Duration) -> Result<()> {
+        self.schedule_visit(name, self.choose_visit_time(name, delay))
+            .await
+    }
+
+    async fn find_archive_end(&self, key: BranchKey, start_lsn: Lsn) -> Result<Lsn> {
+        let archive = Archive::new(self.node.objects.clone(), key);
+        Ok(archive.find_contiguous_end(start_lsn).await?)
+    }
+
+    async fn delete_archive_below(&self, key: BranchKey, lsn: Lsn) -> Result<usize> {
+        let archive = Archive::new(self.node.objects.clone(), key);
+        Ok(archive.delete_below(lsn).await?)
+    }
+}
+
+impl LogNodes for Controller {
+    async fn get_archived(&self, spec: &LogSpec) -> rpc::Result<LogPosition> {
+        self.logs.get_archived(spec).await
+    }
+
+    async fn reach_head(&self, log: &CatalogLog) -> StdResult<Head, MaintenanceError> {
+        self.logs.reach_head(log).await
+    }
+
+    async fn archive_head(&self, head: &Head) -> rpc::Result<LogPosition> {
+        self.logs.archive_head(head).await
+    }
+
+    async fn fence_writers(&self, log: &CatalogLog) -> StdResult<(), MaintenanceError> {
+        self.logs.fence_writers(log).await
+    }
+
+    async fn synchronize_members(&self, log: &CatalogLog) -> StdResult<(), MaintenanceError> {
+        self.logs.synchronize_members(log).await
+    }
+
+    async fn confirm_members(&self, log: &CatalogLog) -> StdResult<(), MaintenanceError> {
+        self.logs.confirm_members(log).await
+    }
+
+    async fn probe_member(&self, spec: &LogSpec, member: &LogMember) -> MemberState {
+        self.logs.probe_member(spec, member).await
+    }
+
+    fn retire_members(&self, spec: LogSpec, removed: Vec<LogMember>) {
+        let logs = self.logs.clone();
+        tokio::spawn(async move {
+            if let Err(error) = logs.retire_members(&spec, &removed).await {
+                tracing::debug!(log = %spec.key, %error, "a member missed the final configuration");
+            }
+        });
+    }
+
+    async fn wait_for_repair_permit(&self) {
+        self.repair_rate.0.until_ready().await;
+    }
+}
+
+impl Network for Controller {
+    async fn send_request<R: rpc::Request>(
+        &self,
+        node: &NodeAddress,
+        request: &R,
+        timeout: Duration,
+    ) -> rpc::Result<R::Response> {
+        self.node
+            .client
+            .call_with_timeout(&node.address, request, timeout)
+            .await
+    }
+
+    fn send_in_background<R: rpc::Request>(&self, node: &NodeAddress, request: R) {
+        let (client, address) = (self.node.client.clone(), node.address.clone());
+        tokio::spawn(async move {
+            if let Err(error) = client.send_request(&address, &request).await {
+                tracing::debug!(%error, "a background request failed");
+            }
+        });
+    }
+}

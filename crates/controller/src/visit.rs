@@ -1,0 +1,96 @@
+//! One maintenance visit of a tenant: its unfinished work, and then its cleanup.
+
+use crate::Controller;
+use catalog::{BranchRecord, TenantRecord};
+use control_protocol::{
+    ClusterView,
+    error::{Error, Result},
+    fences,
+    records::map_branches,
+    retention,
+};
+use quick_cache::sync::Cache;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use types::{BranchKey, Lsn};
+
+const WINDOWS_PER_IDLE_COLLECTION: u32 = 4;
+const TRACKED_COLLECTIONS_MAX: usize = 200_000;
+
+/// Each branch's last garbage collection by this controller. Losing one only repeats it.
+pub struct Collections(Cache<BranchKey, Collection>);
+
+#[derive(Clone, Copy)]
+struct Collection {
+    /// Below one horizon, pins are only ever removed, so their number identifies them.
+    inputs: (Lsn, usize),
+    /// A page node that crashed has left deletions undone, so each collection is repeated once.
+    is_repeated: bool,
+    finished_at: Instant,
+}
+
+impl Default for Collections {
+    fn default() -> Self {
+        Self(Cache::new(TRACKED_COLLECTIONS_MAX))
+    }
+}
+
+impl Controller {
+    /// Returns the delay until the next visit, if one is needed.
+    pub async fn apply_retention(&self, tenant: Arc<TenantRecord>) -> Result<Option<Duration>> {
+        let time = retention::read_cleanup_time(self).await?;
+        let promoted = self.complete_promotions(&tenant).await;
+        let fenced = fences::complete_fences(self, &tenant).await.and(promoted);
+        let advance = retention::advance_horizons(self, tenant, time).await?;
+        let (tenant, mut failure) = (advance.tenant, advance.failure.or(fenced.err()));
+        let (_, purged) = tokio::join!(
+            self.collect_branches(&tenant, &mut failure),
+            self.purge_branches(&tenant)
+        );
+        let purged = purged?;
+        if purged.branches.len() < tenant.branches.len() {
+            self.collect_branches(&purged, &mut failure).await;
+        }
+        let delay = retention::choose_next_delay(self, &purged, &advance.progress, time.now);
+        failure.map_or(Ok(delay), Err)
+    }
+
+    async fn collect_branches(&self, tenant: &TenantRecord, failure: &mut Option<Error>) {
+        let cleaned = retention::iter_collectable_branches(tenant);
+        let results = map_branches(cleaned, |branch| self.collect_if_changed(tenant, branch)).await;
+        if failure.is_none() {
+            *failure = results.into_iter().find_map(Result::err);
+        }
+    }
+
+    /// A collection opens the branch on its page nodes, which an idle branch should be spared.
+    async fn collect_if_changed(&self, tenant: &TenantRecord, branch: &BranchRecord) -> Result<()> {
+        let (key, pins, horizon) = (
+            tenant.get_key(branch),
+            tenant.get_pins(branch.id),
+            branch.horizon.cut.lsn,
+        );
+        let inputs = (horizon, pins.partition_point(|pin| *pin < horizon));
+        let previous = self
+            .collections
+            .0
+            .get(&key)
+            .filter(|it| it.inputs == inputs);
+        let window = self.get_retention().0;
+        if previous.is_some_and(|it| {
+            it.is_repeated && it.finished_at.elapsed() < window * WINDOWS_PER_IDLE_COLLECTION
+        }) {
+            return Ok(());
+        }
+        retention::collect_garbage(self, tenant, branch, pins).await?;
+        let collection = Collection {
+            inputs,
+            is_repeated: previous.is_some(),
+            finished_at: Instant::now(),
+        };
+        self.collections.0.insert(key, collection);
+        Ok(())
+    }
+}
