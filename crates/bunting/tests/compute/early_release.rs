@@ -134,6 +134,12 @@ async fn held_replies_arrive_once_the_commit_is_durable() {
         reads_after_commit.push(start_query(main.connect_client().await, &sql));
     }
     wait_for_lock_waiters(&barrier, 2).await;
+    // One request binds this portal, and another executes it.
+    let mut portal_client = main.connect_client().await;
+    let transaction = portal_client.transaction().await.unwrap();
+    let sql = "SELECT value, pg_current_snapshot()::text FROM counters WHERE id = 2";
+    let statement = transaction.prepare(sql).await.unwrap();
+    let portal = transaction.bind(&statement, &[]).await.unwrap();
     let write = "UPDATE counters SET value = 5 WHERE id = 1 AND value = 0";
     let writes = start_contended_writes(&cluster, &main, write).await;
     let is_pending = async || is_hot_row_pending(&reader).await;
@@ -145,7 +151,8 @@ async fn held_replies_arrive_once_the_commit_is_durable() {
         wait_until(sql, async || is_held || query.is_finished()).await;
         queries.push(query);
     }
-    sleep(OBSERVATION_TIME).await;
+    let portal_rows = timeout(OBSERVATION_TIME, transaction.query_portal(&portal, 0)).await;
+    assert!(portal_rows.is_err(), "the portal's reply was not held");
     for (query, (sql, _, is_held)) in queries.iter().zip(cases) {
         assert_eq!(query.is_finished(), !is_held, "{sql}");
     }

@@ -6,7 +6,8 @@
 //! - The catalogs are the same, because a commit that changes them is never pending.
 //!
 //! A request is everything between two `ReadyForQuery` messages. Any other plan, function, utility
-//! command or type of message in it cancels the exemption.
+//! command or type of message in it cancels the exemption. So does such a function earlier in the
+//! transaction: PostgreSQL reports a call when a portal is bound, and a later request can execute it.
 
 use super::registry::get_registry;
 use crate::commit::get_channel;
@@ -14,7 +15,10 @@ use pg_abi::*;
 use std::{
     ffi::{c_char, c_int},
     ptr, slice,
-    sync::OnceLock,
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 const READY_FOR_QUERY: u8 = b'Z';
@@ -35,6 +39,8 @@ enum RequestState {
 static mut REQUEST_STATE: RequestState = RequestState::NotExempt;
 static mut LAST_MESSAGE_TYPE: u8 = 0;
 
+/// Whether this transaction has initialized a call of any function but a built-in immutable one.
+static HAS_UNTRUSTED_FUNCTION: AtomicBool = AtomicBool::new(false);
 static SOCKET_METHODS: OnceLock<PQcommMethods> = OnceLock::new();
 
 fn get_state() -> RequestState {
@@ -70,6 +76,11 @@ pub fn take_exemption() -> bool {
     is_exempt
 }
 
+/// No portal's plan outlives its transaction.
+pub fn end_transaction() {
+    HAS_UNTRUSTED_FUNCTION.store(false, Relaxed);
+}
+
 pub fn record_utility_command() {
     set_state(RequestState::NotExempt);
 }
@@ -82,9 +93,9 @@ pub fn record_utility_command() {
 pub unsafe fn record_function_call(function_id: Oid) {
     // SAFETY: as for this function.
     let is_immutable = || unsafe { func_volatile(function_id) } as u8 == PROVOLATILE_IMMUTABLE;
-    if get_state() != RequestState::NotExempt
-        && !(function_id < FirstNormalObjectId && is_immutable())
-    {
+    let is_trusted = || function_id < FirstNormalObjectId && is_immutable();
+    if HAS_UNTRUSTED_FUNCTION.load(Relaxed) || !is_trusted() {
+        HAS_UNTRUSTED_FUNCTION.store(true, Relaxed);
         set_state(RequestState::NotExempt);
     }
 }
@@ -115,6 +126,7 @@ unsafe extern "C" fn run_executor(
     // SAFETY: the arguments are PostgreSQL's, and the executor has started.
     unsafe {
         if get_state() == RequestState::Initial
+            && !HAS_UNTRUSTED_FUNCTION.load(Relaxed)
             && let Some(scan) = find_unique_scan(query)
         {
             (*scan).ExecProcNode = Some(fetch_row);

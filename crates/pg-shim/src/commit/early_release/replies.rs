@@ -19,6 +19,7 @@ static LAST_REPLY_XID: AtomicU32 = AtomicU32::new(0);
 
 pub fn end_transaction(has_commit_record: bool) {
     HAS_UNREPORTED_COMMIT.store(has_commit_record, Relaxed);
+    key_lookup::end_transaction();
 }
 
 pub fn has_replied_during(xid: u32) -> bool {
