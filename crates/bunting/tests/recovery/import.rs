@@ -285,6 +285,55 @@ async fn no_role_gains_access_to_rows() {
 }
 
 #[tokio::test]
+async fn no_role_gains_rows_through_an_indirectly_fired_trigger() {
+    let (source, url) = start_source(
+        "CREATE ROLE web; CREATE ROLE author; CREATE TABLE audit (id int); GRANT ALL ON audit TO web, author;
+         CREATE TABLE salaries AS SELECT generate_series(1, 10) id; ALTER TABLE salaries ENABLE ROW LEVEL SECURITY;
+         CREATE POLICY visible ON salaries USING (id < 3); GRANT SELECT ON salaries TO author;
+         CREATE VIEW filtered AS TABLE salaries; ALTER VIEW filtered OWNER TO author;
+         CREATE FUNCTION copy_rows() RETURNS trigger LANGUAGE plpgsql
+           AS $$BEGIN EXECUTE 'INSERT INTO public.audit TABLE public.' || TG_ARGV[0]; RETURN OLD; END$$;
+         CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE lines (id int REFERENCES orders ON DELETE CASCADE);
+         CREATE TABLE users (id int PRIMARY KEY); CREATE TABLE logins (id int REFERENCES users ON DELETE CASCADE);
+         INSERT INTO orders VALUES (1); INSERT INTO users VALUES (1); ALTER TABLE lines OWNER TO author;
+         GRANT DELETE ON orders, users TO web;
+         CREATE TRIGGER copy_rows BEFORE DELETE ON lines EXECUTE FUNCTION copy_rows(salaries);
+         CREATE TRIGGER copy_rows BEFORE DELETE ON logins EXECUTE FUNCTION copy_rows(filtered);
+         CREATE FUNCTION copy_salaries() RETURNS trigger SECURITY DEFINER LANGUAGE plpgsql
+           AS 'BEGIN INSERT INTO public.audit TABLE public.salaries; RETURN NEW; END';
+         ALTER FUNCTION copy_salaries OWNER TO author; CREATE TABLE requests (id int);
+         CREATE TRIGGER copy_salaries BEFORE INSERT ON requests EXECUTE FUNCTION copy_salaries();
+         CREATE PROCEDURE add_request() SECURITY DEFINER BEGIN ATOMIC INSERT INTO requests VALUES (1); END",
+    );
+    let cluster = TestCluster::start().await;
+    let expected_notes = [
+        "ACL public TABLE orders",
+        "ACL public TABLE users",
+        "public.add_request()",
+    ];
+    let client = run_import(&cluster, &["--from", &url], &expected_notes).await;
+    client
+        .batch_execute("GRANT web TO owner; SET ROLE web")
+        .await
+        .unwrap();
+    for write in [
+        "DELETE FROM orders",
+        "DELETE FROM users",
+        "CALL add_request()",
+    ] {
+        let query = format!("TRUNCATE audit; {write}; SELECT count(*) FROM audit");
+        assert_eq!(
+            source.run_sql(&format!("\\c source\nSET ROLE web;\n{query}")),
+            "2",
+            "{write}"
+        );
+        let error = client.simple_query(&query).await.expect_err(write);
+        assert_eq!(error.code(), Some(&SqlState::INSUFFICIENT_PRIVILEGE));
+    }
+    assert_eq!(query_text(&client, "SELECT count(*) FROM audit").await, "0");
+}
+
+#[tokio::test]
 async fn no_role_gains_rows_through_a_chain_of_objects() {
     let (source, url) = start_source(
         "CREATE ROLE web; CREATE ROLE author; CREATE ROLE application;

@@ -58,6 +58,12 @@ role_dependent_objects (id, is_opaque) AS (
   UNION SELECT id, definition ~ '_to_xml|ts_stat|ts_rewrite' FROM user_relations, pg_get_viewdef(id) definition
   WHERE relkind IN ('v', 'm') AND (is_invoker OR definition ~ '_to_xml|ts_stat|ts_rewrite|CURRENT_USER|CURRENT_ROLE|\mUSER\M|has_|lo_get')
   UNION SELECT user_id, is_opaque FROM role_dependent_objects JOIN object_references ON used_id = id),
+foreign_key_actions AS (
+  SELECT confrelid AS parent_id, conrelid AS child_id, 'd' IN (confdeltype, confupdtype) AS sets_default
+  FROM pg_constraint WHERE confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd')),
+-- The tables in which a foreign key's action runs a trigger or a default, with the rights of their owner.
+action_tables (id) AS (
+  SELECT child_id FROM foreign_key_actions WHERE child_id IN (SELECT tgrelid FROM pg_trigger WHERE NOT tgisinternal) OR sets_default),
 -- The objects whose own change of owner can give them more rights.
 elevated_objects AS (
   SELECT id FROM definer_functions WHERE proowner IN (TABLE limited_roles)
@@ -75,17 +81,25 @@ elevated_objects AS (
       WHERE NOT has_table_privilege(v.relowner, used_id, privilege) AND (privilege = 'SELECT' OR NOT is_query OR EXISTS (
         SELECT FROM (SELECT v.relacl UNION ALL SELECT attacl FROM pg_attribute WHERE attrelid = v.id) lists (acl), aclexplode(acl)
         WHERE privilege_type = privilege AND (grantee <> v.relowner OR NOT acl @> acldefault('r', v.relowner))))))
-  UNION SELECT id FROM user_relations JOIN pg_constraint ON conrelid = id JOIN pg_trigger ON tgrelid = id
-  WHERE relowner IN (TABLE limited_roles) AND NOT tgisinternal AND (confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd'))),
+  UNION SELECT id FROM user_relations JOIN action_tables USING (id) WHERE relowner IN (TABLE limited_roles)),
 unproven_readers (id) AS (
   TABLE elevated_objects
   UNION SELECT id FROM role_dependent_objects WHERE is_opaque AND EXISTS (TABLE elevated_objects)
     AND id IN (SELECT id FROM definer_functions UNION SELECT id FROM user_relations WHERE relkind = 'm')
   UNION SELECT user_id FROM unproven_readers JOIN object_references ON used_id = id),
--- A trigger needs no EXECUTE privilege, so it runs for whoever writes to its table, or to a view or parent of it.
+-- A trigger needs no EXECUTE privilege, so it runs for whoever writes to its table: directly, or through a
+-- view, a rule, a parent table, a foreign key's action or a function.
 unproven_writers (id) AS (
   SELECT tgrelid FROM pg_trigger JOIN unproven_readers ON id = tgfoid
+  UNION SELECT id FROM unproven_readers JOIN rule_references ON user_id = id AND NOT is_query
+  -- A trigger's body can reach any object.
+  UNION SELECT parent_id FROM foreign_key_actions JOIN action_tables ON id = child_id WHERE EXISTS (TABLE elevated_objects)
   UNION SELECT user_id FROM unproven_writers JOIN (
-    SELECT user_id, used_id FROM rule_references WHERE pg_relation_is_updatable(user_id, true) <> 0
+    SELECT user_id, used_id FROM rule_references WHERE pg_relation_is_updatable(user_id, true) <> 0 OR NOT is_query
+    UNION SELECT parent_id, child_id FROM foreign_key_actions
+    -- Only a volatile function writes, but any function can call one.
+    UNION SELECT user_id, used_id FROM object_references JOIN pg_proc p ON p.oid = user_id
+    WHERE provolatile = 'v' OR used_id NOT IN (SELECT id FROM user_relations)
+    UNION SELECT oid, oprcode::oid FROM pg_operator WHERE oid >= 16384
     UNION SELECT inhparent, inhrelid FROM pg_inherits) writes ON used_id = id),
 unproven_objects AS (TABLE unproven_readers UNION TABLE unproven_writers)
