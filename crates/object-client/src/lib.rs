@@ -8,6 +8,7 @@ mod check;
 mod credentials;
 mod error;
 mod list;
+mod listing_check;
 mod options;
 mod read;
 mod request;

@@ -8,6 +8,7 @@ use object_store::aws::{
 use object_store::{ClientOptions, ObjectStore, RetryConfig, StaticCredentialProvider};
 
 use crate::credentials::CommandCredentials;
+use crate::listing_check::CheckingConnector;
 use crate::{Error, Result};
 
 const DEFAULT_BUCKET: &str = "bunting";
@@ -172,6 +173,7 @@ impl ObjectStoreOptions {
             .with_region(&self.region)
             .with_credentials(credentials)
             .with_client_options(client_options)
+            .with_http_connector(CheckingConnector)
             .with_retry(no_retries)
             // The store verifies a CRC of each upload, which is much cheaper than SHA-256.
             .with_unsigned_payload(true)

@@ -1,4 +1,4 @@
-//! Temporary credentials, against a loopback server that answers with each request's headers.
+//! Temporary credentials and invalid listings, against a loopback server that always answers 200.
 
 use object_client::{ObjectClient, ObjectStoreOptions};
 use std::{path::Path, time::Duration};
@@ -7,7 +7,8 @@ use tokio::{
     net::TcpListener,
 };
 
-async fn start_echo_server() -> String {
+/// `format_body` receives the request's headers.
+async fn start_server(format_body: impl Fn(String) -> String + Send + 'static) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(async move {
@@ -15,9 +16,10 @@ async fn start_echo_server() -> String {
             let mut socket = BufReader::new(listener.accept().await.unwrap().0);
             let mut headers = String::new();
             while socket.read_line(&mut headers).await.unwrap() > 2 {}
+            let body = format_body(headers);
             let response = format!(
-                "HTTP/1.1 200 OK\r\netag: \"1\"\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{headers}",
-                headers.len()
+                "HTTP/1.1 200 OK\r\netag: \"1\"\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
+                body.len()
             );
             socket.write_all(response.as_bytes()).await.unwrap();
         }
@@ -29,7 +31,7 @@ async fn connect_client(command: &str) -> ObjectClient {
     let options = ObjectStoreOptions {
         credentials_command: Some(command.to_owned()),
         hedge_delay: Duration::ZERO,
-        ..ObjectStoreOptions::new(vec![start_echo_server().await], "", "")
+        ..ObjectStoreOptions::new(vec![start_server(|headers| headers).await], "", "")
     };
     ObjectClient::new(&options).unwrap()
 }
@@ -109,5 +111,27 @@ fn exactly_one_source_of_credentials_is_required() {
         };
         let message = ObjectClient::new(&options).unwrap_err().to_string();
         assert!(message.contains("set either"), "{message}");
+    }
+}
+
+#[tokio::test]
+async fn only_a_listing_proves_that_a_prefix_is_empty() {
+    for (body, is_listing) in [
+        (
+            "<ListBucketResult><KeyCount>0</KeyCount></ListBucketResult>\r\n",
+            true,
+        ),
+        ("<html><body>It works</body></html>", false),
+        ("<Error><Code>InternalError</Code></Error>", false),
+        ("<ListAllMyBucketsResult></ListAllMyBucketsResult>", false),
+    ] {
+        let endpoint = start_server(|_| body.to_owned()).await;
+        let mut client =
+            ObjectClient::new(&ObjectStoreOptions::new(vec![endpoint], "key", "secret")).unwrap();
+        if !is_listing {
+            client = client.with_timeout(Duration::from_millis(500));
+        }
+        let result = client.list_objects("catalog").await;
+        assert_eq!(result.is_ok(), is_listing, "{body}: {result:?}");
     }
 }
