@@ -1,7 +1,7 @@
 //! Gives a comparison its sessions, and what the storage knows about the two branches.
 
 use crate::{Controller, changes::find_divergence};
-use catalog::{BranchRecord, TenantRecord};
+use catalog::{Authority, BranchRecord, TenantRecord};
 use control_protocol::{error::Result, logs};
 use pg_diff::{Branches, Comparison, Session};
 use rpc::ingress::ServiceSetup;
@@ -13,6 +13,7 @@ pub struct ComparedBranches {
     pub tenant: Arc<TenantRecord>,
     pub old: BranchRecord,
     pub new: BranchRecord,
+    pub authority: Authority,
     pub setup: ServiceSetup,
 }
 
@@ -26,9 +27,12 @@ impl ComparedBranches {
     }
 
     async fn open_live_session(&self, branch: &BranchRecord) -> Result<Session> {
-        let database = self
-            .controller
-            .open_live_database(&self.tenant, branch.id, &self.setup);
+        let database = self.controller.open_live_database(
+            &self.tenant,
+            branch.id,
+            self.authority,
+            &self.setup,
+        );
         database.await?.open_session().await
     }
 

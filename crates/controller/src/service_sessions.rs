@@ -1,7 +1,7 @@
 //! Sessions of the service role, on a branch's compute or on a snapshot compute of its past.
 
 use crate::Controller;
-use catalog::{Refusal, TenantRecord};
+use catalog::{Authority, Refusal, TenantRecord};
 use control_protocol::{
     ClusterView, assignments,
     error::{Error, Result},
@@ -26,15 +26,17 @@ pub struct ServiceDatabase {
 }
 
 impl Controller {
-    /// Starts the compute of branch `id` unless it runs.
+    /// Starts the compute of branch `id` unless it runs. Each attempt checks `authority`, which a
+    /// promotion can end.
     pub async fn open_live_database(
         &self,
         tenant: &Arc<TenantRecord>,
         id: BranchId,
+        authority: Authority,
         setup: &ServiceSetup,
     ) -> Result<ServiceDatabase> {
         let open = |tenant: Arc<TenantRecord>| async move {
-            let branch = tenant.get_live_branch(id)?;
+            let branch = authority.check_branch(tenant.get_live_branch(id)?)?;
             let spec = tenant.build_compute_spec(branch);
             self.open_database(spec, None, branch.name.clone(), setup)
                 .await

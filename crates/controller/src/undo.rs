@@ -2,7 +2,7 @@
 
 use crate::{Controller, service_sessions::ServiceDatabase};
 use api::{ErrorCode, UndoMode, UndoResult};
-use catalog::TenantRecord;
+use catalog::{Authority, TenantRecord};
 use control_protocol::{
     error::{Error, Result},
     logs,
@@ -32,6 +32,7 @@ pub struct Undo {
     pub controller: Arc<Controller>,
     pub tenant: Arc<TenantRecord>,
     pub branch: BranchId,
+    pub authority: Authority,
     pub database: String,
     pub selection: CommitSelection,
     pub options: Options,
@@ -190,7 +191,7 @@ impl Undo {
             let setup = build_setup(&self.database, SETUP_SQL);
             live = Some(
                 controller
-                    .open_live_database(tenant, self.branch, &setup)
+                    .open_live_database(tenant, self.branch, self.authority, &setup)
                     .await?,
             );
         }

@@ -118,6 +118,13 @@ impl<'a> TokenClient<'a> {
         response
     }
 
+    async fn read_stream(&self, operation: &str, body: Value) -> String {
+        let path = format!("/v1/tenants/shop/{operation}");
+        let request = build_request(self.cluster, "POST", &path, Some(&self.token));
+        let response = request.json(&body).send().await.unwrap();
+        response.error_for_status().unwrap().text().await.unwrap()
+    }
+
     async fn list_branch_names(&self) -> Vec<String> {
         let list = self.expect_status(200, "GET", "branches", json!({})).await;
         parse_branches(&list)
@@ -144,10 +151,11 @@ impl<'a> TokenClient<'a> {
                 let path = template
                     .replace("{tenant}", "shop")
                     .replace("{branch}", branch);
-                let body = if name == "promote_branch" {
-                    json!({"replace": "own"})
-                } else {
-                    json!({})
+                let body = match name {
+                    "promote_branch" => json!({"replace": "own"}),
+                    "compare_branches" => json!({"old_branch": branch, "new_branch": "own"}),
+                    "undo_commits" => json!({"branch": branch, "since": "now"}),
+                    _ => json!({}),
                 };
                 let request = build_request(
                     self.cluster,
@@ -191,6 +199,7 @@ async fn branch_token_manages_only_the_branches_that_it_created() {
         ("POST", "branches", json!({"name": "child", "from": "own"})),
         ("POST", "branches/child/promote", json!({"replace": "own"})),
         ("GET", "branches/own", json!({})),
+        ("GET", "branches/own/activity", json!({})),
         ("PUT", "branches/own/expiry", json!({"expires_at": "1 day"})),
         ("POST", "branches/own/compute/restart", json!({})),
         ("POST", "branches/own/compute/suspend", json!({})),
@@ -222,6 +231,28 @@ async fn branch_token_manages_only_the_branches_that_it_created() {
             .await,
     );
     assert_passwords_are_separate(&[main.clone(), copy.clone()]).await;
+
+    let session = copy.connect_client().await;
+    for sql in [
+        "CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (7)",
+        "TRUNCATE items",
+    ] {
+        session.batch_execute(sql).await.unwrap();
+    }
+    let history = client
+        .expect_status(200, "GET", "branches/pr-1/history", json!({}))
+        .await;
+    let mut events = history["events"].as_array().unwrap().iter();
+    let event = events.find(|event| event["kind"].as_str().unwrap().starts_with("truncate"));
+    let undo = json!({"branch": "pr-1", "commits": [event.unwrap()["lsn"]], "mode": "apply"});
+    let entries = client.read_stream("undo", undo).await;
+    assert_eq!(
+        query_text(&session, "SELECT count(*) FROM items").await,
+        "1",
+        "{entries}"
+    );
+    let diff = json!({"old_branch": "own", "new_branch": "pr-1"});
+    assert!(client.read_stream("diff", diff).await.contains("items"));
 
     administrator
         .expect_status(200, "POST", "branches/pr-1/promote", json!({}))

@@ -2,11 +2,13 @@
 
 use super::{
     Routes, State,
+    access::Caller,
     extract::{Body, TenantPath, check_name},
 };
 use crate::diff::ComparedBranches;
 use api::ErrorCode;
 use axum::{
+    Extension,
     http::header::CONTENT_TYPE,
     response::{IntoResponse, Response},
 };
@@ -65,6 +67,7 @@ pub fn build_routes() -> Routes {
     responses((status = OK, body = api::DiffEntry, content_type = "application/x-ndjson")))]
 async fn compare_branches(
     controller: State,
+    Extension(caller): Extension<Caller>,
     path: TenantPath,
     Body(body): Body<api::Diff>,
 ) -> Result<Response> {
@@ -72,11 +75,13 @@ async fn compare_branches(
     let database = body.database.as_deref().unwrap_or(DEFAULT_DATABASE);
     check_sql_names(database, &body.tables)?;
     let tenant = controller.get_current_tenant(&path.tenant).await?;
+    let authority = caller.get_authority();
     let permit = Permit::acquire(tenant.id)?;
     let branches = ComparedBranches {
         controller: controller.0,
-        old: tenant.find_live_branch(&old_branch)?.clone(),
-        new: tenant.find_live_branch(&new_branch)?.clone(),
+        old: tenant.find_managed_branch(&old_branch, authority)?.clone(),
+        new: tenant.find_managed_branch(&new_branch, authority)?.clone(),
+        authority,
         tenant,
         setup: ServiceSetup {
             database: database.to_owned(),

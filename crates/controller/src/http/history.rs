@@ -2,11 +2,12 @@
 
 use super::{
     Routes, State,
+    access::Caller,
     extract::{BranchPath, Parameters},
 };
 use crate::Controller;
 use api::time::parse_time;
-use axum::Json;
+use axum::{Extension, Json};
 use control_protocol::{
     ClusterView, Storage, assignments,
     calls::call_while_up,
@@ -43,6 +44,7 @@ impl Controller {
     /// Covers every commit that was acknowledged before the call. Starts no compute.
     async fn resolve_scope(
         &self,
+        caller: &Caller,
         path: &BranchPath,
         since: Option<&str>,
         until: Option<&str>,
@@ -59,7 +61,7 @@ impl Controller {
         }
         let tenant = self.get_current_tenant(&path.tenant).await?;
         let tenant = assignments::fail_over(self, tenant, None).await?;
-        let branch = tenant.find_live_branch(&path.branch)?;
+        let branch = tenant.find_managed_branch(&path.branch, caller.get_authority())?;
         let start = self.get_retention().get_start(&tenant, now);
         let until = until.unwrap_or(Timestamp::MAX).min(now + CLOCK_SKEW_MAX);
         Ok(Scope {
@@ -91,6 +93,7 @@ fn check_range<T: PartialOrd + std::fmt::Debug>(
     responses((status = OK, body = api::History)))]
 async fn list_history(
     controller: State,
+    Extension(caller): Extension<Caller>,
     path: BranchPath,
     Parameters(parameters): Parameters<api::ListHistory>,
 ) -> Result<Json<api::History>> {
@@ -100,6 +103,7 @@ async fn list_history(
         EVENT_COUNTS,
     )?;
     let scope = controller.resolve_scope(
+        &caller,
         &path,
         parameters.since.as_deref(),
         parameters.until.as_deref(),
@@ -200,6 +204,7 @@ fn describe_event(branch: &str, event: Event) -> api::HistoryEvent {
     responses((status = OK, body = api::Activity)))]
 async fn get_activity(
     controller: State,
+    Extension(caller): Extension<Caller>,
     path: BranchPath,
     Parameters(parameters): Parameters<api::GetActivity>,
 ) -> Result<Json<api::Activity>> {
@@ -210,6 +215,7 @@ async fn get_activity(
     )?;
     let received_at = controller.start_request_clock().await.received_at;
     let scope = controller.resolve_scope(
+        &caller,
         &path,
         parameters.since.as_deref(),
         parameters.until.as_deref(),

@@ -2,12 +2,13 @@
 
 use super::{
     Routes, State,
+    access::Caller,
     diff::{Permit, check_sql_names, stream_entries},
     extract::{Body, TenantPath, check_branch_name},
 };
 use crate::undo::Undo;
 use api::{UndoEntry, time::parse_time};
-use axum::response::Response;
+use axum::{Extension, response::Response};
 use control_protocol::{
     Storage,
     error::{Error, Result},
@@ -26,6 +27,7 @@ pub fn build_routes() -> Routes {
     responses((status = OK, body = api::UndoEntry, content_type = "application/x-ndjson")))]
 async fn undo_commits(
     controller: State,
+    Extension(caller): Extension<Caller>,
     path: TenantPath,
     Body(body): Body<api::Undo>,
 ) -> Result<Response> {
@@ -35,9 +37,11 @@ async fn undo_commits(
     let selection = parse_selection(&body, controller.start_request_clock().await.received_at)?;
     let tenant = controller.get_current_tenant(&path.tenant).await?;
     let permit = Permit::acquire(tenant.id)?;
+    let authority = caller.get_authority();
     let undo = Undo {
         controller: controller.0,
-        branch: tenant.find_live_branch(&branch_name)?.id,
+        branch: tenant.find_managed_branch(&branch_name, authority)?.id,
+        authority,
         tenant,
         database: database.to_owned(),
         selection,

@@ -9,7 +9,7 @@ use super::{
     server::{self, Server},
 };
 use crate::Controller;
-use catalog::{BranchRecord, BranchState, TenantRecord};
+use catalog::{Authority, BranchRecord, BranchState, TenantRecord};
 use control_protocol::{error::Result, logs};
 use rpc::ingress::ServiceSetup;
 use std::{collections::HashMap, sync::Arc};
@@ -83,7 +83,11 @@ impl Controller {
         } else if branch.state != BranchState::Live {
             logs::reach_head(self, tenant, branch).await?.position.lsn
         } else {
-            return Server::open(self.open_live_database(tenant, id, &setup).await?).await;
+            return Server::open(
+                self.open_live_database(tenant, id, Authority::Tenant, &setup)
+                    .await?,
+            )
+            .await;
         };
         Server::open(self.open_snapshot_database(tenant, id, lsn, &setup).await?).await
     }
