@@ -104,6 +104,13 @@ impl Passwords {
         passwords.previous = passwords.current.clone();
         passwords.rotation_count += 1;
         passwords.is_rotating = false;
+        // A live branch that the rotation did not list was created after its catalog write.
+        let validity = Validity::UntilRotation(passwords.get_key(tenant));
+        for password in passwords.current.values_mut() {
+            if password.validity == Validity::Unknown {
+                password.validity = validity.clone();
+            }
+        }
         for branch in branches {
             let password = passwords.parse_password(branch)?;
             passwords.current.insert(branch.name.clone(), password);
