@@ -88,7 +88,7 @@ groups:
         expr: increase(bunting_compute_saved_state_losses_total[1h]) > 0
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} read a damaged saved state, which empties unlogged tables. Its log names the object."
+          summary: "{{ $labels.instance }} read a damaged saved state, with which a branch that has unlogged tables does not start. Its log names the object."
       - alert: BuntingLimitsNotEnforced
         expr: increase(bunting_compute_unenforced_limits_total[1h]) > 0
         labels: { severity: ticket }

@@ -57,5 +57,9 @@ shim and the WAL decoders, and read the candidates.
 
 Left as they are: caches with an authoritative copy behind them (the local copy of a state, a host's
 verifier), a log node's restart record, whose absence is the cautious reading, and PostgreSQL's statistics
-file. A damaged state still counts as a crash, now with an alert: refusing to start would keep the logged
-data unavailable and bring nothing back.
+file.
+
+A damaged state first counted as a crash, with an alert, on the guess that a refusal would bring nothing
+back. That was wrong: a damaged staged file made the host delete intact page files beside an intact local
+copy, and one garbled response emptied the tables for good. A start now tries every copy and otherwise
+fails. The logged data stays reachable through a copy of the branch.

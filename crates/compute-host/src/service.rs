@@ -4,12 +4,14 @@ use crate::{host::Host, ingress, template::build_template, verifiers::OwnerVerif
 use rpc::{
     ErrorKind, Router,
     compute::{
-        BuildTemplate, GetCompute, HandOverCompute, ListComputes, ReleaseCompute, StartCompute,
-        StopCompute, UpdateCompute,
+        BuildTemplate, GetCompute, HandOverCompute, ListComputes, PurgeBranches, ReleaseCompute,
+        StartCompute, StopCompute, UpdateCompute,
     },
     ingress::CancelQuery,
 };
 use std::sync::Arc;
+use tokio::task::block_in_place;
+use types::BranchKey;
 
 pub fn create_router(host: &Arc<Host>) -> Router {
     let stream_host = host.clone();
@@ -55,6 +57,15 @@ pub fn create_router(host: &Arc<Host>) -> Router {
                 .iter()
                 .filter_map(|compute| compute.get_status())
                 .collect())
+        })
+        .add_route(host.clone(), |host, request: PurgeBranches| async move {
+            let is_purged = |key: BranchKey| {
+                key.tenant == request.tenant && request.branch.is_none_or(|id| id == key.branch)
+            };
+            let result = host.storage.purge_branches(is_purged).await;
+            result
+                .and_then(|()| block_in_place(|| host.verifiers.remove_verifiers(is_purged)))
+                .map_err(|error| ErrorKind::Internal.with_message(error))
         })
         .add_route(host.clone(), |host, _: BuildTemplate| async move {
             build_template(&host)

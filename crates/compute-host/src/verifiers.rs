@@ -5,6 +5,7 @@
 use anyhow::Context;
 use aws_lc_rs::{digest, hmac, pbkdf2};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use compute_storage::branch_files::{format_file_name, remove_branch_files};
 use parking_lot::Mutex;
 use std::{
     fs::{self, File},
@@ -35,7 +36,6 @@ pub struct OwnerVerifier {
 impl OwnerVerifier {
     /// Blocks for the key derivation.
     pub fn from_spec(spec: &ComputeSpec) -> Self {
-        // With a fixed salt, a start finds its verifier already stored and commits nothing.
         let salt = spec.branch.log.key.branch.to_string();
         Self {
             catalog_version: spec.branch.catalog_version,
@@ -142,9 +142,12 @@ impl VerifierStore {
         (File::open(&self.directory)?.sync_all()).context("cannot flush the verifiers' directory")
     }
 
+    pub fn remove_verifiers(&self, is_selected: impl Fn(BranchKey) -> bool) -> io::Result<()> {
+        remove_branch_files(&self.directory, is_selected)
+    }
+
     fn get_path(&self, key: BranchKey) -> PathBuf {
-        self.directory
-            .join(format!("{}-{}", key.tenant, key.branch))
+        self.directory.join(format_file_name(key))
     }
 
     /// The disk is a cache, so a damaged file counts as absent.

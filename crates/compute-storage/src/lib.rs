@@ -5,6 +5,7 @@
 
 mod barrier;
 mod boot;
+pub mod branch_files;
 mod compute;
 mod disk_space;
 mod eviction;
@@ -161,6 +162,14 @@ impl StorageHost {
             runtime: Some(runtime),
         });
         Ok(Self { shared })
+    }
+
+    /// Cancels the uploads of the purged branches, and removes their saved state from this host.
+    pub async fn purge_branches(
+        &self,
+        is_purged: impl Fn(BranchKey) -> bool,
+    ) -> std::io::Result<()> {
+        self.shared.saved_store.purge_branches(is_purged).await
     }
 
     /// Lists the branches whose saved state is only on this host's disk.

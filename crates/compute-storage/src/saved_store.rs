@@ -1,6 +1,7 @@
 //! Keeps saved state in the object store, with a copy on the host's disk for a warm start.
 
 use crate::{
+    branch_files::{format_file_name, remove_branch_files},
     overlay::{format_key, format_prefix},
     saved_state::SavedState,
     staging::{Staging, StateWriter},
@@ -18,10 +19,7 @@ use std::{
     time::Duration,
 };
 use tokio::{sync::watch, task::block_in_place};
-use types::{
-    BranchKey, Lsn,
-    envelope::{EnvelopeError, Format},
-};
+use types::{BranchKey, Lsn, envelope::Format};
 
 /// The stored bytes are this envelope, compressed with zstd.
 const FORMAT: Format = Format {
@@ -41,37 +39,25 @@ fn encode_state(state: &SavedState) -> io::Result<Bytes> {
     Ok(zstd::bulk::compress(&FORMAT.encode(state), COMPRESSION_LEVEL)?.into())
 }
 
-fn decode_state(bytes: &[u8]) -> anyhow::Result<SavedState> {
+pub fn decode_state(bytes: &[u8]) -> anyhow::Result<SavedState> {
     Ok(FORMAT.decode(&zstd::decode_all(bytes)?)?)
 }
 
-/// Returns `None` for damaged `bytes`: waiting does not repair them, and the logged data must stay
-/// available. Another format version is an error, because another release can read it.
-pub fn decode_unless_damaged(location: &str, bytes: &[u8]) -> anyhow::Result<Option<SavedState>> {
-    decode_state(bytes).map(Some).or_else(|error| {
-        if let Some(EnvelopeError::UnsupportedVersion { .. }) = error.downcast_ref() {
-            return Err(error);
-        }
+/// Like `decode_state`, for the last copy of a state: a failure raises an alert.
+pub fn decode_last_copy(location: &str, bytes: &[u8]) -> anyhow::Result<SavedState> {
+    let result = decode_state(bytes).inspect_err(|_| {
         metrics::counter!("bunting_compute_saved_state_losses_total").increment(1);
-        tracing::error!("ignoring {location}, which is damaged: {error:#}");
-        Ok(None)
+    });
+    result.with_context(|| {
+        format!(
+            "cannot decode {location}; repair it, or promote a new copy of the branch to continue \
+             with empty unlogged tables"
+        )
     })
 }
 
 pub fn format_state_key(branch: BranchKey, stop_lsn: Lsn) -> String {
     format_key(branch, stop_lsn, "state")
-}
-
-pub fn format_file_name(branch: BranchKey) -> String {
-    format!("{}-{}", branch.tenant, branch.branch)
-}
-
-pub fn parse_file_name(name: &str) -> Option<BranchKey> {
-    let (tenant, branch) = name.split_once('-')?;
-    Some(BranchKey {
-        tenant: tenant.parse().ok()?,
-        branch: branch.parse().ok()?,
-    })
 }
 
 #[derive(Clone)]
@@ -97,8 +83,13 @@ impl SavedStore {
                 .create(path)
                 .with_context(|| format!("cannot create {}", path.display()))?;
         }
-        let staging = Staging::open(staging_directory.clone(), objects.clone(), is_disk_low)
-            .with_context(|| format!("cannot read {}", staging_directory.display()))?;
+        let staging = Staging::open(
+            staging_directory.clone(),
+            directory.clone(),
+            objects.clone(),
+            is_disk_low,
+        )
+        .with_context(|| format!("cannot read {}", staging_directory.display()))?;
         Ok(Self {
             directory,
             objects,
@@ -111,7 +102,7 @@ impl SavedStore {
     }
 
     /// Returns `None` if the stop at `stop_lsn` saved nothing, as when its host crashed first. If
-    /// the object store is unavailable, fails for irreplaceable state and returns `None` for other.
+    /// no copy is readable, fails for irreplaceable state and returns `None` for other.
     pub async fn load_state(
         &self,
         branch: BranchKey,
@@ -123,13 +114,10 @@ impl SavedStore {
         if let Some(state) = local_state.filter(|state| state.stop_lsn == stop_lsn) {
             return Ok(Some(state));
         }
-        let staged_state = self
-            .staging
-            .read_state(branch)
-            .context("cannot read the staged state")?;
-        if let Some(state) = staged_state.filter(|state| state.stop_lsn == stop_lsn) {
-            return Ok(Some(state));
-        }
+        let staging_error = match self.staging.read_state(branch) {
+            Ok(Some((state, _))) if state.stop_lsn == stop_lsn => return Ok(Some(state)),
+            result => result.err(),
+        };
         let objects = self.objects.with_timeout(if is_irreplaceable {
             IRREPLACEABLE_LOAD_TIMEOUT
         } else {
@@ -137,8 +125,8 @@ impl SavedStore {
         });
         let key = format_state_key(branch, stop_lsn);
         let state = match objects.get_object(&key).await {
-            Ok(None) => Ok(None),
-            Ok(Some(object)) => decode_unless_damaged(&key, &object.bytes),
+            Ok(None) => staging_error.map_or(Ok(None), Err),
+            Ok(Some(object)) => decode_last_copy(&key, &object.bytes).map(Some),
             Err(error) => Err(error.into()),
         };
         match state {
@@ -197,6 +185,16 @@ impl SavedStore {
             end_lsn,
             Vec::new(),
         ));
+    }
+
+    /// Cancels the uploads of the purged branches, and removes their files.
+    pub async fn purge_branches(&self, is_purged: impl Fn(BranchKey) -> bool) -> io::Result<()> {
+        for branch in self.staging.list_uploads() {
+            if is_purged(branch) {
+                self.staging.discard_state(branch).await;
+            }
+        }
+        block_in_place(|| remove_branch_files(&self.directory, is_purged))
     }
 
     pub async fn expire_local_copies(self) {
@@ -271,20 +269,6 @@ mod tests {
         assert_eq!(
             decode_state(&encode_state(&expected).unwrap()).unwrap(),
             expected
-        );
-    }
-
-    #[test]
-    fn later_format_version_is_not_damage() {
-        let format = Format {
-            version: FORMAT.version + 1,
-            ..FORMAT
-        };
-        let bytes = zstd::bulk::compress(&format.encode(&build_fixture_state()), 1).unwrap();
-        assert!(decode_unless_damaged("later", &bytes).is_err());
-        assert_eq!(
-            decode_unless_damaged("truncated", &bytes[..9]).unwrap(),
-            None
         );
     }
 

@@ -8,12 +8,10 @@
 //! all page objects that it refers to.
 
 use crate::{
+    branch_files::{format_file_name, list_branches, map_absence},
     overlay::format_prefix,
     saved_state::SavedState,
-    saved_store::{
-        decode_unless_damaged, delete_obsolete_objects, format_file_name, format_state_key,
-        parse_file_name,
-    },
+    saved_store::{decode_last_copy, decode_state, delete_obsolete_objects, format_state_key},
 };
 use bytes::Bytes;
 use futures::StreamExt;
@@ -54,6 +52,8 @@ type ErrorSender = watch::Sender<Option<String>>;
 pub struct Staging {
     /// Has one subdirectory for each branch.
     directory: PathBuf,
+    /// Holds the local copies of states.
+    copy_directory: PathBuf,
     objects: ObjectClient,
     is_disk_low: watch::Receiver<bool>,
     permits: Semaphore,
@@ -69,25 +69,21 @@ impl Staging {
     /// Resumes the uploads of an earlier process, on the current runtime.
     pub fn open(
         directory: PathBuf,
+        copy_directory: PathBuf,
         objects: ObjectClient,
         is_disk_low: watch::Receiver<bool>,
     ) -> anyhow::Result<Arc<Self>> {
         let staging = Arc::new(Self {
             directory,
+            copy_directory,
             objects,
             is_disk_low,
             permits: Semaphore::new(CONCURRENT_UPLOADS_MAX),
             uploads: Mutex::default(),
         });
         metrics::gauge!(UPLOAD_COUNT_METRIC).set(0);
-        for entry in fs::read_dir(&staging.directory)? {
-            let Some(branch) = entry?.file_name().to_str().and_then(parse_file_name) else {
-                continue;
-            };
-            match staging.read_state(branch)? {
-                Some(state) => staging.start_upload(branch, state),
-                None => staging.remove_files(branch),
-            }
+        for branch in list_branches(&staging.directory)? {
+            staging.start_upload(branch);
         }
         Ok(staging)
     }
@@ -103,7 +99,7 @@ impl Staging {
         }
     }
 
-    /// Drops a staged state that a crash has made obsolete.
+    /// Drops a staged state that a crash or a purge has made obsolete.
     pub async fn discard_state(&self, branch: BranchKey) {
         if self.has_upload(branch) {
             self.cancel_upload(branch).await;
@@ -136,13 +132,21 @@ impl Staging {
         Ok(())
     }
 
-    /// Returns `None` if no state is staged, or if it is damaged, which counts as a crash.
-    pub fn read_state(&self, branch: BranchKey) -> anyhow::Result<Option<SavedState>> {
+    /// Returns the staged state and its encoding. If the file is damaged, they come from the local
+    /// copy, which a stop writes first.
+    pub fn read_state(&self, branch: BranchKey) -> anyhow::Result<Option<(SavedState, Bytes)>> {
         let path = self.get_directory(branch).join(STATE_FILE_NAME);
-        let Some(bytes) = map_absence(fs::read(&path))? else {
+        let Some(mut bytes) = read_file(&path)? else {
             return Ok(None);
         };
-        decode_unless_damaged(&path.to_string_lossy(), &bytes)
+        let state = decode_state(&bytes).or_else(|_| {
+            let copy_path = self.copy_directory.join(format_file_name(branch));
+            if let Some(copy) = read_file(&copy_path)? {
+                bytes = copy;
+            }
+            decode_last_copy(&path.to_string_lossy(), &bytes)
+        })?;
+        Ok(Some((state, bytes)))
     }
 
     /// Returns `None` if the page object `key` is not staged.
@@ -205,17 +209,31 @@ impl Staging {
         }
     }
 
-    fn start_upload(self: &Arc<Self>, branch: BranchKey, state: SavedState) {
+    /// An unreadable state stays pending, which keeps its branch on this host.
+    async fn wait_for_state(&self, branch: BranchKey, errors: &ErrorSender) -> Option<SavedState> {
+        loop {
+            match self.read_state(branch) {
+                Ok(state) => return state.map(|(state, _)| state),
+                Err(error) => report_error(errors, &format_prefix(branch), &error),
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    fn start_upload(self: &Arc<Self>, branch: BranchKey) {
         let (staging, (errors, last_error)) = (self.clone(), watch::channel(None));
-        let (stop_lsn, object_keys) = (state.stop_lsn, state.object_keys);
         let upload = async move {
-            // After a failure, they are removed with their directory.
-            let _ = block_in_place(|| staging.remove_obsolete_files(branch, &object_keys));
-            let path = staging.get_directory(branch).join(STATE_FILE_NAME);
-            let read_state = || read_file(&path);
-            staging
-                .upload_state(branch, stop_lsn, object_keys, read_state, &errors)
-                .await;
+            let state = staging.wait_for_state(branch, &errors).await;
+            if let Some((stop_lsn, object_keys)) =
+                state.map(|state| (state.stop_lsn, state.object_keys))
+            {
+                // After a failure, they are removed with their directory.
+                let _ = block_in_place(|| staging.remove_obsolete_files(branch, &object_keys));
+                let read_state = || Ok(staging.read_state(branch)?.map(|(_, bytes)| bytes));
+                staging
+                    .upload_state(branch, stop_lsn, object_keys, read_state, &errors)
+                    .await;
+            }
             block_in_place(|| staging.remove_files(branch));
             staging.update_uploads(|uploads| uploads.remove(&branch));
         };
@@ -230,12 +248,13 @@ impl Staging {
         branch: BranchKey,
         stop_lsn: Lsn,
         object_keys: Vec<String>,
-        read_state: impl Fn() -> io::Result<Option<Bytes>>,
+        read_state: impl Fn() -> anyhow::Result<Option<Bytes>>,
         errors: &ErrorSender,
     ) {
         let upload_pages = |key: String| async move {
             let path = self.get_object_path(branch, &key);
-            self.upload_object(&key, || read_file(&path), errors).await;
+            self.upload_object(&key, || Ok(read_file(&path)?), errors)
+                .await;
             // A file that remains is removed with its directory.
             let _ = fs::remove_file(path);
         };
@@ -257,7 +276,7 @@ impl Staging {
     async fn upload_object(
         &self,
         key: &str,
-        read_content: impl Fn() -> io::Result<Option<Bytes>>,
+        read_content: impl Fn() -> anyhow::Result<Option<Bytes>>,
         errors: &ErrorSender,
     ) {
         let mut timeout = UPLOAD_TIMEOUT_MIN;
@@ -277,9 +296,7 @@ impl Staging {
             if let Some(object_client::Error::Unavailable { .. }) = error.downcast_ref() {
                 timeout = UPLOAD_TIMEOUT_MAX.min(2 * timeout);
             }
-            if errors.send_replace(Some(error.to_string())).is_none() {
-                tracing::warn!(key, %error, "cannot upload saved state yet");
-            }
+            report_error(errors, key, &error);
             sleep(RETRY_DELAY).await;
         }
     }
@@ -312,7 +329,7 @@ impl StateWriter {
         let path = staging.get_directory(branch).join(STATE_FILE_NAME);
         self.is_staged = self.try_write_file(&path, &encoded);
         if self.is_staged {
-            return staging.start_upload(branch, state);
+            return staging.start_upload(branch);
         }
         let read_state = || Ok(Some(encoded.clone()));
         staging
@@ -350,13 +367,12 @@ impl Drop for StateWriter {
     }
 }
 
-fn read_file(path: &Path) -> io::Result<Option<Bytes>> {
-    map_absence(block_in_place(|| fs::read(path)).map(Bytes::from))
+fn report_error(errors: &ErrorSender, key: &str, error: &anyhow::Error) {
+    if errors.send_replace(Some(error.to_string())).is_none() {
+        tracing::warn!(key, %error, "cannot upload saved state yet");
+    }
 }
 
-fn map_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        result => result.map(Some),
-    }
+fn read_file(path: &Path) -> io::Result<Option<Bytes>> {
+    map_absence(block_in_place(|| fs::read(path)).map(Bytes::from))
 }

@@ -17,7 +17,7 @@ use futures::{StreamExt, future::try_join_all};
 use node::Role;
 use quick_cache::sync::Cache;
 use rpc::{
-    compute::{ListComputes, StopCompute, StopMode},
+    compute::{ListComputes, PurgeBranches, StopCompute, StopMode},
     page::CloseBranches,
 };
 use std::{
@@ -186,6 +186,7 @@ impl Controller {
         if !was_stopped {
             stop_writers.await?;
             self.close_branches(scope).await?;
+            self.purge_compute_hosts(scope).await?;
         }
         let object_count = self.delete_objects(scope).await?;
         let (now, retention) = (Instant::now(), self.get_retention());
@@ -266,6 +267,17 @@ impl Controller {
             nodes.map(|node| call_while_up(self, &node.record.node, &request, CLOSE_TIMEOUT)),
         )
         .await?;
+        Ok(())
+    }
+
+    /// Asks every compute host, because a branch's previous hosts keep files too.
+    async fn purge_compute_hosts(&self, (tenant, branch): Scope) -> Result<()> {
+        let (topology, request) = (self.get_topology(), PurgeBranches { tenant, branch });
+        let calls = topology
+            .iter_role(Role::ComputeHost)
+            .filter(|host| host.is_answering)
+            .map(|host| self.call_while_up(&host.record.node, &request, CLOSE_TIMEOUT));
+        try_join_all(calls).await?;
         Ok(())
     }
 

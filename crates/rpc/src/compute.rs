@@ -1,7 +1,7 @@
 //! Requests that a compute host serves.
 
 use serde::{Deserialize, Serialize};
-use types::{BranchKey, ComputeSpec, TemplateInfo, Term};
+use types::{BranchId, BranchKey, ComputeSpec, TemplateInfo, TenantId, Term};
 
 crate::define_requests! {
     StartCompute => ComputeStatus,
@@ -11,6 +11,7 @@ crate::define_requests! {
     HandOverCompute => bool,
     GetCompute => Option<ComputeStatus>,
     ListComputes => Vec<ComputeStatus>,
+    PurgeBranches => (),
     BuildTemplate => TemplateInfo,
 }
 
@@ -74,6 +75,13 @@ pub struct GetCompute {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListComputes;
+
+/// Ends the uploads of one purged branch, or of all of a tenant's, and removes their files.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PurgeBranches {
+    pub tenant: TenantId,
+    pub branch: Option<BranchId>,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ComputeStatus {

@@ -1,6 +1,6 @@
 //! No fault of the object store makes a clean stop empty an unlogged table.
 
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
 use test_cluster::{ProcessId, Signal, query_i64, try_connect, wait_until};
 
@@ -251,4 +251,71 @@ async fn shutdown_waits_for_a_log_quorum_and_reports_a_kill() {
             .contains("its unlogged tables are empty"),
         "{failure:?}"
     );
+}
+
+fn list_host_files(cluster: &TestCluster, directory: &str) -> Vec<PathBuf> {
+    let path = cluster
+        .get_data_directory()
+        .join("compute-1")
+        .join(directory);
+    let entries = std::fs::read_dir(path).unwrap();
+    entries.map(|entry| entry.unwrap().path()).collect()
+}
+
+/// Leaves the host stopped, and uploads denied.
+async fn damage_staged_state(cluster: &TestCluster) {
+    cluster.inject_faults(DENY_UPLOADS).await;
+    expect_failed_stop(cluster, "suspend", "AccessDenied").await;
+    cluster.kill_node("compute-1");
+    std::fs::write(
+        list_host_files(cluster, "staging")[0].join("state"),
+        "damaged",
+    )
+    .unwrap();
+}
+
+#[tokio::test]
+async fn damaged_state_is_replaced_by_its_copy_or_fails_the_start() {
+    let cluster = TestCluster::start().await;
+    let main = create_unlogged_table(&cluster).await;
+    damage_staged_state(&cluster).await;
+    cluster.clear_faults().await;
+    cluster.start_node("compute-1").await;
+    wait_for_upload_count(&cluster, "compute-1", 0.0).await;
+    cluster.stop_node("compute-1").await;
+    cluster.wipe_node("compute-1");
+    cluster.start_node("compute-1").await;
+    check_rows(&main).await;
+
+    damage_staged_state(&cluster).await;
+    std::fs::remove_dir_all(cluster.get_data_directory().join("compute-1/cache")).unwrap();
+    cluster.clear_faults().await;
+    cluster.start_node("compute-1").await;
+    let failure = cluster
+        .expect_failure(&["compute", "restart", "shop", "main"])
+        .await;
+    assert!(
+        failure.get_message().contains("cannot decode"),
+        "{failure:?}"
+    );
+    assert!(try_connect(&main.url).await.is_err());
+    cluster.create_branch(&main, "copy").await;
+    cluster
+        .run_command(&["branch", "promote", "shop", "copy", "--skip-sequences"])
+        .await;
+    let client = main.wait_for_connection().await;
+    assert_eq!(query_i64(&client, "SELECT count(*) FROM items").await, 0);
+
+    // The replaced branch's upload is still pending.
+    cluster
+        .run_command(&["tenant", "rotate-password", "shop"])
+        .await;
+    let count_files = || ["staging", "verifiers"].map(|name| list_host_files(&cluster, name).len());
+    assert_eq!(count_files(), [1, 2]);
+    cluster.run_command(&["tenant", "delete", "shop"]).await;
+    wait_until("the purge has removed the files", async || {
+        count_files() == [0, 0]
+    })
+    .await;
+    wait_for_upload_count(&cluster, "compute-1", 0.0).await;
 }
