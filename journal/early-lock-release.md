@@ -135,6 +135,10 @@ probes of seed 2. Removing one condition of the key lookup at a time gave these 
 The test's first version reported 20 disclosures on 0.1.0. It counted "postmaster exited during a parallel transaction",
 which the kill itself causes, as an answer.
 
+A review found a hole that the generator cannot produce. PostgreSQL reports a function call when the executor starts, at Bind.
+An asyncpg cursor binds in one request and executes in the next, which passed for a key lookup: `pg_xact_status` in its target
+list answered `committed` for a pending commit. Such a function now cancels the exemption for the rest of its transaction.
+
 ### Commits without logged changes
 
 A commit that wrote only unlogged rows was asynchronous, so it was acknowledged with no log node running, and it could publish what

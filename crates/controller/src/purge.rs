@@ -276,7 +276,7 @@ impl Controller {
         let calls = topology
             .iter_role(Role::ComputeHost)
             .filter(|host| host.is_answering)
-            .map(|host| self.call_while_up(&host.record.node, &request, CLOSE_TIMEOUT));
+            .map(|host| call_while_up(self, &host.record.node, &request, CLOSE_TIMEOUT));
         try_join_all(calls).await?;
         Ok(())
     }

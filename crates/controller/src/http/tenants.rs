@@ -112,6 +112,7 @@ async fn delete_tenant(
     controller
         .delete_tenant(&path.tenant, idempotency.derive_operation(&()))
         .await?;
+    tracing::info!(tenant = path.tenant, "deleted the tenant");
     Ok(Json(api::TenantName {
         tenant: path.tenant,
     }))
