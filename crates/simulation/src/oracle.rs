@@ -4,7 +4,7 @@
 use crate::{Violation, replica::Replica, require};
 use log_protocol::{LogPosition, Proposer, WriterStart};
 use std::{collections::BTreeMap, ops::Range, time::Duration};
-use types::{DiskId, Frame, LogConfiguration, LogMember, LogPoint, Lsn, Term};
+use types::{DiskId, Frame, LogConfiguration, LogMember, LogPoint, Lsn, Term, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct LogOracle {
@@ -60,6 +60,18 @@ impl LogOracle {
         bytes
             .take(lsns.end.bytes_since(lsns.start) as usize)
             .collect()
+    }
+
+    /// Returns the end of the last committed frame up to `through_lsn` with no commit after `time`.
+    pub fn find_cut(&self, time: Timestamp, through_lsn: Lsn) -> Option<LogPoint> {
+        let is_included =
+            |frame: &&Frame| frame.get_end_lsn() <= through_lsn && frame.max_commit_time <= time;
+        let frame = self.iter_frames(self.committed).find(is_included)?;
+        Some(LogPoint {
+            lsn: frame.get_end_lsn(),
+            last_record_lsn: frame.start_lsn,
+            max_commit_time: frame.max_commit_time,
+        })
     }
 
     fn is_prefix(&self, prefix: LogPosition, end: LogPosition) -> bool {

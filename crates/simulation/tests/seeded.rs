@@ -4,7 +4,7 @@ use simulation::seeded::run_seed;
 use std::{collections::BTreeSet, ops::Range};
 
 /// Each range of seeds must reach all of these, or the simulation has stopped testing them.
-const EXPECTED_EVENTS: [&str; 15] = [
+const EXPECTED_EVENTS: [&str; 17] = [
     "abandoned election",
     "branch",
     "catalog check",
@@ -14,6 +14,8 @@ const EXPECTED_EVENTS: [&str; 15] = [
     "disk loss",
     "disk rollback",
     "failover",
+    "fence",
+    "hand-over",
     "membership change",
     "power loss",
     "refused branch",

@@ -1,12 +1,13 @@
 //! The computes of one branch: a series of writers that close, crash, or outlive their successors.
 
 use super::{
-    control::Controller,
+    control::{Controller, get_host},
     scheduler::Task,
     session::Session,
-    world::{HOST_COUNT, LOG_NODE_COUNT, World},
+    world::World,
 };
 use bytes::Bytes;
+use control_protocol::assignments::fail_over;
 use log_protocol::{Goal, LEASE_DURATION, LogPosition};
 use std::{rc::Rc, time::Duration};
 use types::{BranchId, Frame};
@@ -16,10 +17,13 @@ pub const RECORD_BYTES: usize = 8;
 
 pub async fn run_computes(world: Rc<World>, branch: BranchId) {
     let controller = Rc::new(Controller::new(&world));
-    let mut host = world.draw_index(LOG_NODE_COUNT..HOST_COUNT);
     let mut abandoned_writers: Vec<Task> = Vec::new();
     loop {
-        let (spec, writer_generation) = controller.get_writer_spec(branch).await;
+        let record = controller.get_record().await;
+        let assigned = &record.branches[&branch];
+        let (spec, writer_generation) =
+            (record.build_log_spec(assigned), assigned.writer_generation);
+        let host = get_host(&assigned.compute_host);
         let session = Session::start(&world, host, spec, Goal::Write { writer_generation });
         let writer = world
             .scheduler
@@ -45,8 +49,10 @@ pub async fn run_computes(world: Rc<World>, branch: BranchId) {
             1 if world.is_fault_phase() => {
                 world.record_event("failover", branch);
                 abandoned_writers.extend([writer, confirmer]);
-                controller.move_compute(branch).await;
-                host = world.draw_index(LOG_NODE_COUNT..HOST_COUNT);
+                controller.set_suspected_node(Some(&assigned.compute_host));
+                fail_over(&*controller, record.clone(), Some(branch))
+                    .await
+                    .expect("a failover is never refused");
             }
             _ => {
                 drop(writer);

@@ -1,7 +1,7 @@
 //! A deterministic simulation of one tenant under faults. A seed fixes the whole run.
 //!
-//! The proposers, acceptors, archive, layer store and catalog are the production code. The network,
-//! the disks, the clocks, and the loops that call those parts are simulated.
+//! The proposers, acceptors, archive, layer store, catalog and controller's decisions are the
+//! production code. The network, the disks, the clocks, and the loops that call those are simulated.
 
 mod compute;
 mod control;
@@ -17,7 +17,7 @@ mod world;
 
 use crate::{
     Violation,
-    fixture::{LOG_KEY, build_tenant},
+    fixture::LOG_KEY,
 };
 use control::Controller;
 use futures::executor::LocalPool;
@@ -79,17 +79,14 @@ fn run_world(seed: u64, is_tracing: bool) -> Result<Report, Violation> {
 async fn run_scenario(world: Rc<World>, is_complete: Rc<Cell<bool>>) {
     (0..LOG_NODE_COUNT).for_each(|host| log_node::start_node(&world, host));
     let controller = Controller::new(&world);
-    let creation = controller.catalog.create_tenant(build_tenant());
-    controller
-        .store
-        .run_operation(creation)
+    control::create_tenant(&controller)
         .await
         .expect("the tenant is new");
     let scheduler = &world.scheduler;
     let _tasks = [
         scheduler.spawn_task(compute::run_computes(world.clone(), LOG_KEY.branch)),
-        scheduler.spawn_task(Controller::new(&world).run_operations()),
-        scheduler.spawn_task(Controller::new(&world).run_operations()),
+        scheduler.spawn_task(control::run_operations(world.clone())),
+        scheduler.spawn_task(control::run_operations(world.clone())),
         scheduler.spawn_task(faults::inject_faults(world.clone())),
     ];
     page_node::run_page_nodes(&world).await;

@@ -11,20 +11,20 @@ use super::{
 use crate::{Violation, require};
 use bytes::Bytes;
 use bytesize::ByteSize;
-use catalog::{BranchRecord, Horizon, TenantRecord};
+use catalog::{BranchRecord, TenantRecord};
+use control_protocol::assignments::fail_over;
 use futures::TryStreamExt;
 use layers::{
     Batch, Branch, BranchOptions, Delta, Geometry, Materializer, Store, StoreOptions, VersionKind,
 };
 use log_archive::Archive;
 use std::{
-    collections::BTreeMap,
     ops::RangeInclusive,
     rc::Rc,
     sync::{Arc, LazyLock},
     time::Duration,
 };
-use types::{BranchId, Key, LogPoint, Lsn, ShardId};
+use types::{Key, Lsn, ShardId};
 
 const KEYS: [Key; 4] = [Key(0), Key(1), Key(2), Key(3)];
 
@@ -94,7 +94,6 @@ pub async fn run_page_nodes(world: &Rc<World>) {
 
 pub struct PageNode {
     world: Rc<World>,
-    branches: BTreeMap<BranchId, Branch>,
     store: Store,
     generation: u32,
     controller: Controller,
@@ -105,15 +104,11 @@ impl PageNode {
     pub async fn start(world: &Rc<World>) -> Self {
         let controller = Controller::new(world);
         let record = controller.get_record().await;
-        let generation = record.page_shards[0].assignment_generation + 1;
-        let change = move |record: &mut TenantRecord| {
-            record.page_shards[0].assignment_generation = generation;
-            Ok(())
-        };
-        controller
-            .update_record(&record, change)
-            .await
-            .expect("the change is never refused");
+        controller.set_suspected_node(Some(&record.page_shards[0].node));
+        let record = fail_over(&controller, record, None).await;
+        controller.set_suspected_node(None);
+        let generation =
+            record.expect("a failover is never refused").page_shards[0].assignment_generation;
         world.record_event("page node start", generation);
         let store = controller.store.enter_runtime(|| {
             Store::new(
@@ -124,14 +119,13 @@ impl PageNode {
         });
         Self {
             world: world.clone(),
-            branches: BTreeMap::new(),
             store: store.expect("the temporary directory must be writable"),
             generation,
             controller,
         }
     }
 
-    async fn run_ingest(mut self) {
+    async fn run_ingest(self) {
         let world = self.world.clone();
         loop {
             world.scheduler.sleep(world.draw_duration(0..200)).await;
@@ -143,8 +137,8 @@ impl PageNode {
 
     /// An error is allowed here, because a successor may have fenced this node; a wrong value is not.
     async fn run_step(
-        &mut self,
-        record: &TenantRecord,
+        &self,
+        record: &Arc<TenantRecord>,
         branch: &BranchRecord,
     ) -> Result<(), Violation> {
         let world = self.world.clone();
@@ -169,56 +163,18 @@ impl PageNode {
                 .await
                 .and(layers.wait_for_compaction().await)
         };
-        if self.controller.store.run_operation(flush).await.is_ok() && world.draw_number(0..3) == 0
-        {
-            self.advance_horizon(record, branch, &layers, lsn).await;
+        if world.draw_number(0..3) == 0 {
+            let cleanup = self.controller.remove_expired_history(record.clone());
+            self.controller.attempt_operation(cleanup).await;
+        } else {
+            let _ = self.controller.store.run_operation(flush).await;
         }
         Ok(())
     }
 
-    async fn advance_horizon(
-        &self,
-        record: &TenantRecord,
-        branch: &BranchRecord,
-        layers: &Branch,
-        lsn: Lsn,
-    ) -> Option<()> {
-        let id = branch.id;
-        let cut = self
-            .world
-            .update_oracle(&record.build_log_spec(branch), |oracle| {
-                let mut frames = oracle.log.iter_frames(oracle.log.get_committed());
-                let frame = frames.find(|frame| frame.get_end_lsn() <= lsn)?;
-                Some(LogPoint {
-                    lsn: frame.get_end_lsn(),
-                    last_record_lsn: frame.start_lsn,
-                    max_commit_time: frame.max_commit_time,
-                })
-            })?;
-        let horizon = Horizon {
-            time: cut.max_commit_time,
-            cut,
-        };
-        let change = move |record: &mut TenantRecord| record.advance_horizon(id, horizon);
-        let record = self.controller.update_record(record, change).await?;
-        let (horizon_lsn, pins) = (record.branches[&id].horizon.cut.lsn, record.get_pins(id));
-        let store = &self.controller.store;
-        store
-            .run_operation(layers.collect_garbage(horizon_lsn, &pins))
-            .await
-            .ok()?;
-        let archive = Archive::new(store.objects.clone(), record.get_key(branch));
-        store
-            .run_operation(archive.delete_below(horizon_lsn))
-            .await
-            .ok()?;
-        self.world.record_event("cleanup", (id, horizon_lsn));
-        Some(())
-    }
-
     /// Opens `branch` and its ancestors, and ingests what is committed in each.
     async fn ingest_lineage(
-        &mut self,
+        &self,
         record: &TenantRecord,
         branch: &BranchRecord,
     ) -> anyhow::Result<Branch> {
@@ -229,7 +185,7 @@ impl PageNode {
             .into_iter()
             .rev()
         {
-            let layers = self.branches.entry(branch.id).or_insert_with(|| {
+            let open_branch = || {
                 let options = BranchOptions {
                     key: record.get_key(branch),
                     shard: ShardId::UNSHARDED,
@@ -241,8 +197,13 @@ impl PageNode {
                 self.controller
                     .store
                     .enter_runtime(|| self.store.open_branch(options))
-            });
-            let layers = layers.clone();
+            };
+            let branches = &self.controller.page_branches;
+            let layers = branches
+                .borrow_mut()
+                .entry(branch.id)
+                .or_insert_with(open_branch)
+                .clone();
             self.controller
                 .store
                 .run_operation(self.ingest_branch(record, branch, &layers))
@@ -321,7 +282,7 @@ impl PageNode {
     }
 
     /// Reads each branch at its start, which its parent must have kept, its horizon and its end.
-    pub async fn check_all_branches(mut self) -> Result<(), Violation> {
+    pub async fn check_all_branches(self) -> Result<(), Violation> {
         let record = self.controller.get_record().await;
         for branch in record.iter_branches() {
             let layers = self

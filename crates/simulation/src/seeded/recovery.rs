@@ -3,6 +3,7 @@
 use super::{control::Controller, page_node::PageNode, world::World};
 use crate::{Violation, require};
 use catalog::{BranchRecord, TenantRecord};
+use control_protocol::{logs, members};
 use futures::TryStreamExt;
 use log_archive::Archive;
 use std::{rc::Rc, time::Duration};
@@ -15,7 +16,10 @@ pub async fn check_recovery(world: &Rc<World>, controller: &Controller) -> Resul
     let record = repair_logs(world, controller).await;
     for branch in record.iter_branches() {
         let spec = record.build_log_spec(branch);
-        while controller.confirm_members(&spec).await.is_none() {}
+        repeat_until_success(controller, branch.id, async |record, branch| {
+            logs::confirm_members(controller, record, branch).await
+        })
+        .await;
         let get_acknowledged = || world.update_oracle(&spec, |oracle| oracle.log.acknowledged_lsn);
         let acknowledged_lsn = get_acknowledged();
         while get_acknowledged() == acknowledged_lsn {
@@ -26,20 +30,36 @@ pub async fn check_recovery(world: &Rc<World>, controller: &Controller) -> Resul
     PageNode::start(world).await.check_all_branches().await
 }
 
+async fn repeat_until_success<T>(
+    controller: &Controller,
+    id: types::BranchId,
+    operation: impl AsyncFn(&TenantRecord, &BranchRecord) -> control_protocol::error::Result<T>,
+) -> T {
+    loop {
+        let record = controller.get_record().await;
+        let attempt = operation(&record, &record.branches[&id]);
+        if let Some(value) = controller.attempt_operation(attempt).await {
+            return value;
+        }
+    }
+}
+
 async fn repair_logs(world: &World, controller: &Controller) -> std::sync::Arc<TenantRecord> {
     loop {
         let record = controller.get_record().await;
-        let damaged = record.iter_branches().find(|branch| {
+        let is_damaged = record.iter_branches().any(|branch| {
             let configuration = &branch.log_configuration;
             configuration.next_members.is_some()
                 || configuration
                     .iter_members()
                     .any(|member| world.is_disk_lost(member.disk))
         });
-        match damaged {
-            Some(branch) => drop(controller.change_members(&record, branch).await),
-            None => return record,
+        if !is_damaged {
+            return record;
         }
+        controller
+            .attempt_operation(members::repair_logs(controller, record, false))
+            .await;
     }
 }
 
@@ -50,11 +70,12 @@ async fn check_archive(
     branch: &BranchRecord,
 ) -> Result<(), Violation> {
     let spec = record.build_log_spec(branch);
-    let head = loop {
-        if let Some(head) = controller.archive_head(&spec).await? {
-            break head;
-        }
-    };
+    let head = repeat_until_success(controller, branch.id, async |record, branch| {
+        let head = logs::reach_head(controller, record, branch).await?;
+        logs::archive_head(controller, &head).await?;
+        Ok(head.position)
+    })
+    .await;
     let start_lsn = branch.horizon.cut.lsn;
     let archive = Archive::new(controller.store.objects.clone(), spec.key);
     let read = async { archive.read_from(start_lsn).try_collect::<Vec<_>>().await };

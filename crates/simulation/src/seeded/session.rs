@@ -1,8 +1,9 @@
 //! A production proposer on a simulated host, with a connection to each member.
 
 use super::{
+    RECOVERY_TIMEOUT,
     log_node::{self, LogNode},
-    world::World,
+    world::{FAULT_PHASE_END, World},
 };
 use crate::{Violation, require};
 use futures::{channel::oneshot, future::select};
@@ -58,23 +59,23 @@ impl Session {
         session
     }
 
-    /// Fails with the stop reason, or with `None` if the goal takes longer than `timeout`.
     pub async fn run_goal(
         world: &Rc<World>,
         host: usize,
         spec: &LogSpec,
         goal: Goal,
-        timeout: Duration,
-    ) -> Result<Completion, Option<StopReason>> {
+    ) -> Result<Completion, StopReason> {
         let session = Self::start(world, host, spec.clone(), goal);
-        session.wait_until_finished(timeout).await;
+        session
+            .wait_until_finished(FAULT_PHASE_END + RECOVERY_TIMEOUT)
+            .await;
         let stop_reason = session.proposer.borrow().get_stop_reason();
         let completion = session
             .proposer
             .borrow()
             .get_completion()
             .cloned()
-            .ok_or(stop_reason)?;
+            .ok_or_else(|| stop_reason.expect("the run must end before the timeout"))?;
         world.check_result(world.update_oracle(spec, |oracle| {
             if let Goal::Fence { writer_generation } = goal {
                 oracle.log.record_fence(Term::new(writer_generation, 0));

@@ -37,6 +37,8 @@ pub struct StoreClient {
     world: Rc<World>,
     runtime: Runtime,
     gate: GatedStore,
+    /// An operation that stands at the gate must not see another one advance the runtime's time.
+    operation_lock: futures::lock::Mutex<()>,
     pub objects: ObjectClient,
 }
 
@@ -56,12 +58,14 @@ impl StoreClient {
             runtime: runtime.expect("a runtime without I/O must start"),
             objects: ObjectClient::from_store(Arc::new(gate.clone())),
             gate,
+            operation_lock: Default::default(),
         }
     }
 
     /// Runs `operation`, which stops for a random time before one of its rounds of writes. Another
     /// round may fail. The simulated duration does not depend on what the operation does.
     pub async fn run_operation<T>(&self, operation: impl Future<Output = T>) -> T {
+        let _guard = self.operation_lock.lock().await;
         let world = &self.world;
         let mut delay = Some(world.draw_store_latency());
         let stop_round = world.draw_choice(&[0, 0, 0, 1, 2, 3, 5]);

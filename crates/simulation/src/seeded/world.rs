@@ -34,6 +34,7 @@ pub struct Profile {
     pub store_error_rate: f64,
     pub writer_lifetime_milliseconds: u64,
     pub upload_interval_milliseconds: u64,
+    pub retention_window: Duration,
     /// Either one log node's wall clock jumps, or those of the other hosts do.
     pub has_log_node_clock_jumps: bool,
 }
@@ -85,6 +86,7 @@ impl World {
             store_error_rate: [0.0, 0.1, 0.4][draw_index()],
             writer_lifetime_milliseconds: [200, 1000, 4000][draw_index()],
             upload_interval_milliseconds: [300, 2000, 10_000][draw_index()],
+            retention_window: Duration::from_millis([100, 500, 2000][draw_index()]),
             has_log_node_clock_jumps: draw_index() == 0,
         };
         let hosts = (0..HOST_COUNT).map(|_| Host {

@@ -1,0 +1,133 @@
+//! Operations on logs, by production proposers on the simulated network.
+
+use super::Controller;
+use crate::seeded::{
+    log_node::{LogNode, handle_request, upload_committed},
+    session::Session,
+};
+use control_protocol::{LogNodes, clock::run_until_timeout};
+use futures::channel::oneshot;
+use log_client::{CatalogLog, Head, MaintenanceError, MemberState};
+use log_protocol::{Command, Completion, Goal, LogPosition, Reply, Request, StopReason};
+use rpc::ErrorKind;
+use std::time::Duration;
+use types::{LogMember, LogSpec};
+
+const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+
+impl Controller {
+    async fn run_goal(&self, spec: &LogSpec, goal: Goal) -> Result<Completion, MaintenanceError> {
+        let result = Session::run_goal(&self.world, self.host, spec, goal).await;
+        result.map_err(|reason| match reason {
+            StopReason::ElectionAbandoned { term } => {
+                self.world
+                    .record_event("abandoned election", (spec.key.branch, term));
+                MaintenanceError::ElectionAbandoned { term }
+            }
+            reason => MaintenanceError::Failed(ErrorKind::Superseded.with_message(reason)),
+        })
+    }
+
+    fn query_member(&self, spec: &LogSpec, member: &LogMember) -> oneshot::Receiver<Reply> {
+        let (world, host) = (&self.world, LogNode::get_host(member.disk));
+        let (sender, receiver) = oneshot::channel();
+        if !world.partitions.borrow().contains(&(self.host, host)) {
+            let request = Request::new(spec, member.disk, Command::Query);
+            let time = world.get_time() + world.draw_latency(5);
+            world.schedule_on_host(host, time, move |world| {
+                handle_request(
+                    world,
+                    host,
+                    request,
+                    Box::new(|_, reply| _ = sender.send(reply)),
+                );
+            });
+        }
+        receiver
+    }
+}
+
+impl LogNodes for Controller {
+    async fn get_archived(&self, spec: &LogSpec) -> rpc::Result<LogPosition> {
+        Ok(self.run_goal(spec, Goal::GetArchived).await?.archived)
+    }
+
+    async fn reach_head(&self, log: &CatalogLog) -> Result<Head, MaintenanceError> {
+        let (world, spec) = (&self.world, &log.spec);
+        let acknowledged_lsn = world.update_oracle(spec, |oracle| oracle.log.acknowledged_lsn);
+        let goal = Goal::ReachHead {
+            writer_generation: log.writer_generation,
+        };
+        let head = self.run_goal(spec, goal).await?;
+        if head.commit.lsn < acknowledged_lsn {
+            world.check_result(Err(format!("{head:?} is below {acknowledged_lsn}")));
+        }
+        world.record_event("head", (spec.key.branch, head.commit));
+        let holder = LogNode::get_host(world.draw_choice(&head.holders));
+        Ok(Head {
+            term: head.term,
+            position: head.commit,
+            archived: head.archived,
+            key: spec.key,
+            addresses: vec![holder.to_string()],
+        })
+    }
+
+    async fn archive_head(&self, head: &Head) -> rpc::Result<LogPosition> {
+        let (world, branch) = (&self.world, head.key.branch);
+        let host: usize = head.addresses[0]
+            .parse()
+            .expect("`reach_head` wrote an index");
+        world.check_result(upload_committed(world, &self.store, host, branch).await);
+        let archived = world.log_nodes[host].borrow().get_archived(branch);
+        let archived = archived.filter(|archived| archived.lsn >= head.position.lsn);
+        archived.ok_or_else(|| ErrorKind::Unavailable.with_message("the head is not archived"))
+    }
+
+    async fn fence_writers(&self, log: &CatalogLog) -> Result<(), MaintenanceError> {
+        let goal = Goal::Fence {
+            writer_generation: log.writer_generation,
+        };
+        self.run_goal(&log.spec, goal).await?;
+        self.world
+            .record_event("fence", (log.spec.key.branch, log.writer_generation));
+        Ok(())
+    }
+
+    async fn synchronize_members(&self, log: &CatalogLog) -> Result<(), MaintenanceError> {
+        let goal = Goal::SynchronizeMembers {
+            writer_generation: log.writer_generation,
+        };
+        self.run_goal(&log.spec, goal).await.map(drop)
+    }
+
+    async fn confirm_members(&self, log: &CatalogLog) -> Result<(), MaintenanceError> {
+        let goal = Goal::ConfirmMembers {
+            writer_generation: log.writer_generation,
+        };
+        self.run_goal(&log.spec, goal).await.map(drop)
+    }
+
+    async fn probe_member(&self, spec: &LogSpec, member: &LogMember) -> MemberState {
+        match run_until_timeout(self, PROBE_TIMEOUT, self.query_member(spec, member)).await {
+            Some(Ok(reply)) => reply.into(),
+            _ => MemberState::Unreachable,
+        }
+    }
+
+    fn retire_members(&self, spec: LogSpec, removed: Vec<LogMember>) {
+        self.world.record_event(
+            "membership change",
+            (spec.key.branch, spec.configuration.generation),
+        );
+        for member in spec.configuration.iter_members().chain(&removed) {
+            if !self.world.draw_fault(0.5) {
+                drop(self.query_member(&spec, member));
+            }
+        }
+    }
+
+    async fn wait_for_repair_permit(&self) {
+        self.world.sleep_on_host(self.host, 0..10).await;
+    }
+}

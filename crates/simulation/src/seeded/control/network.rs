@@ -1,0 +1,83 @@
+//! The compute hosts' and page nodes' answers to a controller, in the production encoding.
+
+use super::Controller;
+use control_protocol::Network;
+use rpc::{
+    ErrorKind, Request,
+    compute::{ComputeStatus, GetCompute, HandOverCompute, StopCompute, UpdateCompute},
+    encoding::{decode_value, encode_value},
+    page::{CollectGarbage, FindCut, FlushBranch, IngestStatus},
+};
+use std::time::Duration;
+use types::{BranchSpec, LogPoint, Lsn, NodeAddress};
+
+impl Controller {
+    fn find_cut(&self, request: FindCut) -> LogPoint {
+        let spec = &request.spec.log;
+        let cut = self.world.update_oracle(spec, |oracle| {
+            oracle.log.find_cut(request.time, request.through_lsn)
+        });
+        cut.unwrap_or(spec.start)
+    }
+
+    fn get_ingested_branch(&self, spec: &BranchSpec, lsn: Lsn) -> rpc::Result<layers::Branch> {
+        let layers = self
+            .page_branches
+            .borrow()
+            .get(&spec.log.key.branch)
+            .cloned();
+        let layers = layers.filter(|layers| layers.get_ingested_lsn() >= lsn);
+        layers.ok_or_else(|| ErrorKind::Unavailable.with_message(format!("{lsn} is not ingested")))
+    }
+
+    async fn flush_branch(&self, request: FlushBranch) -> rpc::Result<IngestStatus> {
+        let layers = self.get_ingested_branch(&request.spec, request.lsn)?;
+        let result = self.store.run_operation(layers.flush_memtables()).await;
+        result.map_err(|error| ErrorKind::Unavailable.with_message(error))?;
+        Ok(IngestStatus {
+            ingested_lsn: layers.get_ingested_lsn(),
+            durable_lsn: request.lsn,
+        })
+    }
+
+    async fn collect_garbage(&self, request: CollectGarbage) -> rpc::Result<()> {
+        let layers = self.get_ingested_branch(&request.spec, request.horizon.lsn)?;
+        let collection = layers.collect_garbage(request.horizon.lsn, &request.pins);
+        let result = self.store.run_operation(collection).await;
+        result.map_err(|error| ErrorKind::Unavailable.with_message(error))
+    }
+}
+
+impl Network for Controller {
+    async fn send_request<R: rpc::Request>(
+        &self,
+        _: &NodeAddress,
+        request: &R,
+        _: Duration,
+    ) -> rpc::Result<R::Response> {
+        self.world.sleep_on_host(self.host, 0..20).await;
+        let body = encode_value(request)?;
+        let response = match R::METHOD {
+            FindCut::METHOD => encode_value(&self.find_cut(decode_value(&body)?)),
+            FlushBranch::METHOD => encode_value(&self.flush_branch(decode_value(&body)?).await?),
+            CollectGarbage::METHOD => {
+                encode_value(&self.collect_garbage(decode_value(&body)?).await?)
+            }
+            // No writer stops on request, so only a fence ends one.
+            StopCompute::METHOD => Err(ErrorKind::Unavailable.with_message("no response")),
+            HandOverCompute::METHOD => encode_value(&true),
+            GetCompute::METHOD => encode_value(&None::<ComputeStatus>),
+            method => panic!("{method} is not simulated"),
+        };
+        R::decode_response(response?)
+    }
+
+    fn send_in_background<R: rpc::Request>(&self, _: &NodeAddress, _: R) {
+        // Always lost, so that writers must learn a configuration by themselves.
+        assert_eq!(
+            R::METHOD,
+            UpdateCompute::METHOD,
+            "the method is not simulated"
+        );
+    }
+}

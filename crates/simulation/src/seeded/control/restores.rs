@@ -1,0 +1,99 @@
+//! Requests copies, and checks each against the commits that were acknowledged before the request.
+
+use super::Controller;
+use crate::{Violation, fixture::TENANT_NAME, require};
+use catalog::{Authority, BranchRecord, OperationId, TenantRecord};
+use control_protocol::{
+    clock::RequestClock,
+    error::Error,
+    fork::{ForkRequest, Target, fork_branch},
+};
+use log_archive::Archive;
+use std::time::Duration;
+use types::{BranchId, Lsn, Timestamp};
+
+impl Controller {
+    /// Branches at the head or at a past time, which cleanup may have given up meanwhile.
+    pub(super) async fn request_copy(
+        &self,
+        record: &TenantRecord,
+        source: &BranchRecord,
+    ) -> Result<Option<BranchId>, Violation> {
+        let (world, received_at) = (&self.world, self.world.get_true_wall_time());
+        let window = world.profile.retention_window;
+        let age = world.draw_choice(&[Duration::ZERO, window / 8, window / 2, window]);
+        let (target, time) = match world.draw_number(0..4) {
+            0 => (Target::Head, Timestamp::MAX),
+            _ => (Target::Time(received_at - age), received_at - age),
+        };
+        let request = ForkRequest {
+            operation: OperationId(world.draw_number(2..u64::MAX)),
+            source: source.name.clone(),
+            name: None,
+            target,
+            expires_at: None,
+            clock: RequestClock {
+                received_at,
+                origin: world.get_time(),
+            },
+            authority: Authority::Tenant,
+        };
+        let required_lsn = self.find_required_lsn(record, source, time);
+        let published = match fork_branch(self, TENANT_NAME, &request).await {
+            Ok(published) => published,
+            Err(error) => {
+                world.record_event(
+                    "refused branch",
+                    (source.id, time, error.0.code.get_http_status()),
+                );
+                return Ok(None);
+            }
+        };
+        let copy = published
+            .find_created_branch(request.operation)
+            .ok_or("the copy is not in the returned record")?;
+        world.record_event("branch", (source.id, time, copy.id, copy.start));
+        require!(
+            copy.start.lsn >= required_lsn && copy.start.max_commit_time <= time,
+            "wrong cut: a copy of {} as of {time} needs {required_lsn}, and starts at {:?}",
+            source.id,
+            copy.start
+        );
+        let is_archived = self.store.run_operation(self.is_start_archived(copy)).await;
+        require!(
+            is_archived.map_err(|error| error.to_string())?,
+            "branch {} is published before its start is archived",
+            copy.id
+        );
+        Ok(Some(copy.id))
+    }
+
+    /// Returns the end of the lineage's last acknowledged commit at or before `time`.
+    fn find_required_lsn(
+        &self,
+        record: &TenantRecord,
+        source: &BranchRecord,
+        time: Timestamp,
+    ) -> Lsn {
+        let mut child_start_lsn = None;
+        let cut = record.iter_lineage(source).find_map(|branch| {
+            let end_lsn = child_start_lsn.replace(branch.start.lsn);
+            self.world
+                .update_oracle(&record.build_log_spec(branch), |oracle| {
+                    oracle
+                        .log
+                        .find_cut(time, end_lsn.unwrap_or(oracle.log.acknowledged_lsn))
+                })
+        });
+        cut.map_or(Lsn::ZERO, |cut| cut.lsn)
+    }
+
+    async fn is_start_archived(&self, copy: &BranchRecord) -> Result<bool, Error> {
+        let record = self.catalog.get_tenant(TENANT_NAME, Duration::ZERO).await?;
+        let Some(parent) = copy.parent.map(|id| &record.branches[&id]) else {
+            return Ok(true);
+        };
+        let archive = Archive::new(self.store.objects.clone(), record.get_key(parent));
+        Ok(archive.find_contiguous_end(parent.horizon.cut.lsn).await? >= copy.start.lsn)
+    }
+}

@@ -1,0 +1,104 @@
+//! The production catalog and archive, on the simulated object store.
+
+use super::Controller;
+use crate::seeded::world::World;
+use catalog::{RetentionRecord, TenantRecord};
+use control_protocol::{ClusterView, RecordChange, Storage, error::Result};
+use log_archive::Archive;
+use std::{result::Result as StdResult, sync::Arc, time::Duration};
+use types::{BranchKey, Lsn, Term};
+
+/// Tells the oracles each log's configuration, and the fences that the record claims.
+fn observe_record(world: &World, record: &TenantRecord) {
+    for branch in record.iter_branches() {
+        let fenced_term = Term::new(branch.fenced_generation, 0);
+        world.update_oracle(&record.build_log_spec(branch), |oracle| {
+            oracle.log.record_fence(fenced_term)
+        });
+    }
+}
+
+impl Controller {
+    async fn access_catalog(
+        &self,
+        operation: impl Future<Output = StdResult<Arc<TenantRecord>, catalog::Error>>,
+    ) -> StdResult<Arc<TenantRecord>, catalog::Error> {
+        let result = self.store.run_operation(operation).await;
+        result.inspect(|record| observe_record(&self.world, record))
+    }
+}
+
+impl Storage for Controller {
+    async fn get_tenant(
+        &self,
+        name: &str,
+        age_max: Duration,
+    ) -> StdResult<Arc<TenantRecord>, catalog::Error> {
+        // The catalog measures ages in real time, which a seed does not fix.
+        let age_max = if age_max == Duration::MAX {
+            age_max
+        } else {
+            Duration::ZERO
+        };
+        self.access_catalog(self.catalog.get_tenant(name, age_max))
+            .await
+    }
+
+    fn get_cached_tenant(&self, name: &str) -> Option<Arc<TenantRecord>> {
+        self.catalog.get_cached_tenant(name, Duration::MAX)
+    }
+
+    fn prefetch_tenant(&self, _: &str, _: Duration) {
+        // A prefetch that never ends leaves the cache as outdated as it can be.
+    }
+
+    async fn update_tenant(
+        &self,
+        tenant: &TenantRecord,
+        change: impl RecordChange,
+    ) -> StdResult<Arc<TenantRecord>, catalog::Error> {
+        self.access_catalog(self.catalog.update_tenant(tenant, change))
+            .await
+    }
+
+    fn update_tenant_in_background(&self, tenant: &Arc<TenantRecord>, change: impl RecordChange) {
+        let (store, catalog, tenant) = (self.store.clone(), self.catalog.clone(), tenant.clone());
+        let task = self.world.scheduler.spawn_task(async move {
+            let _ = store
+                .run_operation(catalog.update_tenant(&tenant, change))
+                .await;
+        });
+        self.background_tasks.borrow_mut().push(task);
+    }
+
+    async fn update_logs(
+        &self,
+        tenant: &TenantRecord,
+        change: impl RecordChange,
+    ) -> StdResult<Arc<TenantRecord>, catalog::Error> {
+        self.access_catalog(self.catalog.update_logs(tenant, change))
+            .await
+    }
+
+    async fn read_retention(&self) -> Result<RetentionRecord> {
+        Ok(self.inspect_cluster(|cluster| cluster.retention))
+    }
+
+    async fn schedule_visit_after(&self, _: &str, _: Duration) -> Result<()> {
+        // Simulated visits happen at random.
+        Ok(())
+    }
+
+    async fn find_archive_end(&self, key: BranchKey, start_lsn: Lsn) -> Result<Lsn> {
+        let archive = Archive::new(self.store.objects.clone(), key);
+        Ok(self
+            .store
+            .run_operation(archive.find_contiguous_end(start_lsn))
+            .await?)
+    }
+
+    async fn delete_archive_below(&self, key: BranchKey, lsn: Lsn) -> Result<usize> {
+        let archive = Archive::new(self.store.objects.clone(), key);
+        Ok(self.store.run_operation(archive.delete_below(lsn)).await?)
+    }
+}

@@ -1,0 +1,107 @@
+//! The topology as one controller sees it: outdated by up to a ping interval, or plainly wrong.
+
+use super::Controller;
+use crate::seeded::world::{HOST_COUNT, LOG_NODE_COUNT, World};
+use catalog::ClusterRecord;
+use control_protocol::{
+    ClusterView,
+    placement::{NodeView, Topology},
+};
+use node::{NodeRecord, Role};
+use std::time::Duration;
+use types::NodeAddress;
+
+const PING_INTERVAL: Duration = Duration::from_millis(200);
+const PAGE_NODE_COUNT: usize = 2;
+
+pub struct View {
+    topology: Topology,
+    next_ping_at: Duration,
+    cluster: ClusterRecord,
+}
+
+/// A node's name is its host's index.
+pub fn get_host(node: &NodeAddress) -> usize {
+    node.name.parse().expect("the name must be an index")
+}
+
+impl View {
+    pub fn new(world: &World) -> Self {
+        let nodes = (0..HOST_COUNT + PAGE_NODE_COUNT).map(|host| NodeView {
+            record: NodeRecord {
+                node: NodeAddress {
+                    name: host.to_string(),
+                    address: String::new(),
+                },
+                role: match host {
+                    ..LOG_NODE_COUNT => Role::LogNode,
+                    LOG_NODE_COUNT..HOST_COUNT => Role::ComputeHost,
+                    HOST_COUNT.. => Role::PageNode,
+                },
+                zone: String::new(),
+                disk: world.log_nodes.get(host).map(|node| node.borrow().disk),
+            },
+            is_down: false,
+            down_time: Duration::ZERO,
+            is_lost: false,
+            is_answering: true,
+            is_draining: false,
+            incarnation: None,
+            load: 0,
+            compute_cpu_percent: 0,
+        });
+        let mut cluster = ClusterRecord::default();
+        cluster
+            .retention
+            .apply_flag(Some(world.profile.retention_window), true);
+        Self {
+            topology: Topology {
+                nodes: nodes.collect(),
+            },
+            next_ping_at: Duration::ZERO,
+            cluster,
+        }
+    }
+
+    fn ping_log_nodes(&mut self, world: &World) {
+        self.next_ping_at = world.get_time() + PING_INTERVAL;
+        for (view, node) in self.topology.nodes.iter_mut().zip(&world.log_nodes) {
+            let node = node.borrow();
+            (view.is_answering, view.is_down) = (node.is_running(), !node.is_running());
+            if node.is_running() {
+                view.record.disk = Some(node.disk);
+                view.incarnation = Some(node.get_incarnation());
+            }
+        }
+    }
+}
+
+impl Controller {
+    /// Makes `suspect` the only compute host or page node that counts as down. It keeps running.
+    pub fn set_suspected_node(&self, suspect: Option<&NodeAddress>) {
+        for node in &mut self.view.borrow_mut().topology.nodes[LOG_NODE_COUNT..] {
+            node.is_down = suspect == Some(&node.record.node);
+            node.is_answering = !node.is_down;
+        }
+    }
+
+    pub fn set_draining_nodes(&self, draining: &[NodeAddress]) {
+        for node in &mut self.view.borrow_mut().topology.nodes {
+            node.is_draining = draining.contains(&node.record.node);
+        }
+    }
+}
+
+impl ClusterView for Controller {
+    fn get_topology(&self) -> Topology {
+        let mut view = self.view.borrow_mut();
+        if self.world.get_time() >= view.next_ping_at {
+            view.ping_log_nodes(&self.world);
+        }
+        view.topology.clone()
+    }
+
+    fn inspect_cluster<T>(&self, inspect: impl FnOnce(&ClusterRecord) -> T) -> T {
+        inspect(&self.view.borrow().cluster)
+    }
+}
