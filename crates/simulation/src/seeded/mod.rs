@@ -15,10 +15,7 @@ mod session;
 mod store;
 mod world;
 
-use crate::{
-    Violation,
-    fixture::LOG_KEY,
-};
+use crate::{Violation, fixture::LOG_KEY};
 use control::Controller;
 use futures::executor::LocalPool;
 use std::{
