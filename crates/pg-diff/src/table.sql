@@ -8,8 +8,7 @@ SELECT c.oid::int8 AS oid, c.oid::regclass AS name, relkind = 'p' AS is_partitio
                    ORDER BY depth, conrelid LIMIT 1) primary_key, unnest(conkey) number) AS key_names,
        ARRAY(SELECT json_build_object(
                  'oid', leaf.oid::int8, 'name', leaf.oid::regclass, 'is_logged', leaf.relpersistence = 'p',
-                 'file', json_build_object('file_number', leaf.relfilenode::int8, 'database',
-                                           (SELECT oid::int8 FROM pg_database WHERE datname = current_database())),
+                 'file', ARRAY[(SELECT oid FROM pg_database WHERE datname = current_database()), leaf.relfilenode]::int8[],
                  'block_count', pg_relation_size(leaf.oid) / current_setting('block_size')::int,
                  'partition_constraint', coalesce(pg_get_partition_constraintdef(leaf.oid), 'true'))
              FROM pg_class leaf

@@ -110,7 +110,8 @@ FROM {staging} WHERE new_version IS NULL AND EXISTS (
         );
         let has_effect = format!("EXISTS ({reversed})");
         format!(
-            "DELETE FROM {LEDGER} entry WHERE {is_named} AND table_oid = {table_oid} AND NOT commits && {commits} AND {has_effect};
+            "DELETE FROM {LEDGER} entry WHERE {is_named} AND table_oid = {table_oid} AND NOT commits && {commits}
+  AND ({has_effect} OR NOT has_restored_rows AND NOT EXISTS (SELECT FROM {staging}));
 INSERT INTO {LEDGER} SELECT gen_random_uuid(), {commits}, {table_oid}, {kind},
   EXISTS ({reversed} AND new_version IS NULL),
   ARRAY(SELECT id FROM {SKIPPED} JOIN {staging} USING (id)) WHERE {has_effect}"

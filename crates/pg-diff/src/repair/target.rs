@@ -221,7 +221,10 @@ impl<'a> Target<'a> {
         change: &str,
         format_later_value: impl Fn(&TargetColumn) -> String,
     ) -> String {
-        join_conditions(self.columns.iter().map(|column| {
+        // A generated column is computed again from the merged row.
+        let columns = self.columns.iter();
+        let stored = columns.filter(|column| column.definition.generation_expression.is_none());
+        join_conditions(stored.map(|column| {
             let new_value = format!("{change}.{}", column.new);
             let is_intact = format_is_identical(&new_value, &format_later_value(column));
             let mut is_untouched = column.format_is_kept(change);

@@ -138,12 +138,14 @@ pub async fn list_unselected_files(now: &Session, names: &[String]) -> Result<Ha
         }
     }
     let query = "
-SELECT relfilenode::int8 AS file_number, d.oid::int8 AS database FROM pg_class c, pg_database d
+SELECT ARRAY[d.oid, relfilenode] FROM pg_class c, pg_database d
 WHERE datname = current_database() AND relkind IN ('r', 't') AND c.oid >= 16384 AND relnamespace <> 'information_schema'::regnamespace
   AND coalesce(pg_partition_root(c.oid), c.oid) NOT IN (SELECT coalesce(pg_partition_root(oid), oid) FROM unnest($1::oid[]) oid)";
-    Ok(HashSet::from_iter(
-        now.query_records(query, &[&oids]).await?,
-    ))
+    let files: Vec<Vec<u32>> = now.query_values(query, &[&oids]).await?;
+    Ok(HashSet::from_iter(files.iter().map(|file| RelationId {
+        database: file[0],
+        file_number: file[1],
+    })))
 }
 
 /// Returns the OIDs of the tables that each name has in the first pair of snapshots that knows it.

@@ -28,7 +28,6 @@ const OTHER_PARTITION: Position = Position {
 #[derive(Deserialize)]
 struct TableFile {
     name: String,
-    #[serde(flatten)]
     file: RelationId,
 }
 
@@ -36,7 +35,7 @@ async fn find_file(
     pool: &SessionPool<'_, impl Snapshots>,
     table_oid: u32,
 ) -> Result<Option<TableFile>> {
-    let query = "SELECT c.oid::regclass AS name, relfilenode::int8 AS file_number, d.oid::int8 AS database \
+    let query = "SELECT c.oid::regclass AS name, ARRAY[d.oid, relfilenode]::int8[] AS file \
                  FROM pg_class c, pg_database d WHERE c.oid = $1 AND datname = current_database()";
     Ok(pool
         .acquire_session()

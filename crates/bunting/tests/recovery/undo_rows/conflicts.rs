@@ -16,6 +16,18 @@ async fn keeps_rows_that_were_written_again() {
         ..Case::default()
     };
     check_cases(&[
+        Case {
+            name: "merge-generated-column",
+            setup: "CREATE TABLE t (
+                id int PRIMARY KEY, a int, b int, total int GENERATED ALWAYS AS (a + b) STORED);
+                INSERT INTO t VALUES (1, 1, 1)",
+            mistake: "UPDATE t SET a = 5",
+            later: "UPDATE t SET b = 8",
+            arguments: &["--merge-columns"],
+            query: "TABLE t",
+            expected: Some("1|1|8|9"),
+            expected_result: "t+0~1-0",
+        },
         orders,
         Case {
             name: "merged",

@@ -121,6 +121,20 @@ async fn restores_a_row_without_a_key_once() {
         "t+1~0-0 already_reversed_row_count=1"
     );
     assert_eq!(read_notes().await, "a b");
+
+    // The undo of an undo drops a restored column again, so its values count as not restored.
+    run_sql(
+        &main,
+        "ALTER TABLE t ADD id serial PRIMARY KEY,
+            ADD size int GENERATED ALWAYS AS (length(note)) STORED",
+    )
+    .await;
+    let mistake = Mistake::commit(&main, "ALTER TABLE t DROP note CASCADE").await;
+    let start = Mistake::commit(&main, "").await;
+    for commits in [&mistake, &Mistake(start.0[..3].to_vec()), &mistake] {
+        commits.apply_undo(&cluster, &[]).await;
+    }
+    assert_eq!(read_notes().await, "a b");
 }
 
 #[tokio::test]

@@ -111,11 +111,10 @@ pub async fn check_case(
     };
     *transcript.borrow_mut() += &format!("-- {options:?}\n");
     let schema = &Schema::generate(&mut random);
-    // For `--merge-columns`, a later row with the same key is the same row, although its tag differs.
     let generator = StatementGenerator {
         schema,
         random,
-        reuses_keys: !options.merges_columns,
+        merges_columns: options.merges_columns,
     };
     let mut workload = Workload::create_tables(main, generator, transcript).await;
     let twin = cluster.create_branch(main, "twin").await;

@@ -103,7 +103,9 @@ impl Outcomes<'_> {
         };
         let lacks_parent = table.foreign_keys.iter().any(|foreign_key| {
             get_key(reversed, &foreign_key.columns).is_some_and(|key| {
-                let is_restored = get_key(current, &foreign_key.columns).as_ref() != Some(&key);
+                let is_restored = foreign_key.columns.iter().any(|column| {
+                    current.map(|row| &row[column]) != reversed.map(|row| &row[column])
+                });
                 self.is_key_missing(foreign_key.parent_index, &key)
                     || (is_restored && self.has_wrong_parent(id, foreign_key.parent_index, &key))
             })

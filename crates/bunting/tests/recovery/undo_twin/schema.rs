@@ -58,6 +58,7 @@ pub struct Table {
     pub key_columns: Vec<String>,
     pub has_key: bool,
     pub has_identity: bool,
+    pub is_partitioned: bool,
     /// `UNIQUE (code)`.
     pub has_unique_code: bool,
     /// `CHECK (low <= high)`.
@@ -178,8 +179,8 @@ impl Schema {
             .iter()
             .map(|(name, _)| format!("{name} NOT NULL"));
         columns.extend(table.key_columns.iter().cloned().zip(types));
-        let is_partitioned = random.random_bool(0.3);
-        table.has_unique_code = !is_partitioned && random.random_bool(0.7);
+        table.is_partitioned = random.random_bool(0.3);
+        table.has_unique_code = !table.is_partitioned && random.random_bool(0.7);
         if table.has_key {
             let kind = ["PRIMARY KEY", "PRIMARY KEY", "UNIQUE"]
                 .choose(random)
@@ -201,7 +202,7 @@ impl Schema {
             "\nCREATE TABLE {name} ({})",
             Vec::from_iter(definitions).join(", ")
         );
-        if is_partitioned {
+        if table.is_partitioned {
             // The attribute numbers of the second partition differ from those of its parent.
             sql += &format!(
                 " PARTITION BY HASH ({key});

@@ -13,8 +13,9 @@ type Assignments = Vec<(String, String)>;
 pub struct StatementGenerator<'a> {
     pub schema: &'a Schema,
     pub random: StdRng,
-    /// If false, no row gets a key that another row has had.
-    pub reuses_keys: bool,
+    /// `--merge-columns` finds a row by its key within one partition. So with it, no row gets a key
+    /// that another row has had, or moves to another partition.
+    pub merges_columns: bool,
 }
 
 impl<'a> StatementGenerator<'a> {
@@ -31,7 +32,7 @@ impl<'a> StatementGenerator<'a> {
     }
 
     fn generate_key(&mut self, table: &Table) -> Assignments {
-        let number = if self.reuses_keys && self.random.random_bool(0.8) {
+        let number = if !self.merges_columns && self.random.random_bool(0.8) {
             self.random.random_range(0..KEY_COUNT).to_string()
         } else {
             "nextval('unused_keys')".to_owned()
@@ -138,7 +139,7 @@ impl<'a> StatementGenerator<'a> {
                 self.generate_insert(table),
                 table.key_columns.join(", ")
             ),
-            10 | 11 => {
+            10 | 11 if !(self.merges_columns && table.is_partitioned) => {
                 let assignments = self.generate_key(table);
                 self.generate_update(table, &assignments)
             }
