@@ -1,6 +1,6 @@
 //! Describing, deleting, recovering and promoting branches.
 
-use crate::Controller;
+use crate::{Controller, maintenance, promotion};
 use catalog::{
     Authority, BranchRecord, BranchState, OperationId, PasswordSeed, Refusal, TenantRecord,
 };
@@ -24,289 +24,286 @@ const REPLACED_NAME_PREFIX_BYTES_MAX: usize = 32;
 /// After this, a branch's details report the archived position instead of the head.
 const LATEST_INSTANT_TIMEOUT: Duration = Duration::from_secs(2);
 
-impl Controller {
-    /// The only source of URLs, so no response holds a password that `authority` does not cover.
-    pub fn describe_branch(
-        &self,
-        tenant: &TenantRecord,
-        branch: &BranchRecord,
-        authority: Authority,
-    ) -> Result<api::Branch> {
-        authority.check_branch(branch)?;
-        let source = branch.source.and_then(|id| tenant.get_branch(id).ok());
-        let last_commit =
-            Some(branch.start.max_commit_time).filter(|time| *time >= tenant.created_at);
-        Ok(api::Branch {
-            tenant: tenant.name.clone(),
-            branch: branch.name.clone(),
-            parent: source.map(|source| source.name.clone()),
-            lsn: branch.start.lsn.to_string(),
-            url: self.build_url(tenant, branch),
-            last_inherited_commit: last_commit.map(|time| time.to_string()),
-            created_at: branch.created_at.to_string(),
-            expires_at: branch.expires_at.map(|time| time.to_string()),
-            deleted_at: match branch.state {
-                BranchState::Deleted { at } => Some(at.to_string()),
-                _ => None,
-            },
-        })
-    }
+/// The only source of URLs, so no response holds a password that `authority` does not cover.
+pub fn describe_branch(
+    controller: &Controller,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+    authority: Authority,
+) -> Result<api::Branch> {
+    authority.check_branch(branch)?;
+    let source = branch.source.and_then(|id| tenant.get_branch(id).ok());
+    let last_commit = Some(branch.start.max_commit_time).filter(|time| *time >= tenant.created_at);
+    Ok(api::Branch {
+        tenant: tenant.name.clone(),
+        branch: branch.name.clone(),
+        parent: source.map(|source| source.name.clone()),
+        lsn: branch.start.lsn.to_string(),
+        url: build_url(controller, tenant, branch),
+        last_inherited_commit: last_commit.map(|time| time.to_string()),
+        created_at: branch.created_at.to_string(),
+        expires_at: branch.expires_at.map(|time| time.to_string()),
+        deleted_at: match branch.state {
+            BranchState::Deleted { at } => Some(at.to_string()),
+            _ => None,
+        },
+    })
+}
 
-    /// Lists the live branches, or with `lists_deleted` the recoverable ones, oldest first. Omits
-    /// those that `authority` does not cover.
-    pub fn describe_branches(
-        &self,
-        tenant: &TenantRecord,
-        lists_deleted: bool,
-        authority: Authority,
-    ) -> api::BranchList {
-        let is_listed = |branch: &&BranchRecord| match branch.state {
-            BranchState::Live => !lists_deleted,
-            BranchState::Deleted { .. } => lists_deleted,
-            BranchState::Purging { .. } => false,
+/// Lists the live branches, or with `lists_deleted` the recoverable ones, oldest first. Omits
+/// those that `authority` does not cover.
+pub fn describe_branches(
+    controller: &Controller,
+    tenant: &TenantRecord,
+    lists_deleted: bool,
+    authority: Authority,
+) -> api::BranchList {
+    let is_listed = |branch: &&BranchRecord| match branch.state {
+        BranchState::Live => !lists_deleted,
+        BranchState::Deleted { .. } => lists_deleted,
+        BranchState::Purging { .. } => false,
+    };
+    let mut branches: Vec<_> = tenant.iter_branches().filter(is_listed).collect();
+    branches.sort_by_key(|branch| branch.created_at);
+    let branches = branches
+        .into_iter()
+        .filter_map(|branch| describe_branch(controller, tenant, branch, authority).ok());
+    api::BranchList {
+        branches: branches.collect(),
+    }
+}
+
+/// The route is part of the user name, which every client and pooler can send.
+fn build_url(controller: &Controller, tenant: &TenantRecord, branch: &BranchRecord) -> String {
+    let addresses = controller.options.proxy_addresses.iter();
+    let address = addresses.min_by_key(|address| compute_hash(tenant.id.0, address));
+    let address = address.expect("--proxy-address is required");
+    let is_loopback = address.starts_with("localhost:")
+        || address
+            .parse()
+            .is_ok_and(|address: SocketAddr| address.ip().is_loopback());
+    format!(
+        "postgresql://{OWNER_ROLE}.{}.{}:{}@{address}/{DEFAULT_DATABASE}{}",
+        tenant.name,
+        branch.name,
+        tenant.derive_password(branch).0,
+        if is_loopback { "" } else { "?sslmode=require" },
+    )
+}
+
+pub async fn show_branch(
+    controller: &Controller,
+    name: &str,
+    branch_name: &str,
+    authority: Authority,
+) -> Result<api::BranchDetails> {
+    let now = controller.start_request_clock().await.received_at;
+    let mut tenant = records::get_tenant_with_branch(controller, name, branch_name).await?;
+    let (branch, (archived, compute, available_log_node_count)) = loop {
+        let branch = tenant.find_managed_branch(branch_name, authority)?;
+        let mut is_outdated = false;
+        let find_latest = async {
+            let head = logs::reach_head(controller, &tenant, branch).await?;
+            is_outdated = head.term.get_writer_generation() > branch.writer_generation;
+            logs::archive_head(controller, &head).await
         };
-        let mut branches: Vec<_> = tenant.iter_branches().filter(is_listed).collect();
-        branches.sort_by_key(|branch| branch.created_at);
-        let branches = branches
-            .into_iter()
-            .filter_map(|branch| self.describe_branch(tenant, branch, authority).ok());
-        api::BranchList {
-            branches: branches.collect(),
+        let state = tokio::join!(
+            tokio::time::timeout(LATEST_INSTANT_TIMEOUT, find_latest),
+            computes::get_compute(controller, &tenant, branch),
+            logs::count_available_members(controller, &tenant, branch)
+        );
+        if !is_outdated {
+            break (branch, state);
         }
-    }
+        // The log shows a move, a promotion or a deletion that a cached record lacks.
+        let outdated_version = tenant.version;
+        tenant = controller.get_current_tenant(name).await?;
+        if tenant.version == outdated_version {
+            return Err(Refusal::Outdated.into());
+        }
+    };
+    let latest = match archived {
+        Ok(Ok(())) => now,
+        _ => match logs::get_archived_reach(controller, &tenant, branch).await {
+            Ok((_, latest)) => latest,
+            Err(_) => get_latest_instant(branch, branch.horizon.cut.max_commit_time),
+        },
+    };
+    let members = branch.log_configuration.iter_members();
+    Ok(api::BranchDetails {
+        branch: describe_branch(controller, &tenant, branch, authority)?,
+        earliest_restorable: controller
+            .get_retention()
+            .get_suggested_start(&tenant, now)
+            .to_string(),
+        latest_restorable: latest.to_string(),
+        log_nodes: members.map(|member| member.node.name.clone()).collect(),
+        available_log_node_count,
+        page_nodes: get_page_node_names(&tenant),
+        compute,
+        tenant_id: tenant.id.to_string(),
+        branch_id: branch.id.to_string(),
+    })
+}
 
-    /// The route is part of the user name, which every client and pooler can send.
-    fn build_url(&self, tenant: &TenantRecord, branch: &BranchRecord) -> String {
-        let addresses = self.options.proxy_addresses.iter();
-        let address = addresses.min_by_key(|address| compute_hash(tenant.id.0, address));
-        let address = address.expect("--proxy-address is required");
-        let is_loopback = address.starts_with("localhost:")
-            || address
-                .parse()
-                .is_ok_and(|address: SocketAddr| address.ip().is_loopback());
-        format!(
-            "postgresql://{OWNER_ROLE}.{}.{}:{}@{address}/{DEFAULT_DATABASE}{}",
-            tenant.name,
-            branch.name,
-            tenant.derive_password(branch).0,
-            if is_loopback { "" } else { "?sslmode=require" },
-        )
-    }
-
-    pub async fn show_branch(
-        &self,
-        name: &str,
-        branch_name: &str,
-        authority: Authority,
-    ) -> Result<api::BranchDetails> {
-        let now = self.start_request_clock().await.received_at;
-        let mut tenant = records::get_tenant_with_branch(self, name, branch_name).await?;
-        let (branch, (archived, compute, available_log_node_count)) = loop {
-            let branch = tenant.find_managed_branch(branch_name, authority)?;
-            let mut is_outdated = false;
-            let find_latest = async {
-                let head = logs::reach_head(self, &tenant, branch).await?;
-                is_outdated = head.term.get_writer_generation() > branch.writer_generation;
-                logs::archive_head(self, &head).await
-            };
-            let state = tokio::join!(
-                tokio::time::timeout(LATEST_INSTANT_TIMEOUT, find_latest),
-                computes::get_compute(self, &tenant, branch),
-                logs::count_available_members(self, &tenant, branch)
-            );
-            if !is_outdated {
-                break (branch, state);
-            }
-            // The log shows a move, a promotion or a deletion that a cached record lacks.
-            let outdated_version = tenant.version;
-            tenant = self.get_current_tenant(name).await?;
-            if tenant.version == outdated_version {
-                return Err(Refusal::Outdated.into());
-            }
-        };
-        let latest = match archived {
-            Ok(Ok(())) => now,
-            _ => match logs::get_archived_reach(self, &tenant, branch).await {
-                Ok((_, latest)) => latest,
-                Err(_) => get_latest_instant(branch, branch.horizon.cut.max_commit_time),
-            },
-        };
-        let members = branch.log_configuration.iter_members();
-        Ok(api::BranchDetails {
-            branch: self.describe_branch(&tenant, branch, authority)?,
-            earliest_restorable: self
-                .get_retention()
-                .get_suggested_start(&tenant, now)
-                .to_string(),
-            latest_restorable: latest.to_string(),
-            log_nodes: members.map(|member| member.node.name.clone()).collect(),
-            available_log_node_count,
-            page_nodes: get_page_node_names(&tenant),
-            compute,
-            tenant_id: tenant.id.to_string(),
-            branch_id: branch.id.to_string(),
-        })
-    }
-
-    /// Returns once the branch is unreachable. A visit completes a fence that fails.
-    pub async fn delete_branch(
-        &self,
-        name: &str,
-        branch_name: &str,
-        operation: OperationId,
-        authority: Authority,
-    ) -> Result<api::Branch> {
-        let tenant = self.get_current_tenant(name).await?;
-        let id = tenant.resolve_branch(operation, |record| record.find_live_branch(branch_name))?;
-        let now = self.start_request_clock().await.received_at;
-        tokio::try_join!(
-            fences::schedule_fences(self, &tenant.name),
-            self.schedule_visit_after(&tenant.name, self.get_retention().get_cleanup_age()),
-        )?;
-        let update = self.update_once(&tenant, operation, Some(id), move |record| {
-            record.check_authority(id, authority)?;
-            record.delete_branch(id, now)
-        });
-        let tenant = update.await?;
-        if tenant.get_live_branch(id).is_err() {
-            fences::revoke_writer(self, &tenant, id).await.map_err(|error| {
+/// Returns once the branch is unreachable. A visit completes a fence that fails.
+pub async fn delete_branch(
+    controller: &Controller,
+    name: &str,
+    branch_name: &str,
+    operation: OperationId,
+    authority: Authority,
+) -> Result<api::Branch> {
+    let tenant = controller.get_current_tenant(name).await?;
+    let id = tenant.resolve_branch(operation, |record| record.find_live_branch(branch_name))?;
+    let now = controller.start_request_clock().await.received_at;
+    tokio::try_join!(
+        fences::schedule_fences(controller, &tenant.name),
+        controller.schedule_visit_after(&tenant.name, controller.get_retention().get_cleanup_age()),
+    )?;
+    let update = controller.update_once(&tenant, operation, Some(id), move |record| {
+        record.check_authority(id, authority)?;
+        record.delete_branch(id, now)
+    });
+    let tenant = update.await?;
+    if tenant.get_live_branch(id).is_err() {
+        fences::revoke_writer(controller, &tenant, id).await.map_err(|error| {
                 Error::new_unavailable(format!(
                     "branch {branch_name:?} is deleted, but stays reachable until its log nodes answer: {error}"
                 ))
             })?;
-        }
-        self.describe_branch(&tenant, tenant.get_branch(id)?, authority)
     }
+    describe_branch(controller, &tenant, tenant.get_branch(id)?, authority)
+}
 
-    pub async fn undelete_branch(
-        &self,
-        name: &str,
-        branch_name: &str,
-        new_name: String,
-        operation: OperationId,
-        authority: Authority,
-    ) -> Result<api::Branch> {
-        let tenant = self.get_current_tenant(name).await?;
-        let id =
-            tenant.resolve_branch(operation, |record| record.find_deleted_branch(branch_name))?;
-        let tenant = fences::release_name(self, &tenant, branch_name).await?;
-        let tenant = fences::release_name(self, &tenant, &new_name).await?;
-        let update = self.update_once(&tenant, operation, Some(id), move |record| {
-            record.check_authority(id, authority)?;
-            record.undelete_branch(id, &new_name)
-        });
-        let tenant = update.await.map_err(|error| match error {
-            catalog::Error::Refused(Refusal::DuplicateBranch { .. }) => Error::new(
-                api::ErrorCode::AlreadyExists,
-                format!("{error}; choose another name with --name"),
-            ),
-            _ => error.into(),
-        })?;
-        self.describe_branch(&tenant, tenant.get_branch(id)?, authority)
+pub async fn undelete_branch(
+    controller: &Controller,
+    name: &str,
+    branch_name: &str,
+    new_name: String,
+    operation: OperationId,
+    authority: Authority,
+) -> Result<api::Branch> {
+    let tenant = controller.get_current_tenant(name).await?;
+    let id = tenant.resolve_branch(operation, |record| record.find_deleted_branch(branch_name))?;
+    let tenant = fences::release_name(controller, &tenant, branch_name).await?;
+    let tenant = fences::release_name(controller, &tenant, &new_name).await?;
+    let update = controller.update_once(&tenant, operation, Some(id), move |record| {
+        record.check_authority(id, authority)?;
+        record.undelete_branch(id, &new_name)
+    });
+    let tenant = update.await.map_err(|error| match error {
+        catalog::Error::Refused(Refusal::DuplicateBranch { .. }) => Error::new(
+            api::ErrorCode::AlreadyExists,
+            format!("{error}; choose another name with --name"),
+        ),
+        _ => error.into(),
+    })?;
+    describe_branch(controller, &tenant, tenant.get_branch(id)?, authority)
+}
+
+pub async fn set_expiry(
+    controller: &Controller,
+    name: &str,
+    branch_name: &str,
+    time: Option<Timestamp>,
+    operation: OperationId,
+    authority: Authority,
+) -> Result<api::Branch> {
+    let tenant = controller.get_current_tenant(name).await?;
+    let id = tenant.resolve_branch(operation, |record| record.find_live_branch(branch_name))?;
+    let update = controller.update_once(&tenant, operation, Some(id), move |record| {
+        record.check_authority(id, authority)?;
+        record.set_expiry(id, time)
+    });
+    let tenant = maintenance::change_expiry(controller, name, time, update.err_into()).await?;
+    describe_branch(controller, &tenant, tenant.get_branch(id)?, authority)
+}
+
+/// Returns once the URL of `replaced_name` reaches only the promoted branch.
+pub async fn promote_branch(
+    controller: &Controller,
+    name: &str,
+    promoted_name: String,
+    replaced_name: String,
+    skips_sequences: bool,
+    operation: OperationId,
+    authority: Authority,
+) -> Result<api::Promotion> {
+    if promoted_name == replaced_name {
+        return Err(Error::new_invalid_value(format!(
+            "branch {promoted_name:?} cannot replace itself"
+        )));
     }
-
-    pub async fn set_expiry(
-        &self,
-        name: &str,
-        branch_name: &str,
-        time: Option<Timestamp>,
-        operation: OperationId,
-        authority: Authority,
-    ) -> Result<api::Branch> {
-        let tenant = self.get_current_tenant(name).await?;
-        let id = tenant.resolve_branch(operation, |record| record.find_live_branch(branch_name))?;
-        let update = self.update_once(&tenant, operation, Some(id), move |record| {
-            record.check_authority(id, authority)?;
-            record.set_expiry(id, time)
-        });
-        let tenant = self.change_expiry(name, time, update.err_into()).await?;
-        self.describe_branch(&tenant, tenant.get_branch(id)?, authority)
-    }
-
-    /// Returns once the URL of `replaced_name` reaches only the promoted branch.
-    pub async fn promote_branch(
-        &self,
-        name: &str,
-        promoted_name: String,
-        replaced_name: String,
-        skips_sequences: bool,
-        operation: OperationId,
-        authority: Authority,
-    ) -> Result<api::Promotion> {
-        if promoted_name == replaced_name {
-            return Err(Error::new_invalid_value(format!(
-                "branch {promoted_name:?} cannot replace itself"
-            )));
-        }
-        let mut tenant = self.get_current_tenant(name).await?;
-        if tenant.find_promotion(operation).is_none() {
-            // A promotion that cannot fence must not begin, and one that begins must end fenced.
-            let (promoted, replaced) = (
-                tenant.find_managed_branch(&promoted_name, authority)?,
-                tenant.find_managed_branch(&replaced_name, authority)?,
-            );
-            tokio::try_join!(
-                logs::reach_head(self, &tenant, promoted),
-                async {
-                    match logs::is_quorum_destroyed(self, replaced) {
-                        true => Ok(()),
-                        false => logs::reach_head(self, &tenant, replaced).await.map(drop),
-                    }
-                },
-                // An interrupted promotion may have left an earlier branch of that name unfenced.
-                fences::release_name(self, &tenant, &replaced_name),
-            )?;
-            if !skips_sequences {
-                self.prepare_promotion(&tenant, [promoted.id, replaced.id])
-                    .await?;
-            }
-            fences::schedule_fences(self, name).await?;
-            let prefix = &replaced_name[..replaced_name.len().min(REPLACED_NAME_PREFIX_BYTES_MAX)];
-            let base = format!("{prefix}-before-{}", format_compact_time(Timestamp::now()));
-            let replaced_seed = PasswordSeed::generate();
-            let update = self.update_once(&tenant, operation, None, move |record| {
-                let promoted = record.find_managed_branch(&promoted_name, authority)?.id;
-                let replaced = record.find_managed_branch(&replaced_name, authority)?.id;
-                let is_pending = |id| record.find_pending_promotion(id).is_some();
-                if !skips_sequences && (is_pending(promoted) || is_pending(replaced)) {
-                    return Err(Refusal::Outdated);
-                }
-                record.promote_branch(
-                    operation,
-                    promoted,
-                    replaced,
-                    &record.choose_free_name(&base),
-                    replaced_seed,
-                )?;
-                if skips_sequences {
-                    record.finish_promotion(promoted)?;
-                }
-                Ok(())
-            });
-            tenant = update.await?;
-        }
-        let (promoted, replaced) = tenant.find_promotion(operation).ok_or(Refusal::Outdated)?;
-        let fences = tokio::try_join!(
-            fences::revoke_writer(self, &tenant, replaced),
-            fences::revoke_writer(self, &tenant, promoted)
+    let mut tenant = controller.get_current_tenant(name).await?;
+    if tenant.find_promotion(operation).is_none() {
+        // A promotion that cannot fence must not begin, and one that begins must end fenced.
+        let (promoted, replaced) = (
+            tenant.find_managed_branch(&promoted_name, authority)?,
+            tenant.find_managed_branch(&replaced_name, authority)?,
         );
-        let previous = self.describe_branch(&tenant, tenant.get_branch(replaced)?, authority)?;
-        fences.map_err(|error| {
+        tokio::try_join!(
+            logs::reach_head(controller, &tenant, promoted),
+            async {
+                match logs::is_quorum_destroyed(controller, replaced) {
+                    true => Ok(()),
+                    false => logs::reach_head(controller, &tenant, replaced)
+                        .await
+                        .map(drop),
+                }
+            },
+            // An interrupted promotion may have left an earlier branch of that name unfenced.
+            fences::release_name(controller, &tenant, &replaced_name),
+        )?;
+        if !skips_sequences {
+            promotion::prepare_promotion(controller, &tenant, [promoted.id, replaced.id]).await?;
+        }
+        fences::schedule_fences(controller, name).await?;
+        let prefix = &replaced_name[..replaced_name.len().min(REPLACED_NAME_PREFIX_BYTES_MAX)];
+        let base = format!("{prefix}-before-{}", format_compact_time(Timestamp::now()));
+        let replaced_seed = PasswordSeed::generate();
+        let update = controller.update_once(&tenant, operation, None, move |record| {
+            let promoted = record.find_managed_branch(&promoted_name, authority)?.id;
+            let replaced = record.find_managed_branch(&replaced_name, authority)?.id;
+            let is_pending = |id| record.find_pending_promotion(id).is_some();
+            if !skips_sequences && (is_pending(promoted) || is_pending(replaced)) {
+                return Err(Refusal::Outdated);
+            }
+            record.promote_branch(
+                operation,
+                promoted,
+                replaced,
+                &record.choose_free_name(&base),
+                replaced_seed,
+            )?;
+            if skips_sequences {
+                record.finish_promotion(promoted)?;
+            }
+            Ok(())
+        });
+        tenant = update.await?;
+    }
+    let (promoted, replaced) = tenant.find_promotion(operation).ok_or(Refusal::Outdated)?;
+    let fences = tokio::try_join!(
+        fences::revoke_writer(controller, &tenant, replaced),
+        fences::revoke_writer(controller, &tenant, promoted)
+    );
+    let previous = describe_branch(controller, &tenant, tenant.get_branch(replaced)?, authority)?;
+    fences.map_err(|error| {
             Error::new_unavailable(format!(
                 "the branch is promoted, but connections to {:?} stay open until its log nodes answer: {error}",
                 previous.branch
             ))
         })?;
-        self.complete_promotion(&tenant, promoted).await.map_err(|error| {
+    promotion::complete_promotion(controller, &tenant, promoted).await.map_err(|error| {
             Error::new_unavailable(format!(
                 "the branch is promoted, but admits no client until its sequences are advanced, which the next connection retries: {error}"
             ))
         })?;
-        Ok(api::Promotion {
-            branch: self.describe_branch(&tenant, tenant.get_branch(promoted)?, authority)?,
-            previous,
-        })
-    }
+    Ok(api::Promotion {
+        branch: describe_branch(controller, &tenant, tenant.get_branch(promoted)?, authority)?,
+        previous,
+    })
 }
 
 pub fn get_page_node_names(tenant: &TenantRecord) -> Vec<String> {

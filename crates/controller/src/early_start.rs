@@ -3,7 +3,7 @@
 //! No client can reach that compute before the branch is published, because routes come from the
 //! catalog. If the branch is never published, its compute and its log are removed.
 
-use crate::Controller;
+use crate::{Controller, purge, routes};
 use catalog::{PasswordSeed, TenantRecord};
 use control_protocol::{BranchFactory, error::Result};
 use std::{sync::Arc, time::Duration};
@@ -28,7 +28,8 @@ impl BranchFactory for Controller {
     }
 
     fn start_early(&self, draft: TenantRecord, branch: BranchId) -> EarlyStart {
-        let start = self.start_in_background(draft.build_compute_spec(&draft.branches[&branch]));
+        let start =
+            routes::start_in_background(self, draft.build_compute_spec(&draft.branches[&branch]));
         EarlyStart {
             draft,
             branch,
@@ -41,45 +42,48 @@ impl BranchFactory for Controller {
             .weak_self
             .upgrade()
             .expect("`self` is borrowed from this `Arc`");
-        tokio::spawn(controller.finalize_early_start(early_start));
+        tokio::spawn(finalize_early_start(controller, early_start));
     }
 }
 
-impl Controller {
-    async fn finalize_early_start(self: Arc<Self>, early_start: EarlyStart) {
-        let EarlyStart {
-            draft,
-            branch,
-            start,
-        } = early_start;
-        let cached = self.catalog.get_cached_tenant(&draft.name, Duration::MAX);
-        if cached.is_some_and(|tenant| tenant.branches.contains_key(&branch)) {
-            return;
-        }
-        // A failed start leaves nothing more to remove than a finished one.
-        let _ = start.await;
-        for _ in 0..SETTLE_ATTEMPTS_MAX {
-            match self.remove_if_unpublished(&draft, branch).await {
-                Ok(()) => return,
-                Err(error) => tracing::debug!(%branch, %error, "cannot settle an early start yet"),
-            }
-            tokio::time::sleep(SETTLE_RETRY_DELAY).await;
-        }
+async fn finalize_early_start(controller: Arc<Controller>, early_start: EarlyStart) {
+    let EarlyStart {
+        draft,
+        branch,
+        start,
+    } = early_start;
+    let cached = controller
+        .catalog
+        .get_cached_tenant(&draft.name, Duration::MAX);
+    if cached.is_some_and(|tenant| tenant.branches.contains_key(&branch)) {
+        return;
     }
-
-    async fn remove_if_unpublished(&self, draft: &TenantRecord, id: BranchId) -> Result<()> {
-        // A write whose outcome was unknown could still arrive. Any later write makes it fail.
-        let update = self.catalog.update_tenant(draft, |record| {
-            record.version += 1;
-            Ok(())
-        });
-        match update.await {
-            Ok(tenant) if tenant.branches.contains_key(&id) => Ok(()),
-            Ok(_) | Err(catalog::Error::Refused(_)) => {
-                self.purge_unpublished_branch(draft, draft.get_branch(id)?)
-                    .await
-            }
-            Err(error) => Err(error.into()),
+    // A failed start leaves nothing more to remove than a finished one.
+    let _ = start.await;
+    for _ in 0..SETTLE_ATTEMPTS_MAX {
+        match remove_if_unpublished(&controller, &draft, branch).await {
+            Ok(()) => return,
+            Err(error) => tracing::debug!(%branch, %error, "cannot settle an early start yet"),
         }
+        tokio::time::sleep(SETTLE_RETRY_DELAY).await;
+    }
+}
+
+async fn remove_if_unpublished(
+    controller: &Controller,
+    draft: &TenantRecord,
+    id: BranchId,
+) -> Result<()> {
+    // A write whose outcome was unknown could still arrive. Any later write makes it fail.
+    let update = controller.catalog.update_tenant(draft, |record| {
+        record.version += 1;
+        Ok(())
+    });
+    match update.await {
+        Ok(tenant) if tenant.branches.contains_key(&id) => Ok(()),
+        Ok(_) | Err(catalog::Error::Refused(_)) => {
+            purge::purge_unpublished_branch(controller, draft, draft.get_branch(id)?).await
+        }
+        Err(error) => Err(error.into()),
     }
 }

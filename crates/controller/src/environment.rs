@@ -1,6 +1,6 @@
 //! The real clocks, object store and network behind `control_protocol`.
 
-use crate::Controller;
+use crate::{Controller, maintenance};
 use catalog::{RetentionRecord, TenantRecord};
 use control_protocol::{Clock, LogNodes, Network, RecordChange, Storage, error::Result};
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
@@ -86,8 +86,12 @@ impl Storage for Controller {
     }
 
     async fn schedule_visit_after(&self, name: &str, delay: Duration) -> Result<()> {
-        self.schedule_visit(name, self.choose_visit_time(name, delay))
-            .await
+        maintenance::schedule_visit(
+            self,
+            name,
+            maintenance::choose_visit_time(self, name, delay),
+        )
+        .await
     }
 
     async fn find_archive_end(&self, key: BranchKey, start_lsn: Lsn) -> Result<Lsn> {

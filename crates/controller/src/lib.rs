@@ -21,6 +21,7 @@ mod repair;
 mod request_clock;
 mod routes;
 mod service_sessions;
+mod shared_state;
 mod stored_window;
 mod tenants;
 mod tokens;
@@ -83,6 +84,7 @@ pub struct Options {
     pub repair_concurrency: std::num::NonZeroUsize,
 }
 
+/// The clients and caches of this process. Each job is a module of functions that take it.
 struct Controller {
     weak_self: Weak<Self>,
     started_at: Instant,
@@ -132,7 +134,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     let background = async {
         let prepare = async {
             check_object_store(&node).await?;
-            controller.store_retention_flag().await
+            stored_window::store_retention_flag(&controller).await
         };
         node.shutdown
             .run_until_cancelled(prepare)

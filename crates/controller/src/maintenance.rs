@@ -1,6 +1,6 @@
 //! Runs each tenant's background work when the catalog's schedule says that it is due.
 
-use crate::{Controller, purge::record_purge_failure};
+use crate::{Controller, purge::record_purge_failure, tenants, visit};
 use api::ErrorCode;
 use catalog::Visit;
 use control_protocol::{ClusterView, Storage, computes, error::Result, placement::compute_hash};
@@ -31,13 +31,13 @@ pub async fn run_maintenance(controller: Arc<Controller>) {
     loop {
         let interval = controller.get_retention().get_cleanup_interval();
         tokio::time::sleep(interval.min(POLL_INTERVAL_MAX)).await;
-        for (name, visits) in controller.find_due_visits().await {
+        for (name, visits) in find_due_visits(&controller).await {
             let mut running = visited_tenants.lock();
             if running.len() < CONCURRENT_VISITS_MAX && running.insert(name.clone()) {
                 let (controller, visited_tenants) = (controller.clone(), visited_tenants.clone());
                 tokio::spawn(async move {
                     // After a panic, too, the tenant must leave `visited_tenants`.
-                    let visit = controller.complete_visits(&name, &visits);
+                    let visit = complete_visits(&controller, &name, &visits);
                     if let Ok(Err(error)) = tasks::catch_panic("a visit", visit).await {
                         tracing::warn!(tenant = name, %error, "cannot reschedule maintenance");
                     }
@@ -61,137 +61,141 @@ async fn schedule_active_tenants(controller: Arc<Controller>) {
                 topology.is_responsible(&controller.node.address.name, compute_hash(0, name))
             })
             .collect();
-        let schedule = async |name: String| controller.schedule_cleanup(&name).await;
+        let schedule = async |name: String| schedule_cleanup(&controller, &name).await;
         futures::stream::iter(names)
             .for_each_concurrent(CONCURRENT_VISITS_MAX, schedule)
             .await;
     }
 }
 
-impl Controller {
-    /// Makes sure that a visit follows once what the tenant writes now has left the window.
-    pub async fn schedule_cleanup(&self, name: &str) {
-        let (retention, now) = (self.get_retention(), self.get_schedule_time());
-        let delay = retention.get_cleanup_age();
-        // The visit for a distant expiry comes too late to serve for cleanup.
-        let latest = now + delay + retention.get_cleanup_interval();
-        let scheduled = self.scheduled_visits.get(name);
-        if scheduled.is_some_and(|due_at| now < due_at && due_at <= latest) {
-            return;
-        }
-        if let Err(error) = self.schedule_visit_after(name, delay).await {
-            tracing::debug!(tenant = name, %error, "cannot schedule cleanup yet");
-        }
+/// Makes sure that a visit follows once what the tenant writes now has left the window.
+pub async fn schedule_cleanup(controller: &Controller, name: &str) {
+    let (retention, now) = (controller.get_retention(), get_schedule_time(controller));
+    let delay = retention.get_cleanup_age();
+    // The visit for a distant expiry comes too late to serve for cleanup.
+    let latest = now + delay + retention.get_cleanup_interval();
+    let scheduled = controller.scheduled_visits.get(name);
+    if scheduled.is_some_and(|due_at| now < due_at && due_at <= latest) {
+        return;
     }
-
-    /// Visits fall due by the cleanup clock, so a wall clock that is ahead must not schedule them.
-    fn get_schedule_time(&self) -> Timestamp {
-        self.health
-            .get_trusted_time()
-            .unwrap_or_else(Timestamp::now)
+    if let Err(error) = controller.schedule_visit_after(name, delay).await {
+        tracing::debug!(tenant = name, %error, "cannot schedule cleanup yet");
     }
+}
 
-    /// Rounds up to a grid that depends on the tenant, so that visits for several reasons merge.
-    pub fn choose_visit_time(&self, name: &str, delay: Duration) -> Timestamp {
-        let step = self
-            .get_retention()
-            .get_cleanup_interval()
-            .min(delay)
-            .as_micros()
-            .max(1) as i64;
-        let phase = (compute_hash(0, name) % step as u64) as i64;
-        let earliest = (self.get_schedule_time() + delay).0;
-        Timestamp(earliest + (phase - earliest).rem_euclid(step))
+/// Visits fall due by the cleanup clock, so a wall clock that is ahead must not schedule them.
+fn get_schedule_time(controller: &Controller) -> Timestamp {
+    controller
+        .health
+        .get_trusted_time()
+        .unwrap_or_else(Timestamp::now)
+}
+
+/// Rounds up to a grid that depends on the tenant, so that visits for several reasons merge.
+pub fn choose_visit_time(controller: &Controller, name: &str, delay: Duration) -> Timestamp {
+    let step = controller
+        .get_retention()
+        .get_cleanup_interval()
+        .min(delay)
+        .as_micros()
+        .max(1) as i64;
+    let phase = (compute_hash(0, name) % step as u64) as i64;
+    let earliest = (get_schedule_time(controller) + delay).0;
+    Timestamp(earliest + (phase - earliest).rem_euclid(step))
+}
+
+/// Runs `change`, which gives a branch the expiry `expires_at`, and schedules a visit for it.
+pub async fn change_expiry<T>(
+    controller: &Controller,
+    name: &str,
+    expires_at: Option<Timestamp>,
+    change: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let Some(expires_at) = expires_at else {
+        return change.await;
+    };
+    schedule_visit(controller, name, expires_at).await?;
+    let value = change.await?;
+    // That visit may already have read the record without the expiry.
+    if expires_at <= get_schedule_time(controller) + POLL_INTERVAL_MAX {
+        controller
+            .schedule_visit_after(name, POLL_INTERVAL_MAX)
+            .await?;
     }
+    Ok(value)
+}
 
-    /// Runs `change`, which gives a branch the expiry `expires_at`, and schedules a visit for it.
-    pub async fn change_expiry<T>(
-        &self,
-        name: &str,
-        expires_at: Option<Timestamp>,
-        change: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
-        let Some(expires_at) = expires_at else {
-            return change.await;
-        };
-        self.schedule_visit(name, expires_at).await?;
-        let value = change.await?;
-        // That visit may already have read the record without the expiry.
-        if expires_at <= self.get_schedule_time() + POLL_INTERVAL_MAX {
-            self.schedule_visit_after(name, POLL_INTERVAL_MAX).await?;
-        }
-        Ok(value)
-    }
-
-    pub async fn schedule_visit(&self, name: &str, due_at: Timestamp) -> Result<()> {
-        if self.scheduled_visits.get(name) != Some(due_at) {
-            let tenant_name = name.to_owned();
-            self.catalog
-                .schedule_visit(&Visit {
-                    due_at,
-                    tenant_name,
-                })
-                .await?;
-            self.scheduled_visits.insert(name.to_owned(), due_at);
-        }
-        Ok(())
-    }
-
-    async fn find_due_visits(&self) -> BTreeMap<String, Vec<Visit>> {
-        let mut by_tenant = BTreeMap::<String, Vec<Visit>>::new();
-        let Some(now) = self.health.get_trusted_time() else {
-            return by_tenant;
-        };
-        let visits = self
+pub async fn schedule_visit(controller: &Controller, name: &str, due_at: Timestamp) -> Result<()> {
+    if controller.scheduled_visits.get(name) != Some(due_at) {
+        let tenant_name = name.to_owned();
+        controller
             .catalog
-            .list_due_visits(now)
-            .await
-            .unwrap_or_else(|error| {
-                tracing::debug!(%error, "cannot list due maintenance");
-                Vec::new()
-            });
-        let topology = self.get_topology();
-        for visit in visits {
-            if topology.is_responsible(&self.node.address.name, compute_hash(0, &visit.tenant_name))
-            {
-                by_tenant
-                    .entry(visit.tenant_name.clone())
-                    .or_default()
-                    .push(visit);
-            }
-        }
-        by_tenant
+            .schedule_visit(&Visit {
+                due_at,
+                tenant_name,
+            })
+            .await?;
+        controller.scheduled_visits.insert(name.to_owned(), due_at);
     }
+    Ok(())
+}
 
-    /// The next visit is stored before the due ones are removed, so a crash loses none.
-    async fn complete_visits(&self, name: &str, visits: &[Visit]) -> Result<()> {
-        let retry_delay = self
-            .get_retention()
-            .get_cleanup_interval()
-            .min(RETRY_DELAY_MAX);
-        let result = match self.get_current_tenant(name).await {
-            Ok(tenant) => self.apply_retention(tenant).await,
-            Err(error) if error.0.code == ErrorCode::NotFound => {
-                // The due visits remain after a failure, so the next poll repeats the deletion.
-                self.finish_deletion(name)
-                    .await
-                    .inspect_err(|error| record_purge_failure(name, error))?;
-                Ok(None)
-            }
-            Err(error) if error.0.code == ErrorCode::Unavailable => return Err(error),
-            Err(error) => Err(error),
-        };
-        let next_delay = result.unwrap_or_else(|error| {
-            metrics::counter!("bunting_controller_maintenance_failures_total").increment(1);
-            tracing::warn!(tenant = name, %error, "maintenance failed and will be retried");
-            Some(retry_delay)
+async fn find_due_visits(controller: &Controller) -> BTreeMap<String, Vec<Visit>> {
+    let mut by_tenant = BTreeMap::<String, Vec<Visit>>::new();
+    let Some(now) = controller.health.get_trusted_time() else {
+        return by_tenant;
+    };
+    let visits = controller
+        .catalog
+        .list_due_visits(now)
+        .await
+        .unwrap_or_else(|error| {
+            tracing::debug!(%error, "cannot list due maintenance");
+            Vec::new()
         });
-        if let Some(delay) = next_delay {
-            self.schedule_visit_after(name, delay).await?;
+    let topology = controller.get_topology();
+    for visit in visits {
+        if topology.is_responsible(
+            &controller.node.address.name,
+            compute_hash(0, &visit.tenant_name),
+        ) {
+            by_tenant
+                .entry(visit.tenant_name.clone())
+                .or_default()
+                .push(visit);
         }
-        for visit in visits {
-            self.catalog.remove_visit(visit).await?;
-        }
-        Ok(())
     }
+    by_tenant
+}
+
+/// The next visit is stored before the due ones are removed, so a crash loses none.
+async fn complete_visits(controller: &Controller, name: &str, visits: &[Visit]) -> Result<()> {
+    let retry_delay = controller
+        .get_retention()
+        .get_cleanup_interval()
+        .min(RETRY_DELAY_MAX);
+    let result = match controller.get_current_tenant(name).await {
+        Ok(tenant) => visit::apply_retention(controller, tenant).await,
+        Err(error) if error.0.code == ErrorCode::NotFound => {
+            // The due visits remain after a failure, so the next poll repeats the deletion.
+            tenants::finish_deletion(controller, name)
+                .await
+                .inspect_err(|error| record_purge_failure(name, error))?;
+            Ok(None)
+        }
+        Err(error) if error.0.code == ErrorCode::Unavailable => return Err(error),
+        Err(error) => Err(error),
+    };
+    let next_delay = result.unwrap_or_else(|error| {
+        metrics::counter!("bunting_controller_maintenance_failures_total").increment(1);
+        tracing::warn!(tenant = name, %error, "maintenance failed and will be retried");
+        Some(retry_delay)
+    });
+    if let Some(delay) = next_delay {
+        controller.schedule_visit_after(name, delay).await?;
+    }
+    for visit in visits {
+        controller.catalog.remove_visit(visit).await?;
+    }
+    Ok(())
 }

@@ -1,6 +1,6 @@
 //! Listing, draining and removing nodes.
 
-use crate::Controller;
+use crate::{Controller, repair};
 use api::{ErrorCode, NodeState};
 use control_protocol::{
     ClusterView,
@@ -37,83 +37,90 @@ fn check_remaining_nodes(topology: &Topology, node: &NodeView) -> Result<()> {
     }
 }
 
-impl Controller {
-    pub fn list_nodes(&self) -> Vec<api::Node> {
-        let topology = self.get_topology();
-        topology
-            .nodes
-            .iter()
-            .map(|node| self.describe_node(&topology, node))
-            .collect()
-    }
+pub fn list_nodes(controller: &Controller) -> Vec<api::Node> {
+    let topology = controller.get_topology();
+    topology
+        .nodes
+        .iter()
+        .map(|node| describe_node(controller, &topology, node))
+        .collect()
+}
 
-    fn describe_node(&self, topology: &Topology, node: &NodeView) -> api::Node {
-        let is_repaired = || self.is_repaired(topology.compute_repair_hash());
-        api::Node {
-            name: node.record.node.name.clone(),
-            role: node.record.role.get_name().to_owned(),
-            zone: node.record.zone.clone(),
-            address: node.record.node.address.clone(),
-            state: match node {
-                _ if node.is_down => NodeState::Down,
-                _ if node.is_draining && is_repaired() => NodeState::Drained,
-                _ if node.is_draining => NodeState::Draining,
-                _ => NodeState::Up,
-            },
-            load: node.load,
-            compute_cpu_percent: (node.record.role == Role::ComputeHost)
-                .then_some(node.compute_cpu_percent),
-        }
+fn describe_node(controller: &Controller, topology: &Topology, node: &NodeView) -> api::Node {
+    let is_repaired = || repair::is_repaired(controller, topology.compute_repair_hash());
+    api::Node {
+        name: node.record.node.name.clone(),
+        role: node.record.role.get_name().to_owned(),
+        zone: node.record.zone.clone(),
+        address: node.record.node.address.clone(),
+        state: match node {
+            _ if node.is_down => NodeState::Down,
+            _ if node.is_draining && is_repaired() => NodeState::Drained,
+            _ if node.is_draining => NodeState::Draining,
+            _ => NodeState::Up,
+        },
+        load: node.load,
+        compute_cpu_percent: (node.record.role == Role::ComputeHost)
+            .then_some(node.compute_cpu_percent),
     }
+}
 
-    /// Returns at once. The repair pass that follows moves the node's work.
-    pub async fn set_draining(&self, name: &str, is_draining: bool) -> Result<api::Node> {
-        let check = || {
-            let topology = self.get_topology();
-            let node = find_node(&topology, name)?;
-            if is_draining {
-                check_remaining_nodes(&topology, node)
-            } else {
-                Ok(())
-            }
-        };
-        if check().is_err() {
-            // The node that replaces this one may have started a moment ago.
-            tokio::time::sleep(DISCOVERY_TIME).await;
-            check()?;
-        }
-        self.store_draining(name, is_draining).await?;
-        let topology = self.get_topology();
-        Ok(self.describe_node(&topology, find_node(&topology, name)?))
-    }
-
-    /// Forgets a stopped node and declares its disk destroyed. Whatever it still held is repaired
-    /// from the other nodes, which are then trusted even if they have restarted.
-    pub async fn remove_node(&self, name: &str) -> Result<api::Node> {
-        let topology = self.get_topology();
+/// Returns at once. The repair pass that follows moves the node's work.
+pub async fn set_draining(
+    controller: &Controller,
+    name: &str,
+    is_draining: bool,
+) -> Result<api::Node> {
+    let check = || {
+        let topology = controller.get_topology();
         let node = find_node(&topology, name)?;
-        if !node.is_down {
-            return Err(Error::new_invalid_value(format!(
-                "node {name} is running; drain and stop it first"
-            )));
+        if is_draining {
+            check_remaining_nodes(&topology, node)
+        } else {
+            Ok(())
         }
-        check_remaining_nodes(&topology, node)?;
-        if let Some(disk) = node.record.disk {
-            self.update_cluster(|cluster| cluster.destroyed_disks.extend([disk]))
-                .await?;
-        }
-        self.node.directory.remove_record(name).await?;
-        self.store_draining(name, false).await?;
-        Ok(self.describe_node(&topology, node))
+    };
+    if check().is_err() {
+        // The node that replaces this one may have started a moment ago.
+        tokio::time::sleep(DISCOVERY_TIME).await;
+        check()?;
     }
+    store_draining(controller, name, is_draining).await?;
+    let topology = controller.get_topology();
+    Ok(describe_node(
+        controller,
+        &topology,
+        find_node(&topology, name)?,
+    ))
+}
 
-    async fn store_draining(&self, name: &str, is_draining: bool) -> Result<()> {
-        let update = self.update_cluster(|cluster| {
-            match is_draining {
-                true => cluster.draining_nodes.insert(name.to_owned()),
-                false => cluster.draining_nodes.remove(name),
-            };
-        });
-        update.await
+/// Forgets a stopped node and declares its disk destroyed. Whatever it still held is repaired
+/// from the other nodes, which are then trusted even if they have restarted.
+pub async fn remove_node(controller: &Controller, name: &str) -> Result<api::Node> {
+    let topology = controller.get_topology();
+    let node = find_node(&topology, name)?;
+    if !node.is_down {
+        return Err(Error::new_invalid_value(format!(
+            "node {name} is running; drain and stop it first"
+        )));
     }
+    check_remaining_nodes(&topology, node)?;
+    if let Some(disk) = node.record.disk {
+        controller
+            .update_cluster(|cluster| cluster.destroyed_disks.extend([disk]))
+            .await?;
+    }
+    controller.node.directory.remove_record(name).await?;
+    store_draining(controller, name, false).await?;
+    Ok(describe_node(controller, &topology, node))
+}
+
+async fn store_draining(controller: &Controller, name: &str, is_draining: bool) -> Result<()> {
+    let update = controller.update_cluster(|cluster| {
+        match is_draining {
+            true => cluster.draining_nodes.insert(name.to_owned()),
+            false => cluster.draining_nodes.remove(name),
+        };
+    });
+    update.await
 }

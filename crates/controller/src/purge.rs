@@ -70,10 +70,10 @@ pub async fn purge_deleted_tenants(controller: Arc<Controller>) {
         };
         tenants.retain(|id| {
             topology.is_responsible(&controller.node.address.name, id.0)
-                && controller.is_pass_due((*id, None))
+                && is_pass_due(&controller, (*id, None))
         });
         let purge = async |tenant: TenantId| {
-            if let Err(error) = controller.purge_tenant(tenant).await {
+            if let Err(error) = purge_tenant(&controller, tenant).await {
                 record_purge_failure(tenant, error);
             }
         };
@@ -83,213 +83,230 @@ pub async fn purge_deleted_tenants(controller: Arc<Controller>) {
     }
 }
 
-impl Controller {
-    /// Kills the computes of a deleted tenant and deletes its logs, so that none can start again.
-    pub async fn stop_tenant(&self, tenant: &TenantRecord) -> Result<()> {
-        let results = map_branches(tenant.iter_branches(), |branch| {
-            self.stop_branch(tenant, branch)
-        })
-        .await;
-        // A restore starts its compute before the record names its branch.
-        self.kill_running_computes(tenant.id).await?;
-        results.into_iter().collect()
-    }
+/// Kills the computes of a deleted tenant and deletes its logs, so that none can start again.
+pub async fn stop_tenant(controller: &Controller, tenant: &TenantRecord) -> Result<()> {
+    let results = map_branches(tenant.iter_branches(), |branch| {
+        stop_branch(controller, tenant, branch)
+    })
+    .await;
+    // A restore starts its compute before the record names its branch.
+    kill_running_computes(controller, tenant.id).await?;
+    results.into_iter().collect()
+}
 
-    /// Purges the branches that are marked for it, and returns the resulting record.
-    pub async fn purge_branches(&self, tenant: &Arc<TenantRecord>) -> Result<Arc<TenantRecord>> {
-        let due = tenant
-            .iter_branches()
-            .filter(|branch| is_purging(branch) && self.is_pass_due((tenant.id, Some(branch.id))));
-        let results = map_branches(due, async |branch| {
-            let BranchState::Purging { at } = branch.state else {
-                return Ok(None);
-            };
-            let stop = self.stop_branch(tenant, branch);
-            Ok(self
-                .run_purge_pass((tenant.id, Some(branch.id)), at, stop)
-                .await?
-                .then_some(branch.id))
-        });
-        let mut purged = Vec::new();
-        for result in results.await {
-            match result {
-                Ok(id) => purged.extend(id),
-                Err(error) => record_purge_failure(&tenant.name, error),
-            }
-        }
-        if purged.is_empty() {
-            return Ok(tenant.clone());
-        }
-        let update = self.catalog.update_tenant(tenant, move |record| {
-            purged.iter().for_each(|id| record.finish_purge(*id));
-            Ok(())
-        });
-        Ok(update.await?)
-    }
-
-    /// Removes a branch that no published record names, and returns when nothing of it can remain.
-    pub async fn purge_unpublished_branch(
-        &self,
-        draft: &TenantRecord,
-        branch: &BranchRecord,
-    ) -> Result<()> {
-        let scope = (draft.id, Some(branch.id));
-        while !self
-            .run_purge_pass(scope, branch.created_at, self.stop_branch(draft, branch))
-            .await?
-        {
-            let next_pass_at = self
-                .purges
-                .0
-                .get(&scope)
-                .map_or_else(Instant::now, |it| it.next_pass_at);
-            tokio::time::sleep_until(next_pass_at.into()).await;
-        }
-        Ok(())
-    }
-
-    async fn purge_tenant(&self, id: TenantId) -> Result<()> {
-        if let Some(deleted) = self.catalog.get_deleted_tenant(id).await?
-            && self
-                .run_purge_pass(
-                    (id, None),
-                    deleted.deleted_at,
-                    self.stop_tenant(&deleted.record),
-                )
-                .await?
-        {
-            self.catalog.remove_deleted_tenant(&deleted.record).await?;
-        }
-        Ok(())
-    }
-
-    fn is_pass_due(&self, scope: Scope) -> bool {
-        (self.purges.0.get(&scope)).is_none_or(|progress| progress.next_pass_at <= Instant::now())
-    }
-
-    /// Deletes the objects of `scope`, after `stop_writers` unless every node has confirmed that
-    /// before. Returns whether the catalog may forget `scope`.
-    async fn run_purge_pass(
-        &self,
-        scope: Scope,
-        started_at: Timestamp,
-        stop_writers: impl Future<Output = Result<()>>,
-    ) -> Result<bool> {
-        let previous = self.purges.0.get(&scope);
-        let was_stopped = previous.is_some_and(|progress| progress.were_all_nodes_up);
-        let were_all_nodes_up = was_stopped
-            || self
-                .get_topology()
-                .nodes
-                .iter()
-                .all(|node| node.is_answering);
-        if !was_stopped {
-            stop_writers.await?;
-            self.close_branches(scope).await?;
-            self.purge_compute_hosts(scope).await?;
-        }
-        let object_count = self.delete_objects(scope).await?;
-        let (now, retention) = (Instant::now(), self.get_retention());
-        let unchanged =
-            previous.filter(|it| object_count == 0 && it.were_all_nodes_up == were_all_nodes_up);
-        let empty_since = unchanged.map_or(now, |progress| progress.empty_since);
-        let grace_period = retention.get_margin().max(GRACE_PERIOD_MIN);
-        let age = Timestamp::now().duration_since(started_at);
-        if now >= empty_since + grace_period && (were_all_nodes_up || age > retention.0) {
-            self.purges.0.remove(&scope);
-            return Ok(true);
-        }
-        let delay = match were_all_nodes_up {
-            true => grace_period / 2,
-            false => (grace_period / 2).max(age / 4),
+/// Purges the branches that are marked for it, and returns the resulting record.
+pub async fn purge_branches(
+    controller: &Controller,
+    tenant: &Arc<TenantRecord>,
+) -> Result<Arc<TenantRecord>> {
+    let due = tenant.iter_branches().filter(|branch| {
+        is_purging(branch) && is_pass_due(controller, (tenant.id, Some(branch.id)))
+    });
+    let results = map_branches(due, async |branch| {
+        let BranchState::Purging { at } = branch.state else {
+            return Ok(None);
         };
-        let progress = PurgeProgress {
-            next_pass_at: now + delay,
-            empty_since,
-            were_all_nodes_up,
-        };
-        self.purges.0.insert(scope, progress);
-        Ok(false)
-    }
-
-    /// A member that is lost for good is left out, so that it cannot block a purge.
-    async fn delete_log(&self, tenant: &TenantRecord, branch: &BranchRecord) -> Result<()> {
-        let topology = self.get_topology();
-        let mut spec = tenant.build_log_spec(branch);
-        spec.configuration.members = spec.configuration.iter_members().cloned().collect();
-        spec.configuration.next_members = None;
-        (spec.configuration.members).retain(|member| {
-            topology
-                .find_node(&member.node.name)
-                .is_some_and(|node| !node.is_lost)
-        });
-        Ok(self.logs.delete_log(&spec).await?)
-    }
-
-    async fn stop_branch(&self, tenant: &TenantRecord, branch: &BranchRecord) -> Result<()> {
-        let deleted = self.delete_log(tenant, branch).await;
-        let stopped = computes::stop_compute(self, tenant, branch, StopMode::Kill).await;
-        // A compute on a host that is down can no longer commit, and stops when it finds that out.
-        deleted.and(stopped.or_else(
-            |error| match self.get_topology().is_down(&branch.compute_host) {
-                true => Ok(()),
-                false => Err(error),
-            },
-        ))
-    }
-
-    pub async fn kill_running_computes(&self, tenant: TenantId) -> Result<()> {
-        let topology = self.get_topology();
-        let hosts = topology
-            .iter_role(Role::ComputeHost)
-            .filter(|host| host.is_answering);
-        let kills = hosts.map(async |host| {
-            let host = &host.record.node;
-            for compute in call_while_up(self, host, &ListComputes, CLOSE_TIMEOUT).await? {
-                let (key, mode) = (compute.key, StopMode::Kill);
-                if key.tenant == tenant {
-                    call_while_up(self, host, &StopCompute { key, mode }, CLOSE_TIMEOUT).await?;
-                }
-            }
-            Ok::<_, rpc::Error>(())
-        });
-        try_join_all(kills).await?;
-        Ok(())
-    }
-
-    /// Asks every page node, because a previous owner of a shard may still hold unflushed versions.
-    async fn close_branches(&self, (tenant, branch): Scope) -> Result<()> {
-        let (topology, request) = (self.get_topology(), CloseBranches { tenant, branch });
-        let nodes = topology
-            .iter_role(Role::PageNode)
-            .filter(|node| node.is_answering);
-        try_join_all(
-            nodes.map(|node| call_while_up(self, &node.record.node, &request, CLOSE_TIMEOUT)),
+        let stop = stop_branch(controller, tenant, branch);
+        Ok(
+            run_purge_pass(controller, (tenant.id, Some(branch.id)), at, stop)
+                .await?
+                .then_some(branch.id),
         )
-        .await?;
-        Ok(())
+    });
+    let mut purged = Vec::new();
+    for result in results.await {
+        match result {
+            Ok(id) => purged.extend(id),
+            Err(error) => record_purge_failure(&tenant.name, error),
+        }
     }
-
-    /// Asks every compute host, because a branch's previous hosts keep files too.
-    async fn purge_compute_hosts(&self, (tenant, branch): Scope) -> Result<()> {
-        let (topology, request) = (self.get_topology(), PurgeBranches { tenant, branch });
-        let calls = topology
-            .iter_role(Role::ComputeHost)
-            .filter(|host| host.is_answering)
-            .map(|host| call_while_up(self, &host.record.node, &request, CLOSE_TIMEOUT));
-        try_join_all(calls).await?;
-        Ok(())
+    if purged.is_empty() {
+        return Ok(tenant.clone());
     }
+    let update = controller.catalog.update_tenant(tenant, move |record| {
+        purged.iter().for_each(|id| record.finish_purge(*id));
+        Ok(())
+    });
+    Ok(update.await?)
+}
 
-    /// Returns the number of objects that were deleted.
-    async fn delete_objects(&self, (tenant, branch): Scope) -> Result<usize> {
-        let branch = branch.map_or_else(String::new, |branch| format!("{branch}/"));
-        let prefixes = OBJECT_PREFIXES.map(|prefix| format!("{prefix}/{tenant}/{branch}"));
-        let deletions = prefixes
+/// Removes a branch that no published record names, and returns when nothing of it can remain.
+pub async fn purge_unpublished_branch(
+    controller: &Controller,
+    draft: &TenantRecord,
+    branch: &BranchRecord,
+) -> Result<()> {
+    let scope = (draft.id, Some(branch.id));
+    while !run_purge_pass(
+        controller,
+        scope,
+        branch.created_at,
+        stop_branch(controller, draft, branch),
+    )
+    .await?
+    {
+        let next_pass_at = controller
+            .purges
+            .0
+            .get(&scope)
+            .map_or_else(Instant::now, |it| it.next_pass_at);
+        tokio::time::sleep_until(next_pass_at.into()).await;
+    }
+    Ok(())
+}
+
+async fn purge_tenant(controller: &Controller, id: TenantId) -> Result<()> {
+    if let Some(deleted) = controller.catalog.get_deleted_tenant(id).await?
+        && run_purge_pass(
+            controller,
+            (id, None),
+            deleted.deleted_at,
+            stop_tenant(controller, &deleted.record),
+        )
+        .await?
+    {
+        controller
+            .catalog
+            .remove_deleted_tenant(&deleted.record)
+            .await?;
+    }
+    Ok(())
+}
+
+fn is_pass_due(controller: &Controller, scope: Scope) -> bool {
+    (controller.purges.0.get(&scope)).is_none_or(|progress| progress.next_pass_at <= Instant::now())
+}
+
+/// Deletes the objects of `scope`, after `stop_writers` unless every node has confirmed that
+/// before. Returns whether the catalog may forget `scope`.
+async fn run_purge_pass(
+    controller: &Controller,
+    scope: Scope,
+    started_at: Timestamp,
+    stop_writers: impl Future<Output = Result<()>>,
+) -> Result<bool> {
+    let previous = controller.purges.0.get(&scope);
+    let was_stopped = previous.is_some_and(|progress| progress.were_all_nodes_up);
+    let were_all_nodes_up = was_stopped
+        || controller
+            .get_topology()
+            .nodes
             .iter()
-            .map(|prefix| self.node.objects.delete_prefix(prefix));
-        let object_count: usize = try_join_all(deletions).await?.into_iter().sum();
-        metrics::counter!("bunting_controller_purged_objects_total").increment(object_count as u64);
-        Ok(object_count)
+            .all(|node| node.is_answering);
+    if !was_stopped {
+        stop_writers.await?;
+        close_branches(controller, scope).await?;
+        purge_compute_hosts(controller, scope).await?;
     }
+    let object_count = delete_objects(controller, scope).await?;
+    let (now, retention) = (Instant::now(), controller.get_retention());
+    let unchanged =
+        previous.filter(|it| object_count == 0 && it.were_all_nodes_up == were_all_nodes_up);
+    let empty_since = unchanged.map_or(now, |progress| progress.empty_since);
+    let grace_period = retention.get_margin().max(GRACE_PERIOD_MIN);
+    let age = Timestamp::now().duration_since(started_at);
+    if now >= empty_since + grace_period && (were_all_nodes_up || age > retention.0) {
+        controller.purges.0.remove(&scope);
+        return Ok(true);
+    }
+    let delay = match were_all_nodes_up {
+        true => grace_period / 2,
+        false => (grace_period / 2).max(age / 4),
+    };
+    let progress = PurgeProgress {
+        next_pass_at: now + delay,
+        empty_since,
+        were_all_nodes_up,
+    };
+    controller.purges.0.insert(scope, progress);
+    Ok(false)
+}
+
+/// A member that is lost for good is left out, so that it cannot block a purge.
+async fn delete_log(
+    controller: &Controller,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> Result<()> {
+    let topology = controller.get_topology();
+    let mut spec = tenant.build_log_spec(branch);
+    spec.configuration.members = spec.configuration.iter_members().cloned().collect();
+    spec.configuration.next_members = None;
+    (spec.configuration.members).retain(|member| {
+        topology
+            .find_node(&member.node.name)
+            .is_some_and(|node| !node.is_lost)
+    });
+    Ok(controller.logs.delete_log(&spec).await?)
+}
+
+async fn stop_branch(
+    controller: &Controller,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> Result<()> {
+    let deleted = delete_log(controller, tenant, branch).await;
+    let stopped = computes::stop_compute(controller, tenant, branch, StopMode::Kill).await;
+    // A compute on a host that is down can no longer commit, and stops when it finds that out.
+    deleted.and(stopped.or_else(|error| {
+        match controller.get_topology().is_down(&branch.compute_host) {
+            true => Ok(()),
+            false => Err(error),
+        }
+    }))
+}
+
+pub async fn kill_running_computes(controller: &Controller, tenant: TenantId) -> Result<()> {
+    let topology = controller.get_topology();
+    let hosts = topology
+        .iter_role(Role::ComputeHost)
+        .filter(|host| host.is_answering);
+    let kills = hosts.map(async |host| {
+        let host = &host.record.node;
+        for compute in call_while_up(controller, host, &ListComputes, CLOSE_TIMEOUT).await? {
+            let (key, mode) = (compute.key, StopMode::Kill);
+            if key.tenant == tenant {
+                call_while_up(controller, host, &StopCompute { key, mode }, CLOSE_TIMEOUT).await?;
+            }
+        }
+        Ok::<_, rpc::Error>(())
+    });
+    try_join_all(kills).await?;
+    Ok(())
+}
+
+/// Asks every page node, because a previous owner of a shard may still hold unflushed versions.
+async fn close_branches(controller: &Controller, (tenant, branch): Scope) -> Result<()> {
+    let (topology, request) = (controller.get_topology(), CloseBranches { tenant, branch });
+    let nodes = topology
+        .iter_role(Role::PageNode)
+        .filter(|node| node.is_answering);
+    try_join_all(
+        nodes.map(|node| call_while_up(controller, &node.record.node, &request, CLOSE_TIMEOUT)),
+    )
+    .await?;
+    Ok(())
+}
+
+/// Asks every compute host, because a branch's previous hosts keep files too.
+async fn purge_compute_hosts(controller: &Controller, (tenant, branch): Scope) -> Result<()> {
+    let (topology, request) = (controller.get_topology(), PurgeBranches { tenant, branch });
+    let calls = topology
+        .iter_role(Role::ComputeHost)
+        .filter(|host| host.is_answering)
+        .map(|host| call_while_up(controller, &host.record.node, &request, CLOSE_TIMEOUT));
+    try_join_all(calls).await?;
+    Ok(())
+}
+
+/// Returns the number of objects that were deleted.
+async fn delete_objects(controller: &Controller, (tenant, branch): Scope) -> Result<usize> {
+    let branch = branch.map_or_else(String::new, |branch| format!("{branch}/"));
+    let prefixes = OBJECT_PREFIXES.map(|prefix| format!("{prefix}/{tenant}/{branch}"));
+    let deletions = prefixes
+        .iter()
+        .map(|prefix| controller.node.objects.delete_prefix(prefix));
+    let object_count: usize = try_join_all(deletions).await?.into_iter().sum();
+    metrics::counter!("bunting_controller_purged_objects_total").increment(object_count as u64);
+    Ok(object_count)
 }

@@ -47,15 +47,15 @@ pub async fn watch_topology(controller: Arc<Controller>) {
         poll_cluster_record(controller.clone()),
     );
     loop {
-        let hash = controller.get_repair_duty();
+        let hash = get_repair_duty(&controller);
         let repair = async {
             match hash {
-                Some(hash) => controller.keep_repaired(hash).await,
+                Some(hash) => keep_repaired(&controller, hash).await,
                 None => std::future::pending().await,
             }
         };
         let wait_for_change = async {
-            while controller.get_repair_duty() == hash {
+            while get_repair_duty(&controller) == hash {
                 sleep(TOPOLOGY_POLL_INTERVAL).await;
             }
         };
@@ -75,7 +75,7 @@ async fn poll_cluster_record(controller: Arc<Controller>) {
         let is_cleanup_paused = !controller.cluster.lock().retention.is_known();
         metrics::gauge!("bunting_controller_cleanup_paused").set(u8::from(is_cleanup_paused));
         metrics::gauge!("bunting_controller_repair_pending")
-            .set(u8::from(controller.is_repair_pending()));
+            .set(u8::from(is_repair_pending(&controller)));
         sleep(CLUSTER_POLL_INTERVAL).await;
     }
 }
@@ -94,51 +94,47 @@ fn record_lost_log_nodes(cluster: &mut ClusterRecord, topology: &Topology, now: 
     cluster.lost_log_nodes = entries.collect();
 }
 
-impl Controller {
-    /// Keeps `cluster` unless a newer record is known.
-    pub fn remember_cluster(&self, cluster: ClusterRecord) {
-        let mut known = self.cluster.lock();
-        if cluster.version > known.version {
-            *known = cluster;
+pub fn is_repair_pending(controller: &Controller) -> bool {
+    !is_repaired(controller, controller.get_topology().compute_repair_hash())
+}
+
+pub fn is_repaired(controller: &Controller, topology_hash: u64) -> bool {
+    controller.cluster.lock().repaired_topology == topology_hash
+}
+
+/// Returns the topology's hash if this controller is the one that runs passes.
+fn get_repair_duty(controller: &Controller) -> Option<u64> {
+    let topology = controller.get_topology();
+    (topology.is_responsible(&controller.node.address.name, 0))
+        .then(|| topology.compute_repair_hash())
+}
+
+/// The caller drops the future when the topology's hash is no longer `hash`.
+async fn keep_repaired(controller: &Arc<Controller>, hash: u64) -> Infallible {
+    let propagated_at = Instant::now() + TOPOLOGY_PROPAGATION_DELAY;
+    loop {
+        let periodic_pass_at = Instant::now() + PERIODIC_PASS_INTERVAL;
+        while is_repaired(controller, hash) && Instant::now() < periodic_pass_at {
+            sleep(CLUSTER_POLL_INTERVAL).await;
+        }
+        if let Err(error) = complete_repair(controller, hash, propagated_at).await {
+            tracing::warn!(%error, "repair is incomplete");
+            sleep(CLUSTER_POLL_INTERVAL).await;
         }
     }
+}
 
-    pub fn is_repair_pending(&self) -> bool {
-        !self.is_repaired(self.get_topology().compute_repair_hash())
-    }
-
-    pub fn is_repaired(&self, topology_hash: u64) -> bool {
-        self.cluster.lock().repaired_topology == topology_hash
-    }
-
-    /// Returns the topology's hash if this controller is the one that runs passes.
-    fn get_repair_duty(&self) -> Option<u64> {
-        let topology = self.get_topology();
-        (topology.is_responsible(&self.node.address.name, 0))
-            .then(|| topology.compute_repair_hash())
-    }
-
-    /// The caller drops the future when the topology's hash is no longer `hash`.
-    async fn keep_repaired(self: &Arc<Self>, hash: u64) -> Infallible {
-        let propagated_at = Instant::now() + TOPOLOGY_PROPAGATION_DELAY;
-        loop {
-            let periodic_pass_at = Instant::now() + PERIODIC_PASS_INTERVAL;
-            while self.is_repaired(hash) && Instant::now() < periodic_pass_at {
-                sleep(CLUSTER_POLL_INTERVAL).await;
-            }
-            if let Err(error) = self.complete_repair(hash, propagated_at).await {
-                tracing::warn!(%error, "repair is incomplete");
-                sleep(CLUSTER_POLL_INTERVAL).await;
-            }
-        }
-    }
-
-    async fn complete_repair(self: &Arc<Self>, hash: u64, propagated_at: Instant) -> Result<()> {
-        let (topology, now) = (self.get_topology(), Timestamp::now());
-        let incarnations: BTreeSet<_> = (topology.nodes.iter())
-            .filter_map(|node| node.incarnation.filter(|_| node.is_answering))
-            .collect();
-        self.update_cluster(|cluster| {
+async fn complete_repair(
+    controller: &Arc<Controller>,
+    hash: u64,
+    propagated_at: Instant,
+) -> Result<()> {
+    let (topology, now) = (controller.get_topology(), Timestamp::now());
+    let incarnations: BTreeSet<_> = (topology.nodes.iter())
+        .filter_map(|node| node.incarnation.filter(|_| node.is_answering))
+        .collect();
+    controller
+        .update_cluster(|cluster| {
             // The stored topology may return while a pass has left a change half done.
             cluster.repaired_topology = NO_REPAIRED_TOPOLOGY;
             // An incarnation may return too, unconfirmed for the logs created in its absence.
@@ -146,140 +142,144 @@ impl Controller {
             record_lost_log_nodes(cluster, &topology, now);
         })
         .await?;
-        if Instant::now() < propagated_at {
-            self.run_pass(self.list_tenants_by_urgency().await?, false)
-                .await;
-            sleep_until(propagated_at).await;
-        }
-        let mut names = self.list_tenants_by_urgency().await?;
-        let (mut retry_delay, started_at) = (RETRY_DELAY_MIN, Instant::now());
-        while started_at.elapsed() < PERIODIC_PASS_INTERVAL {
-            names = self.run_pass(names, false).await.failed_tenants;
-            if names.is_empty() {
-                let update = self.update_cluster(|cluster| {
-                    cluster.repaired_topology = hash;
-                    cluster.confirmed_incarnations = incarnations.clone();
-                });
-                return update.await;
-            }
-            sleep(retry_delay).await;
-            retry_delay = (retry_delay * 2).min(RETRY_DELAY_MAX);
-        }
-        Err(Error::new_unavailable(format!(
-            "{} tenants remain",
-            names.len()
-        )))
+    if Instant::now() < propagated_at {
+        run_pass(
+            controller,
+            list_tenants_by_urgency(controller).await?,
+            false,
+        )
+        .await;
+        sleep_until(propagated_at).await;
     }
-
-    pub async fn update_cluster(&self, change: impl Fn(&mut ClusterRecord)) -> Result<()> {
-        self.remember_cluster(self.catalog.update_cluster(change).await?);
-        Ok(())
-    }
-
-    pub async fn rebalance_tenants(self: &Arc<Self>) -> Result<api::Rebalancing> {
-        let names = self.list_tenants_by_urgency().await?;
-        let tenant_count = names.len() as u64;
-        let mut outcome = self.run_pass(names, true).await;
-        for retry_index in 0..REBALANCE_RETRY_COUNT {
-            if outcome.failed_tenants.is_empty() {
-                break;
-            }
-            sleep(RETRY_DELAY_MIN * (1 << retry_index)).await;
-            let retry = self.run_pass(outcome.failed_tenants, true).await;
-            outcome.changed_tenant_count += retry.changed_tenant_count;
-            outcome.failed_tenants = retry.failed_tenants;
-        }
-        Ok(api::Rebalancing {
-            tenant_count,
-            changed_tenant_count: outcome.changed_tenant_count,
-            failed_tenant_count: outcome.failed_tenants.len() as u64,
-        })
-    }
-
-    /// Returns the tenants with a running compute first. The order is otherwise random, so that
-    /// passes which are cancelled again and again still reach every tenant.
-    async fn list_tenants_by_urgency(&self) -> Result<Vec<String>> {
-        let running = timeout(
-            COMPUTE_LISTING_TIMEOUT,
-            computes::list_running_computes(self),
-        );
-        let (running, names) = tokio::join!(running, self.catalog.list_stored_tenants());
-        let active: BTreeSet<String> = (running.into_iter().flatten())
-            .map(|compute| compute.tenant_name)
-            .collect();
-        let mut names = names?;
-        names.shuffle(&mut rand::rng());
-        names.sort_by_key(|name| !active.contains(name));
-        Ok(names)
-    }
-
-    async fn run_pass(self: &Arc<Self>, names: Vec<String>, rebalances: bool) -> PassOutcome {
-        let repair = async |name: String| (self.repair_tenant(&name, rebalances).await, name);
-        let mut results = futures::stream::iter(names)
-            .map(repair)
-            .buffer_unordered(self.options.repair_concurrency.get());
-        let mut outcome = PassOutcome::default();
-        while let Some((result, tenant)) = results.next().await {
-            match result {
-                Ok(is_changed) => outcome.changed_tenant_count += u64::from(is_changed),
-                Err(error) => {
-                    // A cluster-wide cause fails every tenant with the same error.
-                    if outcome.failed_tenants.is_empty() {
-                        tracing::warn!(tenant, %error, "cannot repair a tenant yet");
-                    }
-                    outcome.failed_tenants.push(tenant);
-                }
-            }
-        }
-        outcome
-    }
-
-    /// Returns whether anything moved.
-    async fn repair_tenant(self: &Arc<Self>, name: &str, rebalances: bool) -> Result<bool> {
-        let tenant = match self.catalog.read_stored_tenant(name).await {
-            Err(catalog::Error::Refused(_)) => return Ok(false),
-            tenant => tenant?,
-        };
-        if tenant.is_deleted {
-            // The deletion ends only once every log can be fenced.
-            return members::repair_logs(self.as_ref(), tenant, false).await;
-        }
-        let (logs, assignments) = tokio::join!(
-            members::repair_logs(self.as_ref(), tenant.clone(), rebalances),
-            self.move_assignments(tenant.clone(), rebalances)
-        );
-        Ok(logs? | assignments?)
-    }
-
-    /// Returns whether anything moved.
-    async fn move_assignments(
-        self: &Arc<Self>,
-        mut tenant: Arc<TenantRecord>,
-        rebalances: bool,
-    ) -> Result<bool> {
-        let topology = self.get_topology();
-        let plan = assignments::plan_hand_over(self.as_ref(), &topology, &tenant, rebalances).await;
-        let is_moving = plan.is_some();
-        if let Some(plan) = plan {
-            // A task of its own, because a later pass would not repeat the steps after the update.
-            let controller = self.clone();
-            let task = tokio::spawn(async move {
-                assignments::hand_over(controller.as_ref(), tenant, plan).await
+    let mut names = list_tenants_by_urgency(controller).await?;
+    let (mut retry_delay, started_at) = (RETRY_DELAY_MIN, Instant::now());
+    while started_at.elapsed() < PERIODIC_PASS_INTERVAL {
+        names = run_pass(controller, names, false).await.failed_tenants;
+        if names.is_empty() {
+            let update = controller.update_cluster(|cluster| {
+                cluster.repaired_topology = hash;
+                cluster.confirmed_incarnations = incarnations.clone();
             });
-            tenant = task.await.map_err(Error::new_unavailable)??;
+            return update.await;
         }
-        let hosts = tenant.iter_branches().map(|branch| &branch.compute_host);
-        let mut nodes = tenant
-            .page_shards
-            .iter()
-            .map(|shard| &shard.node)
-            .chain(hosts);
-        match nodes.find(|node| topology.is_draining(node)) {
-            Some(node) => Err(Error::new_unavailable(format!(
-                "no node can take over from {}",
-                node.name
-            ))),
-            None => Ok(is_moving),
+        sleep(retry_delay).await;
+        retry_delay = (retry_delay * 2).min(RETRY_DELAY_MAX);
+    }
+    Err(Error::new_unavailable(format!(
+        "{} tenants remain",
+        names.len()
+    )))
+}
+
+pub async fn rebalance_tenants(controller: &Arc<Controller>) -> Result<api::Rebalancing> {
+    let names = list_tenants_by_urgency(controller).await?;
+    let tenant_count = names.len() as u64;
+    let mut outcome = run_pass(controller, names, true).await;
+    for retry_index in 0..REBALANCE_RETRY_COUNT {
+        if outcome.failed_tenants.is_empty() {
+            break;
         }
+        sleep(RETRY_DELAY_MIN * (1 << retry_index)).await;
+        let retry = run_pass(controller, outcome.failed_tenants, true).await;
+        outcome.changed_tenant_count += retry.changed_tenant_count;
+        outcome.failed_tenants = retry.failed_tenants;
+    }
+    Ok(api::Rebalancing {
+        tenant_count,
+        changed_tenant_count: outcome.changed_tenant_count,
+        failed_tenant_count: outcome.failed_tenants.len() as u64,
+    })
+}
+
+/// Returns the tenants with a running compute first. The order is otherwise random, so that
+/// passes which are cancelled again and again still reach every tenant.
+async fn list_tenants_by_urgency(controller: &Controller) -> Result<Vec<String>> {
+    let running = timeout(
+        COMPUTE_LISTING_TIMEOUT,
+        computes::list_running_computes(controller),
+    );
+    let (running, names) = tokio::join!(running, controller.catalog.list_stored_tenants());
+    let active: BTreeSet<String> = (running.into_iter().flatten())
+        .map(|compute| compute.tenant_name)
+        .collect();
+    let mut names = names?;
+    names.shuffle(&mut rand::rng());
+    names.sort_by_key(|name| !active.contains(name));
+    Ok(names)
+}
+
+async fn run_pass(
+    controller: &Arc<Controller>,
+    names: Vec<String>,
+    rebalances: bool,
+) -> PassOutcome {
+    let repair = async |name: String| (repair_tenant(controller, &name, rebalances).await, name);
+    let mut results = futures::stream::iter(names)
+        .map(repair)
+        .buffer_unordered(controller.options.repair_concurrency.get());
+    let mut outcome = PassOutcome::default();
+    while let Some((result, tenant)) = results.next().await {
+        match result {
+            Ok(is_changed) => outcome.changed_tenant_count += u64::from(is_changed),
+            Err(error) => {
+                // A cluster-wide cause fails every tenant with the same error.
+                if outcome.failed_tenants.is_empty() {
+                    tracing::warn!(tenant, %error, "cannot repair a tenant yet");
+                }
+                outcome.failed_tenants.push(tenant);
+            }
+        }
+    }
+    outcome
+}
+
+/// Returns whether anything moved.
+async fn repair_tenant(controller: &Arc<Controller>, name: &str, rebalances: bool) -> Result<bool> {
+    let tenant = match controller.catalog.read_stored_tenant(name).await {
+        Err(catalog::Error::Refused(_)) => return Ok(false),
+        tenant => tenant?,
+    };
+    if tenant.is_deleted {
+        // The deletion ends only once every log can be fenced.
+        return members::repair_logs(controller.as_ref(), tenant, false).await;
+    }
+    let (logs, assignments) = tokio::join!(
+        members::repair_logs(controller.as_ref(), tenant.clone(), rebalances),
+        move_assignments(controller, tenant.clone(), rebalances)
+    );
+    Ok(logs? | assignments?)
+}
+
+/// Returns whether anything moved.
+async fn move_assignments(
+    controller: &Arc<Controller>,
+    mut tenant: Arc<TenantRecord>,
+    rebalances: bool,
+) -> Result<bool> {
+    let topology = controller.get_topology();
+    let plan =
+        assignments::plan_hand_over(controller.as_ref(), &topology, &tenant, rebalances).await;
+    let is_moving = plan.is_some();
+    if let Some(plan) = plan {
+        // A task of its own, because a later pass would not repeat the steps after the update.
+        let controller = controller.clone();
+        let task =
+            tokio::spawn(
+                async move { assignments::hand_over(controller.as_ref(), tenant, plan).await },
+            );
+        tenant = task.await.map_err(Error::new_unavailable)??;
+    }
+    let hosts = tenant.iter_branches().map(|branch| &branch.compute_host);
+    let mut nodes = tenant
+        .page_shards
+        .iter()
+        .map(|shard| &shard.node)
+        .chain(hosts);
+    match nodes.find(|node| topology.is_draining(node)) {
+        Some(node) => Err(Error::new_unavailable(format!(
+            "no node can take over from {}",
+            node.name
+        ))),
+        None => Ok(is_moving),
     }
 }

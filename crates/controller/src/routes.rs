@@ -1,6 +1,6 @@
 //! Answers other nodes' requests for a branch's spec.
 
-use crate::Controller;
+use crate::{Controller, maintenance, promotion};
 use catalog::{BranchRecord, TenantRecord};
 use control_protocol::{
     ClusterView, Storage, assignments,
@@ -19,7 +19,7 @@ pub async fn get_compute_spec(
     controller: Arc<Controller>,
     request: GetComputeSpec,
 ) -> rpc::Result<ComputeSpec> {
-    Ok(controller.resolve_spec(&request).await?)
+    Ok(resolve_spec(&controller, &request).await?)
 }
 
 pub async fn read_current_log(
@@ -44,73 +44,82 @@ fn select_branch<'a>(
     })
 }
 
-impl Controller {
-    async fn resolve_spec(self: &Arc<Self>, request: &GetComputeSpec) -> Result<ComputeSpec> {
-        let name = &request.tenant_name;
-        let is_wake = matches!(request.branch, BranchSelector::Name(_));
-        let cached = self
-            .catalog
-            .get_cached_tenant(name, Duration::MAX)
-            .filter(|tenant| {
-                request
-                    .failed_version
-                    .is_none_or(|failed| tenant.version > failed)
-                    && select_branch(tenant, &request.branch).is_ok()
-            });
-        // The compute starts while the record is reread. If the record was outdated, the log
-        // refuses the start or the newer spec replaces it before any client is admitted.
-        if let Some(tenant) = cached.as_ref().filter(|_| is_wake) {
-            let spec = tenant.build_compute_spec(select_branch(tenant, &request.branch)?);
-            if !self.get_topology().is_overloaded(&spec.host) {
-                self.start_in_background(spec);
-            }
+async fn resolve_spec(
+    controller: &Arc<Controller>,
+    request: &GetComputeSpec,
+) -> Result<ComputeSpec> {
+    let name = &request.tenant_name;
+    let is_wake = matches!(request.branch, BranchSelector::Name(_));
+    let cached = controller
+        .catalog
+        .get_cached_tenant(name, Duration::MAX)
+        .filter(|tenant| {
+            request
+                .failed_version
+                .is_none_or(|failed| tenant.version > failed)
+                && select_branch(tenant, &request.branch).is_ok()
+        });
+    // The compute starts while the record is reread. If the record was outdated, the log
+    // refuses the start or the newer spec replaces it before any client is admitted.
+    if let Some(tenant) = cached.as_ref().filter(|_| is_wake) {
+        let spec = tenant.build_compute_spec(select_branch(tenant, &request.branch)?);
+        if !controller.get_topology().is_overloaded(&spec.host) {
+            start_in_background(controller, spec);
         }
-        let age_max = cached.map_or(Duration::ZERO, |_| RECORD_AGE_MAX);
-        let mut tenant = records::get_available_tenant(self.as_ref(), name, age_max).await?;
-        if select_branch(&tenant, &request.branch).is_err() {
-            // A record from the cache may predate the branch, so it does not prove its absence.
-            tenant = self.get_current_tenant(name).await?;
-        }
-        let id = select_branch(&tenant, &request.branch)?.id;
-        let mut tenant = match assignments::fail_over(self.as_ref(), tenant, Some(id)).await {
-            // The cached tenant is deleted, and another may have its name.
-            Err(error) if error.0.code == api::ErrorCode::NotFound => {
-                self.get_current_tenant(name).await?
-            }
-            result => result?,
-        };
-        if is_wake {
-            tenant = assignments::leave_overloaded_host(self.as_ref(), tenant, id).await;
-            let (controller, name) = (self.clone(), name.clone());
-            tokio::spawn(async move { controller.schedule_cleanup(&name).await });
-        }
-        while is_wake && select_branch(&tenant, &request.branch)?.is_promotion_pending {
-            let (controller, id) = (self.clone(), select_branch(&tenant, &request.branch)?.id);
-            // A task of its own, because the work can outlast the proxy's timeout.
-            let task =
-                tokio::spawn(async move { controller.complete_promotion(&tenant, id).await });
-            tenant = task
-                .await
-                .map_err(Error::new_unavailable)?
-                .map_err(|error| {
-                    Error::new_unavailable(format!("the branch's promotion is unfinished: {error}"))
-                })?;
-        }
-        // A move returns the current record, in which a promotion may have given the name to another
-        // branch. No fence would stop that record's spec for `id`.
-        Ok(tenant.build_compute_spec(select_branch(&tenant, &request.branch)?))
     }
+    let age_max = cached.map_or(Duration::ZERO, |_| RECORD_AGE_MAX);
+    let mut tenant = records::get_available_tenant(controller.as_ref(), name, age_max).await?;
+    if select_branch(&tenant, &request.branch).is_err() {
+        // A record from the cache may predate the branch, so it does not prove its absence.
+        tenant = controller.get_current_tenant(name).await?;
+    }
+    let id = select_branch(&tenant, &request.branch)?.id;
+    let mut tenant = match assignments::fail_over(controller.as_ref(), tenant, Some(id)).await {
+        // The cached tenant is deleted, and another may have its name.
+        Err(error) if error.0.code == api::ErrorCode::NotFound => {
+            controller.get_current_tenant(name).await?
+        }
+        result => result?,
+    };
+    if is_wake {
+        tenant = assignments::leave_overloaded_host(controller.as_ref(), tenant, id).await;
+        let (controller, name) = (controller.clone(), name.clone());
+        tokio::spawn(async move { maintenance::schedule_cleanup(&controller, &name).await });
+    }
+    while is_wake && select_branch(&tenant, &request.branch)?.is_promotion_pending {
+        let (controller, id) = (
+            controller.clone(),
+            select_branch(&tenant, &request.branch)?.id,
+        );
+        // A task of its own, because the work can outlast the proxy's timeout.
+        let task =
+            tokio::spawn(
+                async move { promotion::complete_promotion(&controller, &tenant, id).await },
+            );
+        tenant = task
+            .await
+            .map_err(Error::new_unavailable)?
+            .map_err(|error| {
+                Error::new_unavailable(format!("the branch's promotion is unfinished: {error}"))
+            })?;
+    }
+    // A move returns the current record, in which a promotion may have given the name to another
+    // branch. No fence would stop that record's spec for `id`.
+    Ok(tenant.build_compute_spec(select_branch(&tenant, &request.branch)?))
+}
 
-    pub fn start_in_background(&self, spec: ComputeSpec) -> tokio::task::JoinHandle<()> {
-        let client = self.node.client.clone();
-        tokio::spawn(async move {
-            let (address, request) = (spec.host.address.clone(), StartCompute { spec });
-            if let Err(error) = client
-                .call_with_timeout(&address, &request, START_TIMEOUT)
-                .await
-            {
-                tracing::debug!(%error, "early compute start failed");
-            }
-        })
-    }
+pub fn start_in_background(
+    controller: &Controller,
+    spec: ComputeSpec,
+) -> tokio::task::JoinHandle<()> {
+    let client = controller.node.client.clone();
+    tokio::spawn(async move {
+        let (address, request) = (spec.host.address.clone(), StartCompute { spec });
+        if let Err(error) = client
+            .call_with_timeout(&address, &request, START_TIMEOUT)
+            .await
+        {
+            tracing::debug!(%error, "early compute start failed");
+        }
+    })
 }

@@ -1,6 +1,6 @@
 //! Creating, configuring and deleting tenants.
 
-use crate::Controller;
+use crate::{Controller, maintenance, purge};
 use api::ErrorCode;
 use catalog::{Authority, NewBranch, OperationId, PasswordSeed, Refusal, TenantRecord};
 use control_protocol::{
@@ -13,7 +13,7 @@ use node::Role;
 use rand::distr::{Alphanumeric, SampleString};
 use rpc::compute::BuildTemplate;
 use std::{sync::Arc, time::Duration};
-use types::{BranchId, ComputeSettings, PageShard, Password, TemplateInfo, TenantId, Timestamp};
+use types::{BranchId, ComputeSettings, PageShard, Password, TenantId, Timestamp};
 
 const SECRET_CHARACTER_COUNT: usize = 28;
 const SHARD_COUNT_MAX: u8 = 64;
@@ -23,7 +23,7 @@ const TEMPLATE_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Makes sure that the cluster record names a template.
 pub async fn ensure_template(controller: Arc<Controller>) {
     while controller.cluster.lock().template.is_none() {
-        if let Err(error) = controller.build_template().await {
+        if let Err(error) = build_template(&controller).await {
             tracing::warn!(%error, "cannot build the template yet");
         }
         tokio::time::sleep(TEMPLATE_RETRY_DELAY).await;
@@ -34,277 +34,244 @@ fn generate_password_key() -> Password {
     Password(Alphanumeric.sample_string(&mut rand::rng(), SECRET_CHARACTER_COUNT))
 }
 
-impl Controller {
-    /// Applies a client's request to the record, unless an earlier attempt of `operation` has.
-    pub async fn update_once(
-        &self,
-        tenant: &TenantRecord,
-        operation: OperationId,
-        branch: Option<BranchId>,
-        change: impl Fn(&mut TenantRecord) -> std::result::Result<(), Refusal> + Send + Sync + 'static,
-    ) -> std::result::Result<Arc<TenantRecord>, catalog::Error> {
-        let update = (self.catalog).update_tenant(tenant, move |record| {
-            record.apply_once(operation, branch, &change)
-        });
-        update.await
-    }
-
-    /// Fails with the reason why no tenant can be created yet.
-    pub fn check_readiness(&self) -> Result<TemplateInfo> {
-        let topology = self.get_topology();
-        for (role, minimum) in [
-            (Role::LogNode, 2),
-            (Role::PageNode, 1),
-            (Role::ComputeHost, 1),
-        ] {
-            let count = topology
-                .iter_role(role)
-                .filter(|node| node.is_answering)
-                .count();
-            if count < minimum {
-                let role = role.get_name();
-                let message = format!("{count} nodes of role {role} answer; {minimum} needed");
-                return Err(Error::new_unavailable(message));
-            }
+pub async fn create_tenant(
+    controller: &Controller,
+    name: &str,
+    operation: OperationId,
+) -> Result<Arc<TenantRecord>> {
+    let template = controller.get_template()?;
+    let topology = controller.get_topology();
+    let (id, branch_id) = (TenantId::generate(), BranchId::generate());
+    let mut record = TenantRecord {
+        id,
+        name: name.to_owned(),
+        version: 0,
+        created_at: controller.start_request_clock().await.received_at,
+        is_deleted: false,
+        template: template.id,
+        postgres_major_version: template.postgres_major_version,
+        password_key: generate_password_key(),
+        tokens: Default::default(),
+        token_generation: 0,
+        settings: ComputeSettings::default(),
+        page_shards: vec![PageShard {
+            node: topology.choose_page_node(id, &[])?.record.node.clone(),
+            assignment_generation: 1,
+        }],
+        horizon_time: Timestamp::ZERO,
+        branches: Default::default(),
+        recent_operations: Vec::new(),
+    };
+    record.add_branch(NewBranch {
+        id: branch_id,
+        operation,
+        name: api::DEFAULT_BRANCH.to_owned(),
+        created_at: record.created_at,
+        expires_at: None,
+        source: None,
+        parent: None,
+        start: template.end,
+        password_seed: PasswordSeed::generate(),
+        manager: Authority::Tenant,
+        log_configuration: topology.choose_log_configuration(branch_id)?,
+        compute_host: topology.choose_compute_host(branch_id)?.record.node.clone(),
+    })?;
+    match controller.catalog.create_tenant(record.clone()).await {
+        Err(catalog::Error::Refused(Refusal::Outdated)) => {
+            finish_deletion(controller, name).await?
         }
-        topology.choose_log_configuration(BranchId(0))?;
-        self.get_template()
+        result => return Ok(result?),
     }
+    Ok(controller.catalog.create_tenant(record).await?)
+}
 
-    pub async fn create_tenant(
-        &self,
-        name: &str,
-        operation: OperationId,
-    ) -> Result<Arc<TenantRecord>> {
-        let template = self.get_template()?;
-        let topology = self.get_topology();
-        let (id, branch_id) = (TenantId::generate(), BranchId::generate());
-        let mut record = TenantRecord {
-            id,
-            name: name.to_owned(),
-            version: 0,
-            created_at: self.start_request_clock().await.received_at,
-            is_deleted: false,
-            template: template.id,
-            postgres_major_version: template.postgres_major_version,
-            password_key: generate_password_key(),
-            tokens: Default::default(),
-            token_generation: 0,
-            settings: ComputeSettings::default(),
-            page_shards: vec![PageShard {
-                node: topology.choose_page_node(id, &[])?.record.node.clone(),
-                assignment_generation: 1,
-            }],
-            horizon_time: Timestamp::ZERO,
-            branches: Default::default(),
-            recent_operations: Vec::new(),
-        };
-        record.add_branch(NewBranch {
-            id: branch_id,
-            operation,
-            name: api::DEFAULT_BRANCH.to_owned(),
-            created_at: record.created_at,
-            expires_at: None,
-            source: None,
-            parent: None,
-            start: template.end,
-            password_seed: PasswordSeed::generate(),
-            manager: Authority::Tenant,
-            log_configuration: topology.choose_log_configuration(branch_id)?,
-            compute_host: topology.choose_compute_host(branch_id)?.record.node.clone(),
-        })?;
-        match self.catalog.create_tenant(record.clone()).await {
-            Err(catalog::Error::Refused(Refusal::Outdated)) => self.finish_deletion(name).await?,
-            result => return Ok(result?),
-        }
-        Ok(self.catalog.create_tenant(record).await?)
+/// Returns once the tenant is unreachable. Its objects are removed in the background.
+pub async fn delete_tenant(
+    controller: &Controller,
+    name: &str,
+    operation: OperationId,
+) -> Result<()> {
+    let result = match mark_deleted(controller, name, operation).await {
+        Err(error) if error.0.code != ErrorCode::NotFound => return Err(error),
+        Err(_) if controller.catalog.is_deleted_by(name, operation).await? => Ok(()),
+        result => result,
+    };
+    // A tenant that another request has marked is not absent while it has connections.
+    finish_deletion(controller, name).await?;
+    result
+}
+
+async fn mark_deleted(controller: &Controller, name: &str, operation: OperationId) -> Result<()> {
+    let tenant = controller.get_current_tenant(name).await?;
+    // The visit finishes the deletion if this controller stops after the next step.
+    tokio::try_join!(
+        maintenance::schedule_visit(controller, name, Timestamp::now() + Duration::from_secs(30)),
+        async { Ok(controller.catalog.announce_deletion(&tenant).await?) }
+    )?;
+    let update = controller.update_once(&tenant, operation, None, |record| {
+        record.delete_tenant();
+        Ok(())
+    });
+    update.await?;
+    tracing::info!(tenant = name, id = %tenant.id, "deleted a tenant");
+    Ok(())
+}
+
+/// If tenant `name` is marked as deleted, frees that name once no cached route or token of the
+/// tenant works.
+pub async fn finish_deletion(controller: &Controller, name: &str) -> Result<()> {
+    let Some(tenant) = controller.catalog.read_unfinished_deletion(name).await? else {
+        return Ok(());
+    };
+    // A killed compute releases its lease, for whose end the fence would otherwise wait.
+    if let Err(error) = purge::kill_running_computes(controller, tenant.id).await {
+        tracing::info!(tenant = name, %error, "fencing computes that did not stop");
     }
-
-    /// Returns once the tenant is unreachable. Its objects are removed in the background.
-    pub async fn delete_tenant(&self, name: &str, operation: OperationId) -> Result<()> {
-        let result = match self.mark_deleted(name, operation).await {
-            Err(error) if error.0.code != ErrorCode::NotFound => return Err(error),
-            Err(_) if self.catalog.is_deleted_by(name, operation).await? => Ok(()),
+    let fences = try_for_each_branch(tenant.iter_branches(), async |branch| {
+        match fences::fence_if_needed(controller, &tenant, branch).await {
+            // A log is deleted only after another attempt has completed every fence.
+            Err(error) if error.0.code == ErrorCode::NotFound => Ok(()),
             result => result,
-        };
-        // A tenant that another request has marked is not absent while it has connections.
-        self.finish_deletion(name).await?;
-        result
+        }
+    });
+    if let Err(error) = fences.await {
+        return Err(Error::new_unavailable(format!(
+            "tenant {name:?} is deleted, but keeps its connections and its name until its log nodes answer: {error}"
+        )));
     }
+    if !tenant.tokens.is_empty() {
+        // Until then, another controller would accept these tokens for a new tenant of this name.
+        tokio::time::sleep(RECORD_AGE_MAX).await;
+    }
+    controller.catalog.finish_deletion(name, tenant.id).await?;
+    if let Err(error) = purge::stop_tenant(controller, &tenant).await {
+        tracing::warn!(tenant = name, %error, "a deleted tenant will be stopped later");
+    }
+    Ok(())
+}
 
-    async fn mark_deleted(&self, name: &str, operation: OperationId) -> Result<()> {
-        let tenant = self.get_current_tenant(name).await?;
-        // The visit finishes the deletion if this controller stops after the next step.
-        tokio::try_join!(
-            self.schedule_visit(name, Timestamp::now() + Duration::from_secs(30)),
-            async { Ok(self.catalog.announce_deletion(&tenant).await?) }
-        )?;
-        let update = self.update_once(&tenant, operation, None, |record| {
-            record.delete_tenant();
-            Ok(())
-        });
-        update.await?;
-        tracing::info!(tenant = name, id = %tenant.id, "deleted a tenant");
+pub async fn update_settings(
+    controller: &Controller,
+    name: &str,
+    new: api::TenantSettings,
+    operation: OperationId,
+) -> Result<Arc<TenantRecord>> {
+    fn assign_setting<T: Default + PartialEq>(setting: &mut Option<T>, value: Option<T>) {
+        if let Some(value) = value {
+            *setting = (value != T::default()).then_some(value);
+        }
+    }
+    check_settings(&new)?;
+    let tenant = controller.get_current_tenant(name).await?;
+    let update = controller.update_once(&tenant, operation, None, move |record| {
+        let settings = &mut record.settings;
+        assign_setting(&mut settings.shared_buffers_bytes, new.shared_buffers_bytes);
+        assign_setting(&mut settings.disk_budget_bytes, new.disk_budget_bytes);
+        assign_setting(&mut settings.memory_limit_bytes, new.memory_limit_bytes);
+        assign_setting(&mut settings.cpu_limit_millicores, new.cpu_limit_millicores);
+        assign_setting(&mut settings.max_connections, new.max_connections);
+        assign_setting(&mut settings.log_bytes_per_second, new.log_bytes_per_second);
+        assign_setting(
+            &mut settings.page_reads_per_second,
+            new.page_reads_per_second,
+        );
+        assign_setting(
+            &mut settings.idle_timeout,
+            new.idle_timeout_seconds.map(Duration::from_secs),
+        );
+        settings.early_lock_release = new.early_lock_release.or(settings.early_lock_release);
         Ok(())
-    }
+    });
+    let tenant = update.await?;
+    computes::update_running_computes(controller, &tenant).await?;
+    Ok(tenant)
+}
 
-    /// If tenant `name` is marked as deleted, frees that name once no cached route or token of the
-    /// tenant works.
-    pub async fn finish_deletion(&self, name: &str) -> Result<()> {
-        let Some(tenant) = self.catalog.read_unfinished_deletion(name).await? else {
-            return Ok(());
-        };
-        // A killed compute releases its lease, for whose end the fence would otherwise wait.
-        if let Err(error) = self.kill_running_computes(tenant.id).await {
-            tracing::info!(tenant = name, %error, "fencing computes that did not stop");
-        }
-        let fences = try_for_each_branch(tenant.iter_branches(), async |branch| {
-            match fences::fence_if_needed(self, &tenant, branch).await {
-                // A log is deleted only after another attempt has completed every fence.
-                Err(error) if error.0.code == ErrorCode::NotFound => Ok(()),
-                result => result,
-            }
-        });
-        if let Err(error) = fences.await {
-            return Err(Error::new_unavailable(format!(
-                "tenant {name:?} is deleted, but keeps its connections and its name until its log nodes answer: {error}"
-            )));
-        }
-        if !tenant.tokens.is_empty() {
-            // Until then, another controller would accept these tokens for a new tenant of this name.
-            tokio::time::sleep(RECORD_AGE_MAX).await;
-        }
-        self.catalog.finish_deletion(name, tenant.id).await?;
-        if let Err(error) = self.stop_tenant(&tenant).await {
-            tracing::warn!(tenant = name, %error, "a deleted tenant will be stopped later");
-        }
+/// Returns once no new connection to any branch succeeds with the previous password.
+pub async fn rotate_password(
+    controller: &Controller,
+    name: &str,
+    operation: OperationId,
+) -> Result<Arc<TenantRecord>> {
+    let tenant = controller.get_current_tenant(name).await?;
+    let password_key = generate_password_key();
+    let update = controller.update_once(&tenant, operation, None, move |record| {
+        record.rotate_passwords(&password_key);
         Ok(())
-    }
-
-    pub async fn update_settings(
-        &self,
-        name: &str,
-        new: api::TenantSettings,
-        operation: OperationId,
-    ) -> Result<Arc<TenantRecord>> {
-        fn assign_setting<T: Default + PartialEq>(setting: &mut Option<T>, value: Option<T>) {
-            if let Some(value) = value {
-                *setting = (value != T::default()).then_some(value);
-            }
-        }
-        check_settings(&new)?;
-        let tenant = self.get_current_tenant(name).await?;
-        let update = self.update_once(&tenant, operation, None, move |record| {
-            let settings = &mut record.settings;
-            assign_setting(&mut settings.shared_buffers_bytes, new.shared_buffers_bytes);
-            assign_setting(&mut settings.disk_budget_bytes, new.disk_budget_bytes);
-            assign_setting(&mut settings.memory_limit_bytes, new.memory_limit_bytes);
-            assign_setting(&mut settings.cpu_limit_millicores, new.cpu_limit_millicores);
-            assign_setting(&mut settings.max_connections, new.max_connections);
-            assign_setting(&mut settings.log_bytes_per_second, new.log_bytes_per_second);
-            assign_setting(
-                &mut settings.page_reads_per_second,
-                new.page_reads_per_second,
-            );
-            assign_setting(
-                &mut settings.idle_timeout,
-                new.idle_timeout_seconds.map(Duration::from_secs),
-            );
-            settings.early_lock_release = new.early_lock_release.or(settings.early_lock_release);
-            Ok(())
-        });
-        let tenant = update.await?;
-        computes::update_running_computes(self, &tenant).await?;
-        Ok(tenant)
-    }
-
-    /// Returns once no new connection to any branch succeeds with the previous password.
-    pub async fn rotate_password(
-        &self,
-        name: &str,
-        operation: OperationId,
-    ) -> Result<Arc<TenantRecord>> {
-        let tenant = self.get_current_tenant(name).await?;
-        let password_key = generate_password_key();
-        let update = self.update_once(&tenant, operation, None, move |record| {
-            record.rotate_passwords(&password_key);
-            Ok(())
-        });
-        let tenant = update.await?;
-        // Until then, another controller may start a compute from its cached record.
-        tokio::time::sleep(RECORD_AGE_MAX * 2).await;
-        computes::distribute_password(self, &tenant).await.map_err(|error| {
+    });
+    let tenant = update.await?;
+    // Until then, another controller may start a compute from its cached record.
+    tokio::time::sleep(RECORD_AGE_MAX * 2).await;
+    computes::distribute_password(controller, &tenant).await.map_err(|error| {
             Error::new_unavailable(format!(
                 "the password is replaced, but a compute may still accept the previous one; repeat the rotation: {error}"
             ))
         })?;
-        Ok(tenant)
-    }
+    Ok(tenant)
+}
 
-    fn get_template(&self) -> Result<TemplateInfo> {
-        let template = self.cluster.lock().template;
-        template.ok_or_else(|| Error::new_unavailable("the database template is not built yet"))
+async fn build_template(controller: &Controller) -> Result<()> {
+    let mut cluster = controller.catalog.get_cluster().await?;
+    let topology = controller.get_topology();
+    let host = topology
+        .iter_role(Role::ComputeHost)
+        .find(|host| host.is_answering);
+    if let (None, Some(host)) = (cluster.template, host)
+        && topology.is_responsible(&controller.node.address.name, 0)
+    {
+        let address = &host.record.node.address;
+        let client = &controller.node.client;
+        let built = client
+            .call_with_timeout(address, &BuildTemplate, TEMPLATE_BUILD_TIMEOUT)
+            .await?;
+        let update = controller.catalog.update_cluster(|cluster| {
+            cluster.template.get_or_insert(built);
+        });
+        cluster = update.await?;
     }
+    controller.remember_cluster(cluster);
+    Ok(())
+}
 
-    async fn build_template(&self) -> Result<()> {
-        let mut cluster = self.catalog.get_cluster().await?;
-        let topology = self.get_topology();
-        let host = topology
-            .iter_role(Role::ComputeHost)
-            .find(|host| host.is_answering);
-        if let (None, Some(host)) = (cluster.template, host)
-            && topology.is_responsible(&self.node.address.name, 0)
-        {
-            let address = &host.record.node.address;
-            let client = &self.node.client;
-            let built = client
-                .call_with_timeout(address, &BuildTemplate, TEMPLATE_BUILD_TIMEOUT)
-                .await?;
-            let update = self.catalog.update_cluster(|cluster| {
-                cluster.template.get_or_insert(built);
-            });
-            cluster = update.await?;
+/// Doubles the shard count until it reaches `shard_count`, while the tenant keeps running.
+pub async fn split_shards(
+    controller: &Controller,
+    name: &str,
+    shard_count: u8,
+) -> Result<Arc<TenantRecord>> {
+    let mut tenant = controller.get_current_tenant(name).await?;
+    let current_count = tenant.page_shards.len();
+    if !shard_count.is_power_of_two()
+        || !(current_count..=SHARD_COUNT_MAX.into()).contains(&shard_count.into())
+    {
+        return Err(Error::new_invalid_value(format!(
+            "shard count {shard_count} is not a power of two from {current_count} to {SHARD_COUNT_MAX}"
+        )));
+    }
+    while tenant.page_shards.len() < shard_count.into() {
+        let (topology, previous) = (controller.get_topology(), tenant.page_shards.clone());
+        let mut shards = previous.clone();
+        for parent in &previous {
+            let node = topology
+                .choose_page_node(tenant.id, &shards)?
+                .record
+                .node
+                .clone();
+            shards.push(PageShard { node, ..*parent });
         }
-        self.remember_cluster(cluster);
-        Ok(())
-    }
-
-    /// Doubles the shard count until it reaches `shard_count`, while the tenant keeps running.
-    pub async fn split_shards(&self, name: &str, shard_count: u8) -> Result<Arc<TenantRecord>> {
-        let mut tenant = self.get_current_tenant(name).await?;
-        let current_count = tenant.page_shards.len();
-        if !shard_count.is_power_of_two()
-            || !(current_count..=SHARD_COUNT_MAX.into()).contains(&shard_count.into())
-        {
-            return Err(Error::new_invalid_value(format!(
-                "shard count {shard_count} is not a power of two from {current_count} to {SHARD_COUNT_MAX}"
-            )));
-        }
-        while tenant.page_shards.len() < shard_count.into() {
-            let (topology, previous) = (self.get_topology(), tenant.page_shards.clone());
-            let mut shards = previous.clone();
-            for parent in &previous {
-                let node = topology
-                    .choose_page_node(tenant.id, &shards)?
-                    .record
-                    .node
-                    .clone();
-                shards.push(PageShard { node, ..*parent });
+        shards
+            .iter_mut()
+            .for_each(|shard| shard.assignment_generation += 1);
+        let update = controller.catalog.update_tenant(&tenant, move |record| {
+            if record.page_shards == previous {
+                record.page_shards = shards.clone();
             }
-            shards
-                .iter_mut()
-                .for_each(|shard| shard.assignment_generation += 1);
-            let update = self.catalog.update_tenant(&tenant, move |record| {
-                if record.page_shards == previous {
-                    record.page_shards = shards.clone();
-                }
-                Ok(())
-            });
-            tenant = update.await?;
-        }
-        computes::update_running_computes(self, &tenant).await?;
-        Ok(tenant)
+            Ok(())
+        });
+        tenant = update.await?;
     }
+    computes::update_running_computes(controller, &tenant).await?;
+    Ok(tenant)
 }
 
 /// Refuses values with which no compute would start.

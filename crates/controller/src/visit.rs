@@ -1,6 +1,6 @@
 //! One maintenance visit of a tenant: its unfinished work, and then its cleanup.
 
-use crate::Controller;
+use crate::{Controller, promotion, purge};
 use catalog::{BranchRecord, TenantRecord};
 use control_protocol::{
     ClusterView,
@@ -37,60 +37,74 @@ impl Default for Collections {
     }
 }
 
-impl Controller {
-    /// Returns the delay until the next visit, if one is needed.
-    pub async fn apply_retention(&self, tenant: Arc<TenantRecord>) -> Result<Option<Duration>> {
-        let time = retention::read_cleanup_time(self).await?;
-        let promoted = self.complete_promotions(&tenant).await;
-        let fenced = fences::complete_fences(self, &tenant).await.and(promoted);
-        let advance = retention::advance_horizons(self, tenant, time).await?;
-        let (tenant, mut failure) = (advance.tenant, advance.failure.or(fenced.err()));
-        let (_, purged) = tokio::join!(
-            self.collect_branches(&tenant, &mut failure),
-            self.purge_branches(&tenant)
-        );
-        let purged = purged?;
-        if purged.branches.len() < tenant.branches.len() {
-            self.collect_branches(&purged, &mut failure).await;
-        }
-        let delay = retention::choose_next_delay(self, &purged, &advance.progress, time.now);
-        failure.map_or(Ok(delay), Err)
+/// Returns the delay until the next visit, if one is needed.
+pub async fn apply_retention(
+    controller: &Controller,
+    tenant: Arc<TenantRecord>,
+) -> Result<Option<Duration>> {
+    let time = retention::read_cleanup_time(controller).await?;
+    let promoted = promotion::complete_promotions(controller, &tenant).await;
+    let fenced = fences::complete_fences(controller, &tenant)
+        .await
+        .and(promoted);
+    let advance = retention::advance_horizons(controller, tenant, time).await?;
+    let (tenant, mut failure) = (advance.tenant, advance.failure.or(fenced.err()));
+    let (_, purged) = tokio::join!(
+        collect_branches(controller, &tenant, &mut failure),
+        purge::purge_branches(controller, &tenant)
+    );
+    let purged = purged?;
+    if purged.branches.len() < tenant.branches.len() {
+        collect_branches(controller, &purged, &mut failure).await;
     }
+    let delay = retention::choose_next_delay(controller, &purged, &advance.progress, time.now);
+    failure.map_or(Ok(delay), Err)
+}
 
-    async fn collect_branches(&self, tenant: &TenantRecord, failure: &mut Option<Error>) {
-        let cleaned = retention::iter_collectable_branches(tenant);
-        let results = map_branches(cleaned, |branch| self.collect_if_changed(tenant, branch)).await;
-        if failure.is_none() {
-            *failure = results.into_iter().find_map(Result::err);
-        }
+async fn collect_branches(
+    controller: &Controller,
+    tenant: &TenantRecord,
+    failure: &mut Option<Error>,
+) {
+    let cleaned = retention::iter_collectable_branches(tenant);
+    let results = map_branches(cleaned, |branch| {
+        collect_if_changed(controller, tenant, branch)
+    })
+    .await;
+    if failure.is_none() {
+        *failure = results.into_iter().find_map(Result::err);
     }
+}
 
-    /// A collection opens the branch on its page nodes, which an idle branch should be spared.
-    async fn collect_if_changed(&self, tenant: &TenantRecord, branch: &BranchRecord) -> Result<()> {
-        let (key, pins, horizon) = (
-            tenant.get_key(branch),
-            tenant.get_pins(branch.id),
-            branch.horizon.cut.lsn,
-        );
-        let inputs = (horizon, pins.partition_point(|pin| *pin < horizon));
-        let previous = self
-            .collections
-            .0
-            .get(&key)
-            .filter(|it| it.inputs == inputs);
-        let window = self.get_retention().0;
-        if previous.is_some_and(|it| {
-            it.is_repeated && it.finished_at.elapsed() < window * WINDOWS_PER_IDLE_COLLECTION
-        }) {
-            return Ok(());
-        }
-        retention::collect_garbage(self, tenant, branch, pins).await?;
-        let collection = Collection {
-            inputs,
-            is_repeated: previous.is_some(),
-            finished_at: Instant::now(),
-        };
-        self.collections.0.insert(key, collection);
-        Ok(())
+/// A collection opens the branch on its page nodes, which an idle branch should be spared.
+async fn collect_if_changed(
+    controller: &Controller,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> Result<()> {
+    let (key, pins, horizon) = (
+        tenant.get_key(branch),
+        tenant.get_pins(branch.id),
+        branch.horizon.cut.lsn,
+    );
+    let inputs = (horizon, pins.partition_point(|pin| *pin < horizon));
+    let previous = controller
+        .collections
+        .0
+        .get(&key)
+        .filter(|it| it.inputs == inputs);
+    let window = controller.get_retention().0;
+    if previous.is_some_and(|it| {
+        it.is_repeated && it.finished_at.elapsed() < window * WINDOWS_PER_IDLE_COLLECTION
+    }) {
+        return Ok(());
     }
+    retention::collect_garbage(controller, tenant, branch, pins).await?;
+    let collection = Collection {
+        inputs,
+        is_repeated: previous.is_some(),
+        finished_at: Instant::now(),
+    };
+    controller.collections.0.insert(key, collection);
+    Ok(())
 }

@@ -8,6 +8,7 @@ use super::{
         require_operator,
     },
 };
+use crate::{branches, maintenance};
 use api::time::{parse_expiry, parse_time};
 use axum::{Extension, Json};
 use catalog::Refusal;
@@ -44,15 +45,12 @@ async fn run_fork(
     request: ForkRequest,
 ) -> Result<Json<api::Branch>> {
     let fork = fork::fork_branch(controller.as_ref(), &path.tenant, &request);
-    let tenant = controller
-        .change_expiry(&path.tenant, request.expires_at, fork)
-        .await?;
+    let tenant =
+        maintenance::change_expiry(&controller, &path.tenant, request.expires_at, fork).await?;
     let branch = tenant
         .find_created_branch(request.operation)
         .ok_or(Refusal::Outdated)?;
-    controller
-        .describe_branch(&tenant, branch, request.authority)
-        .map(Json)
+    branches::describe_branch(&controller, &tenant, branch, request.authority).map(Json)
 }
 
 /// Create a branch that holds every commit acknowledged on its parent
@@ -119,7 +117,8 @@ async fn list_branches(
     Parameters(parameters): Parameters<api::ListBranches>,
 ) -> Result<Json<api::BranchList>> {
     let tenant = controller.get_current_tenant(&path.tenant).await?;
-    Ok(Json(controller.describe_branches(
+    Ok(Json(branches::describe_branches(
+        &controller,
         &tenant,
         parameters.deleted,
         caller.get_authority(),
@@ -134,10 +133,14 @@ async fn show_branch(
     Extension(caller): Extension<Caller>,
     path: BranchPath,
 ) -> Result<Json<api::BranchDetails>> {
-    controller
-        .show_branch(&path.tenant, &path.branch, caller.get_authority())
-        .await
-        .map(Json)
+    branches::show_branch(
+        &controller,
+        &path.tenant,
+        &path.branch,
+        caller.get_authority(),
+    )
+    .await
+    .map(Json)
 }
 
 /// Get a branch and its URL from the catalog alone
@@ -151,9 +154,7 @@ async fn get_url(
     let tenant =
         records::get_tenant_with_branch(controller.as_ref(), &path.tenant, &path.branch).await?;
     let branch = tenant.find_live_branch(&path.branch)?;
-    controller
-        .describe_branch(&tenant, branch, caller.get_authority())
-        .map(Json)
+    branches::describe_branch(&controller, &tenant, branch, caller.get_authority()).map(Json)
 }
 
 /// Delete a branch; it stays recoverable for the retention window
@@ -165,15 +166,15 @@ async fn delete_branch(
     path: BranchPath,
     idempotency: Idempotency,
 ) -> Result<Json<api::Branch>> {
-    controller
-        .delete_branch(
-            &path.tenant,
-            &path.branch,
-            idempotency.derive_operation(&()),
-            caller.get_authority(),
-        )
-        .await
-        .map(Json)
+    branches::delete_branch(
+        &controller,
+        &path.tenant,
+        &path.branch,
+        idempotency.derive_operation(&()),
+        caller.get_authority(),
+    )
+    .await
+    .map(Json)
 }
 
 /// Recover the most recently deleted branch of this name
@@ -187,16 +188,16 @@ async fn undelete_branch(
     Body(body): Body<api::Undelete>,
 ) -> Result<Json<api::Branch>> {
     let name = check_name(body.name.as_ref().unwrap_or(&path.branch))?;
-    controller
-        .undelete_branch(
-            &path.tenant,
-            &path.branch,
-            name,
-            idempotency.derive_operation(&body),
-            caller.get_authority(),
-        )
-        .await
-        .map(Json)
+    branches::undelete_branch(
+        &controller,
+        &path.tenant,
+        &path.branch,
+        name,
+        idempotency.derive_operation(&body),
+        caller.get_authority(),
+    )
+    .await
+    .map(Json)
 }
 
 /// Give this branch the name and URL of another, which stays under a new name
@@ -213,17 +214,17 @@ async fn promote_branch(
         check_branch_name(body.replace.as_deref())?,
         idempotency.derive_operation(&body),
     );
-    controller
-        .promote_branch(
-            &path.tenant,
-            path.branch,
-            replaced,
-            body.skip_sequences,
-            operation,
-            caller.get_authority(),
-        )
-        .await
-        .map(Json)
+    branches::promote_branch(
+        &controller,
+        &path.tenant,
+        path.branch,
+        replaced,
+        body.skip_sequences,
+        operation,
+        caller.get_authority(),
+    )
+    .await
+    .map(Json)
 }
 
 /// Set or remove the time at which a branch is deleted
@@ -240,16 +241,16 @@ async fn set_expiry(
         body.expires_at.as_deref(),
         controller.start_request_clock().await.received_at,
     )?;
-    controller
-        .set_expiry(
-            &path.tenant,
-            &path.branch,
-            time,
-            idempotency.derive_operation(&body),
-            caller.get_authority(),
-        )
-        .await
-        .map(Json)
+    branches::set_expiry(
+        &controller,
+        &path.tenant,
+        &path.branch,
+        time,
+        idempotency.derive_operation(&body),
+        caller.get_authority(),
+    )
+    .await
+    .map(Json)
 }
 
 /// Stop a branch's compute and start it again

@@ -4,6 +4,7 @@ use super::{
     Routes, State,
     extract::{NodePath, Operator},
 };
+use crate::{nodes, repair};
 use axum::Json;
 use control_protocol::error::Result;
 use utoipa_axum::routes;
@@ -20,31 +21,35 @@ pub fn build_routes() -> Routes {
 #[utoipa::path(get, path = "/v1/nodes", responses((status = OK, body = api::NodeList)))]
 async fn list_nodes(controller: State, _: Operator) -> Json<api::NodeList> {
     Json(api::NodeList {
-        nodes: controller.list_nodes(),
-        is_repair_pending: controller.is_repair_pending(),
+        nodes: nodes::list_nodes(&controller),
+        is_repair_pending: repair::is_repair_pending(&controller),
     })
 }
 
 /// Start moving all work off a node
 #[utoipa::path(put, path = "/v1/nodes/{node}/drain", params(NodePath), responses((status = OK, body = api::Node)))]
 async fn drain_node(controller: State, path: NodePath) -> Result<Json<api::Node>> {
-    controller.set_draining(&path.node, true).await.map(Json)
+    nodes::set_draining(&controller, &path.node, true)
+        .await
+        .map(Json)
 }
 
 /// Let a drained node take work again
 #[utoipa::path(delete, path = "/v1/nodes/{node}/drain", params(NodePath), responses((status = OK, body = api::Node)))]
 async fn undrain_node(controller: State, path: NodePath) -> Result<Json<api::Node>> {
-    controller.set_draining(&path.node, false).await.map(Json)
+    nodes::set_draining(&controller, &path.node, false)
+        .await
+        .map(Json)
 }
 
 /// Forget a stopped node, and declare its disk destroyed
 #[utoipa::path(delete, path = "/v1/nodes/{node}", params(NodePath), responses((status = OK, body = api::Node)))]
 async fn remove_node(controller: State, path: NodePath) -> Result<Json<api::Node>> {
-    controller.remove_node(&path.node).await.map(Json)
+    nodes::remove_node(&controller, &path.node).await.map(Json)
 }
 
 /// Spread logs, page shards and suspended computes evenly over the nodes
 #[utoipa::path(post, path = "/v1/rebalance", responses((status = OK, body = api::Rebalancing)))]
 async fn rebalance_nodes(controller: State, _: Operator) -> Result<Json<api::Rebalancing>> {
-    controller.rebalance_tenants().await.map(Json)
+    repair::rebalance_tenants(&controller).await.map(Json)
 }

@@ -5,7 +5,10 @@ use super::{
     access::Caller,
     extract::{Body, Idempotency, Operator, TenantPath, check_name},
 };
-use crate::branches::get_page_node_names;
+use crate::{
+    branches::{self, get_page_node_names},
+    tenants, tokens, verify,
+};
 use api::ErrorCode;
 use axum::{Extension, Json};
 use catalog::{Authority, BranchState, Refusal, TenantRecord, TokenScope};
@@ -64,15 +67,11 @@ async fn create_tenant(
     Body(body): Body<api::CreateTenant>,
 ) -> Result<Json<api::Branch>> {
     let operation = idempotency.derive_operation(&body);
-    let tenant = controller
-        .create_tenant(&check_name(&body.name)?, operation)
-        .await?;
+    let tenant = tenants::create_tenant(&controller, &check_name(&body.name)?, operation).await?;
     let branch = tenant
         .find_created_branch(operation)
         .ok_or(Refusal::Outdated)?;
-    controller
-        .describe_branch(&tenant, branch, Authority::Tenant)
-        .map(Json)
+    branches::describe_branch(&controller, &tenant, branch, Authority::Tenant).map(Json)
 }
 
 /// List the tenants that the token reaches
@@ -109,9 +108,7 @@ async fn delete_tenant(
     path: TenantPath,
     idempotency: Idempotency,
 ) -> Result<Json<api::TenantName>> {
-    controller
-        .delete_tenant(&path.tenant, idempotency.derive_operation(&()))
-        .await?;
+    tenants::delete_tenant(&controller, &path.tenant, idempotency.derive_operation(&())).await?;
     tracing::info!(tenant = path.tenant, "deleted the tenant");
     Ok(Json(api::TenantName {
         tenant: path.tenant,
@@ -130,9 +127,7 @@ async fn update_settings(
 ) -> Result<Json<api::Tenant>> {
     let operation = idempotency.derive_operation(&body);
     Ok(describe_tenant(
-        &*controller
-            .update_settings(&path.tenant, body, operation)
-            .await?,
+        &*tenants::update_settings(&controller, &path.tenant, body, operation).await?,
     ))
 }
 
@@ -146,9 +141,7 @@ async fn split_shards(
     Body(body): Body<api::SplitShards>,
 ) -> Result<Json<api::Tenant>> {
     Ok(describe_tenant(
-        &*controller
-            .split_shards(&path.tenant, body.shard_count)
-            .await?,
+        &*tenants::split_shards(&controller, &path.tenant, body.shard_count).await?,
     ))
 }
 
@@ -170,14 +163,14 @@ async fn create_token(
         Caller::Operator => None,
         Caller::Tenant { token_hash, .. } => Some(token_hash),
     };
-    let token = controller
-        .create_token(
-            &path.tenant,
-            scope,
-            idempotency.derive_operation(&body),
-            caller_hash,
-        )
-        .await?;
+    let token = tokens::create_token(
+        &controller,
+        &path.tenant,
+        scope,
+        idempotency.derive_operation(&body),
+        caller_hash,
+    )
+    .await?;
     Ok(Json(api::TenantToken {
         tenant: path.tenant,
         scope: body.scope,
@@ -193,9 +186,7 @@ async fn revoke_tokens(
     path: TenantPath,
     idempotency: Idempotency,
 ) -> Result<Json<api::TenantName>> {
-    controller
-        .revoke_tokens(&path.tenant, idempotency.derive_operation(&()))
-        .await?;
+    tokens::revoke_tokens(&controller, &path.tenant, idempotency.derive_operation(&())).await?;
     Ok(Json(api::TenantName {
         tenant: path.tenant,
     }))
@@ -210,10 +201,11 @@ async fn rotate_password(
     path: TenantPath,
     idempotency: Idempotency,
 ) -> Result<Json<api::BranchList>> {
-    let tenant = controller
-        .rotate_password(&path.tenant, idempotency.derive_operation(&()))
-        .await?;
-    Ok(Json(controller.describe_branches(
+    let tenant =
+        tenants::rotate_password(&controller, &path.tenant, idempotency.derive_operation(&()))
+            .await?;
+    Ok(Json(branches::describe_branches(
+        &controller,
         &tenant,
         false,
         caller.get_authority(),
@@ -228,9 +220,8 @@ async fn verify_tenant(
     path: TenantPath,
     Body(body): Body<api::Verify>,
 ) -> Result<Json<api::Verification>> {
-    let verification = controller
-        .verify_by_name(&path.tenant, body.branch.as_deref())
-        .await?;
+    let verification =
+        verify::verify_by_name(&controller, &path.tenant, body.branch.as_deref()).await?;
     let problem_count = verification.problems.len();
     if problem_count == 0 {
         return Ok(Json(verification));

@@ -70,64 +70,73 @@ impl Base<'_> {
     }
 }
 
-impl Controller {
-    /// Only a branch's own compute has its unlogged sequences, and the exact values of the others.
-    pub(super) async fn open_server(
-        &self,
-        tenant: &Arc<TenantRecord>,
-        id: BranchId,
-    ) -> Result<Server> {
-        let (branch, setup) = (tenant.get_branch(id)?, build_setup());
-        let lsn = if logs::is_quorum_destroyed(self, branch) {
-            logs::get_archived_position(self, tenant, branch).await?.lsn
-        } else if branch.state != BranchState::Live {
-            logs::reach_head(self, tenant, branch).await?.position.lsn
-        } else {
-            return Server::open(
-                self.open_live_database(tenant, id, Authority::Tenant, &setup)
-                    .await?,
-            )
-            .await;
-        };
-        Server::open(self.open_snapshot_database(tenant, id, lsn, &setup).await?).await
-    }
+/// Only a branch's own compute has its unlogged sequences, and the exact values of the others.
+pub(super) async fn open_server(
+    controller: &Controller,
+    tenant: &Arc<TenantRecord>,
+    id: BranchId,
+) -> Result<Server> {
+    let (branch, setup) = (tenant.get_branch(id)?, build_setup());
+    let lsn = if logs::is_quorum_destroyed(controller, branch) {
+        logs::get_archived_position(controller, tenant, branch)
+            .await?
+            .lsn
+    } else if branch.state != BranchState::Live {
+        logs::reach_head(controller, tenant, branch)
+            .await?
+            .position
+            .lsn
+    } else {
+        return Server::open(
+            controller
+                .open_live_database(tenant, id, Authority::Tenant, &setup)
+                .await?,
+        )
+        .await;
+    };
+    Server::open(
+        controller
+            .open_snapshot_database(tenant, id, lsn, &setup)
+            .await?,
+    )
+    .await
+}
 
-    pub(super) async fn merge_sequences(
-        &self,
-        tenant: &Arc<TenantRecord>,
-        promoted: BranchId,
-        replaced: BranchId,
-    ) -> Result<()> {
-        let (target, source) = tokio::try_join!(
-            self.open_server(tenant, promoted),
-            self.open_server(tenant, replaced)
-        )?;
-        let branches = [tenant.get_branch(promoted)?, tenant.get_branch(replaced)?];
-        let mut base = Base {
-            controller: self,
-            tenant,
-            position: find_divergence(tenant, branches),
-            server: None,
-            states: HashMap::new(),
-        };
-        for database in &target.databases {
-            for other in &source.databases {
-                let shared_oid = Some(database.oid).filter(|oid| *oid == other.oid);
-                let is_match = database.name == other.name
-                    || (shared_oid.is_some() && base.read_states(other.oid).await?.is_some());
-                if !is_match {
-                    continue;
-                }
-                let (others, _) = source.read_sequences(other).await?;
-                if !others.is_empty() {
-                    let (sequences, session) = target.read_sequences(database).await?;
-                    let changes = plan_changes(sequences, &others, &mut base, shared_oid).await?;
-                    server::write_states(&session, &changes).await?;
-                }
+pub(super) async fn merge_sequences(
+    controller: &Controller,
+    tenant: &Arc<TenantRecord>,
+    promoted: BranchId,
+    replaced: BranchId,
+) -> Result<()> {
+    let (target, source) = tokio::try_join!(
+        open_server(controller, tenant, promoted),
+        open_server(controller, tenant, replaced)
+    )?;
+    let branches = [tenant.get_branch(promoted)?, tenant.get_branch(replaced)?];
+    let mut base = Base {
+        controller,
+        tenant,
+        position: find_divergence(tenant, branches),
+        server: None,
+        states: HashMap::new(),
+    };
+    for database in &target.databases {
+        for other in &source.databases {
+            let shared_oid = Some(database.oid).filter(|oid| *oid == other.oid);
+            let is_match = database.name == other.name
+                || (shared_oid.is_some() && base.read_states(other.oid).await?.is_some());
+            if !is_match {
+                continue;
+            }
+            let (others, _) = source.read_sequences(other).await?;
+            if !others.is_empty() {
+                let (sequences, session) = target.read_sequences(database).await?;
+                let changes = plan_changes(sequences, &others, &mut base, shared_oid).await?;
+                server::write_states(&session, &changes).await?;
             }
         }
-        Ok(())
     }
+    Ok(())
 }
 
 /// `database_oid` is present if the two databases have the same OID.

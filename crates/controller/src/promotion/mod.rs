@@ -39,121 +39,132 @@ impl Default for PromotionLocks {
     }
 }
 
-impl Controller {
-    /// Fails unless both branches can be read, because a promotion admits no client until they are.
-    pub async fn prepare_promotion(
-        &self,
-        tenant: &Arc<TenantRecord>,
-        ids: [BranchId; 2],
-    ) -> Result<()> {
-        let prepare = async {
-            for id in ids {
-                self.complete_promotion(tenant, id).await?;
-            }
-            let open = |tenant: Arc<TenantRecord>| async move {
-                let servers = ids.map(|id| self.open_server(&tenant, id));
-                futures::future::try_join_all(servers).await.map(drop)
-            };
-            self.retry_on_computes(tenant.clone(), ids, open).await
+/// Fails unless both branches can be read, because a promotion admits no client until they are.
+pub async fn prepare_promotion(
+    controller: &Controller,
+    tenant: &Arc<TenantRecord>,
+    ids: [BranchId; 2],
+) -> Result<()> {
+    let prepare = async {
+        for id in ids {
+            complete_promotion(controller, tenant, id).await?;
+        }
+        let open = |tenant: Arc<TenantRecord>| async move {
+            let servers = ids.map(|id| merge::open_server(controller, &tenant, id));
+            futures::future::try_join_all(servers).await.map(drop)
         };
-        prepare.await.map_err(|error| {
+        retry_on_computes(controller, tenant.clone(), ids, open).await
+    };
+    prepare.await.map_err(|error| {
             Error::new_unavailable(format!(
                 "nothing is promoted, because the sequences cannot be read; --skip-sequences promotes without them: {error}"
             ))
         })
-    }
+}
 
-    pub async fn complete_promotions(&self, tenant: &Arc<TenantRecord>) -> Result<()> {
-        for id in tenant.branches.keys() {
-            self.complete_promotion(tenant, *id).await?;
+pub async fn complete_promotions(
+    controller: &Controller,
+    tenant: &Arc<TenantRecord>,
+) -> Result<()> {
+    for id in tenant.branches.keys() {
+        complete_promotion(controller, tenant, *id).await?;
+    }
+    Ok(())
+}
+
+/// If `tenant` shows an unfinished promotion of branch `id`, returns a record from after its end.
+pub async fn complete_promotion(
+    controller: &Controller,
+    tenant: &Arc<TenantRecord>,
+    id: BranchId,
+) -> Result<Arc<TenantRecord>> {
+    if tenant.find_pending_promotion(id).is_none() {
+        return Ok(tenant.clone());
+    }
+    let create_lock = || Ok::<_, Infallible>(Arc::default());
+    let Ok(lock) = controller
+        .promotion_locks
+        .0
+        .get_or_insert_with(&id, create_lock);
+    let _guard = lock.lock().await;
+    let tenant = controller.get_current_tenant(&tenant.name).await?;
+    let Some(source @ (_, replaced)) = tenant.find_pending_promotion(id) else {
+        return Ok(tenant);
+    };
+    // Only a branch that is deleted for a whole retention window is purged.
+    if tenant.get_branch(replaced).is_ok_and(|it| !is_purging(it)) {
+        let ids = [id, replaced];
+        futures::future::try_join_all(ids.map(|id| fences::revoke_writer(controller, &tenant, id)))
+            .await?;
+        // A caller that finds the fences recorded does not stop the computes that start next.
+        let fenced = fences::record_fences(controller, &tenant, |branch| ids.contains(&branch.id));
+        let merge = |tenant: Arc<TenantRecord>| async move {
+            if tenant.find_pending_promotion(id) != Some(source) {
+                return Ok(());
+            }
+            merge::merge_sequences(controller, &tenant, id, replaced).await?;
+            finish_promotion(controller, &tenant, id).await
+        };
+        retry_on_computes(controller, fenced.await?, ids, merge).await?;
+    } else {
+        finish_promotion(controller, &tenant, id).await?;
+    }
+    Ok(controller
+        .catalog
+        .get_tenant(&tenant.name, Duration::MAX)
+        .await?)
+}
+
+async fn finish_promotion(
+    controller: &Controller,
+    tenant: &TenantRecord,
+    id: BranchId,
+) -> Result<()> {
+    let source = tenant.find_pending_promotion(id);
+    let update = controller.catalog.update_tenant(tenant, move |record| {
+        if record.find_pending_promotion(id) == source {
+            record.finish_promotion(id)?;
         }
         Ok(())
-    }
+    });
+    Ok(update.await.map(drop)?)
+}
 
-    /// If `tenant` shows an unfinished promotion of branch `id`, returns a record from after its end.
-    pub async fn complete_promotion(
-        &self,
-        tenant: &Arc<TenantRecord>,
-        id: BranchId,
-    ) -> Result<Arc<TenantRecord>> {
-        if tenant.find_pending_promotion(id).is_none() {
-            return Ok(tenant.clone());
+/// Repeats the idempotent `operation` if the compute of one of the branches `ids` fails under it.
+async fn retry_on_computes<F: Future<Output = Result<()>>>(
+    controller: &Controller,
+    mut tenant: Arc<TenantRecord>,
+    ids: [BranchId; 2],
+    operation: impl Fn(Arc<TenantRecord>) -> F,
+) -> Result<()> {
+    let mut attempt_count = 0;
+    loop {
+        for id in ids {
+            tenant = assignments::fail_over(controller, tenant, Some(id)).await?;
         }
-        let create_lock = || Ok::<_, Infallible>(Arc::default());
-        let Ok(lock) = self.promotion_locks.0.get_or_insert_with(&id, create_lock);
-        let _guard = lock.lock().await;
-        let tenant = self.get_current_tenant(&tenant.name).await?;
-        let Some(source @ (_, replaced)) = tenant.find_pending_promotion(id) else {
-            return Ok(tenant);
+        let hosts = ids
+            .iter()
+            .filter_map(|id| tenant.branches.get(id))
+            .map(|it| &it.compute_host);
+        let nodes = hosts.chain(tenant.page_shards.iter().map(|shard| &shard.node));
+        let failures = futures::future::select_all(
+            nodes.map(|node| Box::pin(wait_until_down(controller, node))),
+        );
+        let result = tokio::select! {
+            result = operation(tenant.clone()) => result,
+            (error, ..) = failures => Err(error.into()),
+            () = sleep(ATTEMPT_TIMEOUT) => {
+                return Err(Error::new_unavailable(format!("timed out after {ATTEMPT_TIMEOUT:?}")));
+            }
         };
-        // Only a branch that is deleted for a whole retention window is purged.
-        if tenant.get_branch(replaced).is_ok_and(|it| !is_purging(it)) {
-            let ids = [id, replaced];
-            futures::future::try_join_all(ids.map(|id| fences::revoke_writer(self, &tenant, id)))
-                .await?;
-            // A caller that finds the fences recorded does not stop the computes that start next.
-            let fenced = fences::record_fences(self, &tenant, |branch| ids.contains(&branch.id));
-            let merge = |tenant: Arc<TenantRecord>| async move {
-                if tenant.find_pending_promotion(id) != Some(source) {
-                    return Ok(());
-                }
-                self.merge_sequences(&tenant, id, replaced).await?;
-                self.finish_promotion(&tenant, id).await
-            };
-            self.retry_on_computes(fenced.await?, ids, merge).await?;
-        } else {
-            self.finish_promotion(&tenant, id).await?;
+        attempt_count += 1;
+        let is_transient = result
+            .as_ref()
+            .is_err_and(|error| error.0.code == ErrorCode::Unavailable);
+        if !is_transient || attempt_count == ATTEMPT_COUNT_MAX {
+            return result;
         }
-        Ok(self.catalog.get_tenant(&tenant.name, Duration::MAX).await?)
-    }
-
-    async fn finish_promotion(&self, tenant: &TenantRecord, id: BranchId) -> Result<()> {
-        let source = tenant.find_pending_promotion(id);
-        let update = self.catalog.update_tenant(tenant, move |record| {
-            if record.find_pending_promotion(id) == source {
-                record.finish_promotion(id)?;
-            }
-            Ok(())
-        });
-        Ok(update.await.map(drop)?)
-    }
-
-    /// Repeats the idempotent `operation` if the compute of one of the branches `ids` fails under it.
-    async fn retry_on_computes<F: Future<Output = Result<()>>>(
-        &self,
-        mut tenant: Arc<TenantRecord>,
-        ids: [BranchId; 2],
-        operation: impl Fn(Arc<TenantRecord>) -> F,
-    ) -> Result<()> {
-        let mut attempt_count = 0;
-        loop {
-            for id in ids {
-                tenant = assignments::fail_over(self, tenant, Some(id)).await?;
-            }
-            let hosts = ids
-                .iter()
-                .filter_map(|id| tenant.branches.get(id))
-                .map(|it| &it.compute_host);
-            let nodes = hosts.chain(tenant.page_shards.iter().map(|shard| &shard.node));
-            let failures = futures::future::select_all(
-                nodes.map(|node| Box::pin(wait_until_down(self, node))),
-            );
-            let result = tokio::select! {
-                result = operation(tenant.clone()) => result,
-                (error, ..) = failures => Err(error.into()),
-                () = sleep(ATTEMPT_TIMEOUT) => {
-                    return Err(Error::new_unavailable(format!("timed out after {ATTEMPT_TIMEOUT:?}")));
-                }
-            };
-            attempt_count += 1;
-            let is_transient = result
-                .as_ref()
-                .is_err_and(|error| error.0.code == ErrorCode::Unavailable);
-            if !is_transient || attempt_count == ATTEMPT_COUNT_MAX {
-                return result;
-            }
-            sleep(RETRY_DELAY).await;
-            tenant = self.get_current_tenant(&tenant.name).await?;
-        }
+        sleep(RETRY_DELAY).await;
+        tenant = controller.get_current_tenant(&tenant.name).await?;
     }
 }
