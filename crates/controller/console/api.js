@@ -8,6 +8,7 @@
  * @property {string} created_at
  * @property {string | null} expires_at
  * @property {string | null} last_inherited_commit
+ * @property {string} [deleted_at]
  *
  * @typedef {object} HistoryEvent
  * @property {string} commit_time
@@ -18,6 +19,10 @@
  * @property {string | null} detail
  * @property {number | null} row_count
  * @property {boolean} is_estimate
+ * @property {string} lsn
+ * @property {"burst" | "migration" | null} group
+ * @property {number} commit_count
+ * @property {{branch: string, until: string | null} | null} undo The body of its undo request.
  *
  * @typedef {object} History
  * @property {HistoryEvent[]} events
@@ -35,9 +40,19 @@
  * @property {string} until
  * @property {number} interval_seconds
  * @property {Interval[]} intervals
+ *
+ * @typedef {object} RequestOptions
+ * @property {string} [method] Defaults to GET, or to POST if there is a body.
+ * @property {Record<string, string>} [query] Empty values are left out.
+ * @property {object} [body]
+ * @property {string} [idempotencyKey]
+ * @property {AbortSignal} [signal]
  */
 
 const TOKEN_KEY = "bunting-token";
+/** Longer than any timeout that the controller applies to a GET request. */
+const GET_TIMEOUT_MILLISECONDS = 90_000;
+const EVENT_PAGE_SIZE = 1000;
 
 export class ApiError extends Error {
   /** @param {{code: string, message: string, nearest_reachable?: string}} body */
@@ -58,21 +73,116 @@ export function setToken(token) {
   else sessionStorage.setItem(TOKEN_KEY, token);
 }
 
+/** @param {string} message */
+function createUnavailableError(message) {
+  return new ApiError({ code: "unavailable", message });
+}
+
 /**
- * Sends GET, or POST if there is a body. Empty query parameters are left out.
- * @param {string[]} path The segments after `/v1`.
- * @param {{query?: Record<string, string>, body?: object, idempotencyKey?: string}} options
+ * @param {unknown} error
+ * @param {string} code
  */
-export async function callApi(path, { query = {}, body, idempotencyKey } = {}) {
+export function hasErrorCode(error, code) {
+  return error instanceof ApiError && error.code === code;
+}
+
+/**
+ * Returns a successful response, or throws an `ApiError`.
+ * @param {string[]} path The segments after `/v1`.
+ * @param {RequestOptions} options
+ */
+async function sendRequest(path, { method, query = {}, body, idempotencyKey, signal }) {
   const url = new URL(`../v1/${path.map(encodeURIComponent).join("/")}`, location.href);
   url.search = new URLSearchParams(Object.entries(query).filter(([, value]) => value)).toString();
   const headers = new Headers({ authorization: `Bearer ${getToken()}` });
   if (idempotencyKey) headers.set("idempotency-key", idempotencyKey);
-  const request = body ? { method: "POST", body: JSON.stringify(body) } : {};
-  const response = await fetch(url, { headers, ...request }).catch(() => {
-    throw new ApiError({ code: "unavailable", message: "The controller does not answer." });
+  method ??= body ? "POST" : "GET";
+  const signals = signal ? [signal] : [];
+  if (method === "GET") signals.push(AbortSignal.timeout(GET_TIMEOUT_MILLISECONDS));
+  const request = { method, headers, body: JSON.stringify(body), signal: AbortSignal.any(signals) };
+  const response = await fetch(url, request).catch(() => {
+    throw createUnavailableError("The controller does not answer.");
   });
-  const json = await response.json();
-  if (!response.ok) throw new ApiError(json.error);
-  return json;
+  if (response.ok) return response;
+  // A load balancer's error page is not JSON.
+  const error = (await response.json().catch(() => null))?.error;
+  if (error?.message) throw new ApiError(error);
+  throw createUnavailableError(`The controller does not answer (HTTP ${response.status}).`);
+}
+
+/** @returns {never} */
+function throwIncompleteResponse() {
+  throw createUnavailableError("The controller's response is incomplete. Try again.");
+}
+
+/**
+ * @param {string[]} path
+ * @param {RequestOptions} options
+ */
+export async function callApi(path, options = {}) {
+  return (await sendRequest(path, options)).json().catch(throwIncompleteResponse);
+}
+
+/**
+ * Reads a response of JSON lines, and returns the value of the entry that ends it.
+ * @template Entry
+ * @param {string[]} path
+ * @param {RequestOptions} options
+ * @param {string} finalKey The key of that entry.
+ * @param {(entry: Entry) => void} handleEntry Receives each earlier entry.
+ */
+export async function streamEntries(path, options, finalKey, handleEntry) {
+  const body = (await sendRequest(path, options)).body ?? throwIncompleteResponse();
+  const reader = body.pipeThrough(new TextDecoderStream()).getReader();
+  let partialLine = "";
+  for (;;) {
+    const { done, value } = await reader.read().catch(throwIncompleteResponse);
+    if (done) throwIncompleteResponse();
+    const lines = value.split("\n");
+    lines[0] = partialLine + lines[0];
+    partialLine = lines.pop() ?? "";
+    for (const line of lines.filter(Boolean)) {
+      const entry = JSON.parse(line);
+      if (entry.error) throw new ApiError(entry.error);
+      if (finalKey in entry) return entry[finalKey];
+      handleEntry(entry);
+    }
+  }
+}
+
+/**
+ * @param {string} tenant
+ * @param {RequestOptions} options
+ * @returns {Promise<Branch[]>}
+ */
+export async function listBranches(tenant, options = {}) {
+  return (await callApi(["tenants", tenant, "branches"], options)).branches;
+}
+
+/**
+ * @param {{tenant: string, branch: string}} target
+ * @param {...string} suffix
+ */
+export function buildBranchPath({ tenant, branch }, ...suffix) {
+  return ["tenants", tenant, "branches", branch, ...suffix];
+}
+
+/**
+ * Reads pages of events, newest first, until there are `eventCount` or no more.
+ * @param {{tenant: string, branch: string}} target
+ * @param {RequestOptions} options
+ * @param {number} eventCount
+ * @returns {Promise<History>}
+ */
+export async function listEvents(target, { query, signal }, eventCount) {
+  const events = [];
+  /** @type {Record<string, string>} */
+  const pageQuery = { ...query, limit: String(EVENT_PAGE_SIZE) };
+  for (;;) {
+    /** @type {History} */
+    const page = await callApi(buildBranchPath(target, "history"), { query: pageQuery, signal });
+    events.push(...page.events);
+    if (page.next_until === null || events.length >= eventCount) return { ...page, events };
+    pageQuery.until = page.next_until;
+  }
 }

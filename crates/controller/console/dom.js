@@ -70,3 +70,73 @@ export function showError(element, error) {
   element.hidden = error === null;
   element.textContent = error instanceof Error ? error.message : String(error ?? "");
 }
+
+/**
+ * @param {string} text
+ * @param {string} className
+ */
+export function createParagraph(text, className = "") {
+  return createElement("p", { class: className }, text);
+}
+
+/**
+ * Returns a table that is hidden if it has no rows.
+ * @param {string} className
+ * @param {string[]} columnNames
+ * @param {(Node | string)[][]} rows
+ */
+export function createTable(className, columnNames, rows) {
+  const header = columnNames.map((name) => createElement("th", {}, name));
+  const body = createElement("tbody");
+  for (const row of rows) {
+    const cells = row.map((cell, index) =>
+      createElement("td", { "data-label": columnNames[index] ?? "" }, cell),
+    );
+    body.append(createElement("tr", {}, ...cells));
+  }
+  const head = createElement("thead", {}, createElement("tr", {}, ...header));
+  const table = createElement("table", { class: className }, head, body);
+  table.hidden = rows.length === 0;
+  return table;
+}
+
+/**
+ * Replaces the children unless they are equal, so that a refresh keeps the text selection. The focus
+ * moves to the new element with the same `data-key`.
+ * @param {HTMLElement} container
+ * @param {...Element} children
+ */
+export function updateChildren(container, ...children) {
+  const isEqual = children.every((child, index) =>
+    child.isEqualNode(container.children.item(index)),
+  );
+  if (isEqual && children.length === container.children.length) return;
+  const key = container.querySelector(":focus")?.getAttribute("data-key");
+  container.replaceChildren(...children);
+  const focused = key && container.querySelector(`[data-key="${CSS.escape(key)}"]`);
+  if (focused instanceof HTMLElement) focused.focus({ preventScroll: true });
+}
+
+/**
+ * @param {HTMLFormElement} form
+ * @param {() => unknown} handleSubmit
+ */
+export function bindForm(form, handleSubmit) {
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    handleSubmit();
+  });
+}
+
+/**
+ * Reports the outcome of an action at the bottom of the window, until the next action.
+ * @param {string} text
+ */
+export function showNotice(text) {
+  const button = createButton("Dismiss", clearNotice, { class: "quiet" });
+  getElement("notice", HTMLElement).replaceChildren(createElement("span", {}, text), button);
+}
+
+export function clearNotice() {
+  getElement("notice", HTMLElement).replaceChildren();
+}

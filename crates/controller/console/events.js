@@ -1,51 +1,57 @@
 // The table of events.
 
-/** @import { History, HistoryEvent } from "./api.js" */
-import { createButton, createElement } from "./dom.js";
-import { classifyEvent, formatKind, formatRowCount, formatTime } from "./format.js";
+/** @import { HistoryEvent } from "./api.js" */
+import { createButton, createElement, createTable } from "./dom.js";
+import { classifyEvent, formatKind, formatQuantity, formatRowCount } from "./format.js";
+import { formatTime, formatUtcTime, TIME_ZONE } from "./time.js";
+
+/** @typedef {Record<"selectEvent" | "undoEvent", (event: HistoryEvent) => void>} EventActions */
 
 /**
- * @param {History} history
- * @param {{selectEvent: (event: HistoryEvent) => void, loadOlder: () => void}} actions
- * @returns {HTMLElement[]}
+ * @param {HistoryEvent[]} events
+ * @param {EventActions} actions
  */
-export function renderEvents({ events, next_until }, { selectEvent, loadOlder }) {
-  if (events.length === 0 && next_until === null) {
-    const text = "No schema change, truncation, or large delete or update in this period.";
-    return [createElement("p", { class: "hint" }, text)];
-  }
-  const header = createElement(
-    "tr",
-    {},
-    ...["Committed", "Event", "Object", "Database"].map((name) => createElement("th", {}, name)),
-    createElement("th", { class: "number" }, "Rows"),
+export function renderEvents(events, actions) {
+  const columnNames = [`Committed (${TIME_ZONE})`, "Event", "Object", "Database", "Rows", ""];
+  return createTable(
+    "events",
+    columnNames,
+    events.map((event) => renderEvent(event, actions)),
   );
-  const body = createElement("tbody");
-  for (const event of events) body.append(renderEvent(event, () => selectEvent(event)));
-  const table = createElement("table", {}, createElement("thead", {}, header), body);
-  return next_until === null ? [table] : [table, createButton("Load older events", loadOlder)];
 }
 
 /**
  * @param {HistoryEvent} event
- * @param {() => void} select
+ * @param {EventActions} actions
  */
-function renderEvent(event, select) {
-  const time = createElement("time", { title: event.commit_time }, formatTime(event.commit_time));
-  const badge = createElement(
+function renderEvent(event, { selectEvent, undoEvent }) {
+  const group =
+    event.group && `(${event.group} of ${formatQuantity(event.commit_count, "commit")})`;
+  const detail = createElement(
     "span",
-    { class: `badge ${classifyEvent(event)}` },
-    formatKind(event),
+    { class: "hint" },
+    [event.detail, group].filter(Boolean).join(" "),
   );
-  const detail = createElement("span", { class: "hint" }, event.detail ?? "");
-  return createElement(
-    "tr",
-    {},
-    createElement("td", {}, time),
-    createElement("td", {}, badge),
-    createElement("td", { class: "object" }, event.table ?? "", " ", detail),
-    createElement("td", {}, event.database),
-    createElement("td", { class: "number" }, formatRowCount(event)),
-    createElement("td", {}, createButton("Restore to just before", select, { class: "quiet" })),
-  );
+  /** @param {string} action */
+  const buildAttributes = (action) => ({
+    class: `quiet ${action}`,
+    "data-key": [action, event.lsn, event.kind, event.table, event.detail].join(),
+  });
+  return [
+    createElement(
+      "time",
+      { title: formatUtcTime(event.commit_time) },
+      formatTime(event.commit_time),
+    ),
+    createElement("span", { class: `badge ${classifyEvent(event)}` }, formatKind(event)),
+    createElement("span", { class: "object" }, event.table ?? "", " ", detail),
+    event.database,
+    createElement("span", { class: "number" }, formatRowCount(event)),
+    createElement(
+      "span",
+      {},
+      event.undo ? createButton("Undo", () => undoEvent(event), buildAttributes("undo")) : "",
+      createButton("Restore before", () => selectEvent(event), buildAttributes("restore")),
+    ),
+  ];
 }

@@ -1,4 +1,4 @@
-// Times, counts and events as text. All times are UTC, as in the command line.
+// Counts, durations and events as text.
 
 /** @import { HistoryEvent } from "./api.js" */
 
@@ -15,9 +15,21 @@ export function formatCompactCount(count) {
   return compactCountFormat.format(count);
 }
 
-/** @param {string | number} time RFC 3339, or milliseconds since the epoch. */
-export function formatTime(time) {
-  return new Date(time).toISOString().slice(0, 19).replace("T", " ");
+/**
+ * @param {number} count
+ * @param {string} noun In the singular.
+ */
+export function formatQuantity(count, noun) {
+  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/** @param {Record<string, string | null>} values Column values by name. */
+export function formatColumns(values) {
+  const formatValue = (/** @type {string | null} */ value) =>
+    value === null ? "NULL" : JSON.stringify(value);
+  return Object.entries(values)
+    .map(([name, value]) => `${name}=${formatValue(value)}`)
+    .join(" ");
 }
 
 /** @param {number} seconds */

@@ -1,229 +1,158 @@
-// Loads the view that the URL's fragment describes, so that every view has a link and "Back" works.
+// Signs in, loads the view, and refreshes it.
 
-/** @import { Activity, Branch, History, HistoryEvent } from "./api.js" */
-import { ApiError, callApi, getToken, setToken } from "./api.js";
-import { describeOrigin, renderBranchTree } from "./branches.js";
-import { createButton, createElement, getElement, showError } from "./dom.js";
-import { renderEvents } from "./events.js";
-import { formatDuration, formatEvent } from "./format.js";
-import { openRestoreDialog } from "./restore.js";
-import { renderTimeline } from "./timeline.js";
+/** @import { View } from "./view.js" */
+import { callApi, getToken, hasErrorCode, listBranches, setToken } from "./api.js";
+import { showBranchLists } from "./branches.js";
+import { bindForm, clearNotice, getElement, showError, updateChildren } from "./dom.js";
+import { resetHeading, showHeading } from "./heading.js";
+import { loadHistory, resetHistory, showHistoryPlaceholder } from "./history.js";
+import { buildLink, changeView, readView } from "./view.js";
 
-/** @typedef {ReturnType<typeof readView>} View */
-
-/** Each label with its `since`. The API limits an empty one to the retention window. */
-const PERIODS = Object.entries({
-  "5 min": "5 minutes ago",
-  "1 h": "1 hour ago",
-  "6 h": "6 hours ago",
-  "24 h": "24 hours ago",
-  All: "",
-});
-const PIXELS_PER_INTERVAL = 5;
+const REFRESH_INTERVAL_MILLISECONDS = 5000;
 
 const errorElement = getElement("error", HTMLElement);
-const timeline = getElement("timeline", HTMLElement);
-const tenantInput = getElement("tenant", HTMLInputElement);
-const tableInput = getElement("table", HTMLInputElement);
+const signInError = getElement("sign-in-error", HTMLElement);
+const loadingElement = getElement("page-loading", HTMLElement);
+const workspace = getElement("workspace", HTMLElement);
+const tenantSelect = getElement("tenant", HTMLSelectElement);
 const tokenInput = getElement("token", HTMLInputElement);
 
-/** Identifies the latest load. The responses of an earlier one are dropped. */
-let loadCount = 0;
-let redrawTimeline = () => {};
+/** Aborted when the next load starts, so that no earlier response is shown. */
+let loadController = new AbortController();
+let refreshTimer = 0;
+/** @type {View | null} */
+let displayedView = null;
+/** @type {Awaited<ReturnType<typeof readAccess>> | null} */
+let access = null;
 
-function readView() {
-  const parameters = new URLSearchParams(location.hash.slice(1));
-  /** @param {string} name */
-  const getValue = (name) => parameters.get(name) ?? "";
-  return {
-    tenant: getValue("tenant"),
-    branch: getValue("branch"),
-    since: getValue("since"),
-    until: getValue("until"),
-    table: getValue("table"),
-  };
+/**
+ * Returns the tenants that the token reaches, and its scope.
+ * @param {AbortSignal} signal
+ */
+async function readAccess(signal) {
+  /** @type {{tenants: {tenant: string}[]}} */
+  const { tenants } = await callApi(["tenants"], { signal });
+  const tenantNames = tenants.map(({ tenant }) => tenant);
+  const [defaultTenant] = tenantNames;
+  if (!defaultTenant)
+    throw new Error("There is no tenant yet. Create one with: bunting tenant create NAME");
+  // Only a token of the scope `branches` is refused its own tenant's settings.
+  const hasBranchScope = await callApi(["tenants", defaultTenant], { signal }).then(
+    () => false,
+    (error) => hasErrorCode(error, "forbidden") || Promise.reject(error),
+  );
+  signal.throwIfAborted();
+  return { tenantNames, defaultTenant, hasBranchScope };
 }
 
-/** @param {Partial<View>} changes */
-function buildLink(changes) {
-  const fields = Object.entries({ ...readView(), ...changes }).filter(([, value]) => value);
-  return `#${new URLSearchParams(fields)}`;
-}
-
-/** @param {Partial<View>} changes */
-function changeView(changes) {
-  history.pushState(null, "", buildLink(changes));
-  void loadPage();
-}
-
-/** A tenant's token starts with the tenant's name. Only the operator's token can list tenants. */
-async function listTenants() {
-  try {
-    /** @type {{tenants: {tenant: string}[]}} */
-    const { tenants } = await callApi(["tenants"]);
-    return tenants.map(({ tenant }) => tenant);
-  } catch (error) {
-    if (error instanceof ApiError && error.code === "forbidden")
-      return (getToken() ?? "").split(".", 1);
-    throw error;
+/**
+ * Removes, before any request, what belongs to another view.
+ * @param {View} view
+ */
+function prepareView(view) {
+  const isSameTenant = view.tenant === displayedView?.tenant;
+  workspace.hidden ||= !isSameTenant;
+  loadingElement.hidden = !workspace.hidden;
+  if (!isSameTenant || view.branch !== displayedView?.branch) resetHeading(view.branch);
+  if (JSON.stringify(view) !== JSON.stringify(displayedView)) {
+    resetHistory(view);
+    showError(errorElement, null);
   }
+  displayedView = { ...view };
+}
+
+/** @param {AbortSignal} signal */
+async function loadWorkspace(signal) {
+  const view = readView();
+  prepareView(view);
+  access ??= await readAccess(signal);
+  const { tenantNames, defaultTenant, hasBranchScope } = access;
+  view.tenant ||= defaultTenant;
+  updateChildren(
+    tenantSelect,
+    ...[...new Set([...tenantNames, view.tenant])].map((name) => new Option(name, name)),
+  );
+  if (tenantSelect.value !== view.tenant) tenantSelect.value = view.tenant;
+
+  const [branches, deletedBranches] = await Promise.all([
+    listBranches(view.tenant, { signal }),
+    listBranches(view.tenant, { query: { deleted: "true" }, signal }),
+  ]);
+  signal.throwIfAborted();
+  const names = branches.map(({ branch }) => branch);
+  view.branch ||= names.includes("main") ? "main" : (names[0] ?? "main");
+  history.replaceState(null, "", buildLink(view));
+  prepareView(view);
+  workspace.hidden = false;
+  loadingElement.hidden = true;
+  const context = { tenant: view.tenant, branch: view.branch, branches, hasBranchScope };
+  showBranchLists(branches, deletedBranches);
+  showHeading(context);
+
+  const hasHistory = names.includes(view.branch);
+  getElement("scope-note", HTMLElement).hidden = hasHistory || !hasBranchScope;
+  getElement("history", HTMLElement).hidden = !hasHistory;
+  if (hasHistory) await loadHistory(context, view, signal);
 }
 
 async function loadPage() {
-  const loadId = ++loadCount;
-  const isCurrent = () => loadId === loadCount;
+  clearTimeout(refreshTimer);
+  loadController.abort();
+  loadController = new AbortController();
+  const { signal } = loadController;
   const isSignedIn = getToken() !== null;
   getElement("sign-in", HTMLElement).hidden = isSignedIn;
-  getElement("tenant-form", HTMLElement).hidden = !isSignedIn;
+  getElement("tenant-field", HTMLElement).hidden = !isSignedIn;
   getElement("sign-out", HTMLElement).hidden = !isSignedIn;
-  const [workspace, view] = [getElement("workspace", HTMLElement), readView()];
-  workspace.hidden ||= !isSignedIn || view.tenant !== workspace.dataset.tenant;
-  showError(errorElement, null);
-  if (!isSignedIn) return;
+  if (!isSignedIn) return tokenInput.focus();
   try {
-    if (!view.tenant) {
-      const names = await listTenants();
-      const options = names.map((value) => createElement("option", { value }));
-      getElement("tenant-names", HTMLElement).replaceChildren(...options);
-      if (!names[0])
-        throw new Error("There is no tenant yet. Create one with: bunting tenant create NAME");
-      view.tenant = names[0];
-      history.replaceState(null, "", buildLink(view));
-    }
-    tenantInput.value = view.tenant;
-    /** @type {{branches: Branch[]}} */
-    const { branches } = await callApi(["tenants", view.tenant, "branches"]);
-    if (!isCurrent()) return;
-    view.branch ||=
-      (branches.find(({ branch }) => branch === "main") ?? branches[0])?.branch ?? "main";
-    workspace.hidden = false;
-    workspace.dataset.tenant = view.tenant;
-    showBranches(view, branches);
-    await loadHistory(view, isCurrent);
+    await loadWorkspace(signal);
+    showError(errorElement, null);
   } catch (error) {
-    if (!isCurrent()) return;
-    if (error instanceof ApiError && error.code === "unauthorized") signOut();
+    if (signal.aborted) return;
+    if (hasErrorCode(error, "unauthorized")) return signOut(error);
+    loadingElement.hidden = true;
+    showHistoryPlaceholder("Not loaded. The page retries by itself.", "hint");
     showError(errorElement, error);
   }
+  refreshTimer = setTimeout(refreshVisiblePage, REFRESH_INTERVAL_MILLISECONDS);
 }
 
-/**
- * @param {View} view
- * @param {Branch[]} branches
- */
-function showBranches(view, branches) {
-  const selected = branches.find(({ branch }) => branch === view.branch);
-  document.title = `${view.tenant} / ${view.branch} · Bunting`;
-  const tree = renderBranchTree(branches, view.branch, (branch) => buildLink({ branch }));
-  getElement("branch-tree", HTMLElement).replaceChildren(tree);
-  getElement("branch-name", HTMLElement).textContent = view.branch;
-  getElement("branch-origin", HTMLElement).textContent = selected ? describeOrigin(selected) : "";
-  const copyButton = getElement("copy-url", HTMLButtonElement);
-  copyButton.hidden = !selected;
-  copyButton.textContent = "Copy connection URL";
-  copyButton.onclick = () =>
-    navigator.clipboard.writeText(selected?.url ?? "").then(
-      () => (copyButton.textContent = "Copied"),
-      (error) => showError(errorElement, error),
-    );
-  const periodButtons = PERIODS.map(([label, since]) =>
-    createButton(label, () => changeView({ since, until: "" }), {
-      "aria-pressed": String(view.since === since && !view.until),
-    }),
-  );
-  getElement("periods", HTMLElement).replaceChildren(...periodButtons);
-  tableInput.value = view.table;
+function refreshVisiblePage() {
+  if (!document.hidden) void loadPage();
 }
 
-/**
- * @param {View} view
- * @param {() => boolean} isCurrent
- */
-async function loadHistory(view, isCurrent) {
-  const { tenant, branch, since, until, table } = view;
-  const eventsElement = getElement("events", HTMLElement);
-  // Controls that belong to the previous view would restore the previous branch.
-  redrawTimeline = () => {};
-  timeline.replaceChildren();
-  eventsElement.replaceChildren();
-  const path = ["tenants", tenant, "branches", branch];
-  const intervals = String(Math.min(Math.ceil(timeline.clientWidth / PIXELS_PER_INTERVAL), 1000));
-  /** @type {[Activity, History]} */
-  const [activity, listed] = await Promise.all([
-    callApi([...path, "activity"], { query: { since, until, intervals } }),
-    callApi([...path, "history"], { query: { since, until, table } }),
-  ]);
-  /** @type {(time: string, context: string) => void} */
-  const offerRestore = (time, context) =>
-    openRestoreDialog({ tenant, branch, time, context }, (restored) =>
-      changeView({ tenant, branch: restored.branch }),
-    );
-  const actions = {
-    /** @param {string} time */
-    selectInstant: (time) =>
-      offerRestore(time, "The copy holds every transaction committed by this instant."),
-    /** @param {HistoryEvent} event */
-    selectEvent: (event) => offerRestore(event.restore_at, `Just before: ${formatEvent(event)}`),
-    /** @type {(since: string, until: string) => void} */
-    selectPeriod: (since, until) => changeView({ since, until }),
-    loadOlder: () => {
-      const query = { since, until: listed.next_until ?? "", table };
-      eventsElement.lastElementChild?.remove();
-      callApi([...path, "history"], { query }).then(
-        (/** @type {History} */ older) => {
-          Object.assign(listed, older, { events: [...listed.events, ...older.events] });
-          showHistory();
-        },
-        (error) => showError(errorElement, error),
-      );
-    },
-  };
-  const showHistory = () => {
-    if (!isCurrent()) return;
-    redrawTimeline = () => renderTimeline(timeline, activity, listed.events, actions);
-    redrawTimeline();
-    getElement("timeline-unit", HTMLElement).textContent =
-      `rows per ${formatDuration(activity.interval_seconds)}`;
-    eventsElement.replaceChildren(...renderEvents(listed, actions));
-  };
-  showHistory();
-}
-
-function signOut() {
+/** @param {unknown} error The cause, or `null` if the user signs out. */
+function signOut(error) {
   setToken(null);
-  getElement("tenant-names", HTMLElement).replaceChildren();
+  access = null;
+  displayedView = null;
+  for (const element of [workspace, loadingElement, errorElement]) element.hidden = true;
+  tenantSelect.replaceChildren();
+  document.querySelector("dialog")?.close();
+  clearNotice();
+  showError(signInError, error);
   void loadPage();
 }
 
-/**
- * @param {string} formId
- * @param {() => void} handleSubmit
- */
-function bindForm(formId, handleSubmit) {
-  getElement(formId, HTMLFormElement).addEventListener("submit", (event) => {
-    event.preventDefault();
-    handleSubmit();
-  });
-}
-
-bindForm("sign-in", () => {
-  setToken(tokenInput.value.trim());
+bindForm(getElement("sign-in", HTMLFormElement), () => {
+  // A token that is pasted from a document or from JSON can have quotes around it.
+  const token = tokenInput.value.replace(/^[\s\p{Cf}\p{QMark}`]+|[\s\p{Cf}\p{QMark}`]+$/gu, "");
+  if (!/^[ -~]+$/.test(token))
+    return showError(signInError, "An API token consists of ASCII characters. Copy it again.");
+  setToken(token);
   tokenInput.value = "";
   void loadPage();
 });
-bindForm("tenant-form", () =>
-  changeView({ tenant: tenantInput.value.trim(), branch: "", table: "" }),
+tenantSelect.addEventListener("change", () =>
+  changeView({ tenant: tenantSelect.value, branch: "", table: "" }),
 );
-bindForm("table-form", () => changeView({ table: tableInput.value.trim() }));
-// Choosing a suggested tenant is an input event that no key caused.
-tenantInput.addEventListener("input", (event) => {
-  if (!event.inputType || event.inputType === "insertReplacementText")
-    tenantInput.form?.requestSubmit();
-});
 getElement("sign-out", HTMLElement).addEventListener("click", () => {
   history.replaceState(null, "", "#");
-  signOut();
+  signOut(null);
 });
+addEventListener("popstate", clearNotice);
 addEventListener("popstate", loadPage);
-addEventListener("resize", () => redrawTimeline());
+addEventListener("viewchange", loadPage);
+document.addEventListener("visibilitychange", refreshVisiblePage);
 void loadPage();

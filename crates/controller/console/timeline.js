@@ -1,18 +1,20 @@
 // The chart of write activity, with a marker for each event.
 
-/** @import { Activity, HistoryEvent } from "./api.js" */
+/** @import { Activity, HistoryEvent, Interval } from "./api.js" */
 import { createElement, createShape } from "./dom.js";
 import {
   classifyEvent,
   formatCompactCount,
   formatCount,
   formatEvent,
-  formatTime,
+  formatQuantity,
 } from "./format.js";
+import { formatTime, getOffsetMilliseconds } from "./time.js";
 
 /**
  * @typedef {object} TimelineActions
  * @property {(time: string) => void} selectInstant
+ * @property {(interval: Interval) => void} selectInterval
  * @property {(event: HistoryEvent) => void} selectEvent
  * @property {(since: string, until: string) => void} selectPeriod
  *
@@ -21,6 +23,7 @@ import {
 
 const MARGIN = { left: 44, right: 12, top: 30, bottom: 24 };
 const MARKER_Y = 12;
+const MARKER_PIXELS_MIN = 12;
 const DRAG_PIXELS_MIN = 5;
 const TICK_PIXELS_MIN = 90;
 const TICK_SECONDS = [1, 2, 5, 10, 30, 60, 120, 300, 600, 1800, 3600, 10800, 21600, 43200, 86400];
@@ -33,6 +36,8 @@ const SERIES = /** @type {const} */ (["inserted", "updated", "deleted"]);
  * @param {TimelineActions} actions
  */
 export function renderTimeline(container, activity, events, actions) {
+  // Replacing the chart would discard the click or drag in progress.
+  if (container.querySelector(".pressed")) return;
   const scale = createScale(container, activity);
   const { width, height } = scale;
   const chart = createShape("svg", {
@@ -42,16 +47,12 @@ export function renderTimeline(container, activity, events, actions) {
     "aria-label": "Rows written over time",
   });
   const rowCountMax = findAxisMaximum(activity);
-  // Of overlapping markers, the last is on top: the earliest event that removed data.
-  const isRemoval = (/** @type {HistoryEvent} */ event) =>
-    Number(classifyEvent(event) === "removal");
-  const orderedEvents = events.toSorted((left, right) => isRemoval(left) - isRemoval(right));
-  const markers = new Map(orderedEvents.map((event) => [drawMarker(scale, event), event]));
-  chart.append(drawAxes(scale, rowCountMax), drawBars(scale, activity, rowCountMax));
-  for (const marker of markers.keys()) chart.append(marker);
+  const bars = drawBars(scale, activity, rowCountMax);
+  const markers = drawMarkers(scale, events);
+  chart.append(drawAxes(scale, rowCountMax), ...bars.keys(), ...markers.keys());
   const tooltip = createElement("div", { class: "tooltip", hidden: "" });
   container.replaceChildren(chart, tooltip);
-  trackPointer({ chart, tooltip, scale, activity, markers }, actions);
+  trackPointer({ chart, tooltip, scale, activity, bars, markers }, actions);
 }
 
 /**
@@ -113,9 +114,12 @@ function drawAxes(scale, rowCountMax) {
   const seconds =
     TICK_SECONDS.find((step) => step >= secondsMin) ?? Math.ceil(secondsMin / 86400) * 86400;
   const step = seconds * 1000;
-  for (let time = Math.ceil(scale.since / step) * step; time <= scale.until; time += step) {
+  const offset = getOffsetMilliseconds(scale.since);
+  const firstTick = Math.ceil((scale.since + offset) / step) * step - offset;
+  for (let time = firstTick; time <= scale.until; time += step) {
     const [date = "", clock = ""] = formatTime(time).split(" ");
-    const label = clock === "00:00:00" ? date : clock.slice(0, seconds < 60 ? 8 : 5);
+    const label =
+      clock === "00:00:00" || seconds >= 86400 ? date : clock.slice(0, seconds < 60 ? 8 : 5);
     const x = scale.getX(time);
     if (x > scale.width - 30) break;
     group.append(
@@ -133,7 +137,8 @@ function drawAxes(scale, rowCountMax) {
  * @param {number} rowCountMax
  */
 function drawBars(scale, activity, rowCountMax) {
-  const group = createShape("g");
+  /** @type {[Element, Interval][]} */
+  const bars = [];
   for (const interval of activity.intervals) {
     const start = Date.parse(interval.start);
     const x = scale.getX(start);
@@ -144,10 +149,33 @@ function drawBars(scale, activity, rowCountMax) {
       if (rowCount === 0) continue;
       const height = Math.max((rowCount / rowCountMax) * (scale.bottom - scale.top), 1);
       y -= height;
-      group.append(createShape("rect", { class: `bar ${series}`, x, y, width, height }));
+      const bar = createShape("rect", { class: `bar ${series}`, x, y, width, height });
+      // Bars of deleted rows come last, so that their transparent stroke receives a nearby click.
+      if (series === "deleted") bars.push([bar, interval]);
+      else bars.unshift([bar, interval]);
     }
   }
-  return group;
+  return new Map(bars);
+}
+
+/**
+ * Of events whose markers would overlap, only one gets a marker: the earliest that removed data, or
+ * else the earliest.
+ * @param {Scale} scale
+ * @param {HistoryEvent[]} events Newest first.
+ */
+function drawMarkers(scale, events) {
+  const getPriority = (/** @type {HistoryEvent} */ event) =>
+    Number(classifyEvent(event) === "removal");
+  const orderedEvents = events.toSorted((left, right) => getPriority(left) - getPriority(right));
+  /** @type {{x: number, event: HistoryEvent}[]} */
+  const markers = [];
+  for (const event of orderedEvents.reverse()) {
+    const x = scale.getX(Date.parse(event.commit_time));
+    if (markers.every((other) => Math.abs(other.x - x) >= MARKER_PIXELS_MIN))
+      markers.push({ x, event });
+  }
+  return new Map(markers.reverse().map(({ event }) => [drawMarker(scale, event), event]));
 }
 
 /**
@@ -169,25 +197,32 @@ function drawMarker(scale, event) {
  * @param {Activity} activity
  * @param {number} time
  */
-function describeInstant(activity, time) {
-  const interval = activity.intervals.find(({ start }) => {
+function findInterval(activity, time) {
+  return activity.intervals.find(({ start }) => {
     const offset = time - Date.parse(start);
     return offset >= 0 && offset < activity.interval_seconds * 1000;
   });
+}
+
+/**
+ * @param {number} time
+ * @param {Interval | undefined} interval
+ */
+function describeInstant(time, interval) {
   if (!interval) return `${formatTime(time)}\nNo commits`;
   const counts = SERIES.map(
     (series) => `${formatCount(interval[`${series}_row_count`])} ${series}`,
   );
-  return `${formatTime(time)}\n${formatCount(interval.commit_count)} commits\n${counts.join(", ")}`;
+  return `${formatTime(interval.start)}\n${formatQuantity(interval.commit_count, "commit")}\n${counts.join(", ")}`;
 }
 
 /**
  * Hovering describes, clicking selects an instant or an event, and dragging selects a period.
  * @param {{chart: SVGSVGElement, tooltip: HTMLElement, scale: Scale, activity: Activity,
- *   markers: Map<Element | null, HistoryEvent>}} view
+ *   bars: Map<Element | null, Interval>, markers: Map<Element | null, HistoryEvent>}} view
  * @param {TimelineActions} actions
  */
-function trackPointer({ chart, tooltip, scale, activity, markers }, actions) {
+function trackPointer({ chart, tooltip, scale, activity, bars, markers }, actions) {
   const cursor = createShape("line", { class: "cursor", y1: scale.top, y2: scale.bottom });
   const selection = createShape("rect", {
     class: "selection",
@@ -202,11 +237,13 @@ function trackPointer({ chart, tooltip, scale, activity, markers }, actions) {
       Math.max(clientX - chart.getBoundingClientRect().left, scale.left),
       scale.right,
     );
-    const marker = document.elementFromPoint(clientX, clientY)?.closest(".marker") ?? null;
-    return { x, event: markers.get(marker) };
+    const target = document.elementFromPoint(clientX, clientY);
+    const interval = bars.get(target) ?? findInterval(activity, scale.getTime(x));
+    return { x, interval, event: markers.get(target?.closest(".marker") ?? null) };
   };
   const clearPointer = () => {
     dragStartX = null;
+    chart.classList.remove("pressed");
     tooltip.hidden = true;
     cursor.remove();
     selection.remove();
@@ -217,10 +254,11 @@ function trackPointer({ chart, tooltip, scale, activity, markers }, actions) {
   chart.addEventListener("pointerdown", (pointer) => {
     if (pointer.button !== 0) return;
     dragStartX = locatePointer(pointer).x;
+    chart.classList.add("pressed");
     chart.setPointerCapture(pointer.pointerId);
   });
   chart.addEventListener("pointermove", (pointer) => {
-    const { x, event } = locatePointer(pointer);
+    const { x, event, interval } = locatePointer(pointer);
     cursor.setAttribute("transform", `translate(${x})`);
     chart.append(cursor);
     if (dragStartX !== null) {
@@ -230,19 +268,21 @@ function trackPointer({ chart, tooltip, scale, activity, markers }, actions) {
     }
     tooltip.textContent = event
       ? `${formatTime(event.commit_time)}\n${formatEvent(event)}`
-      : describeInstant(activity, scale.getTime(x));
+      : describeInstant(scale.getTime(x), interval);
     tooltip.hidden = false;
     tooltip.style.left = x < scale.width / 2 ? `${x + 12}px` : "";
     tooltip.style.right = x < scale.width / 2 ? "" : `${scale.width - x + 12}px`;
   });
   chart.addEventListener("pointerup", (pointer) => {
-    const [{ x, event }, startX] = [locatePointer(pointer), dragStartX];
+    const [{ x, event, interval }, startX] = [locatePointer(pointer), dragStartX];
     clearPointer();
     if (startX === null) return;
     if (Math.abs(x - startX) >= DRAG_PIXELS_MIN) {
       actions.selectPeriod(formatInstant(Math.min(x, startX)), formatInstant(Math.max(x, startX)));
     } else if (event) {
       actions.selectEvent(event);
+    } else if (interval) {
+      actions.selectInterval(interval);
     } else {
       actions.selectInstant(formatInstant(x));
     }

@@ -226,3 +226,14 @@ pub async fn wait_for_value<T>(
 pub fn get_current_time() -> jiff::Timestamp {
     jiff::Timestamp::from_microsecond(jiff::Timestamp::now().as_microsecond()).unwrap()
 }
+
+/// Returns the paths of a new certificate for 127.0.0.1 and of its key.
+pub fn create_certificate(directory: &Path) -> [String; 2] {
+    let directory = directory.display();
+    let [certificate, key] =
+        ["certificate.pem", "key.pem"].map(|name| format!("{directory}/{name}"));
+    let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    std::fs::write(&certificate, certified.cert.pem()).unwrap();
+    std::fs::write(&key, certified.signing_key.serialize_pem()).unwrap();
+    [certificate, key]
+}

@@ -116,15 +116,38 @@ pub async fn restore_branch(
 ) -> anyhow::Result<()> {
     let body = api::Restore {
         at: options.at,
-        from: Some(options.origin.from),
+        from: Some(options.origin.from.clone()),
         name: options.name,
         expires_at: options.origin.expires_at,
     };
-    let path = ["tenants", &options.tenant, "restores"];
-    print_branch(
-        &service.call_endpoint(Method::POST, &path, &body).await?,
-        output,
-    )
+    let source_name = BranchName {
+        tenant: options.tenant,
+        branch: options.origin.from,
+    };
+    let path = ["tenants", &source_name.tenant, "restores"];
+    let source_path = source_name.build_path(&["url"]);
+    let (restored, source) = tokio::try_join!(
+        service.call_endpoint(Method::POST, &path, &body),
+        // A token of the scope `branches` can restore a source that it cannot read.
+        async { Ok(service.get_resource(&source_path).await.ok()) },
+    )?;
+    if let Some(note) = source.and_then(|source| describe_branch_point(&source, &restored)) {
+        eprintln!("{note}");
+    }
+    print_branch(&restored, output)
+}
+
+/// Returns a note if the restored time is past the last commit that `source` inherited.
+fn describe_branch_point(source: &api::Branch, restored: &api::Branch) -> Option<String> {
+    let parent = source.parent.as_ref()?;
+    // Times in responses have one width and time zone, so they compare as text.
+    (restored.last_inherited_commit >= source.last_inherited_commit).then(|| {
+        format!(
+            "note: this time is past the branch point of {}, so {} has no commit made on {parent} \
+             after that point; to restore {parent}, use --from {parent}",
+            source.branch, restored.branch
+        )
+    })
 }
 
 pub async fn run_branch_command(

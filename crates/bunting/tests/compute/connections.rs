@@ -34,7 +34,7 @@ async fn run_psql(url: &str, commands: &[&str]) -> String {
 async fn each_data_path_carries_large_transfers_with_and_without_tls() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
-    let [certificate, key] = crate::create_certificate(&cluster);
+    let [certificate, key] = test_cluster::create_certificate(cluster.get_scratch_directory());
     let rows = format!("{}/rows", cluster.get_scratch_directory().display());
     let tls = format!("sslmode=verify-full&sslrootcert={certificate}");
     let tls_1_2 = format!("{tls}&ssl_max_protocol_version=TLSv1.2");

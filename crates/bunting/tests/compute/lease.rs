@@ -78,7 +78,7 @@ async fn blocked_request_is_answered_only_while_the_writer_can_renew_its_lease()
     let builder = TestCluster::builder().with_arguments(["--compute-hosts", "2"]);
     let cluster = builder.start().await;
     let main = cluster.create_tenant("shop").await;
-    let [certificate, key] = crate::create_certificate(&cluster);
+    let [certificate, key] = test_cluster::create_certificate(cluster.get_scratch_directory());
     let environment = [
         ("BUNTING_TLS_CERTIFICATE", certificate.as_str()),
         ("BUNTING_TLS_KEY", &key),

@@ -17,17 +17,6 @@ async fn configure_tenant(cluster: &TestCluster, branch: &Branch, arguments: &[&
     cluster.suspend_compute(branch).await;
 }
 
-/// Returns the paths of a new certificate for 127.0.0.1 and of its key.
-fn create_certificate(cluster: &TestCluster) -> [String; 2] {
-    let directory = cluster.get_scratch_directory().display();
-    let [certificate, key] =
-        ["certificate.pem", "key.pem"].map(|name| format!("{directory}/{name}"));
-    let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
-    std::fs::write(&certificate, certified.cert.pem()).unwrap();
-    std::fs::write(&key, certified.signing_key.serialize_pem()).unwrap();
-    [certificate, key]
-}
-
 async fn wait_for_lock_waiters(monitor: &Client, waiter_count: usize) {
     let sql = "SELECT count(*) FROM pg_locks WHERE NOT granted";
     let are_blocked = async || query_i64(monitor, sql).await == waiter_count as i64;

@@ -1,7 +1,6 @@
 //! From a wrong statement to a repaired database: history, diff, promotion, import and the console.
 
 mod branches;
-mod browser;
 mod console;
 mod diff;
 mod history;

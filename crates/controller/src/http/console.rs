@@ -26,14 +26,25 @@ const FILES: &[(&str, &str)] = &embed_files!(
     "index.html",
     "icon.svg",
     "console.css",
+    "dialog.css",
+    "history.css",
     "api.js",
     "branches.js",
+    "compare.js",
+    "connection.js",
+    "dialog.js",
     "dom.js",
     "events.js",
     "format.js",
+    "heading.js",
+    "history.js",
+    "lifecycle.js",
     "main.js",
     "restore.js",
-    "timeline.js"
+    "time.js",
+    "timeline.js",
+    "undo.js",
+    "view.js"
 );
 
 fn get_content_type(name: &str) -> &'static str {

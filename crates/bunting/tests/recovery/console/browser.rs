@@ -1,7 +1,7 @@
 //! Headless Chromium, driven through ChromeDriver. Both are found on `PATH`.
 
 use fantoccini::actions::{InputSource, MOUSE_BUTTON_LEFT, MouseActions, PointerAction};
-use fantoccini::{Client, ClientBuilder, Locator, elements::Element};
+use fantoccini::{Client, ClientBuilder, Locator, elements::Element, key::Key};
 use hyper_util::client::legacy::connect::HttpConnector;
 use serde_json::{Value, json};
 use std::os::unix::{fs::MetadataExt, process::CommandExt};
@@ -21,7 +21,8 @@ pub struct Browser {
 }
 
 impl Browser {
-    pub async fn start(cluster: &TestCluster) -> Self {
+    /// Starts a browser in the time zone Europe/Berlin, whose viewport is `width` pixels wide.
+    pub async fn start(cluster: &TestCluster, width: u32) -> Self {
         let (port, directory) = (
             cluster.get_base_port() + DRIVER_PORT_OFFSET,
             cluster.get_scratch_directory(),
@@ -29,6 +30,7 @@ impl Browser {
         let mut command = Command::new("sh");
         command
             .args(["-c", RUN_DRIVER, "sh", &port.to_string()])
+            .env("TZ", "Europe/Berlin")
             .env("HOME", directory)
             .env("TMPDIR", directory);
         let driver = command
@@ -52,7 +54,10 @@ impl Browser {
         if std::fs::metadata("/proc/self").unwrap().uid() == 0 {
             arguments.push("--no-sandbox");
         }
-        let mut options = json!({"args": arguments});
+        let mut options = json!({
+            "args": arguments,
+            "mobileEmulation": {"deviceMetrics": {"width": width, "height": 844, "touch": false, "mobile": false}},
+        });
         if let Some(path) = std::env::split_paths(&std::env::var_os("PATH").unwrap())
             .map(|directory| directory.join("chromium"))
             .find(|path| path.exists())
@@ -67,9 +72,13 @@ impl Browser {
         .await;
         let mut builder = ClientBuilder::new(HttpConnector::new());
         builder.capabilities(
-            [("goog:chromeOptions".to_owned(), options)]
-                .into_iter()
-                .collect(),
+            [
+                ("goog:chromeOptions".to_owned(), options),
+                // A test cluster's certificate is self-signed.
+                ("acceptInsecureCerts".to_owned(), json!(true)),
+            ]
+            .into_iter()
+            .collect(),
         );
         let client = builder
             .connect(&format!("http://127.0.0.1:{port}"))
@@ -91,15 +100,38 @@ impl Browser {
         .await
     }
 
+    /// Clicks the element once it is enabled. A refresh of the page may replace it meanwhile.
     pub async fn click_element(&self, selector: &str) {
-        self.find_element(selector).await.click().await.unwrap();
+        wait_until(&format!("{selector} accepts a click"), async || {
+            let element = self
+                .find_element(&format!("{selector}:not(:disabled)"))
+                .await;
+            match element.click().await {
+                Err(error) if error.is_stale_element_reference() => false,
+                result => result.map(|()| true).unwrap(),
+            }
+        })
+        .await;
+    }
+
+    /// Sends keys to the element that has the focus.
+    pub async fn press_keys(&self, keys: &str) {
+        let element = self.client.active_element().await.unwrap();
+        element.send_keys(keys).await.unwrap();
+    }
+
+    pub async fn replace_text(&self, selector: &str, text: &str) {
+        let keys = [&*Key::Control, "a", &Key::Null, &Key::Backspace, text].concat();
+        self.find_element(selector)
+            .await
+            .send_keys(&keys)
+            .await
+            .unwrap();
     }
 
     /// Replaces the text of an input, and presses Enter.
     pub async fn submit_text(&self, selector: &str, text: &str) {
-        let input = self.find_element(selector).await;
-        input.clear().await.unwrap();
-        input.send_keys(&format!("{text}\n")).await.unwrap();
+        self.replace_text(selector, &format!("{text}\n")).await;
     }
 
     pub async fn get_input_value(&self, selector: &str) -> String {

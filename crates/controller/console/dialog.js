@@ -1,0 +1,183 @@
+// The modal form that every action uses, and its fields.
+
+import {
+  bindForm,
+  clearNotice,
+  createButton,
+  createElement,
+  createParagraph,
+  showError,
+  showNotice,
+} from "./dom.js";
+import { formatUtcTime, parseTime, TIME_ZONE } from "./time.js";
+
+export class Dialog {
+  /** Submitting the same values again, after a lost response, repeats no change. */
+  idempotencyKey = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  submitButton = createElement("button", { id: "dialog-submit", class: "primary" });
+  cancelButton = createButton("Cancel", () => this.closeDialog(), { id: "dialog-cancel" });
+  errorElement = createElement("p", {
+    id: "dialog-error",
+    class: "error",
+    role: "alert",
+    hidden: "",
+  });
+  #progress = createElement("p", { class: "loading", role: "status", hidden: "" });
+  #fields = createElement("fieldset");
+  #element = createElement("dialog", { "aria-labelledby": "dialog-title" });
+  #abortController = new AbortController();
+  /** Aborted when the dialog closes. */
+  signal = this.#abortController.signal;
+
+  /**
+   * Opens the dialog.
+   * @param {{title: string, content: Node[], submitLabel: string, handleSubmit: () => unknown,
+   *   isWide?: boolean, isDestructive?: boolean}} options
+   */
+  constructor({
+    title,
+    content,
+    submitLabel,
+    handleSubmit,
+    isWide = false,
+    isDestructive = false,
+  }) {
+    this.submitButton.textContent = submitLabel;
+    this.submitButton.classList.toggle("danger", isDestructive);
+    this.#fields.append(createElement("h2", { id: "dialog-title" }, title), ...content);
+    const buttons = createElement(
+      "div",
+      { class: "toolbar" },
+      this.cancelButton,
+      this.submitButton,
+    );
+    const footer = createElement("footer", {}, this.#progress, this.errorElement, buttons);
+    const form = createElement("form", {}, this.#fields, footer);
+    bindForm(form, handleSubmit);
+    this.#element.classList.toggle("wide", isWide);
+    this.#element.append(form);
+    this.#element.addEventListener("cancel", (event) => {
+      if (this.cancelButton.disabled) event.preventDefault();
+    });
+    this.#element.addEventListener("close", () => this.closeDialog());
+    addEventListener("popstate", () => this.closeDialog(), { signal: this.signal });
+    clearNotice();
+    document.body.append(this.#element);
+    this.#element.showModal();
+  }
+
+  closeDialog() {
+    this.#abortController.abort();
+    this.#element.close();
+    this.#element.remove();
+  }
+
+  /** @param {string} text */
+  showProgress(text) {
+    this.#progress.textContent = `${text}…`;
+  }
+
+  /**
+   * Runs `request` with the form disabled. Shows and returns its error, or returns `null`.
+   * @param {string} progressText
+   * @param {() => Promise<void>} request Must handle the abort of `signal`, which Cancel causes.
+   */
+  async runRequest(progressText, request) {
+    const focused = document.activeElement;
+    this.showProgress(progressText);
+    showError(this.errorElement, null);
+    this.#setBusy(true);
+    try {
+      await request();
+      return null;
+    } catch (error) {
+      showError(this.errorElement, error);
+      return error;
+    } finally {
+      this.#setBusy(false);
+      if (focused instanceof HTMLElement) focused.focus();
+    }
+  }
+
+  /**
+   * Runs a request that cannot be canceled once it is sent, with Cancel disabled.
+   * @param {string} progressText
+   * @param {() => Promise<void>} request
+   */
+  async runChange(progressText, request) {
+    this.cancelButton.disabled = true;
+    const error = await this.runRequest(progressText, request);
+    this.cancelButton.disabled = false;
+    // "Back", or a repeated Escape, closes the dialog regardless.
+    if (error && this.signal.aborted)
+      showNotice(`${progressText}: ${this.errorElement.textContent}`);
+  }
+
+  /** @param {boolean} isBusy */
+  #setBusy(isBusy) {
+    this.#progress.hidden = !isBusy;
+    this.#fields.disabled = isBusy;
+    this.submitButton.disabled = isBusy;
+  }
+}
+
+/**
+ * @param {string} label
+ * @param {HTMLElement} control
+ */
+export function createField(label, control) {
+  return createElement("label", { class: "field" }, label, control);
+}
+
+/**
+ * @param {string} id
+ * @param {Record<string, string>} attributes
+ */
+export function createTextInput(id, attributes) {
+  return createElement("input", {
+    id,
+    autocomplete: "off",
+    autocapitalize: "none",
+    spellcheck: "false",
+    ...attributes,
+  });
+}
+
+/**
+ * @param {string} id
+ * @param {string[]} names
+ * @param {string | null | undefined} preferredName Selected if `names` includes it.
+ */
+export function createSelect(id, names, preferredName) {
+  const select = createElement("select", { id, required: "" });
+  for (const name of new Set(names))
+    select.add(new Option(name, name, name === preferredName, name === preferredName));
+  return select;
+}
+
+/**
+ * Returns a field for a local time, which shows the same instant in UTC.
+ * @param {string} label
+ * @param {HTMLInputElement} input
+ * @param {string} relativeExample
+ */
+export function createTimeField(label, input, relativeExample) {
+  const hint = createParagraph("", "hint");
+  hint.id = `${input.id}-utc`;
+  input.setAttribute("aria-describedby", hint.id);
+  const updateHint = () => {
+    input.setCustomValidity("");
+    try {
+      const time = parseTime(input.value);
+      hint.textContent = time
+        ? formatUtcTime(time)
+        : `YYYY-MM-DD HH:MM:SS, or a relative time such as "${relativeExample}"`;
+    } catch (error) {
+      showError(hint, error);
+      input.setCustomValidity(hint.textContent);
+    }
+  };
+  input.addEventListener("input", updateHint);
+  updateHint();
+  return createElement("div", {}, createField(`${label} (${TIME_ZONE})`, input), hint);
+}

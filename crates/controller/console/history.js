@@ -1,0 +1,184 @@
+// Loads a branch's activity and events, and connects the timeline and the table to the dialogs.
+
+/** @import { Activity, History, HistoryEvent, Interval } from "./api.js" */
+/** @import { BranchContext, View } from "./view.js" */
+import { buildBranchPath, callApi, listEvents } from "./api.js";
+import {
+  bindForm,
+  clearNotice,
+  createButton,
+  createParagraph,
+  getElement,
+  showNotice,
+  updateChildren,
+} from "./dom.js";
+import { renderEvents } from "./events.js";
+import { classifyEvent, formatCount, formatDuration, formatQuantity } from "./format.js";
+import { openEventRestoreDialog, openRestoreDialog } from "./restore.js";
+import { renderTimeline } from "./timeline.js";
+import { openUndoDialog } from "./undo.js";
+import { changeView, reloadView } from "./view.js";
+
+/** Each label with its `since`. The API limits an empty one to the retention window. */
+const PERIODS = Object.entries({
+  "5 min": "5 minutes ago",
+  "1 h": "1 hour ago",
+  "6 h": "6 hours ago",
+  "24 h": "24 hours ago",
+  All: "",
+});
+const PIXELS_PER_INTERVAL = 5;
+const MARKER_COUNT_MIN = 1000;
+const TABLE_PAGE_SIZE = 100;
+const FILTER_DELAY_MILLISECONDS = 300;
+
+const timeline = getElement("timeline", HTMLElement);
+const eventsElement = getElement("events", HTMLElement);
+const markerNote = getElement("marker-note", HTMLElement);
+const filterForm = getElement("event-filter", HTMLFormElement);
+const tableInput = getElement("table", HTMLInputElement);
+const allCommitsInput = getElement("all-commits", HTMLInputElement);
+
+/**
+ * What is on the screen. Handlers read it when they run, because a refresh keeps equal elements.
+ * @type {{context: BranchContext, activity: Activity, history: History} | null}
+ */
+let loaded = null;
+let rowCountMax = TABLE_PAGE_SIZE;
+let filterTimer = 0;
+
+/** @type {import("./timeline.js").TimelineActions & import("./events.js").EventActions} */
+const actions = {
+  selectInstant: (time) => loaded && openRestoreDialog(loaded.context, time),
+  selectEvent: (event) => loaded && openEventRestoreDialog(loaded.context, event),
+  undoEvent: (event) => loaded && openUndoDialog(loaded.context, event),
+  selectInterval: (interval) =>
+    offerIntervalRestore(interval).catch((error) => showNotice(error.message)),
+  selectPeriod: (since, until) => changeView({ since, until }),
+};
+
+/**
+ * Removes the controls of the previous view, which would act on its branch.
+ * @param {View} view
+ */
+export function resetHistory(view) {
+  loaded = null;
+  rowCountMax = TABLE_PAGE_SIZE;
+  markerNote.textContent = "";
+  showHistoryPlaceholder("Loading…", "loading");
+  const periodButtons = PERIODS.map(([label, since]) =>
+    createButton(label, () => changeView({ since, until: "" }), {
+      "aria-pressed": String(view.since === since && !view.until),
+      "data-key": label,
+    }),
+  );
+  updateChildren(getElement("periods", HTMLElement), ...periodButtons);
+  if (tableInput.value.trim() !== view.table) tableInput.value = view.table;
+  allCommitsInput.checked = view.all_commits === "true";
+}
+
+/**
+ * Has no effect once the view's history is on the screen.
+ * @param {string} text
+ * @param {string} className
+ */
+export function showHistoryPlaceholder(text, className) {
+  if (loaded) return;
+  for (const element of [timeline, eventsElement])
+    element.replaceChildren(createParagraph(text, className));
+}
+
+/**
+ * @param {BranchContext} context
+ * @param {View} view
+ * @param {AbortSignal} signal
+ */
+export async function loadHistory(context, view, signal) {
+  const { since, until, table: search, all_commits } = view;
+  const intervals = String(Math.min(Math.ceil(timeline.clientWidth / PIXELS_PER_INTERVAL), 1000));
+  const eventCount = Math.max(rowCountMax, MARKER_COUNT_MIN);
+  /** @type {[Activity, History]} */
+  const [activity, history] = await Promise.all([
+    callApi(buildBranchPath(context, "activity"), { query: { since, until, intervals }, signal }),
+    listEvents(context, { query: { since, until, search, all_commits }, signal }, eventCount),
+  ]);
+  signal.throwIfAborted();
+  loaded = { context, activity, history };
+  drawTimeline();
+  getElement("timeline-unit", HTMLElement).textContent =
+    `rows per ${formatDuration(activity.interval_seconds)}`;
+  markerNote.textContent =
+    history.next_until &&
+    `The newest ${formatCount(history.events.length)} events have markers. Zoom in to see older ones.`;
+  updateChildren(eventsElement, ...renderEventList(view, history));
+}
+
+function drawTimeline() {
+  if (loaded) renderTimeline(timeline, loaded.activity, loaded.history.events, actions);
+}
+
+/**
+ * @param {View} view
+ * @param {History} history
+ */
+function renderEventList(view, { events, next_until }) {
+  if (events.length === 0) {
+    const kinds = view.all_commits
+      ? "delete or update"
+      : "schema change, truncation, or large delete or update";
+    const filter = view.table ? ` of a table whose name contains "${view.table}"` : "";
+    return [createParagraph(`No ${kinds}${filter} in this period.`, "hint")];
+  }
+  const table = renderEvents(events.slice(0, rowCountMax), actions);
+  if (events.length <= rowCountMax && next_until === null) return [table];
+  const loadOlder = () => {
+    button.classList.add("loading");
+    rowCountMax += TABLE_PAGE_SIZE;
+    reloadView();
+  };
+  const button = createButton("Load older events", loadOlder, { "data-key": "older" });
+  return [table, button];
+}
+
+/**
+ * Offers the instant before a bar's first large delete or, if the bar has no deleted rows, before its
+ * first other destructive event. Without such an event, it offers the instant before the whole bar.
+ * Its events are read again, because those on the screen are filtered and limited in number.
+ * @param {Interval} interval
+ */
+async function offerIntervalRestore(interval) {
+  if (!loaded) return;
+  const [{ context, activity }, link] = [loaded, location.hash];
+  const start = Date.parse(interval.start);
+  const since = new Date(start - 1).toISOString().replace("Z", "999Z");
+  const until = new Date(start + activity.interval_seconds * 1000).toISOString();
+  showNotice("Reading the events of this bar…");
+  const page = await listEvents(context, { query: { since, until } }, Infinity);
+  // A burst that began before this bar can be hours of ordinary traffic.
+  const events = page.events.filter(({ commit_time }) => commit_time > since);
+  clearNotice();
+  if (location.hash !== link || document.querySelector("dialog")) return;
+  const event =
+    events.findLast(({ kind }) => kind === "delete") ??
+    (interval.deleted_row_count > 0
+      ? undefined
+      : events.findLast((event) => classifyEvent(event) !== "addition"));
+  if (event) return openEventRestoreDialog(context, event);
+  const description = `Just before the ${formatQuantity(interval.commit_count, "commit")} of this bar`;
+  openRestoreDialog(context, since, description);
+}
+
+function applyFilter() {
+  clearTimeout(filterTimer);
+  changeView({
+    table: tableInput.value.trim(),
+    all_commits: allCommitsInput.checked ? "true" : "",
+  });
+}
+
+bindForm(filterForm, applyFilter);
+filterForm.addEventListener("input", () => {
+  clearTimeout(filterTimer);
+  filterTimer = setTimeout(applyFilter, FILTER_DELAY_MILLISECONDS);
+});
+addEventListener("resize", drawTimeline);

@@ -1,0 +1,124 @@
+// The dialogs that promote, expire, delete and undelete a branch.
+
+/** @import { Branch } from "./api.js" */
+/** @import { BranchContext } from "./view.js" */
+import { buildBranchPath, callApi } from "./api.js";
+import { createField, createSelect, createTextInput, createTimeField, Dialog } from "./dialog.js";
+import { createParagraph, showNotice } from "./dom.js";
+import { formatExactTime, formatTime, parseTime } from "./time.js";
+import { changeView } from "./view.js";
+
+/**
+ * @param {{title: string, content: Node[], submitLabel: string, isDestructive?: boolean}} options
+ * @param {string} progressText
+ * @param {(idempotencyKey: string) => Promise<{branch: string, notice: string}>} sendChange Returns
+ *   the branch to show next, and the text that reports the change.
+ */
+function confirmChange(options, progressText, sendChange) {
+  const applyChange = async () => {
+    const { branch, notice } = await sendChange(dialog.idempotencyKey);
+    changeView(dialog.signal.aborted ? {} : { branch });
+    dialog.closeDialog();
+    showNotice(notice);
+  };
+  /** @type {Dialog} */
+  const dialog = new Dialog({
+    ...options,
+    handleSubmit: () => dialog.runChange(progressText, applyChange),
+  });
+}
+
+/** @param {BranchContext} context */
+export function openPromoteDialog(context) {
+  const names = context.branches
+    .map(({ branch }) => branch)
+    .filter((name) => name !== context.branch);
+  const parent = context.branches.find(({ branch }) => branch === context.branch)?.parent;
+  const select = createSelect("promote-replace", names, parent ?? "main");
+  const content = [
+    createField("Branch to replace", select),
+    createParagraph(
+      `${context.branch} takes over that branch's name and URL, and its own URL stops working. Open connections to both are closed.`,
+    ),
+    createParagraph(
+      "The replaced branch is kept under a new name. Commits that only it has are not carried over.",
+      "warning",
+    ),
+  ];
+  const options = {
+    title: `Promote ${context.branch}`,
+    content,
+    submitLabel: "Promote",
+    isDestructive: true,
+  };
+  confirmChange(options, "Promoting", async (idempotencyKey) => {
+    const request = { body: { replace: select.value }, idempotencyKey };
+    /** @type {Branch & {previous: Branch}} */
+    const { branch, previous } = await callApi(buildBranchPath(context, "promote"), request);
+    return {
+      branch,
+      notice: `${context.branch} is now ${branch}. The previous ${branch} is kept as ${previous.branch}.`,
+    };
+  });
+}
+
+/** @param {BranchContext} context */
+export function openExpiryDialog(context) {
+  const expiry = context.branches.find(({ branch }) => branch === context.branch)?.expires_at;
+  const input = createTextInput("expiry-time", {
+    value: expiry ? formatExactTime(expiry) : "",
+    placeholder: "No expiry",
+  });
+  const content = [
+    createTimeField("Delete the branch at", input, "2 hours"),
+    createParagraph("Leave the field empty to keep the branch until you delete it."),
+  ];
+  const options = { title: `Expiry of ${context.branch}`, content, submitLabel: "Save" };
+  confirmChange(options, "Saving", async (idempotencyKey) => {
+    const body = { expires_at: parseTime(input.value) ?? (input.value.trim() || null) };
+    const request = { method: "PUT", body, idempotencyKey };
+    /** @type {Branch} */
+    const { branch, expires_at } = await callApi(buildBranchPath(context, "expiry"), request);
+    return {
+      branch,
+      notice: expires_at
+        ? `${branch} expires at ${formatTime(expires_at)}.`
+        : `${branch} does not expire.`,
+    };
+  });
+}
+
+/** @param {BranchContext} context */
+export function openDeleteDialog(context) {
+  const content = [
+    createParagraph(
+      "Its connections are closed, and its URL stops working. Its child branches stay. You can undelete it within the retention window.",
+    ),
+  ];
+  const options = {
+    title: `Delete ${context.branch}`,
+    content,
+    submitLabel: "Delete",
+    isDestructive: true,
+  };
+  confirmChange(options, "Deleting", async (idempotencyKey) => {
+    await callApi(buildBranchPath(context), { method: "DELETE", idempotencyKey });
+    return {
+      branch: "",
+      notice: `Deleted ${context.branch}. The branch list has it under "Deleted".`,
+    };
+  });
+}
+
+/** @param {{tenant: string, branch: string}} target */
+export function openUndeleteDialog(target) {
+  const input = createTextInput("undelete-name", { value: target.branch, required: "" });
+  const content = [createField("Name, which no live branch may have", input)];
+  const options = { title: `Undelete ${target.branch}`, content, submitLabel: "Undelete" };
+  confirmChange(options, "Undeleting", async (idempotencyKey) => {
+    const request = { body: { name: input.value.trim() }, idempotencyKey };
+    /** @type {Branch} */
+    const { branch } = await callApi(buildBranchPath(target, "undelete"), request);
+    return { branch, notice: `Undeleted ${branch}.` };
+  });
+}

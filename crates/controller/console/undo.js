@@ -1,0 +1,208 @@
+// The dialog that previews and applies the undo of an event.
+
+/** @import { HistoryEvent } from "./api.js" */
+/** @import { BranchContext } from "./view.js" */
+import { hasErrorCode, streamEntries } from "./api.js";
+import { Dialog } from "./dialog.js";
+import { createButton, createElement, createParagraph, createTable, showNotice } from "./dom.js";
+import { formatColumns, formatCount, formatEvent, formatQuantity } from "./format.js";
+import { openEventRestoreDialog } from "./restore.js";
+import { formatTime } from "./time.js";
+import { reloadView } from "./view.js";
+
+/**
+ * @typedef {{table: string, inserted: number, updated: number, deleted: number}} UndoTable
+ *
+ * @typedef {object} UndoResult
+ * @property {boolean} is_applied
+ * @property {string[]} schema_changes
+ * @property {string[]} left_out_schema_changes
+ * @property {UndoTable[]} tables
+ * @property {UndoTable[]} left_out
+ * @property {number} conflict_count
+ * @property {{table: string, key: Record<string, string | null>, reason: string}[]} conflicts
+ * @property {number} dependent_row_count
+ * @property {number} already_reversed_row_count
+ * @property {object} [error] Present if conflicts prevent the undo.
+ */
+
+/**
+ * @param {BranchContext} context
+ * @param {HistoryEvent} event
+ */
+export function openUndoDialog(context, event) {
+  const report = createElement("div", {
+    id: "undo-report",
+    class: "report",
+    "aria-live": "polite",
+  });
+  const mergeInput = createElement("input", { id: "undo-merge", type: "checkbox" });
+  const skipInput = createElement("input", { id: "undo-skip", type: "checkbox" });
+  const conflictOptions = createElement(
+    "div",
+    { hidden: "" },
+    createElement(
+      "label",
+      { class: "checkbox" },
+      mergeInput,
+      "Merge rows whose later writes changed only other columns",
+    ),
+    createElement(
+      "label",
+      { class: "checkbox" },
+      skipInput,
+      "Skip the conflicting rows, and undo the others",
+    ),
+  );
+  let canApply = false;
+
+  /** @param {{progress?: {step: string, row_count: number}}} entry */
+  const showProgress = ({ progress }) => {
+    if (progress)
+      dialog.showProgress(`${progress.step}: ${formatQuantity(progress.row_count, "row")}`);
+  };
+
+  /** @param {"preview" | "apply"} mode */
+  const requestUndo = async (mode) => {
+    const body = {
+      ...event.undo,
+      mode,
+      merge_columns: mergeInput.checked,
+      skip_conflicts: skipInput.checked,
+    };
+    const options = { body, signal: mode === "preview" ? dialog.signal : undefined };
+    /** @type {UndoResult} */
+    const result = await streamEntries(
+      ["tenants", context.tenant, "undo"],
+      options,
+      "result",
+      showProgress,
+    );
+    report.replaceChildren(...renderResult(result));
+    canApply = !result.is_applied && !result.error && hasChanges(result);
+    if (result.conflict_count > 0) conflictOptions.hidden = false;
+    if (!result.is_applied) return;
+    conflictOptions.hidden = true;
+    dialog.submitButton.hidden = true;
+    dialog.cancelButton.textContent = "Close";
+    if (dialog.signal.aborted) showNotice(`Applied the undo of ${formatEvent(event)}.`);
+    reloadView();
+  };
+
+  const openRestore = () => {
+    dialog.closeDialog();
+    openEventRestoreDialog(context, event);
+  };
+
+  const previewUndo = async () => {
+    canApply = false;
+    report.replaceChildren();
+    const error = await dialog.runRequest("Preparing the preview", () => requestUndo("preview"));
+    dialog.submitButton.disabled = !canApply;
+    if (hasErrorCode(error, "irreversible"))
+      dialog.errorElement.append(createButton("Restore to just before", openRestore));
+    else if (error) dialog.errorElement.append(createButton("Try again", previewUndo));
+  };
+
+  const commits = event.group
+    ? `the ${event.group} of ${formatQuantity(event.commit_count, "commit")}`
+    : "the whole transaction";
+  const dialog = new Dialog({
+    title: `Undo ${formatEvent(event)}`,
+    content: [
+      createParagraph(
+        `Reverses ${commits} at ${formatTime(event.commit_time)} on ${context.branch}, and keeps every other commit.`,
+        "hint",
+      ),
+      conflictOptions,
+      report,
+    ],
+    submitLabel: "Apply undo",
+    handleSubmit: async () => {
+      await dialog.runChange("Applying the undo", () => requestUndo("apply"));
+      dialog.submitButton.disabled = !canApply;
+      if (!canApply) dialog.cancelButton.focus();
+    },
+    isWide: true,
+  });
+  conflictOptions.addEventListener("change", previewUndo);
+  void previewUndo();
+}
+
+/** @param {UndoResult} result */
+function hasChanges({ schema_changes, tables }) {
+  return (
+    schema_changes.length > 0 ||
+    tables.some(({ inserted, updated, deleted }) => inserted + updated + deleted > 0)
+  );
+}
+
+/** @param {UndoResult} result */
+function renderStatus(result) {
+  const conflicts = formatQuantity(result.conflict_count, "conflicting row");
+  if (result.error)
+    return createParagraph(`The undo is blocked by ${conflicts}. Nothing has changed.`, "warning");
+  const skipped = result.conflict_count > 0 ? `, except for ${conflicts}` : "";
+  if (!hasChanges(result)) return createParagraph(`There is nothing to undo${skipped}.`, "warning");
+  const text = result.is_applied
+    ? `The undo is applied${skipped}.`
+    : `The undo can be applied${skipped}. Nothing has changed yet.`;
+  return createParagraph(text, "success");
+}
+
+/**
+ * @param {string[]} schemaChanges
+ * @param {UndoTable[]} tables
+ * @param {boolean} isApplied
+ */
+function renderChanges(schemaChanges, tables, isApplied) {
+  const countNames = isApplied
+    ? ["Inserted", "Updated", "Deleted"]
+    : ["To insert", "To update", "To delete"];
+  const rows = tables.map(({ table, inserted, updated, deleted }) => [
+    table,
+    ...[inserted, updated, deleted].map(formatCount),
+  ]);
+  return [
+    createTable(
+      "schema-changes",
+      ["Schema change"],
+      schemaChanges.map((change) => [change]),
+    ),
+    createTable("counts", ["Table", ...countNames], rows),
+  ];
+}
+
+/** @param {UndoResult} result */
+function renderResult(result) {
+  const { conflicts, conflict_count, left_out, left_out_schema_changes } = result;
+  /** @type {HTMLElement[]} */
+  const elements = [
+    renderStatus(result),
+    ...renderChanges(result.schema_changes, result.tables, result.is_applied),
+  ];
+  const omittedCounts = {
+    "Skipped because they depend on a conflicting row": result.dependent_row_count,
+    "Already reversed by an earlier undo": result.already_reversed_row_count,
+  };
+  for (const [reason, count] of Object.entries(omittedCounts)) {
+    if (count > 0) elements.push(createParagraph(`${reason}: ${formatQuantity(count, "row")}.`));
+  }
+  if (left_out.length + left_out_schema_changes.length > 0) {
+    const heading = createElement("h3", {}, "Left out: other changes of the same period");
+    elements.push(heading, ...renderChanges(left_out_schema_changes, left_out, false));
+  }
+  if (conflict_count > 0) {
+    const suffix = conflicts.length < conflict_count ? `: the first ${conflicts.length}` : "";
+    const rows = conflicts.map(({ table, key, reason }) => [
+      table,
+      createElement("code", {}, formatColumns(key)),
+      reason,
+    ]);
+    elements.push(
+      createElement("h3", {}, `Conflicts${suffix}`),
+      createTable("conflicts", ["Table", "Row", "Reason"], rows),
+    );
+  }
+  return elements;
+}
