@@ -4,6 +4,7 @@ use std::cell::RefCell;
 
 use rand::{Rng, seq::IndexedRandom};
 use test_cluster::{Branch, Client, get_current_time, query_rows};
+use tokio_postgres::error::SqlState;
 
 use super::record::{Record, Snapshot};
 use super::schema::MARKER_TABLE;
@@ -80,7 +81,14 @@ impl<'a> Workload<'a> {
             2 | 3 => format!("SAVEPOINT step; {statement}; RELEASE step"),
             _ => statement.to_owned(),
         };
-        self.run_sql(writer, &sql).await;
+        *self.transcript.borrow_mut() += &format!("/* {writer:?} */ {sql};\n");
+        let sql = format!("SET LOCAL lock_timeout = 1000; {sql}");
+        if let Err(error) = session.batch_execute(&sql).await {
+            // An inserted row has another tag than in the trial, so its trigger locks another counter.
+            assert_eq!(error.code(), Some(&SqlState::LOCK_NOT_AVAILABLE), "{sql}");
+            self.run_sql(writer, "ROLLBACK").await;
+            self.begin_transaction(writer).await;
+        }
     }
 
     async fn begin_transaction(&self, writer: Writer) {
