@@ -27,6 +27,13 @@ impl Browser {
             cluster.get_base_port() + DRIVER_PORT_OFFSET,
             cluster.get_scratch_directory(),
         );
+        let is_listening = async || {
+            tokio::net::TcpStream::connect(("127.0.0.1", port))
+                .await
+                .is_ok()
+        };
+        // A dropped browser's driver has been killed, but may not have closed its socket yet.
+        wait_until("the driver's port is free", async || !is_listening().await).await;
         let mut command = Command::new("sh");
         command
             .args(["-c", RUN_DRIVER, "sh", &port.to_string()])
@@ -64,12 +71,7 @@ impl Browser {
         {
             options["binary"] = json!(path);
         }
-        wait_until("ChromeDriver listens", async || {
-            tokio::net::TcpStream::connect(("127.0.0.1", port))
-                .await
-                .is_ok()
-        })
-        .await;
+        wait_until("ChromeDriver listens", is_listening).await;
         let mut builder = ClientBuilder::new(HttpConnector::new());
         builder.capabilities(
             [
