@@ -91,6 +91,7 @@ Seeds 0 to 99,999 passed at commit e9f9aa5, in 21 minutes on twelve threads of a
 A Cargo feature would reach release builds through feature unification, and would put wrong code beside
 the right code. `scripts/plant-bugs` edits a copy instead.
 
+The seed numbers here predate [control-boundary.md](control-boundary.md), which changed every run.
 500 seeds caught fourteen of the eighteen, and a model check each of the others.
 
 | Bug | First failing seed |

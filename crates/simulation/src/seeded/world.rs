@@ -53,6 +53,8 @@ pub struct BranchOracle {
     pub configuration: LogConfiguration,
     /// The members of all configurations so far.
     pub member_disks: BTreeSet<DiskId>,
+    /// The highest writer generation that the catalog has returned.
+    pub published_generation: u32,
     pub sessions: Vec<Weak<Session>>,
 }
 
@@ -224,6 +226,7 @@ impl World {
                 log: LogOracle::new(&spec.start),
                 configuration: spec.configuration.clone(),
                 member_disks: BTreeSet::new(),
+                published_generation: 0,
                 sessions: Vec::new(),
             });
         if spec.configuration.generation > oracle.configuration.generation {

@@ -17,6 +17,13 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Controller {
     async fn run_goal(&self, spec: &LogSpec, goal: Goal) -> Result<Completion, MaintenanceError> {
+        let published = self
+            .world
+            .update_oracle(spec, |oracle| oracle.published_generation);
+        if goal.get_writer_generation() > Some(published) {
+            let violation = format!("{goal:?} exceeds the published generation {published}");
+            self.world.check_result(Err(violation));
+        }
         let result = Session::run_goal(&self.world, self.host, spec, goal).await;
         result.map_err(|reason| match reason {
             StopReason::ElectionAbandoned { term } => {

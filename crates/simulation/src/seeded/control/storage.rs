@@ -13,6 +13,7 @@ fn observe_record(world: &World, record: &TenantRecord) {
     for branch in record.iter_branches() {
         let fenced_term = Term::new(branch.fenced_generation, 0);
         world.update_oracle(&record.build_log_spec(branch), |oracle| {
+            oracle.published_generation = oracle.published_generation.max(branch.writer_generation);
             oracle.log.record_fence(fenced_term)
         });
     }
