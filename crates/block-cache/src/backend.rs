@@ -6,7 +6,7 @@ use crate::{
     lock::wait_for_change,
     memory::Slot,
     page::{get_logged_version, get_lsn},
-    slots::{FAILED, HAS_WAITER, LockedBlock, REFERENCED, VALID, WRITTEN, ZEROS},
+    slots::{FAILED, HAS_WAITER, LockedBlock, VALID, WRITTEN, ZEROS},
 };
 use rustix::{
     event::{PollFd, PollFlags, Timespec},
@@ -164,12 +164,19 @@ impl Backend {
         has_request
     }
 
-    fn send_fetch(&self, file: FileHandle, blocks: Range<u32>, priority: Priority) {
-        self.send_message(&ToHost::Fetch {
-            file,
-            blocks,
-            priority,
-        });
+    pub(crate) fn send_fetch(&self, file: FileHandle, blocks: Range<u32>, priority: Priority) {
+        let misses = &self.cache.get_header().misses;
+        let is_single_miss = priority == Priority::Demand && blocks.len() == 1;
+        let key = is_single_miss.then(|| BlockKey::new(file, blocks.start));
+        match key.and_then(|key| misses.insert_key(key)) {
+            Some(true) => self.send_message(&ToHost::Misses),
+            Some(false) => {}
+            None => self.send_message(&ToHost::Fetch {
+                file,
+                blocks,
+                priority,
+            }),
+        }
         self.request_reclaim_if_low();
     }
 
@@ -190,7 +197,7 @@ impl Backend {
         loop {
             let (block, slot, is_new) = self.lock_or_insert(key, is_cancelled)?;
             if slot.has_flag(VALID) {
-                slot.flags.fetch_or(REFERENCED, Relaxed);
+                slot.record_reads(1);
                 self.load_page(&block, slot, page);
                 return Ok(());
             }

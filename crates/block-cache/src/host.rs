@@ -4,11 +4,9 @@ use crate::{
     BlockCache, BlockKey, LockTimeout, Page, Pin,
     lock::wake_waiters,
     memory::Slot,
-    slots::{
-        CLUSTER_BLOCK_COUNT, FAILED, FETCHING, LockedBlock, REFERENCED, REQUESTED, VALID, WRITTEN,
-    },
+    slots::{CLUSTER_BLOCK_COUNT, FAILED, FETCHING, LockedBlock, REQUESTED, VALID, WRITTEN},
 };
-use std::{io, os::unix::fs::FileExt, sync::atomic::Ordering::*};
+use std::{io, sync::atomic::Ordering::*};
 use types::PAGE_BYTES;
 
 /// A slot at one moment. An operation on a snapshot does nothing if the slot has changed since,
@@ -101,8 +99,8 @@ impl BlockCache {
         let Some(locked) = claims.iter().map(lock).collect::<Option<Vec<_>>>() else {
             return false;
         };
-        let offset = locked.first().map_or(0, |(block, _)| block.get_offset());
-        if self.cache_file.write_all_at(pages, offset).is_err() {
+        let first_index = claims.first().map_or(1, |claim| claim.index);
+        if self.files.write_pages(first_index, pages).is_err() {
             return false;
         }
         for ((block, slot), page) in locked.into_iter().zip(pages.as_chunks().0) {
@@ -135,11 +133,6 @@ impl BlockCache {
     /// The highest slot index in use. Indexes start at 1.
     pub fn get_last_slot_index(&self) -> u32 {
         (self.get_header().last_slot_index.load(SeqCst)).min(self.get_slot_count())
-    }
-
-    /// One step of the clock algorithm: returns whether the slot was used since the last call.
-    pub fn clear_reference(&self, index: u32) -> bool {
-        self.get_slot(index).flags.fetch_and(!REFERENCED, Relaxed) & REFERENCED != 0
     }
 
     /// Returns `None` for a slot that is free or waits for its page.

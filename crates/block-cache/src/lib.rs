@@ -1,7 +1,7 @@
 //! One compute's relation and SLRU files, shared between PostgreSQL's processes and the host.
 //!
 //! The files exist only in a table in shared memory. Their blocks live in the fixed-size slots of
-//! one cache file, found through a hash table in the same memory. PostgreSQL's processes use
+//! the cache files, found through a hash table in the same memory. PostgreSQL's processes use
 //! [`Backend`]; the host fills and evicts slots through the methods of [`BlockCache`].
 //!
 //! **Invariant:** a block below its file's size is in a slot, or the host can produce its last
@@ -16,11 +16,14 @@ mod host;
 mod lock;
 mod memory;
 mod message;
+mod misses;
 mod name;
 mod page;
 mod readahead;
+mod replacement;
 mod running;
 mod slots;
+mod stripes;
 
 pub use backend::Backend;
 pub use files::FileHandle;
@@ -28,14 +31,16 @@ pub use host::{SlotSnapshot, SlotStatus};
 pub use lock::LockTimeout;
 pub use memory::{BlockCache, Geometry};
 pub use message::{
-    CACHE_FILE_VARIABLE, MEMORY_VARIABLE, MESSAGE_BYTES_MAX, Priority, SOCKET_VARIABLE, ToHost,
-    ToWorker, create_socket_pair, encode_message,
+    MEMORY_VARIABLE, MESSAGE_BYTES_MAX, Priority, SOCKET_VARIABLE, ToHost, ToWorker,
+    create_socket_pair, encode_message,
 };
 pub use name::{Directory, FileName};
 pub use page::{Barrier, Page, Pin, WriteKind, mark_page_unlogged};
 pub use readahead::Readahead;
+pub use replacement::{FREQUENCY_MAX, ReplacementPolicy};
 pub use running::RunningTransactions;
 pub use slots::BlockKey;
+pub use stripes::CacheFiles;
 
 #[cfg(test)]
 mod tests;

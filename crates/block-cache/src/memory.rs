@@ -1,6 +1,6 @@
 //! The layout of the shared memory. Zeroed memory is an empty cache, so creating one touches nothing.
 
-use crate::lock::Lock;
+use crate::{CacheFiles, lock::Lock, misses::MissTable};
 use rustix::{
     fs::{MemfdFlags, OFlags, SealFlags},
     mm::{MapFlags, ProtFlags},
@@ -9,7 +9,7 @@ use std::{
     fs::File,
     io,
     os::{fd::OwnedFd, unix::fs::FileExt},
-    sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst},
+    sync::atomic::{AtomicU8, AtomicU32, AtomicU64, Ordering::SeqCst},
 };
 use types::Lsn;
 
@@ -48,7 +48,10 @@ pub(crate) struct Header {
     pub file_table_lock: Lock,
     pub free_file_head: AtomicU32,
     pub last_file_index: AtomicU32,
+    pub misses: MissTable,
 }
+
+const _: () = assert!(size_of::<Header>() <= HEADER_BYTES);
 
 #[repr(C)]
 pub(crate) struct FileEntry {
@@ -80,6 +83,11 @@ pub(crate) struct Slot {
     pub sequence: AtomicU32,
     pub epoch: AtomicU32,
     pub checksum: AtomicU32,
+    /// The reads since the replacement policy's last visit.
+    pub read_count: AtomicU8,
+    pub has_been_read: AtomicU8,
+    /// The replacement policy's visits since the last read or write.
+    pub idle_rotation_count: AtomicU8,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -119,20 +127,22 @@ pub struct BlockCache {
     address: usize,
     offsets: [usize; 5],
     pub(crate) geometry: Geometry,
-    pub(crate) cache_file: File,
+    pub files: CacheFiles,
 }
 
 #[allow(unsafe_code)]
 impl BlockCache {
     /// Returns an empty cache and the descriptor of its memory, for [`Self::attach`].
-    pub fn create(geometry: Geometry, cache_file: File) -> io::Result<(Self, OwnedFd)> {
+    pub fn create(geometry: Geometry, files: CacheFiles) -> io::Result<(Self, OwnedFd)> {
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
         let memory = File::from(rustix::fs::memfd_create("block-cache", flags)?);
         memory.set_len(geometry.get_offsets()[4] as u64)?;
         // Without the seal, PostgreSQL could shrink the memory and the host would get SIGBUS.
         rustix::fs::fcntl_add_seals(&memory, SealFlags::SHRINK | SealFlags::GROW)?;
-        rustix::fs::fcntl_setfl(&cache_file, OFlags::NOATIME)?;
-        let cache = Self::map_memory(&memory, geometry, cache_file)?;
+        for (_, file) in files.iter_files() {
+            rustix::fs::fcntl_setfl(file, OFlags::NOATIME)?;
+        }
+        let cache = Self::map_memory(&memory, geometry, files)?;
         let header = cache.get_header();
         header.slot_count.store(geometry.slot_count, SeqCst);
         (header.file_bucket_count).store(geometry.file_bucket_count, SeqCst);
@@ -141,7 +151,7 @@ impl BlockCache {
         Ok((cache, memory.into()))
     }
 
-    pub fn attach(memory: OwnedFd, cache_file: File) -> io::Result<Self> {
+    pub fn attach(memory: OwnedFd, files: CacheFiles) -> io::Result<Self> {
         let memory = File::from(memory);
         let mut fields = [[0; 4]; 2];
         memory.read_exact_at(fields.as_flattened_mut(), 0)?;
@@ -150,10 +160,10 @@ impl BlockCache {
             slot_count,
             file_bucket_count,
         };
-        Self::map_memory(&memory, geometry, cache_file)
+        Self::map_memory(&memory, geometry, files)
     }
 
-    fn map_memory(memory: &File, geometry: Geometry, cache_file: File) -> io::Result<Self> {
+    fn map_memory(memory: &File, geometry: Geometry, files: CacheFiles) -> io::Result<Self> {
         let offsets = geometry.get_offsets();
         let protection = ProtFlags::READ | ProtFlags::WRITE;
         let (anywhere, length) = (std::ptr::null_mut(), offsets[4]);
@@ -164,7 +174,7 @@ impl BlockCache {
             address: address.expose_provenance(),
             offsets,
             geometry,
-            cache_file,
+            files,
         })
     }
 

@@ -8,7 +8,6 @@ use types::Lsn;
 
 /// Environment variables that hold the numbers of the descriptors that PostgreSQL inherits.
 pub const MEMORY_VARIABLE: &str = "BUNTING_CACHE_MEMORY_FD";
-pub const CACHE_FILE_VARIABLE: &str = "BUNTING_CACHE_FILE_FD";
 pub const SOCKET_VARIABLE: &str = "BUNTING_CACHE_SOCKET_FD";
 
 pub const MESSAGE_BYTES_MAX: usize = 256;
@@ -28,6 +27,8 @@ pub enum ToHost {
         blocks: Range<u32>,
         priority: Priority,
     },
+    /// See [`crate::BlockCache::take_misses`].
+    Misses,
     /// Few slots are free.
     Reclaim,
     /// The transactions that were running when the log ended at `start_lsn` have ended, and the

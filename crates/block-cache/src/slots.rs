@@ -6,8 +6,9 @@ use crate::{
     memory::{Bucket, NO_INDEX, Slot, hash_to_index},
     name::BLOCK_BITS,
     page::get_logged_version,
+    replacement::add_frequencies,
 };
-use std::{io, os::unix::fs::FileExt, sync::atomic::AtomicU32, sync::atomic::Ordering::*};
+use std::{io, sync::atomic::AtomicU32, sync::atomic::Ordering::*};
 use types::PAGE_BYTES;
 
 /// A slot's state. A free slot has no flag, and any other has exactly one of these four.
@@ -22,7 +23,7 @@ pub(crate) const HAS_WAITER: u32 = 1 << 6;
 /// The page is all zeros, and is not stored. Extending a relation therefore costs no I/O.
 pub(crate) const ZEROS: u32 = 1 << 7;
 const PIN_VIRTUAL: u32 = 1 << 8;
-const PIN_PERMANENT: u32 = 1 << 9;
+pub(crate) const PIN_PERMANENT: u32 = 1 << 9;
 
 /// This many consecutive blocks get adjacent buckets, so that a scan touches little memory.
 pub(crate) const CLUSTER_BLOCK_COUNT: u64 = 64;
@@ -66,6 +67,13 @@ impl Slot {
         }
     }
 
+    pub fn record_reads(&self, read_count: u8) {
+        let total = add_frequencies(self.read_count.load(Relaxed), read_count);
+        self.read_count.store(total, Relaxed);
+        self.has_been_read.store(1, Relaxed);
+        self.flags.fetch_or(REFERENCED, Relaxed);
+    }
+
     /// Replaces the flags, which invalidates snapshots of the slot, and wakes its waiters.
     pub fn change_state(&self, flags: u32) {
         self.sequence.fetch_add(1, SeqCst);
@@ -104,6 +112,8 @@ impl<'a> LockedBlock<'a> {
         let slot = self.cache.get_slot(index);
         slot.key.store(self.key.0, Relaxed);
         slot.next.store(NO_INDEX, Relaxed);
+        slot.read_count.store(0, Relaxed);
+        slot.has_been_read.store(0, Relaxed);
         slot.change_state(REQUESTED);
         self.link.store(index, Relaxed);
         self.get_file_slot_count().fetch_add(1, SeqCst);
@@ -119,10 +129,6 @@ impl<'a> LockedBlock<'a> {
         }
     }
 
-    pub fn get_offset(&self) -> u64 {
-        u64::from(self.get_index() - 1) * PAGE_BYTES as u64
-    }
-
     /// Reads a `VALID` slot. The cache file is never synced, so the kernel may lose a write
     /// without reporting it; the checksum turns that into an error.
     pub fn load_page(&self, slot: &Slot, page: &mut Page) -> io::Result<()> {
@@ -130,7 +136,7 @@ impl<'a> LockedBlock<'a> {
             page.fill(0);
             return Ok(());
         }
-        (self.cache.cache_file).read_exact_at(page, self.get_offset())?;
+        self.cache.files.read_page(self.get_index(), page)?;
         match crc_fast::crc32_iscsi(page) == slot.checksum.load(Relaxed) {
             true => Ok(()),
             false => Err(io::Error::other("checksum mismatch in the cache file")),
@@ -141,7 +147,7 @@ impl<'a> LockedBlock<'a> {
     pub fn store_page(&self, slot: &Slot, page: &Page, pin: Pin, flags: u32) -> io::Result<()> {
         let is_zeros = *page == [0; PAGE_BYTES];
         if !is_zeros {
-            (self.cache.cache_file).write_all_at(page, self.get_offset())?;
+            self.cache.files.write_pages(self.get_index(), page)?;
         }
         self.mark_valid(slot, page, pin, flags | (u32::from(is_zeros) * ZEROS));
         Ok(())

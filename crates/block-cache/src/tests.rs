@@ -5,7 +5,6 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustix::{io::Errno, net::RecvFlags};
 use std::{
     collections::HashMap,
-    fs::File,
     os::{fd::OwnedFd, unix::fs::FileExt},
 };
 use types::PAGE_BYTES;
@@ -14,16 +13,15 @@ struct Fixture {
     host: BlockCache,
     host_socket: OwnedFd,
     backend: Backend,
-    cache_file: File,
 }
 
 fn create_fixture(slot_count: u64) -> Fixture {
-    let cache_file = tempfile::tempfile().unwrap();
+    let files = CacheFiles::open(|_| tempfile::tempfile()).unwrap();
     let geometry = Geometry::new(slot_count, 0);
-    let (host, memory) = BlockCache::create(geometry, cache_file.try_clone().unwrap()).unwrap();
+    let (host, memory) = BlockCache::create(geometry, files.try_clone().unwrap()).unwrap();
     let (host_socket, socket) = create_socket_pair().unwrap();
     let backend = Backend {
-        cache: BlockCache::attach(memory, cache_file.try_clone().unwrap()).unwrap(),
+        cache: BlockCache::attach(memory, files).unwrap(),
         socket,
         terminate: |reason| panic!("{reason}"),
     };
@@ -31,7 +29,6 @@ fn create_fixture(slot_count: u64) -> Fixture {
         host,
         host_socket,
         backend,
-        cache_file,
     }
 }
 
@@ -74,13 +71,25 @@ fn read_page(backend: &Backend, key: BlockKey, readahead: &mut Readahead) -> Pag
 fn serve_requests(host: &BlockCache, socket: &OwnedFd) {
     let (mut evicted, mut buffer) = (HashMap::new(), [0; MESSAGE_BYTES_MAX]);
     while let Ok((1.., _)) = rustix::net::recv(socket, &mut buffer, RecvFlags::empty()) {
-        if let ToHost::Fetch { file, blocks, .. } = postcard::from_bytes(&buffer).unwrap() {
-            for key in blocks.map(|block| BlockKey::new(file, block)) {
-                if let Some(claim) = retry_until_locked(|| host.claim_block(key, false)) {
-                    let page = evicted.get(&key).unwrap_or(&[0xff; PAGE_BYTES]);
-                    retry_until_locked(|| host.fill_slot(claim, page, Pin::NONE)).unwrap();
-                }
+        let keys: Vec<_> = match postcard::from_bytes(&buffer).unwrap() {
+            ToHost::Fetch { file, blocks, .. } => {
+                blocks.map(|block| BlockKey::new(file, block)).collect()
             }
+            _ => {
+                let batches = std::iter::repeat_with(|| host.take_misses());
+                batches
+                    .take_while(|keys| !keys.is_empty())
+                    .flatten()
+                    .collect()
+            }
+        };
+        for key in &keys {
+            if let Some(claim) = retry_until_locked(|| host.claim_block(*key, false)) {
+                let page = evicted.get(key).unwrap_or(&[0xff; PAGE_BYTES]);
+                retry_until_locked(|| host.fill_slot(claim, page, Pin::NONE)).unwrap();
+            }
+        }
+        if !keys.is_empty() {
             continue;
         }
         while host.get_free_slot_count() < host.get_reserve_slot_count() {
@@ -141,7 +150,9 @@ fn concurrent_operations_match_a_model_under_eviction() {
         rustix::net::shutdown(&backend.socket, rustix::net::Shutdown::Both).unwrap();
         assert_eq!(results, [true; 4]);
     });
-    assert!(fixture.cache_file.metadata().unwrap().len() <= 64 * PAGE_BYTES as u64);
+    let files = fixture.host.files.iter_files();
+    let lengths = files.map(|(_, file)| file.metadata().unwrap().len());
+    assert!(lengths.sum::<u64>() <= 64 * PAGE_BYTES as u64);
 }
 
 #[test]
@@ -214,6 +225,85 @@ fn a_damaged_page_ends_the_process() {
     let fixture = create_fixture(64);
     let key = BlockKey::new(create_file(&fixture.backend, 1), 0);
     write_page(&fixture.backend, key, &build_page(2000, 1));
-    fixture.cache_file.write_all_at(&[2], 100).unwrap();
+    let (_, file) = fixture.host.files.iter_files().next().unwrap();
+    file.write_all_at(&[2], 100).unwrap();
     read_page(&fixture.backend, key, &mut Readahead::new(0));
+}
+
+#[test]
+fn one_write_fills_slots_in_every_stripe() {
+    let files = CacheFiles::open(|_| tempfile::tempfile()).unwrap();
+    let pages: Vec<_> = (60..660).map(|index| build_page(index, 1)).collect();
+    files.write_pages(60, pages.as_flattened()).unwrap();
+    let mut page = [0; PAGE_BYTES];
+    for (index, expected) in (60..).zip(&pages) {
+        files.read_page(index, &mut page).unwrap();
+        assert!(page == *expected, "slot {index}");
+    }
+}
+
+#[test]
+fn misses_share_one_message_until_their_table_is_full() {
+    let fixture = create_fixture(1000);
+    let name = FileName::parse("base/1/1").unwrap();
+    let file = fixture.host.add_file(name, 1000).unwrap().unwrap();
+    for block in 1..=300 {
+        fixture
+            .backend
+            .send_fetch(file, block..block + 1, Priority::Demand);
+    }
+    let (mut blocks, mut notice_count) = (Vec::new(), 0);
+    let mut buffer = [0; MESSAGE_BYTES_MAX];
+    while rustix::net::recv(&fixture.host_socket, &mut buffer, RecvFlags::DONTWAIT).is_ok() {
+        match postcard::from_bytes(&buffer).unwrap() {
+            ToHost::Fetch { blocks: range, .. } => blocks.extend(range),
+            _ => notice_count += 1,
+        }
+    }
+    assert!(notice_count == 1 && blocks.len() < 100, "{blocks:?}");
+    blocks.extend(fixture.host.take_misses().iter().map(|key| key.get_block()));
+    blocks.sort_unstable();
+    assert_eq!(blocks, Vec::from_iter(1..=300));
+}
+
+/// Reads `blocks` of one file, evicting as `policy` says, and returns the number of misses.
+fn count_misses(
+    fixture: &Fixture,
+    policy: &mut ReplacementPolicy,
+    blocks: impl Iterator<Item = u32>,
+) -> usize {
+    let host = &fixture.host;
+    let file = host.add_file(
+        FileName::parse("base/1/1").unwrap(),
+        BlockKey::BLOCK_COUNT_MAX,
+    );
+    let mut miss_count = 0;
+    for key in blocks.map(|block| BlockKey::new(file.unwrap().unwrap(), block)) {
+        while host.get_free_slot_count() <= host.get_reserve_slot_count() {
+            if let Some(index) = policy.advance_hand(host) {
+                let (slot, _) = host.inspect_slot(index).unwrap().unwrap();
+                host.evict_slot(slot, || {}).unwrap();
+                policy.record_eviction();
+            }
+        }
+        if let Some(claim) = host.claim_block(key, true).unwrap() {
+            miss_count += 1;
+            let result = host.fill_slot(claim, &[0; PAGE_BYTES], Pin::NONE);
+            result.unwrap().unwrap();
+        }
+        read_page(&fixture.backend, key, &mut Readahead::new(0));
+    }
+    miss_count
+}
+
+#[test]
+fn hot_blocks_outlast_a_scan_but_not_a_new_working_set() {
+    let (fixture, policy) = (create_fixture(1024), &mut ReplacementPolicy::new(false));
+    count_misses(&fixture, policy, (0..600).cycle().take(6000));
+    count_misses(&fixture, policy, 10_000..15_000);
+    let miss_count = count_misses(&fixture, policy, 0..600);
+    assert!(miss_count < 30, "{miss_count} misses after the scan");
+    count_misses(&fixture, policy, (1000..1600).cycle().take(12_000));
+    let miss_count = count_misses(&fixture, policy, 1000..1600);
+    assert!(miss_count < 30, "{miss_count} misses in the new set");
 }

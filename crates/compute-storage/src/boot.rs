@@ -6,7 +6,7 @@ use crate::{
 };
 use anyhow::{Context, ensure};
 use block_cache::{
-    BlockCache, CACHE_FILE_VARIABLE, FileName, Geometry, MEMORY_VARIABLE, SOCKET_VARIABLE,
+    BlockCache, CacheFiles, FileName, Geometry, MEMORY_VARIABLE, ReplacementPolicy, SOCKET_VARIABLE,
 };
 use pg_boot::{BootCheckpoint, DataDirectory, Owner, ends_with_checkpoint};
 use std::{collections::HashMap, os::fd::OwnedFd, path::PathBuf, sync::Arc};
@@ -143,11 +143,11 @@ impl BootRequest {
         let options = &self.host.options;
         let budget = (self.spec.settings.disk_budget_bytes).unwrap_or(options.disk_budget.as_u64());
         let slot_count = budget.max(DISK_BUDGET_BYTES_MIN) / PAGE_BYTES as u64;
-        // The file has no name, so the kernel frees it even if this process is killed.
-        let cache_file = tempfile::tempfile_in(&self.host.cache_directory)
-            .context("cannot create the cache file")?;
+        // The files have no names, so the kernel frees them even if this process is killed.
+        let cache_files = CacheFiles::open(|_| tempfile::tempfile_in(&self.host.cache_directory))
+            .context("cannot create the cache files")?;
         let geometry = Geometry::new(slot_count, files.len());
-        let (cache, memory) = BlockCache::create(geometry, cache_file.try_clone()?)?;
+        let (cache, memory) = BlockCache::create(geometry, cache_files)?;
         cache.set_settled_lsn(self.end_lsn);
         cache.allow_growth(options.temporary_file_budget.as_u64());
         for (name, block_count) in files {
@@ -169,17 +169,21 @@ impl BootRequest {
             ),
             pages,
             barriers: Default::default(),
+            replacement: ReplacementPolicy::new(options.continuous_eviction).into(),
+            miss_notice: Default::default(),
             reclaim_request: Default::default(),
             spill_notice: Default::default(),
             fetch_permits: create_fetch_permits(),
             cancellation: Default::default(),
             tasks: Default::default(),
         };
-        let descriptors = vec![
+        let mut descriptors = vec![
             (MEMORY_VARIABLE, memory),
-            (CACHE_FILE_VARIABLE, cache_file.into()),
             (SOCKET_VARIABLE, postgres_socket),
         ];
+        for (variable, file) in compute.cache.files.iter_files() {
+            descriptors.push((variable, file.try_clone()?.into()));
+        }
         Ok((Arc::new(compute), descriptors))
     }
 }

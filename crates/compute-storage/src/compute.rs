@@ -4,8 +4,11 @@ use crate::{
     HostState, barrier::Barriers, eviction, fetch::FetchQueue, overlay::Overlay,
     page_client::PageClient,
 };
-use block_cache::{BlockCache, LockTimeout, MESSAGE_BYTES_MAX, ToHost, ToWorker, encode_message};
+use block_cache::{
+    BlockCache, LockTimeout, MESSAGE_BYTES_MAX, ReplacementPolicy, ToHost, ToWorker, encode_message,
+};
 use futures::FutureExt;
+use parking_lot::Mutex;
 use std::{io, path::PathBuf, sync::Arc, time::Duration};
 use tokio::{
     net::UnixDatagram,
@@ -23,6 +26,8 @@ pub struct Compute {
     pub pages: PageClient,
     pub overlay: Overlay,
     pub barriers: Barriers,
+    pub replacement: Mutex<ReplacementPolicy>,
+    pub miss_notice: Notify,
     pub reclaim_request: Notify,
     pub spill_notice: Notify,
     /// Indexed by `Priority`, so that a waiting process never queues behind readahead.
@@ -68,6 +73,7 @@ impl Compute {
         });
         self.spawn_task(|compute| async move { compute.pages.monitor_ingest().await });
         self.spawn_task(crate::disk_space::apply_disk_limits);
+        self.spawn_task(crate::misses::serve_misses);
         self.spawn_task(eviction::run_eviction);
         self.spawn_task(eviction::run_spill_expiry);
         for barrier in block_cache::Barrier::ALL {
@@ -105,6 +111,7 @@ impl Compute {
                         blocks,
                         priority,
                     } => queue.add_request(file, blocks, priority).await,
+                    ToHost::Misses => self.miss_notice.notify_one(),
                     ToHost::Reclaim => self.reclaim_request.notify_one(),
                     ToHost::BarrierPassed {
                         barrier,

@@ -5,7 +5,9 @@ use crate::{
     barrier::{BarrierSnapshot, PinStatus},
     compute::{Compute, retry_on_timeout},
 };
-use block_cache::{BlockKey, Directory, FileHandle, LockTimeout, Pin, SlotSnapshot, SlotStatus};
+use block_cache::{
+    BlockKey, Directory, FileHandle, LockTimeout, Pin, ReplacementPolicy, SlotSnapshot, SlotStatus,
+};
 use futures::future::join_all;
 use std::{
     collections::HashMap,
@@ -19,9 +21,8 @@ const BARRIER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const CONTINUOUS_EVICTION_INTERVAL: Duration = Duration::from_millis(10);
 /// After this many slots, the sweep wakes waiting processes and yields its thread.
 const SWEEP_STEP_SLOT_COUNT: u32 = 1024;
-/// The hand visits each group of this many slots backwards. The free list is a stack, so a scan then
-/// gets ascending slots, which one write can fill.
-const REVERSED_SLOT_COUNT: u32 = 64;
+/// A sweep frees this fraction of the reserve, so that few slots beyond the reserve stay unused.
+const SWEEP_GOAL_DIVISOR: usize = 8;
 /// Objects of 2 MiB, uploaded in parallel.
 const SPILL_OBJECT_PAGE_COUNT: usize = 256;
 const EXPIRY_INTERVAL_MIN: Duration = Duration::from_secs(1);
@@ -89,7 +90,10 @@ impl<'a> Sweep<'a> {
             Some((slot, SlotStatus::Clean)) => compute.cache.evict_slot(slot, || {})?,
             Some((slot, SlotStatus::Written(pin))) => self.visit_written_slot(slot, pin)?,
         };
-        self.dropped_count += usize::from(is_dropped);
+        if is_dropped {
+            self.dropped_count += 1;
+            compute.replacement.lock().record_eviction();
+        }
         Ok(())
     }
 
@@ -114,18 +118,22 @@ impl<'a> Sweep<'a> {
         compute.cache.evict_slot(slot, remove_older_version)
     }
 
-    async fn advance_hand(&mut self, hand: &mut u32, goal_count: usize) {
-        let cache = &self.checker.compute.cache;
-        let last_index = cache.get_last_slot_index();
-        let position_count = last_index.next_multiple_of(REVERSED_SLOT_COUNT);
-        for step in 1..=position_count {
-            let index = (*hand ^ (REVERSED_SLOT_COUNT - 1)) + 1;
-            *hand = (*hand + 1) % position_count;
-            if index <= last_index && !cache.clear_reference(index) {
+    async fn advance_hand(&mut self, reserve: usize) {
+        let Compute {
+            cache, replacement, ..
+        } = self.checker.compute;
+        for step in 1..=ReplacementPolicy::count_rotation_steps(cache) {
+            let victim_index = replacement.lock().advance_hand(cache);
+            if let Some(index) = victim_index {
                 // A slot whose lock is held is in use, so skipping it is right.
                 let _ = self.visit_slot(index);
             }
-            if self.dropped_count.max(self.held_slots.len()) >= goal_count {
+            if self
+                .held_slots
+                .len()
+                .max(self.dropped_count * SWEEP_GOAL_DIVISOR)
+                >= reserve
+            {
                 break;
             }
             if step % SWEEP_STEP_SLOT_COUNT == 0 {
@@ -139,22 +147,19 @@ impl<'a> Sweep<'a> {
 }
 
 pub async fn run_eviction(compute: Arc<Compute>) {
-    let (cache, mut hand) = (&compute.cache, 0);
+    let cache = &compute.cache;
     loop {
         if compute.host.options.continuous_eviction {
             sleep(CONTINUOUS_EVICTION_INTERVAL).await;
-            Sweep::new(&compute)
-                .advance_hand(&mut hand, usize::MAX)
-                .await;
+            Sweep::new(&compute).advance_hand(usize::MAX).await;
         } else {
             compute.reclaim_request.notified().await;
         }
         let reserve = cache.get_reserve_slot_count();
-        // A sweep that only cleared reference bits is repeated at once.
         let mut empty_sweep_count = 0;
         while cache.get_free_slot_count() < reserve {
             let mut sweep = Sweep::new(&compute);
-            sweep.advance_hand(&mut hand, reserve as usize).await;
+            sweep.advance_hand(reserve as usize).await;
             cache.announce_free_slots();
             let mut freed_count = sweep.dropped_count;
             if sweep.held_slots.len() > sweep.dropped_count {
@@ -165,7 +170,7 @@ pub async fn run_eviction(compute: Arc<Compute>) {
             } else {
                 0
             };
-            if empty_sweep_count > 1 {
+            if empty_sweep_count > ReplacementPolicy::EXHAUSTIVE_ROTATION_COUNT {
                 let _ = timeout(BARRIER_POLL_INTERVAL, compute.barriers.progress.notified()).await;
             }
         }

@@ -152,17 +152,19 @@ impl Compute {
         if claims.is_empty() {
             return;
         }
-        self.spawn_task(|compute| async move {
-            let _permit = compute.fetch_permits[priority as usize].acquire().await;
-            let start = Instant::now();
-            if priority == Priority::Prefetch {
-                compute.pace_prefetch(&claims).await;
-            }
-            compute.fetch_batch(claims).await;
-            if priority == Priority::Demand {
-                metrics::histogram!("bunting_compute_page_miss_seconds").record(start.elapsed());
-            }
-        });
+        self.spawn_task(|compute| async move { compute.fetch_claims(claims, priority).await });
+    }
+
+    pub async fn fetch_claims(&self, claims: Vec<Claim>, priority: Priority) {
+        let _permit = self.fetch_permits[priority as usize].acquire().await;
+        let start = Instant::now();
+        if priority == Priority::Prefetch {
+            self.pace_prefetch(&claims).await;
+        }
+        self.fetch_batch(claims).await;
+        if priority == Priority::Demand {
+            metrics::histogram!("bunting_compute_page_miss_seconds").record(start.elapsed());
+        }
     }
 
     async fn pace_prefetch(&self, claims: &[Claim]) {

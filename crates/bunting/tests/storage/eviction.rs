@@ -22,8 +22,9 @@ fn get_tenfold_row_count() -> u64 {
 /// The cache file never shrinks, so its size now is its largest so far.
 async fn check_disk_use(cluster: &TestCluster, branch: &Branch) {
     let pid = cluster.get_postmaster_pid(branch).await;
-    let cache_file = std::fs::metadata(find_cache_file(pid)).unwrap();
-    assert!(cache_file.len() <= get_budget_mebibytes() << 20);
+    let paths = list_cache_files(pid).into_iter();
+    let lengths = paths.map(|path| path.metadata().unwrap().len());
+    assert!(lengths.sum::<u64>() <= get_budget_mebibytes() << 20);
     let directory = walkdir::WalkDir::new(format!("/proc/{pid}/cwd/"));
     let files = directory.into_iter().flatten();
     let byte_counts = files.filter_map(|file| Some(file.metadata().ok()?.blocks() * 512));

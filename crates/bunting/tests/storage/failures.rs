@@ -17,12 +17,11 @@ async fn damaged_cache_file_restarts_the_compute() {
     let (main, client) = create_tenant(&cluster).await;
     load_table(&client, "", "items", ROW_COUNT).await;
     let pid = cluster.get_postmaster_pid(&main).await;
-    let file = std::fs::File::options()
-        .write(true)
-        .open(find_cache_file(pid))
-        .unwrap();
-    for offset in (5000..file.metadata().unwrap().len()).step_by(8192) {
-        file.write_all_at(b"damage", offset).unwrap();
+    for path in list_cache_files(pid) {
+        let file = std::fs::File::options().write(true).open(path).unwrap();
+        for offset in (5000..file.metadata().unwrap().len()).step_by(8192) {
+            file.write_all_at(b"damage", offset).unwrap();
+        }
     }
     assert!(client.simple_query(SCAN).await.unwrap_err().is_closed());
     check_table(&main.wait_for_connection().await, "items", ROW_COUNT).await;

@@ -91,14 +91,14 @@ async fn crash_compute(cluster: &TestCluster, branch: &Branch) -> Client {
     branch.wait_for_connection().await
 }
 
-/// Returns a path to the cache file of the postmaster `pid`. The file has no name of its own.
-fn find_cache_file(pid: u64) -> std::path::PathBuf {
+/// Returns paths to the cache files of the postmaster `pid`, which have no names of their own.
+fn list_cache_files(pid: u64) -> Vec<std::path::PathBuf> {
     let descriptors = std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap();
-    let mut paths = descriptors.map(|entry| entry.unwrap().path());
+    let paths = descriptors.map(|entry| entry.unwrap().path());
     let is_cache_file = |path: &std::path::PathBuf| {
         std::fs::read_link(path).is_ok_and(|target| target.to_string_lossy().contains("/cache/"))
     };
+    let paths: Vec<_> = paths.filter(is_cache_file).collect();
+    assert!(!paths.is_empty(), "a compute has cache files");
     paths
-        .find(is_cache_file)
-        .expect("a compute has a cache file")
 }

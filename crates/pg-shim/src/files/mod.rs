@@ -15,7 +15,7 @@ mod status;
 mod visibility_maps;
 
 use crate::symbols::{set_errno, take_inherited_descriptor};
-use block_cache::{Backend, BlockCache, CACHE_FILE_VARIABLE, MEMORY_VARIABLE, SOCKET_VARIABLE};
+use block_cache::{Backend, BlockCache, CacheFiles, MEMORY_VARIABLE, SOCKET_VARIABLE};
 use rustix::io::Errno;
 use std::sync::OnceLock;
 
@@ -28,11 +28,13 @@ static BACKEND: OnceLock<Backend> = OnceLock::new();
 
 /// Without the host's descriptors, every interposer passes its call on.
 pub fn initialize_storage() {
-    let variables = [MEMORY_VARIABLE, CACHE_FILE_VARIABLE, SOCKET_VARIABLE];
-    if let [Some(memory), Some(cache_file), Some(socket)] = variables.map(take_inherited_descriptor)
+    let variables = [MEMORY_VARIABLE, SOCKET_VARIABLE];
+    let take_file = |name: &str| take_inherited_descriptor(name).map(Into::into).ok_or(());
+    if let [Some(memory), Some(socket)] = variables.map(take_inherited_descriptor)
+        && let Ok(files) = CacheFiles::open(take_file)
     {
         BACKEND.get_or_init(|| Backend {
-            cache: BlockCache::attach(memory, cache_file.into()).expect("the cache must map"),
+            cache: BlockCache::attach(memory, files).expect("the cache must map"),
             socket,
             terminate: terminate_process,
         });
