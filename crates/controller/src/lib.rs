@@ -63,7 +63,7 @@ pub struct Options {
     #[arg(long = "retention", env = "BUNTING_RETENTION", value_name = "DURATION", value_parser = window::parse_retention)]
     pub retention_flag: Option<Retention>,
     /// Set by `bunting up`, which has passed the same --retention since it created the cluster.
-    #[arg(long, hide = true)]
+    #[arg(long, env = "BUNTING_IS_RETENTION_UNCHANGED", hide = true)]
     pub is_retention_unchanged: bool,
     /// The HOST:PORT of a proxy, for branch URLs; each tenant's URLs name one of them
     #[arg(

@@ -273,7 +273,8 @@ fn add_role_arguments(
             command.env("BUNTING_API_TOKEN", &configuration.api_token);
             command.arg(format!("--api-listen={}", node.get_client_address()));
             command.arg(format!("--retention={retention}"));
-            command.arg("--is-retention-unchanged");
+            // Not a flag, which the earlier versions that `bunting bench --binary` starts reject.
+            command.env("BUNTING_IS_RETENTION_UNCHANGED", "true");
             for proxy in configuration.find_nodes(Role::Proxy) {
                 command.arg(format!("--proxy-address={}", proxy.get_client_address()));
             }

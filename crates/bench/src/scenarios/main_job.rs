@@ -184,7 +184,15 @@ async fn sample_ingest_lag(
         let Ok(bunting) = system.get_bunting() else {
             return std::future::pending().await;
         };
-        let (nodes, spec) = (bunting.connect_nodes()?, bunting.get_spec(source).await?);
+        let nodes = bunting.connect_nodes()?;
+        let spec = match bunting.get_spec(source).await {
+            Ok(spec) => spec,
+            // The version that `--binary` names may not understand this one's internal messages.
+            Err(error) => {
+                eprintln!("not measuring the ingest lag: {error:#}");
+                return std::future::pending().await;
+            }
+        };
         let request = rpc::page::WaitForIngest {
             key: spec.branch.log.key,
             shard: types::ShardId {
