@@ -2,9 +2,10 @@
 
 use crate::page::{Page, get_special_bytes, read_u16, read_u32};
 use serde::{Deserialize, Serialize};
-use types::{FIRST_NORMAL_XID, PAGE_BYTES};
+use types::{EndedTransactions, FIRST_NORMAL_XID, PAGE_BYTES};
 
 const LISTED_XID_COUNT_MAX: usize = 32;
+const LONG_TRANSACTION_AGE_MIN: u32 = 1024;
 
 const LOWER_OFFSET: usize = pg_abi::offsets::PAGE_LOWER;
 const LINE_POINTERS_OFFSET: usize = pg_abi::offsets::PAGE_LINE_POINTERS;
@@ -26,13 +27,14 @@ const XMAX_IS_MULTIXACT: u16 = pg_abi::HEAP_XMAX_IS_MULTI as u16;
 pub struct RunningTransactions {
     /// Padded with zeros.
     oldest_xids: [u32; LISTED_XID_COUNT_MAX],
-    /// This ID and every later one counts as running.
-    first_unlisted_xid: u32,
+    /// This ID, which includes its epoch, and every later one counts as running.
+    first_unlisted_full_xid: u64,
 }
 
 impl RunningTransactions {
-    /// `xids` must hold every running ID that precedes `first_unlisted_xid`.
-    pub fn new(xids: &[u32], first_unlisted_xid: u32) -> Self {
+    /// `xids` must hold every running ID that precedes `first_unlisted_full_xid`.
+    pub fn new(xids: &[u32], first_unlisted_full_xid: u64) -> Self {
+        let first_unlisted_xid = first_unlisted_full_xid as u32;
         let mut xids = xids.to_vec();
         xids.push(first_unlisted_xid);
         xids.retain(|xid| xid.wrapping_sub(first_unlisted_xid) as i32 <= 0);
@@ -40,15 +42,31 @@ impl RunningTransactions {
         let listed_count = (xids.len() - 1).min(LISTED_XID_COUNT_MAX);
         let mut oldest_xids = [0; LISTED_XID_COUNT_MAX];
         oldest_xids[..listed_count].copy_from_slice(&xids[..listed_count]);
+        let unlisted_count = first_unlisted_xid.wrapping_sub(xids[listed_count]);
         Self {
             oldest_xids,
-            first_unlisted_xid: xids[listed_count],
+            first_unlisted_full_xid: first_unlisted_full_xid - u64::from(unlisted_count),
+        }
+    }
+
+    /// Every page request carries the result, so it lists only long transactions, and ends before
+    /// the oldest of the others.
+    pub fn list_ended(&self) -> EndedTransactions {
+        let get_age = |xid: &u32| (self.first_unlisted_full_xid as u32).wrapping_sub(*xid);
+        let listed_xids = self.oldest_xids.into_iter().filter(|xid| *xid != 0);
+        let (mut running_xids, recent_xids): (Vec<u32>, Vec<u32>) =
+            listed_xids.partition(|xid| get_age(xid) >= LONG_TRANSACTION_AGE_MIN);
+        running_xids.sort_unstable();
+        let omitted_count = recent_xids.iter().map(get_age).max().unwrap_or(0);
+        EndedTransactions {
+            limit_full_xid: self.first_unlisted_full_xid - u64::from(omitted_count),
+            running_xids,
         }
     }
 
     fn contains_xid(&self, xid: u32) -> bool {
         xid >= FIRST_NORMAL_XID
-            && (xid.wrapping_sub(self.first_unlisted_xid) as i32 >= 0
+            && (xid.wrapping_sub(self.first_unlisted_full_xid as u32) as i32 >= 0
                 || self.oldest_xids.contains(&xid))
     }
 
@@ -111,7 +129,13 @@ mod tests {
         let first_xid = u32::MAX - 100;
         let xids = (0..60).rev().map(|index| first_xid.wrapping_add(index * 7));
         let xids: Vec<u32> = xids.collect();
-        let running = RunningTransactions::new(&xids, 1000);
+        let running = RunningTransactions::new(&xids, 1 << 32 | 1000);
+        let ended = running.list_ended();
+        assert!(xids.iter().all(|xid| ended.find_full_xid(*xid).is_none()));
+        assert_eq!(
+            ended.find_full_xid(first_xid + 1),
+            Some(u64::from(first_xid) + 1)
+        );
         assert!(xids.iter().all(|xid| running.contains_xid(*xid)));
         for finished_xid in [0, first_xid - 1, first_xid + 1, 5] {
             assert!(!running.contains_xid(finished_xid), "{finished_xid}");

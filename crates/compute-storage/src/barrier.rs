@@ -121,6 +121,7 @@ pub async fn run_barrier(compute: Arc<Compute>, barrier: Barrier) {
         };
         compute.pages.wait_for_ingest(end_lsn).await;
         compute.pages.advance_read_lsn(end_lsn);
+        *compute.pages.ended_transactions.lock() = running.list_ended();
         if barrier != Barrier::Log {
             compute.cache.set_settled_lsn(start_lsn);
         }

@@ -57,6 +57,7 @@ impl BootRequest {
         let must_commit = has_unlogged_relations(&state) && ends_with_checkpoint(&state)?;
 
         let counters = checkpoint.control_file.get_checkpoint();
+        pages.ended_transactions.get_mut().limit_full_xid = counters.next_full_xid;
         let mut files = split_into_segments(pg_boot::list_file_extents(&state, &counters));
         files.extend(saved.iter().flat_map(SavedState::iter_file_sizes));
         let (compute, descriptors) = self.create_compute(pages, &files)?;

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rpc::ErrorKind;
-use rpc::page::{GetBootState, GetPages, OpenBranch, WaitForIngest};
+use rpc::page::{GetBootState, GetPages, HintRequest, OpenBranch, WaitForIngest};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{
@@ -19,7 +19,9 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 use types::boot::BootState;
-use types::{BlockRange, BranchKey, ComputeSpec, FileId, Lsn, PAGE_BYTES, ShardId};
+use types::{
+    BlockRange, BranchKey, ComputeSpec, EndedTransactions, FileId, Lsn, PAGE_BYTES, ShardId,
+};
 
 /// A cold read may wait for a slow object store. A new shard assignment ends a call sooner.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -70,6 +72,9 @@ pub struct PageClient {
     /// Every block that is in neither the cache nor the overlay is unchanged since this position,
     /// and stays so at any later one. It never decreases.
     read_lsn: AtomicU64,
+    boot_lsn: Lsn,
+    /// The transactions for which fetched pages may carry hint bits.
+    pub ended_transactions: Mutex<EndedTransactions>,
     get_committed_lsn: OnceLock<Arc<dyn Fn() -> Lsn + Send + Sync>>,
     /// The lowest position of the shards, and when they reported it.
     ingested_lsn: Mutex<Option<(Lsn, Instant)>>,
@@ -114,6 +119,8 @@ impl PageClient {
             clients,
             spec: watch::Sender::new(Arc::new(spec)),
             read_lsn: AtomicU64::new(boot_lsn.0),
+            boot_lsn,
+            ended_transactions: Mutex::default(),
             get_committed_lsn: OnceLock::new(),
             ingested_lsn: Mutex::new(None),
             status_request: Notify::new(),
@@ -276,12 +283,19 @@ impl PageClient {
         ranges: Vec<BlockRange>,
     ) -> rpc::Result<Bytes> {
         let block_count: u32 = ranges.iter().map(|range| range.block_count).sum();
+        let first_shard = ShardId { index: 0, ..shard };
+        let hints = HintRequest {
+            ended: self.ended_transactions.lock().clone(),
+            boot_lsn: self.boot_lsn,
+            first_shard_address: (shard.index > 0).then(|| get_address(spec, first_shard).into()),
+        };
         let request = GetPages {
             key: self.key,
             shard,
             lsn: Lsn(self.read_lsn.load(SeqCst)),
             ranges,
             pages_per_second_max: get_node_read_rate(spec),
+            hints: Some(hints),
         };
         let client = match block_count as usize <= SMALL_READ_BLOCKS_MAX {
             true => &self.clients.small,

@@ -1,6 +1,7 @@
 //! One shard of one branch in memory: its lifetime, and waiting for its ingest.
 
 use crate::error::convert_error;
+use crate::hint_bits::StatusLoads;
 use crate::registry::Registry;
 use parking_lot::Mutex;
 use pg_ingest::{BranchReader, PostgresMaterializer, TemplateState};
@@ -47,6 +48,7 @@ pub(crate) struct Branch {
     pub failure: watch::Sender<Option<rpc::Error>>,
     pub closed: CancellationToken,
     pub repair_lock: tokio::sync::Mutex<()>,
+    pub status_loads: StatusLoads,
     activity: Mutex<Activity>,
 }
 
@@ -104,6 +106,7 @@ impl Branch {
             failure: watch::Sender::default(),
             closed: CancellationToken::new(),
             repair_lock: tokio::sync::Mutex::default(),
+            status_loads: StatusLoads::default(),
             activity: Mutex::new(Activity {
                 has_task: false,
                 lease_count: 0,

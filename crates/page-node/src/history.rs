@@ -114,6 +114,7 @@ impl ShardedPages<'_> {
             lsn,
             ranges,
             pages_per_second_max: None,
+            hints: None,
         };
         let response = self
             .branch

@@ -7,6 +7,7 @@ mod admission;
 mod branch;
 mod changes;
 mod error;
+mod hint_bits;
 mod history;
 mod ingest;
 mod memory;

@@ -33,6 +33,8 @@ pub(crate) struct MemoryPlan {
     pub store: StoreOptions,
     /// WAL that is fetched and not yet ingested.
     pub log_bytes: u64,
+    /// Pages of `pg_xact`, for hint bits.
+    pub status_cache_bytes: u64,
     pub pages_in_flight_max: u32,
     /// Pages that wait for a socket. They borrow from the other shares, since they rarely wait.
     pub response_bytes: u32,
@@ -64,6 +66,7 @@ impl MemoryOptions {
             store,
             allows_huge_pages: budget >= HUGE_PAGES_BUDGET_MIN,
             log_bytes,
+            status_cache_bytes: compute_share(2),
             response_bytes: read_bytes as u32,
             pages_in_flight_max: (read_bytes / BYTES_PER_PAGE_IN_FLIGHT) as u32,
         })
@@ -92,7 +95,7 @@ mod tests {
                 + plan.store.compaction_buffer_size
                 + plan.store.prefetch_buffer_size
                 + plan.store.memory_cache_size
-                + ByteSize(plan.log_bytes + read_bytes + FIXED_BYTES);
+                + ByteSize(plan.log_bytes + plan.status_cache_bytes + read_bytes + FIXED_BYTES);
             assert!(total_size < budget, "{total_size} of {budget}");
             assert!(plan.store.memory_cache_size.as_u64() > budget.as_u64() / 6);
         }

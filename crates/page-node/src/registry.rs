@@ -2,6 +2,7 @@
 
 use crate::admission::Admission;
 use crate::branch::{Branch, BranchIdentity, BranchLease};
+use crate::hint_bits::StatusCache;
 use crate::memory::MemoryPlan;
 use crate::prefetch::RESTORE_PREFETCHES_MAX;
 use crate::{BranchTimeouts, templates::Templates};
@@ -30,6 +31,7 @@ pub(crate) struct Registry {
     pub templates: Templates,
     pub admission: Admission,
     pub log_budget: ReadBudget,
+    pub status_cache: StatusCache,
     pub restore_prefetch_permits: Arc<Semaphore>,
     tenants: Mutex<HashMap<TenantId, BTreeMap<ShardId, TenantShard>>>,
     /// The branches, and with `None` the tenants, whose objects are being deleted.
@@ -73,6 +75,7 @@ impl Registry {
             templates: Templates::new(node.objects.clone()),
             admission: Admission::new(plan.pages_in_flight_max),
             log_budget: ReadBudget::new(plan.log_bytes),
+            status_cache: StatusCache::new(plan.status_cache_bytes),
             restore_prefetch_permits: Arc::new(Semaphore::new(RESTORE_PREFETCHES_MAX)),
             node,
             store,

@@ -2,6 +2,7 @@
 
 use crate::branch::Branch;
 use crate::error::convert_error;
+use crate::hint_bits::HintWriter;
 use crate::registry::Registry;
 use bytes::Bytes;
 use layers::MissPolicy;
@@ -11,7 +12,7 @@ use rpc::page::{
 };
 use rpc::{ErrorKind, Result, Router};
 use std::{sync::Arc, time::Duration};
-use tokio::time::{sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use types::boot::BootState;
 use types::{BranchSpec, LogPoint, Lsn, ShardId};
 
@@ -73,6 +74,7 @@ async fn get_pages(registry: Arc<Registry>, request: GetPages) -> Result<Bytes> 
         lsn,
         ranges,
         pages_per_second_max,
+        hints,
     } = request;
     let page_count: u64 = ranges
         .iter()
@@ -99,13 +101,23 @@ async fn get_pages(registry: Arc<Registry>, request: GetPages) -> Result<Bytes> 
     metrics::counter!("bunting_page_reads_total").increment(page_count);
     branch.start_slru_prefetch(&ranges, lsn);
     let read_pages = |policy| branch.reader.read_pages_with_policy(&ranges, lsn, policy);
-    let pages = match permit
+    let start_time = Instant::now();
+    let mut pages = match permit
         .try_cached_read(|| read_pages(MissPolicy::Fail))
         .await
     {
         Some(pages) => pages,
         None => (branch.run_with_repair(|| read_pages(MissPolicy::Download))).await?,
     };
+    if let Some(request) = hints {
+        let branch = branch.clone();
+        let writer = HintWriter {
+            branch,
+            lsn,
+            request,
+        };
+        pages = writer.add_hints(&ranges, pages, start_time.elapsed()).await;
+    }
     // Waits with the permit, so a compute host that receives slowly starts no further reads.
     rpc::reserve_response_memory(pages.len() as u64).await;
     Ok(pages)

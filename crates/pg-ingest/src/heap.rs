@@ -1,6 +1,8 @@
 //! The little that ingest needs to know about heap records and heap pages.
 
 use pg_wal::{FieldReader, Record, ResourceManager};
+use std::ops::Range;
+use types::PAGE_BYTES;
 use types::changes::{Change, Operation, Position};
 
 pub(crate) const OPERATION_MASK: u8 = pg_abi::XLOG_HEAP_OPMASK as u8;
@@ -25,13 +27,27 @@ fn read_fields_at(bytes: &[u8], offset: usize) -> Option<FieldReader<'_>> {
     bytes.get(offset..).map(FieldReader::new)
 }
 
+/// Returns the number of line pointers, which end at `pd_lower`.
+#[inline]
+pub(crate) fn count_items(page: &[u8]) -> u16 {
+    let lower = page
+        .get(12..14)
+        .map_or(0, |bytes| u16::from_le_bytes([bytes[0], bytes[1]]));
+    lower.min(PAGE_BYTES as u16).saturating_sub(24) / 4
+}
+
+/// Returns the byte range of the tuple at the one-based `item_number` of a heap page.
+#[inline]
+pub(crate) fn locate_tuple(page: &[u8], item_number: u16) -> Option<Range<usize>> {
+    let offset = PAGE_HEADER_BYTES + usize::from(item_number.checked_sub(1)?) * 4;
+    let line_pointer = u32::from_le_bytes(*page.get(offset..)?.first_chunk()?);
+    let (start, length) = (line_pointer as usize & 0x7fff, line_pointer as usize >> 17);
+    (line_pointer >> 15 & 3 == LINE_POINTER_IN_USE).then_some(start..start + length)
+}
+
 /// Returns the tuple, header included, at the one-based `item_number` of a heap page.
 pub(crate) fn find_tuple(page: &[u8], item_number: u16) -> Option<&[u8]> {
-    let offset = PAGE_HEADER_BYTES + usize::from(item_number.checked_sub(1)?) * 4;
-    let line_pointer = read_fields_at(page, offset)?.read_u32().ok()?;
-    let (start, length) = (line_pointer as usize & 0x7fff, line_pointer as usize >> 17);
-    page.get(start..start + length)
-        .filter(|_| line_pointer >> 15 & 3 == LINE_POINTER_IN_USE)
+    page.get(locate_tuple(page, item_number)?)
 }
 
 /// Returns the column values of `tuple`.

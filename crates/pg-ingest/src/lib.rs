@@ -14,6 +14,7 @@ mod error;
 #[cfg(test)]
 mod format_tests;
 mod heap;
+mod hint_bits;
 mod history;
 mod ingester;
 pub mod key;
@@ -29,9 +30,11 @@ mod translator;
 
 pub use changes::LogSource;
 pub use error::{Error, Result};
+pub use hint_bits::{is_heap_page, set_hint_bits};
 pub use history::PageSource;
 pub use ingester::Ingester;
 pub use materializer::PostgresMaterializer;
 pub use reader::BranchReader;
 pub use rebuild::RebuildIngester;
+pub use slru::TransactionStatus;
 pub use template::TemplateState;

@@ -109,8 +109,7 @@ impl BranchReader {
         Ok(())
     }
 
-    /// Downloads the pages around `page`. Pages from the log have no hint bits, so a scan of a copy
-    /// looks up the status of every row's transaction.
+    /// Downloads the pages around `page`. A page's tuples name transactions from a wide range.
     pub async fn prefetch_slru_pages(&self, slru: Slru, page: u32, lsn: Lsn) {
         let radius = SLRU_GROUP_PAGE_COUNT / 2;
         let pages = page.saturating_sub(radius)..page.saturating_add(radius);

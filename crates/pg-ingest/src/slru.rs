@@ -29,13 +29,14 @@ const MEMBERS_PER_GROUP: u32 = pg_abi::MULTIXACT_MEMBERS_PER_MEMBERGROUP;
 const MEMBER_GROUP_BYTES: u32 = pg_abi::MULTIXACT_MEMBERGROUP_SIZE;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum TransactionStatus {
+pub enum TransactionStatus {
     Committed = 1,
     Aborted = 2,
 }
 
 impl TransactionStatus {
     /// Returns `None` for a transaction that has not ended. An empty `page` is a page of zeros.
+    #[inline]
     pub fn read_entry(page: &[u8], index: u32) -> Option<Self> {
         let bits = page.get(index as usize / 4)? >> (index % 4 * 2) & 3;
         let mut statuses = [Self::Committed, Self::Aborted].into_iter();

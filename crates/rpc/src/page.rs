@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use types::{
-    BlockRange, BranchId, BranchKey, BranchSpec, LogPoint, Lsn, ShardId, TenantId, Timestamp,
-    boot::BootState,
+    BlockRange, BranchId, BranchKey, BranchSpec, EndedTransactions, LogPoint, Lsn, ShardId,
+    TenantId, Timestamp, boot::BootState,
 };
 
 crate::define_requests! {
@@ -46,6 +46,18 @@ pub struct GetPages {
     pub ranges: Vec<BlockRange>,
     /// The limit on this node for all of the tenant's computes together.
     pub pages_per_second_max: Option<u64>,
+    /// Without it, the pages are exactly as redo leaves them.
+    pub hints: Option<HintRequest>,
+}
+
+/// Allows hint bits for those of `ended` whose outcome the log has at the read LSN.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HintRequest {
+    pub ended: EndedTransactions,
+    /// Distinguishes the computes that read one branch.
+    pub boot_lsn: Lsn,
+    /// The node that has `pg_xact`. `None` in a request to shard 0.
+    pub first_shard_address: Option<String>,
 }
 
 /// The response's body is the pages themselves, which neither side copies.

@@ -13,6 +13,7 @@ mod page;
 mod spec;
 pub mod template;
 mod time;
+mod transactions;
 
 pub use frame::{FRAME_HEADER_BYTES, FRAME_PAYLOAD_BYTES_MAX, Frame, FrameError};
 pub use id::{BranchId, BranchKey, DiskId, Incarnation, NodeAddress, TemplateId, TenantId};
@@ -22,6 +23,7 @@ pub use spec::{
     Ancestor, BranchSpec, ComputeSettings, ComputeSpec, PageShard, Password, TemplateInfo,
 };
 pub use time::{CLOCK_SKEW_MAX, Clock, SystemClock, Timestamp};
+pub use transactions::EndedTransactions;
 
 pub const POSTGRES_MAJOR_VERSION: u32 = pg_abi::PG_MAJORVERSION_NUM;
 /// Lower transaction IDs are reserved, and skipped at wraparound.

@@ -5,6 +5,7 @@ mod cursors;
 mod eviction;
 mod failed_saves;
 mod failures;
+mod hint_bits;
 mod pins;
 mod saved_state;
 mod sequences;

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::hash::Hash;
 use std::sync::{Arc, Mutex, MutexGuard};
 use tokio::sync::{OnceCell, Semaphore};
-use types::{FIRST_NORMAL_XID, FileId, Fork, Lsn, PAGE_BYTES, RelationId, Slru};
+use types::{FIRST_NORMAL_XID, FileId, Fork, Lsn, RelationId, Slru};
 
 const XMAX_LOCK_ONLY: u16 = pg_abi::HEAP_XMAX_LOCK_ONLY as u16;
 const XMIN_FROZEN: u16 = pg_abi::HEAP_XMIN_FROZEN as u16;
@@ -340,7 +340,7 @@ impl<'a> HeadCatalogs<'a> {
             .await?;
         let mut rows = Rows::default();
         for (block, page) in blocks.iter().zip(&pages) {
-            for item_number in 1..=count_items(page) {
+            for item_number in 1..=heap::count_items(page) {
                 let Some(tuple) = heap::find_tuple(page, item_number) else {
                     continue;
                 };
@@ -390,12 +390,4 @@ impl<'a> HeadCatalogs<'a> {
         let page = snapshot.status_pages.get_or_load(page_number, read).await?;
         Ok(TransactionStatus::read_entry(&page, index) == Some(TransactionStatus::Committed))
     }
-}
-
-/// Returns the number of line pointers, which end at `pd_lower`.
-fn count_items(page: &[u8]) -> u16 {
-    let lower = page
-        .get(12..14)
-        .map_or(0, |bytes| u16::from_le_bytes([bytes[0], bytes[1]]));
-    lower.min(PAGE_BYTES as u16).saturating_sub(24) / 4
 }

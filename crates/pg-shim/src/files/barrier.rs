@@ -96,9 +96,11 @@ fn sample_running_transactions() -> RunningTransactions {
         LWLockReleaseAll();
         let xid_count = data.xcnt + data.subxcnt;
         let xids = std::slice::from_raw_parts(data.xids, xid_count as usize);
+        let next_full_xid = ReadNextFullTransactionId().value;
+        let add_epoch = |xid| next_full_xid - u64::from((next_full_xid as u32).wrapping_sub(xid));
         match data.subxid_status {
-            pg_abi::SUBXIDS_IN_ARRAY => RunningTransactions::new(xids, data.nextXid),
-            _ => RunningTransactions::new(&[], data.oldestRunningXid),
+            pg_abi::SUBXIDS_IN_ARRAY => RunningTransactions::new(xids, add_epoch(data.nextXid)),
+            _ => RunningTransactions::new(&[], add_epoch(data.oldestRunningXid)),
         }
     }
 }
