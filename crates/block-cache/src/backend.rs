@@ -62,7 +62,7 @@ impl Backend {
         }
     }
 
-    fn lock_block(&self, key: BlockKey) -> LockedBlock<'_> {
+    pub(crate) fn lock_block(&self, key: BlockKey) -> LockedBlock<'_> {
         self.retry_on_timeout(|| self.cache.lock_block(key))
     }
 
@@ -70,9 +70,10 @@ impl Backend {
         &self,
         word: &AtomicU32,
         value: u32,
+        timeout: Duration,
         is_cancelled: fn() -> bool,
     ) -> Result<()> {
-        if !wait_for_change(word, value, POLL_INTERVAL) {
+        if !wait_for_change(word, value, timeout) {
             self.check_host();
         }
         match word.load(SeqCst) == value && is_cancelled() {
@@ -81,7 +82,7 @@ impl Backend {
         }
     }
 
-    fn request_reclaim_if_low(&self) {
+    pub(crate) fn request_reclaim_if_low(&self) {
         let is_requested = &self.cache.get_header().is_reclaim_requested;
         if self.cache.get_free_slot_count() < self.cache.get_reserve_slot_count()
             && is_requested.swap(1, SeqCst) == 0
@@ -108,7 +109,7 @@ impl Backend {
             }
             drop(block);
             self.request_reclaim_if_low();
-            self.wait_for_host(reclaim_count, observed_count, is_cancelled)?;
+            self.wait_for_host(reclaim_count, observed_count, POLL_INTERVAL, is_cancelled)?;
         }
     }
 
@@ -180,19 +181,26 @@ impl Backend {
         self.request_reclaim_if_low();
     }
 
-    /// Reads a block below the file's size.
+    /// Prefetches the blocks after `key`, if its read continues a sequential run. `is_hinted` says
+    /// that a hint has predicted this read.
+    pub fn read_ahead(&self, key: BlockKey, readahead: &mut Readahead, is_hinted: bool) {
+        let window_max = self.cache.get_reserve_slot_count() / 2;
+        let window = readahead.record_read(key.get_block(), window_max, is_hinted);
+        if !window.is_empty() {
+            self.prefetch_blocks(key.get_file(), window);
+        }
+    }
+
+    /// Reads a block below the file's size. Calls `on_wait` before each wait for the page, with true
+    /// if this call had to request it. `on_wait` may return an interval after which to call it again.
     pub fn read_block(
         &self,
         key: BlockKey,
         page: &mut Page,
-        readahead: &mut Readahead,
         is_cancelled: fn() -> bool,
+        mut on_wait: impl FnMut(bool) -> Option<Duration>,
     ) -> Result<()> {
         let (file, number) = (key.get_file(), key.get_block());
-        let window = readahead.record_read(number, self.cache.get_reserve_slot_count() / 2);
-        if !window.is_empty() {
-            self.prefetch_blocks(file, window);
-        }
         let mut has_requested = false;
         loop {
             let (block, slot, is_new) = self.lock_or_insert(key, is_cancelled)?;
@@ -220,7 +228,8 @@ impl Backend {
                 self.request_absent_blocks(file, number + 1..end);
                 self.send_fetch(file, number..end, Priority::Demand);
             }
-            self.wait_for_host(&slot.sequence, sequence, is_cancelled)?;
+            let timeout = on_wait(is_new).unwrap_or(POLL_INTERVAL).min(POLL_INTERVAL);
+            self.wait_for_host(&slot.sequence, sequence, timeout, is_cancelled)?;
         }
     }
 
@@ -335,7 +344,7 @@ impl Backend {
         }
     }
 
-    fn load_page(&self, block: &LockedBlock, slot: &Slot, page: &mut Page) {
+    pub(crate) fn load_page(&self, block: &LockedBlock, slot: &Slot, page: &mut Page) {
         if let Err(error) = block.load_page(slot, page) {
             (self.terminate)(&format!("cannot read the block cache: {error}"));
         }

@@ -12,6 +12,7 @@
 
 mod backend;
 mod files;
+mod hints;
 mod host;
 mod lock;
 mod memory;
@@ -27,6 +28,7 @@ mod stripes;
 
 pub use backend::Backend;
 pub use files::FileHandle;
+pub use hints::{BlockStatus, HintBatch};
 pub use host::{SlotSnapshot, SlotStatus};
 pub use lock::LockTimeout;
 pub use memory::{BlockCache, Geometry};

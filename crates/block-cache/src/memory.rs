@@ -49,6 +49,7 @@ pub(crate) struct Header {
     pub free_file_head: AtomicU32,
     pub last_file_index: AtomicU32,
     pub misses: MissTable,
+    pub is_prefetch_forced: AtomicU32,
 }
 
 const _: () = assert!(size_of::<Header>() <= HEADER_BYTES);

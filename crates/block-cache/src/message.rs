@@ -29,6 +29,8 @@ pub enum ToHost {
     },
     /// See [`crate::BlockCache::take_misses`].
     Misses,
+    /// Each of `blocks` has a slot that waits for its page. A query will read them in this order.
+    Prefetch { file: FileHandle, blocks: Vec<u32> },
     /// Few slots are free.
     Reclaim,
     /// The transactions that were running when the log ended at `start_lsn` have ended, and the

@@ -59,10 +59,10 @@ fn write_page(backend: &Backend, key: BlockKey, page: &Page) {
         .unwrap();
 }
 
-fn read_page(backend: &Backend, key: BlockKey, readahead: &mut Readahead) -> Page {
+fn read_page(backend: &Backend, key: BlockKey) -> Page {
     let mut page = [1; PAGE_BYTES];
     backend
-        .read_block(key, &mut page, readahead, || false)
+        .read_block(key, &mut page, || false, |_| None)
         .unwrap();
     page
 }
@@ -110,7 +110,6 @@ fn serve_requests(host: &BlockCache, socket: &OwnedFd) {
 fn check_random_operations(backend: &Backend, seed: u32) {
     let mut random = SmallRng::seed_from_u64(seed.into());
     let (mut file, mut expected) = (create_file(backend, seed), Vec::<Page>::new());
-    let mut readahead = Readahead::new(0);
     for lsn in 1000..6000 {
         let block = random.random_range(0..expected.len() + 3);
         match random.random_range(0..200) {
@@ -129,7 +128,7 @@ fn check_random_operations(backend: &Backend, seed: u32) {
             }
             _ => {
                 for (block, page) in (0..).zip(&expected).skip(block).take(6) {
-                    let actual = read_page(backend, BlockKey::new(file, block), &mut readahead);
+                    let actual = read_page(backend, BlockKey::new(file, block));
                     assert!(actual == *page, "seed {seed}, block {block}");
                 }
             }
@@ -166,7 +165,7 @@ fn a_write_outlasts_a_late_fill_and_a_late_eviction() {
     host.fill_slot(claim, &stale_page, Pin::NONE)
         .unwrap()
         .unwrap();
-    assert!(read_page(backend, key, &mut Readahead::new(0)) == build_page(2000, 2));
+    assert!(read_page(backend, key) == build_page(2000, 2));
     let (snapshot, _) = host.inspect_slot(1).unwrap().unwrap();
     write_page(backend, key, &build_page(3000, 3));
     assert_eq!(host.evict_slot(snapshot, || {}), Ok(false));
@@ -182,7 +181,7 @@ fn adjacent_slots_are_filled_together_unless_one_was_written() {
     write_page(backend, keys[3], &build_page(2000, 9));
     assert!(!host.try_fill_adjacent_slots(&claims, pages.as_flattened()));
     assert!(host.try_fill_adjacent_slots(&claims[..3], pages[..3].as_flattened()));
-    let found = keys.map(|key| read_page(backend, key, &mut Readahead::new(0)));
+    let found = keys.map(|key| read_page(backend, key));
     assert!(found[..3] == pages[..3] && found[3] == build_page(2000, 9));
 }
 
@@ -211,7 +210,7 @@ fn a_wait_for_a_block_or_a_slot_can_be_cancelled() {
     let file = host.add_file(FileName::parse("base/1/1").unwrap(), 9);
     let [first, second] = [7, 8].map(|block| BlockKey::new(file.unwrap().unwrap(), block));
     let mut page = build_page(2000, 1);
-    let result = backend.read_block(first, &mut page, &mut Readahead::new(0), || true);
+    let result = backend.read_block(first, &mut page, || true, |_| None);
     assert_eq!(result, Err(Errno::CANCELED));
     assert_eq!(
         backend.write_block(second, &page, WriteKind::Page, || true),
@@ -227,7 +226,7 @@ fn a_damaged_page_ends_the_process() {
     write_page(&fixture.backend, key, &build_page(2000, 1));
     let (_, file) = fixture.host.files.iter_files().next().unwrap();
     file.write_all_at(&[2], 100).unwrap();
-    read_page(&fixture.backend, key, &mut Readahead::new(0));
+    read_page(&fixture.backend, key);
 }
 
 #[test]
@@ -291,7 +290,7 @@ fn count_misses(
             let result = host.fill_slot(claim, &[0; PAGE_BYTES], Pin::NONE);
             result.unwrap().unwrap();
         }
-        read_page(&fixture.backend, key, &mut Readahead::new(0));
+        read_page(&fixture.backend, key);
     }
     miss_count
 }

@@ -150,6 +150,7 @@ impl BootRequest {
         let geometry = Geometry::new(slot_count, files.len());
         let (cache, memory) = BlockCache::create(geometry, cache_files)?;
         cache.set_settled_lsn(self.end_lsn);
+        cache.set_prefetch_forced(options.continuous_eviction);
         cache.allow_growth(options.temporary_file_budget.as_u64());
         for (name, block_count) in files {
             let file = cache.add_file(*name, *block_count).ok().flatten();

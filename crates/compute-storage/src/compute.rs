@@ -112,6 +112,7 @@ impl Compute {
                         priority,
                     } => queue.add_request(file, blocks, priority).await,
                     ToHost::Misses => self.miss_notice.notify_one(),
+                    ToHost::Prefetch { file, blocks } => queue.add_hints(file, &blocks).await,
                     ToHost::Reclaim => self.reclaim_request.notify_one(),
                     ToHost::BarrierPassed {
                         barrier,

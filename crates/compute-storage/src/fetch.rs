@@ -69,6 +69,13 @@ impl<'a> FetchQueue<'a> {
         }
     }
 
+    pub async fn add_hints(&mut self, file: FileHandle, blocks: &[u32]) {
+        for run in blocks.chunk_by(|left, right| left.checked_add(1) == Some(*right)) {
+            let range = run[0]..run[0].saturating_add(run.len() as u32);
+            self.add_request(file, range, Priority::Prefetch).await;
+        }
+    }
+
     pub fn flush_prefetches(&mut self) {
         self.request_count = 0;
         let claims = std::mem::take(&mut self.prefetches);

@@ -74,8 +74,8 @@ pub struct StorageOptions {
     #[arg(long, env = "BUNTING_DISK_RESERVE", default_value = "1GiB")]
     pub disk_reserve: ByteSize,
 
-    /// Evict every page as soon as that is safe. This only slows a compute down: it is for tests of
-    /// the page service and of the eviction rule (journal/eviction.md)
+    /// Evict every page as soon as that is safe, and prefetch at every read. This only slows a compute
+    /// down: it is for tests of the page service, prefetch and the eviction rule (journal/eviction.md)
     #[arg(long, env = "BUNTING_CONTINUOUS_EVICTION")]
     pub continuous_eviction: bool,
 }

@@ -21,6 +21,7 @@ mod client;
 mod commit;
 mod files;
 mod owner_login;
+mod prefetch;
 mod privileges;
 mod process;
 mod report;
@@ -52,6 +53,7 @@ extern "C" fn initialize_shim() {
 extern "C" fn _PG_init() {
     files::install_hooks();
     commit::install_hooks();
+    prefetch::install_hooks();
     privileges::install_hooks();
     utility::install_hooks();
     settings::lock_settings();

@@ -2,6 +2,7 @@
 
 mod cold_reads;
 mod limits;
+mod prefetch;
 mod shard_split;
 
 use bench::ledger::{Ledger, LoadOptions};

@@ -606,7 +606,24 @@ pub const GIN_LIST: u32 = 16;
 pub const GIN_LIST_FULLROW: u32 = 32;
 pub const GIN_INCOMPLETE_SPLIT: u32 = 64;
 pub const GIN_COMPRESSED: u32 = 128;
+pub const BOOLOID: u32 = 16;
+pub const BYTEAOID: u32 = 17;
+pub const INT8OID: u32 = 20;
+pub const INT2OID: u32 = 21;
+pub const INT4OID: u32 = 23;
+pub const TEXTOID: u32 = 25;
+pub const OIDOID: u32 = 26;
+pub const FLOAT8OID: u32 = 701;
+pub const BPCHAROID: u32 = 1042;
+pub const DATEOID: u32 = 1082;
+pub const TIMEOID: u32 = 1083;
+pub const TIMESTAMPOID: u32 = 1114;
+pub const TIMESTAMPTZOID: u32 = 1184;
+pub const NUMERICOID: u32 = 1700;
+pub const UUIDOID: u32 = 2950;
+pub const ANYENUMOID: u32 = 3500;
 pub const INDEX_SIZE_MASK: u32 = 8191;
+pub const INDEX_NULL_MASK: u32 = 32768;
 pub const XLOG_GIN_CREATE_PTREE: u32 = 16;
 pub const XLOG_GIN_INSERT: u32 = 32;
 pub const XLOG_GIN_SPLIT: u32 = 48;
@@ -633,6 +650,7 @@ pub const XLOG_GIST_PAGE_REUSE: u32 = 32;
 pub const XLOG_GIST_PAGE_SPLIT: u32 = 48;
 pub const XLOG_GIST_PAGE_DELETE: u32 = 96;
 pub const XLOG_GIST_ASSIGN_LSN: u32 = 112;
+pub const BTREE_AM_OID: u32 = 403;
 pub const BUFFER_LOCK_SHARE: u32 = 1;
 pub const BUFFER_LOCK_EXCLUSIVE: u32 = 2;
 pub const InvalidBucket: u32 = 4294967295;
@@ -666,6 +684,9 @@ pub const XLOG_HASH_UPDATE_META_PAGE: u32 = 176;
 pub const XLOG_HASH_VACUUM_ONE_PAGE: u32 = 192;
 pub const XLH_SPLIT_META_UPDATE_MASKS: u32 = 1;
 pub const XLH_SPLIT_META_UPDATE_SPLITPOINT: u32 = 2;
+pub const INNER_VAR: i32 = -1;
+pub const OUTER_VAR: i32 = -2;
+pub const HEAP_HASNULL: u32 = 1;
 pub const HEAP_XMAX_KEYSHR_LOCK: u32 = 16;
 pub const HEAP_COMBOCID: u32 = 32;
 pub const HEAP_XMAX_EXCL_LOCK: u32 = 64;
@@ -679,6 +700,7 @@ pub const HEAP_XMAX_INVALID: u32 = 2048;
 pub const HEAP_XMAX_IS_MULTI: u32 = 4096;
 pub const HEAP_MOVED: u32 = 49152;
 pub const HEAP_XMAX_BITS: u32 = 7376;
+pub const HEAP_NATTS_MASK: u32 = 2047;
 pub const HEAP_KEYS_UPDATED: u32 = 8192;
 pub const HEAP_HOT_UPDATED: u32 = 16384;
 pub const SHAREDINVALRELCACHE_ID: i32 = -2;
@@ -700,6 +722,7 @@ pub const XACT_XINFO_HAS_ORIGIN: u32 = 32;
 pub const XACT_XINFO_HAS_AE_LOCKS: u32 = 64;
 pub const XACT_XINFO_HAS_GID: u32 = 128;
 pub const XACT_XINFO_HAS_DROPPED_STATS: u32 = 256;
+pub const FirstLowInvalidHeapAttributeNumber: i32 = -7;
 pub const TTS_FLAG_EMPTY: u32 = 2;
 pub const RelationRelationId: u32 = 1259;
 pub const RELKIND_RELATION: u8 = 114u8;
@@ -716,6 +739,8 @@ pub const RELPERSISTENCE_PERMANENT: u8 = 112u8;
 pub const RELPERSISTENCE_UNLOGGED: u8 = 117u8;
 pub const RELPERSISTENCE_TEMP: u8 = 116u8;
 pub const IndexRelationId: u32 = 2610;
+pub const INDOPTION_DESC: u32 = 1;
+pub const INDOPTION_NULLS_FIRST: u32 = 2;
 pub const XLOG_HEAP_INSERT: u32 = 0;
 pub const XLOG_HEAP_DELETE: u32 = 16;
 pub const XLOG_HEAP_UPDATE: u32 = 32;
@@ -784,6 +809,7 @@ pub const BTREE_MAGIC: u32 = 340322;
 pub const P_NONE: u32 = 0;
 pub const INDEX_ALT_TID_MASK: u32 = 8192;
 pub const BT_OFFSET_MASK: u32 = 4095;
+pub const BT_PIVOT_HEAP_TID_ATTR: u32 = 4096;
 pub const BT_IS_POSTING: u32 = 8192;
 pub const XLOG_BTREE_INSERT_LEAF: u32 = 0;
 pub const XLOG_BTREE_INSERT_UPPER: u32 = 16;
@@ -811,6 +837,8 @@ pub const WL_EXIT_ON_PM_DEATH: u32 = 32;
 pub const WL_SOCKET_CONNECTED: u32 = 4;
 pub const WL_SOCKET_CLOSED: u32 = 128;
 pub const WL_SOCKET_MASK: u32 = 134;
+pub const NUM_BUFFER_PARTITIONS: u32 = 128;
+pub const BUFFER_MAPPING_LWLOCK_OFFSET: u32 = 48;
 pub const DEFAULT_LOCKMETHOD: u32 = 1;
 pub const SLRU_PAGES_PER_SEGMENT: u32 = 32;
 pub const SPGIST_LEAF: u32 = 4;
@@ -858,6 +886,7 @@ pub const XLOG_FPI_FOR_HINT: u32 = 160;
 pub const XLOG_FPI: u32 = 176;
 pub const XLOG_OVERWRITE_CONTRECORD: u32 = 208;
 pub const PG_CONTROL_FILE_SIZE: u32 = 8192;
+pub const DEFAULT_COLLATION_OID: u32 = 100;
 pub const DatabaseRelationId: u32 = 1262;
 pub const PostgresDbOid: u32 = 5;
 pub const DATCONNLIMIT_INVALID_DB: i32 = -2;
@@ -865,6 +894,8 @@ pub const DbRoleSettingRelationId: u32 = 2964;
 pub const InheritsRelationId: u32 = 2611;
 pub const LargeObjectMetadataRelationId: u32 = 2995;
 pub const NamespaceRelationId: u32 = 2615;
+pub const TEXT_PATTERN_BTREE_FAM_OID: u32 = 2095;
+pub const BPCHAR_PATTERN_BTREE_FAM_OID: u32 = 2097;
 pub const ProcedureRelationId: u32 = 1255;
 pub const PROVOLATILE_IMMUTABLE: u8 = 105u8;
 pub const PROVOLATILE_STABLE: u8 = 115u8;
@@ -872,6 +903,8 @@ pub const PROVOLATILE_VOLATILE: u8 = 118u8;
 pub const TableSpaceRelationId: u32 = 1213;
 pub const DEFAULTTABLESPACE_OID: u32 = 1663;
 pub const GLOBALTABLESPACE_OID: u32 = 1664;
+pub const TRIGGER_TYPE_INSERT: u32 = 4;
+pub const TRIGGER_TYPE_DELETE: u32 = 8;
 pub const XLOG_SMGR_CREATE: u32 = 16;
 pub const XLOG_SMGR_TRUNCATE: u32 = 32;
 pub const SMGR_TRUNCATE_HEAP: u32 = 1;
@@ -882,6 +915,8 @@ pub const XLOG_DBASE_CREATE_FILE_COPY: u32 = 0;
 pub const XLOG_DBASE_CREATE_WAL_LOG: u32 = 16;
 pub const XLOG_DBASE_DROP: u32 = 32;
 pub const XLOG_SEQ_LOG: u32 = 0;
+pub const RI_TRIGGER_PK: u32 = 1;
+pub const RI_TRIGGER_FK: u32 = 2;
 pub const EXEC_FLAG_EXPLAIN_ONLY: u32 = 1;
 pub const SYNC_REP_NO_WAIT: i32 = -1;
 pub const SYNC_REP_WAIT_WRITE: u32 = 0;
@@ -1011,6 +1046,19 @@ pub struct MemoryContextCallback {
     pub arg: *mut ffi::c_void,
     pub next: *mut MemoryContextCallback,
 }
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct varatt_external {
+    pub va_rawsize: int32,
+    pub va_extinfo: uint32,
+    pub va_valueid: Oid,
+    pub va_toastrelid: Oid,
+}
+pub const VARTAG_INDIRECT: vartag_external = 1;
+pub const VARTAG_EXPANDED_RO: vartag_external = 2;
+pub const VARTAG_EXPANDED_RW: vartag_external = 3;
+pub const VARTAG_ONDISK: vartag_external = 18;
+pub type vartag_external = ffi::c_uint;
 pub type Datum = usize;
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -1239,9 +1287,20 @@ pub struct pg_atomic_uint64 {
 pub struct dsa_area {
     _unused: [u8; 0],
 }
+pub type dsa_pointer = uint64;
 #[repr(C)]
 #[derive(Debug)]
 pub struct TIDBitmap {
+    _unused: [u8; 0],
+}
+#[repr(C)]
+#[derive(Debug)]
+pub struct TBMIterator {
+    _unused: [u8; 0],
+}
+#[repr(C)]
+#[derive(Debug)]
+pub struct TBMSharedIterator {
     _unused: [u8; 0],
 }
 #[repr(C)]
@@ -1744,6 +1803,15 @@ pub const JOIN_ANTI: JoinType = 5;
 pub const JOIN_UNIQUE_OUTER: JoinType = 6;
 pub const JOIN_UNIQUE_INNER: JoinType = 7;
 pub type JoinType = ffi::c_uint;
+pub const AGG_PLAIN: AggStrategy = 0;
+pub const AGG_SORTED: AggStrategy = 1;
+pub const AGG_HASHED: AggStrategy = 2;
+pub const AGG_MIXED: AggStrategy = 3;
+pub type AggStrategy = ffi::c_uint;
+pub const AGGSPLIT_SIMPLE: AggSplit = 0;
+pub const AGGSPLIT_INITIAL_SERIAL: AggSplit = 6;
+pub const AGGSPLIT_FINAL_DESERIAL: AggSplit = 9;
+pub type AggSplit = ffi::c_uint;
 pub const ONCONFLICT_NONE: OnConflictAction = 0;
 pub const ONCONFLICT_NOTHING: OnConflictAction = 1;
 pub const ONCONFLICT_UPDATE: OnConflictAction = 2;
@@ -2270,6 +2338,12 @@ pub type ResourceReleaseCallback = ::std::option::Option<
         arg: *mut ffi::c_void,
     ),
 >;
+#[repr(C)]
+#[derive(Debug)]
+pub struct HTAB {
+    _unused: [u8; 0],
+}
+pub type Block = *mut ffi::c_void;
 pub const RBM_NORMAL: ReadBufferMode = 0;
 pub const RBM_ZERO_AND_LOCK: ReadBufferMode = 1;
 pub const RBM_ZERO_AND_CLEANUP_LOCK: ReadBufferMode = 2;
@@ -2354,6 +2428,33 @@ pub struct TableFunc {
 pub struct Expr {
     pub type_: NodeTag,
 }
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct Var {
+    pub xpr: Expr,
+    pub varno: ffi::c_int,
+    pub varattno: AttrNumber,
+    pub vartype: Oid,
+    pub vartypmod: int32,
+    pub varcollid: Oid,
+    pub varlevelsup: Index,
+    pub varnosyn: Index,
+    pub varattnosyn: AttrNumber,
+    pub location: ffi::c_int,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct Const {
+    pub xpr: Expr,
+    pub consttype: Oid,
+    pub consttypmod: int32,
+    pub constcollid: Oid,
+    pub constlen: ffi::c_int,
+    pub constvalue: Datum,
+    pub constisnull: bool,
+    pub constbyval: bool,
+    pub location: ffi::c_int,
+}
 pub const PARAM_EXTERN: ParamKind = 0;
 pub const PARAM_EXEC: ParamKind = 1;
 pub const PARAM_SUBLINK: ParamKind = 2;
@@ -2369,6 +2470,88 @@ pub struct Param {
     pub paramtypmod: int32,
     pub paramcollid: Oid,
     pub location: ffi::c_int,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct Aggref {
+    pub xpr: Expr,
+    pub aggfnoid: Oid,
+    pub aggtype: Oid,
+    pub aggcollid: Oid,
+    pub inputcollid: Oid,
+    pub aggtranstype: Oid,
+    pub aggargtypes: *mut List,
+    pub aggdirectargs: *mut List,
+    pub args: *mut List,
+    pub aggorder: *mut List,
+    pub aggdistinct: *mut List,
+    pub aggfilter: *mut Expr,
+    pub aggstar: bool,
+    pub aggvariadic: bool,
+    pub aggkind: ffi::c_char,
+    pub agglevelsup: Index,
+    pub aggsplit: AggSplit,
+    pub aggno: ffi::c_int,
+    pub aggtransno: ffi::c_int,
+    pub location: ffi::c_int,
+}
+pub const COERCE_EXPLICIT_CALL: CoercionForm = 0;
+pub const COERCE_EXPLICIT_CAST: CoercionForm = 1;
+pub const COERCE_IMPLICIT_CAST: CoercionForm = 2;
+pub const COERCE_SQL_SYNTAX: CoercionForm = 3;
+pub type CoercionForm = ffi::c_uint;
+pub const EXISTS_SUBLINK: SubLinkType = 0;
+pub const ALL_SUBLINK: SubLinkType = 1;
+pub const ANY_SUBLINK: SubLinkType = 2;
+pub const ROWCOMPARE_SUBLINK: SubLinkType = 3;
+pub const EXPR_SUBLINK: SubLinkType = 4;
+pub const MULTIEXPR_SUBLINK: SubLinkType = 5;
+pub const ARRAY_SUBLINK: SubLinkType = 6;
+pub const CTE_SUBLINK: SubLinkType = 7;
+pub type SubLinkType = ffi::c_uint;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct SubPlan {
+    pub xpr: Expr,
+    pub subLinkType: SubLinkType,
+    pub testexpr: *mut Node,
+    pub paramIds: *mut List,
+    pub plan_id: ffi::c_int,
+    pub plan_name: *mut ffi::c_char,
+    pub firstColType: Oid,
+    pub firstColTypmod: int32,
+    pub firstColCollation: Oid,
+    pub useHashTable: bool,
+    pub unknownEqFalse: bool,
+    pub parallel_safe: bool,
+    pub setParam: *mut List,
+    pub parParam: *mut List,
+    pub args: *mut List,
+    pub startup_cost: Cost,
+    pub per_call_cost: Cost,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct RelabelType {
+    pub xpr: Expr,
+    pub arg: *mut Expr,
+    pub resulttype: Oid,
+    pub resulttypmod: int32,
+    pub resultcollid: Oid,
+    pub relabelformat: CoercionForm,
+    pub location: ffi::c_int,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct TargetEntry {
+    pub xpr: Expr,
+    pub expr: *mut Expr,
+    pub resno: AttrNumber,
+    pub resname: *mut ffi::c_char,
+    pub ressortgroupref: Index,
+    pub resorigtbl: Oid,
+    pub resorigcol: AttrNumber,
+    pub resjunk: bool,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -2434,6 +2617,7 @@ pub struct MinimalTupleData {
     pub t_hoff: uint8,
     pub t_bits: __IncompleteArrayField<bits8>,
 }
+pub type slock_t = ffi::c_uchar;
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct TableScanDescData {
@@ -2569,6 +2753,19 @@ pub const XACT_EVENT_PRE_PREPARE: XactEvent = 7;
 pub type XactEvent = ffi::c_uint;
 pub type XactCallback =
     ::std::option::Option<unsafe extern "C" fn(event: XactEvent, arg: *mut ffi::c_void)>;
+pub const SUBXACT_EVENT_START_SUB: SubXactEvent = 0;
+pub const SUBXACT_EVENT_COMMIT_SUB: SubXactEvent = 1;
+pub const SUBXACT_EVENT_ABORT_SUB: SubXactEvent = 2;
+pub const SUBXACT_EVENT_PRE_COMMIT_SUB: SubXactEvent = 3;
+pub type SubXactEvent = ffi::c_uint;
+pub type SubXactCallback = ::std::option::Option<
+    unsafe extern "C" fn(
+        event: SubXactEvent,
+        mySubid: SubTransactionId,
+        parentSubid: SubTransactionId,
+        arg: *mut ffi::c_void,
+    ),
+>;
 pub const LCS_NONE: LockClauseStrength = 0;
 pub const LCS_FORKEYSHARE: LockClauseStrength = 1;
 pub const LCS_FORSHARE: LockClauseStrength = 2;
@@ -4022,6 +4219,11 @@ pub struct Latch {
     pub owner_pid: ffi::c_int,
 }
 #[repr(C)]
+#[derive(Debug)]
+pub struct WaitEventSet {
+    _unused: [u8; 0],
+}
+#[repr(C)]
 #[derive(Copy, Clone)]
 pub struct proclist_node {
     pub next: ffi::c_int,
@@ -4040,6 +4242,16 @@ pub struct LWLock {
     pub state: pg_atomic_uint32,
     pub waiters: proclist_head,
 }
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub union LWLockPadded {
+    pub lock: LWLock,
+    pub pad: [ffi::c_char; 128usize],
+}
+pub const LW_EXCLUSIVE: LWLockMode = 0;
+pub const LW_SHARED: LWLockMode = 1;
+pub const LW_WAIT_UNTIL_FREE: LWLockMode = 2;
+pub type LWLockMode = ffi::c_uint;
 pub type pg_time_t = int64;
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -4733,6 +4945,76 @@ pub struct Scan {
     pub plan: Plan,
     pub scanrelid: Index,
 }
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct IndexScan {
+    pub scan: Scan,
+    pub indexid: Oid,
+    pub indexqual: *mut List,
+    pub indexqualorig: *mut List,
+    pub indexorderby: *mut List,
+    pub indexorderbyorig: *mut List,
+    pub indexorderbyops: *mut List,
+    pub indexorderdir: ScanDirection,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct IndexOnlyScan {
+    pub scan: Scan,
+    pub indexid: Oid,
+    pub indexqual: *mut List,
+    pub recheckqual: *mut List,
+    pub indexorderby: *mut List,
+    pub indextlist: *mut List,
+    pub indexorderdir: ScanDirection,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct Join {
+    pub plan: Plan,
+    pub jointype: JoinType,
+    pub inner_unique: bool,
+    pub joinqual: *mut List,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct NestLoop {
+    pub join: Join,
+    pub nestParams: *mut List,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct NestLoopParam {
+    pub type_: NodeTag,
+    pub paramno: ffi::c_int,
+    pub paramval: *mut Var,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct Sort {
+    pub plan: Plan,
+    pub numCols: ffi::c_int,
+    pub sortColIdx: *mut AttrNumber,
+    pub sortOperators: *mut Oid,
+    pub collations: *mut Oid,
+    pub nullsFirst: *mut bool,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct Agg {
+    pub plan: Plan,
+    pub aggstrategy: AggStrategy,
+    pub aggsplit: AggSplit,
+    pub numCols: ffi::c_int,
+    pub grpColIdx: *mut AttrNumber,
+    pub grpOperators: *mut Oid,
+    pub grpCollations: *mut Oid,
+    pub numGroups: ffi::c_long,
+    pub transitionSpace: uint64,
+    pub aggParams: *mut Bitmapset,
+    pub groupingSets: *mut List,
+    pub chain: *mut List,
+}
 pub const ROW_MARK_EXCLUSIVE: RowMarkType = 0;
 pub const ROW_MARK_NOKEYEXCLUSIVE: RowMarkType = 1;
 pub const ROW_MARK_SHARE: RowMarkType = 2;
@@ -4740,6 +5022,12 @@ pub const ROW_MARK_KEYSHARE: RowMarkType = 3;
 pub const ROW_MARK_REFERENCE: RowMarkType = 4;
 pub const ROW_MARK_COPY: RowMarkType = 5;
 pub type RowMarkType = ffi::c_uint;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct ConditionVariable {
+    pub mutex: slock_t,
+    pub wakeup: proclist_head,
+}
 pub type SortSupport = *mut SortSupportData;
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -4765,12 +5053,27 @@ pub struct SortSupportData {
 }
 #[repr(C)]
 #[derive(Debug)]
+pub struct Tuplesortstate {
+    _unused: [u8; 0],
+}
+#[repr(C)]
+#[derive(Debug)]
+pub struct Tuplestorestate {
+    _unused: [u8; 0],
+}
+#[repr(C)]
+#[derive(Debug)]
 pub struct ExprEvalStep {
     _unused: [u8; 0],
 }
 #[repr(C)]
 #[derive(Debug)]
 pub struct CopyMultiInsertBuffer {
+    _unused: [u8; 0],
+}
+#[repr(C)]
+#[derive(Debug)]
+pub struct LogicalTapeSet {
     _unused: [u8; 0],
 }
 pub type ExprStateEvalFunc = ::std::option::Option<
@@ -4936,6 +5239,16 @@ pub struct ResultRelInfo {
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct AsyncRequest {
+    pub requestor: *mut PlanState,
+    pub requestee: *mut PlanState,
+    pub request_index: ffi::c_int,
+    pub callback_pending: bool,
+    pub request_complete: bool,
+    pub result: *mut TupleTableSlot,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct EState {
     pub type_: NodeTag,
     pub es_direction: ScanDirection,
@@ -5000,6 +5313,84 @@ pub struct ExecAuxRowMark {
     pub toidAttNo: AttrNumber,
     pub wholeAttNo: AttrNumber,
 }
+pub type TupleHashTable = *mut TupleHashTableData;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct TupleHashEntryData {
+    pub firstTuple: MinimalTuple,
+    pub additional: *mut ffi::c_void,
+    pub status: uint32,
+    pub hash: uint32,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct tuplehash_hash {
+    pub size: uint64,
+    pub members: uint32,
+    pub sizemask: uint32,
+    pub grow_threshold: uint32,
+    pub data: *mut TupleHashEntryData,
+    pub ctx: MemoryContext,
+    pub private_data: *mut ffi::c_void,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct tuplehash_iterator {
+    pub cur: uint32,
+    pub end: uint32,
+    pub done: bool,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct TupleHashTableData {
+    pub hashtab: *mut tuplehash_hash,
+    pub numCols: ffi::c_int,
+    pub keyColIdx: *mut AttrNumber,
+    pub tab_hash_funcs: *mut FmgrInfo,
+    pub tab_eq_func: *mut ExprState,
+    pub tab_collations: *mut Oid,
+    pub tablecxt: MemoryContext,
+    pub tempcxt: MemoryContext,
+    pub entrysize: Size,
+    pub tableslot: *mut TupleTableSlot,
+    pub inputslot: *mut TupleTableSlot,
+    pub in_hash_funcs: *mut FmgrInfo,
+    pub cur_eq_func: *mut ExprState,
+    pub hash_iv: uint32,
+    pub exprcontext: *mut ExprContext,
+}
+pub type TupleHashIterator = tuplehash_iterator;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct SubPlanState {
+    pub type_: NodeTag,
+    pub subplan: *mut SubPlan,
+    pub planstate: *mut PlanState,
+    pub parent: *mut PlanState,
+    pub testexpr: *mut ExprState,
+    pub args: *mut List,
+    pub curTuple: HeapTuple,
+    pub curArray: Datum,
+    pub descRight: TupleDesc,
+    pub projLeft: *mut ProjectionInfo,
+    pub projRight: *mut ProjectionInfo,
+    pub hashtable: TupleHashTable,
+    pub hashnulls: TupleHashTable,
+    pub havehashrows: bool,
+    pub havenullrows: bool,
+    pub hashtablecxt: MemoryContext,
+    pub hashtempcxt: MemoryContext,
+    pub innerecontext: *mut ExprContext,
+    pub numCols: ffi::c_int,
+    pub keyColIdx: *mut AttrNumber,
+    pub tab_eq_funcoids: *mut Oid,
+    pub tab_collations: *mut Oid,
+    pub tab_hash_funcs: *mut FmgrInfo,
+    pub tab_eq_funcs: *mut FmgrInfo,
+    pub lhs_hash_funcs: *mut FmgrInfo,
+    pub cur_eq_funcs: *mut FmgrInfo,
+    pub cur_eq_comp: *mut ExprState,
+}
 pub type ExecProcNodeMtd =
     ::std::option::Option<unsafe extern "C" fn(pstate: *mut PlanState) -> *mut TupleTableSlot>;
 #[repr(C)]
@@ -5062,6 +5453,81 @@ pub struct EPQStateExtra {
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct ModifyTableState {
+    pub ps: PlanState,
+    pub operation: CmdType,
+    pub canSetTag: bool,
+    pub mt_done: bool,
+    pub mt_nrels: ffi::c_int,
+    pub resultRelInfo: *mut ResultRelInfo,
+    pub rootResultRelInfo: *mut ResultRelInfo,
+    pub mt_epqstate: EPQState,
+    pub fireBSTriggers: bool,
+    pub mt_resultOidAttno: ffi::c_int,
+    pub mt_lastResultOid: Oid,
+    pub mt_lastResultIndex: ffi::c_int,
+    pub mt_resultOidHash: *mut HTAB,
+    pub mt_root_tuple_slot: *mut TupleTableSlot,
+    pub mt_partition_tuple_routing: *mut PartitionTupleRouting,
+    pub mt_transition_capture: *mut TransitionCaptureState,
+    pub mt_oc_transition_capture: *mut TransitionCaptureState,
+    pub mt_merge_subcommands: ffi::c_int,
+    pub mt_merge_inserted: f64,
+    pub mt_merge_updated: f64,
+    pub mt_merge_deleted: f64,
+}
+#[repr(C)]
+#[derive(Debug)]
+pub struct ParallelAppendState {
+    _unused: [u8; 0],
+}
+#[repr(C)]
+#[derive(Debug)]
+pub struct PartitionPruneState {
+    _unused: [u8; 0],
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct AppendState {
+    pub ps: PlanState,
+    pub appendplans: *mut *mut PlanState,
+    pub as_nplans: ffi::c_int,
+    pub as_whichplan: ffi::c_int,
+    pub as_begun: bool,
+    pub as_asyncplans: *mut Bitmapset,
+    pub as_nasyncplans: ffi::c_int,
+    pub as_asyncrequests: *mut *mut AsyncRequest,
+    pub as_asyncresults: *mut *mut TupleTableSlot,
+    pub as_nasyncresults: ffi::c_int,
+    pub as_syncdone: bool,
+    pub as_nasyncremain: ffi::c_int,
+    pub as_needrequest: *mut Bitmapset,
+    pub as_eventset: *mut WaitEventSet,
+    pub as_first_partial_plan: ffi::c_int,
+    pub as_pstate: *mut ParallelAppendState,
+    pub pstate_len: Size,
+    pub as_prune_state: *mut PartitionPruneState,
+    pub as_valid_subplans: *mut Bitmapset,
+    pub as_valid_asyncplans: *mut Bitmapset,
+    pub choose_next_subplan:
+        ::std::option::Option<unsafe extern "C" fn(arg1: *mut AppendState) -> bool>,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct MergeAppendState {
+    pub ps: PlanState,
+    pub mergeplans: *mut *mut PlanState,
+    pub ms_nplans: ffi::c_int,
+    pub ms_nkeys: ffi::c_int,
+    pub ms_sortkeys: SortSupport,
+    pub ms_slots: *mut *mut TupleTableSlot,
+    pub ms_heap: *mut binaryheap,
+    pub ms_initialized: bool,
+    pub ms_prune_state: *mut PartitionPruneState,
+    pub ms_valid_subplans: *mut Bitmapset,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct ScanState {
     pub ps: PlanState,
     pub ss_currentRelation: Relation,
@@ -5090,6 +5556,16 @@ pub struct IndexRuntimeKeyInfo {
     pub scan_key: *mut ScanKeyData,
     pub key_expr: *mut ExprState,
     pub key_toastable: bool,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct IndexArrayKeyInfo {
+    pub scan_key: *mut ScanKeyData,
+    pub array_expr: *mut ExprState,
+    pub next_elem: ffi::c_int,
+    pub num_elems: ffi::c_int,
+    pub elem_values: *mut Datum,
+    pub elem_nulls: *mut bool,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -5136,6 +5612,197 @@ pub struct IndexOnlyScanState {
     pub ioss_PscanLen: Size,
     pub ioss_NameCStringAttNums: *mut AttrNumber,
     pub ioss_NameCStringCount: ffi::c_int,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct BitmapIndexScanState {
+    pub ss: ScanState,
+    pub biss_result: *mut TIDBitmap,
+    pub biss_ScanKeys: *mut ScanKeyData,
+    pub biss_NumScanKeys: ffi::c_int,
+    pub biss_RuntimeKeys: *mut IndexRuntimeKeyInfo,
+    pub biss_NumRuntimeKeys: ffi::c_int,
+    pub biss_ArrayKeys: *mut IndexArrayKeyInfo,
+    pub biss_NumArrayKeys: ffi::c_int,
+    pub biss_RuntimeKeysReady: bool,
+    pub biss_RuntimeContext: *mut ExprContext,
+    pub biss_RelationDesc: Relation,
+    pub biss_ScanDesc: *mut IndexScanDescData,
+}
+pub const BM_INITIAL: SharedBitmapState = 0;
+pub const BM_INPROGRESS: SharedBitmapState = 1;
+pub const BM_FINISHED: SharedBitmapState = 2;
+pub type SharedBitmapState = ffi::c_uint;
+#[repr(C)]
+pub struct ParallelBitmapHeapState {
+    pub tbmiterator: dsa_pointer,
+    pub prefetch_iterator: dsa_pointer,
+    pub mutex: slock_t,
+    pub prefetch_pages: ffi::c_int,
+    pub prefetch_target: ffi::c_int,
+    pub state: SharedBitmapState,
+    pub cv: ConditionVariable,
+    pub phs_snapshot_data: __IncompleteArrayField<ffi::c_char>,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct BitmapHeapScanState {
+    pub ss: ScanState,
+    pub bitmapqualorig: *mut ExprState,
+    pub tbm: *mut TIDBitmap,
+    pub tbmiterator: *mut TBMIterator,
+    pub tbmres: *mut TBMIterateResult,
+    pub can_skip_fetch: bool,
+    pub return_empty_tuples: ffi::c_int,
+    pub vmbuffer: Buffer,
+    pub pvmbuffer: Buffer,
+    pub exact_pages: ffi::c_long,
+    pub lossy_pages: ffi::c_long,
+    pub prefetch_iterator: *mut TBMIterator,
+    pub prefetch_pages: ffi::c_int,
+    pub prefetch_target: ffi::c_int,
+    pub prefetch_maximum: ffi::c_int,
+    pub pscan_len: Size,
+    pub initialized: bool,
+    pub shared_tbmiterator: *mut TBMSharedIterator,
+    pub shared_prefetch_iterator: *mut TBMSharedIterator,
+    pub pstate: *mut ParallelBitmapHeapState,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct TidScanState {
+    pub ss: ScanState,
+    pub tss_tidexprs: *mut List,
+    pub tss_isCurrentOf: bool,
+    pub tss_NumTids: ffi::c_int,
+    pub tss_TidPtr: ffi::c_int,
+    pub tss_TidList: *mut ItemPointerData,
+    pub tss_htup: HeapTupleData,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct SubqueryScanState {
+    pub ss: ScanState,
+    pub subplan: *mut PlanState,
+}
+#[repr(C)]
+#[derive(Debug)]
+pub struct FunctionScanPerFuncState {
+    _unused: [u8; 0],
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct FunctionScanState {
+    pub ss: ScanState,
+    pub eflags: ffi::c_int,
+    pub ordinality: bool,
+    pub simple: bool,
+    pub ordinal: int64,
+    pub nfuncs: ffi::c_int,
+    pub funcstates: *mut FunctionScanPerFuncState,
+    pub argcontext: MemoryContext,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct ValuesScanState {
+    pub ss: ScanState,
+    pub rowcontext: *mut ExprContext,
+    pub exprlists: *mut *mut List,
+    pub exprstatelists: *mut *mut List,
+    pub array_len: ffi::c_int,
+    pub curr_idx: ffi::c_int,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct AggregateInstrumentation {
+    pub hash_mem_peak: Size,
+    pub hash_disk_used: uint64,
+    pub hash_batches_used: ffi::c_int,
+}
+#[repr(C)]
+pub struct SharedAggInfo {
+    pub num_workers: ffi::c_int,
+    pub sinstrument: __IncompleteArrayField<AggregateInstrumentation>,
+}
+pub type AggStatePerAgg = *mut AggStatePerAggData;
+pub type AggStatePerTrans = *mut AggStatePerTransData;
+pub type AggStatePerGroup = *mut AggStatePerGroupData;
+pub type AggStatePerPhase = *mut AggStatePerPhaseData;
+pub type AggStatePerHash = *mut AggStatePerHashData;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct AggState {
+    pub ss: ScanState,
+    pub aggs: *mut List,
+    pub numaggs: ffi::c_int,
+    pub numtrans: ffi::c_int,
+    pub aggstrategy: AggStrategy,
+    pub aggsplit: AggSplit,
+    pub phase: AggStatePerPhase,
+    pub numphases: ffi::c_int,
+    pub current_phase: ffi::c_int,
+    pub peragg: AggStatePerAgg,
+    pub pertrans: AggStatePerTrans,
+    pub hashcontext: *mut ExprContext,
+    pub aggcontexts: *mut *mut ExprContext,
+    pub tmpcontext: *mut ExprContext,
+    pub curaggcontext: *mut ExprContext,
+    pub curperagg: AggStatePerAgg,
+    pub curpertrans: AggStatePerTrans,
+    pub input_done: bool,
+    pub agg_done: bool,
+    pub projected_set: ffi::c_int,
+    pub current_set: ffi::c_int,
+    pub grouped_cols: *mut Bitmapset,
+    pub all_grouped_cols: *mut List,
+    pub colnos_needed: *mut Bitmapset,
+    pub max_colno_needed: ffi::c_int,
+    pub all_cols_needed: bool,
+    pub maxsets: ffi::c_int,
+    pub phases: AggStatePerPhase,
+    pub sort_in: *mut Tuplesortstate,
+    pub sort_out: *mut Tuplesortstate,
+    pub sort_slot: *mut TupleTableSlot,
+    pub pergroups: *mut AggStatePerGroup,
+    pub grp_firstTuple: HeapTuple,
+    pub table_filled: bool,
+    pub num_hashes: ffi::c_int,
+    pub hash_metacxt: MemoryContext,
+    pub hash_tapeset: *mut LogicalTapeSet,
+    pub hash_spills: *mut HashAggSpill,
+    pub hash_spill_rslot: *mut TupleTableSlot,
+    pub hash_spill_wslot: *mut TupleTableSlot,
+    pub hash_batches: *mut List,
+    pub hash_ever_spilled: bool,
+    pub hash_spill_mode: bool,
+    pub hash_mem_limit: Size,
+    pub hash_ngroups_limit: uint64,
+    pub hash_planned_partitions: ffi::c_int,
+    pub hashentrysize: f64,
+    pub hash_mem_peak: Size,
+    pub hash_ngroups_current: uint64,
+    pub hash_disk_used: uint64,
+    pub hash_batches_used: ffi::c_int,
+    pub perhash: AggStatePerHash,
+    pub hash_pergroup: *mut AggStatePerGroup,
+    pub all_pergroups: *mut AggStatePerGroup,
+    pub combinedproj: *mut ProjectionInfo,
+    pub shared_info: *mut SharedAggInfo,
+}
+#[repr(C)]
+#[derive(Debug)]
+pub struct AfterTriggersTableData {
+    _unused: [u8; 0],
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct TransitionCaptureState {
+    pub tcs_delete_old_table: bool,
+    pub tcs_update_old_table: bool,
+    pub tcs_update_new_table: bool,
+    pub tcs_insert_new_table: bool,
+    pub tcs_original_insert_tuple: *mut TupleTableSlot,
+    pub tcs_private: *mut AfterTriggersTableData,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -5229,6 +5896,93 @@ pub type ExecutorRun_hook_type = ::std::option::Option<
         execute_once: bool,
     ),
 >;
+pub type ExecutorFinish_hook_type =
+    ::std::option::Option<unsafe extern "C" fn(queryDesc: *mut QueryDesc)>;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct AggStatePerTransData {
+    pub aggref: *mut Aggref,
+    pub aggshared: bool,
+    pub numInputs: ffi::c_int,
+    pub numTransInputs: ffi::c_int,
+    pub transfn_oid: Oid,
+    pub serialfn_oid: Oid,
+    pub deserialfn_oid: Oid,
+    pub aggtranstype: Oid,
+    pub transfn: FmgrInfo,
+    pub serialfn: FmgrInfo,
+    pub deserialfn: FmgrInfo,
+    pub aggCollation: Oid,
+    pub numSortCols: ffi::c_int,
+    pub numDistinctCols: ffi::c_int,
+    pub sortColIdx: *mut AttrNumber,
+    pub sortOperators: *mut Oid,
+    pub sortCollations: *mut Oid,
+    pub sortNullsFirst: *mut bool,
+    pub equalfnOne: FmgrInfo,
+    pub equalfnMulti: *mut ExprState,
+    pub initValue: Datum,
+    pub initValueIsNull: bool,
+    pub inputtypeLen: int16,
+    pub transtypeLen: int16,
+    pub inputtypeByVal: bool,
+    pub transtypeByVal: bool,
+    pub sortslot: *mut TupleTableSlot,
+    pub uniqslot: *mut TupleTableSlot,
+    pub sortdesc: TupleDesc,
+    pub sortstates: *mut *mut Tuplesortstate,
+    pub transfn_fcinfo: FunctionCallInfo,
+    pub serialfn_fcinfo: FunctionCallInfo,
+    pub deserialfn_fcinfo: FunctionCallInfo,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct AggStatePerAggData {
+    pub aggref: *mut Aggref,
+    pub transno: ffi::c_int,
+    pub finalfn_oid: Oid,
+    pub finalfn: FmgrInfo,
+    pub numFinalArgs: ffi::c_int,
+    pub aggdirectargs: *mut List,
+    pub resulttypeLen: int16,
+    pub resulttypeByVal: bool,
+    pub shareable: bool,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct AggStatePerGroupData {
+    pub transValue: Datum,
+    pub transValueIsNull: bool,
+    pub noTransValue: bool,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct AggStatePerPhaseData {
+    pub aggstrategy: AggStrategy,
+    pub numsets: ffi::c_int,
+    pub gset_lengths: *mut ffi::c_int,
+    pub grouped_cols: *mut *mut Bitmapset,
+    pub eqfunctions: *mut *mut ExprState,
+    pub aggnode: *mut Agg,
+    pub sortnode: *mut Sort,
+    pub evaltrans: *mut ExprState,
+    pub evaltrans_cache: [[*mut ExprState; 2usize]; 2usize],
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct AggStatePerHashData {
+    pub hashtable: TupleHashTable,
+    pub hashiter: TupleHashIterator,
+    pub hashslot: *mut TupleTableSlot,
+    pub hashfunctions: *mut FmgrInfo,
+    pub eqfuncoids: *mut Oid,
+    pub numCols: ffi::c_int,
+    pub numhashGrpCols: ffi::c_int,
+    pub largestGrpColIdx: ffi::c_int,
+    pub hashGrpColIdxInput: *mut AttrNumber,
+    pub hashGrpColIdxHash: *mut AttrNumber,
+    pub aggnode: *mut Agg,
+}
 pub type sa_family_t = ffi::c_ushort;
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -5708,7 +6462,22 @@ pub struct SharedJitInstrumentation {
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct PartitionTupleRouting {
+    pub _address: u8,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct binaryheap {
+    pub _address: u8,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct TsmRoutine {
+    pub _address: u8,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct HashAggSpill {
     pub _address: u8,
 }
 #[repr(C)]
@@ -5728,9 +6497,16 @@ unsafe extern "C" {
     pub fn errmsg_internal(fmt: *const ffi::c_char, ...) -> ffi::c_int;
     pub fn errhint(fmt: *const ffi::c_char, ...) -> ffi::c_int;
     pub static mut emit_log_hook: emit_log_hook_type;
+    pub static mut CurrentMemoryContext: MemoryContext;
     pub fn pfree(pointer: *mut ffi::c_void);
+    pub fn tbm_begin_iterate(tbm: *mut TIDBitmap) -> *mut TBMIterator;
+    pub fn tbm_iterate(iterator: *mut TBMIterator) -> *mut TBMIterateResult;
+    pub fn tbm_end_iterate(iterator: *mut TBMIterator);
+    pub fn list_free(list: *mut List);
+    pub fn bms_is_member(x: ffi::c_int, a: *const Bitmapset) -> bool;
     pub fn RelationIdGetRelation(relationId: Oid) -> Relation;
     pub fn RelationClose(relation: Relation);
+    pub fn RelationGetIndexList(relation: Relation) -> *mut List;
     pub static mut ShmemVariableCache: VariableCache;
     pub fn ReadNextFullTransactionId() -> FullTransactionId;
     pub static mut MyBackendId: BackendId;
@@ -5749,6 +6525,9 @@ unsafe extern "C" {
     pub fn PopActiveSnapshot();
     pub fn GetActiveSnapshot() -> Snapshot;
     pub static mut NBuffers: ffi::c_int;
+    pub static mut BufferBlocks: *mut ffi::c_char;
+    pub static mut NLocBuffer: ffi::c_int;
+    pub static mut LocalBufferBlockPointers: *mut Block;
     pub fn PrefetchBuffer(
         reln: Relation,
         forkNum: ForkNumber,
@@ -5779,18 +6558,32 @@ unsafe extern "C" {
         RelcacheInitFileInval: *mut bool,
     ) -> ffi::c_int;
     pub static mut synchronous_commit: ffi::c_int;
+    pub fn IsTransactionState() -> bool;
     pub fn GetTopTransactionId() -> TransactionId;
     pub fn GetTopTransactionIdIfAny() -> TransactionId;
     pub fn GetCurrentTransactionNestLevel() -> ffi::c_int;
     pub fn CommandCounterIncrement();
     pub fn IsTransactionOrTransactionBlock() -> bool;
     pub fn RegisterXactCallback(callback: XactCallback, arg: *mut ffi::c_void);
+    pub fn RegisterSubXactCallback(callback: SubXactCallback, arg: *mut ffi::c_void);
     pub fn xactGetCommittedChildren(ptr: *mut *mut TransactionId) -> ffi::c_int;
+    pub static TTSOpsMinimalTuple: TupleTableSlotOps;
+    pub fn MakeSingleTupleTableSlot(
+        tupdesc: TupleDesc,
+        tts_ops: *const TupleTableSlotOps,
+    ) -> *mut TupleTableSlot;
+    pub fn ExecDropSingleTupleTableSlot(slot: *mut TupleTableSlot);
+    pub fn ExecStoreMinimalTuple(
+        mtup: MinimalTuple,
+        slot: *mut TupleTableSlot,
+        shouldFree: bool,
+    ) -> *mut TupleTableSlot;
     pub fn ExecFetchSlotHeapTuple(
         slot: *mut TupleTableSlot,
         materialize: bool,
         shouldFree: *mut bool,
     ) -> HeapTuple;
+    pub fn slot_getsomeattrs_int(slot: *mut TupleTableSlot, attnum: ffi::c_int);
     pub fn GetCommandTagName(commandTag: CommandTag) -> *const ffi::c_char;
     pub static mut None_Receiver: *mut DestReceiver;
     pub fn SetConfigOption(
@@ -5827,9 +6620,13 @@ unsafe extern "C" {
         timeout: ffi::c_long,
         wait_event_info: uint32,
     ) -> ffi::c_int;
+    pub static mut MainLWLockArray: *mut LWLockPadded;
+    pub fn LWLockConditionalAcquire(lock: *mut LWLock, mode: LWLockMode) -> bool;
+    pub fn LWLockRelease(lock: *mut LWLock);
     pub fn LWLockReleaseAll();
     pub fn LockHeldByMe(locktag: *const LOCKTAG, lockmode: LOCKMODE) -> bool;
     pub static mut MyProc: *mut PGPROC;
+    pub static mut ParallelWorkerNumber: ffi::c_int;
     pub fn log_newpage(
         rnode: *mut RelFileNode,
         forkNum: ForkNumber,
@@ -5839,8 +6636,32 @@ unsafe extern "C" {
     ) -> XLogRecPtr;
     pub fn log_newpage_buffer(buffer: Buffer, page_std: bool) -> XLogRecPtr;
     pub static mut object_access_hook: object_access_hook_type;
+    pub fn DeconstructFkConstraintRow(
+        tuple: HeapTuple,
+        numfks: *mut ffi::c_int,
+        conkey: *mut AttrNumber,
+        confkey: *mut AttrNumber,
+        pf_eq_oprs: *mut Oid,
+        pp_eq_oprs: *mut Oid,
+        ff_eq_oprs: *mut Oid,
+        num_fk_del_set_cols: *mut ffi::c_int,
+        fk_del_set_cols: *mut AttrNumber,
+    );
     pub fn get_role_oid(rolename: *const ffi::c_char, missing_ok: bool) -> Oid;
     pub fn get_database_oid(dbname: *const ffi::c_char, missing_ok: bool) -> Oid;
+    pub fn tuplestore_alloc_read_pointer(
+        state: *mut Tuplestorestate,
+        eflags: ffi::c_int,
+    ) -> ffi::c_int;
+    pub fn tuplestore_select_read_pointer(state: *mut Tuplestorestate, ptr: ffi::c_int);
+    pub fn tuplestore_in_memory(state: *mut Tuplestorestate) -> bool;
+    pub fn tuplestore_gettupleslot(
+        state: *mut Tuplestorestate,
+        forward: bool,
+        copy: bool,
+        slot: *mut TupleTableSlot,
+    ) -> bool;
+    pub fn RI_FKey_trigger_type(tgfoid: Oid) -> ffi::c_int;
     pub fn CreateQueryDesc(
         plannedstmt: *mut PlannedStmt,
         sourceText: *const ffi::c_char,
@@ -5854,6 +6675,7 @@ unsafe extern "C" {
     pub fn FreeQueryDesc(qdesc: *mut QueryDesc);
     pub static mut ExecutorStart_hook: ExecutorStart_hook_type;
     pub static mut ExecutorRun_hook: ExecutorRun_hook_type;
+    pub static mut ExecutorFinish_hook: ExecutorFinish_hook_type;
     pub fn standard_ExecutorStart(queryDesc: *mut QueryDesc, eflags: ffi::c_int);
     pub fn standard_ExecutorRun(
         queryDesc: *mut QueryDesc,
@@ -5863,6 +6685,7 @@ unsafe extern "C" {
     );
     pub fn standard_ExecutorFinish(queryDesc: *mut QueryDesc);
     pub fn standard_ExecutorEnd(queryDesc: *mut QueryDesc);
+    pub fn ExecSetExecProcNode(node: *mut PlanState, function: ExecProcNodeMtd);
     pub static mut SPI_processed: uint64;
     pub fn SPI_connect() -> ffi::c_int;
     pub fn SPI_finish() -> ffi::c_int;
@@ -5891,6 +6714,7 @@ unsafe extern "C" {
     pub static mut MyProcPort: *mut Port;
     pub static mut MyLatch: *mut Latch;
     pub static mut MyDatabaseId: Oid;
+    pub fn stack_is_too_deep() -> bool;
     pub fn GetSessionUserId() -> Oid;
     pub fn superuser() -> bool;
     pub fn superuser_arg(roleid: Oid) -> bool;
@@ -5907,6 +6731,9 @@ unsafe extern "C" {
     pub fn SyncRepCleanupAtProcExit();
     pub fn assign_synchronous_commit(newval: ffi::c_int, extra: *mut ffi::c_void);
     pub static mut BufferDescriptors: *mut BufferDescPadded;
+    pub static mut LocalBufferDescriptors: *mut BufferDesc;
+    pub fn BufTableHashCode(tagPtr: *mut BufferTag) -> uint32;
+    pub fn BufTableLookup(tagPtr: *mut BufferTag, hashcode: uint32) -> ffi::c_int;
     pub fn proc_exit(code: ffi::c_int) -> !;
     pub fn GetLockNameFromTagType(locktag_type: uint16) -> *const ffi::c_char;
     pub fn GetRunningTransactionData() -> RunningTransactions;
@@ -5946,4 +6773,7 @@ unsafe extern "C" {
     pub fn CreateCommandTag(parsetree: *mut Node) -> CommandTag;
     pub fn get_guc_variables() -> *mut *mut config_generic;
     pub fn func_volatile(funcid: Oid) -> ffi::c_char;
+    pub fn get_relname_relid(relname: *const ffi::c_char, relnamespace: Oid) -> Oid;
+    pub fn SearchSysCache1(cacheId: ffi::c_int, key1: Datum) -> HeapTuple;
+    pub fn ReleaseSysCache(tuple: HeapTuple);
 }

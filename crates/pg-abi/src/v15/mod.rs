@@ -4,6 +4,9 @@
 #[rustfmt::skip]
 mod generated;
 
+mod executor;
+
+pub use executor::*;
 pub use generated::*;
 
 // PostgreSQL defines the following in `.c` files, so they cannot be generated.

@@ -6,7 +6,7 @@ use super::{
     descriptors::{Descriptor, Segment, get_descriptor, get_segment, set_descriptor},
     get_backend,
 };
-use crate::commit::wal;
+use crate::{commit::wal, prefetch};
 use block_cache::{BlockKey, FileName, Page, WriteKind};
 use libc::{off_t, size_t, ssize_t};
 use pg_abi::{
@@ -68,7 +68,12 @@ fn read_segment(number: c_int, buffer: &mut [u8], offset: off_t) -> Result<usize
     let mut byte_count = 0;
     for (block, page) in blocks.zip(buffer.as_chunks_mut().0) {
         let key = BlockKey::new(segment.file, block);
-        backend.read_block(key, page, &mut segment.readahead, is_cancelled)?;
+        let mut read = prefetch::Read::begin(segment.name, block);
+        backend.read_ahead(key, &mut segment.readahead, read.is_hinted());
+        backend.read_block(key, page, is_cancelled, |is_absent| {
+            read.handle_wait(is_absent)
+        })?;
+        read.finish();
         byte_count += PAGE_BYTES;
     }
     set_descriptor(number, Descriptor::Segment(segment))?;
@@ -269,7 +274,7 @@ unsafe extern "C" fn posix_fadvise(
     if advice == libc::POSIX_FADV_WILLNEED
         && let [Ok(start), Ok(end)] = [offset, offset + length].map(convert_to_block_count)
     {
-        get_backend().prefetch_blocks(segment.file, start..end);
+        prefetch::add_advice(segment.file, start..end);
     }
     0
 }

@@ -48,7 +48,7 @@ pub fn install_hooks() {
 }
 
 /// For code that runs only on virtual files, which exist only after `initialize`.
-fn get_backend() -> &'static Backend {
+pub fn get_backend() -> &'static Backend {
     BACKEND.get().expect("the block cache must be attached")
 }
 

@@ -1,0 +1,112 @@
+//! Requests for scattered blocks that a query is expected to read.
+
+use crate::{
+    Backend, BlockCache, BlockKey, Page, ToHost,
+    slots::{FAILED, VALID},
+};
+use std::sync::atomic::Ordering::Relaxed;
+
+/// A block number takes up to three of a message's `MESSAGE_BYTES_MAX`.
+const MESSAGE_BLOCK_COUNT_MAX: usize = 64;
+/// At three dependent round trips of 100 ms for each row, this allows 10,000 pages a second.
+const WINDOW_BLOCKS_MAX: u32 = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BlockStatus {
+    Cached,
+    Requested,
+    NoFreeSlot,
+    /// Past the end of its file, or its fetch has failed.
+    Unavailable,
+}
+
+/// Reserves slots, and tells the host about them in few messages. Other processes may wait for those
+/// slots, so the batch must be dropped before its process waits or raises a PostgreSQL error.
+pub struct HintBatch<'a> {
+    backend: &'a Backend,
+    unsent: Vec<BlockKey>,
+}
+
+impl<'a> HintBatch<'a> {
+    pub fn new(backend: &'a Backend) -> Self {
+        let unsent = Vec::new();
+        Self { backend, unsent }
+    }
+
+    /// Requests an absent block, or copies a cached one to `content`. Never waits for the host.
+    pub fn request_block(&mut self, key: BlockKey, content: Option<&mut Page>) -> BlockStatus {
+        let (backend, cache) = (self.backend, &self.backend.cache);
+        let block = backend.lock_block(key);
+        // A truncation lowers the size before it locks the block, so it removes a slot added here.
+        if key.get_block() >= cache.get_block_count(key.get_file()) {
+            return BlockStatus::Unavailable;
+        }
+        match block.get_slot() {
+            Some(slot) if slot.has_flag(VALID) => {
+                if let Some(content) = content {
+                    backend.load_page(&block, slot, content);
+                }
+                return BlockStatus::Cached;
+            }
+            Some(slot) if slot.has_flag(FAILED) => return BlockStatus::Unavailable,
+            Some(_) => return BlockStatus::Requested,
+            None => {}
+        }
+        if block
+            .insert_slot(cache.get_reserve_slot_count() / 4)
+            .is_none()
+        {
+            return BlockStatus::NoFreeSlot;
+        }
+        drop(block);
+        self.unsent.push(key);
+        if self.unsent.len() == MESSAGE_BLOCK_COUNT_MAX {
+            self.send_requests();
+        }
+        BlockStatus::Requested
+    }
+
+    fn send_requests(&mut self) {
+        self.unsent.sort_by_key(|key| key.get_file());
+        for keys in self
+            .unsent
+            .chunk_by(|left, right| left.get_file() == right.get_file())
+        {
+            self.backend.send_message(&ToHost::Prefetch {
+                file: keys[0].get_file(),
+                blocks: keys.iter().map(|key| key.get_block()).collect(),
+            });
+            self.backend.request_reclaim_if_low();
+        }
+        self.unsent.clear();
+    }
+}
+
+impl Drop for HintBatch<'_> {
+    fn drop(&mut self) {
+        self.send_requests();
+    }
+}
+
+impl BlockCache {
+    /// The most blocks that one scan may have requested and not yet read.
+    pub fn get_hint_window_max(&self) -> u32 {
+        (self.get_slot_limit() / 8).clamp(1, WINDOW_BLOCKS_MAX)
+    }
+
+    /// The size of the largest relation that may be fetched whole because of its miss rate.
+    pub fn get_preload_block_count_max(&self) -> u32 {
+        self.get_slot_limit() / 4
+    }
+
+    /// Makes every read start prefetch, with the largest window. For tests.
+    pub fn set_prefetch_forced(&self, is_forced: bool) {
+        self.get_header()
+            .is_prefetch_forced
+            .store(is_forced.into(), Relaxed);
+    }
+
+    pub fn is_prefetch_forced(&self) -> bool {
+        self.get_header().is_prefetch_forced.load(Relaxed) != 0
+    }
+}

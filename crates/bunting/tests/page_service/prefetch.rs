@@ -1,0 +1,154 @@
+//! How many of a plan's scattered reads are predicted, and how many pages are fetched in vain.
+
+use test_cluster::{Branch, TestCluster, query_i64, query_text};
+
+/// Each large relation exceeds a quarter of the disk budget, so none is fetched whole.
+const SCHEMA: &str = "
+    CREATE TABLE items AS
+    SELECT md5(n::text)::uuid AS id, n, hashint4(n) & 31 AS category, ARRAY[hashint4(n) & 63] AS tags,
+        md5((-n)::text) || md5(n::text) AS name, hashint4(n) / 100.0 AS price,
+        nullif(hashint4(n) & 255, 0) AS rank, repeat(md5(n::text), 12) AS payload
+    FROM generate_series(1, 150000) n;
+    ALTER TABLE items ADD PRIMARY KEY (id);
+    CREATE INDEX ON items (name);
+    CREATE INDEX ON items (category, price DESC);
+    CREATE INDEX ON items (rank);
+    CREATE INDEX ON items USING gin (tags);
+    CREATE TABLE orders AS
+    SELECT n AS id, md5((n * 73)::text)::uuid AS item_id FROM generate_series(1, 2000) n;
+    ALTER TABLE orders ADD PRIMARY KEY (id);
+    CREATE TABLE notes (item_id uuid REFERENCES items);
+    CREATE TABLE lines AS
+    SELECT (hashint4(n) & 65535) % 2000 + 1 AS order_id, repeat(md5(n::text), 50) AS payload
+    FROM generate_series(1, 12000) n;
+    CREATE INDEX ON lines (order_id);
+    ALTER TABLE lines ADD FOREIGN KEY (order_id) REFERENCES orders ON DELETE CASCADE;
+    CREATE TABLE documents (id integer PRIMARY KEY, body text);
+    ALTER TABLE documents ALTER body SET STORAGE EXTERNAL;
+    INSERT INTO documents SELECT n * 769 % 2003, repeat(md5(n::text), 300) FROM generate_series(1, 2000) n;
+    CREATE TABLE events (day integer, account integer, payload text) PARTITION BY LIST (day);
+    CREATE INDEX ON events (account);
+    DO $$ BEGIN FOR day IN 0..299 LOOP
+        EXECUTE format('CREATE TABLE events_%s PARTITION OF events FOR VALUES IN (%1$s)', day);
+    END LOOP; END $$;
+    INSERT INTO events SELECT n / 100, n % 50, repeat(md5(n::text), 20) FROM generate_series(0, 29999) n";
+
+/// The enabled scan type, and a query that reads at least `READ_COUNT_MIN` scattered pages.
+const QUERIES: &[(&str, &str)] = &[
+    ("indexscan", "SELECT sum(n) FROM items WHERE id < '04000000000000000000000000000000'"),
+    ("indexscan", "SELECT sum(n) FROM (SELECT n FROM items ORDER BY name DESC LIMIT 2000) newest"),
+    ("indexscan", "SELECT sum(n) FROM items WHERE category = 3 AND price > -1.5 AND n % 500 = 0"),
+    ("indexscan", "SELECT sum(n) FROM items WHERE rank IN (7, 8, 100)"),
+    ("indexscan", "SELECT count(name) FROM items WHERE name > '4'"),
+    ("indexscan", "SELECT sum(n) FROM items WHERE id = ANY (ARRAY(SELECT item_id FROM orders))"),
+    ("bitmapscan", "SELECT sum(n) FROM items WHERE name < '03'"),
+    ("bitmapscan", "SELECT sum(n) FROM items WHERE tags @> '{5}'"),
+    ("tidscan", "SELECT sum(n) FROM items
+        WHERE ctid = ANY (ARRAY(SELECT format('(%s,1)', id * 4)::tid FROM orders))"),
+    ("indexscan", "SELECT sum(n) FROM orders LEFT JOIN items ON items.id = item_id"),
+    ("indexscan", "SELECT sum((SELECT n FROM items WHERE id = item_id)) FROM orders WHERE id > 5"),
+    ("indexscan", "SELECT sum(n) FROM unnest(ARRAY(SELECT item_id FROM orders)) id LEFT JOIN items USING (id)"),
+    ("indexscan", "SELECT sum(n) FROM items WHERE id IN (SELECT item_id FROM orders)"),
+    ("indexscan", "SELECT sum(hashtext(body)) FROM documents WHERE id < 700"),
+    ("indexscan", "WITH added AS (INSERT INTO notes SELECT item_id FROM orders RETURNING 1)
+        SELECT count(*) FROM added"),
+    ("indexscan", "CREATE TEMPORARY TABLE keys AS SELECT md5((-id)::text)::uuid, md5(id::text) AS name FROM orders;
+        INSERT INTO items (id, name) SELECT * FROM keys LIMIT 500; SELECT 1"),
+    ("indexscan", "DELETE FROM orders WHERE id <= 300; SELECT count(*) FROM orders"),
+    ("bitmapscan", "SELECT sum(hashtext(payload)) FROM events WHERE account = 7"),
+    ("seqscan", "SELECT sum(hashtext(payload)) FROM events"),
+    ("indexscan", "SELECT length(payload) FROM events ORDER BY account DESC LIMIT 1"),
+];
+const READ_COUNT_MIN: f64 = 600.0;
+
+#[derive(Debug)]
+struct Execution {
+    answer: String,
+    /// The reads that missed PostgreSQL's buffers.
+    read_count: f64,
+    /// The reads of a page that nothing had requested.
+    miss_count: f64,
+    fetch_count: f64,
+}
+
+async fn execute_on_copy(
+    cluster: &TestCluster,
+    main: &Branch,
+    name: &str,
+    query: &str,
+) -> Execution {
+    let copy = cluster.create_branch(main, name).await;
+    let client = copy.connect_client().await;
+    let read_metric = |name| cluster.read_metric("compute-1", name);
+    let read_counts = async || {
+        let sql = "SELECT sum(pg_stat_get_xact_blocks_fetched(oid) - pg_stat_get_xact_blocks_hit(oid))::bigint
+                   FROM pg_class";
+        [
+            query_i64(&client, sql).await as f64,
+            read_metric("bunting_compute_page_miss_seconds_count").await,
+            read_metric("bunting_compute_pages_fetched_total").await,
+        ]
+    };
+    // The plan loads the catalogs.
+    let sql = "BEGIN; EXPLAIN SELECT sum(n) FROM items WHERE name > '8' GROUP BY name LIMIT 1";
+    client.batch_execute(sql).await.unwrap();
+    let before = read_counts().await;
+    let answer = query_text(&client, query).await;
+    let after = read_counts().await;
+    client.batch_execute("ROLLBACK").await.unwrap();
+    let [read_count, miss_count, fetch_count] =
+        std::array::from_fn(|index| after[index] - before[index]);
+    Execution {
+        answer,
+        read_count,
+        miss_count,
+        fetch_count,
+    }
+}
+
+#[tokio::test]
+async fn scattered_reads_are_predicted_for_each_kind_of_plan() {
+    let settings = "autovacuum=off;jit=off;max_parallel_workers_per_gather=0";
+    let cluster = TestCluster::builder()
+        .with_environment("BUNTING_POSTGRES_SETTINGS", settings)
+        .start()
+        .await;
+    let main = cluster.create_tenant("shop").await;
+    let source = main.connect_client().await;
+    source.batch_execute(SCHEMA).await.unwrap();
+    source.batch_execute("VACUUM ANALYZE").await.unwrap();
+    cluster
+        .run_command(&["tenant", "set", "shop", "--disk-budget", "16MiB"])
+        .await;
+    let source = main.wait_for_connection().await;
+
+    let mut failures = Vec::new();
+    for (index, (scan_type, query)) in QUERIES.iter().enumerate() {
+        let disabled = [
+            "seqscan",
+            "indexscan",
+            "bitmapscan",
+            "hashjoin",
+            "mergejoin",
+        ];
+        let disabled = disabled
+            .map(|name| format!("SET enable_{name} = off;"))
+            .concat();
+        let sql = format!("{disabled} SET enable_{scan_type} = on; {query}");
+        let execution = execute_on_copy(&cluster, &main, &format!("copy-{index}"), &sql).await;
+        println!("{execution:?}: {query}");
+        let expected = query_text(&source, &format!("BEGIN; {sql}; ROLLBACK")).await;
+        assert_eq!(execution.answer, expected, "{query}");
+        if execution.read_count < READ_COUNT_MIN
+            || execution.miss_count > execution.read_count / 8.0
+            || execution.fetch_count > execution.read_count * 1.5
+        {
+            failures.push((query, execution));
+        }
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+
+    let sql = "SELECT n FROM items WHERE name > '4' ORDER BY name LIMIT 1";
+    let execution = execute_on_copy(&cluster, &main, "limit", sql).await;
+    assert!(execution.fetch_count < 12.0, "{execution:?}");
+}

@@ -1,0 +1,142 @@
+//! What a plan searches for in a B-tree.
+
+mod page;
+mod search;
+
+pub(crate) use search::Search;
+
+use crate::{Column, Field, File, Page, Table, Task, VisibilityMap, compare::Comparator};
+use page::IndexTuple;
+use search::{Bound, copy_value};
+use std::{cell::Cell, cmp::Ordering, rc::Rc};
+
+#[derive(Clone, Copy)]
+pub struct KeyColumn {
+    pub compare: Comparator,
+    pub is_descending: bool,
+    pub has_nulls_first: bool,
+}
+
+/// What a scan reads for each index tuple that it finds.
+pub enum Output {
+    Nothing,
+    Rows(Rc<Table>),
+    /// The operands of `lookups` refer to the index's columns.
+    IndexOnly {
+        table: File,
+        visibility: VisibilityMap,
+        lookups: Vec<Lookup>,
+    },
+}
+
+pub struct IndexScan {
+    pub file: File,
+    pub columns: Vec<Column>,
+    /// The leading key columns whose order is known.
+    pub keys: Vec<KeyColumn>,
+    pub is_backward: bool,
+    pub stops_at_first_match: bool,
+    pub output: Output,
+    /// The metapage, until the root is known.
+    start_block: Cell<u32>,
+}
+
+impl IndexScan {
+    /// Returns a forward scan of all matches.
+    pub fn new(file: File, columns: Vec<Column>, keys: Vec<KeyColumn>, output: Output) -> Self {
+        Self {
+            file,
+            columns,
+            keys,
+            is_backward: false,
+            stops_at_first_match: false,
+            output,
+            start_block: Cell::new(page::METAPAGE_BLOCK),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Operand {
+    Constant(Box<[u8]>),
+    /// The field of the input row at this index.
+    Field(usize),
+    /// The `chunk_id` of that field, if it is a TOAST pointer.
+    ChunkId(usize),
+}
+
+/// The key column at `key_index` equals `operand`, or compares to it as `ordering`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Condition {
+    pub key_index: usize,
+    pub ordering: Ordering,
+    pub operand: Operand,
+}
+
+/// A search that is repeated for each row of an input.
+pub struct Lookup {
+    pub scan: Rc<IndexScan>,
+    pub conditions: Vec<Condition>,
+}
+
+impl Operand {
+    fn evaluate(&self, row: &[Field]) -> Option<Box<[u8]>> {
+        match self {
+            Self::Constant(bytes) => Some(bytes.clone()),
+            Self::Field(index) | Self::ChunkId(index) => match (self, *row.get(*index)?) {
+                (Self::Field(_), Field::Bytes(bytes))
+                | (Self::ChunkId(_), Field::External(bytes)) => Some(bytes.into()),
+                _ => None,
+            },
+        }
+    }
+}
+
+impl Lookup {
+    pub fn start_searches(lookups: &[Self], row: &[Field]) -> impl Iterator<Item = Task> {
+        lookups.iter().filter_map(|lookup| lookup.start_search(row))
+    }
+
+    /// Returns `None` if `row` has no value for an operand.
+    pub fn start_search(&self, row: &[Field]) -> Option<Task> {
+        self.create_search(row).map(Search::into_task)
+    }
+
+    /// Continues a scan at item `number` of `leaf`. That index tuple serves as the input row.
+    pub fn resume_search(&self, leaf: &Page, number: u16) -> Option<Task> {
+        let tuple = IndexTuple::read(leaf, number)?;
+        let row = Vec::from_iter(tuple.iter_fields(&self.scan.columns));
+        let mut search = self.create_search(&row)?;
+        let key = row.get(..self.scan.keys.len())?.iter();
+        search.bounds[usize::from(self.scan.is_backward)] = Bound {
+            values: key.map(|field| copy_value(*field)).collect::<Option<_>>()?,
+            tid: tuple.iter_heap_tids().next(),
+        };
+        Some(search.into_task())
+    }
+
+    fn create_search(&self, row: &[Field]) -> Option<Search> {
+        let mut bounds: [Bound; 2] = Default::default();
+        for (key_index, key) in self.scan.keys.iter().enumerate() {
+            let find_condition = |ordering| {
+                let mut conditions = self.conditions.iter();
+                conditions.find(|it| it.key_index == key_index && it.ordering == ordering)
+            };
+            let equality = find_condition(Ordering::Equal);
+            let mut orderings = [Ordering::Greater, Ordering::Less];
+            if key.is_descending {
+                orderings.reverse();
+            }
+            for (bound, ordering) in bounds.iter_mut().zip(orderings) {
+                if let Some(condition) = equality.or_else(|| find_condition(ordering)) {
+                    bound.values.push(Some(condition.operand.evaluate(row)?));
+                }
+            }
+            if equality.is_none() {
+                break;
+            }
+        }
+        let scan = self.scan.clone();
+        Some(Search { scan, bounds })
+    }
+}

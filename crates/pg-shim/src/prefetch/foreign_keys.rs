@@ -1,0 +1,215 @@
+//! The searches of foreign-key triggers, which fire row by row after their statement.
+//!
+//! PostgreSQL's queue of trigger events is private. Inserted rows follow each other in their table,
+//! and deleted rows are recorded here.
+
+use super::{
+    lookups::create_key_lookup,
+    plan::borrow_array,
+    relations::{convert_tid, describe_table, get_row_tid},
+    state::update_state,
+};
+use lookahead::{Lookup, Output, Task};
+use pg_abi::*;
+use std::{mem, ptr::null_mut};
+
+/// The record takes at most 12 MiB.
+const DELETED_ROW_COUNT_MAX: usize = 1 << 20;
+
+/// Returns the table that the `DELETE` of `state` changes, if it is the only one and has row triggers.
+unsafe fn find_delete_target(state: *const EState) -> Option<*mut ResultRelInfo> {
+    // SAFETY: the executor has started.
+    unsafe {
+        let mut targets = iter_list::<ResultRelInfo>((*state).es_opened_result_relations);
+        let target = targets.next().filter(|_| targets.next().is_none())?;
+        (*target)
+            .ri_TrigDesc
+            .as_ref()?
+            .trig_delete_after_row
+            .then_some(target)
+    }
+}
+
+/// # Safety
+///
+/// `query` must be a `DELETE` that is about to run.
+pub unsafe fn record_deletions(query: *const QueryDesc) {
+    // SAFETY: the plan's root is a `ModifyTable`, which has an input.
+    unsafe {
+        let input = (*(*query).planstate).lefttree;
+        if is_recording(input) {
+            (*input).ExecProcNode = Some(record_row);
+        }
+    }
+}
+
+/// Whether `node` supplies the rows of a `DELETE` that [`record_deletions`] records.
+pub unsafe fn is_recording(node: *const PlanState) -> bool {
+    // SAFETY: the node is initialized.
+    unsafe {
+        let statement = (*(*node).state).es_plannedstmt;
+        (*statement).commandType == CMD_DELETE
+            && (*(*statement).planTree).lefttree == (*node).plan
+            && (*node).instrument.is_null()
+            && find_delete_target((*node).state).is_some()
+    }
+}
+
+unsafe extern "C" fn record_row(node: *mut PlanState) -> *mut TupleTableSlot {
+    // SAFETY: for an ordinary table, the row's column `ri_RowIdAttNo` is its `ctid`.
+    unsafe {
+        let row = (*node)
+            .ExecProcNodeReal
+            .expect("ExecProcNodeReal must be set")(node);
+        if let Some(target) = get_row_tid(row).and_then(|_| find_delete_target((*node).state))
+            && let table = (*target).ri_RelationDesc
+            && (*(*table).rd_rel).relkind as u8 == RELKIND_RELATION
+            && (1..=(*row).tts_nvalid).contains(&(*target).ri_RowIdAttNo)
+            && let index = (*target).ri_RowIdAttNo as usize - 1
+            && !*(*row).tts_isnull.add(index)
+        {
+            let tid = convert_tid(*(*(*row).tts_values.add(index) as ItemPointer));
+            update_state(|state| {
+                if state.deleted_rows.len() < DELETED_ROW_COUNT_MAX {
+                    state.deleted_rows.push(((*table).rd_id, tid));
+                }
+            });
+        }
+        row
+    }
+}
+
+/// Returns the reads for the rows after the one whose trigger is running.
+///
+/// # Safety
+///
+/// `state` must be in `ExecutorFinish`, and another query must be about to run. Reads catalogs.
+pub unsafe fn predict_checks(state: *const EState) -> Option<Vec<Task>> {
+    // SAFETY: the lists hold result relations, whose trigger slots are empty between events.
+    unsafe {
+        let lists = [
+            (*state).es_opened_result_relations,
+            (*state).es_tuple_routing_result_relations,
+            (*state).es_trig_target_relations,
+        ];
+        let mut targets = lists
+            .into_iter()
+            .flat_map(|list| iter_list::<ResultRelInfo>(list));
+        let (target, slot, tid) = targets.find_map(|target| {
+            let mut slots = [(*target).ri_TrigNewSlot, (*target).ri_TrigOldSlot].into_iter();
+            slots.find_map(|slot| {
+                Some((target, slot, get_row_tid(slot).filter(|tid| tid.item != 0)?))
+            })
+        })?;
+        let relation = (*target).ri_RelationDesc;
+        let table_id = (*relation).rd_id;
+        let deleted_tids: Vec<_> = update_state(|state| {
+            let rows = state
+                .deleted_rows
+                .iter()
+                .skip_while(|row| **row != (table_id, tid));
+            rows.filter(|(id, _)| *id == table_id)
+                .map(|(_, tid)| *tid)
+                .collect()
+        });
+        let (side, event) = match deleted_tids.len() {
+            0 => (RI_TRIGGER_FK, TRIGGER_TYPE_INSERT),
+            _ => (RI_TRIGGER_PK, TRIGGER_TYPE_DELETE),
+        };
+        let triggers = (*target).ri_TrigDesc.as_ref()?;
+        let triggers = borrow_array(triggers.triggers, triggers.numtriggers)
+            .iter()
+            .filter(|trigger| {
+                RI_FKey_trigger_type(trigger.tgfoid) as u32 == side
+                    && trigger.tgtype as u32 & event != 0
+            });
+        let lookups = Vec::from_iter(triggers.filter_map(|trigger| describe_check(trigger, side)));
+        let table = (!lookups.is_empty()).then(|| describe_table(relation, lookups))?;
+        if side == RI_TRIGGER_PK {
+            return Some(Task::read_rows(
+                &table,
+                deleted_tids
+                    .into_iter()
+                    .take(super::index_scans::COPIED_ROW_COUNT_MAX),
+            ));
+        }
+        let creator = (*(*ExecFetchSlotHeapTuple(slot, false, null_mut())).t_data)
+            .t_choice
+            .t_heap
+            .t_xmin;
+        Some(vec![Task::scan_table(table, tid, u32::MAX, Some(creator))])
+    }
+}
+
+/// Returns the search of the constraint's other table, in the index that an earlier check has opened.
+unsafe fn describe_check(trigger: &Trigger, side: u32) -> Option<Lookup> {
+    // SAFETY: the trigger belongs to a foreign key, which has at most `INDEX_MAX_KEYS` columns.
+    unsafe {
+        inspect_locked_relation(trigger.tgconstrrelid, |table| {
+            let constraint =
+                SearchSysCache1(CONSTROID as _, trigger.tgconstraint as Datum).as_mut()?;
+            let mut column_count = 0;
+            let [mut own_columns, mut other_columns] = [[0; INDEX_MAX_KEYS as usize]; 2];
+            let [referencing, referenced] = [own_columns.as_mut_ptr(), other_columns.as_mut_ptr()];
+            let none = null_mut();
+            DeconstructFkConstraintRow(
+                constraint,
+                &mut column_count,
+                referencing,
+                referenced,
+                none,
+                none,
+                none,
+                null_mut(),
+                null_mut(),
+            );
+            ReleaseSysCache(constraint);
+            if side == RI_TRIGGER_PK {
+                mem::swap(&mut own_columns, &mut other_columns);
+            }
+            let find_field = |column| {
+                let index = other_columns[..column_count as usize]
+                    .iter()
+                    .position(|it| *it == column)?;
+                Some(own_columns[index] as usize - 1)
+            };
+            let indexes = RelationGetIndexList(table).as_mut()?;
+            let lookups = borrow_array(indexes.elements, indexes.length)
+                .iter()
+                .filter_map(|cell| {
+                    inspect_locked_relation(cell.oid_value, |index| {
+                        create_key_lookup(
+                            index,
+                            Output::Rows(describe_table(table, Vec::new())),
+                            find_field,
+                        )
+                    })
+                });
+            let lookup = lookups.max_by_key(|lookup| lookup.conditions.len());
+            list_free(indexes);
+            lookup
+        })
+    }
+}
+
+/// Opens a relation for `inspect`, if this transaction already holds a lock on it.
+unsafe fn inspect_locked_relation<T>(
+    oid: Oid,
+    inspect: impl FnOnce(Relation) -> Option<T>,
+) -> Option<T> {
+    // SAFETY: the lock keeps the relation's definition constant.
+    unsafe {
+        let tag = LOCKTAG {
+            locktag_field1: MyDatabaseId,
+            locktag_field2: oid,
+            locktag_type: LOCKTAG_RELATION as u8,
+            locktag_lockmethodid: DEFAULT_LOCKMETHOD as u8,
+            ..mem::zeroed()
+        };
+        (AccessShareLock..=RowExclusiveLock).find(|mode| LockHeldByMe(&tag, *mode as LOCKMODE))?;
+        let relation = Some(RelationIdGetRelation(oid)).filter(|it| !it.is_null())?;
+        let result = inspect(relation);
+        RelationClose(relation);
+        result
+    }
+}

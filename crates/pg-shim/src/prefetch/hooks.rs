@@ -1,0 +1,186 @@
+//! Tracks the running query, and starts streams for its scans when it misses.
+//!
+//! A read cannot consult catalogs or use tuple stores. For those, a miss makes the scan's next call
+//! go through [`restart_and_run_node`].
+
+use super::{
+    foreign_keys,
+    plan::Plan,
+    sources::{is_active, predict_reads, reads_file},
+    state::{SourceId, has_state, reset_state, update_state},
+};
+use crate::commit::find_unique_scan;
+use lookahead::PageId;
+use pg_abi::*;
+use std::{ffi::c_void, ptr};
+
+// A PostgreSQL process has one thread, and no reference to these variables is ever taken. An error
+// skips the code that restores the two queries, so every abort clears them.
+static mut NEXT_RUN_HOOK: ExecutorRun_hook_type = None;
+/// The innermost query in `ExecutorRun` or `ExecutorFinish`.
+static mut RUNNING_QUERY: *mut QueryDesc = ptr::null_mut();
+/// The innermost query that may be firing its `AFTER` triggers.
+static mut FINISHING_QUERY: *mut QueryDesc = ptr::null_mut();
+static mut IS_TRIGGER_RESTART_DUE: bool = false;
+/// The query that last missed while it evaluated an expression or sent a row.
+static mut DETOASTING_QUERY: *mut QueryDesc = ptr::null_mut();
+
+/// Must run after the commit path has installed its hook.
+pub fn install_hooks() {
+    // SAFETY: the postmaster has one thread.
+    unsafe {
+        NEXT_RUN_HOOK = ptr::replace(&raw mut ExecutorRun_hook, Some(run_executor));
+        ExecutorFinish_hook = Some(finish_executor);
+        RegisterXactCallback(Some(handle_transaction_event), ptr::null_mut());
+        RegisterSubXactCallback(Some(handle_subtransaction_event), ptr::null_mut());
+    }
+}
+
+fn identify_source(query: *mut QueryDesc, node: *mut PlanState) -> SourceId {
+    SourceId {
+        query: query.addr(),
+        node: node.addr(),
+    }
+}
+
+fn clear_queries() {
+    // SAFETY: see the variables.
+    unsafe { [RUNNING_QUERY, FINISHING_QUERY, DETOASTING_QUERY] = [ptr::null_mut(); 3] };
+}
+
+extern "C" fn handle_transaction_event(event: XactEvent, _: *mut c_void) {
+    if matches!(event, XACT_EVENT_ABORT | XACT_EVENT_PARALLEL_ABORT) {
+        clear_queries();
+    }
+    reset_state();
+}
+
+extern "C" fn handle_subtransaction_event(
+    event: SubXactEvent,
+    _: SubTransactionId,
+    _: SubTransactionId,
+    _: *mut c_void,
+) {
+    if event == SUBXACT_EVENT_ABORT_SUB {
+        clear_queries();
+    }
+}
+
+unsafe extern "C" fn run_executor(
+    query: *mut QueryDesc,
+    direction: ScanDirection,
+    row_count_max: u64,
+    executes_once: bool,
+) {
+    // SAFETY: the arguments are PostgreSQL's, and the executor has started.
+    unsafe {
+        if IS_TRIGGER_RESTART_DUE {
+            restart_trigger_stream();
+        }
+        if (*query).operation == CMD_DELETE {
+            foreign_keys::record_deletions(query);
+        }
+        let outer_query = ptr::replace(&raw mut RUNNING_QUERY, query);
+        NEXT_RUN_HOOK.unwrap_or(standard_ExecutorRun)(
+            query,
+            direction,
+            row_count_max,
+            executes_once,
+        );
+        RUNNING_QUERY = outer_query;
+    }
+}
+
+unsafe extern "C" fn finish_executor(query: *mut QueryDesc) {
+    // SAFETY: the argument is PostgreSQL's.
+    unsafe {
+        let outer_queries = (RUNNING_QUERY, FINISHING_QUERY);
+        (RUNNING_QUERY, FINISHING_QUERY) = (query, query);
+        standard_ExecutorFinish(query);
+        (RUNNING_QUERY, FINISHING_QUERY) = outer_queries;
+        if has_state() {
+            update_state(|state| state.remove_query(query.addr()));
+            if DETOASTING_QUERY == query {
+                DETOASTING_QUERY = ptr::null_mut();
+            }
+        }
+    }
+}
+
+/// Runs inside a read that no stream has predicted.
+pub fn handle_miss(page: PageId) {
+    // SAFETY: outside an abort, both queries are null or have a frame on the stack.
+    unsafe {
+        let query = RUNNING_QUERY;
+        let is_catalog = page.file.relation.file_number < FirstNormalObjectId;
+        if query.is_null() || is_catalog || !IsTransactionState() {
+            return;
+        }
+        let count_miss = |id| update_state(|state| state.count_miss(id));
+        if !FINISHING_QUERY.is_null() {
+            IS_TRIGGER_RESTART_DUE |= count_miss(identify_source(FINISHING_QUERY, ptr::null_mut()));
+        }
+        // It finds one row, and early lock release depends on its node's `ExecProcNode`.
+        if find_unique_scan(query).is_some() {
+            return;
+        }
+        // Expressions, and with them the keys of a rescan, are evaluated in other contexts.
+        let is_in_scan = CurrentMemoryContext == (*(*query).estate).es_query_cxt;
+        if !is_in_scan {
+            DETOASTING_QUERY = query;
+        }
+        let plan = Plan::collect_nodes(query);
+        for &node in plan.nodes.iter().filter(|node| is_active(**node)) {
+            let id = identify_source(query, node);
+            if !count_miss(id) {
+                continue;
+            }
+            if is_in_scan
+                && reads_file(node, page.file)
+                && !update_state(|state| state.has_lookups(id))
+            {
+                restart_stream(id, node, &Plan::default());
+            } else if !foreign_keys::is_recording(node) {
+                (*node).ExecProcNode = Some(restart_and_run_node);
+            }
+        }
+    }
+}
+
+unsafe fn restart_stream(id: SourceId, node: *mut PlanState, plan: &Plan) {
+    // SAFETY: `node` belongs to the running query.
+    if let Some(tasks) = unsafe { predict_reads(node, plan) } {
+        update_state(|state| state.restart_stream(id, tasks, plan.has_lookups.get()));
+    }
+}
+
+/// Stands in for one call of a node's `ExecProcNode`.
+unsafe extern "C" fn restart_and_run_node(node: *mut PlanState) -> *mut TupleTableSlot {
+    // SAFETY: between two rows of a plan, any function of the executor may run.
+    unsafe {
+        ExecSetExecProcNode(node, (*node).ExecProcNodeReal);
+        let query = RUNNING_QUERY;
+        if !query.is_null() && (*query).estate == (*node).state && is_active(node) {
+            let mut plan = Plan::collect_nodes(query);
+            plan.reads_toast = DETOASTING_QUERY == query;
+            restart_stream(identify_source(query, node), node, &plan);
+        }
+        (*node).ExecProcNode.expect("ExecProcNode must be set")(node)
+    }
+}
+
+#[cold]
+unsafe fn restart_trigger_stream() {
+    // SAFETY: a query is about to run, and `FINISHING_QUERY` is null or has a frame on the stack.
+    unsafe {
+        IS_TRIGGER_RESTART_DUE = false;
+        let query = FINISHING_QUERY;
+        if let Some(tasks) = query
+            .as_ref()
+            .and_then(|query| foreign_keys::predict_checks(query.estate))
+        {
+            let id = identify_source(query, ptr::null_mut());
+            update_state(|state| state.restart_stream(id, tasks, true));
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Prefetch by what the running plan will read.
+//!
+//! Nothing happens until a query waits for a page. The plan's active scans then become
+//! [`lookahead::Stream`]s, which hold no pointer into PostgreSQL and advance inside the query's reads.
+//!
+//! **Invariant:** a hint changes only timing. No code here evaluates an expression, runs a plan node
+//! ahead of its parent, or locks a tenant's relation, row or predicate.
+//!
+//! PostgreSQL is never called while [`State`] is borrowed, except for conditional locks of the buffer
+//! table. Descriptions of a plan are built across calls that allocate or read catalogs, so a
+//! cancellation in such a call leaks the unfinished description.
+
+mod foreign_keys;
+mod hooks;
+mod index_scans;
+mod lookups;
+mod pages;
+mod plan;
+mod relations;
+mod sources;
+mod state;
+mod stored_rows;
+
+pub use hooks::install_hooks;
+
+use crate::files::get_backend;
+use block_cache::{FileHandle, FileName};
+use lookahead::{File, PageId};
+use state::{has_state, update_state};
+use std::{
+    ops::Range,
+    time::{Duration, Instant},
+};
+use types::{FileId, Fork};
+
+/// While a read waits, pages for later reads arrive. They are examined at this interval, which grows
+/// with the length of the wait.
+const REFILL_INTERVAL_MIN: Duration = Duration::from_millis(1);
+const REFILL_INTERVAL_DIVISOR: u32 = 8;
+
+/// PostgreSQL's read of one block.
+pub struct Read {
+    /// `None` if the read is of no use for prefetch.
+    page: Option<PageId>,
+    is_hinted: bool,
+    wait_start: Option<Instant>,
+}
+
+impl Read {
+    pub fn begin(name: FileName, block: u32) -> Self {
+        // SAFETY: reads a variable of this process.
+        let is_critical = unsafe { pg_abi::CritSectionCount > 0 };
+        let page = match name.file {
+            FileId::Relation(relation, fork @ Fork::Main) if !is_critical => {
+                let is_temporary = name.transient_id.is_some();
+                let file = File {
+                    relation,
+                    fork,
+                    is_temporary,
+                };
+                Some(file.locate_page(name.get_first_block() + block))
+            }
+            _ => None,
+        };
+        let is_requested = |page| update_state(|state| state.has_requested(page));
+        Self {
+            page,
+            is_hinted: has_state() && page.is_some_and(is_requested),
+            wait_start: None,
+        }
+    }
+
+    pub fn is_hinted(&self) -> bool {
+        self.is_hinted
+    }
+
+    /// The `on_wait` argument of `Backend::read_block`.
+    pub fn handle_wait(&mut self, is_absent: bool) -> Option<Duration> {
+        // SAFETY: the call has no preconditions. The state is reset when a transaction ends.
+        let page = self
+            .page
+            .filter(|_| unsafe { pg_abi::IsTransactionState() })?;
+        if self.wait_start.is_some() {
+            update_state(|state| state.refill_waiting_streams());
+        } else {
+            if is_absent {
+                update_state(|state| state.record_absence(page));
+            }
+            if !self.is_hinted {
+                hooks::handle_miss(page);
+            }
+        }
+        let elapsed = self.wait_start.get_or_insert_with(Instant::now).elapsed();
+        update_state(|state| state.has_waiting_stream())
+            .then(|| REFILL_INTERVAL_MIN.max(elapsed / REFILL_INTERVAL_DIVISOR))
+    }
+
+    pub fn finish(self) {
+        match self.page {
+            Some(page) if has_state() => update_state(|state| state.record_read(page)),
+            _ => {}
+        }
+        match self.page {
+            Some(page) if is_forced() && !self.is_hinted => hooks::handle_miss(page),
+            _ => {}
+        }
+    }
+}
+
+/// Handles `POSIX_FADV_WILLNEED`.
+pub fn add_advice(file: FileHandle, blocks: Range<u32>) {
+    update_state(|state| state.add_advice(file, blocks));
+}
+
+fn is_forced() -> bool {
+    get_backend().cache.is_prefetch_forced()
+}

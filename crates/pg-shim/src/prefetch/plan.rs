@@ -1,0 +1,131 @@
+//! The nodes of a running plan, and the flow of columns between them.
+
+use pg_abi::*;
+use std::{cell::Cell, ffi::c_void, mem};
+
+/// The default has no nodes, so no lookups are found in it and no catalog is read.
+#[derive(Default)]
+pub struct Plan {
+    pub nodes: Vec<*mut PlanState>,
+    pub reads_toast: bool,
+    /// Set when a lookup is found.
+    pub has_lookups: Cell<bool>,
+}
+
+impl Plan {
+    /// # Safety
+    ///
+    /// The query's executor must have started.
+    pub unsafe fn collect_nodes(query: *const QueryDesc) -> Self {
+        type Walker = extern "C" fn(*mut PlanState, &mut Vec<*mut PlanState>) -> bool;
+        extern "C" fn add_node(node: *mut PlanState, nodes: &mut Vec<*mut PlanState>) -> bool {
+            nodes.push(node);
+            false
+        }
+        // SAFETY: the C declaration leaves the walker's parameters unspecified. The walk is not
+        // recursive, so it raises no error for the depth of the stack.
+        unsafe {
+            let walker = mem::transmute::<Walker, unsafe extern "C" fn() -> bool>(add_node);
+            let (mut nodes, mut index) = (vec![(*query).planstate], 0);
+            while index < nodes.len() && !stack_is_too_deep() {
+                planstate_tree_walker(
+                    nodes[index],
+                    Some(walker),
+                    (&raw mut nodes).cast::<c_void>(),
+                );
+                index += 1;
+            }
+            Self {
+                nodes,
+                ..Self::default()
+            }
+        }
+    }
+}
+
+/// Returns `expression`, without binary-compatible casts, if it is a node with `tag`.
+///
+/// # Safety
+///
+/// `expression` must be a node, and `T` the type of `tag`.
+pub unsafe fn cast_expression<'a, T>(mut expression: *const Expr, tag: NodeTag) -> Option<&'a T> {
+    // SAFETY: as for this function.
+    unsafe {
+        while (*expression).type_ == T_RelabelType {
+            expression = (*expression.cast::<RelabelType>()).arg;
+        }
+        ((*expression).type_ == tag).then(|| &*expression.cast())
+    }
+}
+
+/// Returns the index of the field of `source`'s input rows that `node`'s `expression` copies.
+///
+/// # Safety
+///
+/// The nodes must be initialized.
+pub unsafe fn trace_expression(
+    node: *mut PlanState,
+    expression: *const Expr,
+    source: *mut PlanState,
+) -> Option<usize> {
+    // SAFETY: as for this function.
+    unsafe {
+        let variable = cast_expression::<Var>(expression, T_Var)?;
+        let index = usize::try_from(variable.varattno - 1).ok()?;
+        if node == source {
+            return Some(index);
+        }
+        let child = match variable.varno {
+            OUTER_VAR if list_partitions(node).contains(&source) => source,
+            OUTER_VAR => (*node).lefttree,
+            INNER_VAR => (*node).righttree,
+            _ if (*node).type_ == T_SubqueryScanState => {
+                (*node.cast::<SubqueryScanState>()).subplan
+            }
+            _ => return None,
+        };
+        trace_output(child, index, source)
+    }
+}
+
+/// Like [`trace_expression`], for the output column of `node` at `index`. `node` may be null.
+pub unsafe fn trace_output(
+    node: *mut PlanState,
+    index: usize,
+    source: *mut PlanState,
+) -> Option<usize> {
+    // SAFETY: a target list holds `TargetEntry` nodes.
+    unsafe {
+        // These nodes read all their input before they return a row.
+        if node != source && matches!(node.as_ref()?.type_, T_SortState | T_HashState | T_AggState)
+        {
+            return None;
+        }
+        let entry = iter_list::<TargetEntry>((*(*node).plan).targetlist).nth(index)?;
+        trace_expression(node, (*entry).expr, source)
+    }
+}
+
+/// Returns the children of an `Append` or `MergeAppend`, and none for any other node.
+pub unsafe fn list_partitions<'a>(node: *mut PlanState) -> &'a [*mut PlanState] {
+    // SAFETY: a node's tag determines its type.
+    unsafe {
+        let (append, merge) = (node.cast::<AppendState>(), node.cast::<MergeAppendState>());
+        match (*node).type_ {
+            T_AppendState => borrow_array((*append).appendplans, (*append).as_nplans),
+            T_MergeAppendState => borrow_array((*merge).mergeplans, (*merge).ms_nplans),
+            _ => &[],
+        }
+    }
+}
+
+/// # Safety
+///
+/// `start` must be null or point to `length` elements.
+pub unsafe fn borrow_array<'a, T>(start: *const T, length: i32) -> &'a [T] {
+    if start.is_null() {
+        return &[];
+    }
+    // SAFETY: as for this function.
+    unsafe { std::slice::from_raw_parts(start, length as usize) }
+}

@@ -1,0 +1,223 @@
+//! What one transaction knows about its misses, and its streams.
+
+use super::{is_forced, pages::CachedPages};
+use crate::files::get_backend;
+use block_cache::{BlockKey, FileHandle, HintBatch};
+use lookahead::{File, PageId, Stream, Task, Tid};
+use pg_abi::FirstNormalObjectId;
+use std::{cell::RefCell, collections::BTreeMap, ops::Range};
+use types::{FileId, Fork};
+
+const SOURCE_COUNT_MAX: usize = 16;
+/// A scan's first miss starts nothing, because it may be that of a `LIMIT 1`.
+const RESTART_MISS_COUNT_MIN: u32 = 2;
+const RESTART_MISS_COUNT_MAX: u32 = 1024;
+/// More first blocks than a query on a few tables reads.
+const FIRST_BLOCK_MISS_COUNT_MIN: u32 = 12;
+const PRELOAD_MISS_COUNT_MIN: u32 = 8;
+/// A miss that a page node serves from its cache takes as long as this many pages of a scan.
+const PRELOAD_BLOCKS_PER_MISS: u32 = 32;
+const ADVICE_BATCH_BLOCK_COUNT: usize = 32;
+
+/// The addresses of a query and of one of its plan nodes. They are only compared.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct SourceId {
+    pub query: usize,
+    pub node: usize,
+}
+
+#[derive(Default)]
+struct Source {
+    id: SourceId,
+    stream: Stream,
+    /// The misses that no stream has predicted, since the last restart.
+    miss_count: u32,
+    /// Doubles with each restart that does not help.
+    restart_miss_count: u32,
+    has_lookups: bool,
+}
+
+#[derive(Default)]
+struct FileMisses {
+    miss_count: u32,
+    preloaded_block_count: u32,
+}
+
+#[derive(Default)]
+pub struct State {
+    /// The most recently started source is last.
+    sources: Vec<Source>,
+    files: BTreeMap<File, FileMisses>,
+    first_block_miss_count: u32,
+    advice: Vec<BlockKey>,
+    /// The OID of each table and the TID of each row, in the order of their trigger events.
+    pub deleted_rows: Vec<(u32, Tid)>,
+}
+
+struct ProcessState(RefCell<Option<Box<State>>>);
+
+// SAFETY: a PostgreSQL process has one thread, and its signal handlers read no relation.
+unsafe impl Sync for ProcessState {}
+
+static STATE: ProcessState = ProcessState(RefCell::new(None));
+
+pub fn has_state() -> bool {
+    STATE.0.borrow().is_some()
+}
+
+pub fn update_state<T>(update: impl FnOnce(&mut State) -> T) -> T {
+    update(STATE.0.borrow_mut().get_or_insert_default())
+}
+
+pub fn reset_state() {
+    if let Some(mut state) = STATE.0.take()
+        && !state.advice.is_empty()
+    {
+        state.flush_advice();
+    }
+}
+
+impl State {
+    pub fn has_requested(&self, page: PageId) -> bool {
+        self.sources.iter().any(|it| it.stream.has_requested(page))
+    }
+
+    pub fn has_waiting_stream(&self) -> bool {
+        self.sources.iter().any(|it| it.stream.is_waiting())
+    }
+
+    pub fn has_missed(&self, file: File) -> bool {
+        self.files.contains_key(&file) || is_forced()
+    }
+
+    pub fn has_lookups(&mut self, id: SourceId) -> bool {
+        self.get_source(id).has_lookups
+    }
+
+    pub fn refill_waiting_streams(&mut self) {
+        for source in &mut self.sources {
+            if source.stream.is_waiting() {
+                source.stream.refill_window(&mut CachedPages::new());
+            }
+        }
+    }
+
+    pub fn record_read(&mut self, page: PageId) {
+        for source in &mut self.sources {
+            if source.stream.has_requested(page) {
+                source.stream.record_read(page, &mut CachedPages::new());
+            }
+        }
+    }
+
+    fn get_source(&mut self, id: SourceId) -> &mut Source {
+        if let Some(index) = self.sources.iter().position(|source| source.id == id) {
+            return &mut self.sources[index];
+        }
+        if self.sources.len() == SOURCE_COUNT_MAX {
+            let count_requests = |index: &usize| self.sources[*index].stream.count_requests();
+            let index = (0..SOURCE_COUNT_MAX).min_by_key(count_requests);
+            self.sources.remove(index.unwrap_or_default());
+        }
+        self.sources.push_mut(Source {
+            id,
+            restart_miss_count: RESTART_MISS_COUNT_MIN,
+            ..Source::default()
+        })
+    }
+
+    /// Counts an unpredicted miss while the source is active. Returns whether to restart its stream.
+    pub fn count_miss(&mut self, id: SourceId) -> bool {
+        let source = self.get_source(id);
+        if source.stream.take_success() {
+            source.restart_miss_count = RESTART_MISS_COUNT_MIN;
+        }
+        source.miss_count += 1 + u32::from(is_forced());
+        let is_due = source.miss_count >= source.restart_miss_count;
+        if is_due {
+            source.miss_count = 0;
+            source.restart_miss_count = RESTART_MISS_COUNT_MAX.min(source.restart_miss_count * 2);
+        }
+        is_due
+    }
+
+    pub fn restart_stream(&mut self, id: SourceId, tasks: Vec<Task>, has_lookups: bool) {
+        let source = self.get_source(id);
+        source.has_lookups = has_lookups;
+        source.stream.restart(tasks, &mut CachedPages::new());
+    }
+
+    pub fn remove_query(&mut self, query: usize) {
+        self.sources.retain(|source| source.id.query != query);
+    }
+
+    /// Records a read of a page that was neither cached nor being fetched.
+    pub fn record_absence(&mut self, page: PageId) {
+        self.flush_advice();
+        let mut sources = self.sources.iter_mut();
+        if let Some(source) = sources.find(|it| it.stream.has_requested(page)) {
+            return source.stream.record_eviction();
+        }
+        self.files
+            .entry(page.file)
+            .or_default()
+            .record_miss(page.file);
+        if page.block == 0 && page.file.relation.file_number >= FirstNormalObjectId {
+            self.first_block_miss_count += 1;
+            let id = SourceId::default();
+            if self.first_block_miss_count >= FIRST_BLOCK_MISS_COUNT_MIN && self.count_miss(id) {
+                self.restart_stream(id, list_later_first_blocks(page.file), false);
+            }
+        }
+    }
+
+    /// PostgreSQL advises one block at a time. The batch is sent early if the process misses.
+    pub fn add_advice(&mut self, file: FileHandle, blocks: Range<u32>) {
+        let blocks = blocks.start..blocks.end.min(BlockKey::BLOCK_COUNT_MAX);
+        self.advice
+            .extend(blocks.map(|block| BlockKey::new(file, block)));
+        if self.advice.len() >= ADVICE_BATCH_BLOCK_COUNT {
+            self.flush_advice();
+        }
+    }
+
+    fn flush_advice(&mut self) {
+        let mut batch = HintBatch::new(get_backend());
+        for key in self.advice.drain(..) {
+            batch.request_block(key, None);
+        }
+    }
+}
+
+impl FileMisses {
+    /// Once the misses have cost as much time as a scan of the whole file, each further one fetches a
+    /// part of it. This serves reads that no plan predicts, such as those for random new keys.
+    fn record_miss(&mut self, file: File) {
+        self.miss_count += 1;
+        if self.miss_count < PRELOAD_MISS_COUNT_MIN {
+            return;
+        }
+        let (cache, mut pages) = (&get_backend().cache, CachedPages::new());
+        let block_count_max = self.miss_count.saturating_mul(PRELOAD_BLOCKS_PER_MISS);
+        if !pages
+            .has_page(file.locate_page(block_count_max.min(cache.get_preload_block_count_max())))
+        {
+            let blocks = (self.preloaded_block_count..).take(cache.get_hint_window_max() as usize);
+            let requested = blocks.take_while(|block| pages.try_preload(file.locate_page(*block)));
+            self.preloaded_block_count += requested.count() as u32;
+        }
+    }
+}
+
+/// The planner reads the metapage of every index of every partition, mostly in their order of creation.
+fn list_later_first_blocks(file: File) -> Vec<Task> {
+    let names = get_backend().cache.iter_files().map(|(_, name)| name);
+    let mut relations = Vec::from_iter(names.filter_map(|name| match name.file {
+        FileId::Relation(relation, Fork::Main) if name.segment_number == 0 => Some(relation),
+        _ => None,
+    }));
+    relations.retain(|it| it.database == file.relation.database && *it > file.relation);
+    relations.sort_unstable();
+    let create_task = |relation| Task::read_page(File { relation, ..file }.locate_page(0));
+    relations.into_iter().map(create_task).collect()
+}
