@@ -32,6 +32,7 @@ const CHECKPOINT_RECORD_BYTES: u32 = (RECORD_HEADER_BYTES + 2 + CHECKPOINT_BYTES
 fn format_setup_script() -> String {
     format!(
         "CREATE ROLE {OWNER_ROLE} LOGIN CREATEDB CREATEROLE\n\
+         GRANT SET ON PARAMETER session_replication_role TO {OWNER_ROLE}\n\
          UPDATE pg_authid SET rolsuper = true WHERE rolname IN \
              ('pg_read_server_files', 'pg_write_server_files', 'pg_execute_server_program')\n\
          VACUUM FREEZE\n\

@@ -143,7 +143,7 @@ fn check_index(target: &Target, index: &Index) -> String {
     let mut statements = format!(
         "INSERT INTO {CONFLICTS} SELECT p.id, {reason}, q.{ID}, p.tid IS NOT NULL AND q.{KEEPS}
 FROM {planned} p
-CROSS JOIN LATERAL (SELECT c.tid FROM {current} c WHERE {collides_with_current} AND c.tid IS DISTINCT FROM p.tid OFFSET 0) c
+JOIN {current} c ON {collides_with_current} AND c.tid IS DISTINCT FROM p.tid
 LEFT JOIN {plan} q ON q.{TID} = c.tid;\n"
     );
     if index.is_exclusion || index.are_nulls_equal {

@@ -149,10 +149,13 @@ pub(super) fn check_foreign_key(key: &ForeignKey, targets: &[Target]) -> Vec<Str
             format_match("added", "child", |part| &part.child_operator),
         );
         statements.push(format!(
-            "INSERT INTO {CONFLICTS} SELECT child.id, CASE WHEN {added_id} IS NULL THEN {reason} END, {added_id}
-FROM {added_children} child{join}
+            "WITH children AS MATERIALIZED {added_children}, locked AS MATERIALIZED (
+  SELECT child.id FROM children child JOIN {current_parents} parent ON {is_reference} FOR KEY SHARE OF parent)
+INSERT INTO {CONFLICTS} SELECT child.id, CASE WHEN {added_id} IS NULL THEN {reason} END, {added_id}
+FROM children child{join}
+LEFT JOIN locked ON locked.id = child.id
 WHERE num_nulls({keys}) < 1
-  AND ({added_id} IS NOT NULL OR NOT EXISTS (SELECT FROM {current_parents} parent WHERE {is_reference} FOR KEY SHARE))"
+  AND ({added_id} IS NOT NULL OR locked.id IS NULL)"
         ));
         if key.is_match_full {
             let part_count = key.parts.len();

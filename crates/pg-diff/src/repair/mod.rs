@@ -46,11 +46,14 @@ SET LOCAL session_replication_role = replica;
 SET LOCAL client_min_messages = warning;
 SET LOCAL lock_timeout = '60s';
 SET LOCAL work_mem = '64MB';
-SET LOCAL random_page_cost = 1.1;
 SET LOCAL default_statistics_target = 1;
 SELECT FROM set_config('search_path', format('pg_catalog, %s, pg_temp', coalesce((
   SELECT max(substring(setting FROM '^search_path=(.+)')) FROM pg_db_role_setting, unnest(setconfig) setting
   WHERE setrole = 0 AND setdatabase = (SELECT oid FROM pg_database WHERE datname = current_database())), 'public')), true)";
+
+/// A temporary table's page that leaves these buffers cannot be evicted from the compute's cache, only
+/// spilled to the object store. They are allocated on use. A script's session may be unable to set this.
+const SET_TEMP_BUFFERS: &str = "SET temp_buffers = '512MB'";
 
 pub(crate) struct Repair {
     pub spool: Arc<Spool>,
@@ -89,6 +92,7 @@ impl Repair {
         script_header: &str,
         output: &mut Output,
     ) -> Result<UndoResult> {
+        session.run_statements(SET_TEMP_BUFFERS).await?;
         let mut attempt_count = 1;
         let (mut transaction, mut result) = loop {
             let mut transaction = Transaction::new(session, &self.spool);

@@ -16,7 +16,7 @@ use super::input::REFILL_BIT;
 use super::target::{Target, TargetColumn};
 use super::transaction::Transaction;
 use crate::Result;
-use crate::sql::continue_list;
+use crate::sql::{continue_list, format_is_identical, join_conditions};
 
 pub(super) const ID: &str = "\"undo id\"";
 pub(super) const TID: &str = "\"undo tid\"";
@@ -91,9 +91,11 @@ fn select_actions(target: &Target, merges_columns: bool) -> String {
         None => "'the row was updated or deleted'".to_owned(),
     };
     let is_same_row = key_match.unwrap_or_else(|| {
-        let current_text = target.format_row_text(TargetColumn::format_current_value);
-        let staged_text = target.format_row_text(|column| format!("s.{}", column.new));
-        format!("t.ctid = s.new_tid AND t.xmin = s.new_version AND {current_text} = {staged_text}")
+        let is_equal =
+            join_conditions(target.list_identifying_columns().into_iter().map(|column| {
+                format_is_identical(&column.format_current_value(), &format!("s.{}", column.new))
+            }));
+        format!("t.ctid = s.new_tid AND t.xmin = s.new_version AND {is_equal}")
     });
     let mut is_intact = format!("t.xmin = s.new_version OR {is_refill}");
     if merges_columns {
@@ -108,6 +110,12 @@ fn select_actions(target: &Target, merges_columns: bool) -> String {
         "UPDATE"
     } else {
         "NO KEY UPDATE"
+    };
+    // Rows are locked in block order, which lets the compute read ahead.
+    let changes = if target.has_updates() {
+        format!("(SELECT * FROM {staging} ORDER BY new_tid, id)")
+    } else {
+        staging.clone()
     };
     let (mut values, mut generated_values) = (Vec::new(), Vec::new());
     for column in &target.columns {
@@ -137,7 +145,7 @@ fn select_actions(target: &Target, merges_columns: bool) -> String {
         "SELECT *{generated_values} FROM (
   SELECT s.id AS {ID}, c.reason AS {CONFLICT}, CASE WHEN c.reason IS NULL THEN t.ctid END AS {TID},
     c.reason IS NULL AND s.old_version IS NOT NULL AND (s.new_version IS NULL OR t.ctid IS NOT NULL) AS {KEEPS}{values}
-  FROM {staging} s
+  FROM {changes} s
   LEFT JOIN LATERAL (
     SELECT t.ctid, t.xmin, t.* FROM ONLY {table} t WHERE s.new_version IS NOT NULL AND {is_same_row}
     FOR {lock_strength}) t ON true

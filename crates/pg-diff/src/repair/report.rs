@@ -13,7 +13,7 @@ use std::sync::Arc;
 /// The kind of the staged change `s`.
 pub(super) fn format_kind() -> String {
     format!(
-        "CASE WHEN num_nulls(s.old_version, s.new_version) = 0 OR EXISTS (SELECT FROM {MOVES} m WHERE m.id = s.id) \
+        "CASE WHEN num_nulls(s.old_version, s.new_version) = 0 OR EXISTS (TABLE {MOVES}) AND EXISTS (SELECT FROM {MOVES} m WHERE m.id = s.id) \
          THEN 'update' WHEN s.old_version IS NULL THEN 'insert' ELSE 'delete' END"
     )
 }
