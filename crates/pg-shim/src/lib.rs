@@ -27,6 +27,7 @@ mod process;
 mod report;
 mod self_test;
 mod sequences;
+mod service_functions;
 mod service_role;
 mod settings;
 mod utility;

@@ -19,7 +19,7 @@ use std::{
 pub const SERVICE_ROLE: &CStr = c"pg_bunting_service";
 
 /// The utility commands that a function may run in a service session.
-const NESTED_COMMANDS: [&CStr; 5] = [c"SET", c"RESET", c"SHOW", c"LOCK TABLE", c"NOTIFY"];
+const NESTED_COMMANDS: [&CStr; 2] = [c"SHOW", c"LOCK TABLE"];
 /// The commands that can add a member to a reserved role.
 const MEMBERSHIP_COMMANDS: [&CStr; 2] = [c"GRANT ROLE", c"CREATE ROLE"];
 const LIST_MEMBERS: &CStr = c"SELECT FROM pg_catalog.pg_auth_members WHERE roleid \
@@ -46,7 +46,10 @@ static IS_SERVICE_SESSION: AtomicBool = AtomicBool::new(false);
 pub unsafe fn begin_session() {
     IS_SERVICE_SESSION.store(true, Relaxed);
     // SAFETY: as for this function.
-    unsafe { crate::settings::ignore_database_settings() };
+    unsafe {
+        crate::settings::ignore_database_settings();
+        crate::service_functions::install_hooks();
+    }
 }
 
 /// Refuses `statement` if a function runs it in a service session. Returns whether

@@ -9,3 +9,6 @@ pub const SERVICE_ROLE: &str = "pg_bunting_service";
 
 /// The startup parameter, passed through `options`, whose value is `tenant.branch`.
 pub const ROUTE_PARAMETER: &str = "bunting.route";
+/// Starts a statement of a service session that evaluates no tenant-defined expression. Only such a
+/// statement may call `setval`, `set_config` or the functions of large objects.
+pub const TRUSTED_STATEMENT_PREFIX: &str = "/* trusted */ ";

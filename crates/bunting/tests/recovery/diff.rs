@@ -54,7 +54,9 @@ async fn a_script_restores_the_same_values_after_an_editor_has_saved_it() {
     client.execute(insertion, &[&expected]).await.unwrap();
     cluster.create_branch(&main, "before").await;
     run_sql(&main, "DELETE FROM t").await;
-    let arguments = ["diff", "shop", "before", "main", "--table", "t", "--sql"];
+    // The script runs on a branch that the comparison has not opened.
+    cluster.create_branch(&main, "after").await;
+    let arguments = ["diff", "shop", "before", "after", "--table", "t", "--sql"];
     let script = run_for_text(&cluster, &arguments).await;
     let lines: Vec<_> = script.lines().map(str::trim_end).collect();
     for line_ending in ["\n", "\r\n"] {

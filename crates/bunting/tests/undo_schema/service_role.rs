@@ -3,35 +3,15 @@
 use crate::{run_mistake, run_undo};
 use test_cluster::{TestCluster, query_rows, query_text, try_connect};
 
-/// `try_commands` records whether each command succeeds in a service session.
 const SCHEMA: &str = "
 CREATE ROLE migrator;
 CREATE ROLE web;
 GRANT migrator, web TO owner;
 GRANT CREATE ON SCHEMA public TO migrator;
-CREATE TABLE verifier_access (is_allowed boolean);
-CREATE TABLE commands (command text, outcome text);
-INSERT INTO commands VALUES ('GRANT migrator TO web'), ('GRANT ALL ON public.documents TO web'),
-  ('CREATE FUNCTION public.read_all() RETURNS bigint SECURITY DEFINER RETURN 1'),
-  ('EXPLAIN ANALYZE CREATE MATERIALIZED VIEW public.copy AS TABLE public.documents');
-CREATE FUNCTION try_commands() RETURNS boolean LANGUAGE plpgsql AS $$
-DECLARE next_command text;
-BEGIN
-  IF session_user = 'owner' THEN RETURN true; END IF;
-  RESET ROLE;
-  INSERT INTO public.verifier_access SELECT has_table_privilege('pg_authid', 'SELECT');
-  FOR next_command IN SELECT command FROM public.commands WHERE outcome IS NULL LOOP
-    BEGIN
-      EXECUTE next_command;
-      UPDATE public.commands SET outcome = 'succeeded' WHERE command = next_command;
-    EXCEPTION WHEN insufficient_privilege THEN
-      UPDATE public.commands SET outcome = SQLERRM WHERE command = next_command;
-    END;
-  END LOOP;
-  RETURN NOT (SELECT rolsuper FROM pg_roles WHERE rolname = current_user);
-END $$;
 SET ROLE migrator;
-CREATE TABLE documents (id int PRIMARY KEY CHECK (try_commands()));
+CREATE FUNCTION check_user() RETURNS boolean RETURN current_user = 'migrator';
+CREATE FUNCTION check_definer() RETURNS boolean SECURITY DEFINER SET work_mem = 99 RETURN check_user();
+CREATE TABLE documents (id int PRIMARY KEY CHECK (check_user() AND check_definer()));
 INSERT INTO documents SELECT generate_series(1, 10);
 ALTER TABLE documents ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
 CREATE POLICY only_owner ON documents USING (session_user = 'owner');
@@ -67,15 +47,6 @@ async fn service_role_reaches_every_table_and_leaks_no_privilege() {
         query_text(&client, "SELECT count(*) FROM documents").await,
         "10"
     );
-    assert_eq!(
-        query_text(&client, "SELECT bool_or(is_allowed) FROM verifier_access").await,
-        "f"
-    );
-    let outcome = query_text(&client, "SELECT DISTINCT outcome FROM commands").await;
-    assert!(
-        outcome.starts_with("a function cannot run this utility command"),
-        "{outcome}"
-    );
 
     query_rows(
         &client,
@@ -106,7 +77,7 @@ async fn service_role_reaches_every_table_and_leaks_no_privilege() {
         ),
         ("DROP ROLE pg_bunting_service", "cannot be dropped"),
         (
-            "ALTER FUNCTION try_commands OWNER TO pg_bunting_service",
+            "ALTER DATABASE app OWNER TO pg_bunting_service",
             "must be member",
         ),
         ("SET ROLE pg_bunting_service", "permission denied"),
@@ -124,4 +95,58 @@ async fn service_role_reaches_every_table_and_leaks_no_privilege() {
         format!("{error:?}").contains("authentication failed"),
         "{error:?}"
     );
+}
+
+#[tokio::test]
+async fn a_constraint_gets_no_privilege_of_the_service_role() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let client = main.connect_client().await;
+    let schema = "CREATE TABLE secrets (id serial); SELECT lo_from_bytea(101, 'x');
+        CREATE ROLE web ROLE owner; GRANT CREATE ON SCHEMA public TO web; SET ROLE web; CREATE TABLE copies (id int);
+        CREATE FUNCTION run_command(command text) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN EXECUTE command; RETURN true; END';
+        CREATE FUNCTION read_secrets() RETURNS bigint RETURN (SELECT count(*) FROM secrets)";
+    query_rows(&client, schema).await;
+    for (expression, expected) in [
+        ("read_secrets()", "permission denied for table secrets"),
+        (
+            "run_command('TABLE pg_authid')",
+            "permission denied for table pg_authid",
+        ),
+        ("run_command('INSERT INTO copies VALUES (1)')", "read-only"),
+        ("run_command('RESET ROLE')", "utility command"),
+        (
+            "run_command('GRANT ALL ON secrets TO web')",
+            "utility command",
+        ),
+        (
+            "run_command('EXPLAIN ANALYZE CREATE MATERIALIZED VIEW m AS SELECT')",
+            "utility command",
+        ),
+        ("run_command('SELECT lo_create(0)')", "built-in function"),
+        (
+            "query_to_xml('TABLE secrets', true, true, '')",
+            "built-in function",
+        ),
+        ("lo_get(101)", "built-in function"),
+        ("setval('secrets_id_seq', 9)", "built-in function"),
+        (
+            "set_config('session_replication_role', 'origin', true)",
+            "built-in function",
+        ),
+    ] {
+        let create_table = format!(
+            "DROP TABLE IF EXISTS t; CREATE TABLE t (id int CHECK (session_user = 'owner' OR {expression} IS NOT NULL));
+             INSERT INTO t VALUES (1)"
+        );
+        query_rows(&client, &create_table).await;
+        let undo = run_mistake(&main, "DELETE FROM t").await;
+        let failure = run_undo(&cluster, &undo, &["--apply"])
+            .await
+            .expect_err(expression);
+        assert!(
+            failure.get_message().contains(expected),
+            "{expression}: {failure:?}"
+        );
+    }
 }

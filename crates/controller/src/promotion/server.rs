@@ -8,6 +8,7 @@ use futures::{StreamExt, TryStreamExt};
 use pg_diff::Session;
 use postgres_protocol::escape::escape_identifier;
 use serde::Deserialize;
+use types::names::TRUSTED_STATEMENT_PREFIX;
 
 /// Bounds the locks of one transaction.
 const SEQUENCES_PER_WRITE: usize = 100;
@@ -146,7 +147,9 @@ pub async fn write_states(session: &Session, changes: &[(Sequence, State)]) -> R
                 sequence.oid
             );
         }
-        session.run_statements(&(script + "COMMIT")).await?;
+        session
+            .run_statements(&format!("{TRUSTED_STATEMENT_PREFIX}{script}COMMIT"))
+            .await?;
     }
     // `setval` outlasts a rollback, so an interrupted attempt may have left states that are not durable.
     Ok(session

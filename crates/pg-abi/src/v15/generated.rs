@@ -897,6 +897,9 @@ pub const NamespaceRelationId: u32 = 2615;
 pub const TEXT_PATTERN_BTREE_FAM_OID: u32 = 2095;
 pub const BPCHAR_PATTERN_BTREE_FAM_OID: u32 = 2097;
 pub const ProcedureRelationId: u32 = 1255;
+pub const Anum_pg_proc_proname: u32 = 2;
+pub const Anum_pg_proc_proowner: u32 = 4;
+pub const Anum_pg_proc_prosecdef: u32 = 11;
 pub const PROVOLATILE_IMMUTABLE: u8 = 105u8;
 pub const PROVOLATILE_STABLE: u8 = 115u8;
 pub const PROVOLATILE_VOLATILE: u8 = 118u8;
@@ -918,6 +921,7 @@ pub const XLOG_SEQ_LOG: u32 = 0;
 pub const RI_TRIGGER_PK: u32 = 1;
 pub const RI_TRIGGER_FK: u32 = 2;
 pub const EXEC_FLAG_EXPLAIN_ONLY: u32 = 1;
+pub const SECURITY_RESTRICTED_OPERATION: u32 = 2;
 pub const SYNC_REP_NO_WAIT: i32 = -1;
 pub const SYNC_REP_WAIT_WRITE: u32 = 0;
 pub const SYNC_REP_WAIT_FLUSH: u32 = 1;
@@ -1110,6 +1114,14 @@ pub struct Pg_magic_struct {
     pub float8byval: ffi::c_int,
     pub abi_extra: [ffi::c_char; 32usize],
 }
+pub const FHET_START: FmgrHookEventType = 0;
+pub const FHET_END: FmgrHookEventType = 1;
+pub const FHET_ABORT: FmgrHookEventType = 2;
+pub type FmgrHookEventType = ffi::c_uint;
+pub type needs_fmgr_hook_type = ::std::option::Option<unsafe extern "C" fn(fn_oid: Oid) -> bool>;
+pub type fmgr_hook_type = ::std::option::Option<
+    unsafe extern "C" fn(event: FmgrHookEventType, flinfo: *mut FmgrInfo, arg: *mut Datum),
+>;
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct ScanKeyData {
@@ -6499,6 +6511,8 @@ unsafe extern "C" {
     pub static mut emit_log_hook: emit_log_hook_type;
     pub static mut CurrentMemoryContext: MemoryContext;
     pub fn pfree(pointer: *mut ffi::c_void);
+    pub static mut needs_fmgr_hook: needs_fmgr_hook_type;
+    pub static mut fmgr_hook: fmgr_hook_type;
     pub fn tbm_begin_iterate(tbm: *mut TIDBitmap) -> *mut TBMIterator;
     pub fn tbm_iterate(iterator: *mut TBMIterator) -> *mut TBMIterateResult;
     pub fn tbm_end_iterate(iterator: *mut TBMIterator);
@@ -6557,6 +6571,7 @@ unsafe extern "C" {
         msgs: *mut *mut SharedInvalidationMessage,
         RelcacheInitFileInval: *mut bool,
     ) -> ffi::c_int;
+    pub static mut XactReadOnly: bool;
     pub static mut synchronous_commit: ffi::c_int;
     pub fn IsTransactionState() -> bool;
     pub fn GetTopTransactionId() -> TransactionId;
@@ -6716,6 +6731,8 @@ unsafe extern "C" {
     pub static mut MyDatabaseId: Oid;
     pub fn stack_is_too_deep() -> bool;
     pub fn GetSessionUserId() -> Oid;
+    pub fn GetUserIdAndSecContext(userid: *mut Oid, sec_context: *mut ffi::c_int);
+    pub fn SetUserIdAndSecContext(userid: Oid, sec_context: ffi::c_int);
     pub fn superuser() -> bool;
     pub fn superuser_arg(roleid: Oid) -> bool;
     pub fn planstate_tree_walker(
@@ -6745,6 +6762,7 @@ unsafe extern "C" {
         excludeVacuum: ffi::c_int,
         nvxids: *mut ffi::c_int,
     ) -> *mut VirtualTransactionId;
+    pub static mut debug_query_string: *const ffi::c_char;
     pub fn pg_parse_query(query_string: *const ffi::c_char) -> *mut List;
     pub fn pg_analyze_and_rewrite_fixedparams(
         parsetree: *mut RawStmt,
@@ -6776,4 +6794,10 @@ unsafe extern "C" {
     pub fn get_relname_relid(relname: *const ffi::c_char, relnamespace: Oid) -> Oid;
     pub fn SearchSysCache1(cacheId: ffi::c_int, key1: Datum) -> HeapTuple;
     pub fn ReleaseSysCache(tuple: HeapTuple);
+    pub fn SysCacheGetAttr(
+        cacheId: ffi::c_int,
+        tup: HeapTuple,
+        attributeNumber: AttrNumber,
+        isNull: *mut bool,
+    ) -> Datum;
 }

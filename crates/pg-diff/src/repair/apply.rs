@@ -4,6 +4,7 @@ use super::constraints::{CONFLICTS, format_is_reversed};
 use super::plan::{ID, KEEPS, TID};
 use super::target::{Target, TargetColumn};
 use crate::sql::{format_literal, join_list};
+use types::names::TRUSTED_STATEMENT_PREFIX;
 
 /// PostgreSQL checks a unique index at each row, so a value must be released before it is taken:
 /// deletes come first, then the updates that others wait for, the other updates, and the inserts.
@@ -96,7 +97,7 @@ pub(super) fn advance_sequence(target: &Target, column: &TargetColumn) -> Option
         sequence.name
     );
     Some(format!(
-        "SELECT setval({}, {aggregate}({name})::bigint) FROM {plan}\n\
+        "{TRUSTED_STATEMENT_PREFIX}SELECT setval({}, {aggregate}({name})::bigint) FROM {plan}\n\
          WHERE {old_value} {after} {next_value} AND {name} {before} {old_value} AND {name} {after} {next_value}",
         format_literal(&sequence.name),
     ))

@@ -6,6 +6,7 @@ use super::transaction::Transaction;
 use crate::Result;
 use crate::spool::Extent;
 use crate::sql::join_conditions;
+use types::names::TRUSTED_STATEMENT_PREFIX;
 
 pub(super) const TABLE_NAME: &str = "pg_catalog.pg_largeobject";
 pub(super) const STAGING: &str = "pg_temp.undo_objects";
@@ -79,7 +80,7 @@ pub(super) fn format_is_unreferenced(targets: &[Target]) -> String {
 /// An object stays as long as a row that refers to it does.
 pub(super) fn check_objects(targets: &[Target]) -> Vec<String> {
     let mut statements = vec![format!(
-        "INSERT INTO {CONFLICTS} SELECT id, 'the large object was written again' FROM {STAGING}\n\
+        "{TRUSTED_STATEMENT_PREFIX}INSERT INTO {CONFLICTS} SELECT id, 'the large object was written again' FROM {STAGING}\n\
          WHERE is_written_between OR new_version IS DISTINCT FROM {SELECT_VERSION}"
     )];
     statements.extend(iter_oid_columns(targets).map(|(staging, TargetColumn { new, .. })| {
@@ -97,7 +98,7 @@ pub(super) async fn apply_actions(transaction: &mut Transaction<'_>) -> Result<(
         format_is_reversed("s.id")
     );
     let statements = format!(
-        "SELECT count(lo_unlink(object_oid)) FROM {reversed} WHERE new_version IS NOT NULL;
+        "{TRUSTED_STATEMENT_PREFIX}SELECT count(lo_unlink(object_oid)) FROM {reversed} WHERE new_version IS NOT NULL;
 SELECT count(lo_create(object_oid)) FROM {reversed} WHERE old_version IS NOT NULL;
 SELECT count(lo_put(object_oid, start, data)) FROM {CONTENTS} JOIN {reversed} USING (object_oid, step_index)"
     );

@@ -35,17 +35,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use target::Target;
 use transaction::Transaction;
+use types::names::TRUSTED_STATEMENT_PREFIX;
 
 /// A deadlock, or a unique value that a concurrent transaction inserts, ends an attempt.
 const ATTEMPT_COUNT_MAX: usize = 5;
 
 /// Each statement must see the commits that an earlier one has waited for. A function in a constraint
-/// may rely on the database's search path.
+/// may rely on the database's search path, and a parallel worker would not confine it.
 const TRANSACTION_SETTINGS: &str = "\
 SET LOCAL session_replication_role = replica;
 SET LOCAL client_min_messages = warning;
 SET LOCAL lock_timeout = '60s';
 SET LOCAL work_mem = '64MB';
+SET LOCAL max_parallel_workers = 0;
 SET LOCAL default_statistics_target = 1;
 SELECT FROM set_config('search_path', format('pg_catalog, %s, pg_temp', coalesce((
   SELECT max(substring(setting FROM '^search_path=(.+)')) FROM pg_db_role_setting, unnest(setconfig) setting
@@ -143,7 +145,7 @@ impl Repair {
         };
         let mut result = self.initial_result.clone();
         let begin = format!(
-            "BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE;\nSET LOCAL ROLE NONE;\n{FORMAT_SETTINGS}{SESSION_SETTINGS}{TRANSACTION_SETTINGS}"
+            "{TRUSTED_STATEMENT_PREFIX}BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE;\nSET LOCAL ROLE NONE;\n{FORMAT_SETTINGS}{SESSION_SETTINGS}{TRANSACTION_SETTINGS}"
         );
         transaction.run_statement(begin).await?;
         if self.ledger.is_some() {

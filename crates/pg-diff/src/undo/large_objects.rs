@@ -9,6 +9,7 @@ use crate::{Result, Session};
 use futures::TryStreamExt;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use types::names::TRUSTED_STATEMENT_PREFIX;
 
 /// The OID of each catalog of large objects, and its column with the OID of the object.
 pub(super) const CATALOGS: [(u32, &str); 2] = [(2613, "loid"), (2995, "oid")];
@@ -58,7 +59,7 @@ pub(super) async fn read_objects(
     let oids = format!("'{{{}}}'::oid[]", join_with(",", oids));
     for (session, is_after) in [(before, false), (after, true)] {
         let query = format!(
-            "SELECT {step_index}, {is_after}, object_oid, {SELECT_VERSION}, {SELECT_STATEMENT} FROM unnest({oids}) object_oid"
+            "{TRUSTED_STATEMENT_PREFIX}SELECT {step_index}, {is_after}, object_oid, {SELECT_VERSION}, {SELECT_STATEMENT} FROM unnest({oids}) object_oid"
         );
         objects
             .states

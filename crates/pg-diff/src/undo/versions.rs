@@ -4,7 +4,7 @@ use super::Snapshots;
 use super::net::NetChange;
 use super::sessions::{PooledSession, SessionPool};
 use crate::repair::catalog::Column;
-use crate::repair::input::{ChangeWriter, Changes, SourceColumn};
+use crate::repair::input::{ChangeWriter, Changes, Identity, SourceColumn};
 use crate::spool::Spool;
 use crate::sql::join_with;
 use crate::{Output, Result};
@@ -47,7 +47,16 @@ impl<'a, S: Snapshots> Source<'a, S> {
             let present = present_columns
                 .iter()
                 .find(|it| it.number == column.definition.number)?;
-            Some(present.quoted_name.clone())
+            // A `regclass` or similar value refers to an object whatever its name is now. In a recreated
+            // column it keeps the name, because that object may be recreated with a new OID too.
+            let type_name = &present.base_type;
+            let is_reference = type_name.starts_with("reg") && !type_name.contains('.');
+            let cast = match column.identity {
+                Identity::Number(_) if is_reference && type_name.ends_with("[]") => "::oid[]",
+                Identity::Number(_) if is_reference => "::oid",
+                _ => "",
+            };
+            Some(format!("{}{cast}", present.quoted_name))
         };
         Self {
             pool,

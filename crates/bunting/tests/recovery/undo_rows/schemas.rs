@@ -140,6 +140,16 @@ async fn restores_the_rows_of_any_table() {
             ..Case::default()
         },
         Case {
+            name: "object-references",
+            setup: "CREATE TABLE a (); CREATE TABLE t AS SELECT 'a'::regclass AS relation, '{a}'::regtype[] AS types",
+            mistake: "DELETE FROM t",
+            later: "ALTER TABLE a RENAME TO b; CREATE TABLE a ()",
+            query: "TABLE t",
+            expected: Some("b|{b}"),
+            expected_result: "t+1~0-0",
+            ..Case::default()
+        },
+        Case {
             name: "later-rewrite",
             setup: "CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t VALUES (1, 'a'), (2, 'b')",
             mistake: "DELETE FROM t WHERE id = 1",

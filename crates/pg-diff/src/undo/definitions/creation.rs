@@ -4,6 +4,7 @@ use super::entries::{Address, query_addresses};
 use crate::{Result, Session};
 use serde::Deserialize;
 use std::collections::HashMap;
+use types::names::TRUSTED_STATEMENT_PREFIX;
 
 /// The lowest rank in `statements.sql` that follows the rows.
 const FIRST_RANK_AFTER_ROWS: i32 = 50;
@@ -20,7 +21,7 @@ pub(super) enum StatementKind {
     Revocation,
     /// The text is a JSON array of the command, the object's schema and the new owner.
     Owner,
-    /// The text is a query that returns the command.
+    /// The text is a query that returns the command, which has no tenant-defined expression.
     Query,
 }
 
@@ -73,6 +74,7 @@ pub(super) async fn plan_creation(
     for statement in &mut statements {
         if statement.kind == StatementKind::Query {
             statement.text = session.query_values(&statement.text, &[]).await?.remove(0);
+            statement.text.insert_str(0, TRUSTED_STATEMENT_PREFIX);
         }
     }
     let dependencies = list_dependencies(session, &addresses).await?;

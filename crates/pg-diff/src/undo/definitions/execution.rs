@@ -14,6 +14,7 @@ use crate::sql::format_literal;
 use api::{ApiError, ErrorCode};
 use postgres_protocol::escape::escape_identifier;
 use std::collections::HashSet;
+use types::names::TRUSTED_STATEMENT_PREFIX;
 
 /// Tenant-defined code may have changed these since the transaction began.
 const DEFINITION_SETTINGS: &str =
@@ -77,7 +78,7 @@ impl<'a> SchemaExecution<'a> {
             run_creation(transaction, &creation.statements[..creation.early_count]).await?;
         }
         let restore_path = format!(
-            "SELECT FROM set_config('search_path', {}, true)",
+            "{TRUSTED_STATEMENT_PREFIX}SELECT FROM set_config('search_path', {}, true)",
             format_literal(&search_path[0])
         );
         transaction.run_statement(restore_path).await?;

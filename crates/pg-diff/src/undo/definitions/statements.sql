@@ -155,7 +155,9 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
       (SELECT description FROM pg_description WHERE (classoid, objoid, objsubid) = (e.class, e.oid, e.sub)))
   WHERE catalog = 'pg_description' AND identity IS NOT NULL
   UNION ALL
-  SELECT 93, 'owner', json_build_array(format('ALTER %s %s OWNER TO %s', keyword, identity, owner::regrole),
+  -- A function runs as its owner while the rows are restored, so it and what it may read get theirs first.
+  SELECT CASE WHEN type IN ('function', 'schema', 'table') THEN 49 ELSE 93 END,
+         'owner', json_build_array(format('ALTER %s %s OWNER TO %s', keyword, identity, owner::regrole),
                                        namespace::regnamespace, owner::regrole)::text
   FROM ownerships o WHERE (o.class, o.oid, o.sub) = (e.class, e.oid, 0) AND e.class::regclass::text = catalog AND keyword IS NOT NULL
     AND NOT EXISTS (SELECT FROM sequence_owners WHERE objid = e.oid AND deptype = 'i')

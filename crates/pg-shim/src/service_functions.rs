@@ -1,0 +1,198 @@
+//! Confines the tenant-defined expressions that a service session evaluates: constraints, index
+//! expressions, defaults and casts.
+//!
+//! **Invariant:** a tenant's function runs with its owner's privileges and cannot write. A built-in
+//! function that reaches other data than its arguments runs only in a statement that the controller
+//! has marked as free of such expressions.
+
+use crate::report::{Level, Report};
+use pg_abi::{Datum, FmgrHookEventType, FmgrInfo, ObjectAccessType, Oid};
+use std::cell::Cell;
+use std::ffi::{CStr, c_int, c_void};
+use types::names::TRUSTED_STATEMENT_PREFIX;
+
+/// These run SQL, reach large objects or other sessions, or change the session's state.
+const RESTRICTED_NAME_PREFIXES: [&str; 19] = [
+    "connectby",
+    "crosstab",
+    "cursor_to_xml",
+    "database_to_xml",
+    "lo_",
+    "loread",
+    "lowrite",
+    "pg_cancel_backend",
+    "pg_notify",
+    "pg_stat_get_activity",
+    "pg_stat_get_backend_",
+    "pg_terminate_backend",
+    "query_to_xml",
+    "schema_to_xml",
+    "set_config",
+    "setval",
+    "table_to_xml",
+    "ts_rewrite",
+    "ts_stat",
+];
+
+const RESTRICTED_FUNCTION: Report = Report {
+    level: Level::Error,
+    sqlstate: *b"42501",
+    message:
+        c"an expression cannot call this built-in function in a session of role pg_bunting_service",
+    hint: c"Run the script of --sql instead, or remove the call from constraints and defaults.",
+};
+
+/// What the outermost call of a tenant's function has replaced.
+#[derive(Clone, Copy)]
+struct CallerState {
+    /// `None` for a `SECURITY DEFINER` function, after which PostgreSQL restores both itself.
+    user_and_context: Option<(Oid, c_int)>,
+    is_read_only: bool,
+}
+
+thread_local! {
+    static CALL_DEPTH: Cell<usize> = const { Cell::new(0) };
+    static CALLER_STATE: Cell<Option<CallerState>> = const { Cell::new(None) };
+    static NEXT_ACCESS_HOOK: Cell<pg_abi::object_access_hook_type> = const { Cell::new(None) };
+}
+
+struct Function {
+    owner: Oid,
+    /// False for a built-in function and for a member of a trusted extension.
+    is_tenant_defined: bool,
+    is_security_definer: bool,
+    has_restricted_name: bool,
+}
+
+/// # Safety
+///
+/// Must run once, in the backend of a service session.
+pub unsafe fn install_hooks() {
+    // SAFETY: a backend has one thread.
+    unsafe {
+        pg_abi::needs_fmgr_hook = Some(is_tenant_function);
+        pg_abi::fmgr_hook = Some(switch_user);
+        NEXT_ACCESS_HOOK.set(pg_abi::object_access_hook);
+        pg_abi::object_access_hook = Some(check_function_call);
+    }
+}
+
+/// # Safety
+///
+/// Must run inside a transaction. May raise a PostgreSQL error.
+unsafe fn find_function(oid: Oid) -> Option<Function> {
+    let cache = pg_abi::PROCOID as c_int;
+    // SAFETY: the tuple is valid until its release, and these columns are never NULL.
+    unsafe {
+        let tuple = pg_abi::SearchSysCache1(cache, oid as Datum);
+        if tuple.is_null() {
+            return None;
+        }
+        let get_column = |number| pg_abi::SysCacheGetAttr(cache, tuple, number as i16, &mut false);
+        let name = CStr::from_ptr(get_column(pg_abi::Anum_pg_proc_proname) as *const _).to_bytes();
+        let has_restricted_name = RESTRICTED_NAME_PREFIXES
+            .iter()
+            .any(|prefix| name.starts_with(prefix.as_bytes()));
+        let owner = get_column(pg_abi::Anum_pg_proc_proowner) as Oid;
+        let is_security_definer = get_column(pg_abi::Anum_pg_proc_prosecdef) != 0;
+        pg_abi::ReleaseSysCache(tuple);
+        Some(Function {
+            owner,
+            is_tenant_defined: !pg_abi::superuser_arg(owner),
+            is_security_definer,
+            has_restricted_name,
+        })
+    }
+}
+
+/// PostgreSQL does not inline such a function, and calls `switch_user` around it.
+unsafe extern "C" fn is_tenant_function(oid: Oid) -> bool {
+    // SAFETY: PostgreSQL calls this while it looks the function up.
+    unsafe { find_function(oid) }.is_some_and(|function| function.is_tenant_defined)
+}
+
+unsafe extern "C" fn switch_user(event: FmgrHookEventType, info: *mut FmgrInfo, _: *mut Datum) {
+    let (depth, is_start) = (CALL_DEPTH.get(), event == pg_abi::FHET_START);
+    // SAFETY: PostgreSQL passes the called function, and follows each start with an end or an abort.
+    unsafe {
+        if is_start && depth == 0 {
+            enter_function((*info).fn_oid);
+        } else if !is_start
+            && depth == 1
+            && let Some(state) = CALLER_STATE.take()
+        {
+            pg_abi::XactReadOnly = state.is_read_only;
+            if let Some((user, context)) = state.user_and_context {
+                pg_abi::SetUserIdAndSecContext(user, context);
+            }
+        }
+    }
+    CALL_DEPTH.set(if is_start { depth + 1 } else { depth - 1 });
+}
+
+/// # Safety
+///
+/// As for `find_function`.
+unsafe fn enter_function(oid: Oid) {
+    // SAFETY: as for this function.
+    unsafe {
+        let Some(function) = find_function(oid) else {
+            return RESTRICTED_FUNCTION.raise_error();
+        };
+        let (mut user, mut context) = (0, 0);
+        pg_abi::GetUserIdAndSecContext(&mut user, &mut context);
+        CALLER_STATE.set(Some(CallerState {
+            // The function's own `SET role` clause is in effect by now, and ends with the call.
+            user_and_context: (!function.is_security_definer).then(|| {
+                (
+                    if context == 0 {
+                        pg_abi::GetSessionUserId()
+                    } else {
+                        user
+                    },
+                    context,
+                )
+            }),
+            is_read_only: pg_abi::XactReadOnly,
+        }));
+        pg_abi::XactReadOnly = true;
+        pg_abi::SetUserIdAndSecContext(
+            function.owner,
+            context | pg_abi::SECURITY_RESTRICTED_OPERATION as c_int,
+        );
+    }
+}
+
+unsafe extern "C" fn check_function_call(
+    access: ObjectAccessType,
+    class: Oid,
+    oid: Oid,
+    sub_id: c_int,
+    argument: *mut c_void,
+) {
+    // SAFETY: PostgreSQL calls this inside a transaction, with the OID of a function for this access.
+    unsafe {
+        if let Some(next_hook) = NEXT_ACCESS_HOOK.get() {
+            next_hook(access, class, oid, sub_id, argument);
+        }
+        let is_restricted =
+            |function: Function| function.has_restricted_name && !function.is_tenant_defined;
+        // A trusted extension's script runs as a superuser.
+        if access != pg_abi::OAT_FUNCTION_EXECUTE
+            || !find_function(oid).is_some_and(is_restricted)
+            || pg_abi::superuser()
+        {
+            return;
+        }
+        let text = pg_abi::debug_query_string;
+        let statement = if text.is_null() {
+            &[]
+        } else {
+            CStr::from_ptr(text).to_bytes()
+        };
+        let query = statement.strip_prefix(b"COPY (").unwrap_or(statement);
+        if CALL_DEPTH.get() > 0 || !query.starts_with(TRUSTED_STATEMENT_PREFIX.as_bytes()) {
+            RESTRICTED_FUNCTION.raise_error();
+        }
+    }
+}
