@@ -129,7 +129,9 @@ async fn failover_scenario_reports_recovery_times() {
     let names = [
         "log-paused.during_gap_ms",
         "postgres-killed.next_commit_ms",
+        "postgres-killed.lost_seconds",
         "page-killed.cache_miss_ms",
+        "page-killed.p999_ms",
     ];
     assert_positive(&report["bunting"], &names);
 }

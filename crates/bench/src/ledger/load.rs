@@ -10,13 +10,15 @@ use futures::{TryStreamExt, stream::FuturesUnordered};
 use jiff::Timestamp;
 use rand_distr::{Distribution, Zipf};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_postgres::error::SqlState;
 use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Statement};
 
 use super::{Commit, Ledger, Schema, dense};
 
 const WRITERS_PER_THREAD: usize = 24;
+const RECONNECT_DELAY: Duration = Duration::from_millis(10);
 /// A prime above every account count. Multiplying by it spreads the busy accounts over the table.
 const RANK_MULTIPLIER: u64 = 2_654_435_761;
 
@@ -55,6 +57,32 @@ impl Ledger {
         options: LoadOptions,
         batch_size: usize,
     ) -> anyhow::Result<Load> {
+        self.spawn_writers(url, options, batch_size, None).await
+    }
+
+    /// Like [`Self::start_load`], but a writer whose session ends, or is silent for
+    /// `client_timeout`, repeats its transaction on a new connection.
+    pub async fn start_reconnecting_load(
+        &self,
+        url: &str,
+        options: LoadOptions,
+        client_timeout: Duration,
+    ) -> anyhow::Result<Load> {
+        anyhow::ensure!(
+            !options.is_interactive,
+            "only a single statement can be repeated"
+        );
+        self.spawn_writers(url, options, 1, Some(client_timeout))
+            .await
+    }
+
+    async fn spawn_writers(
+        &self,
+        url: &str,
+        options: LoadOptions,
+        batch_size: usize,
+        client_timeout: Option<Duration>,
+    ) -> anyhow::Result<Load> {
         let mut load = Load {
             is_stopping: Arc::default(),
             results: Vec::new(),
@@ -71,7 +99,11 @@ impl Ledger {
                 let writers = try_join_all(writers.into_iter().map(connect)).await?;
                 let _ = connected_sender.send(());
                 let tasks = writers.into_iter().map(|writer| {
-                    tokio::spawn(writer.run_transfers(batch_size, is_stopping.clone()))
+                    tokio::spawn(writer.run_transfers(
+                        batch_size,
+                        client_timeout,
+                        is_stopping.clone(),
+                    ))
                 });
                 join_all(tasks)
                     .await
@@ -101,7 +133,7 @@ impl Ledger {
         let run = async |writer| {
             Writer::connect(self, url, writer, options)
                 .await?
-                .run_transfers(1, is_stopping.clone())
+                .run_transfers(1, None, is_stopping.clone())
                 .await
         };
         // `try_join_all` of many futures reports an error only after those before it have ended.
@@ -125,8 +157,14 @@ impl Drop for Load {
     }
 }
 
+/// The SQLSTATE classes are connection exception, insufficient resources and operator intervention.
+fn is_session_failure(code: &SqlState) -> bool {
+    matches!(&code.code()[..2], "08" | "53" | "57")
+}
+
 struct Writer {
     ledger: Ledger,
+    url: String,
     id: i32,
     options: LoadOptions,
     client: Client,
@@ -150,6 +188,7 @@ impl Writer {
         let statements = try_join_all(texts.iter().map(|text| client.prepare(text))).await?;
         Ok(Self {
             ledger: ledger.clone(),
+            url: url.to_owned(),
             id,
             options,
             client,
@@ -158,8 +197,9 @@ impl Writer {
     }
 
     async fn run_transfers(
-        self,
+        mut self,
         batch_size: usize,
+        client_timeout: Option<Duration>,
         is_stopping: Arc<AtomicBool>,
     ) -> anyhow::Result<()> {
         let account_count = self.ledger.account_count;
@@ -187,9 +227,49 @@ impl Writer {
             let mut accounts: Vec<i32> = (0..batch_size).map(choose_account).collect();
             // Writers lock accounts in the same order, so they never deadlock.
             accounts.sort_unstable();
-            let result = self.commit_transactions(&accounts, delay).await;
+            let result = match client_timeout {
+                Some(limit) => {
+                    self.commit_with_reconnection(accounts[0], delay, limit, &is_stopping)
+                        .await
+                }
+                None => self.commit_transactions(&accounts, delay).await,
+            };
             result.with_context(|| format!("writer {} cannot commit", self.id))?;
         }
+        Ok(())
+    }
+
+    async fn commit_with_reconnection(
+        &mut self,
+        account: i32,
+        delay: Duration,
+        client_timeout: Duration,
+        is_stopping: &AtomicBool,
+    ) -> anyhow::Result<()> {
+        let sequence = self.ledger.commits[self.id as usize].lock().len();
+        let mut result = timeout(client_timeout, self.commit_transactions(&[account], delay)).await;
+        loop {
+            let error = match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+                Ok(()) => break,
+                Err(error) => error,
+            };
+            match error.downcast_ref().and_then(tokio_postgres::Error::code) {
+                // The inserted row's key is the transaction's, so an earlier attempt has committed.
+                Some(&SqlState::UNIQUE_VIOLATION) => break,
+                Some(code) if !is_session_failure(code) => return Err(error),
+                _ if is_stopping.load(Ordering::Relaxed) => return Err(error),
+                _ => sleep(RECONNECT_DELAY).await,
+            }
+            let repeat = async {
+                *self = Self::connect(&self.ledger, &self.url, self.id, self.options).await?;
+                self.change_account(sequence as i64, account).await
+            };
+            result = timeout(client_timeout, repeat).await;
+        }
+        let commit = &mut self.ledger.commits[self.id as usize].lock()[sequence];
+        commit.acknowledged_at = commit
+            .acknowledged_at
+            .min(Timestamp::now().as_microsecond());
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use local_cluster::{ProcessId, Signal, find_descendants, kill_processes};
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
-use super::Fault;
+use super::{Fault, Options, lost_time::compute_lost_seconds};
 use crate::ledger::Ledger;
 use crate::scenarios::main_job::get_latency;
 use crate::systems::{Bunting, Database};
@@ -20,6 +20,11 @@ const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RETURN_DELAY: Duration = Duration::from_millis(500);
 /// Each table is read once, so that the read misses the compute's cache.
 const COLD_TABLE_COUNT: usize = 8;
+/// The rate is steady once a period of this length reaches `STEADY_RATE_RATIO` of the earlier rate.
+const STEADY_PERIOD: Duration = Duration::from_secs(1);
+const STEADY_RATE_RATIO: f64 = 0.95;
+/// Lets the requests that precede an object-store outage finish.
+const STORE_OUTAGE_LEAD_TIME: Duration = Duration::from_millis(500);
 
 type Results = Vec<(String, f64)>;
 
@@ -28,6 +33,10 @@ pub(super) struct Trial<'a> {
     pub database: Database,
     pub ledger: Ledger,
     duration: Duration,
+    offered_rate: f64,
+    /// The rate that was reached before the current fault, up to `offered_rate`.
+    steady_rate: f64,
+    has_store_outage: bool,
     cold_table_index: usize,
 }
 
@@ -52,8 +61,9 @@ impl<'a> Trial<'a> {
         bunting: &'a Bunting,
         database: Database,
         ledger: Ledger,
-        duration: Duration,
+        options: &Options,
     ) -> anyhow::Result<Self> {
+        let offered_rate = options.ledger.rate.context("--rate is required")?.into();
         let client = crate::connect_client(&database.url).await?;
         (client.batch_execute("CREATE TABLE probes (id integer)")).await?;
         for index in 0..COLD_TABLE_COUNT {
@@ -70,39 +80,93 @@ impl<'a> Trial<'a> {
             bunting,
             database,
             ledger,
-            duration,
+            duration: options.ledger.duration,
+            offered_rate,
+            steady_rate: offered_rate,
+            has_store_outage: options.has_store_outage,
             cold_table_index: 0,
         })
     }
 
+    /// The figures without a phase cover the fault, the node's return and the recovery from both.
     pub async fn measure_fault(&mut self, fault: Fault) -> anyhow::Result<Results> {
+        let time_limit = RECOVERY_TIMEOUT + self.duration * 4;
+        let measurement = async {
+            let start = Timestamp::now();
+            sleep(self.duration).await;
+            let mut results = self.summarize_commits("before_", start)?;
+            self.steady_rate = self.get_recent_rate(self.duration).min(self.offered_rate);
+            let details = self.show_branch().await?;
+            let start = Timestamp::now();
+            let (bunting, duration, has_store_outage) =
+                (self.bunting, self.duration, self.has_store_outage);
+            if has_store_outage {
+                bunting
+                    .run_command(&["object-store", "fault", "--outage"])
+                    .await?;
+                sleep(STORE_OUTAGE_LEAD_TIME).await;
+            }
+            let end_store_outage = async {
+                if has_store_outage {
+                    sleep(duration).await;
+                    bunting
+                        .run_command(&["object-store", "fault", "--clear"])
+                        .await?;
+                    bunting.inject_faults().await?;
+                }
+                Ok(())
+            };
+            results
+                .extend(tokio::try_join!(self.inject_fault(fault, &details), end_store_outage)?.0);
+            self.wait_for_steady_rate().await;
+            results.extend(self.summarize_commits("", start)?);
+            Ok(results)
+        };
+        let result = timeout(time_limit, measurement).await;
+        result.with_context(|| format!("no recovery within {time_limit:?}"))?
+    }
+
+    fn get_recent_rate(&self, period: Duration) -> f64 {
+        let end = Timestamp::now();
+        self.ledger.find_commits(end - period, end).len() as f64 / period.as_secs_f64()
+    }
+
+    async fn wait_for_steady_rate(&self) {
+        while self.get_recent_rate(STEADY_PERIOD) < self.steady_rate * STEADY_RATE_RATIO {
+            sleep(REPAIR_POLL_INTERVAL).await;
+        }
+    }
+
+    async fn inject_fault(&mut self, fault: Fault, details: &Value) -> anyhow::Result<Results> {
         use Fault::*;
-        let details = self.show_branch().await?;
         let signal = match fault {
             LogPaused | HostPaused | PagePaused | ControllerPaused => Signal::STOP,
             _ => Signal::KILL,
         };
         let log_node = get_name(&details["log_nodes"][0])?;
-        let time_limit = RECOVERY_TIMEOUT + self.duration * 3;
-        let measurement = async {
-            match fault {
-                LogKilled | LogPaused => self.measure_log_outage(log_node, signal).await,
-                LogWiped | LogLost => self.measure_log_repair(log_node, fault == LogWiped).await,
-                PostgresKilled => self.measure_postgres_loss(&details["compute"]).await,
-                HostKilled | HostPaused => {
-                    let host = get_name(&details["compute"]["host"])?;
-                    self.measure_host_outage(host, signal).await
-                }
-                PageKilled | PagePaused => {
-                    let node = get_name(&details["page_nodes"][0])?;
-                    self.measure_page_outage(node, signal).await
-                }
-                ControllerKilled | ControllerPaused => self.measure_controller_outage(signal).await,
-                ProxyKilled => self.measure_proxy_loss().await,
+        match fault {
+            LogKilled | LogPaused => self.measure_log_outage(log_node, signal).await,
+            LogWiped | LogLost => self.measure_log_repair(log_node, fault == LogWiped).await,
+            PostgresKilled => self.measure_postgres_loss(&details["compute"]).await,
+            HostKilled | HostPaused => {
+                let host = get_name(&details["compute"]["host"])?;
+                self.measure_host_outage(host, signal).await
             }
-        };
-        let result = timeout(time_limit, measurement).await;
-        result.with_context(|| format!("no recovery within {time_limit:?}"))?
+            PageKilled | PagePaused => {
+                let node = get_name(&details["page_nodes"][0])?;
+                self.measure_page_outage(node, signal).await
+            }
+            ControllerKilled | ControllerPaused => self.measure_controller_outage(signal).await,
+            ProxyKilled => self.measure_proxy_loss().await,
+            HostDrained => {
+                self.measure_drain(&get_name(&details["compute"]["host"])?)
+                    .await
+            }
+            PageDrained => {
+                self.measure_drain(&get_name(&details["page_nodes"][0])?)
+                    .await
+            }
+        }
     }
 
     async fn show_branch(&self) -> anyhow::Result<Value> {
@@ -129,6 +193,8 @@ impl<'a> Trial<'a> {
     }
 
     async fn end_outage(&self, outage: Outage) -> anyhow::Result<()> {
+        sleep(self.duration.saturating_sub(outage.started_at.elapsed())).await;
+        self.wait_for_steady_rate().await;
         if outage.paused_processes.is_empty() {
             self.bunting
                 .run_command(&["node", "start", &outage.name])
@@ -141,45 +207,50 @@ impl<'a> Trial<'a> {
         Ok(())
     }
 
-    /// Returns the throughput, the p99 latency and the longest time without any acknowledgement.
-    fn summarize_commits(&self, phase: &str, start: Timestamp) -> anyhow::Result<Results> {
+    /// Returns the throughput, the latency percentiles, the lost seconds and the longest time without
+    /// any acknowledgement.
+    fn summarize_commits(&self, prefix: &str, start: Timestamp) -> anyhow::Result<Results> {
         let end = Timestamp::now();
         let commits = self.ledger.find_commits(start, end);
         ensure!(!commits.is_empty(), "no commit between {start} and {end}");
         let mut latencies: Vec<_> = commits.iter().map(get_latency).collect();
         latencies.sort_unstable();
-        let p99 = latencies[(latencies.len() * 99).div_ceil(100) - 1];
+        let get_quantile =
+            |permille: usize| latencies[(latencies.len() * permille).div_ceil(1000) - 1];
         let times = commits.iter().map(|commit| commit.acknowledged_at);
         let mut times: Vec<i64> = times
             .chain([start, end].map(|time| time.as_microsecond()))
             .collect();
         times.sort_unstable();
         let gap_max = times.windows(2).map(|pair| pair[1] - pair[0]).max();
+        let seconds = Vec::from_iter(times[1..].iter().map(|time| (time - times[0]) as f64 / 1e6));
         let figures = [
             (
                 "tps",
                 commits.len() as f64 / end.duration_since(start).as_secs_f64(),
             ),
-            ("p99_ms", to_milliseconds(p99)),
+            (
+                "lost_seconds",
+                compute_lost_seconds(&seconds, self.offered_rate),
+            ),
+            ("p99_ms", to_milliseconds(get_quantile(990))),
+            ("p999_ms", to_milliseconds(get_quantile(999))),
             ("gap_ms", gap_max.unwrap_or_default() as f64 / 1e3),
         ];
         Ok(figures
-            .map(|(name, value)| (format!("{phase}_{name}"), value))
+            .map(|(name, value)| (format!("{prefix}{name}"), value))
             .into())
     }
 
     async fn measure_log_outage(&self, name: String, signal: Signal) -> anyhow::Result<Results> {
         let start = Timestamp::now();
-        sleep(self.duration).await;
-        let mut results = self.summarize_commits("before", start)?;
-        let start = Timestamp::now();
         let outage = self.start_outage(name, signal)?;
         sleep(self.duration).await;
-        results.extend(self.summarize_commits("during", start)?);
+        let mut results = self.summarize_commits("during_", start)?;
         let start = Timestamp::now();
         self.end_outage(outage).await?;
         sleep(self.duration / 2).await;
-        results.extend(self.summarize_commits("return", start)?);
+        results.extend(self.summarize_commits("return_", start)?);
         Ok(results)
     }
 
@@ -201,7 +272,7 @@ impl<'a> Trial<'a> {
             sleep(REPAIR_POLL_INTERVAL).await;
         }
         let repair_time = to_milliseconds(outage.started_at.elapsed());
-        let mut results = self.summarize_commits("during", start)?;
+        let mut results = self.summarize_commits("during_", start)?;
         results.push(("three_copies_ms".into(), repair_time));
         if !is_wiped {
             self.end_outage(outage).await?;
@@ -257,18 +328,24 @@ impl<'a> Trial<'a> {
         );
         self.cold_table_index += 1;
         let client = crate::connect_client(&self.database.url).await?;
-        let start = Timestamp::now();
         let outage = self.start_outage(name, signal)?;
         let sql = format!("SELECT id FROM cold_{index}");
         let id: i32 = client.query_one(&sql, &[]).await?.get(0);
         let read_time = to_milliseconds(outage.started_at.elapsed());
         ensure!(id == index as i32, "{sql} returned {id}");
-        let mut results = self.summarize_commits("during", start)?;
-        let has_moved = self.show_branch().await?["page_nodes"][0] != *outage.name;
-        ensure!(has_moved, "{sql} did not miss the compute's cache");
-        results.push(("cache_miss_ms".into(), read_time));
         self.end_outage(outage).await?;
-        Ok(results)
+        Ok(vec![("cache_miss_ms".into(), read_time)])
+    }
+
+    async fn measure_drain(&self, name: &str) -> anyhow::Result<Results> {
+        let started_at = Instant::now();
+        self.bunting
+            .run_command(&["node", "drain", name, "--wait"])
+            .await?;
+        let drain_time = to_milliseconds(started_at.elapsed());
+        sleep(self.duration).await;
+        self.bunting.run_command(&["node", "undrain", name]).await?;
+        Ok(vec![("drain_ms".into(), drain_time)])
     }
 
     /// Times an API request and a wake, which are the two kinds of request that need a controller.

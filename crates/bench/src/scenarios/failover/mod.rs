@@ -1,6 +1,7 @@
 //! What clients see when one node fails under load. Every row is checked after each fault.
 
 mod faults;
+mod lost_time;
 
 use clap::ValueEnum;
 use local_cluster::ClusterOptions;
@@ -15,13 +16,19 @@ use faults::Trial;
 #[command(mut_arg("rate", |argument| argument.default_value("15000")
     .help("Transactions per second; time spent behind this schedule counts as latency")))]
 #[command(mut_arg("duration", |argument| argument.default_value("5s")
-    .help("How long commits are measured before a log node fails, and while it is down")))]
+    .help("How long commits are measured before a node fails, and while it is down")))]
 pub(crate) struct Options {
     #[command(flatten)]
     ledger: LedgerOptions,
     /// The faults to inject, one after another [default: all]
     #[arg(long = "fault", value_name = "FAULT", value_delimiter = ',')]
     injected_faults: Vec<Fault>,
+    /// A writer reconnects after this time without an answer from a failed compute
+    #[arg(long, default_value = "2s", value_parser = humantime::parse_duration)]
+    client_timeout: std::time::Duration,
+    /// Make the object store unavailable from just before each fault, for --duration
+    #[arg(long = "during-store-outage")]
+    has_store_outage: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -32,8 +39,10 @@ enum Fault {
     PostgresKilled,
     HostKilled,
     HostPaused,
+    HostDrained,
     PageKilled,
     PagePaused,
+    PageDrained,
     ControllerKilled,
     ControllerPaused,
     ProxyKilled,
@@ -52,7 +61,7 @@ pub(crate) fn add_spare_nodes(cluster: &mut ClusterOptions) {
 pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::Result<Figures> {
     let bunting = system.get_bunting()?;
     let (database, ledger) = options.ledger.create_ledger(system).await?;
-    let mut trial = Trial::prepare(bunting, database, ledger, options.ledger.duration).await?;
+    let mut trial = Trial::prepare(bunting, database, ledger, options).await?;
     (system.finish_loading()).await?;
     let faults = match options.injected_faults.is_empty() {
         true => Fault::value_variants(),
@@ -63,15 +72,19 @@ pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::
         let value = fault.to_possible_value().expect("no variant is skipped");
         eprintln!("injecting {}", value.get_name());
         let (url, load_options) = (&trial.database.url, options.ledger.get_load_options());
-        let load = trial.ledger.start_load(url, load_options).await?;
+        let load = if fault.ends_sessions() {
+            trial
+                .ledger
+                .start_reconnecting_load(url, load_options, options.client_timeout)
+                .await?
+        } else {
+            trial.ledger.start_load(url, load_options).await?
+        };
         tokio::time::sleep(options.ledger.warm_up.min(options.ledger.duration)).await;
         for (name, figure) in trial.measure_fault(fault).await? {
             figures.add_figure(format!("{}.{name}", value.get_name()), figure);
         }
-        let result = load.stop_writers().await;
-        if !fault.ends_sessions() {
-            result?;
-        }
+        load.stop_writers().await?;
         let client = crate::connect_client(&trial.database.url).await?;
         trial.ledger.check_and_reconcile(&client).await?;
     }
@@ -82,7 +95,7 @@ impl Fault {
     fn ends_sessions(self) -> bool {
         matches!(
             self,
-            Self::PostgresKilled | Self::HostKilled | Self::HostPaused
+            Self::PostgresKilled | Self::HostKilled | Self::HostPaused | Self::HostDrained
         )
     }
 }
