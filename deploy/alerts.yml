@@ -78,6 +78,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: No controller reports. Restores, failover and repair have stopped.
+      - alert: BuntingPageDiskTooSmall
+        expr: bunting_page_uncovered_shards > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} cannot hold its active tenants, so their reads wait for the object store. Add page nodes or disk space."
       - alert: BuntingStateUploadStalled
         expr: bunting_compute_pending_state_uploads > 0
         for: 15m

@@ -27,9 +27,9 @@ pub struct StoreOptions {
     /// Size at which one branch's memtable is flushed. A small memory budget lowers it
     #[arg(long, env = "BUNTING_MEMTABLE_SIZE", default_value = "64MiB")]
     pub memtable_size: ByteSize,
-    /// Disk space for cached parts of layers
-    #[arg(long, env = "BUNTING_DISK_CACHE_SIZE", default_value = "8GiB")]
-    pub disk_cache_size: ByteSize,
+    /// Disk space for cached parts of layers [default: 80% of the space that other files leave]
+    #[arg(long, env = "BUNTING_DISK_CACHE_SIZE")]
+    pub disk_cache_size: Option<ByteSize>,
     /// Disk space for layers that await upload in an object-store outage
     #[arg(long, env = "BUNTING_LAYER_SPILL_SIZE", default_value = "8GiB")]
     pub layer_spill_size: ByteSize,
@@ -74,7 +74,7 @@ impl Default for StoreOptions {
 /// deep structures with little data. `journal/layer-layout.md` derives the defaults.
 #[derive(Clone, Copy, Debug)]
 pub struct Geometry {
-    /// The size of every object of a run but the last. Must be a power of two.
+    /// The size of every object of a run but the last. Must be a power of two, and at least 4 KiB.
     pub object_bytes: u32,
     /// The uncompressed size at which a block ends.
     pub block_bytes: usize,
@@ -124,8 +124,8 @@ impl Default for Geometry {
     fn default() -> Self {
         Self {
             object_bytes: 16 << 20,
-            block_bytes: 32 << 10,
-            node_entries_max: 2048,
+            block_bytes: 4 << 10,
+            node_entries_max: 512,
             batch_bytes: 4 << 20,
             chain_deltas_max: 256,
             chain_bytes_max: 64 << 10,

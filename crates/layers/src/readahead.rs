@@ -12,6 +12,8 @@ const RANGE_KEYS_MIN: u128 = 8;
 const STREAM_KEYS_MIN: u128 = 32;
 /// 128 MiB of pages, which covers 300 ms of latency at 400 MB/s.
 const WINDOW_KEYS_MAX: u128 = 16_384;
+/// A larger window would be evicted from a small disk cache before it is read.
+const CACHE_BYTES_PER_WINDOW_KEY: u64 = 32 << 10;
 const WINDOW_GROWTH_FACTOR: u128 = 16;
 const STREAM_COUNT_MAX: usize = 8;
 
@@ -29,7 +31,7 @@ struct Stream {
 
 impl ReadaheadDetector {
     /// Records a read of `keys`, and returns the keys to prefetch.
-    pub fn record_read(&mut self, keys: KeyRange) -> Option<KeyRange> {
+    pub fn record_read(&mut self, keys: KeyRange, cache_bytes: u64) -> Option<KeyRange> {
         let key_count = keys.last.0 - keys.first.0 + 1;
         if key_count < RANGE_KEYS_MIN {
             return None;
@@ -44,10 +46,12 @@ impl ReadaheadDetector {
         });
         stream.last_key = stream.last_key.max(keys.last.0);
         stream.key_count += key_count;
-        let window = (stream.key_count * WINDOW_GROWTH_FACTOR).min(WINDOW_KEYS_MAX);
+        let window = (stream.key_count * WINDOW_GROWTH_FACTOR)
+            .min(WINDOW_KEYS_MAX)
+            .min((cache_bytes / CACHE_BYTES_PER_WINDOW_KEY).into());
         let start = stream.prefetched_key.max(stream.last_key);
         let end = stream.last_key.saturating_add(window);
-        let is_due = stream.key_count >= STREAM_KEYS_MIN && end.saturating_sub(start) >= window / 4;
+        let is_due = stream.key_count >= STREAM_KEYS_MIN && end.saturating_sub(start) > window / 4;
         if is_due {
             stream.prefetched_key = end;
         }

@@ -9,12 +9,15 @@ use foldhash::HashMap;
 use object_client::ObjectClient;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use types::coverage::CacheUsage;
+use types::{BranchId, BranchKey, TenantId};
 
 use crate::branch::{BranchCore, FROZEN_MEMTABLES_MAX};
 use crate::cache::Cache;
 use crate::compaction::plan::{LINEAGE_BRANCHES_MAX, SUMMARY_COUNT_MAX};
+use crate::coverage::CurrentRun;
 use crate::workers::Workers;
-use crate::{Branch, BranchOptions, StoreOptions};
+use crate::{Branch, BranchOptions, StoreOptions, WarmingOutcome};
 
 /// A job holds an open object, two uploads and encoded batches, and keeps threads busy.
 const OBJECTS_PER_COMPACTION_JOB: u64 = 5;
@@ -57,10 +60,12 @@ pub(crate) struct StoreCore {
     pub readahead_permits: Arc<Semaphore>,
     /// The open branches, by `BranchCore::writer_id`.
     pub branches: Mutex<HashMap<u64, Weak<BranchCore>>>,
+    /// The covered runs of which the disk cache lacks a part.
+    pub incomplete_runs: Mutex<Vec<CurrentRun>>,
 }
 
 impl Store {
-    /// `directory` holds the disk cache and spill files, all unnamed and none needed after a restart.
+    /// `directory` holds unnamed spill files, and the disk cache, which a restart reuses.
     pub fn new(
         objects: ObjectClient,
         directory: &Path,
@@ -109,6 +114,7 @@ impl Store {
             job_permits: Semaphore::new(job_count as usize),
             readahead_permits: Arc::new(Semaphore::new(READAHEAD_TASKS_MAX)),
             branches: Mutex::default(),
+            incomplete_runs: Mutex::default(),
         });
         Ok(Self { shared })
     }
@@ -133,21 +139,46 @@ impl Store {
         let cache_bytes = reduce_size(options.memory_cache_size, CACHE_REDUCTION_FACTOR_MAX);
         let write_bytes = reduce_size(options.write_buffer_size, WRITE_BUFFER_REDUCTION_FACTOR_MAX);
         (self.shared.write_buffer_bytes).store(write_bytes, Ordering::Relaxed);
-        self.shared.cache.set_memory_capacity(cache_bytes);
+        self.shared.cache.memory.set_capacity(cache_bytes);
     }
 
     /// Removes the items of tenants without an open branch from the memory cache.
     pub fn evict_idle_tenants(&self) {
-        let branches: Vec<_> = (self.shared.branches.lock().values().cloned()).collect();
-        let tenants = branches
-            .iter()
-            .filter_map(Weak::upgrade)
-            .map(|branch| branch.key.tenant);
-        self.shared.cache.retain_items(&tenants.collect());
+        let branches = self.shared.list_branches();
+        let tenants = branches.iter().map(|branch| branch.key.tenant);
+        self.shared.cache.memory.retain_tenants(&tenants.collect());
+    }
+
+    /// Decides which runs the disk cache keeps whole, until the next call. Blocks on the disk.
+    pub fn update_coverage(&self) -> CacheUsage {
+        self.shared.update_coverage()
+    }
+
+    /// Downloads a bounded part of each run that [`Self::update_coverage`] found incomplete.
+    pub async fn warm_covered_runs(&self) -> WarmingOutcome {
+        self.shared.warm_covered_runs().await
+    }
+
+    /// Erases a deleted branch from the disk cache, or with `None` a deleted tenant.
+    pub async fn erase_cached_runs(&self, tenant: TenantId, branch: Option<BranchId>) {
+        let is_deleted =
+            move |key: BranchKey| key.tenant == tenant && branch.is_none_or(|id| id == key.branch);
+        let (cache, pool) = (self.shared.cache.clone(), self.shared.cache.pool);
+        let _ = pool
+            .spawn_task(move || cache.disk.remove_branches(is_deleted))
+            .await;
     }
 }
 
 impl StoreCore {
+    pub fn list_branches(&self) -> Vec<Arc<BranchCore>> {
+        self.branches
+            .lock()
+            .values()
+            .filter_map(Weak::upgrade)
+            .collect()
+    }
+
     /// Memtables get three quarters of the write buffer, and staged runs the rest.
     pub fn get_memtable_budget(&self) -> u64 {
         self.write_buffer_bytes.load(Ordering::Relaxed) / 4 * 3

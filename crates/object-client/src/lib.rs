@@ -63,6 +63,7 @@ pub struct ObjectClient {
     shared: Arc<Shared>,
     timeout: Duration,
     is_bulk: bool,
+    is_hedged: bool,
     gate: Option<watch::Receiver<bool>>,
 }
 
@@ -115,6 +116,7 @@ impl ObjectClient {
             shared: Arc::new(shared),
             timeout: DEFAULT_TIMEOUT,
             is_bulk: false,
+            is_hedged: true,
             gate: None,
         }
     }
@@ -136,6 +138,15 @@ impl ObjectClient {
         Self {
             is_bulk: true,
             ..self.with_timeout(timeout)
+        }
+    }
+
+    /// A clone that sends a slow request a second time only if `is_hedged`.
+    #[must_use]
+    pub fn with_hedging(&self, is_hedged: bool) -> Self {
+        Self {
+            is_hedged,
+            ..self.clone()
         }
     }
 

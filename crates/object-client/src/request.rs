@@ -55,7 +55,7 @@ impl ObjectClient {
             method,
             path,
             byte_count: 0,
-            is_hedged: method != Method::Delete && !self.is_bulk,
+            is_hedged: method != Method::Delete && self.is_hedged && !self.is_bulk,
             deadline: Instant::now() + self.timeout,
         }
     }

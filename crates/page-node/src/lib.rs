@@ -6,6 +6,7 @@
 mod admission;
 mod branch;
 mod changes;
+mod coverage;
 mod error;
 mod hint_bits;
 mod history;
@@ -64,6 +65,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     })?;
     tasks::spawn_critical_loop("idle tenant eviction", evict_idle_tenants(store.clone()));
     let registry = Registry::new(node.clone(), store, options.branches, &plan);
+    coverage::start_coverage(&registry);
     let preloading_registry = registry.clone();
     tokio::spawn(async move { preloading_registry.templates.preload_templates().await });
     tasks::spawn_critical_loop(

@@ -16,7 +16,8 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
+use types::coverage::CacheUsage;
 use types::{BranchId, BranchKey, BranchSpec, ShardId, TenantId};
 
 /// A request that is delayed past this many later deletions could recreate a manifest.
@@ -32,6 +33,7 @@ pub(crate) struct Registry {
     pub admission: Admission,
     pub log_budget: ReadBudget,
     pub status_cache: StatusCache,
+    pub cache_usage: watch::Sender<CacheUsage>,
     pub restore_prefetch_permits: Arc<Semaphore>,
     tenants: Mutex<HashMap<TenantId, BTreeMap<ShardId, TenantShard>>>,
     /// The branches, and with `None` the tenants, whose objects are being deleted.
@@ -76,6 +78,7 @@ impl Registry {
             admission: Admission::new(plan.pages_in_flight_max),
             log_budget: ReadBudget::new(plan.log_bytes),
             status_cache: StatusCache::new(plan.status_cache_bytes),
+            cache_usage: watch::Sender::default(),
             restore_prefetch_permits: Arc::new(Semaphore::new(RESTORE_PREFETCHES_MAX)),
             node,
             store,
@@ -224,6 +227,7 @@ impl Registry {
         instances.iter().for_each(|instance| instance.close());
         join_all(instances.iter().map(|instance| instance.layers.close())).await;
         drop(instances);
+        self.store.erase_cached_runs(tenant, branch).await;
         self.remove_dropped(tenant);
     }
 

@@ -32,6 +32,7 @@ pub(crate) fn build_router(registry: &Arc<Registry>) -> Router {
         .add_route(registry.clone(), collect_garbage)
         .add_route(registry.clone(), verify_branch)
         .add_route(registry.clone(), close_branches)
+        .add_route(registry.clone(), crate::coverage::get_cache_usage)
         .add_route(registry.clone(), crate::history::list_events)
         .add_route(registry.clone(), crate::history::get_activity)
         .add_route(registry.clone(), crate::changes::resolve_changes)
@@ -88,6 +89,7 @@ async fn get_pages(registry: Arc<Registry>, request: GetPages) -> Result<Bytes> 
         return Err(ErrorKind::LimitExceeded.with_message(message));
     }
     let branch = registry.get_branch(key, shard)?;
+    branch.layers.record_request(page_count);
     branch.wait_until_readable(lsn).await?;
     if let Some(rate) = pages_per_second_max {
         sleep_until(
@@ -125,6 +127,7 @@ async fn get_pages(registry: Arc<Registry>, request: GetPages) -> Result<Bytes> 
 
 async fn wait_for_ingest(registry: Arc<Registry>, request: WaitForIngest) -> Result<IngestStatus> {
     let branch = registry.get_branch(request.key, request.shard)?;
+    branch.layers.record_request(0);
     let wait = async {
         match timeout(
             INGEST_POLL_BATCHING_DELAY,

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use types::{
     BlockRange, BranchId, BranchKey, BranchSpec, EndedTransactions, LogPoint, Lsn, ShardId,
-    TenantId, Timestamp, boot::BootState,
+    TenantId, Timestamp, boot::BootState, coverage::CacheUsage,
 };
 
 crate::define_requests! {
@@ -17,6 +17,7 @@ crate::define_requests! {
     CollectGarbage => (),
     VerifyBranch => VerifyReport,
     CloseBranches => (),
+    GetCacheUsage => CacheUsage,
 }
 
 /// Starts ingest, or updates the spec of an open branch. A branch closes itself when unused.
@@ -146,6 +147,10 @@ pub struct VerifyReport {
     /// Each entry names a missing or damaged object.
     pub problems: Vec<String>,
 }
+
+/// Returns the size and the read load of each active shard, as of less than a second ago.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetCacheUsage {}
 
 /// Stops all work on one branch, or on all of a tenant's, before their objects are deleted.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -68,7 +68,8 @@ fn reads_and_writes_every_pinned_field() {
         ListComputes, BuildTemplate, CancelQuery, GetComputeSpec, ReadCurrentLog, CallAcceptor,
         ReadStoredFrames, ArchiveLog, ExchangeArchived, ReadCommitted, Ping, OpenBranch,
         GetBootState, GetPages, WaitForIngest, FindCut, ResolveLsn, FlushBranch, CollectGarbage,
-        VerifyBranch, CloseBranches, ListChangedBlocks, ResolveChanges, ListEvents, GetActivity
+        VerifyBranch, CloseBranches, ListChangedBlocks, ResolveChanges, ListEvents, GetActivity,
+        GetCacheUsage
     }
     check_types! {
         Command, Reply, Answer, Error, ConnectClient, Admission, BranchSelector, StopMode,

@@ -2,6 +2,7 @@
 
 pub mod boot;
 pub mod changes;
+pub mod coverage;
 pub mod encoding;
 pub mod envelope;
 mod frame;

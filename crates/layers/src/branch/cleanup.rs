@@ -256,8 +256,7 @@ impl BranchCore {
             .await?;
         candidates.retain(|run| !live.contains(&run.id));
         for run in &candidates {
-            let whole_run = 0..run.layout.byte_count;
-            self.store.cache.evict_ranges(run, &[whole_run]);
+            self.store.cache.remove_run(run);
         }
         self.schedule_deletion(
             candidates

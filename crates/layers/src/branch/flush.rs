@@ -207,7 +207,8 @@ impl BranchCore {
             let bytes = (cache.pool.spawn_task(move || objects.read_object(index))).await??;
             let caching = (!std::mem::replace(&mut is_cached, true)).then(|| {
                 let (cache, run, bytes) = (cache.clone(), run.clone(), bytes.clone());
-                (cache.pool).spawn_task(move || cache.insert_chunks(&run, offset, &bytes))
+                let branch = self.key;
+                (cache.pool).spawn_task(move || cache.insert_output(branch, &run, offset, &bytes))
             });
             let result = cache.objects.put_immutable(&key, bytes).await;
             if let Some(caching) = caching {

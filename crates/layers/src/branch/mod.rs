@@ -4,6 +4,7 @@
 //! the manifest. Each move happens under one lock, so a view sees every version exactly once.
 //! Tasks exist only while there is work.
 
+mod activity;
 mod changed_keys;
 mod cleanup;
 mod compact;
@@ -93,6 +94,7 @@ pub(crate) struct BranchCore {
     /// Shared by garbage collections, and held exclusively by a [`Rebuild`].
     horizon_lock: Arc<tokio::sync::RwLock<()>>,
     readahead: Mutex<ReadaheadDetector>,
+    activity: Mutex<Option<Box<activity::Activity>>>,
     cancellation: CancellationToken,
     tasks: TaskTracker,
 }
@@ -207,6 +209,7 @@ impl Branch {
             sealed_lock: tokio::sync::Mutex::default(),
             horizon_lock: Arc::default(),
             readahead: Mutex::default(),
+            activity: Mutex::default(),
             cancellation: CancellationToken::new(),
             tasks: TaskTracker::new(),
         });

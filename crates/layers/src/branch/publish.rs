@@ -254,6 +254,7 @@ impl BranchCore {
             (self.key.tenant, reference.id.nonce, 0, 0),
         );
         if let Some(segment) = cache
+            .memory
             .get_item(cache_key)
             .filter(|_| access != Access::Uncached)
         {
@@ -275,7 +276,7 @@ impl BranchCore {
             return Err(invalid(&format_args!("it holds segment {}", segment.id)));
         }
         if access == Access::Foreground {
-            cache.insert_item(cache_key, segment.clone());
+            cache.memory.insert_item(cache_key, segment.clone());
         }
         Ok(segment)
     }

@@ -128,7 +128,7 @@ impl BranchCore {
     }
 
     /// Adds the sources of this branch and its ancestors. Their horizons always apply.
-    async fn extend_view(
+    pub(super) async fn extend_view(
         self: &Arc<Self>,
         view: &mut View,
         mut lsn: Lsn,
@@ -256,8 +256,9 @@ impl BranchCore {
             return;
         }
         let keys: KeySet = keys.iter().copied().collect();
+        let cache_bytes = self.store.cache.disk.get_capacity();
         for &range in keys.get_ranges() {
-            if let Some(ahead) = self.readahead.lock().record_read(range)
+            if let Some(ahead) = self.readahead.lock().record_read(range, cache_bytes)
                 && let Ok(permit) = self.store.readahead_permits.clone().try_acquire_owned()
             {
                 let view = view.clone();

@@ -179,6 +179,9 @@ pub(crate) async fn verify_run(
     reader: RunReader,
     access: Access,
 ) -> Result<()> {
+    if access == Access::Background {
+        reader.cache.protect_output(reader.branch, &reader.run);
+    }
     let batch_bytes = branch.get_geometry().batch_bytes;
     let batch_starts = plan_batches(std::slice::from_ref(&reader), batch_bytes, access).await?;
     reader.load_tombstones(access).await?;

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use object_client::ObjectClient;
 use types::{BranchKey, Key, Lsn};
 
 pub(crate) use super::index::Selection;
 use super::{ChainLocation, Extent, Node, NodeReference, Run, StagedObjects};
-use crate::cache::{Cache, CacheItem, concatenate_parts};
+use crate::cache::{Cache, CacheItem, Purpose, concatenate_parts};
 use crate::chain::{Chain, LsnRange};
 use crate::error::FormatError;
 use crate::key_ranges::KeyRange;
@@ -193,7 +194,9 @@ impl RunReader {
     pub async fn prefetch_chains(&self, locations: &[ChainLocation]) {
         if self.staged.is_none() {
             let ranges = locations.iter().map(|location| location.block.get_range());
-            self.cache.prefetch_ranges(self, ranges).await;
+            self.cache
+                .prefetch_ranges(self, ranges.collect(), Purpose::Readahead)
+                .await;
         }
     }
 
@@ -229,7 +232,7 @@ impl RunReader {
         };
         let get_cached = |extent| {
             is_cached
-                .then(|| self.cache.get_item(get_key(extent)))
+                .then(|| self.cache.memory.get_item(get_key(extent)))
                 .flatten()
         };
         let mut items: Vec<Option<T>> = extents.iter().map(get_cached).collect();
@@ -240,11 +243,13 @@ impl RunReader {
             let missing_extents: Vec<Extent> =
                 missing.iter().map(|&index| extents[index]).collect();
             // Boxed, so that the future of a cache hit stays small.
-            let contents = Box::pin(self.read_extents(&missing_extents, access)).await?;
+            let contents =
+                Box::pin(self.read_extents(&missing_extents, T::IS_INDEX, access)).await?;
             for (index, stored) in missing.into_iter().zip(contents) {
                 let item = decode(index, &stored).map_err(|error| self.report_damage(error))?;
                 if is_cached && is_retained {
                     self.cache
+                        .memory
                         .insert_item(get_key(&extents[index]), item.clone());
                 }
                 items[index] = Some(item);
@@ -254,7 +259,12 @@ impl RunReader {
     }
 
     /// Returns the stored bytes of `extents`, with verified checksums.
-    async fn read_extents(&self, extents: &[Extent], access: Access) -> Result<Vec<Bytes>> {
+    async fn read_extents(
+        &self,
+        extents: &[Extent],
+        is_index: bool,
+        access: Access,
+    ) -> Result<Vec<Bytes>> {
         let ranges: Vec<Range<u64>> = extents.iter().map(Extent::get_range).collect();
         if ranges
             .iter()
@@ -267,11 +277,16 @@ impl RunReader {
             pairs.position(|(extent, stored)| !extent.matches_checksum(stored))
         };
         if self.staged.is_none() && access != Access::Uncached {
-            let contents = self.cache.read_ranges(self, &ranges, access).await?;
+            let contents = self
+                .cache
+                .read_ranges(self, &ranges, is_index, access)
+                .await?;
             if find_mismatch(&contents).is_none() {
                 return Ok(contents);
             }
-            self.cache.evict_ranges(&self.run, &ranges);
+            self.cache
+                .disk
+                .invalidate_ranges(self.run.id.nonce, &ranges);
             access.check_download_allowed()?;
         }
         let contents = self.read_uncached(&ranges).await?;
@@ -304,22 +319,36 @@ impl RunReader {
     }
 
     /// Reads a range of the run from the staged objects or from the object store.
-    pub async fn read_range(&self, range: Range<u64>) -> Result<Bytes> {
+    async fn read_range(&self, range: Range<u64>) -> Result<Bytes> {
+        let Some(staged) = &self.staged else {
+            let result = self.download_range(&self.cache.objects, range).await;
+            return result.map_err(|error| self.convert_error(&error));
+        };
+        let parts = self.run.layout.split_by_object(range);
+        let parts = parts.map(|(object_index, within)| staged.read_range(object_index, within));
+        Ok(concatenate_parts(parts.collect::<Result<_, _>>()?))
+    }
+
+    pub async fn download_range(
+        &self,
+        objects: &ObjectClient,
+        range: Range<u64>,
+    ) -> object_client::Result<Bytes> {
         let read_part = |(object_index, within): (u64, Range<u64>)| async move {
-            if let Some(staged) = &self.staged {
-                return Ok(staged.read_range(object_index, within)?);
-            }
             let key = self.run.id.get_object_key(self.branch, object_index);
-            match self.cache.objects.get_range(&key, within).await {
-                Ok(bytes) => Ok(bytes),
-                Err(
-                    error @ (object_client::Error::NotFound { .. }
-                    | object_client::Error::OutOfRange { .. }),
-                ) => Err(self.report_damage(error)),
-                Err(error) => Err(error.into()),
-            }
+            objects.get_range(&key, within).await
         };
         let parts = try_join_all(self.run.layout.split_by_object(range).map(read_part)).await?;
         Ok(concatenate_parts(parts))
+    }
+
+    /// Classifies the failure of a download that a read needs.
+    pub fn convert_error(&self, error: &object_client::Error) -> Error {
+        match error {
+            object_client::Error::NotFound { .. } | object_client::Error::OutOfRange { .. } => {
+                self.report_damage(error)
+            }
+            _ => Error::Unavailable(error.to_string()),
+        }
     }
 }

@@ -19,7 +19,7 @@ fn create_scaled_options() -> StoreOptions {
         memtable_size: ByteSize::kib(256),
         write_buffer_size: ByteSize::mib(16),
         memory_cache_size: ByteSize::mib(64),
-        disk_cache_size: ByteSize::mib(256),
+        disk_cache_size: Some(ByteSize::mib(256)),
         geometry: Geometry {
             epoch_bytes_min: 256 << 10,
             tier_bytes_min: 4096,

@@ -40,6 +40,7 @@ pub struct FaultyStore {
 #[derive(Clone, Debug, Default)]
 pub struct Statistics {
     pub read_starts: Vec<Instant>,
+    pub range_bytes: u64,
     pub written_bytes: u64,
     pub paused_request_count: usize,
 }
@@ -107,6 +108,9 @@ impl ObjectStore for FaultyStore {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         self.statistics.lock().read_starts.push(Instant::now());
+        if let Some(object_store::GetRange::Bounded(range)) = &options.range {
+            self.statistics.lock().range_bytes += range.end - range.start;
+        }
         self.start_request(format!("GET {path}")).await?;
         self.bucket.get_opts(path, options).await
     }

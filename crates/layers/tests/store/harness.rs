@@ -244,7 +244,7 @@ pub fn create_small_options() -> StoreOptions {
         memory_cache_size: ByteSize::kib(512),
         compaction_buffer_size: ByteSize::mib(1),
         prefetch_buffer_size: ByteSize::mib(2),
-        disk_cache_size: ByteSize::mib(16),
+        disk_cache_size: Some(ByteSize::mib(16)),
         layer_spill_size: ByteSize::mib(64),
         layer_deletion_grace: Duration::ZERO,
         geometry: Geometry::SMALL,
@@ -284,17 +284,17 @@ impl Bucket {
             connection,
             assignment_generation,
             delta_count_max: Arc::default(),
-            _directory: directory,
+            directory,
         }
     }
 }
 
 pub struct Node {
-    store: Store,
+    pub store: Store,
     pub connection: Arc<FaultyStore>,
     pub assignment_generation: u32,
     pub delta_count_max: Arc<AtomicUsize>,
-    _directory: TempDir,
+    directory: TempDir,
 }
 
 impl Node {
@@ -306,6 +306,18 @@ impl Node {
             connection.strong_count() == 0
         })
         .await;
+    }
+
+    /// Replaces the store with one on the same disk.
+    pub fn restart_store(self, options: StoreOptions) -> Self {
+        let objects = ObjectClient::from_store(self.connection.clone());
+        let store = Store::new(objects, self.directory.path(), options).unwrap();
+        Self { store, ..self }
+    }
+
+    pub fn list_cache_files(&self) -> Vec<std::path::PathBuf> {
+        let entries = std::fs::read_dir(self.directory.path().join("cache")).unwrap();
+        entries.map(|entry| entry.unwrap().path()).collect()
     }
 
     pub fn open_root(&self) -> Branch {

@@ -1,5 +1,6 @@
 //! Tests of the public API on an in-memory object store with injected faults.
 
+mod caching;
 mod depth;
 mod faults;
 mod faulty_store;

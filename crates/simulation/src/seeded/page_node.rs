@@ -31,7 +31,7 @@ const KEYS: [Key; 4] = [Key(0), Key(1), Key(2), Key(3)];
 /// Small enough that a few hundred records reach merges, sealed epochs and segments.
 static STORE_OPTIONS: LazyLock<StoreOptions> = LazyLock::new(|| StoreOptions {
     memory_cache_size: ByteSize::mib(1),
-    disk_cache_size: ByteSize::b(0),
+    disk_cache_size: Some(ByteSize::b(0)),
     layer_deletion_grace: Duration::from_millis(10),
     has_inline_workers: true,
     geometry: Geometry {

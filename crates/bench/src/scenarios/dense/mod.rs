@@ -1,6 +1,7 @@
 //! The dense tenant: commits, restores, scattered reads of a copy and a promotion, on a database with
 //! random keys that is twenty times as large as its compute's cache.
 
+mod pages;
 mod promotion;
 mod reads;
 mod undo;
@@ -42,6 +43,8 @@ pub(crate) struct Options {
 enum Phase {
     /// Commits, with restores to random instants
     Commits,
+    /// Random pages from the page nodes, each with a request of its own
+    WarmPages,
     /// Each query on a new copy
     WarmReads,
     /// The undo of a delete of 10,000 scattered rows
@@ -54,7 +57,9 @@ enum Phase {
     Diff,
     /// The commit rate in the first seconds of a promoted copy
     Promotion,
-    /// Each query on a new copy, with an empty page node whose disk cache is 1.5% of the data
+    /// 10,000 random pages in batches, from an empty page node whose disk cache is 1.5% of the data
+    ColdPages,
+    /// Each query on a new copy, with such a page node
     ColdReads,
     /// The phase undo with such a page node
     ColdUndo,
@@ -96,6 +101,8 @@ pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::
                 main_job::measure_commits(system, &options.main_job, &tenant.source, &tenant.ledger)
                     .await?
             }
+            Phase::WarmPages => tenant.measure_warm_pages().await?,
+            Phase::ColdPages => tenant.measure_cold_pages().await?,
             Phase::WarmReads => tenant.measure_warm_reads().await?,
             Phase::Undo => tenant.measure_scattered_undo().await?,
             Phase::LongUndo => tenant.measure_long_transaction_undo().await?,

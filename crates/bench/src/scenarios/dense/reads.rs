@@ -33,6 +33,23 @@ fn add_duration(figures: &mut Figures, prefix: &str, execution: &Execution) {
     );
 }
 
+/// `before` and `after` are results of [`Tenant::count_layer_reads`].
+pub(super) fn add_downloads(
+    figures: &mut Figures,
+    prefix: &str,
+    [before, after]: [(u64, u64); 2],
+    page_count: f64,
+) {
+    figures.add_figure(
+        format!("{prefix}_requests_per_page"),
+        (after.0 - before.0) as f64 / page_count,
+    );
+    figures.add_figure(
+        format!("{prefix}_kb_per_page"),
+        (after.1 - before.1) as f64 / 1e3 / page_count,
+    );
+}
+
 impl Tenant<'_> {
     pub(super) async fn measure_warm_reads(&self) -> anyhow::Result<Figures> {
         let load_options = self.options.main_job.ledger.get_load_options();
@@ -110,14 +127,7 @@ impl Tenant<'_> {
         let page_count = execution.page_count as f64;
         figures.add_figure(format!("{prefix}_pages"), page_count);
         if let Some((before, after)) = before.zip(after) {
-            figures.add_figure(
-                format!("{prefix}_requests_per_page"),
-                (after.0 - before.0) as f64 / page_count,
-            );
-            figures.add_figure(
-                format!("{prefix}_kb_per_page"),
-                (after.1 - before.1) as f64 / 1e3 / page_count,
-            );
+            add_downloads(figures, prefix, [before, after], page_count);
         }
         figures.add_figure(
             format!("{prefix}_restore_ms"),
@@ -128,7 +138,7 @@ impl Tenant<'_> {
 
     /// Returns the requests and bytes of all layer downloads, those of the source and of compaction
     /// included. Only a local cluster's object store counts them.
-    async fn count_layer_reads(&self) -> anyhow::Result<Option<(u64, u64)>> {
+    pub(super) async fn count_layer_reads(&self) -> anyhow::Result<Option<(u64, u64)>> {
         let Ok(bunting) = self.system.get_bunting() else {
             return Ok(None);
         };

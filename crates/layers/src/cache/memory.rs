@@ -1,0 +1,139 @@
+//! Decoded items in memory. A read needs an index node of every run and a block of only a few, so
+//! blocks have a cache of their own and cannot evict an index.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::HashSet;
+use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter, sync::DefaultLifecycle};
+use types::TenantId;
+
+use crate::manifest::Segment;
+use crate::run::Node;
+use crate::tombstones::TombstoneSet;
+
+/// Few, because an item must fit in one shard.
+const SHARD_COUNT: usize = 16;
+const ITEM_OVERHEAD_BYTES: usize = 128;
+/// Blocks get one in this many bytes.
+const BLOCK_CAPACITY_DIVISOR: u64 = 4;
+
+/// A tenant, a run's nonce, and an extent's offset and checksum.
+type ItemKey = (TenantId, u64, u64, u32);
+type ItemCache = quick_cache::sync::Cache<ItemKey, Item, ItemWeighter>;
+
+pub(crate) struct MemoryCache {
+    indexes: ItemCache,
+    blocks: ItemCache,
+}
+
+#[derive(Clone)]
+pub(crate) enum Item {
+    Block(Bytes),
+    Node(Arc<Node>),
+    Tombstones(Arc<TombstoneSet>),
+    Segment(Arc<Segment>),
+}
+
+/// A type that the memory cache can hold.
+pub(crate) trait CacheItem: Clone {
+    const IS_INDEX: bool;
+    fn into_item(self) -> Item;
+    fn from_item(item: Item) -> Option<Self>;
+}
+
+macro_rules! implement_cache_item {
+    ($($variant:ident($type:ty): $is_index:literal),*) => {$(
+        impl CacheItem for $type {
+            const IS_INDEX: bool = $is_index;
+
+            fn into_item(self) -> Item {
+                Item::$variant(self)
+            }
+
+            fn from_item(item: Item) -> Option<Self> {
+                match item {
+                    Item::$variant(value) => Some(value),
+                    _ => None,
+                }
+            }
+        }
+    )*};
+}
+
+implement_cache_item!(
+    Block(Bytes): false,
+    Node(Arc<Node>): true,
+    Tombstones(Arc<TombstoneSet>): true,
+    Segment(Arc<Segment>): true
+);
+
+#[derive(Clone)]
+struct ItemWeighter;
+
+impl Weighter<ItemKey, Item> for ItemWeighter {
+    fn weight(&self, _: &ItemKey, item: &Item) -> u64 {
+        let byte_count = match item {
+            Item::Block(block) => block.len(),
+            Item::Node(node) => node.get_byte_count(),
+            Item::Tombstones(tombstones) => tombstones.get_byte_count(),
+            Item::Segment(segment) => segment.get_byte_count(),
+        };
+        (byte_count + ITEM_OVERHEAD_BYTES) as u64
+    }
+}
+
+fn create_item_cache(byte_count: u64) -> io::Result<ItemCache> {
+    let options = OptionsBuilder::new()
+        .shards(SHARD_COUNT)
+        .estimated_items_capacity(1024.max(byte_count as usize / (16 << 10)))
+        .weight_capacity(byte_count)
+        .build()
+        .map_err(io::Error::other)?;
+    Ok(ItemCache::with_options(
+        options,
+        ItemWeighter,
+        DefaultHashBuilder::default(),
+        DefaultLifecycle::default(),
+    ))
+}
+
+impl MemoryCache {
+    pub fn new(byte_count: u64) -> io::Result<Self> {
+        let block_bytes = byte_count / BLOCK_CAPACITY_DIVISOR;
+        Ok(Self {
+            indexes: create_item_cache(byte_count - block_bytes)?,
+            blocks: create_item_cache(block_bytes)?,
+        })
+    }
+
+    fn select_cache<T: CacheItem>(&self) -> &ItemCache {
+        if T::IS_INDEX {
+            &self.indexes
+        } else {
+            &self.blocks
+        }
+    }
+
+    pub fn get_item<T: CacheItem>(&self, key: ItemKey) -> Option<T> {
+        self.select_cache::<T>().get(&key).and_then(T::from_item)
+    }
+
+    pub fn insert_item<T: CacheItem>(&self, key: ItemKey, value: T) {
+        self.select_cache::<T>().insert(key, value.into_item());
+    }
+
+    /// Evicts the items that exceed `byte_count`.
+    pub fn set_capacity(&self, byte_count: u64) {
+        let block_bytes = byte_count / BLOCK_CAPACITY_DIVISOR;
+        self.indexes.set_capacity(byte_count - block_bytes);
+        self.blocks.set_capacity(block_bytes);
+    }
+
+    pub fn retain_tenants(&self, tenants: &HashSet<TenantId>) {
+        for cache in [&self.indexes, &self.blocks] {
+            cache.retain(|(tenant, ..), _| tenants.contains(tenant));
+        }
+    }
+}

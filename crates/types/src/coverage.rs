@@ -1,0 +1,29 @@
+//! What a page node reports about its disk cache, for placement.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ShardId, TenantId};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CacheUsage {
+    pub capacity_bytes: u64,
+    pub used_bytes: u64,
+    /// Every active shard is covered while the sum of `current_bytes` is at most this.
+    pub coverable_bytes: u64,
+    /// The shards that have an active branch.
+    pub shards: Vec<ShardUsage>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardUsage {
+    pub tenant: TenantId,
+    pub shard: ShardId,
+    /// The stored size of the runs that hold the current pages of the branches that commit.
+    pub current_bytes: u64,
+    /// The part of `current_bytes` that is not on disk.
+    pub missing_bytes: u64,
+    /// The tenant fits its share of the cache, so `missing_bytes` is being downloaded.
+    pub is_covered: bool,
+    /// Reads of all branches, averaged over about 10 s.
+    pub pages_per_second: u64,
+}
