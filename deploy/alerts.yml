@@ -106,6 +106,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} cannot load its certificate files, and presents the previous certificate."
+      - alert: BuntingStandbyMissing
+        expr: max(bunting_controller_shards_without_standby) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "No page node has the space for a standby of {{ $value }} shards of large tenants."
       - alert: BuntingNodeDown
         expr: max by (node) (bunting_controller_node_up) == 0
         for: 5m

@@ -29,6 +29,9 @@ pub struct BranchDetails {
     /// How many of the log's three members answer with an intact disk. Commits need two.
     pub available_log_node_count: usize,
     pub page_nodes: Vec<String>,
+    /// The standby of each shard that has one. A small or idle tenant has none.
+    #[serde(default)]
+    pub standby_page_nodes: Vec<String>,
     pub compute: Option<Compute>,
     /// The IDs in the keys of the branch's objects.
     pub tenant_id: String,

@@ -181,6 +181,7 @@ impl From<PageShard> for types::PageShard {
         Self {
             node: old.node,
             assignment_generation: old.assignment_generation,
+            standby: None,
         }
     }
 }

@@ -72,6 +72,7 @@ impl Compute {
             compute.close_socket();
         });
         self.spawn_task(|compute| async move { compute.pages.monitor_ingest().await });
+        self.spawn_task(|compute| async move { compute.pages.announce_assignments().await });
         self.spawn_task(crate::disk_space::apply_disk_limits);
         self.spawn_task(crate::misses::serve_misses);
         self.spawn_task(eviction::run_eviction);

@@ -10,6 +10,7 @@ mod compute;
 mod disk_space;
 mod eviction;
 mod fetch;
+mod hedging;
 mod misses;
 mod overlay;
 mod pacer;

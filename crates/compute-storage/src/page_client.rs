@@ -1,8 +1,9 @@
 //! Calls to a branch's page nodes, repeated through restarts, takeovers and shard splits.
 
+use crate::hedging::{CallKind, Hedger};
 use crate::pacer::Pacer;
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use rpc::ErrorKind;
 use rpc::page::{GetBootState, GetPages, HintRequest, OpenBranch, WaitForIngest};
@@ -20,7 +21,8 @@ use tokio::{
 };
 use types::boot::BootState;
 use types::{
-    BlockRange, BranchKey, ComputeSpec, EndedTransactions, FileId, Lsn, PAGE_BYTES, ShardId,
+    BlockRange, BranchKey, ComputeSpec, EndedTransactions, FileId, Lsn, PAGE_BYTES, Replica,
+    ShardId,
 };
 
 /// A cold read may wait for a slow object store. A new shard assignment ends a call sooner.
@@ -39,6 +41,8 @@ const INGEST_DELAY_MAX: Duration = Duration::from_secs(2);
 const STATUS_INTERVAL_MAX: Duration = Duration::from_secs(10);
 /// A compute that writes less than `STATUS_LAG_BYTES_MIN` in this time asks only once in it.
 const SLOW_STATUS_INTERVAL: Duration = Duration::from_secs(1);
+/// How often the replicas of a tenant with standbys get the spec, and the timeout of that call.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 const STATUS_LAG_BYTES_MIN: u64 = 256 << 10;
 pub const SMALL_READ_BLOCKS_MAX: usize = 16;
 /// Bounds the queue that scans build on a slow link. It allows 500 MB/s at a round trip of 1 ms.
@@ -68,6 +72,8 @@ pub struct PageClient {
     pub is_snapshot: bool,
     pub pacer: Mutex<Pacer>,
     clients: Clients,
+    /// Cleared when an assignment changes.
+    hedgers: Mutex<BTreeMap<ShardId, Arc<Hedger>>>,
     spec: watch::Sender<Arc<ComputeSpec>>,
     /// Every block that is in neither the cache nor the overlay is unchanged since this position,
     /// and stays so at any later one. It never decreases.
@@ -117,6 +123,7 @@ impl PageClient {
             is_snapshot: false,
             pacer: Mutex::default(),
             clients,
+            hedgers: Mutex::default(),
             spec: watch::Sender::new(Arc::new(spec)),
             read_lsn: AtomicU64::new(boot_lsn.0),
             boot_lsn,
@@ -135,6 +142,9 @@ impl PageClient {
             if is_current {
                 *current = Arc::new(spec.clone());
             }
+            if is_current && has_moved {
+                self.hedgers.lock().clear();
+            }
             is_current && has_moved
         });
     }
@@ -152,15 +162,51 @@ impl PageClient {
         self.failure.notified().await;
     }
 
-    /// Sends `request` once, or twice if the page node must open the branch first.
+    /// Sends `request` to the shard's owner, its standby, or both.
     async fn call_shard<R: rpc::Request>(
         &self,
         client: &rpc::Client,
         spec: &ComputeSpec,
         shard: ShardId,
+        kind: CallKind,
         request: &R,
     ) -> rpc::Result<R::Response> {
-        let address = get_address(spec, shard);
+        let assignment = &spec.branch.page_shards[usize::from(shard.index)];
+        let find_address = |replica| {
+            &assignment
+                .get_node(replica)
+                .expect("the replica must be assigned")
+                .address
+        };
+        let call = |replica| self.call_node(client, spec, shard, find_address(replica), request);
+        if assignment.standby.is_none() {
+            return call(Replica::Owner).await;
+        }
+        let probe = |replica| async move {
+            let request = WaitForIngest {
+                key: self.key,
+                shard,
+                lsn: Lsn::ZERO,
+            };
+            self.clients
+                .small
+                .send_request(find_address(replica), &request)
+                .await
+                .is_ok()
+        };
+        let hedger = self.hedgers.lock().entry(shard).or_default().clone();
+        Box::pin(hedger.call_replicas(kind, call, probe)).await
+    }
+
+    /// Sends `request` once, or twice if the page node must open the branch first.
+    async fn call_node<R: rpc::Request>(
+        &self,
+        client: &rpc::Client,
+        spec: &ComputeSpec,
+        shard: ShardId,
+        address: &str,
+        request: &R,
+    ) -> rpc::Result<R::Response> {
         match client
             .call_with_timeout(address, request, CALL_TIMEOUT)
             .await
@@ -237,7 +283,13 @@ impl PageClient {
         let deadline = Instant::now() + BOOT_RETRY_TIMEOUT;
         loop {
             match self
-                .call_shard(&self.clients.small, &spec, shard, &request)
+                .call_shard(
+                    &self.clients.small,
+                    &spec,
+                    shard,
+                    CallKind::Control,
+                    &request,
+                )
                 .await
             {
                 Err(error) if error.kind == ErrorKind::Unavailable && Instant::now() < deadline => {
@@ -302,7 +354,12 @@ impl PageClient {
             false if self.pacer.lock().has_rate() => &self.clients.paced_bulk,
             false => &self.clients.bulk,
         };
-        let response = self.call_shard(client, spec, shard, &request).await?;
+        let kind = match request.pages_per_second_max {
+            Some(_) => CallKind::ThrottledRead,
+            None if block_count as usize <= SMALL_READ_BLOCKS_MAX => CallKind::SmallRead,
+            None => CallKind::BulkRead,
+        };
+        let response = self.call_shard(client, spec, shard, kind, &request).await?;
         if response.len() != block_count as usize * PAGE_BYTES {
             let message = format!("got {} bytes for {block_count} blocks", response.len());
             return Err(ErrorKind::Corrupt.with_message(message));
@@ -315,8 +372,14 @@ impl PageClient {
         let key = self.key;
         let queries = list_shards(spec).map(|shard| async move {
             let request = WaitForIngest { key, shard, lsn };
-            self.call_shard(&self.clients.small, spec, shard, &request)
-                .await
+            self.call_shard(
+                &self.clients.small,
+                spec,
+                shard,
+                CallKind::Control,
+                &request,
+            )
+            .await
         });
         let statuses = try_join_all(queries).await?;
         let positions = statuses.iter().map(|status| status.ingested_lsn);
@@ -329,10 +392,14 @@ impl PageClient {
                 spec: spec.branch.clone(),
                 shard,
             };
-            self.clients
-                .small
-                .send_request(get_address(spec, shard), &request)
-                .await
+            self.call_shard(
+                &self.clients.small,
+                spec,
+                shard,
+                CallKind::Control,
+                &request,
+            )
+            .await
         });
         try_join_all(calls).await.map(drop)
     }
@@ -363,6 +430,46 @@ impl PageClient {
             self.status_request.notify_one();
         }
         lag
+    }
+
+    /// Keeps the branch open on both replicas of each shard, and tells a standby of its takeover.
+    /// Reports a failed replica, which hedged calls would hide.
+    pub async fn announce_assignments(&self) {
+        let (mut specs, mut needs_announcement) = (self.spec.subscribe(), false);
+        loop {
+            let spec = specs.borrow_and_update().clone();
+            let assignments = &spec.branch.page_shards;
+            let has_standby = assignments.iter().any(|shard| shard.standby.is_some());
+            if !has_standby && !needs_announcement {
+                needs_announcement = specs.changed().await.is_ok();
+                continue;
+            }
+            let mut calls = Vec::new();
+            for (shard, assignment) in list_shards(&spec).zip(assignments) {
+                for node in assignment.iter_nodes() {
+                    let request = OpenBranch {
+                        spec: spec.branch.clone(),
+                        shard,
+                    };
+                    calls.push(async move {
+                        let call = self.clients.small.call_with_timeout(
+                            &node.address,
+                            &request,
+                            ANNOUNCEMENT_INTERVAL,
+                        );
+                        call.await.is_err()
+                    });
+                }
+            }
+            let has_failed = join_all(calls).await.contains(&true);
+            if has_failed {
+                self.failure.notify_one();
+            }
+            needs_announcement = timeout(ANNOUNCEMENT_INTERVAL, specs.changed())
+                .await
+                .is_ok()
+                || has_failed;
+        }
     }
 
     pub async fn monitor_ingest(&self) {

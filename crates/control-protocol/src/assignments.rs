@@ -9,12 +9,13 @@ use crate::{
     fences,
     placement::Topology,
     records::map_branches,
+    shards::{self, ShardChange},
 };
 use api::ErrorCode;
 use catalog::{BranchRecord, TenantRecord};
 use rpc::compute::{HandOverCompute, ReleaseCompute};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use types::{BranchId, NodeAddress, PageShard};
+use types::{BranchId, NodeAddress};
 
 /// Covers the pings that follow a refused connection until its node counts as down.
 const DETECTION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -22,7 +23,7 @@ const DETECTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A client waits for a move off an overloaded host, which is optional.
 const OPTIONAL_MOVE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The move of a shard or a compute, which applies only if it still has `generation`.
+/// The move of a compute, which applies only if it still has `generation`.
 #[derive(Clone)]
 struct Move<T> {
     subject: T,
@@ -31,33 +32,8 @@ struct Move<T> {
 }
 
 pub struct HandOverPlan {
-    shards: Vec<Move<usize>>,
+    shards: Vec<ShardChange>,
     computes: Vec<Move<BranchId>>,
-}
-
-fn plan_shard_moves(
-    topology: &Topology,
-    tenant: &TenantRecord,
-    should_leave: impl Fn(&NodeAddress) -> bool,
-) -> Vec<Move<usize>> {
-    let mut placed: Vec<PageShard> = tenant.page_shards.clone();
-    placed.retain(|shard| !should_leave(&shard.node));
-    let mut moves = Vec::new();
-    for (index, shard) in tenant.page_shards.iter().enumerate() {
-        if should_leave(&shard.node)
-            && let Ok(target) = topology.choose_page_node(tenant.id, &placed)
-            && target.can_take_over_from(topology, &shard.node)
-        {
-            let node = target.record.node.clone();
-            moves.extend((node != shard.node).then(|| Move {
-                subject: index,
-                generation: shard.assignment_generation,
-                target: node.clone(),
-            }));
-            placed.push(PageShard { node, ..*shard });
-        }
-    }
-    moves
 }
 
 fn plan_compute_move(topology: &Topology, branch: &BranchRecord) -> Option<Move<BranchId>> {
@@ -78,7 +54,7 @@ pub async fn fail_over(
     branch: Option<BranchId>,
 ) -> Result<Arc<TenantRecord>> {
     let topology = environment.get_topology();
-    let shards = plan_shard_moves(&topology, &tenant, |node| topology.is_down(node));
+    let shards = shards::plan_takeovers(&topology, &tenant);
     let compute = (branch.map(|id| tenant.get_branch(id)).transpose()?)
         .filter(|branch| topology.is_down(&branch.compute_host))
         .and_then(|branch| plan_compute_move(&topology, branch));
@@ -151,7 +127,7 @@ pub async fn plan_hand_over(
     rebalances: bool,
 ) -> Option<HandOverPlan> {
     let should_leave = |node: &NodeAddress| rebalances || topology.is_draining(node);
-    let shards = plan_shard_moves(topology, tenant, should_leave);
+    let shards = shards::plan_moves(topology, tenant, rebalances);
     let mut computes = Vec::new();
     for branch in tenant.iter_branches() {
         if should_leave(&branch.compute_host)
@@ -187,17 +163,8 @@ pub async fn hand_over(
         |branch: &BranchRecord| hand_over_compute(environment, &tenant, moves[&branch.id].clone());
     let results = map_branches(branches, move_compute).await;
     let latest = results.iter().flatten().max_by_key(|record| record.version);
-    let moves_shards = !shards.is_empty();
-    let updated = apply_moves(
-        environment,
-        latest.unwrap_or(&tenant).clone(),
-        shards,
-        Vec::new(),
-    )
-    .await?;
-    if moves_shards {
-        computes::update_running_computes(environment, &updated).await?;
-    }
+    let updated =
+        shards::move_shards(environment, latest.unwrap_or(&tenant).clone(), shards).await?;
     results
         .into_iter()
         .find_map(Result::err)
@@ -230,7 +197,7 @@ async fn hand_over_compute(
 async fn apply_moves(
     environment: &impl Environment,
     tenant: Arc<TenantRecord>,
-    shards: Vec<Move<usize>>,
+    shards: Vec<ShardChange>,
     computes: Vec<Move<BranchId>>,
 ) -> Result<Arc<TenantRecord>> {
     if shards.is_empty() && computes.is_empty() {
@@ -241,13 +208,7 @@ async fn apply_moves(
         fences::schedule_fences(environment, &tenant.name).await?;
     }
     let update = environment.update_tenant(&tenant, move |record| {
-        for planned in &shards {
-            let shard = &mut record.page_shards[planned.subject];
-            if shard.assignment_generation == planned.generation {
-                shard.node = planned.target.clone();
-                shard.assignment_generation += 1;
-            }
-        }
+        shards.iter().for_each(|change| change.apply_to(record));
         for planned in &computes {
             // A branch that was purged since needs no host.
             let _ = record.move_compute(planned.subject, planned.generation, &planned.target);

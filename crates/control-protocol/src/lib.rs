@@ -6,6 +6,7 @@
 //! Invariant: a procedure is safe to drop at any `await`, and safe beside another controller's.
 
 pub mod assignments;
+pub mod balancing;
 pub mod calls;
 pub mod clock;
 pub mod computes;
@@ -19,6 +20,7 @@ pub mod members;
 pub mod placement;
 pub mod records;
 pub mod retention;
+pub mod shards;
 pub mod window;
 
 pub use environment::{

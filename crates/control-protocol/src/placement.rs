@@ -352,12 +352,12 @@ impl Topology {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
     use std::collections::BTreeSet;
     use types::DiskId;
 
-    fn create_topology(zones: &[&str]) -> Topology {
+    pub fn create_topology(zones: &[&str]) -> Topology {
         let nodes = zones.iter().enumerate().map(|(index, zone)| NodeView {
             record: NodeRecord {
                 node: NodeAddress {

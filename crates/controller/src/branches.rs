@@ -140,6 +140,11 @@ pub async fn show_branch(
         log_nodes: members.map(|member| member.node.name.clone()).collect(),
         available_log_node_count,
         page_nodes: get_page_node_names(&tenant),
+        standby_page_nodes: tenant
+            .page_shards
+            .iter()
+            .filter_map(|shard| Some(shard.standby.as_ref()?.name.clone()))
+            .collect(),
         compute,
         tenant_id: tenant.id.to_string(),
         branch_id: branch.id.to_string(),

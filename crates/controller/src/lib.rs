@@ -4,6 +4,7 @@
 //! any controller serves any request, and background work is safe when two of them run it.
 //! Restores, fences, moves, membership changes and horizons are decided in `control_protocol`.
 
+mod balancing;
 mod branches;
 #[allow(dead_code)]
 mod changes;
@@ -82,6 +83,8 @@ pub struct Options {
     /// How many tenants are repaired or moved at once
     #[arg(long, env = "BUNTING_REPAIR_CONCURRENCY", default_value = "128")]
     pub repair_concurrency: std::num::NonZeroUsize,
+    #[command(flatten)]
+    pub balancing: balancing::BalancingOptions,
 }
 
 /// The clients and caches of this process. Each job is a module of functions that take it.
@@ -144,6 +147,10 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         tasks::spawn_critical_task(
             "the template build",
             tenants::ensure_template(controller.clone()),
+        );
+        tasks::spawn_critical_loop(
+            "balancing",
+            balancing::balance_page_nodes(controller.clone()),
         );
         tasks::spawn_critical_loop("repair", repair::watch_topology(controller.clone()));
         tasks::spawn_critical_loop(

@@ -273,7 +273,7 @@ async fn move_assignments(
     let mut nodes = tenant
         .page_shards
         .iter()
-        .map(|shard| &shard.node)
+        .flat_map(types::PageShard::iter_nodes)
         .chain(hosts);
     match nodes.find(|node| topology.is_draining(node)) {
         Some(node) => Err(Error::new_unavailable(format!(

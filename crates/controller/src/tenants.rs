@@ -8,6 +8,7 @@ use control_protocol::{
     error::{Error, Result},
     fences,
     records::{RECORD_AGE_MAX, try_for_each_branch},
+    shards::{self, SHARD_COUNT_MAX},
 };
 use node::Role;
 use rand::distr::{Alphanumeric, SampleString};
@@ -16,7 +17,6 @@ use std::{sync::Arc, time::Duration};
 use types::{BranchId, ComputeSettings, PageShard, Password, TenantId, Timestamp};
 
 const SECRET_CHARACTER_COUNT: usize = 28;
-const SHARD_COUNT_MAX: u8 = 64;
 const TEMPLATE_BUILD_TIMEOUT: Duration = Duration::from_secs(120);
 const TEMPLATE_RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -57,6 +57,7 @@ pub async fn create_tenant(
         page_shards: vec![PageShard {
             node: topology.choose_page_node(id, &[])?.record.node.clone(),
             assignment_generation: 1,
+            standby: None,
         }],
         horizon_time: Timestamp::ZERO,
         branches: Default::default(),
@@ -249,26 +250,7 @@ pub async fn split_shards(
         )));
     }
     while tenant.page_shards.len() < shard_count.into() {
-        let (topology, previous) = (controller.get_topology(), tenant.page_shards.clone());
-        let mut shards = previous.clone();
-        for parent in &previous {
-            let node = topology
-                .choose_page_node(tenant.id, &shards)?
-                .record
-                .node
-                .clone();
-            shards.push(PageShard { node, ..*parent });
-        }
-        shards
-            .iter_mut()
-            .for_each(|shard| shard.assignment_generation += 1);
-        let update = controller.catalog.update_tenant(&tenant, move |record| {
-            if record.page_shards == previous {
-                record.page_shards = shards.clone();
-            }
-            Ok(())
-        });
-        tenant = update.await?;
+        tenant = shards::split_shards(controller, &tenant).await?;
     }
     computes::update_running_computes(controller, &tenant).await?;
     Ok(tenant)

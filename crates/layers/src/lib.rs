@@ -36,7 +36,9 @@ mod view;
 mod workers;
 
 pub use batch::Batch;
-pub use branch::{Branch, BranchOptions, BranchStatistics, MissPolicy, Rebuild, VerifyReport};
+pub use branch::{
+    Branch, BranchOptions, BranchStatistics, JoinOutcome, MissPolicy, Rebuild, VerifyReport,
+};
 pub use chain::VersionKind;
 pub use coverage::WarmingOutcome;
 pub use error::{Error, Result};

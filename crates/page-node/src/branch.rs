@@ -9,7 +9,7 @@ use rpc::ErrorKind;
 use std::{ops::Deref, sync::Arc, time::Duration};
 use tokio::{sync::watch, time::Instant};
 use tokio_util::sync::CancellationToken;
-use types::{BranchKey, LogConfiguration, LogPoint, Lsn, ShardId, Timestamp};
+use types::{BranchKey, LogConfiguration, LogPoint, Lsn, Replica, ShardId, Timestamp};
 
 /// Bounds how long a request whose caller has gone away keeps waiting.
 const INGEST_WAIT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -20,6 +20,7 @@ pub(crate) struct BranchIdentity {
     pub shard: ShardId,
     pub start: LogPoint,
     pub assignment_generation: u32,
+    pub replica: Replica,
 }
 
 /// What requests ask of the branch's task.
@@ -83,6 +84,7 @@ impl Branch {
             shard,
             start,
             assignment_generation,
+            replica,
         } = identity;
         let materializer = PostgresMaterializer {
             template: template.clone(),
@@ -94,6 +96,7 @@ impl Branch {
             start_lsn: start.lsn,
             parent: parent.as_ref().map(|parent| parent.layers.clone()),
             assignment_generation,
+            is_standby: replica == Replica::Standby,
             materializer: Arc::new(materializer),
         });
         Arc::new(Self {
@@ -133,8 +136,15 @@ impl Branch {
         }
     }
 
+    pub fn is_standby(&self) -> bool {
+        self.identity.replica == Replica::Standby
+    }
+
+    /// Nothing fences a standby that is no longer assigned, so only requests keep one open.
     pub fn record_use(&self) {
-        self.activity.lock().last_use = Instant::now();
+        if !self.is_standby() {
+            self.activity.lock().last_use = Instant::now();
+        }
     }
 
     /// Returns when the branch will be idle if nothing uses it until then.

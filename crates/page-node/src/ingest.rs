@@ -24,6 +24,7 @@ pub(crate) async fn run_branch(branch: Arc<Branch>) {
         biased;
         () = branch.closed.cancelled() => false,
         () = wait_until_deactivated(&branch) => false,
+        () = crate::standby::close_when_replaced(&branch) => false,
         () = ingest_until_fenced(&branch) => true,
         () = flush_until_fenced(&branch) => true,
         never = branch.repair_compaction_inputs() => match never {},
@@ -86,9 +87,15 @@ async fn ingest_until_fenced(branch: &Arc<Branch>) {
         let retry_delay = match error.kind {
             ErrorKind::Superseded => return,
             ErrorKind::Unavailable => TRANSIENT_RETRY_DELAY,
+            // A new instance starts at the owner's manifest, without a join.
+            _ if branch.is_standby() => return report_failure(branch, error),
             _ => PERMANENT_RETRY_DELAY,
         };
         report_failure(branch, error);
+        if branch.is_standby() {
+            // The cause may be a run that the owner has replaced.
+            let _ = branch.layers.follow_manifest().await;
+        }
         sleep(retry_delay).await;
     }
 }
@@ -135,6 +142,7 @@ async fn follow_log(branch: &Arc<Branch>) -> rpc::Result<()> {
     };
     tokio::select! {
         result = ingest => result,
+        () = crate::standby::follow_manifest(branch) => Ok(()),
         // Returns only when the layers are fenced, which a silent log would not reveal.
         result = branch.layers.wait_for_ingest(Lsn::MAX) => result.map_err(convert_error),
     }

@@ -16,6 +16,7 @@ mod prefetch;
 mod registry;
 mod repair;
 mod service;
+mod standby;
 mod templates;
 
 use anyhow::Context;

@@ -1,4 +1,5 @@
-//! The branches in memory. Each (branch, shard) has at most one instance, which its children share.
+//! The branches in memory. Each (branch, shard, replica) has at most one instance, which its
+//! children share.
 
 use crate::admission::Admission;
 use crate::branch::{Branch, BranchIdentity, BranchLease};
@@ -18,7 +19,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use tokio::sync::{Semaphore, watch};
 use types::coverage::CacheUsage;
-use types::{BranchId, BranchKey, BranchSpec, ShardId, TenantId};
+use types::{BranchId, BranchKey, BranchSpec, Replica, ShardId, TenantId};
 
 /// A request that is delayed past this many later deletions could recreate a manifest.
 const TOMBSTONES_MAX: usize = 100_000;
@@ -35,11 +36,14 @@ pub(crate) struct Registry {
     pub status_cache: StatusCache,
     pub cache_usage: watch::Sender<CacheUsage>,
     pub restore_prefetch_permits: Arc<Semaphore>,
-    tenants: Mutex<HashMap<TenantId, BTreeMap<ShardId, TenantShard>>>,
+    tenants: Mutex<HashMap<TenantId, TenantShards>>,
     /// The branches, and with `None` the tenants, whose objects are being deleted.
     tombstones: quick_cache::sync::Cache<(TenantId, Option<BranchId>), ()>,
     active_branch_count: AtomicU64,
 }
+
+/// A node that takes over from being a standby has both replicas for a moment.
+type TenantShards = BTreeMap<(ShardId, Replica), TenantShard>;
 
 /// A branch is owned by its task, by requests and by its children.
 #[derive(Default)]
@@ -89,60 +93,97 @@ impl Registry {
         })
     }
 
-    /// Opens the branch and its ancestors unless they are open, and follows the branch's log.
-    /// The manifests load in the background, all at once.
+    /// Like [`Self::open_replica`], for a request that only the shard's owner can serve.
     pub async fn open_branch(
         self: &Arc<Self>,
         spec: &BranchSpec,
         shard: ShardId,
     ) -> rpc::Result<BranchLease> {
-        let generation = self.check_assignment(spec, shard)?;
+        if let (Replica::Standby, _) = self.check_assignment(spec, shard)? {
+            let message = format!("the standby of shard {shard} serves only pages and boot states");
+            return Err(ErrorKind::InvalidRequest.with_message(message));
+        }
+        self.open_replica(spec, shard).await
+    }
+
+    /// Opens the branch and its ancestors unless they are open, and follows the branch's log.
+    /// The manifests load in the background, all at once.
+    pub async fn open_replica(
+        self: &Arc<Self>,
+        spec: &BranchSpec,
+        shard: ShardId,
+    ) -> rpc::Result<BranchLease> {
+        let (replica, generation) = self.check_assignment(spec, shard)?;
         let template = self.templates.load_template(spec.template).await?;
         let lease = self
-            .open_lineage(spec, shard, generation, &template)?
+            .open_lineage(spec, shard, replica, generation, &template)?
             .acquire_lease()?;
         lease.set_configuration(&spec.log.configuration);
         Ok(lease)
     }
 
-    /// Fails with `NotOpen` unless the branch follows its log.
-    pub fn get_branch(&self, key: BranchKey, shard: ShardId) -> rpc::Result<BranchLease> {
-        let find = || {
-            let tenants = self.tenants.lock();
-            tenants
-                .get(&key.tenant)?
-                .get(&shard)?
-                .branches
-                .get(&key.branch)?
-                .upgrade()
-        };
-        match find() {
-            Some(branch) if branch.is_following_log() => branch.acquire_lease(),
-            _ => Err(ErrorKind::NotOpen
-                .with_message(format!("shard {shard} of branch {key} is not open"))),
-        }
+    /// Returns the instance if it follows its log.
+    pub fn find_instance(
+        &self,
+        key: BranchKey,
+        shard: ShardId,
+        replica: Replica,
+    ) -> Option<Arc<Branch>> {
+        let instance = self
+            .tenants
+            .lock()
+            .get(&key.tenant)?
+            .get(&(shard, replica))?
+            .branches
+            .get(&key.branch)?
+            .upgrade();
+        instance.filter(|branch| branch.is_following_log())
     }
 
-    /// Returns the assignment generation.
-    fn check_assignment(&self, spec: &BranchSpec, shard: ShardId) -> rpc::Result<u32> {
-        let (key, name) = (spec.log.key, &self.node.address.name);
-        let assignment = (spec.page_shards.get(usize::from(shard.index)))
-            .filter(|_| {
-                shard.count.is_power_of_two() && spec.page_shards.len() == usize::from(shard.count)
+    /// Returns the instance that serves pages, or fails with `NotOpen`. After a takeover, that is
+    /// the standby's until the new owner's has caught up.
+    pub fn get_branch(&self, key: BranchKey, shard: ShardId) -> rpc::Result<BranchLease> {
+        [Replica::Standby, Replica::Owner]
+            .into_iter()
+            .filter_map(|replica| self.find_instance(key, shard, replica))
+            .max_by_key(|branch| {
+                (
+                    !branch.closed.is_cancelled(),
+                    branch.layers.get_ingested_lsn(),
+                )
             })
-            .filter(|assignment| assignment.node.name == *name)
             .ok_or_else(|| {
-                let message =
-                    format!("the spec of branch {key} does not assign shard {shard} to {name}");
-                ErrorKind::InvalidRequest.with_message(message)
-            })?;
-        Ok(assignment.assignment_generation)
+                ErrorKind::NotOpen
+                    .with_message(format!("shard {shard} of branch {key} is not open"))
+            })?
+            .acquire_lease()
+    }
+
+    /// Returns what this node is for `shard`, and the assignment generation.
+    fn check_assignment(&self, spec: &BranchSpec, shard: ShardId) -> rpc::Result<(Replica, u32)> {
+        let (key, name) = (spec.log.key, &self.node.address.name);
+        if shard.count.is_power_of_two()
+            && spec.page_shards.len() == usize::from(shard.count)
+            && let Some(assignment) = spec.page_shards.get(usize::from(shard.index))
+        {
+            for replica in [Replica::Owner, Replica::Standby] {
+                if assignment
+                    .get_node(replica)
+                    .is_some_and(|node| node.name == *name)
+                {
+                    return Ok((replica, assignment.assignment_generation));
+                }
+            }
+        }
+        let message = format!("the spec of branch {key} does not assign shard {shard} to {name}");
+        Err(ErrorKind::InvalidRequest.with_message(message))
     }
 
     fn open_lineage(
         self: &Arc<Self>,
         spec: &BranchSpec,
         shard: ShardId,
+        replica: Replica,
         generation: u32,
         template: &Arc<TemplateState>,
     ) -> rpc::Result<Arc<Branch>> {
@@ -156,7 +197,18 @@ impl Registry {
                 ErrorKind::NotFound.with_message(format!("branch {} is deleted", spec.log.key))
             );
         }
-        let entry = tenants.entry(tenant).or_default().entry(shard).or_default();
+        let shards = tenants.entry(tenant).or_default();
+        if replica == Replica::Standby
+            && let Some(owner) = shards.get_mut(&(shard, Replica::Owner))
+        {
+            if owner.assignment_generation > generation {
+                let message =
+                    format!("the standby of shard {shard} of tenant {tenant} has taken over");
+                return Err(ErrorKind::Superseded.with_message(message));
+            }
+            owner.close_branches();
+        }
+        let entry = shards.entry((shard, replica)).or_default();
         // Another node owned the shard in between, so the manifests in memory are outdated.
         if generation > entry.assignment_generation {
             entry.close_branches();
@@ -180,6 +232,7 @@ impl Registry {
                     shard,
                     start,
                     assignment_generation: entry.assignment_generation,
+                    replica,
                 };
                 Branch::open(self.clone(), identity, template.clone(), parent.take())
             });
@@ -208,7 +261,7 @@ impl Registry {
     pub fn close_fenced_shard(&self, identity: &BranchIdentity) {
         let mut tenants = self.tenants.lock();
         let shards = tenants.get_mut(&identity.key.tenant);
-        let shard = shards.and_then(|shards| shards.get_mut(&identity.shard));
+        let shard = shards.and_then(|shards| shards.get_mut(&(identity.shard, identity.replica)));
         if let Some(shard) = shard
             && shard.assignment_generation == identity.assignment_generation
         {

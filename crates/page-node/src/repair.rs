@@ -47,6 +47,10 @@ impl Branch {
         let Some((owner, run)) = self.find_damaged_run(&error) else {
             return Err(convert_error(error));
         };
+        if self.is_standby() {
+            // The owner has deleted the run or repairs it. Either way, a later manifest replaces it.
+            return Err(ErrorKind::Unavailable.with_message(error));
+        }
         tracing::warn!(%error, "repairing a damaged run");
         owner.repair_run(run).await.map_err(|cause| {
             let kind = match cause.kind {

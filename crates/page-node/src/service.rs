@@ -26,6 +26,7 @@ pub(crate) fn build_router(registry: &Arc<Registry>) -> Router {
         .add_route(registry.clone(), get_boot_state)
         .add_route(registry.clone(), get_pages)
         .add_route(registry.clone(), wait_for_ingest)
+        .add_route(registry.clone(), crate::standby::warm_standby)
         .add_route(registry.clone(), find_cut)
         .add_route(registry.clone(), resolve_lsn)
         .add_route(registry.clone(), flush_branch)
@@ -52,15 +53,17 @@ fn get_ingest_status(branch: &Branch) -> IngestStatus {
 }
 
 async fn open_branch(registry: Arc<Registry>, request: OpenBranch) -> Result<()> {
-    registry
-        .open_branch(&request.spec, request.shard)
-        .await
-        .map(drop)
+    let branch = registry.open_replica(&request.spec, request.shard).await?;
+    if branch.is_standby() {
+        // A compute repeats this request, and may send a standby no other.
+        branch.layers.record_request(0);
+    }
+    Ok(())
 }
 
 async fn get_boot_state(registry: Arc<Registry>, request: GetBootState) -> Result<BootState> {
     let GetBootState { spec, lsn } = request;
-    let branch = registry.open_branch(&spec, get_first_shard(&spec)).await?;
+    let branch = registry.open_replica(&spec, get_first_shard(&spec)).await?;
     branch.wait_until_readable(lsn).await?;
     branch.start_boot_prefetch(lsn);
     branch

@@ -16,6 +16,7 @@ crate::define_requests! {
     FlushBranch => IngestStatus,
     CollectGarbage => (),
     VerifyBranch => VerifyReport,
+    WarmStandby => StandbyStatus,
     CloseBranches => (),
     GetCacheUsage => CacheUsage,
 }
@@ -25,6 +26,20 @@ crate::define_requests! {
 pub struct OpenBranch {
     pub spec: BranchSpec,
     pub shard: ShardId,
+}
+
+/// Opens the branch on the shard's standby, and waits until the committed position `lsn` is ingested.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WarmStandby {
+    pub spec: BranchSpec,
+    pub shard: ShardId,
+    pub lsn: Lsn,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StandbyStatus {
+    /// The node has downloaded all that it will of the shard's current pages.
+    pub is_warm: bool,
 }
 
 /// Sent to shard 0. Opens the branch and waits until the committed position `lsn` is ingested.

@@ -96,6 +96,7 @@ pub fn build_tenant() -> TenantRecord {
         page_shards: vec![PageShard {
             node: build_address(),
             assignment_generation: 0,
+            standby: None,
         }],
         horizon_time: Timestamp::ZERO,
         branches: Default::default(),

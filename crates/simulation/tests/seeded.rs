@@ -4,7 +4,7 @@ use simulation::seeded::run_seed;
 use std::{collections::BTreeSet, ops::Range};
 
 /// Each range of seeds must reach all of these, or the simulation has stopped testing them.
-const EXPECTED_EVENTS: [&str; 17] = [
+const EXPECTED_EVENTS: [&str; 21] = [
     "abandoned election",
     "branch",
     "catalog check",
@@ -20,6 +20,10 @@ const EXPECTED_EVENTS: [&str; 17] = [
     "power loss",
     "refused branch",
     "resumed incarnation",
+    "standby join",
+    "standby overtaken",
+    "standby read across a join",
+    "standby takeover",
     "torn write",
     "truncation",
 ];

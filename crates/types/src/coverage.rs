@@ -27,3 +27,20 @@ pub struct ShardUsage {
     /// Reads of all branches, averaged over about 10 s.
     pub pages_per_second: u64,
 }
+
+impl CacheUsage {
+    pub fn find_shard(&self, tenant: TenantId, shard: ShardId) -> Option<ShardUsage> {
+        self.shards
+            .iter()
+            .find(|usage| (usage.tenant, usage.shard) == (tenant, shard))
+            .copied()
+    }
+}
+
+impl ShardUsage {
+    /// Returns whether waiting would gain little. The latest flush may always be missing.
+    pub fn is_warm(&self) -> bool {
+        const MISSING_BYTES_MAX: u64 = 32 << 20;
+        !self.is_covered || self.missing_bytes <= MISSING_BYTES_MAX.min(self.current_bytes / 10)
+    }
+}

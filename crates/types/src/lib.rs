@@ -21,7 +21,7 @@ pub use id::{BranchId, BranchKey, DiskId, Incarnation, NodeAddress, TemplateId, 
 pub use log::{LogConfiguration, LogMember, LogPoint, LogSpec, Lsn, Term};
 pub use page::{BlockRange, FileId, Fork, Key, PAGE_BYTES, RelationId, ShardId, Slru};
 pub use spec::{
-    Ancestor, BranchSpec, ComputeSettings, ComputeSpec, PageShard, Password, TemplateInfo,
+    Ancestor, BranchSpec, ComputeSettings, ComputeSpec, PageShard, Password, Replica, TemplateInfo,
 };
 pub use time::{CLOCK_SKEW_MAX, Clock, SystemClock, Timestamp};
 pub use transactions::EndedTransactions;

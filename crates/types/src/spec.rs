@@ -17,6 +17,38 @@ pub struct PageShard {
     pub node: NodeAddress,
     /// Increases whenever the catalog reassigns the shard. A lower value never displaces a higher.
     pub assignment_generation: u32,
+    /// Another node that serves the shard's pages, and writes nothing.
+    pub standby: Option<NodeAddress>,
+}
+
+/// What a page node is for a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Replica {
+    Standby,
+    Owner,
+}
+
+impl PageShard {
+    pub fn get_node(&self, replica: Replica) -> Option<&NodeAddress> {
+        match replica {
+            Replica::Owner => Some(&self.node),
+            Replica::Standby => self.standby.as_ref(),
+        }
+    }
+
+    /// Iterates over the owner and then the standby.
+    pub fn iter_nodes(&self) -> impl Iterator<Item = &NodeAddress> {
+        std::iter::once(&self.node).chain(&self.standby)
+    }
+
+    /// Only a new owner raises the generation. A `standby` that equals `owner` is dropped.
+    pub fn assign_nodes(&self, owner: &NodeAddress, standby: Option<&NodeAddress>) -> Self {
+        Self {
+            node: owner.clone(),
+            assignment_generation: self.assignment_generation + u32::from(*owner != self.node),
+            standby: standby.filter(|node| node.name != owner.name).cloned(),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

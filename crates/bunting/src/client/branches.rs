@@ -311,6 +311,10 @@ fn print_details(details: &api::BranchDetails, output: Output) -> anyhow::Result
             )),
         ),
         ("Page nodes", Some(details.page_nodes.join(", "))),
+        (
+            "Standby page nodes",
+            Some(details.standby_page_nodes.join(", ")).filter(|names| !names.is_empty()),
+        ),
         ("Compute", Some(format_compute(details.compute.as_ref()))),
     ]);
     output.print_result(details, || format_fields(fields))

@@ -9,5 +9,6 @@ mod lost_log;
 mod maintenance;
 mod partial_failures;
 mod stalled_reads;
+mod standbys;
 mod upgrade;
 mod workload;

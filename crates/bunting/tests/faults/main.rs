@@ -74,6 +74,7 @@ fn promises_hold_while_cleanup_is_paused() {
 fn promises_hold_while_work_moves_between_nodes() {
     run_fault_test(&[
         "remove-log-node",
+        "lose-page-replicas",
         "retire-nodes",
         "move-by-load",
         "delay-flushes",

@@ -89,6 +89,7 @@ pub fn build_tenant(name: &str, is_deleted: bool) -> TenantRecord {
         page_shards: vec![PageShard {
             node: build_address("page-1"),
             assignment_generation: 35,
+            standby: None,
         }],
         horizon_time: Timestamp(36),
         branches: BTreeMap::from([

@@ -6,6 +6,7 @@ mod log_nodes;
 mod operations;
 mod overlap;
 mod reboots;
+mod standbys;
 mod storage;
 
 use std::collections::HashSet;
@@ -85,6 +86,8 @@ pub enum Scenario {
     PausePageNode,
     /// Kill the page nodes, let their flushes take effect late, and restore around those flushes
     DelayFlushes,
+    /// Give every active tenant a standby, then kill and pause each page node, also without the object store
+    LosePageReplicas,
     /// Pause a controller during a catalog write, then during cleanup, until the other has moved on
     PauseController,
     /// Kill a controller, then a proxy
@@ -185,6 +188,7 @@ impl<'a> Injector<'a> {
             SplitShards => self.split_shards().await,
             PausePageNode => self.pause_page_node().await,
             DelayFlushes => self.delay_flushes().await,
+            LosePageReplicas => self.lose_page_replicas().await,
             PauseController => self.pause_controller().await,
             LoseControllerAndProxy => self.lose_controller_and_proxy().await,
             LoseDisksWithoutArchive => self.lose_disks_without_archive().await,

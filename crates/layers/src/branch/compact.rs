@@ -59,7 +59,7 @@ impl Branch {
 impl BranchCore {
     pub(super) fn start_jobs(self: &Arc<Self>, state: &mut State) {
         let geometry = self.get_geometry();
-        while !self.cancellation.is_cancelled() {
+        while !self.is_standby && !self.cancellation.is_cancelled() {
             let (manifest, claims) = (&state.manifest, &state.claims);
             let summary =
                 plan::plan_summary(manifest, claims, geometry).filter(|_| !self.is_temporary);
@@ -210,7 +210,10 @@ impl BranchCore {
     /// Starts writing the inherited summary, if the lineage needs one.
     pub(super) fn start_inheritance(self: &Arc<Self>) {
         let mut state = self.state.lock();
-        if !self.is_temporary && !std::mem::replace(&mut state.is_inheriting, true) {
+        if !self.is_temporary
+            && !self.is_standby
+            && !std::mem::replace(&mut state.is_inheriting, true)
+        {
             let branch = self.clone();
             let work = Box::pin(async move { branch.inherit_ancestors().await });
             self.spawn_job(&mut state, work, |state, has_succeeded| {

@@ -21,8 +21,12 @@ const UPLOAD_STALL_DURATION: Duration = Duration::from_secs(3);
 const PARALLEL_UPLOADS_MAX: usize = 16;
 
 impl Branch {
-    /// Returns once published runs hold all that was appended. Waits through an outage.
+    /// Returns once published runs hold all that was appended. Waits through an outage. Does
+    /// nothing on a standby.
     pub async fn flush_memtables(&self) -> Result<()> {
+        if self.core.is_standby {
+            return Ok(());
+        }
         self.core.flush_memtables().await
     }
 }
@@ -166,6 +170,9 @@ impl BranchCore {
     }
 
     async fn publish_staged_runs(self: &Arc<Self>, staged_runs: &[StagedRun]) -> Result<()> {
+        if self.is_standby {
+            return self.discard_when_published(staged_runs[0].end.lsn).await;
+        }
         let mut uploads = Vec::new();
         for (run, objects) in staged_runs.iter().filter_map(|staged| staged.run.as_ref()) {
             for index in 0..run.layout.get_object_count() {

@@ -14,6 +14,7 @@ mod orphans;
 mod publish;
 mod read;
 mod repair;
+mod standby;
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -39,6 +40,7 @@ use crate::{Checkpoint, Error, Geometry, Materializer, Result};
 pub(crate) use ingest::FROZEN_MEMTABLES_MAX;
 pub use read::MissPolicy;
 pub use repair::{Rebuild, VerifyReport};
+pub use standby::JoinOutcome;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -49,6 +51,8 @@ pub struct BranchOptions {
     pub start_lsn: Lsn,
     pub parent: Option<Branch>,
     pub assignment_generation: u32,
+    /// The handle writes nothing to the object store. See [`Branch::follow_manifest`].
+    pub is_standby: bool,
     pub materializer: Arc<dyn Materializer>,
 }
 
@@ -77,6 +81,7 @@ pub(crate) struct BranchCore {
     start_lsn: Lsn,
     parent: Option<Branch>,
     assignment_generation: u32,
+    is_standby: bool,
     writer_id: u64,
     /// The manifest of a branch that rebuilds a run exists only in memory.
     is_temporary: bool,
@@ -199,6 +204,7 @@ impl Branch {
             start_lsn: options.start_lsn,
             parent: options.parent,
             assignment_generation: options.assignment_generation,
+            is_standby: options.is_standby,
             writer_id: rand::random(),
             is_temporary: generation.is_some(),
             generation: OnceCell::new_with(generation),

@@ -41,6 +41,9 @@ impl BranchCore {
     }
 
     async fn load_manifest(self: &Arc<Self>) -> Result<Generation> {
+        if self.is_standby {
+            return self.load_standby_manifest().await;
+        }
         let (stored, version) = match self.fetch_manifest(self.shard).await? {
             Some((manifest, version)) => (Some(manifest), Some(version)),
             None => (self.adopt_parent_shard().await?, None),
@@ -136,6 +139,7 @@ impl BranchCore {
         self: &Arc<Self>,
         mut edit: impl FnMut(&mut Manifest) -> bool,
     ) -> Result<bool> {
+        self.check_writable()?;
         let generation = self.load_manifest_once().await?;
         let mut stored_version = self.stored_version.lock().await;
         loop {
@@ -238,7 +242,7 @@ impl BranchCore {
         }
     }
 
-    fn mark_fenced(&self) {
+    pub(super) fn mark_fenced(&self) {
         tracing::info!(branch = %self.key, shard = %self.shard, "fenced by another owner");
         self.state.lock().is_fenced = true;
         self.cancellation.cancel();

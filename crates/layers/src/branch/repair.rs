@@ -117,6 +117,7 @@ impl Branch {
     /// Repairs the run `id`. Returns `None` if it was recomputed from other runs or is no longer
     /// needed, a [`Rebuild`] if it needs the log, and an error if it is irreplaceable.
     pub async fn begin_rebuild(&self, id: RunId) -> Result<Option<Rebuild>> {
+        self.core.check_writable()?;
         let (core, target) = (self.core.clone(), self.clone());
         let generation = core.load_manifest_once().await?;
         core.check_ownership().await?;
@@ -139,6 +140,7 @@ impl Branch {
             start_lsn: checkpoint.lsn,
             parent: Some(self.clone()),
             assignment_generation: core.assignment_generation,
+            is_standby: false,
             materializer: core.materializer.clone(),
         };
         Ok(Some(Rebuild {

@@ -52,7 +52,7 @@ impl CurrentRun {
         self.get_byte_count().saturating_sub(cached_bytes).max(1)
     }
 
-    async fn run_warming_step(self) -> WarmingOutcome {
+    pub async fn run_warming_step(self) -> WarmingOutcome {
         let (reader, cache) = (&self.reader, &self.reader.cache);
         let get_file = || cache.disk.get_file(reader.run.id.nonce);
         if self.count_missing_bytes() == 0 {

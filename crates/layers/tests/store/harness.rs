@@ -345,6 +345,7 @@ impl Node {
             start_lsn,
             parent,
             assignment_generation: self.assignment_generation,
+            is_standby: false,
             materializer: Arc::new(HashMaterializer {
                 shard,
                 delta_count_max,

@@ -129,6 +129,7 @@ impl SyntheticLog {
 pub struct Storage {
     objects: ObjectClient,
     pub store: Store,
+    pub is_standby: bool,
     template: Arc<TemplateState>,
     _cache_directory: TempDir,
 }
@@ -149,6 +150,7 @@ impl Storage {
         Self {
             objects,
             store: store.unwrap(),
+            is_standby: false,
             template,
             _cache_directory: cache_directory,
         }
@@ -203,6 +205,7 @@ impl Storage {
             start_lsn: start.lsn,
             parent: parent.map(|(layers, _)| layers.clone()),
             assignment_generation,
+            is_standby: self.is_standby,
             materializer: Arc::new(PostgresMaterializer {
                 template: template.clone(),
                 shard,

@@ -11,4 +11,5 @@ mod many_relations;
 mod oracle;
 mod randomized_cuts;
 mod rebuilds;
+mod standby;
 mod stock_recovery;

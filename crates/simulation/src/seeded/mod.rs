@@ -12,6 +12,7 @@ mod page_node;
 mod recovery;
 mod scheduler;
 mod session;
+mod standby;
 mod store;
 mod world;
 
@@ -86,8 +87,12 @@ async fn run_scenario(world: Rc<World>, is_complete: Rc<Cell<bool>>) {
         scheduler.spawn_task(control::run_operations(world.clone())),
         scheduler.spawn_task(faults::inject_faults(world.clone())),
     ];
-    page_node::run_page_nodes(&world).await;
+    let ((), standby) = futures::join!(
+        page_node::run_page_nodes(&world),
+        standby::run_standbys(&world)
+    );
     world.check_result(recovery::check_recovery(&world, &controller).await);
+    world.check_result(standby.check_standby_recovery().await);
     is_complete.set(true);
 }
 

@@ -26,7 +26,7 @@ use std::{
 };
 use types::{Key, Lsn, ShardId};
 
-const KEYS: [Key; 4] = [Key(0), Key(1), Key(2), Key(3)];
+pub(super) const KEYS: [Key; 4] = [Key(0), Key(1), Key(2), Key(3)];
 
 /// Small enough that a few hundred records reach merges, sealed epochs and segments.
 static STORE_OPTIONS: LazyLock<StoreOptions> = LazyLock::new(|| StoreOptions {
@@ -93,10 +93,11 @@ pub async fn run_page_nodes(world: &Rc<World>) {
 }
 
 pub struct PageNode {
-    world: Rc<World>,
+    pub(super) world: Rc<World>,
     store: Store,
     generation: u32,
-    controller: Controller,
+    is_standby: bool,
+    pub(super) controller: Controller,
 }
 
 impl PageNode {
@@ -104,23 +105,39 @@ impl PageNode {
     pub async fn start(world: &Rc<World>) -> Self {
         let controller = Controller::new(world);
         let record = controller.get_record().await;
-        controller.set_suspected_node(Some(&record.page_shards[0].node));
+        let previous = record.page_shards[0].clone();
+        controller.set_suspected_node(Some(&previous.node));
         let record = fail_over(&controller, record, None).await;
         controller.set_suspected_node(None);
-        let generation =
-            record.expect("a failover is never refused").page_shards[0].assignment_generation;
-        world.record_event("page node start", generation);
+        let shard = &record.expect("a failover is never refused").page_shards[0];
+        world.check_result(super::standby::check_takeover(world, &previous, shard));
+        world.record_event("page node start", shard.assignment_generation);
+        Self::new(world, controller, shard.assignment_generation, false)
+    }
+
+    pub(super) fn new(
+        world: &Rc<World>,
+        controller: Controller,
+        generation: u32,
+        is_standby: bool,
+    ) -> Self {
+        let mut options = STORE_OPTIONS.clone();
+        if is_standby {
+            // A standby stages a run only when its memtable is full.
+            options.memtable_size = ByteSize(world.draw_choice(&[1, 2048, 1 << 20]));
+        }
         let store = controller.store.enter_runtime(|| {
             Store::new(
                 controller.store.objects.clone(),
                 &std::env::temp_dir(),
-                STORE_OPTIONS.clone(),
+                options,
             )
         });
         Self {
             world: world.clone(),
             store: store.expect("the temporary directory must be writable"),
             generation,
+            is_standby,
             controller,
         }
     }
@@ -173,7 +190,7 @@ impl PageNode {
     }
 
     /// Opens `branch` and its ancestors, and ingests what is committed in each.
-    async fn ingest_lineage(
+    pub(super) async fn ingest_lineage(
         &self,
         record: &TenantRecord,
         branch: &BranchRecord,
@@ -192,6 +209,7 @@ impl PageNode {
                     start_lsn: branch.start.lsn,
                     parent,
                     assignment_generation: self.generation,
+                    is_standby: self.is_standby,
                     materializer: Arc::new(HashMaterializer),
                 };
                 self.controller
@@ -250,7 +268,7 @@ impl PageNode {
         Ok(())
     }
 
-    fn check_values(
+    pub(super) fn check_values(
         &self,
         record: &TenantRecord,
         branch: &BranchRecord,

@@ -13,7 +13,7 @@ use object_store::{
     memory::InMemory, path::Path,
 };
 use parking_lot::Mutex;
-use std::{fmt, pin::pin, rc::Rc, sync::Arc, time::Duration};
+use std::{cell::Cell, fmt, pin::pin, rc::Rc, sync::Arc, time::Duration};
 use tokio::{runtime::Runtime, sync::oneshot};
 
 /// Paused Tokio time advances only when the runtime is idle. This exceeds the first retry delay.
@@ -40,6 +40,7 @@ pub struct StoreClient {
     /// An operation that stands at the gate must not see another one advance the runtime's time.
     operation_lock: futures::lock::Mutex<()>,
     pub objects: ObjectClient,
+    pub has_written: Cell<bool>,
 }
 
 impl StoreClient {
@@ -58,6 +59,7 @@ impl StoreClient {
             runtime: runtime.expect("a runtime without I/O must start"),
             objects: ObjectClient::from_store(Arc::new(gate.clone())),
             gate,
+            has_written: Cell::default(),
             operation_lock: Default::default(),
         }
     }
@@ -86,6 +88,7 @@ impl StoreClient {
             if waiters.is_empty() {
                 continue;
             }
+            self.has_written.set(true);
             if write_round == stop_round {
                 self.wait_for_store(delay.take()).await;
             }

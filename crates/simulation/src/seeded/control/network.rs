@@ -4,7 +4,9 @@ use super::Controller;
 use control_protocol::Network;
 use rpc::{
     ErrorKind, Request,
-    compute::{ComputeStatus, GetCompute, HandOverCompute, StopCompute, UpdateCompute},
+    compute::{
+        ComputeStatus, GetCompute, HandOverCompute, ListComputes, StopCompute, UpdateCompute,
+    },
     encoding::{decode_value, encode_value},
     page::{CollectGarbage, FindCut, FlushBranch, IngestStatus},
 };
@@ -67,6 +69,7 @@ impl Network for Controller {
             StopCompute::METHOD => Err(ErrorKind::Unavailable.with_message("no response")),
             HandOverCompute::METHOD => encode_value(&true),
             GetCompute::METHOD => encode_value(&None::<ComputeStatus>),
+            ListComputes::METHOD => encode_value(&Vec::<ComputeStatus>::new()),
             method => panic!("{method} is not simulated"),
         };
         R::decode_response(response?)

@@ -12,7 +12,7 @@ use std::time::Duration;
 use types::NodeAddress;
 
 const PING_INTERVAL: Duration = Duration::from_millis(200);
-const PAGE_NODE_COUNT: usize = 2;
+const PAGE_NODE_COUNT: usize = 3;
 
 pub struct View {
     topology: Topology,

@@ -1,0 +1,153 @@
+//! A tenant's standby page nodes: when it has them, and that they serve reads through every fault.
+
+use bench::ledger::Ledger;
+use test_cluster::{get_current_time, wait_until};
+
+use crate::workload::{Workload, configure_cluster};
+
+/// The load misses the compute's cache all the time, and the owner flushes every second.
+async fn start_workload(arguments: &str, variables: &[(&str, &str)]) -> Workload {
+    let mut builder = configure_cluster(arguments)
+        .with_environment("BUNTING_STANDBY_SIZE_MIN", "2MiB")
+        .with_environment("BUNTING_MEMTABLE_SIZE", "2MiB")
+        .with_environment("BUNTING_PAGE_FLUSH_INTERVAL", "1s")
+        .with_environment("BUNTING_SHARED_BUFFERS", "2MiB")
+        .with_environment("BUNTING_CONTINUOUS_EVICTION", "true");
+    for (name, value) in variables {
+        builder = builder.with_environment(name, value);
+    }
+    let cluster = builder.start().await;
+    let main = cluster.create_tenant("ledger").await;
+    let ledger = Ledger::create(&main.url, 4000, 8).await.unwrap();
+    Workload {
+        cluster,
+        main,
+        ledger,
+    }
+}
+
+impl Workload {
+    /// Returns the owners and the standbys.
+    async fn list_replicas(&self) -> [Vec<String>; 2] {
+        let mut details = self.cluster.show_branch(&self.main).await;
+        ["page_nodes", "standby_page_nodes"]
+            .map(|field| serde_json::from_value(details[field].take()).unwrap())
+    }
+
+    async fn wait_for_increase(&self, node: &str, metric: &str, increase: f64) {
+        let expected = self.cluster.read_metric(node, metric).await + increase;
+        wait_until(
+            &format!("{metric} of {node} reaches {expected}"),
+            async || self.cluster.read_metric(node, metric).await >= expected,
+        )
+        .await;
+    }
+
+    /// Returns the owner and the standby.
+    async fn wait_for_warm_standby(&self) -> [String; 2] {
+        wait_until("the shard has a standby", async || {
+            !self.list_replicas().await[1].is_empty()
+        })
+        .await;
+        let [owner, standby] = self.list_replicas().await.map(|mut names| names.remove(0));
+        self.wait_for_increase(&standby, "bunting_page_standby_joins_total", 3.0)
+            .await;
+        wait_until("the standby is warm", async || {
+            self.cluster
+                .read_metric(&standby, "bunting_page_missing_bytes")
+                .await
+                == 0.0
+        })
+        .await;
+        [owner, standby]
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn standby_serves_without_the_object_store_and_then_takes_over() {
+    let workload = start_workload("--page-nodes 4 --zones 2", &[]).await;
+    let cluster = &workload.cluster;
+    let small = cluster.create_tenant("small").await;
+    let _session = small.connect_client().await;
+    let load = workload.start_load().await;
+    let mut times = Vec::new();
+    for is_paused in [true, false] {
+        let [owner, standby] = workload.wait_for_warm_standby().await;
+        let nodes = cluster.open_local_cluster();
+        assert_ne!(
+            nodes.get_node(&owner).unwrap().zone,
+            nodes.get_node(&standby).unwrap().zone
+        );
+        cluster.inject_faults(&["--outage"]).await;
+        if is_paused {
+            cluster.pause_node(&owner)
+        } else {
+            cluster.kill_node(&owner)
+        }
+        workload
+            .wait_for_increase(&standby, "bunting_page_reads_total", 500.0)
+            .await;
+        times.push(get_current_time());
+        workload.wait_for_commits().await;
+        cluster.clear_faults().await;
+        wait_until("the standby has taken over", async || {
+            workload.get_page_node().await == standby
+        })
+        .await;
+        times.push(get_current_time());
+        if is_paused {
+            cluster.resume_node(&owner)
+        } else {
+            cluster.start_node(&owner).await
+        }
+    }
+
+    let [owner, standby] = workload.wait_for_warm_standby().await;
+    cluster
+        .run_command(&["node", "drain", &owner, "--wait"])
+        .await;
+    cluster.kill_node(&owner);
+    let [next_owner, next_standby] = workload.wait_for_warm_standby().await;
+    assert_eq!(next_owner, standby);
+    assert_ne!(next_standby, owner);
+
+    load.stop_writers().await.unwrap();
+    workload.check_branch().await;
+    for time in times {
+        workload.check_restore(time).await;
+    }
+    cluster.run_command(&["verify", "ledger"]).await;
+    assert_eq!(
+        cluster.show_branch(&small).await["standby_page_nodes"],
+        serde_json::json!([])
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn busy_tenant_is_split_with_no_operator_and_loses_its_standbys_when_idle() {
+    let variables = [
+        ("BUNTING_PAGE_NODE_READ_RATE", "50"),
+        ("BUNTING_BALANCING_DELAY", "2s"),
+        ("BUNTING_STANDBY_IDLE_TIMEOUT", "2s"),
+        ("BUNTING_PAGE_IDLE_TIMEOUT", "3s"),
+    ];
+    let workload = start_workload("--page-nodes 2", &variables).await;
+    let load = workload.start_load().await;
+    wait_until("two shards have standbys", async || {
+        workload.list_replicas().await[1].len() == 2
+    })
+    .await;
+    let [owners, standbys] = workload.list_replicas().await;
+    assert_eq!([&owners[0], &owners[1]], [&standbys[1], &standbys[0]]);
+    let time = get_current_time();
+    workload.wait_for_warm_standby().await;
+    load.stop_writers().await.unwrap();
+    workload.check_branch().await;
+    workload.cluster.suspend_compute(&workload.main).await;
+    wait_until("no shard has a standby", async || {
+        workload.list_replicas().await[1].is_empty()
+    })
+    .await;
+    assert_eq!(workload.list_replicas().await[0], owners);
+    workload.check_restore(time).await;
+}

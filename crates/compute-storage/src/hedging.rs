@@ -1,0 +1,246 @@
+//! Sends a call to one replica of a shard, and to the other too if that one fails or is slow.
+//!
+//! Both give the same answer, so a wrong choice costs only time, and no failure detector is needed.
+
+use parking_lot::Mutex;
+use rpc::ErrorKind;
+use std::{pin::pin, time::Duration};
+use tokio::time::{Instant, sleep, timeout};
+use types::Replica;
+
+/// Calls go to the standby first once the owner has lost this many more than it has won.
+const STANDBY_PREFERENCE_LOSS_COUNT: u8 = 3;
+const LOSS_COUNT_MAX: u8 = 5;
+/// Meanwhile, one call in this time goes to the owner first.
+const OWNER_TRIAL_INTERVAL: Duration = Duration::from_millis(250);
+/// A replica that has failed is asked again while the other does not answer.
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CallKind {
+    SmallRead,
+    BulkRead,
+    /// A read under a rate limit. Repeating it for slowness alone would double the limit.
+    ThrottledRead,
+    Control,
+}
+
+impl CallKind {
+    fn clamp_delay(self, delay: Duration) -> Duration {
+        let (milliseconds_min, milliseconds_max) = match self {
+            Self::SmallRead => (3, 100),
+            Self::BulkRead => (20, 150),
+            Self::ThrottledRead | Self::Control => (25, 25),
+        };
+        delay.clamp(
+            Duration::from_millis(milliseconds_min),
+            Duration::from_millis(milliseconds_max),
+        )
+    }
+}
+
+/// Follows the load, so that an overloaded shard does not get each request twice.
+#[derive(Clone, Copy, Default)]
+struct LatencyEstimate {
+    mean: Duration,
+    deviation: Duration,
+}
+
+#[derive(Default)]
+struct History {
+    owner_loss_count: u8,
+    last_trial_at: Option<Instant>,
+    /// Indexed by `CallKind`.
+    latencies: [LatencyEstimate; 4],
+}
+
+impl History {
+    /// Returns the replicas in the order in which to call them, and the delay between the calls.
+    fn plan_call(&mut self, kind: CallKind) -> ([Replica; 2], Duration) {
+        let LatencyEstimate { mean, deviation } = self.latencies[kind as usize];
+        let delay = kind.clamp_delay(2 * mean + 4 * deviation);
+        if self.owner_loss_count >= STANDBY_PREFERENCE_LOSS_COUNT {
+            if self
+                .last_trial_at
+                .is_some_and(|time| time.elapsed() < OWNER_TRIAL_INTERVAL)
+            {
+                return ([Replica::Standby, Replica::Owner], delay);
+            }
+            self.last_trial_at = Some(Instant::now());
+        }
+        ([Replica::Owner, Replica::Standby], delay)
+    }
+
+    fn record_answer(
+        &mut self,
+        kind: CallKind,
+        first: Replica,
+        winner: Replica,
+        latency: Duration,
+    ) {
+        let LatencyEstimate { mean, deviation } = &mut self.latencies[kind as usize];
+        *deviation = (*deviation * 31 + latency.abs_diff(*mean)) / 32;
+        *mean = (*mean * 31 + latency) / 32;
+        if winner == Replica::Owner {
+            self.owner_loss_count = self.owner_loss_count.saturating_sub(1);
+        } else if first == Replica::Owner {
+            self.owner_loss_count = (self.owner_loss_count + 1).min(LOSS_COUNT_MAX);
+        }
+    }
+}
+
+/// One compute's experience with the replicas of one shard.
+#[derive(Default)]
+pub struct Hedger(Mutex<History>);
+
+/// Returns whether the caller must act on the error, whatever the other replica would answer.
+fn is_final(replica: Replica, kind: ErrorKind) -> bool {
+    match kind {
+        ErrorKind::BelowHorizon | ErrorKind::LimitExceeded => true,
+        ErrorKind::Unavailable | ErrorKind::NotOpen | ErrorKind::Superseded => false,
+        _ => replica == Replica::Owner,
+    }
+}
+
+impl Hedger {
+    /// Returns the first answer to `call`. If both replicas fail, returns the owner's error.
+    /// `probe` sends a request that no limit delays, and returns whether it succeeded.
+    pub async fn call_replicas<T, F, P>(
+        &self,
+        kind: CallKind,
+        call: impl Fn(Replica) -> F,
+        probe: impl Fn(Replica) -> P,
+    ) -> rpc::Result<T>
+    where
+        F: Future<Output = rpc::Result<T>>,
+        P: Future<Output = bool>,
+    {
+        let ([first, second], hedge_delay) = self.0.lock().plan_call(kind);
+        let (call, probe, hedge_at) = (&call, &probe, Instant::now() + hedge_delay);
+        let is_throttled = kind == CallKind::ThrottledRead;
+        let attempt_call = |replica, delay: Duration, is_hedge: bool| async move {
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+            if is_hedge {
+                while is_throttled && timeout(PROBE_TIMEOUT, probe(first)).await == Ok(true) {
+                    sleep(PROBE_TIMEOUT).await;
+                }
+                metrics::counter!("bunting_compute_hedged_requests_total").increment(1);
+            }
+            let started_at = Instant::now();
+            (replica, call(replica).await, started_at.elapsed())
+        };
+        let mut first_call = pin!(attempt_call(first, Duration::ZERO, false));
+        let mut second_call = pin!(attempt_call(second, hedge_delay, true));
+        let mut failure: Option<(Replica, rpc::Error)> = None;
+        loop {
+            let (replica, result, latency) = tokio::select! {
+                biased;
+                outcome = &mut first_call => outcome,
+                outcome = &mut second_call => outcome,
+            };
+            let error = match result {
+                Ok(response) => {
+                    self.0.lock().record_answer(kind, first, replica, latency);
+                    return Ok(response);
+                }
+                Err(error) if is_final(replica, error.kind) => return Err(error),
+                Err(error) => error,
+            };
+            match (failure, replica) {
+                (Some((Replica::Owner, owner_error)), Replica::Standby) => return Err(owner_error),
+                (Some((Replica::Standby, _)), Replica::Owner) => return Err(error),
+                (None, _) if replica == first && (is_throttled || Instant::now() < hedge_at) => {
+                    second_call.set(attempt_call(second, Duration::ZERO, false));
+                }
+                _ => {}
+            }
+            let failed_call = if replica == first {
+                &mut first_call
+            } else {
+                &mut second_call
+            };
+            failed_call.set(attempt_call(replica, RETRY_DELAY, false));
+            failure = Some((replica, error));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ErrorKind::*;
+    use Replica::*;
+
+    /// A replica's latency in milliseconds, and its error.
+    type Behavior = (u64, Option<ErrorKind>);
+
+    const HEALTHY: Behavior = (1, None);
+    const PAUSED: Behavior = (30_000, Some(Unavailable));
+
+    /// Returns the replica that answered, and the elapsed virtual time in milliseconds.
+    async fn run_call(
+        hedger: &Hedger,
+        kind: CallKind,
+        owner: Behavior,
+        standby: Behavior,
+    ) -> (Result<Replica, ErrorKind>, u128) {
+        let get_behavior = |replica| if replica == Owner { owner } else { standby };
+        let call = |replica| async move {
+            let (latency, error) = get_behavior(replica);
+            sleep(Duration::from_millis(latency)).await;
+            error.map_or(Ok(replica), |kind| Err(kind.with_message("injected")))
+        };
+        let probe = |replica| async move { get_behavior(replica) != PAUSED };
+        let started_at = Instant::now();
+        let result = hedger.call_replicas(kind, call, probe).await;
+        (
+            result.map_err(|error| error.kind),
+            started_at.elapsed().as_millis(),
+        )
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn returns_the_first_answer_or_the_error_that_matters() {
+        use CallKind::*;
+        for (kind, owner, standby, expected) in [
+            (SmallRead, HEALTHY, PAUSED, (Ok(Owner), 1)),
+            (SmallRead, PAUSED, HEALTHY, (Ok(Standby), 4)),
+            (BulkRead, (1, Some(Unavailable)), HEALTHY, (Ok(Standby), 2)),
+            (SmallRead, (90, None), (1, Some(Corrupt)), (Ok(Owner), 90)),
+            (
+                SmallRead,
+                PAUSED,
+                (1, Some(BelowHorizon)),
+                (Err(BelowHorizon), 4),
+            ),
+            (
+                SmallRead,
+                (1, Some(Superseded)),
+                (1, Some(Corrupt)),
+                (Err(Superseded), 2),
+            ),
+            (ThrottledRead, (900, None), HEALTHY, (Ok(Owner), 900)),
+            (ThrottledRead, PAUSED, HEALTHY, (Ok(Standby), 26)),
+        ] {
+            let outcome = run_call(&Hedger::default(), kind, owner, standby).await;
+            assert_eq!(outcome, expected, "{kind:?} {owner:?} {standby:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn avoids_a_silent_owner_and_returns_when_it_answers() {
+        let (hedger, mut delayed_count) = (Hedger::default(), 0);
+        for _ in 0..1000 {
+            let (_, latency) = run_call(&hedger, CallKind::SmallRead, PAUSED, HEALTHY).await;
+            delayed_count += usize::from(latency > 1);
+        }
+        assert!(delayed_count < 10, "{delayed_count}");
+        for index in 0..1100 {
+            let (winner, _) = run_call(&hedger, CallKind::SmallRead, HEALTHY, HEALTHY).await;
+            assert!(index < 1000 || winner == Ok(Owner));
+        }
+    }
+}

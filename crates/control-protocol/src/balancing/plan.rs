@@ -1,0 +1,292 @@
+//! Places the shards of large tenants by a cost of the whole assignment. No I/O.
+//!
+//! Invariant: each move lowers the cost by at least `GAIN_MIN`, and shard counts only grow, so a
+//! steady load leads to a final assignment. Nodes are charged by the catalog's assignments, not by
+//! what they have downloaded, so a move in progress does not cause another.
+
+use crate::{
+    placement::Topology,
+    shards::{SHARD_COUNT_MAX, ShardChange},
+};
+use std::collections::BTreeMap;
+use types::{NodeAddress, PageShard, ShardId, TenantId, coverage::CacheUsage};
+
+/// A node has no cost below this use of its disk and its read rate, which leaves room for takeovers.
+const FREE_UTILIZATION: f64 = 0.5;
+/// No standby is added beyond this use of a disk, and none is dropped below a full one.
+const TARGET_UTILIZATION_MAX: f64 = 0.9;
+const OVERFLOW_COST_FACTOR: f64 = 100.0;
+const MISSING_STANDBY_COST: f64 = 1.0;
+const SAME_ZONE_COST: f64 = 0.5;
+const GAIN_MIN: f64 = 0.03;
+
+pub type Reports = BTreeMap<NodeAddress, CacheUsage>;
+
+#[derive(Debug, PartialEq)]
+pub enum Adjustment {
+    Split(TenantId),
+    Move(TenantId, Box<ShardChange>),
+}
+
+#[derive(Clone, Copy)]
+struct Node<'a> {
+    address: &'a NodeAddress,
+    zone: &'a str,
+    accepts_work: bool,
+    capacity_bytes: f64,
+    byte_count: f64,
+    read_utilization: f64,
+}
+
+/// Indexes of nodes.
+#[derive(Clone, Copy)]
+struct Placement {
+    owner: usize,
+    standby: Option<usize>,
+}
+
+#[derive(Clone, Copy)]
+struct Shard<'a> {
+    tenant: TenantId,
+    id: ShardId,
+    assignment: &'a PageShard,
+    placement: Placement,
+    byte_count: f64,
+    read_utilization: f64,
+    is_standby_warm: bool,
+}
+
+pub struct Planner<'a> {
+    /// The nodes that have reported.
+    nodes: Vec<Node<'a>>,
+    /// The shards that may change. One with a node that is briefly down stays as it is.
+    shards: Vec<Shard<'a>>,
+}
+
+impl Node<'_> {
+    fn get_disk_utilization(&self) -> f64 {
+        self.byte_count / self.capacity_bytes
+    }
+
+    fn compute_cost(&self) -> f64 {
+        let square_excess = |utilization: f64| (utilization - FREE_UTILIZATION).max(0.0).powi(2);
+        let disk_utilization = self.get_disk_utilization();
+        square_excess(disk_utilization)
+            + square_excess(self.read_utilization)
+            + OVERFLOW_COST_FACTOR * (disk_utilization - 1.0).max(0.0)
+    }
+}
+
+impl Placement {
+    fn iter_nodes(self) -> impl Iterator<Item = usize> {
+        std::iter::once(self.owner).chain(self.standby)
+    }
+
+    fn contains_node(self, index: usize) -> bool {
+        self.iter_nodes().any(|node| node == index)
+    }
+}
+
+impl<'a> Planner<'a> {
+    /// `tenants` are the large ones. The others count as a fixed load of their nodes.
+    pub fn new(
+        topology: &'a Topology,
+        reports: &'a Reports,
+        tenants: &BTreeMap<TenantId, &'a [PageShard]>,
+        node_read_rate: u64,
+    ) -> Self {
+        let to_utilization = |rate: u64| rate as f64 / node_read_rate as f64;
+        let mut nodes = Vec::new();
+        for view in &topology.nodes {
+            if let Some(report) = reports.get(&view.record.node) {
+                let small = report
+                    .shards
+                    .iter()
+                    .filter(|usage| !tenants.contains_key(&usage.tenant));
+                nodes.push(Node {
+                    address: &view.record.node,
+                    zone: &view.record.zone,
+                    accepts_work: view.accepts_work(),
+                    capacity_bytes: report.coverable_bytes.max(1) as f64,
+                    byte_count: small.clone().map(|usage| usage.current_bytes as f64).sum(),
+                    read_utilization: to_utilization(
+                        small.map(|usage| usage.pages_per_second).sum(),
+                    ),
+                });
+            }
+        }
+        let may_return = |node: &NodeAddress| {
+            topology
+                .find_node(&node.name)
+                .is_some_and(|view| !view.is_lost && view.record.node == *node)
+        };
+        let mut shards = Vec::new();
+        for (&tenant, assignments) in tenants {
+            for (index, assignment) in (0..).zip(*assignments) {
+                let id = ShardId {
+                    index,
+                    count: assignments.len() as u8,
+                };
+                let find_index =
+                    |address: &NodeAddress| nodes.iter().position(|node| node.address == address);
+                let find_usage =
+                    |address: &NodeAddress| reports.get(address)?.find_shard(tenant, id);
+                let usages: Vec<_> = assignment.iter_nodes().filter_map(find_usage).collect();
+                let byte_count = usages.iter().map(|usage| usage.current_bytes).max();
+                let (Some(owner), Some(byte_count)) = (find_index(&assignment.node), byte_count)
+                else {
+                    continue;
+                };
+                let standby = assignment.standby.as_ref().filter(|node| may_return(node));
+                let shard = Shard {
+                    tenant,
+                    id,
+                    assignment,
+                    placement: Placement {
+                        owner,
+                        standby: standby.and_then(find_index),
+                    },
+                    byte_count: byte_count as f64,
+                    read_utilization: to_utilization(
+                        usages.iter().map(|usage| usage.pages_per_second).sum(),
+                    ),
+                    is_standby_warm: standby
+                        .and_then(find_usage)
+                        .is_some_and(|usage| usage.is_covered && usage.is_warm()),
+                };
+                nodes[owner].read_utilization += shard.read_utilization;
+                shard
+                    .placement
+                    .iter_nodes()
+                    .for_each(|node| nodes[node].byte_count += shard.byte_count);
+                shards.extend(
+                    (standby.is_some() == shard.placement.standby.is_some()).then_some(shard),
+                );
+            }
+        }
+        Self { nodes, shards }
+    }
+
+    /// Returns the node at `index` as it would be with `shard` at `next`.
+    fn project_node(&self, index: usize, shard: &Shard, next: Placement) -> Node<'a> {
+        let (mut node, previous) = (self.nodes[index], shard.placement);
+        node.byte_count += shard.byte_count
+            * (f64::from(next.contains_node(index)) - f64::from(previous.contains_node(index)));
+        node.read_utilization += shard.read_utilization
+            * (f64::from(next.owner == index) - f64::from(previous.owner == index));
+        node
+    }
+
+    fn compute_gain(&self, shard: &Shard, next: Placement) -> f64 {
+        let get_risk_cost = |placement: Placement| match placement.standby {
+            None => MISSING_STANDBY_COST,
+            Some(standby) if self.nodes[standby].zone == self.nodes[placement.owner].zone => {
+                SAME_ZONE_COST
+            }
+            Some(_) => 0.0,
+        };
+        let added = next
+            .iter_nodes()
+            .filter(|index| !shard.placement.contains_node(*index));
+        let node_gains = shard.placement.iter_nodes().chain(added).map(|index| {
+            self.nodes[index].compute_cost() - self.project_node(index, shard, next).compute_cost()
+        });
+        node_gains.sum::<f64>() + get_risk_cost(shard.placement) - get_risk_cost(next)
+    }
+
+    /// Returns the best placement of `shard` with `owner`, and its gain. Emptier disks win ties.
+    fn choose_placement(&self, shard: &Shard, owner: usize) -> (Placement, f64) {
+        let mut best = Placement {
+            owner,
+            standby: None,
+        };
+        let mut best_rank = (self.compute_gain(shard, best), 0.0);
+        for index in (0..self.nodes.len()).filter(|index| *index != owner) {
+            let next = Placement {
+                owner,
+                standby: Some(index),
+            };
+            let utilization = self.project_node(index, shard, next).get_disk_utilization();
+            let rank = (self.compute_gain(shard, next), -utilization);
+            if self.nodes[index].accepts_work
+                && (utilization <= TARGET_UTILIZATION_MAX || shard.placement.contains_node(index))
+                && rank > best_rank
+            {
+                (best, best_rank) = (next, rank);
+            }
+        }
+        (best, best_rank.0)
+    }
+
+    fn build_change(&self, shard: &Shard, next: Placement) -> ShardChange {
+        let get_address = |index: usize| self.nodes[index].address;
+        ShardChange {
+            index: shard.id.index.into(),
+            previous: shard.assignment.clone(),
+            next: shard
+                .assignment
+                .assign_nodes(get_address(next.owner), next.standby.map(get_address)),
+        }
+    }
+
+    /// Gives a standby to each shard that has none, or has lost its own, if a node has the space.
+    pub fn add_standbys(&mut self) -> BTreeMap<TenantId, Vec<ShardChange>> {
+        let mut changes = BTreeMap::<_, Vec<_>>::new();
+        for index in 0..self.shards.len() {
+            let shard = self.shards[index];
+            if shard.placement.standby.is_none()
+                && let (next, _) = self.choose_placement(&shard, shard.placement.owner)
+                && let Some(standby) = next.standby
+            {
+                self.nodes[standby] = self.project_node(standby, &shard, next);
+                self.shards[index].placement = next;
+                changes
+                    .entry(shard.tenant)
+                    .or_default()
+                    .push(self.build_change(&shard, next));
+            }
+        }
+        changes
+    }
+
+    pub fn count_missing_standbys(&self) -> usize {
+        self.shards
+            .iter()
+            .filter(|shard| shard.placement.standby.is_none())
+            .count()
+    }
+
+    /// A split helps only while some node would otherwise hold no part of the tenant.
+    fn needs_split(&self, shard: &Shard) -> bool {
+        let node_count = self.nodes.iter().filter(|node| node.accepts_work).count();
+        let shard_count = usize::from(shard.id.count);
+        let replica_count = shard_count * shard.placement.iter_nodes().count();
+        let disk_utilization = shard.byte_count / self.nodes[shard.placement.owner].capacity_bytes;
+        shard.id.count < SHARD_COUNT_MAX
+            && (disk_utilization > FREE_UTILIZATION && replica_count < node_count
+                || shard.read_utilization > FREE_UTILIZATION && shard_count < node_count)
+    }
+
+    /// Only a warm standby becomes an owner, so no move makes a read wait for the object store.
+    pub fn choose_adjustment(&self) -> Option<Adjustment> {
+        if let Some(shard) = self.shards.iter().find(|shard| self.needs_split(shard)) {
+            return Some(Adjustment::Split(shard.tenant));
+        }
+        let (mut best, mut best_gain) = (None, GAIN_MIN);
+        for shard in &self.shards {
+            let standby = shard
+                .placement
+                .standby
+                .filter(|index| shard.is_standby_warm && self.nodes[*index].accepts_work);
+            for owner in std::iter::once(shard.placement.owner).chain(standby) {
+                let (next, gain) = self.choose_placement(shard, owner);
+                if gain > best_gain {
+                    (best, best_gain) = (Some((shard, next)), gain);
+                }
+            }
+        }
+        best.map(|(shard, next)| {
+            Adjustment::Move(shard.tenant, self.build_change(shard, next).into())
+        })
+    }
+}

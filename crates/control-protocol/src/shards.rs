@@ -1,0 +1,280 @@
+//! Changes which page nodes own a tenant's shards and stand by for them.
+//!
+//! Every assignment is safe, because manifests fence owners and standbys write nothing. The order
+//! of the steps here only keeps reads fast.
+
+use crate::{
+    Environment,
+    calls::call_while_up,
+    clock::run_until_timeout,
+    computes,
+    error::{Error, Result},
+    placement::{NodeView, Topology},
+    records::try_for_each_branch,
+};
+use catalog::{BranchRecord, TenantRecord};
+use futures::future::try_join_all;
+use rpc::page::{WaitForIngest, WarmStandby};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use types::{Lsn, NodeAddress, PageShard, ShardId};
+
+pub const SHARD_COUNT_MAX: u8 = 64;
+/// A move fails if its target needs longer. The target keeps warming until the move is repeated.
+const WARMING_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Applies only if the shard is still assigned as `previous`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ShardChange {
+    pub index: usize,
+    pub previous: PageShard,
+    pub next: PageShard,
+}
+
+impl ShardChange {
+    pub fn new(
+        tenant: &TenantRecord,
+        index: usize,
+        owner: &NodeAddress,
+        standby: Option<&NodeAddress>,
+    ) -> Self {
+        let previous = tenant.page_shards[index].clone();
+        Self {
+            index,
+            next: previous.assign_nodes(owner, standby),
+            previous,
+        }
+    }
+
+    pub(crate) fn apply_to(&self, record: &mut TenantRecord) {
+        if record.page_shards[self.index] == self.previous {
+            record.page_shards[self.index] = self.next.clone();
+        }
+    }
+
+    fn changes_owner(&self) -> bool {
+        self.previous.node != self.next.node
+    }
+}
+
+fn find_standby<'a>(topology: &'a Topology, shard: &PageShard) -> Option<&'a NodeView> {
+    let standby = shard
+        .standby
+        .as_ref()
+        .filter(|node| !topology.is_down(node))?;
+    topology.find_node(&standby.name)
+}
+
+/// Returns the owner that each shard should have. One that `should_leave` prefers its standby.
+fn choose_owners(
+    topology: &Topology,
+    tenant: &TenantRecord,
+    should_leave: impl Fn(&PageShard) -> bool,
+) -> Vec<NodeAddress> {
+    let mut placed = tenant.page_shards.clone();
+    placed.retain(|shard| !should_leave(shard));
+    let choose_owner = |shard: &PageShard| {
+        if !should_leave(shard) {
+            return shard.node.clone();
+        }
+        let target = find_standby(topology, shard)
+            .into_iter()
+            .chain(topology.choose_page_node(tenant.id, &placed))
+            .find(|node| node.can_take_over_from(topology, &shard.node));
+        let owner = target.map_or(&shard.node, |node| &node.record.node);
+        placed.push(shard.assign_nodes(owner, None));
+        owner.clone()
+    };
+    tenant.page_shards.iter().map(choose_owner).collect()
+}
+
+/// An owner that is replaced by its standby becomes the standby, because its disk has the data.
+fn plan_changes(
+    topology: &Topology,
+    tenant: &TenantRecord,
+    should_leave: impl Fn(&PageShard) -> bool,
+) -> impl Iterator<Item = ShardChange> {
+    let owners = choose_owners(topology, tenant, should_leave);
+    owners.into_iter().enumerate().map(|(index, owner)| {
+        let shard = &tenant.page_shards[index];
+        let standby = shard
+            .standby
+            .as_ref()
+            .map(|standby| {
+                if *standby == owner {
+                    &shard.node
+                } else {
+                    standby
+                }
+            })
+            .filter(|node| !topology.is_draining(node));
+        ShardChange::new(tenant, index, &owner, standby)
+    })
+}
+
+/// Replaces the owners that are down.
+pub(crate) fn plan_takeovers(topology: &Topology, tenant: &TenantRecord) -> Vec<ShardChange> {
+    plan_changes(topology, tenant, |shard| topology.is_down(&shard.node))
+        .filter(ShardChange::changes_owner)
+        .collect()
+}
+
+/// Plans the moves off draining nodes or, with `rebalances`, to the preferred ones. A shard with a
+/// standby has no preferred node: [`crate::balancing`] places it.
+pub(crate) fn plan_moves(
+    topology: &Topology,
+    tenant: &TenantRecord,
+    rebalances: bool,
+) -> Vec<ShardChange> {
+    let should_leave = |shard: &PageShard| {
+        topology.is_draining(&shard.node) || rebalances && shard.standby.is_none()
+    };
+    plan_changes(topology, tenant, should_leave)
+        .filter(|change| change.previous != change.next)
+        .collect()
+}
+
+/// Publishes `changes`, and tells the running computes.
+pub async fn apply_changes(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    changes: Vec<ShardChange>,
+) -> Result<Arc<TenantRecord>> {
+    let shard_count = changes.len();
+    let move_count = changes
+        .iter()
+        .filter(|change| change.changes_owner())
+        .count();
+    let update = environment.update_tenant(tenant, move |record| {
+        changes.iter().for_each(|change| change.apply_to(record));
+        Ok(())
+    });
+    let tenant = update.await?;
+    tracing::info!(
+        tenant = tenant.name,
+        shard_count,
+        move_count,
+        "changed page nodes"
+    );
+    metrics::counter!("bunting_controller_shard_moves_total").increment(move_count as u64);
+    computes::update_running_computes(environment, &tenant).await?;
+    Ok(tenant)
+}
+
+/// Like [`apply_changes`], but while a compute runs, each new owner first becomes a warm standby.
+pub(crate) async fn move_shards(
+    environment: &impl Environment,
+    mut tenant: Arc<TenantRecord>,
+    mut changes: Vec<ShardChange>,
+) -> Result<Arc<TenantRecord>> {
+    if changes.is_empty() {
+        return Ok(tenant);
+    }
+    let running = computes::list_running_computes(environment).await;
+    let running: BTreeSet<_> = running
+        .iter()
+        .filter(|compute| compute.key.tenant == tenant.id)
+        .map(|compute| compute.key.branch)
+        .collect();
+    let mut additions = Vec::new();
+    for change in changes
+        .iter_mut()
+        .filter(|change| change.changes_owner() && !running.is_empty())
+    {
+        let next = change
+            .previous
+            .assign_nodes(&change.previous.node, Some(&change.next.node));
+        let previous = std::mem::replace(&mut change.previous, next.clone());
+        additions.push(ShardChange {
+            index: change.index,
+            previous,
+            next,
+        });
+    }
+    if !additions.is_empty() {
+        tenant = apply_changes(environment, &tenant, additions.clone()).await?;
+        let branches = tenant
+            .iter_branches()
+            .filter(|branch| running.contains(&branch.id));
+        let warming = try_for_each_branch(branches, |branch| {
+            try_join_all(
+                additions
+                    .iter()
+                    .map(|addition| warm_standby(environment, &tenant, branch, addition.index)),
+            )
+        });
+        run_until_timeout(environment, WARMING_TIMEOUT, warming)
+            .await
+            .ok_or_else(|| Error::new_unavailable("a shard's next page node is still warming"))??;
+    }
+    apply_changes(environment, &tenant, changes).await
+}
+
+/// Returns at once if the owner does not serve `branch`, because no read is then fast anyway.
+async fn warm_standby(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+    index: usize,
+) -> Result<()> {
+    let assignment = &tenant.page_shards[index];
+    let shard = ShardId {
+        index: index as u8,
+        count: tenant.page_shards.len() as u8,
+    };
+    let query = WaitForIngest {
+        key: tenant.get_key(branch),
+        shard,
+        lsn: Lsn::ZERO,
+    };
+    while let Some(standby) = &assignment.standby
+        && let Ok(owner) =
+            call_while_up(environment, &assignment.node, &query, WARMING_TIMEOUT).await
+    {
+        let request = WarmStandby {
+            spec: tenant.build_branch_spec(branch),
+            shard,
+            lsn: owner.ingested_lsn,
+        };
+        match call_while_up(environment, standby, &request, WARMING_TIMEOUT).await {
+            Ok(status) if !status.is_warm => {}
+            Err(error) if error.kind == rpc::ErrorKind::Unavailable => return Err(error.into()),
+            // A branch that cannot be ingested must not block a drain.
+            Ok(_) | Err(_) => break,
+        }
+    }
+    Ok(())
+}
+
+/// Doubles the shard count, unless the assignments have changed. If a shard has a standby, each
+/// half keeps a node with its data. The caller tells the running computes.
+pub async fn split_shards(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+) -> Result<Arc<TenantRecord>> {
+    let (topology, previous) = (environment.get_topology(), tenant.page_shards.clone());
+    let mut shards = previous.clone();
+    for parent in &previous {
+        let node = topology
+            .choose_page_node(tenant.id, &shards)?
+            .record
+            .node
+            .clone();
+        let warm_node = parent.iter_nodes().find(|other| other.name != node.name);
+        let standby = parent.standby.as_ref().and(warm_node).cloned();
+        shards.push(PageShard {
+            node,
+            standby,
+            ..*parent
+        });
+    }
+    shards
+        .iter_mut()
+        .for_each(|shard| shard.assignment_generation += 1);
+    let update = environment.update_tenant(tenant, move |record| {
+        if record.page_shards == previous {
+            record.page_shards = shards.clone();
+        }
+        Ok(())
+    });
+    Ok(update.await?)
+}

@@ -1,0 +1,52 @@
+//! Runs `control_protocol::balancing` on one of the controllers.
+
+use crate::Controller;
+use bytesize::ByteSize;
+use control_protocol::{
+    ClusterView,
+    balancing::{Balancer, Policy},
+};
+use node::Role;
+use std::{num::NonZeroU64, sync::Arc, time::Duration};
+
+const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+#[group(skip)]
+pub struct BalancingOptions {
+    /// An active tenant gets standby page nodes once its current pages take this much space, compressed
+    #[arg(long, env = "BUNTING_STANDBY_SIZE_MIN", default_value = "128MiB")]
+    pub standby_size_min: ByteSize,
+    /// A tenant loses its standbys after being idle, or below half of that size, for this long
+    #[arg(long, env = "BUNTING_STANDBY_IDLE_TIMEOUT", default_value = "2m", value_parser = humantime::parse_duration)]
+    pub standby_idle_timeout: Duration,
+    /// The pages per second that one page node can serve. Shards are split and moved above half of it
+    #[arg(long, env = "BUNTING_PAGE_NODE_READ_RATE", default_value = "150000")]
+    pub page_node_read_rate: NonZeroU64,
+    /// How long page nodes must be imbalanced before each automatic split or move
+    #[arg(long, env = "BUNTING_BALANCING_DELAY", default_value = "30s", value_parser = humantime::parse_duration)]
+    pub balancing_delay: Duration,
+}
+
+pub async fn balance_page_nodes(controller: Arc<Controller>) {
+    let options = controller.options.balancing;
+    let policy = Policy {
+        standby_bytes_min: options.standby_size_min.as_u64(),
+        standby_idle_timeout: options.standby_idle_timeout,
+        node_read_rate: options.page_node_read_rate.get(),
+        adjustment_delay: options.balancing_delay,
+    };
+    let mut balancer = Balancer::default();
+    loop {
+        tokio::time::sleep(ROUND_INTERVAL).await;
+        let topology = controller.get_topology();
+        if !topology.is_responsible(&controller.node.address.name, 0)
+            || topology.iter_role(Role::PageNode).count() < 2
+        {
+            balancer = Balancer::default();
+            metrics::gauge!("bunting_controller_shards_without_standby").set(0);
+        } else if let Err(error) = balancer.run_round(controller.as_ref(), policy).await {
+            tracing::warn!(%error, "cannot change a tenant's page nodes yet");
+        }
+    }
+}

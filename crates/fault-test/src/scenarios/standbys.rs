@@ -1,0 +1,67 @@
+//! Faults of page nodes whose shards have standbys.
+
+use anyhow::ensure;
+use local_cluster::{Role, find_postgres_processes, kill_processes};
+
+use super::Injector;
+use crate::cluster::{kill_nodes, pause_node, start_node};
+use crate::disk::erase_directory;
+use crate::wait::{RECOVERY_TIMEOUT, retry_until_success};
+
+impl Injector<'_> {
+    /// The standbys remain for the scenarios that follow.
+    async fn enable_standbys(&self) -> anyhow::Result<()> {
+        let service = self
+            .cluster
+            .service
+            .with_variables(&[("BUNTING_STANDBY_SIZE_MIN", "0")]);
+        for controller in self.cluster.find_nodes(Role::Controller).await? {
+            kill_nodes(&[&controller])?;
+            start_node(&service, &controller).await?;
+        }
+        retry_until_success("assigning standbys", RECOVERY_TIMEOUT, || async {
+            for branch in &self.workload.loaded_branches {
+                let details = branch.fetch_details().await?;
+                ensure!(details["standby_page_nodes"][0].is_string(), "{details}");
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    pub(super) async fn lose_page_replicas(&mut self) -> anyhow::Result<()> {
+        self.enable_standbys().await?;
+        for node in self.shuffle_nodes::<2>(Role::PageNode).await? {
+            // Longer than the flush interval, so the standbys have joined a manifest.
+            self.sleep_randomly(5000..6000).await;
+            // Without a takeover, restarted computes boot from the standbys and read every page there.
+            self.cluster
+                .change_store_faults(&["--outage", "--method=PUT", "--prefix=catalog/"])
+                .await?;
+            let paused = pause_node(&node)?;
+            self.kill_postmasters().await?;
+            self.sleep_randomly(2000..3000).await;
+            self.cluster.change_store_faults(&["--outage"]).await?;
+            self.sleep_randomly(500..1500).await;
+            self.cluster.change_store_faults(&["--clear"]).await?;
+            self.workload.wait_for_commits().await?;
+            self.sleep_randomly(0..3000).await;
+            drop(paused);
+        }
+        self.sleep_randomly(1000..3000).await;
+        let node = self.choose_node(Role::PageNode).await?;
+        kill_nodes(&[&node])?;
+        erase_directory(&node.data_dir)?;
+        self.kill_computes().await?;
+        self.workload.wait_for_commits().await?;
+        self.cluster.start_node(&node).await
+    }
+
+    /// Needs no controller, which would first replace the page node.
+    async fn kill_postmasters(&self) -> anyhow::Result<()> {
+        for host in self.cluster.find_nodes(Role::ComputeHost).await? {
+            kill_processes(&find_postgres_processes(&host.data_dir))?;
+        }
+        Ok(())
+    }
+}
