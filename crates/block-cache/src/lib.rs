@@ -20,6 +20,7 @@ mod message;
 mod misses;
 mod name;
 mod page;
+mod patch;
 mod readahead;
 mod replacement;
 mod running;
@@ -38,6 +39,7 @@ pub use message::{
 };
 pub use name::{Directory, FileName};
 pub use page::{Barrier, Page, Pin, WriteKind, mark_page_unlogged};
+pub use patch::PagePatch;
 pub use readahead::Readahead;
 pub use replacement::{FREQUENCY_MAX, ReplacementPolicy};
 pub use running::RunningTransactions;

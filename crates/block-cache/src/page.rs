@@ -23,8 +23,8 @@ pub enum Barrier {
     Transactions = 0,
     /// All of them. Concurrent index builds and VACUUM have no transaction ID.
     VirtualTransactions = 1,
-    /// None. No pin names it: while `Transactions` stalls, it releases the pages on which no running
-    /// transaction depends.
+    /// None. No pin names it: it releases the pages of `Transactions` early, apart from their
+    /// [`crate::PagePatch`].
     Log = 2,
 }
 

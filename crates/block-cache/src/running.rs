@@ -1,146 +1,149 @@
-//! Whether redo reproduces a page exactly although transactions that may have written it still run.
+//! The transactions that were running at one moment, in a size that fits one message.
 
-use crate::page::{Page, get_special_bytes, read_u16, read_u32};
 use serde::{Deserialize, Serialize};
-use types::{EndedTransactions, FIRST_NORMAL_XID, PAGE_BYTES};
+use std::{cmp::Reverse, ops::Range};
+use types::{EndedTransactions, FIRST_NORMAL_XID};
 
+const RANGE_COUNT_MAX: usize = 20;
+/// Bounds `EndedTransactions::running_xids`.
 const LISTED_XID_COUNT_MAX: usize = 32;
-const LONG_TRANSACTION_AGE_MIN: u32 = 1024;
+const LONG_TRANSACTION_AGE_MIN: u64 = 1024;
 
-const LOWER_OFFSET: usize = pg_abi::offsets::PAGE_LOWER;
-const LINE_POINTERS_OFFSET: usize = pg_abi::offsets::PAGE_LINE_POINTERS;
-const LINE_POINTER_NORMAL: u32 = pg_abi::LP_NORMAL;
-const GIST_PAGE_ID: u16 = pg_abi::GIST_PAGE_ID as u16;
-const BRIN_REGULAR_PAGE_TYPE: u16 = pg_abi::BRIN_PAGETYPE_REGULAR as u16;
-
-const TUPLE_XMAX_OFFSET: usize = pg_abi::offsets::TUPLE_XMAX;
-const TUPLE_COMMAND_ID_OFFSET: usize = pg_abi::offsets::TUPLE_COMMAND_ID;
-const TUPLE_NEXT_ITEM_OFFSET: usize = pg_abi::offsets::TUPLE_SUCCESSOR_ITEM;
-const TUPLE_INFOMASK_OFFSET: usize = pg_abi::offsets::TUPLE_INFOMASK;
-const TUPLE_HEADER_BYTES: usize = pg_abi::offsets::TUPLE_NULL_BITMAP;
-const SPECULATIVE_TOKEN_ITEM: u16 = pg_abi::SpecTokenOffsetNumber as u16;
-const HAS_COMBO_COMMAND_ID: u16 = pg_abi::HEAP_COMBOCID as u16;
-const XMAX_IS_MULTIXACT: u16 = pg_abi::HEAP_XMAX_IS_MULTI as u16;
-
-/// A superset of the transactions and subtransactions that were running at one moment.
+/// A superset of the transactions and subtransactions that could still run a command at one moment.
+/// A *full* ID includes its epoch. In the default value, every transaction counts as running.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunningTransactions {
-    /// Padded with zeros.
-    oldest_xids: [u32; LISTED_XID_COUNT_MAX],
-    /// This ID, which includes its epoch, and every later one counts as running.
-    first_unlisted_full_xid: u64,
+    /// The distances of each range's start and end from `next_full_xid`, oldest first. Padded with
+    /// zeros.
+    range_ages: [(u32, u32); RANGE_COUNT_MAX],
+    /// This ID and every later one counts as running.
+    next_full_xid: u64,
+    /// Whether subtransactions were found by their status in `pg_xact`, which changes shortly
+    /// before PostgreSQL stops listing their transaction.
+    pub is_overflowed: bool,
 }
 
 impl RunningTransactions {
-    /// `xids` must hold every running ID that precedes `first_unlisted_full_xid`.
-    pub fn new(xids: &[u32], first_unlisted_full_xid: u64) -> Self {
-        let first_unlisted_xid = first_unlisted_full_xid as u32;
-        let mut xids = xids.to_vec();
-        xids.push(first_unlisted_xid);
-        xids.retain(|xid| xid.wrapping_sub(first_unlisted_xid) as i32 <= 0);
-        xids.sort_unstable_by_key(|xid| xid.wrapping_sub(first_unlisted_xid) as i32);
-        let listed_count = (xids.len() - 1).min(LISTED_XID_COUNT_MAX);
-        let mut oldest_xids = [0; LISTED_XID_COUNT_MAX];
-        oldest_xids[..listed_count].copy_from_slice(&xids[..listed_count]);
-        let unlisted_count = first_unlisted_xid.wrapping_sub(xids[listed_count]);
-        Self {
-            oldest_xids,
-            first_unlisted_full_xid: first_unlisted_full_xid - u64::from(unlisted_count),
+    /// `ranges` must cover every running full ID below `next_full_xid`. If they are too many, the
+    /// smallest gaps between them count as running too.
+    pub fn new(mut ranges: Vec<Range<u64>>, next_full_xid: u64) -> Self {
+        ranges.retain(|range| !range.is_empty());
+        ranges.sort_unstable_by_key(|range| range.start);
+        let start = ranges.first().map_or(next_full_xid, |range| range.start);
+        let (mut gaps, mut end) = (Vec::new(), start);
+        for range in ranges {
+            gaps.extend((end < range.start).then_some([end, range.start]));
+            end = end.max(range.end);
         }
+        gaps.sort_by_key(|[start, end]| Reverse(end - start));
+        gaps.truncate(RANGE_COUNT_MAX - 1);
+        gaps.sort_unstable();
+        let bounds = [&[start], gaps.as_flattened(), &[end]].concat();
+        let mut range_ages = [(0, 0); RANGE_COUNT_MAX];
+        for (ages, [start, end]) in range_ages.iter_mut().zip(bounds.as_chunks().0) {
+            *ages = ((next_full_xid - start) as u32, (next_full_xid - end) as u32);
+        }
+        Self {
+            range_ages,
+            next_full_xid,
+            is_overflowed: false,
+        }
+    }
+
+    fn iter_ranges(&self) -> impl Iterator<Item = Range<u64>> {
+        let subtract_age = |age: u32| self.next_full_xid.saturating_sub(age.into());
+        let ages = self.range_ages.iter().take_while(|(start, _)| *start > 0);
+        ages.map(move |(start, end)| subtract_age(*start)..subtract_age(*end))
     }
 
     /// Every page request carries the result, so it lists only long transactions, and ends before
     /// the oldest of the others.
     pub fn list_ended(&self) -> EndedTransactions {
-        let get_age = |xid: &u32| (self.first_unlisted_full_xid as u32).wrapping_sub(*xid);
-        let listed_xids = self.oldest_xids.into_iter().filter(|xid| *xid != 0);
-        let (mut running_xids, recent_xids): (Vec<u32>, Vec<u32>) =
-            listed_xids.partition(|xid| get_age(xid) >= LONG_TRANSACTION_AGE_MIN);
+        let (mut full_xids, mut running_xids) = (self.iter_ranges().flatten(), Vec::new());
+        let limit_full_xid = loop {
+            let full_xid = full_xids.next().unwrap_or(self.next_full_xid);
+            if self.is_overflowed
+                || self.next_full_xid - full_xid < LONG_TRANSACTION_AGE_MIN
+                || running_xids.len() == LISTED_XID_COUNT_MAX
+            {
+                break full_xid;
+            }
+            running_xids.push(full_xid as u32);
+        };
         running_xids.sort_unstable();
-        let omitted_count = recent_xids.iter().map(get_age).max().unwrap_or(0);
         EndedTransactions {
-            limit_full_xid: self.first_unlisted_full_xid - u64::from(omitted_count),
+            limit_full_xid,
             running_xids,
         }
     }
 
-    fn contains_xid(&self, xid: u32) -> bool {
-        xid >= FIRST_NORMAL_XID
-            && (xid.wrapping_sub(self.first_unlisted_full_xid as u32) as i32 >= 0
-                || self.oldest_xids.contains(&xid))
+    pub fn contains_any(&self, full_xids: &Range<u64>) -> bool {
+        let overlaps =
+            |range: Range<u64>| range.start < full_xids.end && full_xids.start < range.end;
+        full_xids.end > self.next_full_xid || self.iter_ranges().any(overlaps)
     }
 
-    /// Returns whether `page`, which is pinned by `Barrier::Transactions` and was written before
-    /// this moment, may hold something that WAL omits and that one of the transactions needs.
-    pub fn depend_on_page(&self, page: &Page) -> bool {
-        if get_special_bytes(page) > 0 {
-            // Unlogged GiST pages have LSNs that look logged, and their init fork may not exist yet.
-            // So do some unlogged BRIN pages before PostgreSQL 15.16.
-            let page_type = read_u16(page, PAGE_BYTES - 2);
-            return matches!(page_type, GIST_PAGE_ID | BRIN_REGULAR_PAGE_TYPE);
-        }
-        let lower = usize::from(read_u16(page, LOWER_OFFSET));
-        let Some(pointers) = page.get(LINE_POINTERS_OFFSET..lower) else {
-            return true;
-        };
-        let pointers = pointers.as_chunks().0.iter();
-        pointers
-            .map(|bytes| u32::from_le_bytes(*bytes))
-            .any(|pointer| {
-                let (offset, state) = ((pointer & 0x7FFF) as usize, pointer >> 15 & 3);
-                let header = page.get(offset..offset + TUPLE_HEADER_BYTES);
-                state == LINE_POINTER_NORMAL
-                    && header.is_none_or(|header| self.depend_on_tuple(header))
-            })
+    /// Returns the range of the one full ID, if `xid` counts as running.
+    pub(crate) fn find_xid(&self, xid: u32) -> Option<Range<u64>> {
+        let distance = xid.wrapping_sub(self.next_full_xid as u32).cast_signed();
+        let full_xid = self.next_full_xid.checked_add_signed(distance.into())?;
+        let range = full_xid..full_xid.saturating_add(1);
+        (xid >= FIRST_NORMAL_XID && self.contains_any(&range)).then_some(range)
     }
 
-    /// Redo writes command ID 0, so the tuples of a transaction's first command are exact.
-    fn depend_on_tuple(&self, header: &[u8]) -> bool {
-        let infomask = read_u16(header, TUPLE_INFOMASK_OFFSET);
-        let has_unlogged_field = read_u32(header, TUPLE_COMMAND_ID_OFFSET) != 0
-            || infomask & HAS_COMBO_COMMAND_ID != 0
-            || read_u16(header, TUPLE_NEXT_ITEM_OFFSET) == SPECULATIVE_TOKEN_ITEM;
-        has_unlogged_field
-            && (infomask & XMAX_IS_MULTIXACT != 0
-                || self.contains_xid(read_u32(header, 0))
-                || self.contains_xid(read_u32(header, TUPLE_XMAX_OFFSET)))
+    /// Returns a range that covers every running transaction that had started.
+    pub(crate) fn get_bounds(&self) -> Option<Range<u64>> {
+        Some(self.iter_ranges().next()?.start..self.next_full_xid)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Barrier, MESSAGE_BYTES_MAX, ToHost, encode_message};
+    use types::Lsn;
 
-    #[test]
-    fn index_pages_that_may_be_unlogged_stay_pinned() {
-        let is_pinned = |page_type: u16| {
-            let mut page = [0; PAGE_BYTES];
-            let special_offset = PAGE_BYTES as u16 - 16;
-            page[16..18].copy_from_slice(&special_offset.to_le_bytes());
-            page[PAGE_BYTES - 2..].copy_from_slice(&page_type.to_le_bytes());
-            RunningTransactions::new(&[], 1000).depend_on_page(&page)
-        };
-        let page_types = [GIST_PAGE_ID, BRIN_REGULAR_PAGE_TYPE, 0];
-        assert_eq!(page_types.map(is_pinned), [true, true, false]);
+    impl RunningTransactions {
+        pub(crate) fn from_xids(full_xids: &[u64], next_full_xid: u64) -> Self {
+            let ranges = full_xids.iter().map(|xid| *xid..xid + 1);
+            Self::new(ranges.collect(), next_full_xid)
+        }
     }
 
     #[test]
-    fn a_long_list_across_wraparound_stays_a_superset() {
-        let first_xid = u32::MAX - 100;
-        let xids = (0..60).rev().map(|index| first_xid.wrapping_add(index * 7));
-        let xids: Vec<u32> = xids.collect();
-        let running = RunningTransactions::new(&xids, 1 << 32 | 1000);
+    fn a_long_list_across_wraparound_stays_a_superset_and_keeps_large_gaps() {
+        let first_xid = u64::from(u32::MAX) - 100;
+        let subtransactions = (0..600).map(|index| first_xid + index * 7);
+        let recent = (0..100).map(|index| first_xid + 900_000 + index * 2);
+        let full_xids: Vec<u64> = recent.chain(subtransactions).collect();
+        let mut running = RunningTransactions::from_xids(&full_xids, first_xid + 1_000_000);
         let ended = running.list_ended();
-        assert!(xids.iter().all(|xid| ended.find_full_xid(*xid).is_none()));
-        assert_eq!(
-            ended.find_full_xid(first_xid + 1),
-            Some(u64::from(first_xid) + 1)
-        );
-        assert!(xids.iter().all(|xid| running.contains_xid(*xid)));
-        for finished_xid in [0, first_xid - 1, first_xid + 1, 5] {
-            assert!(!running.contains_xid(finished_xid), "{finished_xid}");
+        for full_xid in full_xids.into_iter().chain([first_xid + 1_000_000]) {
+            let xid = full_xid as u32;
+            assert_eq!(running.find_xid(xid), Some(full_xid..full_xid + 1));
+            assert_eq!(ended.find_full_xid(xid), None);
         }
-        assert!(RunningTransactions::new(&[], 1000).contains_xid(1000));
-        assert!(!RunningTransactions::new(&[], 1000).contains_xid(999));
+        for ended_xid in [0, first_xid - 1, first_xid + 5000, first_xid + 999_999] {
+            assert_eq!(running.find_xid(ended_xid as u32), None, "{ended_xid}");
+        }
+        let ended_xid = first_xid + 1;
+        assert_eq!(ended.find_full_xid(ended_xid as u32), Some(ended_xid));
+        running.is_overflowed = true;
+        assert_eq!(running.list_ended().limit_full_xid, first_xid);
+    }
+
+    #[test]
+    fn the_largest_list_fits_a_message() {
+        let next_full_xid = u64::MAX - 1;
+        let full_xids = Vec::from_iter((0..100).map(|index| next_full_xid - (1 << 30) - 2 * index));
+        let message = ToHost::BarrierPassed {
+            barrier: Barrier::Log,
+            start_lsn: Lsn(u64::MAX),
+            end_lsn: Lsn(u64::MAX),
+            running: RunningTransactions::from_xids(&full_xids, next_full_xid),
+        };
+        let mut buffer = [0; MESSAGE_BYTES_MAX];
+        let decoded = postcard::from_bytes(encode_message(&message, &mut buffer));
+        assert_eq!(decoded, Ok(message));
     }
 }

@@ -41,6 +41,11 @@ impl BlockKey {
         Self(file.0 << BLOCK_BITS | u64::from(block))
     }
 
+    /// Returns the next key in order, as the end of a range.
+    pub fn get_successor(self) -> Self {
+        Self(self.0 + 1)
+    }
+
     pub fn get_file(self) -> FileHandle {
         FileHandle(self.0 >> BLOCK_BITS)
     }

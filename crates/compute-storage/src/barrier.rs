@@ -13,7 +13,7 @@ use std::{
 use tokio::sync::{Notify, oneshot};
 use types::Lsn;
 
-/// Pages behind a barrier that takes longer than this may be spilled.
+/// Pages behind a barrier that takes longer than this may be spilled to the object store.
 const STALL_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// The fields of `ToHost::BarrierPassed`.
@@ -39,8 +39,11 @@ pub struct Barriers {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PinStatus {
     Released,
-    /// Released, unless `BarrierSnapshot::running` depends on the page's content.
-    ReleasedIfIndependent,
+    /// The page service has the page, apart from the fields that `BarrierSnapshot::running` needs.
+    Ingested {
+        /// Whether the pin's own barrier is stalled.
+        is_stalled: bool,
+    },
     ReleasedSoon,
     Held,
 }
@@ -58,14 +61,14 @@ impl BarrierSnapshot {
         let Pin::Until { barrier, epoch } = pin else {
             return PinStatus::Held;
         };
-        match self.get_barrier_status(barrier, epoch) {
-            PinStatus::Held if barrier == Barrier::Transactions => {
-                match self.get_barrier_status(Barrier::Log, epoch) {
-                    PinStatus::Released => PinStatus::ReleasedIfIndependent,
-                    status => status,
-                }
-            }
-            status => status,
+        let status = self.get_barrier_status(barrier, epoch);
+        if status == PinStatus::Released || barrier != Barrier::Transactions {
+            return status;
+        }
+        let is_stalled = status == PinStatus::Held;
+        match self.get_barrier_status(Barrier::Log, epoch) {
+            PinStatus::Released => PinStatus::Ingested { is_stalled },
+            log_status => log_status,
         }
     }
 

@@ -1,8 +1,13 @@
 //! Prepares a compute's data directory and block cache.
 
 use crate::{
-    ComputeStorage, HostState, Prepared, compute::Compute, fetch::create_fetch_permits,
-    overlay::Overlay, page_client::PageClient, saved_state::SavedState, warmup,
+    ComputeStorage, HostState, Prepared,
+    compute::Compute,
+    fetch::create_fetch_permits,
+    overlay::{Overlay, PageObjects, SpillFile},
+    page_client::PageClient,
+    saved_state::SavedState,
+    warmup,
 };
 use anyhow::{Context, ensure};
 use block_cache::{
@@ -136,6 +141,20 @@ impl BootRequest {
         Ok(lsns)
     }
 
+    fn create_overlay(&self) -> Overlay {
+        let (host, branch) = (&self.host, self.spec.branch.log.key);
+        let staging = host.saved_store.staging.clone();
+        let file = SpillFile::new(
+            host.cache_directory.clone(),
+            host.options.spill_budget.as_u64(),
+            host.is_disk_low.subscribe(),
+        );
+        Overlay::new(
+            PageObjects::new(branch, self.end_lsn, host.objects.clone(), staging),
+            file,
+        )
+    }
+
     fn create_compute(
         &self,
         pages: PageClient,
@@ -163,12 +182,7 @@ impl BootRequest {
             data_directory: self.data_directory.clone(),
             cache,
             socket: UnixDatagram::from_std(host_socket.into())?,
-            overlay: Overlay::new(
-                pages.key,
-                self.end_lsn,
-                self.host.objects.clone(),
-                self.host.saved_store.staging.clone(),
-            ),
+            overlay: self.create_overlay(),
             pages,
             barriers: Default::default(),
             replacement: ReplacementPolicy::new(options.continuous_eviction).into(),

@@ -76,7 +76,7 @@ impl Compute {
         self.spawn_task(crate::disk_space::apply_disk_limits);
         self.spawn_task(crate::misses::serve_misses);
         self.spawn_task(eviction::run_eviction);
-        self.spawn_task(eviction::run_spill_expiry);
+        self.spawn_task(crate::spill::run_expiry);
         for barrier in block_cache::Barrier::ALL {
             self.spawn_task(|compute| crate::barrier::run_barrier(compute, barrier));
         }

@@ -217,6 +217,8 @@ impl Compute {
         metrics::counter!("bunting_compute_pages_fetched_total").increment(blocks.len() as u64);
         match self.pages.read_pages(&blocks).await.map(convert_pages) {
             Ok(pages) => {
+                let keys = slots.iter().map(|slot| slot.key);
+                let pages = self.overlay.patches.patch_pages(keys, pages);
                 let mut remaining = &pages[..];
                 for run in slots.chunk_by(SlotSnapshot::is_followed_by) {
                     let pages;
@@ -235,7 +237,7 @@ impl Compute {
     async fn fetch_from_overlay(&self, run: &[(SlotSnapshot, OverlayBlock)]) {
         let slots = run.iter().map(|(slot, _)| *slot);
         let blocks: Vec<_> = run.iter().map(|(_, block)| block).collect();
-        let bytes = match self.overlay.read_blocks(&blocks).await {
+        let bytes = match self.read_overlay(&blocks).await {
             Ok(bytes) => bytes,
             Err(error) => return self.fail_slots(slots, error).await,
         };

@@ -15,8 +15,10 @@ mod misses;
 mod overlay;
 mod pacer;
 mod page_client;
+mod pins;
 mod saved_state;
 mod saved_store;
+mod spill;
 mod staging;
 mod warmup;
 
@@ -71,7 +73,12 @@ pub struct StorageOptions {
     #[arg(long, env = "BUNTING_TEMPORARY_FILE_BUDGET", default_value = "32GiB")]
     pub temporary_file_budget: ByteSize,
 
-    /// While less disk space than this is available, no compute's cache or temporary files grow
+    /// Disk space for the pages that one compute evicts and no page node has, as of temporary and
+    /// unlogged tables. Further pages go to the object store
+    #[arg(long, env = "BUNTING_SPILL_BUDGET", default_value = "32GiB")]
+    pub spill_budget: ByteSize,
+
+    /// While less disk space than this is available, no compute's files grow
     #[arg(long, env = "BUNTING_DISK_RESERVE", default_value = "1GiB")]
     pub disk_reserve: ByteSize,
 

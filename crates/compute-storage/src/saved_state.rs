@@ -3,7 +3,7 @@
 
 use crate::{
     compute::{Compute, retry_on_timeout},
-    overlay::OverlayBlock,
+    overlay::{Location, OverlayBlock},
     staging::StateWriter,
 };
 use anyhow::{Context, ensure};
@@ -17,6 +17,7 @@ use std::{
     collections::{BTreeMap, HashMap},
     fs::File,
     io::Read,
+    mem::discriminant,
     path::Path,
     sync::Arc,
 };
@@ -72,7 +73,7 @@ impl SavedState {
             directory.write_file(path, bytes)?;
         }
         let objects: Vec<_> = (self.object_keys.into_iter())
-            .map(|key| compute.overlay.refer_to_object(key, false))
+            .map(|key| compute.overlay.objects.refer_to_object(key, false))
             .collect();
         for SavedSegment { name, pages, .. } in self.segments {
             let file = retry_on_timeout(|| compute.cache.find_file(name)).await;
@@ -90,8 +91,10 @@ impl SavedState {
                         checksum,
                     } => {
                         let block = OverlayBlock {
-                            object: objects[object_index as usize].clone(),
-                            page_index,
+                            location: Location::Object {
+                                object: objects[object_index as usize].clone(),
+                                page_index,
+                            },
                             checksum,
                             pin: Pin::Permanent,
                         };
@@ -110,6 +113,12 @@ enum Content {
     /// Only pages with a permanent pin: sequences, and free-space maps that are not yet logged.
     Logged,
     Unlogged,
+}
+
+/// A page whose only copy ends with the compute.
+enum LocalPage {
+    Cached(SlotSnapshot),
+    Spilled(OverlayBlock),
 }
 
 struct StateBuilder<'a> {
@@ -144,54 +153,56 @@ impl<'a> StateBuilder<'a> {
         }
     }
 
-    /// Returns `None` for a page that is not saved.
-    fn classify_page(&self, key: BlockKey, pin: Pin) -> Option<Content> {
-        let (_, content) = self.files.get(&key.get_file())?;
-        let exists = !self.compute.cache.is_block_removed(key);
-        (exists && (*content != Content::Logged || pin == Pin::Permanent)).then_some(*content)
+    fn is_page_saved(&self, key: BlockKey, pin: Pin) -> bool {
+        let file = self.files.get(&key.get_file());
+        file.is_some_and(|(_, content)| *content != Content::Logged || pin == Pin::Permanent)
+            && !self.compute.cache.is_block_removed(key)
     }
 
     async fn collect_pages(&mut self, writer: Option<&StateWriter>) -> anyhow::Result<()> {
         let compute = self.compute;
         let mut stored = compute.overlay.take_blocks();
-        let mut slots = Vec::new();
+        let mut local_pages = Vec::new();
         for index in 1..=compute.cache.get_last_slot_index() {
             let inspected = retry_on_timeout(|| compute.cache.inspect_slot(index)).await;
             if let Some((slot, SlotStatus::Written(pin))) = inspected {
                 stored.remove(&slot.key);
-                slots.extend(
-                    self.classify_page(slot.key, pin)
-                        .map(|content| (slot, content)),
-                );
+                if self.is_page_saved(slot.key, pin) {
+                    local_pages.push((slot.key, LocalPage::Cached(slot)));
+                }
             }
         }
-        slots.sort_unstable_by_key(|(slot, content)| (*content, slot.key));
-        let (inline, others) = slots.split_at(slots.len().min(INLINE_PAGE_COUNT_MAX));
-        let (pages, _) = compute.copy_slots(inline.iter().copied()).await?;
-        for ((slot, _), page) in inline.iter().zip(pages.chunks(PAGE_BYTES)) {
-            let page = SavedPage::Inline(Bytes::copy_from_slice(page));
-            self.pages.insert(slot.key, page);
+        stored.retain(|key, block| self.is_page_saved(*key, block.pin));
+        let spilled = stored.extract_if(.., |_, block| block.is_on_disk());
+        local_pages.extend(spilled.map(|(key, block)| (key, LocalPage::Spilled(block))));
+        local_pages.sort_by_cached_key(|(key, _)| (self.files[&key.get_file()].1, *key));
+        let (inline, others) = local_pages.split_at(local_pages.len().min(INLINE_PAGE_COUNT_MAX));
+        let pages = read_local_pages(compute, inline).await?;
+        for ((key, _), page) in inline.iter().zip(pages.chunks(PAGE_BYTES)) {
+            self.pages
+                .insert(*key, SavedPage::Inline(pages.slice_ref(page)));
         }
         let uploads: Vec<_> = (others.chunks(OBJECT_PAGE_COUNT))
-            .map(|batch| store_slots(compute, batch, writer))
+            .map(|batch| store_pages(compute, batch, writer))
             .collect();
         let uploads = futures::stream::iter(uploads).buffer_unordered(CONCURRENT_UPLOADS_MAX);
         let uploaded: Vec<_> = uploads.try_concat().await?;
         for (key, block) in stored.into_iter().chain(uploaded) {
-            if self.classify_page(key, block.pin).is_some() {
-                self.add_stored_page(key, &block);
-            }
+            self.add_stored_page(key, &block);
         }
         Ok(())
     }
 
     fn add_stored_page(&mut self, key: BlockKey, block: &OverlayBlock) {
-        block.object.retain_object();
+        let Location::Object { object, page_index } = &block.location else {
+            unreachable!("a saved block must be in an object");
+        };
+        object.retain_object();
         let next_index = self.object_indexes.len() as u32;
-        let entry = self.object_indexes.entry(block.object.key.clone());
+        let entry = self.object_indexes.entry(object.key.clone());
         let page = SavedPage::Stored {
             object_index: *entry.or_insert(next_index),
-            page_index: block.page_index,
+            page_index: *page_index,
             checksum: block.checksum,
         };
         self.pages.insert(key, page);
@@ -223,22 +234,50 @@ impl<'a> StateBuilder<'a> {
     }
 }
 
-/// Without a `writer`, the pages are recomputable, and a failed upload returns no blocks.
-async fn store_slots(
+async fn read_local_pages(
     compute: &Compute,
-    slots: &[(SlotSnapshot, Content)],
+    pages: &[(BlockKey, LocalPage)],
+) -> anyhow::Result<Bytes> {
+    let mut bytes = Vec::with_capacity(pages.len() * PAGE_BYTES);
+    for run in pages.chunk_by(|(_, left), (_, right)| discriminant(left) == discriminant(right)) {
+        let (mut slots, mut blocks) = (Vec::new(), Vec::new());
+        for (_, page) in run {
+            match page {
+                LocalPage::Cached(slot) => slots.push((*slot, ())),
+                LocalPage::Spilled(block) => blocks.push(block),
+            }
+        }
+        if blocks.is_empty() {
+            bytes.extend(compute.copy_slots(slots.into_iter()).await?.0);
+        } else {
+            bytes.extend_from_slice(&compute.overlay.read_blocks(&blocks).await?);
+        }
+    }
+    ensure!(
+        bytes.len() == pages.len() * PAGE_BYTES,
+        "a slot changed after PostgreSQL had stopped"
+    );
+    Ok(bytes.into())
+}
+
+/// Without a `writer`, the pages are recomputable, and a failed upload returns no blocks.
+async fn store_pages(
+    compute: &Compute,
+    pages: &[(BlockKey, LocalPage)],
     writer: Option<&StateWriter>,
 ) -> anyhow::Result<Vec<(BlockKey, OverlayBlock)>> {
-    let pages = Bytes::from(compute.copy_slots(slots.iter().copied()).await?.0);
-    let blocks = match writer {
-        Some(writer) => compute.overlay.stage_pages(writer, pages).await,
-        None => compute
-            .overlay
-            .upload_pages(pages)
-            .await
-            .unwrap_or_default(),
+    let (objects, bytes) = (
+        &compute.overlay.objects,
+        read_local_pages(compute, pages).await?,
+    );
+    let object = match writer {
+        Some(writer) => Some(objects.stage_pages(writer, bytes.clone()).await),
+        None => objects.upload_pages(bytes.clone()).await.ok(),
     };
-    Ok(slots.iter().map(|(slot, _)| slot.key).zip(blocks).collect())
+    let blocks = object
+        .iter()
+        .flat_map(|object| OverlayBlock::list_in_object(object, &bytes));
+    Ok(pages.iter().map(|(key, _)| *key).zip(blocks).collect())
 }
 
 /// Takes no lock, so it also works while PostgreSQL is paused.

@@ -10,8 +10,10 @@ use crate::*;
 const SESSION_COUNT: u64 = 6;
 const TRANSACTION_COUNT: usize = 10;
 const ROWS_PER_SESSION: u64 = 30;
-/// Longer than a barrier may take before eviction looks at the content of pages.
-const IDLE_TIME: Duration = Duration::from_millis(400);
+/// Long enough for a barrier to pass, and for the sweep that follows it.
+const IDLE_TIME: Duration = Duration::from_millis(100);
+/// Replaces every shared buffer.
+const FLUSH_BUFFERS: &str = "SELECT pg_prewarm('filler')";
 
 struct Session {
     client: Client,
@@ -25,7 +27,8 @@ struct Session {
 impl Session {
     fn choose_statement(&mut self) -> String {
         let id = self.random.random_range(0..ROWS_PER_SESSION) * SESSION_COUNT + self.index;
-        match self.random.random_range(0..40) {
+        let own_rows = format!("id % {SESSION_COUNT} = {}", self.index);
+        match self.random.random_range(0..48) {
             0..10 => format!("UPDATE items SET version = version + 1 WHERE id = {id}"),
             10..16 => format!("DELETE FROM items WHERE id = {id}"),
             16..26 => format!(
@@ -42,13 +45,34 @@ impl Session {
                 "ROLLBACK TO step; RELEASE step".to_owned()
             }
             // More subtransactions than PostgreSQL lists in shared memory.
-            39 if self.index == 0 => format!(
+            39..41 if self.index < 2 => format!(
                 "DO $$ BEGIN FOR step IN 1..70 LOOP BEGIN
                      UPDATE items SET version = version + 1 WHERE id = {id};
                  EXCEPTION WHEN raise_exception THEN END; END LOOP; END $$"
             ),
+            // Adjacent tuples get equal command IDs, and then increasing ones.
+            41..43 => {
+                format!("UPDATE items SET version = version + 3 WHERE {own_rows} AND id > {id}")
+            }
+            43..45 => format!(
+                "DO $$ DECLARE key bigint; BEGIN
+                     FOR key IN SELECT id FROM items WHERE {own_rows} AND id < {id} LOOP
+                         UPDATE items SET version = version + 5 WHERE id = key;
+                     END LOOP;
+                 END $$"
+            ),
+            // The update's transaction ID is hidden in a multixact.
+            45..47 => format!(
+                "SELECT FROM items WHERE id = {id} FOR KEY SHARE; SAVEPOINT locked;
+                 UPDATE items SET version = version + 7 WHERE id = {id}; RELEASE locked"
+            ),
             _ => format!("SELECT FROM items WHERE id = {id} FOR UPDATE"),
         }
+    }
+
+    async fn evict_pages(&self) {
+        execute_sql(&self.client, FLUSH_BUFFERS).await;
+        tokio::time::sleep(IDLE_TIME).await;
     }
 
     async fn check_transaction(&mut self) {
@@ -65,9 +89,12 @@ impl Session {
             self.cursors.push((name, self.savepoint_depth, expected));
             history.push(self.choose_statement());
             execute_sql(&self.client, &history[history.len() - 1]).await;
+            // Later steps then change patched pages.
+            if self.random.random_bool(0.3) {
+                self.evict_pages().await;
+            }
         }
-        execute_sql(&self.client, "SELECT pg_prewarm('filler')").await;
-        tokio::time::sleep(IDLE_TIME).await;
+        self.evict_pages().await;
         for (name, _, expected) in self.cursors.drain(..) {
             let rows = query_rows(&self.client, &format!("FETCH ALL {name}")).await;
             assert_eq!(rows, expected, "{name} of {history:#?}");
@@ -86,10 +113,10 @@ async fn start_cluster() -> (TestCluster, Branch, Client) {
     // The open transaction stalls every barrier that waits for transactions.
     let sql = "CREATE EXTENSION pg_prewarm; COMMIT; BEGIN; SELECT pg_current_xact_id()";
     execute_sql(&operator, sql).await;
-    // With few rows on a page, no second tuple hides a wrong decision about the first.
     let sql = format!(
         "CREATE TABLE items (
-             id bigint PRIMARY KEY, version integer DEFAULT 0, padding text DEFAULT repeat('x', 2500)
+             id bigint PRIMARY KEY, version integer DEFAULT 0,
+             padding text DEFAULT repeat('x', (random() ^ 4 * 2500)::integer)
          );
          ALTER TABLE items ALTER padding SET STORAGE PLAIN;
          INSERT INTO items SELECT generate_series(0, {SESSION_COUNT} * {ROWS_PER_SESSION} - 1)"
@@ -101,20 +128,35 @@ async fn start_cluster() -> (TestCluster, Branch, Client) {
 
 #[tokio::test]
 async fn cursors_keep_their_view_in_random_transactions() {
-    let (_cluster, main, _operator) = start_cluster().await;
-    let sessions = (0..SESSION_COUNT).map(async |index| {
+    let (cluster, main, operator) = start_cluster().await;
+    let run_session = async |seed| {
         let mut session = Session {
             client: main.connect_client().await,
-            index,
-            random: SmallRng::seed_from_u64(index),
+            index: seed % SESSION_COUNT,
+            random: SmallRng::seed_from_u64(seed),
             cursors: Vec::new(),
             savepoint_depth: 0,
         };
         for _ in 0..TRANSACTION_COUNT {
             session.check_transaction().await;
         }
-    });
-    futures::future::join_all(sessions).await;
+    };
+    futures::future::join_all((0..SESSION_COUNT).map(run_session)).await;
+    // From here on, pages are pruned and their line pointers reused between two evictions.
+    execute_sql(&operator, "COMMIT").await;
+    let vacuum = async {
+        loop {
+            execute_sql(&operator, "VACUUM (INDEX_CLEANUP on, TRUNCATE off) items").await;
+            tokio::time::sleep(IDLE_TIME).await;
+        }
+    };
+    tokio::select! {
+        _ = futures::future::join_all((SESSION_COUNT..2 * SESSION_COUNT).map(run_session)) => {}
+        _ = vacuum => {}
+    }
+    let patched_count = read_compute_metric(&cluster, "pages_patched_total").await;
+    println!("pages_patched_total: {patched_count}");
+    assert!(patched_count > 100.0);
 }
 
 /// The first combo command ID is stored as 0, and a multixact hides its updater's transaction ID.
@@ -134,10 +176,10 @@ async fn cursors_see_rows_whose_deletion_looks_settled() {
     ] {
         let sql = format!(
             "BEGIN; {first_change}; DECLARE earlier CURSOR FOR SELECT count(*) FROM items;
-             {deletion}; SELECT pg_prewarm('filler')"
+             {deletion}; {FLUSH_BUFFERS}"
         );
         execute_sql(&client, &sql).await;
-        tokio::time::sleep(3 * IDLE_TIME).await;
+        tokio::time::sleep(12 * IDLE_TIME).await;
         let row_count = query_i64(&client, "FETCH earlier; ROLLBACK").await;
         assert_eq!(
             row_count as u64,

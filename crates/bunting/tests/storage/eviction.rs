@@ -83,7 +83,7 @@ async fn one_transaction_loads_ten_times_the_budget() {
     execute_sql(&client, &sql).await;
     assert_eq!(query_i64(&client, "FETCH earlier").await, 1);
     check_table(&client, "items", row_count).await;
-    assert!(count_spilled_bytes(&cluster).await > 0);
+    assert_eq!(count_spilled_bytes(&cluster).await, 0);
     execute_sql(&client, "COMMIT").await;
     check_table(&client, "items", row_count).await;
     check_disk_use(&cluster, &main).await;
@@ -117,12 +117,14 @@ async fn idle_transaction_keeps_its_view_while_others_write() {
 
 #[tokio::test]
 async fn temporary_and_unlogged_tables_exceed_the_budget() {
-    let cluster = configure_small_computes().start().await;
+    let builder = configure_small_computes().with_environment("BUNTING_SPILL_BUDGET", "2MiB");
+    let cluster = builder.start().await;
     let (main, client) = create_tenant(&cluster).await;
     let row_count = get_tenfold_row_count() / 5;
     for kind in ["TEMPORARY", "UNLOGGED"] {
         load_table(&client, kind, "items", row_count).await;
         check_table(&client, "items", row_count).await;
+        assert!(count_spilled_bytes(&cluster).await > 0);
         execute_sql(&client, "DROP TABLE items").await;
     }
     check_disk_use(&cluster, &main).await;
@@ -130,6 +132,7 @@ async fn temporary_and_unlogged_tables_exceed_the_budget() {
     // An object stays if it also holds a page of a catalog's visibility map or of an SLRU.
     wait_until("most spill objects are deleted", async || {
         count_spilled_bytes(&cluster).await < spilled_bytes / 2
+            && read_compute_metric(&cluster, "spill_file_bytes").await < 1e6
     })
     .await;
 }

@@ -47,8 +47,9 @@ async fn wait_for_a_page_node_can_be_cancelled() {
 
 #[tokio::test]
 async fn load_waits_through_an_outage_of_the_spill_objects() {
-    let cluster = configure_small_computes().start().await;
-    let (_, client) = create_tenant(&cluster).await;
+    let builder = configure_small_computes().with_environment("BUNTING_SPILL_BUDGET", "4MiB");
+    let cluster = builder.start().await;
+    let (main, client) = create_tenant(&cluster).await;
     let row_count = 3 * get_budget_mebibytes() * PAYLOAD_ROWS_PER_MEBIBYTE;
     let outage = ["--outage", "--prefix=compute/"];
     cluster.inject_faults(&outage).await;
@@ -64,6 +65,9 @@ async fn load_waits_through_an_outage_of_the_spill_objects() {
         end_outage
     );
     check_table(&client, "items", row_count).await;
+    // The table's pages are now in the cache, in the spill file and in objects.
+    cluster.suspend_compute(&main).await;
+    check_table(&main.connect_client().await, "items", row_count).await;
 }
 
 #[tokio::test]

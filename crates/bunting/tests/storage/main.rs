@@ -9,6 +9,7 @@ mod hint_bits;
 mod pins;
 mod saved_state;
 mod sequences;
+mod spill;
 mod suites;
 mod wraparound;
 

@@ -1,4 +1,4 @@
-//! A page stays on the compute while an operation needs one of its fields that WAL omits. Each test
+//! A page keeps the fields that WAL omits while an operation needs them. Each test
 //! blocks the operation, and then lets the host evict all that it may.
 
 use test_cluster::{query_i64, query_rows, wait_until};

@@ -26,16 +26,20 @@ async fn check_suite(suite: Suite) {
         panic!("{report}");
     }
     assert_eq!(cluster.get_postmaster_pid(&main).await, pid);
-    // Spill objects would hide a page node that had stopped ingesting.
+    // Spilled pages would hide a page node that had stopped ingesting.
     cluster
         .create_branch(&main, "copy")
         .await
         .connect_client()
         .await;
-    for name in ["pages_evicted_total", "pages_fetched_total"] {
+    for (name, count_min) in [
+        ("pages_evicted_total", 1000.0),
+        ("pages_fetched_total", 1000.0),
+        ("pages_patched_total", 100.0),
+    ] {
         let count = read_compute_metric(&cluster, name).await;
         println!("{name}: {count}");
-        assert!(count > 1000.0, "{name} is only {count}");
+        assert!(count >= count_min, "{name} is only {count}");
     }
 }
 

@@ -596,6 +596,7 @@ pub const XLOG_BRIN_REVMAP_EXTEND: u32 = 64;
 pub const XLOG_BRIN_DESUMMARIZE: u32 = 80;
 pub const XLOG_BRIN_OPMASK: u32 = 112;
 pub const XLOG_BRIN_INIT_PAGE: u32 = 128;
+pub const TRANSACTION_STATUS_IN_PROGRESS: u32 = 0;
 pub const CLOG_ZEROPAGE: u32 = 0;
 pub const CLOG_TRUNCATE: u32 = 16;
 pub const GIN_DATA: u32 = 1;
@@ -6524,6 +6525,7 @@ unsafe extern "C" {
     pub static mut ShmemVariableCache: VariableCache;
     pub fn ReadNextFullTransactionId() -> FullTransactionId;
     pub static mut MyBackendId: BackendId;
+    pub fn TransactionIdGetStatus(xid: TransactionId, lsn: *mut XLogRecPtr) -> XidStatus;
     pub static mut XactLastRecEnd: XLogRecPtr;
     pub static mut XactLastCommitEnd: XLogRecPtr;
     pub fn XLogFlush(RecPtr: XLogRecPtr);
@@ -6664,6 +6666,7 @@ unsafe extern "C" {
     );
     pub fn get_role_oid(rolename: *const ffi::c_char, missing_ok: bool) -> Oid;
     pub fn get_database_oid(dbname: *const ffi::c_char, missing_ok: bool) -> Oid;
+    pub static mut pgWalUsage: WalUsage;
     pub fn tuplestore_alloc_read_pointer(
         state: *mut Tuplestorestate,
         eflags: ffi::c_int,

@@ -1,7 +1,7 @@
 //! Operations on table pages.
 //!
 //! WAL omits command IDs and speculative tokens. They matter only to a running transaction, whose
-//! pages the compute does not evict, so tuples get command ID 0.
+//! compute restores them, so tuples get command ID 0.
 
 use crate::error::{Problem, Result, check_condition};
 use crate::page::{self, LinePointer, SlottedPage};

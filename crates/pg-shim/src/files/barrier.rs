@@ -3,17 +3,18 @@
 
 use super::{
     free_space::{FreeSpaceLogger, LOGGING_INTERVAL},
-    get_backend, terminate_process,
+    get_backend,
+    running::TransactionSampler,
+    terminate_process,
 };
 use crate::symbols::pad_name;
-use block_cache::{Barrier, MESSAGE_BYTES_MAX, RunningTransactions, ToHost, ToWorker};
+use block_cache::{Barrier, MESSAGE_BYTES_MAX, ToHost, ToWorker};
 use pg_abi::{
     BackendId, BackgroundWorker, BackgroundWorkerUnblockSignals, GetCurrentVirtualXIDs,
-    GetOldestActiveTransactionId, GetRunningTransactionData, GetXLogInsertRecPtr, LWLockReleaseAll,
-    LocalTransactionId, MyLatch, PG_WAIT_EXTENSION, ReadNextFullTransactionId,
-    RegisterBackgroundWorker, ResetLatch, ShutdownRequestPending, SignalHandlerForShutdownRequest,
-    WL_EXIT_ON_PM_DEATH, WL_LATCH_SET, WL_SOCKET_READABLE, WL_TIMEOUT, WaitLatchOrSocket,
-    XLogFlush, pfree, pqsignal,
+    GetOldestActiveTransactionId, GetXLogInsertRecPtr, LocalTransactionId, MyLatch,
+    PG_WAIT_EXTENSION, ReadNextFullTransactionId, RegisterBackgroundWorker, ResetLatch,
+    ShutdownRequestPending, SignalHandlerForShutdownRequest, WL_EXIT_ON_PM_DEATH, WL_LATCH_SET,
+    WL_SOCKET_READABLE, WL_TIMEOUT, WaitLatchOrSocket, XLogFlush, pfree, pqsignal,
 };
 use rustix::{io::Errno, net::RecvFlags};
 use std::{
@@ -88,23 +89,6 @@ fn list_virtual_transactions() -> Vec<VirtualTransactionId> {
     }
 }
 
-fn sample_running_transactions() -> RunningTransactions {
-    // SAFETY: the result is this process's own copy. The call returns with two locks held, and the
-    // worker holds no other.
-    unsafe {
-        let data = &*GetRunningTransactionData();
-        LWLockReleaseAll();
-        let xid_count = data.xcnt + data.subxcnt;
-        let xids = std::slice::from_raw_parts(data.xids, xid_count as usize);
-        let next_full_xid = ReadNextFullTransactionId().value;
-        let add_epoch = |xid| next_full_xid - u64::from((next_full_xid as u32).wrapping_sub(xid));
-        match data.subxid_status {
-            pg_abi::SUBXIDS_IN_ARRAY => RunningTransactions::new(xids, add_epoch(data.nextXid)),
-            _ => RunningTransactions::new(&[], add_epoch(data.oldestRunningXid)),
-        }
-    }
-}
-
 impl PendingBarrier {
     fn start(barrier: Barrier) -> Self {
         // Read first: whoever logged below this position has started by the time of the snapshot.
@@ -149,6 +133,7 @@ fn receive_request() -> Option<ToWorker> {
 #[unsafe(no_mangle)]
 unsafe extern "C" fn run_barrier_worker(_argument: usize) {
     let backend = get_backend();
+    let mut sampler = TransactionSampler::default();
     let mut pending = Barrier::ALL.map(|_| None);
     // SAFETY: PostgreSQL calls this function in a background worker, where an error ends the process.
     unsafe {
@@ -162,7 +147,7 @@ unsafe extern "C" fn run_barrier_worker(_argument: usize) {
             for barrier in Barrier::ALL {
                 if let Some(passed) = pending[barrier as usize].take_if(PendingBarrier::has_passed)
                 {
-                    let running = sample_running_transactions();
+                    let running = sampler.sample_transactions();
                     let end_lsn = get_insert_boundary();
                     XLogFlush(end_lsn.0);
                     backend.send_message(&ToHost::BarrierPassed {

@@ -11,6 +11,7 @@ mod directories;
 mod free_space;
 mod io;
 mod paths;
+mod running;
 mod status;
 mod visibility_maps;
 

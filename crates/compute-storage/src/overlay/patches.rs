@@ -1,0 +1,88 @@
+//! The patches of evicted pages. Consecutive blocks with equal patches share one entry, so a load or
+//! a rewrite needs almost no memory at any size.
+
+use block_cache::{BlockKey, PagePatch, RunningTransactions};
+use bytes::{Bytes, BytesMut};
+use parking_lot::RwLock;
+use rangemap::RangeMap;
+
+/// Beyond this, pages that need a patch are spilled.
+const MEMORY_BYTES_MAX: usize = 256 << 20;
+/// The key, the allocation's header, and the unused part of a tree node.
+const ENTRY_OVERHEAD_BYTES: usize = 80;
+
+#[derive(Default)]
+struct Entries {
+    patches: RangeMap<BlockKey, PagePatch>,
+    /// An estimate, which `remove_obsolete` corrects.
+    byte_count: usize,
+}
+
+#[derive(Default)]
+pub struct PatchTable(RwLock<Entries>);
+
+fn estimate_entry_bytes(patch: &PagePatch) -> usize {
+    patch.get_byte_count() + ENTRY_OVERHEAD_BYTES
+}
+
+impl PatchTable {
+    pub fn is_full(&self) -> bool {
+        self.0.read().byte_count >= MEMORY_BYTES_MAX
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.read().patches.is_empty()
+    }
+
+    pub(super) fn set_patch(&self, key: BlockKey, patch: Option<PagePatch>) {
+        let (mut entries, range) = (self.0.write(), key..key.get_successor());
+        let Some(patch) = patch else {
+            return entries.patches.remove(range);
+        };
+        let (entry_bytes, previous_count) = (estimate_entry_bytes(&patch), entries.patches.len());
+        entries.patches.insert(range, patch);
+        entries.byte_count += entry_bytes * entries.patches.len().saturating_sub(previous_count);
+    }
+
+    /// `pages` are the page service's versions of `keys`, concatenated.
+    pub fn patch_pages(&self, keys: impl Iterator<Item = BlockKey>, pages: Bytes) -> Bytes {
+        let entries = self.0.read();
+        let find_patch = |(index, key)| Some((index, entries.patches.get(&key)?.clone()));
+        let patches: Vec<(usize, PagePatch)> = keys.enumerate().filter_map(find_patch).collect();
+        drop(entries);
+        if patches.is_empty() {
+            return pages;
+        }
+        metrics::counter!("bunting_compute_pages_patched_total").increment(patches.len() as u64);
+        let mut pages = BytesMut::from(pages);
+        for (index, patch) in patches {
+            patch.apply_to_page(&mut pages.as_chunks_mut().0[index]);
+        }
+        pages.freeze()
+    }
+
+    /// `running` may be older than a patch, whose later transactions then count as running.
+    pub fn remove_obsolete(&self, running: &RunningTransactions) {
+        let is_needed = |patch: &PagePatch| running.contains_any(&patch.full_xids);
+        let mut entries = self.0.write();
+        let (mut obsolete_keys, mut byte_count) = (Vec::new(), 0);
+        for (range, patch) in entries.patches.iter() {
+            if is_needed(patch) {
+                byte_count += estimate_entry_bytes(patch);
+            } else {
+                obsolete_keys.push(range.start);
+            }
+        }
+        entries.byte_count = byte_count;
+        drop(entries);
+        // Removal takes far longer than the scan, so it releases the lock after each entry.
+        for key in obsolete_keys {
+            let patches = &mut self.0.write().patches;
+            if let Some((range, patch)) = patches.get_key_value(&key)
+                && !is_needed(patch)
+            {
+                patches.remove(range.clone());
+            }
+        }
+    }
+}

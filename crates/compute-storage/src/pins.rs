@@ -1,0 +1,46 @@
+//! Which written pages the page service can supply.
+
+use crate::{
+    barrier::{BarrierSnapshot, PinStatus},
+    compute::Compute,
+};
+use block_cache::{BlockKey, Directory, FileHandle, LockTimeout, Pin};
+use std::collections::HashMap;
+
+/// Answers as of the moment of its creation.
+pub struct PinChecker<'a> {
+    pub compute: &'a Compute,
+    pub barriers: BarrierSnapshot,
+    is_unlogged_by_file: HashMap<FileHandle, bool>,
+}
+
+impl<'a> PinChecker<'a> {
+    pub fn new(compute: &'a Compute) -> Self {
+        Self {
+            compute,
+            barriers: compute.barriers.request_progress(),
+            is_unlogged_by_file: HashMap::new(),
+        }
+    }
+
+    pub fn get_status(&mut self, key: BlockKey, pin: Pin) -> Result<PinStatus, LockTimeout> {
+        let (cache, file) = (&self.compute.cache, key.get_file());
+        let Some(name) = cache.get_file_name(file) else {
+            return Ok(PinStatus::Released);
+        };
+        let status = self.barriers.get_pin_status(pin);
+        if matches!(status, PinStatus::ReleasedSoon | PinStatus::Held) {
+            return Ok(status);
+        }
+        // Page nodes apply DROP DATABASE's mark in `pg_database` only when its transaction ends.
+        if status != PinStatus::Released && name.get_directory() == Directory::Database(0) {
+            return Ok(PinStatus::Held);
+        }
+        let is_unlogged = match self.is_unlogged_by_file.get(&file) {
+            Some(is_unlogged) => *is_unlogged,
+            None => cache.is_unlogged(name)?,
+        };
+        self.is_unlogged_by_file.insert(file, is_unlogged);
+        Ok(if is_unlogged { PinStatus::Held } else { status })
+    }
+}
