@@ -286,6 +286,7 @@ impl TenantRecord {
             writer_generation: branch.writer_generation,
             owner_password: self.derive_password(branch),
             settings: self.settings.clone(),
+            created_at: branch.created_at,
         }
     }
 

@@ -218,6 +218,8 @@ async fn reach_target<'a>(
     let through_lsn = match segment.end {
         Some(end) => end,
         None => match logs::get_archived_reach(environment, tenant, source).await {
+            // Only an archived commit after `time` proves that the archive holds the cut.
+            Ok((_, latest)) if latest == source.created_at => return reach_head().await,
             Ok((archived_lsn, latest)) if time <= latest => archived_lsn,
             _ => return reach_head().await,
         },

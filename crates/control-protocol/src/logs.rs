@@ -27,6 +27,7 @@ pub struct ArchiveEnd {
 /// Returns the latest instant that is restorable from an archive that ends at `max_commit_time`.
 pub fn get_latest_instant(branch: &BranchRecord, max_commit_time: Timestamp) -> Timestamp {
     // A commit that is not archived yet can carry the same timestamp as the last one that is.
+    // A writer starts only once its clock has passed `created_at`.
     (max_commit_time - Duration::from_micros(1)).max(branch.created_at)
 }
 

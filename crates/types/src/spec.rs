@@ -1,7 +1,7 @@
 //! What the controller derives from the catalog and hands to other nodes, which therefore serve an
 //! open branch without reading the catalog.
 
-use crate::{BranchId, LogPoint, LogSpec, NodeAddress, TemplateId};
+use crate::{BranchId, LogPoint, LogSpec, NodeAddress, TemplateId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -108,4 +108,7 @@ pub struct ComputeSpec {
     /// The owner role's password, which overrides the one stored in the branch.
     pub owner_password: Password,
     pub settings: ComputeSettings,
+    /// Every commit in the branch's own log must be stamped after this time.
+    #[serde(default)]
+    pub created_at: Timestamp,
 }

@@ -1,7 +1,7 @@
 //! One compute's hold on its log, from the election to the release of the lease.
 
 use super::{
-    clock::{StepDetector, wait_for_commit_time},
+    clock::{StepDetector, wait_for_commit_time, wait_for_creation_time},
     framing::Framer,
     lease::Lease,
     observer::{Observer, convert_stop_reason},
@@ -21,7 +21,7 @@ use std::{
     },
 };
 use tokio_util::sync::CancellationToken;
-use types::{ComputeSpec, Lsn};
+use types::{ComputeSpec, Lsn, Timestamp};
 
 /// Dropping it has the effect of `close`, without the wait.
 pub struct LogSender {
@@ -29,6 +29,7 @@ pub struct LogSender {
     writer: Arc<LogWriter>,
     observer: Arc<Observer>,
     step_detector: StepDetector,
+    branch_created_at: Timestamp,
     /// `u64::MAX` if there is no limit.
     bytes_per_second: Arc<AtomicU64>,
     closed: CancellationToken,
@@ -51,6 +52,7 @@ impl LogSender {
             writer: Arc::new(writer),
             observer,
             step_detector,
+            branch_created_at: spec.created_at,
             bytes_per_second: Arc::new(u64::MAX.into()),
             closed: CancellationToken::new(),
         })
@@ -61,7 +63,7 @@ impl LogSender {
     }
 
     /// Returns once the recovered tail is committed, no earlier writer holds a lease, and the wall
-    /// clock has passed the log's last commit time.
+    /// clock has passed the branch's creation and the log's last commit time.
     pub async fn wait_until_elected(&self) -> rpc::Result<WriterStart> {
         let start = tokio::select! {
             result = self.writer.wait_until_started() => result.map_err(convert_stop_reason)?,
@@ -69,6 +71,7 @@ impl LogSender {
                 return Err(ErrorKind::Unavailable.with_message(error));
             }
         };
+        wait_for_creation_time(self.branch_created_at).await;
         let result = wait_for_commit_time(start.end.max_commit_time).await;
         result.map_err(|error| ErrorKind::Unavailable.with_message(error))?;
         Ok(start)

@@ -75,8 +75,7 @@ impl Controller {
         source: &BranchRecord,
         time: Timestamp,
     ) -> Lsn {
-        // A writer's clock may lag. Whatever its stamp, no commit of `source` precedes its creation.
-        let mut child_start_lsn = (time <= source.created_at).then_some(source.start.lsn);
+        let mut child_start_lsn = None;
         let cut = record.iter_lineage(source).find_map(|branch| {
             let end_lsn = child_start_lsn.replace(branch.start.lsn);
             self.world
