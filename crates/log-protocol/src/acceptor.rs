@@ -1,8 +1,8 @@
 //! A log node's side of the protocol, for one log.
 
 use crate::{
-    AcceptorState, Answer, Command, Confirmation, LogPosition, Now, Record, Rejection, Reply,
-    Request, Status, TermHistory, lease::GrantedLease,
+    AcceptorState, Answer, Command, Confirmation, LEASE_DURATION, LogPosition, Now, Record,
+    Rejection, Reply, Request, Status, TermHistory, lease::GrantedLease,
 };
 use std::time::Duration;
 use types::{CLOCK_SKEW_MAX, DiskId, Frame, Incarnation, LogSpec, Lsn, Term};
@@ -212,11 +212,18 @@ impl Acceptor {
                 records.extend(self.advance_commit(commit));
                 result
             }
-            Command::RenewLease { term, requested_at } => {
+            Command::RenewLease {
+                term,
+                requested_at,
+                duration,
+            } => {
                 self.require_synchronized(term)?;
-                self.lease.grant_to_term(term, context.now.monotonic);
+                let duration = duration.min(LEASE_DURATION);
+                self.lease
+                    .grant_to_term(term, duration, context.now.monotonic);
                 Ok(Answer::LeaseGranted {
                     requested_at,
+                    duration,
                     granted_at: context.now.wall,
                 })
             }

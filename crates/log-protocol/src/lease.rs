@@ -3,12 +3,18 @@
 use std::time::Duration;
 use types::{Term, Timestamp};
 
-/// How long a writer may serve reads, counted from its request.
+/// How long a writer may serve reads at most, counted from its request.
 pub const LEASE_DURATION: Duration = Duration::from_millis(1000);
+/// The lease of a writer whose quorum answers promptly. A successor waits for its end.
+pub(crate) const LEASE_DURATION_MIN: Duration = Duration::from_millis(400);
+/// How long an acceptor honours the longest lease.
+pub const GRANTED_LEASE_DURATION: Duration = get_granted_duration(LEASE_DURATION);
 
-/// How long an acceptor honours a lease, counted from its grant. The excess over
-/// [`LEASE_DURATION`] covers monotonic clocks whose rates differ by up to 5%.
-pub const GRANTED_LEASE_DURATION: Duration = Duration::from_millis(1050);
+/// Returns how long an acceptor honours a lease, counted from its grant. The excess over
+/// `duration` covers monotonic clocks whose rates differ by up to 5%.
+const fn get_granted_duration(duration: Duration) -> Duration {
+    Duration::from_nanos(duration.as_nanos() as u64 * 105 / 100)
+}
 
 /// One reading of a process's two clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -42,10 +48,11 @@ impl GrantedLease {
         }
     }
 
-    pub fn grant_to_term(&mut self, term: Term, now: Duration) {
+    pub fn grant_to_term(&mut self, term: Term, duration: Duration, now: Duration) {
         self.term = term;
         self.is_holder_unknown = false;
-        self.expiry = now + GRANTED_LEASE_DURATION;
+        // The writer may still rely on an earlier, longer lease.
+        self.expiry = self.expiry.max(now + get_granted_duration(duration));
     }
 
     /// After a rollback, the lease may be held by a forgotten writer with a term up to `term`.

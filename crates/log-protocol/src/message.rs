@@ -67,7 +67,11 @@ pub enum Command {
         archived: LogPosition,
     },
     /// `requested_at` is the writer's monotonic time, which the reply repeats.
-    RenewLease { term: Term, requested_at: Duration },
+    RenewLease {
+        term: Term,
+        requested_at: Duration,
+        duration: Duration,
+    },
     /// The writer of `term` will never serve a read again.
     ReleaseLease { term: Term },
     /// Returns the status on behalf of a restarted member. Any other member changes its epoch.
@@ -155,6 +159,7 @@ pub enum Answer {
     VoteGranted(TermHistory),
     LeaseGranted {
         requested_at: Duration,
+        duration: Duration,
         /// The acceptor's wall clock.
         granted_at: Timestamp,
     },

@@ -7,8 +7,9 @@ use parking_lot::Mutex;
 use std::{collections::HashMap, sync::Arc, time::Duration};
 use tokio::sync::watch;
 
-const PING_INTERVAL: Duration = Duration::from_millis(250);
-const PING_TIMEOUT: Duration = Duration::from_millis(750);
+const PING_INTERVAL: Duration = Duration::from_millis(100);
+/// A timeout ends no session by itself. It only starts route lookups.
+const PING_TIMEOUT: Duration = Duration::from_millis(400);
 
 #[derive(Clone)]
 pub struct HostWatcher {

@@ -8,6 +8,7 @@ pub mod envelope;
 mod frame;
 pub mod history;
 mod id;
+mod latency;
 mod log;
 pub mod names;
 mod page;
@@ -18,6 +19,7 @@ mod transactions;
 
 pub use frame::{FRAME_HEADER_BYTES, FRAME_PAYLOAD_BYTES_MAX, Frame, FrameError};
 pub use id::{BranchId, BranchKey, DiskId, Incarnation, NodeAddress, TemplateId, TenantId};
+pub use latency::PeakLatency;
 pub use log::{LogConfiguration, LogMember, LogPoint, LogSpec, Lsn, Term};
 pub use page::{BlockRange, FileId, Fork, Key, PAGE_BYTES, RelationId, ShardId, Slru};
 pub use spec::{

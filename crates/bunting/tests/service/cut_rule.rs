@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::{TryStreamExt, future::join_all};
-use test_cluster::{Branch, TestCluster, get_current_time, query_rows, wait_for_value};
+use test_cluster::{
+    Branch, TestClock, TestCluster, get_current_time, query_i64, query_rows, wait_for_value,
+};
 use types::{BranchKey, Lsn, Timestamp};
 
 const MICROSECOND: Duration = Duration::from_micros(1);
@@ -186,4 +188,34 @@ async fn child_restores_follow_its_own_lineage() {
             check_restore(&cluster, source, &lineage, time).await;
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lagging_writer_stamps_no_commit_before_the_creation_of_its_branch() {
+    let clock = TestClock::create();
+    clock.set_offset(jiff::SignedDuration::from_millis(-450));
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    cluster.kill_node("compute-1");
+    cluster
+        .start_node_with_environment("compute-1", &clock.get_environment())
+        .await;
+    main.connect_client()
+        .await
+        .batch_execute(CREATE_TABLE)
+        .await
+        .unwrap();
+    let child = cluster.restore_branch(&main, get_current_time()).await;
+    let xid = query_i64(
+        &child.connect_client().await,
+        &format!("{INSERT} RETURNING xid"),
+    )
+    .await;
+    let commits = read_commits(&cluster, &child).await;
+    let shown = cluster.show_branch(&child).await;
+    let created_at: jiff::Timestamp = shown["created_at"].as_str().unwrap().parse().unwrap();
+    assert_eq!(i64::from(commits[0].xid), xid);
+    assert!(commits[0].time.0 > created_at.as_microsecond());
+    let copy = cluster.restore_branch(&child, created_at).await;
+    assert!(read_xids(&copy).await.is_empty());
 }

@@ -1,8 +1,15 @@
 //! Decides from the replies to pings whether a node can do its work. No I/O.
 
 use node::{NodeRecord, NodeStatus, Role};
-use std::{collections::BTreeMap, time::Instant};
-use types::CLOCK_SKEW_MAX;
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+use types::{CLOCK_SKEW_MAX, PeakLatency};
+
+const PING_TIMEOUT_MIN: Duration = Duration::from_millis(200);
+pub const PING_TIMEOUT_MAX: Duration = Duration::from_millis(400);
+const ROUND_TRIPS_PER_TIMEOUT: u32 = 16;
 
 /// Counting pings instead of elapsed time keeps a paused controller from marking every node down.
 pub const FAILED_PINGS_UNTIL_DOWN: u32 = 3;
@@ -31,6 +38,7 @@ pub struct Observation {
     pub unanswered_ping_count: u32,
     pub faulty_ping_count: u32,
     pub last_healthy_at: Instant,
+    pub round_trip: PeakLatency<64>,
 }
 
 impl Observation {
@@ -43,7 +51,17 @@ impl Observation {
             unanswered_ping_count: 0,
             faulty_ping_count: 0,
             last_healthy_at: Instant::now(),
+            round_trip: PeakLatency::default(),
         }
+    }
+
+    /// Slow replies indicate overload, under which a node gets more time.
+    pub fn get_ping_timeout(&self) -> Duration {
+        if self.status.is_none() {
+            return PING_TIMEOUT_MAX;
+        }
+        (self.round_trip.get_peak() * ROUND_TRIPS_PER_TIMEOUT)
+            .clamp(PING_TIMEOUT_MIN, PING_TIMEOUT_MAX)
     }
 
     pub fn is_down(&self) -> bool {

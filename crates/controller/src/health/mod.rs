@@ -7,7 +7,7 @@ use control_protocol::{
     ClusterView,
     placement::{NodeView, Topology},
 };
-use diagnosis::{Observation, Observations};
+use diagnosis::{Observation, Observations, PING_TIMEOUT_MAX};
 use node::{NodeRecord, NodeStatus, Ping};
 use parking_lot::Mutex;
 use std::{
@@ -17,7 +17,6 @@ use std::{
 use types::Timestamp;
 
 const PING_INTERVAL: Duration = Duration::from_millis(200);
-const PING_TIMEOUT: Duration = Duration::from_millis(400);
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -118,37 +117,37 @@ fn update_observations(controller: &Arc<Controller>, records: Vec<NodeRecord>) {
 
 async fn ping_node(controller: Arc<Controller>, target: types::NodeAddress) {
     let client = &controller.node.client;
+    let mut timeout = PING_TIMEOUT_MAX;
     loop {
         let next_ping_at = tokio::time::Instant::now() + PING_INTERVAL;
         let sent_at = Timestamp::now();
         let response = client
-            .call_with_timeout(&target.address, &Ping, PING_TIMEOUT)
+            .call_with_timeout(&target.address, &Ping, timeout)
             .await;
         let status = response.ok().filter(|status| {
             let is_own_store = |id| controller.node.get_store_id() == Some(id);
             status.record.node == target && status.store_id.is_none_or(is_own_store)
         });
-        if record_ping(
+        match record_ping(
             &mut controller.health.nodes.lock(),
             &target,
             status,
             sent_at,
-        )
-        .is_none()
-        {
-            return;
+        ) {
+            Some(next_timeout) => timeout = next_timeout,
+            None => return,
         }
         tokio::time::sleep_until(next_ping_at).await;
     }
 }
 
-/// Returns `None` if `target` is no longer registered.
+/// Returns the timeout of the next ping, or `None` if `target` is no longer registered.
 fn record_ping(
     nodes: &mut Observations,
     target: &types::NodeAddress,
     status: Option<NodeStatus>,
     sent_at: Timestamp,
-) -> Option<()> {
+) -> Option<Duration> {
     let increment_if = |condition, count: u32| {
         if condition {
             count.saturating_add(1)
@@ -157,6 +156,15 @@ fn record_ping(
         }
     };
     let node = (nodes.0.get_mut(&target.name)).filter(|node| node.record.node == *target)?;
+    if status.is_some() {
+        let round_trip = match node.unanswered_ping_count {
+            0 => Timestamp::now()
+                .duration_since(sent_at)
+                .min(PING_TIMEOUT_MAX),
+            _ => PING_TIMEOUT_MAX,
+        };
+        node.round_trip.record_sample(round_trip);
+    }
     node.answered_ping_count = increment_if(status.is_some(), node.answered_ping_count);
     node.unanswered_ping_count = increment_if(status.is_none(), node.unanswered_ping_count);
     if let Some(status) = status {
@@ -179,5 +187,5 @@ fn record_ping(
     if was_down && !node.is_down() {
         tracing::info!(name = target.name, "node is up");
     }
-    Some(())
+    Some(node.get_ping_timeout())
 }

@@ -1,18 +1,31 @@
 //! The writer's side of the read lease, which also compares its wall clock with the members'.
 
 use super::{PeerPhase, RETRY_DELAY, Replicator};
-use crate::{Answer, Command, LEASE_DURATION, Now, output::Outbox, quorum::has_quorum};
+use crate::{
+    Answer, Command, LEASE_DURATION, Now, lease::LEASE_DURATION_MIN, output::Outbox,
+    quorum::has_quorum,
+};
 use std::time::Duration;
-use types::{CLOCK_SKEW_MAX, LogConfiguration};
+use types::{CLOCK_SKEW_MAX, LogConfiguration, PeakLatency};
+
+/// A renewal begins after half of the lease, so it may take twice the recent peak.
+const ROUND_TRIPS_PER_LEASE: u32 = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct HeldLease {
     expiry: Duration,
     /// When the request that is still unanswered was last sent.
     requested_at: Option<Duration>,
+    /// Of the grants that completed a quorum, so one slow member does not lengthen the lease.
+    round_trip: PeakLatency<32>,
 }
 
 impl HeldLease {
+    fn get_duration(&self) -> Duration {
+        (self.round_trip.get_peak() * ROUND_TRIPS_PER_LEASE)
+            .clamp(LEASE_DURATION_MIN, LEASE_DURATION)
+    }
+
     pub fn get_deadline(&self) -> Option<Duration> {
         self.requested_at.map(|time| time + RETRY_DELAY)
     }
@@ -40,6 +53,7 @@ impl Replicator {
             let command = Command::RenewLease {
                 term: self.term,
                 requested_at: now.monotonic,
+                duration: self.lease.get_duration(),
             };
             outbox.send_command(peer.disk, command);
         }
@@ -54,6 +68,7 @@ impl Replicator {
     ) {
         let Answer::LeaseGranted {
             requested_at,
+            duration,
             granted_at,
         } = *answer
         else {
@@ -64,7 +79,7 @@ impl Replicator {
         let peer = &mut self.peers[index];
         peer.is_clock_skewed = !plausible_times.contains(&granted_at);
         if !peer.is_clock_skewed {
-            peer.lease_expiry = peer.lease_expiry.max(requested_at + LEASE_DURATION);
+            peer.lease_expiry = peer.lease_expiry.max(requested_at + duration);
         }
         let expiries = self.peers.iter().map(|peer| peer.lease_expiry);
         let quorum_expiry = expiries.filter(|&expiry| {
@@ -75,6 +90,9 @@ impl Replicator {
         let expiry = quorum_expiry.max().unwrap_or_default();
         if expiry > self.lease.expiry {
             self.lease.expiry = expiry;
+            self.lease
+                .round_trip
+                .record_sample(round_trip.min(LEASE_DURATION));
             self.lease.requested_at.take_if(|_| expiry > now.monotonic);
         }
     }

@@ -87,7 +87,7 @@ async fn run_writer(world: Rc<World>, session: Rc<Session>) {
         let now = world.read_clocks(session.host);
         let proposer = session.proposer.borrow();
         end = end.or(proposer.get_writer_start().map(|start| start.end));
-        let renewal_time = now.monotonic + Duration::from_millis(500);
+        let renewal_time = now.monotonic + Duration::from_millis(300);
         let needs_lease = proposer
             .get_lease_expiry()
             .is_some_and(|expiry| expiry < renewal_time);
