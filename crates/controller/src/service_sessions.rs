@@ -121,12 +121,6 @@ impl ServiceDatabase {
     }
 }
 
-impl pg_diff::undo::Database for ServiceDatabase {
-    fn open_session(&self) -> futures::future::BoxFuture<'_, pg_diff::Result<Session>> {
-        Box::pin(async { self.open_session().await.map_err(|error| error.0) })
-    }
-}
-
 async fn request_admission(
     client: &rpc::Client,
     spec: &ComputeSpec,

@@ -98,7 +98,7 @@ impl Undo {
         let (mut changes, target) =
             tokio::try_join!(changes, async { Ok(self.open_target().await) })?;
         let mut omitted_files = HashMap::new();
-        if let Ok((_, session, _)) = &target
+        if let Ok((session, _)) = &target
             && self.may_omit_files()
         {
             (changes, omitted_files) = self.select_changes(session, changes).await?;
@@ -158,7 +158,7 @@ impl Undo {
         &self,
         commits: Vec<Commit>,
         omitted_files: HashMap<u32, WriteCounts>,
-        (database, target, head): (ServiceDatabase, Session, Lsn),
+        (target, head): (Session, Lsn),
         output: &mut Output,
     ) -> Result<UndoResult> {
         let commits = self.select_commits(commits, &target.list_databases().await?)?;
@@ -173,7 +173,7 @@ impl Undo {
         }
         let plan = Plan::read(&snapshots, steps, head, self.options.clone(), output).await?;
         drop(snapshots);
-        let mut result = plan.execute(&database, target, self.mode, output).await?;
+        let mut result = plan.execute(target, self.mode, output).await?;
         result.commit_count = commit_count;
         if let CommitSelection::Period { since, until } = self.selection {
             (result.since, result.until) = (Some(since.to_string()), Some(until.to_string()));
@@ -183,7 +183,7 @@ impl Undo {
 
     /// Opens the session of the undo's transaction. Unless that commits, it runs on a snapshot
     /// compute of the branch's head, so that it locks nothing on the branch. Also returns that head.
-    async fn open_target(&self) -> Result<(ServiceDatabase, Session, Lsn)> {
+    async fn open_target(&self) -> Result<(Session, Lsn)> {
         let (controller, tenant) = (&self.controller, &self.tenant);
         let mut live = None;
         // A script needs the set-up on the branch too.
@@ -205,8 +205,7 @@ impl Undo {
             Some(live) if self.mode == UndoMode::Apply => live,
             _ => self.open_snapshot(head, &self.database, SETUP_SQL).await?,
         };
-        let session = database.open_session().await?;
-        Ok((database, session, head))
+        Ok((database.open_session().await?, head))
     }
 
     async fn open_snapshot(

@@ -119,7 +119,7 @@ impl<B: Branches> Comparison<B> {
         let session = self.branches.open_scratch_session().await?;
         let header = script::format_header(&self.request);
         let result = repair
-            .execute(&session, None, UndoMode::Sql, &header, output)
+            .execute(&session, UndoMode::Sql, &header, output)
             .await?;
         Ok(DiffSummary {
             schema_difference_count: 0,

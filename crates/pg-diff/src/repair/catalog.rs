@@ -115,11 +115,10 @@ impl IndexPart {
     }
 }
 
-/// A B-tree index or an exclusion constraint.
+/// A unique index or an exclusion constraint.
 #[derive(Deserialize)]
 pub(super) struct Index {
     pub name: String,
-    pub is_constraint: bool,
     pub is_immediate: bool,
     pub is_exclusion: bool,
     pub is_valid: bool,

@@ -149,10 +149,10 @@ pub(super) fn check_foreign_key(key: &ForeignKey, targets: &[Target]) -> Vec<Str
             format_match("added", "child", |part| &part.child_operator),
         );
         statements.push(format!(
-            "WITH children AS MATERIALIZED {added_children}, locked AS MATERIALIZED (
-  SELECT child.id FROM children child JOIN {current_parents} parent ON {is_reference} FOR KEY SHARE OF parent)
+            "WITH locked AS MATERIALIZED (
+  SELECT child.id FROM {added_children} child JOIN {current_parents} parent ON {is_reference} FOR KEY SHARE OF parent)
 INSERT INTO {CONFLICTS} SELECT child.id, CASE WHEN {added_id} IS NULL THEN {reason} END, {added_id}
-FROM children child{join}
+FROM {added_children} child{join}
 LEFT JOIN locked ON locked.id = child.id
 WHERE num_nulls({keys}) < 1
   AND ({added_id} IS NOT NULL OR locked.id IS NULL)"

@@ -1,6 +1,6 @@
--- The B-tree indexes and exclusion constraints of the table with OID $1, the primary key first.
+-- The unique indexes and exclusion constraints of the table with OID $1, the primary key first.
 SELECT quote_ident(c.relname) AS name, indimmediate AS is_immediate, indisexclusion AS is_exclusion,
-       indisunique OR indisexclusion AS is_constraint, indisvalid AS is_valid, indnullsnotdistinct AS are_nulls_equal, pg_get_expr(indpred, indrelid) AS predicate,
+       indisvalid AS is_valid, indnullsnotdistinct AS are_nulls_equal, pg_get_expr(indpred, indrelid) AS predicate,
        substring(pg_get_indexdef(indexrelid) FROM '^(?:"[^"]*"|[^"(])*( USING .*)$') AS using_clause,
        ARRAY(SELECT json_build_object(
                  'column_number', indkey[k],
@@ -15,5 +15,5 @@ SELECT quote_ident(c.relname) AS name, indimmediate AS is_immediate, indisexclus
                       WHERE pg_opclass.oid = indclass[k]))))
              FROM generate_series(0, indnkeyatts - 1) k) AS parts
 FROM pg_index JOIN pg_class c ON c.oid = indexrelid
-WHERE indrelid = $1 AND (indisexclusion OR relam = (SELECT oid FROM pg_am WHERE amname = 'btree')) AND indisready
+WHERE indrelid = $1 AND (indisunique OR indisexclusion) AND indisready
 ORDER BY indisprimary DESC, indexrelid

@@ -17,9 +17,6 @@ mod selection;
 mod stage;
 mod target;
 pub(crate) mod transaction;
-mod warm_up;
-
-pub use warm_up::Database;
 
 use crate::session::{FORMAT_SETTINGS, SESSION_SETTINGS};
 use crate::spool::Spool;
@@ -48,6 +45,7 @@ SET LOCAL client_min_messages = warning;
 SET LOCAL lock_timeout = '60s';
 SET LOCAL work_mem = '64MB';
 SET LOCAL max_parallel_workers = 0;
+SET LOCAL random_page_cost = 1.1;
 SET LOCAL default_statistics_target = 1;
 SELECT FROM set_config('search_path', format('pg_catalog, %s, pg_temp', coalesce((
   SELECT max(substring(setting FROM '^search_path=(.+)')) FROM pg_db_role_setting, unnest(setconfig) setting
@@ -84,12 +82,10 @@ impl Repair {
         })
     }
 
-    /// `script_header` is the comment that a script starts with. With the `database` of `session`, other
-    /// sessions read pages in advance.
+    /// `script_header` is the comment that a script starts with.
     pub async fn execute(
         &self,
         session: &Session,
-        database: Option<&dyn Database>,
         mode: UndoMode,
         script_header: &str,
         output: &mut Output,
@@ -98,10 +94,7 @@ impl Repair {
         let mut attempt_count = 1;
         let (mut transaction, mut result) = loop {
             let mut transaction = Transaction::new(session, &self.spool);
-            let error = match self
-                .run_transaction(&mut transaction, database, output)
-                .await
-            {
+            let error = match self.run_transaction(&mut transaction, output).await {
                 Ok(result) => break (transaction, result),
                 Err(error) => error,
             };
@@ -135,7 +128,6 @@ impl Repair {
     async fn run_transaction(
         &self,
         transaction: &mut Transaction<'_>,
-        database: Option<&dyn Database>,
         output: &Output,
     ) -> Result<UndoResult> {
         let report_progress = |step, row_count| {
@@ -187,9 +179,6 @@ impl Repair {
         );
         let bypass = privileges::plan_row_security_bypass(session, &table_oids).await?;
         transaction.add_to_script(bypass.begin);
-        if let Some(database) = database {
-            warm_up::warm_up_pages(session, database, &targets, &keys).await?;
-        }
         self.find_conflicts(transaction, &targets, &keys).await?;
         let mut listed_ids = Vec::new();
         let has_conflicts = report::count_conflicts(session, &mut result).await? > 0;

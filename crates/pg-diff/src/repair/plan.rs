@@ -111,8 +111,8 @@ fn select_actions(target: &Target, merges_columns: bool) -> String {
     } else {
         "NO KEY UPDATE"
     };
-    // Rows are locked in block order, which lets the compute read ahead.
-    let changes = if target.has_updates() {
+    // The compute prefetches the searches of an index, but reads ahead by `ctid` only in block order.
+    let changes = if target.has_updates() && target.find_key().is_none() {
         format!("(SELECT * FROM {staging} ORDER BY new_tid, id)")
     } else {
         staging.clone()

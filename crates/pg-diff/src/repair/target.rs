@@ -21,9 +21,7 @@ pub(super) struct TargetColumn {
 pub(super) struct Target<'a> {
     pub table: Table,
     pub columns: Vec<TargetColumn>,
-    /// Those that are constraints.
     pub indexes: Vec<Index>,
-    pub other_indexes: Vec<Index>,
     pub batches: &'a [Batch],
     /// The temporary table of its changes.
     pub staging: String,
@@ -68,12 +66,11 @@ impl<'a> Target<'a> {
             catalog::list_columns(session, table.oid),
             catalog::list_indexes(session, table.oid)
         )?;
-        let (indexes, other_indexes) = indexes.into_iter().partition(|index| index.is_constraint);
         let mut target = Self {
             table,
             columns: Vec::new(),
             indexes,
-            other_indexes,
+
             batches,
             staging: format!("pg_temp.undo_changes_{index}"),
             plan: format!("pg_temp.undo_plan_{index}"),

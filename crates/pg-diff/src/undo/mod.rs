@@ -11,8 +11,6 @@ mod sessions;
 mod step;
 mod versions;
 
-pub use crate::repair::Database;
-
 use crate::repair::Repair;
 use crate::{Output, Result, Session, names};
 use api::{ErrorCode, RowChangeKind, UndoMode, UndoResult};
@@ -115,14 +113,11 @@ impl Plan {
     /// Only `UndoMode::Apply` commits. The other modes run the same transaction and roll it back.
     pub async fn execute(
         self,
-        database: &dyn Database,
         now: Session,
         mode: UndoMode,
         output: &mut Output,
     ) -> Result<UndoResult> {
-        self.0
-            .execute(&now, Some(database), mode, SCRIPT_HEADER, output)
-            .await
+        self.0.execute(&now, mode, SCRIPT_HEADER, output).await
     }
 }
 

@@ -16,9 +16,9 @@ use std::sync::Arc;
 use tokio_postgres::CopyOutStream;
 use types::changes::Position;
 
-/// A session waits for one page at a time, so scattered rows are read by several.
-const SESSION_COUNT_MAX: usize = 32;
-const CHUNK_ROW_COUNT_MIN: usize = 200;
+/// Converting rows to text takes a core per session.
+const SESSION_COUNT_MAX: usize = 8;
+const CHUNK_ROW_COUNT_MIN: usize = 1000;
 pub(super) const CHUNK_ROW_COUNT_MAX: usize = 20_000;
 const PROGRESS_INTERVAL_ROW_COUNT: u64 = 100_000;
 
@@ -88,24 +88,39 @@ impl<'a, S: Snapshots> Source<'a, S> {
         if positions.is_empty() {
             return Ok(None);
         }
-        let query = select_by_position(&self.select_versions(), positions);
-        self.open_stream(&query).await.map(Some)
+        let mut query = select_by_position(&self.select_versions(), positions.iter().copied());
+        if !positions.is_sorted() {
+            let tids = format_tid_array(positions);
+            query = format!(
+                "SELECT t.* FROM ({query} OFFSET 0) t JOIN unnest({tids}) WITH ORDINALITY u (tid) ON t.ctid = u.tid ORDER BY u.ordinality"
+            );
+        }
+        let session = self.pool.acquire_session().await?;
+        // The planner does not know that other sessions read the table's other chunks.
+        session.run_statements("SET enable_seqscan = off").await?;
+        let lines = session.copy_lines(&query).await?;
+        Ok(Some(VersionStream { lines, session }))
     }
 }
 
-/// Restricts `query`, which reads a table `t`, to `positions`.
-pub(super) fn select_by_position(
-    query: &str,
-    positions: impl IntoIterator<Item = Position>,
-) -> String {
+fn format_tid_array(positions: impl IntoIterator<Item = Position>) -> String {
     let tids = join_with(
         ",",
         positions
             .into_iter()
             .map(|it| format!("\"{}\"", format_tid(it))),
     );
+    format!("'{{{tids}}}'::tid[]")
+}
+
+/// Restricts `query`, which reads a table `t`, to `positions`. The compute prefetches their blocks.
+pub(super) fn select_by_position(
+    query: &str,
+    positions: impl IntoIterator<Item = Position>,
+) -> String {
     format!(
-        "SELECT t.* FROM unnest('{{{tids}}}'::tid[]) u (tid), LATERAL ({query} WHERE t.ctid = u.tid OFFSET 0) t"
+        "{query} WHERE t.ctid = ANY ({})",
+        format_tid_array(positions)
     )
 }
 
