@@ -4,6 +4,7 @@ use types::{Key, Lsn};
 
 use crate::VersionKind;
 use crate::chain::Version;
+use crate::memtable::KeyMapping;
 use crate::tombstones::Tombstone;
 
 /// Versions to append. A reusable buffer that does not allocate per version.
@@ -11,6 +12,7 @@ use crate::tombstones::Tombstone;
 pub struct Batch {
     pub(crate) entries: Vec<BatchEntry>,
     pub(crate) tombstones: Vec<Tombstone>,
+    pub(crate) copy: Option<KeyMapping>,
     values: Vec<u8>,
 }
 
@@ -27,6 +29,7 @@ impl Batch {
         Self {
             entries: Vec::with_capacity(version_count),
             tombstones: Vec::new(),
+            copy: None,
             values: Vec::with_capacity(value_bytes),
         }
     }
@@ -63,14 +66,24 @@ impl Batch {
         }
     }
 
+    /// At the end of the batch, each of `targets` gets the value that the key `target - offset`
+    /// (with wraparound) has before the batch. No target may have a value of its own there.
+    /// Appending takes no time for each key. A batch has at most one copy.
+    pub fn copy_keys(&mut self, targets: impl Iterator<Item = RangeInclusive<Key>>, offset: u128) {
+        let targets = targets.map(RangeInclusive::into_inner).collect();
+        let previous = self.copy.replace(KeyMapping { targets, offset });
+        assert!(previous.is_none(), "a batch must have at most one copy");
+    }
+
     pub fn clear(&mut self) {
+        self.copy = None;
         self.entries.clear();
         self.tombstones.clear();
         self.values.clear();
     }
 
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty() && self.tombstones.is_empty()
+        self.entries.is_empty() && self.tombstones.is_empty() && self.copy.is_none()
     }
 
     /// Returns the memory that the contents occupy.

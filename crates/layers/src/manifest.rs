@@ -4,16 +4,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use types::envelope::Format;
+use types::envelope::{EnvelopeError, Format};
 use types::{BranchKey, Lsn, ShardId};
 
+use crate::compaction::JobCheckpoint;
 use crate::run::{Generation, KeySample, Run, RunId};
 use crate::{Error, Result};
 
-pub(crate) const MANIFEST_FORMAT: Format = Format {
+const MANIFEST_FORMAT: Format = Format {
     name: "layer manifest",
     magic: *b"BLMF",
-    version: 1,
+    version: 2,
 };
 
 pub(crate) const SEGMENT_FORMAT: Format = Format {
@@ -50,6 +51,19 @@ pub(crate) struct Manifest {
     pub current: Epoch,
     /// By how much earlier summaries exceeded their share of the stored bytes.
     pub summary_debt_bytes: u64,
+    /// Stored by [`StoredRoot`].
+    #[serde(skip)]
+    pub job_checkpoints: Vec<JobCheckpoint>,
+}
+
+/// Version 1 has only the first field.
+#[derive(Deserialize)]
+struct StoredRoot(Manifest, Vec<JobCheckpoint>);
+
+impl From<Manifest> for StoredRoot {
+    fn from(manifest: Manifest) -> Self {
+        Self(manifest, Vec::new())
+    }
 }
 
 /// Everything that reads from `start_lsn` up to, but not including, `end_lsn` need of a branch.
@@ -112,8 +126,22 @@ impl Manifest {
             sealed: Vec::new(),
             current: Epoch::new(start.lsn, Vec::new(), Vec::new()),
             summary_debt_bytes: 0,
+            job_checkpoints: Vec::new(),
             durable: start,
         }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        MANIFEST_FORMAT.encode(&(self, &self.job_checkpoints))
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, EnvelopeError> {
+        let StoredRoot(manifest, job_checkpoints) =
+            MANIFEST_FORMAT.decode_or_migrate::<Self, _>(bytes)?;
+        Ok(Self {
+            job_checkpoints,
+            ..manifest
+        })
     }
 
     pub fn check_readable(&self, lsn: Lsn) -> Result<()> {

@@ -41,6 +41,14 @@ pub struct StoreOptions {
         value_parser = humantime::parse_duration
     )]
     pub layer_deletion_grace: Duration,
+    /// Time after which a compaction job saves its progress, and lets waiting jobs run
+    #[arg(
+        long,
+        env = "BUNTING_COMPACTION_CHECKPOINT_INTERVAL",
+        default_value = "20s",
+        value_parser = humantime::parse_duration
+    )]
+    pub compaction_checkpoint_interval: Duration,
     #[arg(skip)]
     pub geometry: Geometry,
     /// Runs flush and compaction on the caller's runtime, where they delay reads. Only a simulation
@@ -89,7 +97,9 @@ pub struct Geometry {
     pub merge_fanout: usize,
     /// History runs below this uncompressed size count as equal, so tiny flushes add no tiers.
     pub tier_bytes_min: u64,
-    /// Flushes wait for compaction while an epoch has this many history runs.
+    /// A job with at most this much uncompressed input is short: it ends within seconds.
+    pub short_job_bytes_max: u64,
+    /// Flushes wait for short jobs while an epoch has this many history runs.
     pub history_runs_max: usize,
     /// The stored history below which an epoch is not sealed. At most one memtable.
     pub epoch_bytes_min: u64,
@@ -108,6 +118,7 @@ impl Geometry {
         chain_bytes_max: 4096,
         merge_fanout: 3,
         tier_bytes_min: 512,
+        short_job_bytes_max: 1 << 20,
         history_runs_max: 12,
         epoch_bytes_min: 4096,
         segment_run_count: 10,
@@ -131,6 +142,7 @@ impl Default for Geometry {
             chain_bytes_max: 64 << 10,
             merge_fanout: 6,
             tier_bytes_min: 1 << 20,
+            short_job_bytes_max: 1 << 30,
             history_runs_max: 60,
             epoch_bytes_min: 64 << 20,
             segment_run_count: 256,

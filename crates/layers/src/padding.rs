@@ -8,7 +8,7 @@ use object_client::{CasOutcome, ObjectClient};
 use types::{BranchKey, Lsn, ShardId};
 
 use crate::manifest::{
-    Epoch, MANIFEST_FORMAT, Manifest, SEGMENT_FORMAT, Segment, get_manifest_key, get_segment_key,
+    Epoch, Manifest, SEGMENT_FORMAT, Segment, get_manifest_key, get_segment_key,
 };
 use crate::run::RunId;
 use crate::{Error, Geometry, Result};
@@ -24,7 +24,7 @@ pub async fn pad_layer_map(
     let invalid = |reason: &str| Error::Invalid(format!("cannot pad {key}: {reason}"));
     let object = (objects.get_object(&key).await?).ok_or_else(|| invalid("it does not exist"))?;
     let mut manifest: Manifest =
-        (MANIFEST_FORMAT.decode(&object.bytes)).map_err(|error| invalid(&error.to_string()))?;
+        Manifest::decode(&object.bytes).map_err(|error| invalid(&error.to_string()))?;
     let sealed = std::mem::take(&mut manifest.sealed);
     let model = (sealed
         .last()
@@ -62,7 +62,7 @@ pub async fn pad_layer_map(
     futures::future::try_join_all(segments.iter().map(upload)).await?;
     manifest.segments = segments.iter().map(Segment::get_reference).collect();
     manifest.version += 1;
-    let root = MANIFEST_FORMAT.encode(&manifest);
+    let root = manifest.encode();
     let root_bytes = root.len();
     match (objects.compare_and_swap(&key, Some(&object.version), root.into())).await? {
         CasOutcome::Written(_) => Ok(root_bytes),

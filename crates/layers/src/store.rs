@@ -57,6 +57,8 @@ pub(crate) struct StoreCore {
     pub compaction_workers: Workers,
     /// Bounds the memory of concurrent compaction jobs, each of which buffers several objects.
     pub job_permits: Semaphore,
+    /// One fewer than `job_permits`, so that a short job never waits for a long one.
+    pub long_job_permits: Semaphore,
     pub readahead_permits: Arc<Semaphore>,
     /// The open branches, by `BranchCore::writer_id`.
     pub branches: Mutex<HashMap<u64, Weak<BranchCore>>>,
@@ -112,6 +114,7 @@ impl Store {
                 compaction_bytes,
             ),
             job_permits: Semaphore::new(job_count as usize),
+            long_job_permits: Semaphore::new(job_count as usize - 1),
             readahead_permits: Arc::new(Semaphore::new(READAHEAD_TASKS_MAX)),
             branches: Mutex::default(),
             incomplete_runs: Mutex::default(),

@@ -61,8 +61,15 @@ impl Source {
         let mut lookup = Lookup::default();
         match &self.layer {
             Layer::Memtable(memtable) => {
-                let (chains, tombstones) = memtable.read_latest(keys, self.lsns)?;
+                let (chains, tombstones) = memtable.read_latest(keys, self.lsns);
                 lookup.chains = chains;
+                if let Some(copy) = memtable.copy.get()
+                    && self.lsns.contains_lsn(copy.lsn)
+                {
+                    lookup
+                        .chains
+                        .extend(copy.read_images(keys.iter_keys(), access).await?);
+                }
                 lookup.tombstones = (!tombstones.as_slice().is_empty()).then(|| tombstones.into());
             }
             Layer::Run(reader) => {

@@ -3,15 +3,13 @@
 use crate::cursor::Cursor;
 use crate::directory::Directory;
 use crate::history::{self, OpenTransactions, RecorderState};
-use crate::translator::{DatabaseCopy, Translator};
-use crate::{BranchReader, Error, Result, changes, commit_index, key};
+use crate::translator::Translator;
+use crate::{BranchReader, Error, Result, changes, commit_index};
 use bytes::{Buf, Bytes};
-use futures::{StreamExt, TryStreamExt, stream};
-use layers::{Batch, VersionKind};
+use layers::Batch;
 use std::sync::Arc;
-use tokio_util::task::AbortOnDropHandle;
 use types::envelope::Format;
-use types::{FileId, Key, LogPoint, Lsn, PAGE_BYTES, RelationId, ShardId, Timestamp};
+use types::{LogPoint, Lsn, Timestamp};
 
 /// The version is that of the key space.
 const CHECKPOINT_FORMAT: Format = Format {
@@ -39,10 +37,6 @@ const BATCH_WAL_BYTES: u64 = 3 << 19;
 const WAL_BYTES_PER_VERSION: usize = 56;
 /// Translating less than this is cheaper than a switch to a blocking thread.
 const INLINE_WAL_BYTES: usize = 32 << 10;
-const COPY_PAGES_PER_READ: usize = 512;
-const COPY_READS_IN_FLIGHT: usize = 4;
-/// A larger copy is spilled in parts of this size.
-const COPY_BATCH_BYTES: usize = 32 << 20;
 
 /// A branch has at most one. It is consumed by an error; the next one resumes at the last append.
 pub struct Ingester {
@@ -56,7 +50,6 @@ pub(crate) struct Translation {
     pub batch: Batch,
     end: LogPoint,
     state: Bytes,
-    copy: Option<DatabaseCopy>,
 }
 
 impl BranchReader {
@@ -177,7 +170,8 @@ impl Ingester {
         let translate = move || {
             let byte_count = wal.len().min(BATCH_WAL_BYTES as usize);
             let mut batch = Batch::with_capacity(byte_count / WAL_BYTES_PER_VERSION, byte_count);
-            let copy = (self.translator).translate_records(&wal, BATCH_WAL_BYTES, &mut batch)?;
+            self.translator
+                .translate_records(&wal, BATCH_WAL_BYTES, &mut batch)?;
             let end = self.translator.cursor.point;
             if let Some(time) = self.expired_time.take() {
                 commit_index::expire_entries(time, end.lsn, &mut batch);
@@ -188,12 +182,7 @@ impl Ingester {
             let state = CHECKPOINT_FORMAT
                 .encode(&(end, history.unwrap_or(&RecorderState::default())))
                 .into();
-            let translation = Translation {
-                batch,
-                end,
-                state,
-                copy,
-            };
+            let translation = Translation { batch, end, state };
             Ok((self, translation))
         };
         if is_small {
@@ -209,76 +198,13 @@ impl Ingester {
 
 pub(crate) async fn append_translation(
     reader: &Arc<BranchReader>,
-    mut translation: Translation,
+    translation: Translation,
 ) -> Result<()> {
     let end = translation.end;
-    if let Some(copy) = &translation.copy {
-        copy_pages(reader, copy, end.lsn, &mut translation.batch).await?;
-    }
     Ok(reader
         .layers
         .append_batch(&translation.batch, end.lsn, translation.state)
         .await?)
-}
-
-/// A block has the same shard in both databases, so each shard copies its own blocks.
-async fn copy_pages(
-    reader: &Arc<BranchReader>,
-    copy: &DatabaseCopy,
-    lsn: Lsn,
-    batch: &mut Batch,
-) -> Result<()> {
-    let (shard, database) = (reader.shard, copy.target_database);
-    let key_pairs =
-        copy.source_forks
-            .clone()
-            .into_iter()
-            .flat_map(move |((relation, fork), block_count)| {
-                let source = FileId::Relation(relation, fork);
-                let target = FileId::Relation(
-                    RelationId {
-                        database,
-                        ..relation
-                    },
-                    fork,
-                );
-                (0..block_count)
-                    .filter(move |block| ShardId::for_block(source, *block, shard.count) == shard)
-                    .map(move |block| {
-                        (
-                            key::build_page_key(source, block),
-                            key::build_page_key(target, block),
-                        )
-                    })
-            });
-    // A read retains memtables, so it must continue while an append waits for their memory.
-    let spawn_read = |key_pairs: Vec<(Key, Key)>| {
-        let (reader, source_lsn) = (reader.clone(), copy.source_lsn);
-        AbortOnDropHandle::new(tokio::spawn(async move {
-            let (sources, targets): (Vec<Key>, Vec<Key>) = key_pairs.into_iter().unzip();
-            (targets, reader.read_values(&sources, source_lsn).await)
-        }))
-    };
-    let mut reads = (stream::iter(key_pairs).chunks(COPY_PAGES_PER_READ))
-        .map(spawn_read)
-        .buffered(COPY_READS_IN_FLIGHT)
-        .boxed();
-    let mut images = Vec::new();
-    let push_images = |images: &mut Vec<(Key, Bytes)>, batch: &mut Batch| {
-        for (key, page) in images.drain(..) {
-            batch.push_version(key, lsn, VersionKind::Image, &page);
-        }
-    };
-    while let Some((targets, pages)) = reads.try_next().await.map_err(layers::Error::from)? {
-        images.extend((targets.into_iter().zip(pages?)).filter(|(_, page)| !page.is_empty()));
-        if images.len() * PAGE_BYTES >= COPY_BATCH_BYTES {
-            let mut part = Batch::default();
-            push_images(&mut images, &mut part);
-            reader.layers.append_partial(&part).await?;
-        }
-    }
-    push_images(&mut images, batch);
-    Ok(())
 }
 
 #[cfg(test)]

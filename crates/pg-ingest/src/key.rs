@@ -96,6 +96,11 @@ pub(crate) fn build_relation_range(first: RelationId, last: RelationId) -> Range
     first_key..=build_page_key(FileId::Relation(last, Fork::Init), u32::MAX)
 }
 
+/// Returns the key of a page in `target` minus that of the same page in `source`, with wraparound.
+pub(crate) fn compute_database_offset(source: u32, target: u32) -> u128 {
+    u128::from(target).wrapping_sub(source.into()) << 72
+}
+
 pub(crate) fn build_slru_key(slru: Slru, page_number: u32) -> Key {
     build_page_key(FileId::Slru(slru), page_number)
 }

@@ -21,7 +21,9 @@ pub use frame::{FRAME_HEADER_BYTES, FRAME_PAYLOAD_BYTES_MAX, Frame, FrameError};
 pub use id::{BranchId, BranchKey, DiskId, Incarnation, NodeAddress, TemplateId, TenantId};
 pub use latency::PeakLatency;
 pub use log::{LogConfiguration, LogMember, LogPoint, LogSpec, Lsn, Term};
-pub use page::{BlockRange, FileId, Fork, Key, PAGE_BYTES, RelationId, ShardId, Slru};
+pub use page::{
+    BlockRange, FileId, Fork, Key, PAGE_BYTES, RelationId, STRIPE_BLOCK_COUNT, ShardId, Slru,
+};
 pub use spec::{
     Ancestor, BranchSpec, ComputeSettings, ComputeSpec, PageShard, Password, Replica, TemplateInfo,
 };

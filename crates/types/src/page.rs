@@ -7,7 +7,7 @@ use std::fmt;
 pub const PAGE_BYTES: usize = pg_abi::BLCKSZ as usize;
 
 /// Consecutive blocks of one relation that belong to the same shard: 16 MiB.
-const STRIPE_BLOCK_COUNT: u32 = 2048;
+pub const STRIPE_BLOCK_COUNT: u32 = 2048;
 
 /// The key of a versioned value in the layers, which order keys but do not interpret them.
 #[derive(

@@ -1,6 +1,7 @@
 //! The page service on a running cluster: shard splits, limits, and reads with empty caches.
 
 mod cold_reads;
+mod compaction;
 mod limits;
 mod prefetch;
 mod shard_split;

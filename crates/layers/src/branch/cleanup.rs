@@ -1,6 +1,6 @@
 //! Retention: dropping and thinning expired epochs, and deleting what no manifest names any more.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
@@ -11,7 +11,7 @@ use super::{Branch, BranchCore};
 use crate::Result;
 use crate::chain::LsnRange;
 use crate::compaction::plan::plan_expiry;
-use crate::compaction::{Retention, RunKind};
+use crate::compaction::{JobKey, Retention, RunKind};
 use crate::manifest::{Epoch, Manifest, Segment, SegmentReference, get_segment_key};
 use crate::run::{Access, KeySample, Run, RunId};
 use crate::tombstones::TombstoneSet;
@@ -41,7 +41,7 @@ impl Branch {
             })
             .await?;
             let expiry = core.expire_current_epoch().await;
-            core.expire_sealed_epochs().await?;
+            while core.expire_sealed_epochs().await? {}
             core.sweep_orphans().await?;
             expiry
         };
@@ -70,7 +70,7 @@ impl BranchCore {
                 &tombstones,
                 self.get_geometry(),
             )?;
-            state.claims.add_job(&job);
+            state.claims.add_job(&job, self.get_geometry());
             Some((job, state.manifest.clone()))
         });
         let Some((job, manifest)) = planned else {
@@ -85,8 +85,9 @@ impl BranchCore {
     }
 
     /// Drops the epochs below the horizon that have no pin, and thins the others. A failure to thin
-    /// one epoch does not keep the rest from being freed.
-    async fn expire_sealed_epochs(self: &Arc<Self>) -> Result<()> {
+    /// one epoch does not keep the rest from being freed. Returns true if it stopped early, to
+    /// publish its progress.
+    async fn expire_sealed_epochs(self: &Arc<Self>) -> Result<bool> {
         let _sealed_guard = self.sealed_lock.lock().await;
         self.take_over_if_expired().await?;
         let manifest = self.get_manifest();
@@ -100,7 +101,8 @@ impl BranchCore {
             .chain(&manifest.sealed)
             .collect();
         let (mut changes, mut candidates, mut result) =
-            (EpochChanges::default(), Vec::new(), Ok(()));
+            (EpochChanges::default(), Vec::new(), Ok(false));
+        let start_time = tokio::time::Instant::now();
         for epoch in epochs {
             if epoch.end_lsn > manifest.horizon {
                 break;
@@ -119,9 +121,22 @@ impl BranchCore {
             };
             candidates.extend(epoch.iter_runs().cloned());
             changes.insert(epoch.start_lsn, replacement);
+            if start_time.elapsed() >= self.store.options.compaction_checkpoint_interval {
+                result = Ok(true);
+                break;
+            }
         }
         drop(manifest);
-        self.change_epochs(&segments, &changes, |_| {}).await?;
+        let remove_checkpoints = |manifest: &mut Manifest| {
+            manifest
+                .job_checkpoints
+                .retain(|checkpoint| match &checkpoint.key {
+                    JobKey::Thinning { epoch_start_lsn } => !changes.contains_key(epoch_start_lsn),
+                    _ => true,
+                });
+        };
+        self.change_epochs(&segments, &changes, remove_checkpoints)
+            .await?;
         self.retire_runs(candidates).await?;
         result
     }
@@ -147,10 +162,12 @@ impl BranchCore {
             ..epoch.clone()
         };
         if !inputs.is_empty() {
-            let _permit = self.store.job_permits.acquire().await;
+            let key = Some(JobKey::Thinning {
+                epoch_start_lsn: epoch.start_lsn,
+            });
             let retention = Retention::At(pins.into());
             let run = self
-                .write_merged_run(RunKind::Thinning, &inputs, lsns, retention)
+                .write_merged_run(RunKind::Thinning, &inputs, lsns, retention, key)
                 .await?;
             let sample = KeySample::default();
             thinned.history.push(Arc::new(Run { sample, ..run }));
@@ -291,10 +308,19 @@ impl BranchCore {
     /// Deletes `keys`, which no published manifest names any more, after the grace period and after
     /// every read and job that uses an earlier manifest. This outlives the handle and its fencing.
     pub(super) fn schedule_deletion(&self, keys: Vec<String>) {
+        let superseded = self.state.lock().superseded.clone();
+        self.schedule_deletion_after(keys, superseded);
+    }
+
+    /// Deletes `keys` after the grace period, and after the last use of `superseded`.
+    pub(super) fn schedule_deletion_after(
+        &self,
+        keys: Vec<String>,
+        superseded: Vec<Weak<Manifest>>,
+    ) {
         if keys.is_empty() {
             return;
         }
-        let superseded = self.state.lock().superseded.clone();
         let (objects, grace) = (
             self.store.cache.objects.clone(),
             self.store.options.layer_deletion_grace,

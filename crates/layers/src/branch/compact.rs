@@ -1,25 +1,23 @@
 //! Runs compaction jobs. Each writes one run, reads it back, and publishes it with one manifest
-//! write, so a crash at any point leaves only orphans.
+//! write, so a crash at any point leaves only orphans and checkpoints.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use tokio::task::JoinSet;
 use types::Lsn;
 
 use super::{Branch, BranchCore, State};
 use crate::chain::LsnRange;
 use crate::compaction::plan::{self, Job};
-use crate::compaction::{Input, Retention, Rewrite, RunKind, verify_run};
+use crate::compaction::{Input, JobKey, Retention, Rewrite, RunKind};
 use crate::key_ranges::KeySet;
 use crate::manifest::{Manifest, sum_bytes};
-use crate::run::{Access, Run, RunId};
+use crate::run::Run;
 use crate::tombstones::Tombstone;
 use crate::view::{Source, View};
 use crate::{Error, Result};
 
-const PARALLEL_UPLOADS_MAX: usize = 2;
 /// A failed job keeps its claims for this long, so other runs are compacted meanwhile.
 const JOB_RETRY_DELAY: Duration = Duration::from_secs(5);
 
@@ -39,12 +37,17 @@ impl Branch {
             .map_or(Ok(()), Err)
     }
 
-    /// Returns the [`Error::Damaged`] of a failed compaction job, once there is one.
+    /// Returns the [`Error::Damaged`] of a failed compaction job or flush, once there is one.
     pub async fn wait_for_damage(&self) -> Error {
         let mut damage = None;
         let is_damage = |error: &&Error| matches!(error, Error::Damaged { .. });
         let wait = self.core.wait_until(|state| {
-            damage = state.job_errors.iter().find(is_damage).cloned();
+            damage = state
+                .job_errors
+                .iter()
+                .chain(&state.flush_error)
+                .find(is_damage)
+                .cloned();
             damage.is_some()
         });
         // A closed branch runs no more jobs.
@@ -63,10 +66,11 @@ impl BranchCore {
             let (manifest, claims) = (&state.manifest, &state.claims);
             let summary =
                 plan::plan_summary(manifest, claims, geometry).filter(|_| !self.is_temporary);
-            let Some(job) = summary.or_else(|| plan::plan_merge(manifest, claims, geometry)) else {
+            let job = plan::plan_resumption(manifest, claims).or(summary);
+            let Some(job) = job.or_else(|| plan::plan_merge(manifest, claims, geometry)) else {
                 return;
             };
-            state.claims.add_job(&job);
+            state.claims.add_job(&job, geometry);
             let work = self.clone().run_job(job.clone(), state.manifest.clone());
             self.spawn_job(state, work, move |state, _| state.claims.remove_job(&job));
         }
@@ -115,9 +119,9 @@ impl BranchCore {
         manifest: Arc<Manifest>,
     ) -> BoxFuture<'static, Result<()>> {
         Box::pin(async move {
-            let _permit = self.store.job_permits.acquire().await;
+            let key = job.build_key();
             match &job {
-                Job::Merge(inputs) => self.merge_history(inputs, manifest).await,
+                Job::Merge(inputs) => self.merge_history(inputs, manifest, key).await,
                 &Job::Summarize {
                     ref inputs,
                     epoch_start_lsn,
@@ -125,7 +129,7 @@ impl BranchCore {
                     lsn,
                 } => {
                     let lsns = LsnRange::new(floor, lsn);
-                    self.summarize_epoch(inputs, epoch_start_lsn, lsns, manifest)
+                    self.summarize_epoch(inputs, epoch_start_lsn, lsns, manifest, key)
                         .await?;
                     self.pack_sealed_epochs().await
                 }
@@ -137,6 +141,7 @@ impl BranchCore {
         self: &Arc<Self>,
         inputs: &[Arc<Run>],
         manifest: Arc<Manifest>,
+        key: JobKey,
     ) -> Result<()> {
         let lsns = LsnRange::new(inputs[0].lsns.floor, inputs[inputs.len() - 1].lsns.ceiling);
         let kind = match inputs.len() {
@@ -144,7 +149,7 @@ impl BranchCore {
             _ => RunKind::Merge,
         };
         let mut output = self
-            .write_merged_run(kind, inputs, lsns, Retention::All)
+            .write_merged_run(kind, inputs, lsns, Retention::All, Some(key))
             .await?;
         drop(manifest);
         output.rebuild_checkpoint = inputs[0].rebuild_checkpoint.clone();
@@ -160,11 +165,17 @@ impl BranchCore {
     async fn publish_output(
         self: &Arc<Self>,
         output: &Run,
-        edit: impl FnMut(&mut Manifest) -> bool,
+        mut edit: impl FnMut(&mut Manifest) -> bool,
     ) -> Result<bool> {
+        // Without its checkpoint, the output of an earlier owner is an orphan, and may be deleted.
+        let is_own = self.generation.get() == Some(&output.id.generation);
+        let edit = |manifest: &mut Manifest| {
+            (is_own || manifest.has_checkpoint(output.id)) && edit(manifest)
+        };
         let is_published = self.publish_edit(edit).await?;
         if !is_published {
-            self.schedule_deletion(output.list_object_keys(self.key).collect());
+            self.discard_output(output.id, output.layout.get_object_count())
+                .await?;
         }
         Ok(is_published)
     }
@@ -175,12 +186,13 @@ impl BranchCore {
         epoch_start_lsn: Lsn,
         lsns: LsnRange,
         manifest: Arc<Manifest>,
+        key: JobKey,
     ) -> Result<()> {
         let view = self
             .build_epoch_view(&manifest, &manifest.current, lsns.ceiling)
             .await?;
         drop(manifest);
-        let summary = Arc::new(self.write_summary(view, lsns).await?);
+        let summary = Arc::new(self.write_summary(view, lsns, Some(key)).await?);
         let history = inputs
             .iter()
             .filter(|run| run.lsns.floor >= epoch_start_lsn);
@@ -261,8 +273,10 @@ impl BranchCore {
                 "an ancestor changed during planning".into(),
             ));
         }
-        let _permit = self.store.job_permits.acquire().await;
-        let summary = Arc::new(self.write_summary(view, lsns).await?);
+        let summary = Arc::new(
+            self.write_summary(view, lsns, Some(JobKey::Inheritance))
+                .await?,
+        );
         self.publish_output(&summary, |manifest| {
             let is_missing = manifest.inherited.is_none();
             manifest.inherited.get_or_insert_with(|| summary.clone());
@@ -279,23 +293,29 @@ impl BranchCore {
         inputs: &[Arc<Run>],
         lsns: LsnRange,
         retention: Retention,
+        key: Option<JobKey>,
     ) -> Result<Run> {
         let mut input_view = self.create_view();
         self.add_runs(&mut input_view, inputs.iter().rev(), lsns.ceiling);
         let readers = inputs.iter().map(|run| self.create_reader(run)).collect();
-        self.write_run(Rewrite {
+        let rewrite = Rewrite {
             kind,
             input: Input::from_history(readers, self.get_geometry().batch_bytes).await?,
             lsns,
             retention,
             tombstones: input_view.load_tombstones().await?,
             base_view: self.build_internal_view(lsns.floor).await,
-        })
-        .await
+        };
+        self.write_run(rewrite, key).await
     }
 
     /// Writes the final state of the keys that change within `lsns`, the ceiling of `view`.
-    pub(super) async fn write_summary(self: &Arc<Self>, view: View, lsns: LsnRange) -> Result<Run> {
+    pub(super) async fn write_summary(
+        self: &Arc<Self>,
+        view: View,
+        lsns: LsnRange,
+        key: Option<JobKey>,
+    ) -> Result<Run> {
         let (newer, older) = view.split_at(lsns.floor);
         let deleted: KeySet = newer
             .load_tombstones()
@@ -314,58 +334,14 @@ impl BranchCore {
             }
             tokio::task::coop::consume_budget().await;
         }
-        self.write_run(Rewrite {
+        let rewrite = Rewrite {
             kind: RunKind::Summary,
             input: Input::from_final_state(newer, self.get_geometry().batch_bytes).await?,
             lsns,
             retention: Retention::At([lsns.ceiling].into()),
             tombstones,
             base_view: Ok(older),
-        })
-        .await
-    }
-
-    async fn write_run(self: &Arc<Self>, rewrite: Rewrite) -> Result<Run> {
-        let (id, mut keys) = (self.generate_run_id(), Vec::new());
-        let result = self.upload_and_verify(rewrite, id, &mut keys).await;
-        if result.is_err() {
-            self.schedule_deletion(keys);
-        }
-        result
-    }
-
-    /// Adds to `keys` each object that it starts to upload.
-    async fn upload_and_verify(
-        self: &Arc<Self>,
-        rewrite: Rewrite,
-        id: RunId,
-        keys: &mut Vec<String>,
-    ) -> Result<Run> {
-        let mut output = rewrite.start_output(self, id);
-        let mut uploads = JoinSet::new();
-        while let Some(bytes) = output.next_object().await? {
-            if uploads.len() == PARALLEL_UPLOADS_MAX
-                && let Some(result) = uploads.join_next().await
-            {
-                result??;
-            }
-            let (objects, key) = (
-                self.store.cache.objects.clone(),
-                id.get_object_key(self.key, keys.len() as u64),
-            );
-            keys.push(key.clone());
-            uploads.spawn(async move { objects.put_immutable(&key, bytes).await });
-        }
-        while let Some(result) = uploads.join_next().await {
-            result??;
-        }
-        // No cache holds the new run yet, so this reads the object store, and fills the disk cache.
-        let run = Arc::new(output.into_run());
-        match verify_run(self, self.create_reader(&run), Access::Background).await {
-            Ok(()) => Ok(Arc::unwrap_or_clone(run)),
-            Err(error) => Err(Error::Unavailable(format!(
-                "cannot verify compaction output: {error}"
-            ))),
-        }
+        };
+        self.write_run(rewrite, key).await
     }
 }

@@ -61,10 +61,13 @@ impl BranchCore {
             if self.wait_for_staging_capacity().await.is_err() {
                 return;
             }
-            let run = match &frozen.memtable {
+            // On a standby, the owner may have published these versions, and expired a copy's source.
+            let is_published = frozen.end.lsn <= self.get_manifest().durable.lsn;
+            let run = match frozen.memtable.as_ref().filter(|_| !is_published) {
                 Some(memtable) => self.encode_memtable(memtable, &frozen).await.map(Some),
                 None => Ok(None),
             };
+            self.update_state(|state| state.flush_error = run.as_ref().err().cloned());
             match run {
                 Ok(run) => self.update_state(|state| {
                     state.frozen.pop_front();
@@ -97,7 +100,7 @@ impl BranchCore {
     }
 
     /// The backpressure that bounds the depth of a view and the size of the spill files. Depth is
-    /// not enforced while compaction cannot make progress, because ingest matters more.
+    /// enforced only while a short job is about to reduce it, because ingest matters more.
     fn can_stage(&self, state: &State) -> bool {
         if state.is_upload_stalled() {
             return self.store.spill_usage.get_byte_count()
@@ -105,7 +108,7 @@ impl BranchCore {
         }
         let depth = state.manifest.current.history.len() + state.staged.len();
         let is_compacting = state.job_errors.is_empty()
-            && (state.running_job_count > 0 || !state.staged.is_empty());
+            && (state.claims.has_short_job() || !state.staged.is_empty());
         state.staged.len() < STAGED_RUNS_MAX
             && (depth < self.get_geometry().history_runs_max || !is_compacting)
     }
@@ -133,7 +136,9 @@ impl BranchCore {
             tombstones,
             base_view: base_view.flatten(),
         };
-        let mut output = rewrite.start_output(self, self.generate_run_id());
+        let mut output = rewrite
+            .into_job(self)
+            .start_output(self.generate_run_id(), None);
         let mut staged = StagedObjects::default();
         while let Some(object) = output.next_object().await? {
             let store = self.store.clone();

@@ -8,9 +8,9 @@ use types::Lsn;
 
 use super::{Branch, BranchCore, FrozenMemtable};
 use crate::chain::{LsnRange, Position};
-use crate::memtable::Memtable;
+use crate::memtable::{DeferredCopy, Memtable};
 use crate::run::Access;
-use crate::{Batch, Checkpoint, Error, Result, VersionKind};
+use crate::{Batch, Checkpoint, Error, Result};
 
 pub(crate) const FROZEN_MEMTABLES_MAX: usize = 3;
 const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -32,6 +32,18 @@ impl Branch {
         let memtable = (!batch.is_empty()).then(|| core.get_active_memtable());
         if let Some(memtable) = &memtable {
             memtable.insert_batch(batch);
+            if let Some(mapping) = batch.copy.clone() {
+                let copy = DeferredCopy {
+                    branch: Arc::downgrade(core),
+                    mapping,
+                    source_lsn: floor,
+                    lsn: end_lsn,
+                };
+                assert!(
+                    memtable.copy.set(copy).is_ok(),
+                    "a memtable with a copy must be frozen"
+                );
+            }
         }
         core.update_state(|branch| {
             if end_lsn > floor {
@@ -40,9 +52,11 @@ impl Branch {
                     lsn: end_lsn,
                     state,
                 };
-                branch.has_partial_append = false;
             }
         });
+        if batch.copy.is_some() {
+            core.freeze_memtable_locked();
+        }
         drop(append_guard);
         metrics::counter!("bunting_page_layer_log_bytes_total")
             .increment(end_lsn.bytes_since(floor));
@@ -50,31 +64,6 @@ impl Branch {
             Some(memtable) if core.is_full(&memtable) => core.freeze_memtable(),
             Some(memtable) if memtable.has_image_requests() => core.start_imaging(),
             _ => {}
-        }
-        Ok(())
-    }
-
-    /// Adds part of a change that is too large for one batch. It is neither visible nor durable
-    /// until the next [`Self::append_batch`], whose `end_lsn` must cover it. Values beyond one memtable
-    /// go to disk. Only images are accepted, so repeating a part is harmless.
-    pub async fn append_partial(&self, batch: &Batch) -> Result<()> {
-        let core = &self.core;
-        if (batch.entries.iter()).any(|entry| entry.kind != VersionKind::Image) {
-            return Err(Error::Invalid(
-                "a partial append accepts only images".into(),
-            ));
-        }
-        core.load_manifest_once().await?;
-        core.wait_for_memory().await?;
-        let _append_guard = core.append_lock.lock();
-        core.validate_batch(batch, Lsn::MAX)?;
-        core.freeze_memtable_locked();
-        core.update_state(|state| state.has_partial_append = true);
-        let memtable = core.get_active_memtable();
-        if core.is_full(&memtable) {
-            memtable.insert_spilled(batch, &core.store.directory)?;
-        } else {
-            memtable.insert_batch(batch);
         }
         Ok(())
     }
@@ -101,7 +90,7 @@ impl BranchCore {
 
     fn freeze_memtable_locked(self: &Arc<Self>) {
         self.update_state(|state| {
-            if !state.has_partial_append && state.active_floor < state.ingested.lsn {
+            if state.active_floor < state.ingested.lsn {
                 state.frozen.push_back(FrozenMemtable {
                     memtable: state.active.take(),
                     floor: std::mem::replace(&mut state.active_floor, state.ingested.lsn),
@@ -138,6 +127,8 @@ impl BranchCore {
             format!("end_lsn {end_lsn} is below the ingested LSN {ingested_lsn}")
         } else if let Some(lsn) = batch.iter_lsns().find(|&lsn| !lsns.contains_lsn(lsn)) {
             format!("LSN {lsn} is outside ({ingested_lsn}, {end_lsn}]")
+        } else if batch.copy.is_some() && end_lsn == ingested_lsn {
+            format!("a copy needs an end_lsn above {ingested_lsn}")
         } else if byte_count > BATCH_BYTES_MAX {
             format!("the batch has {byte_count} bytes, and the limit is {BATCH_BYTES_MAX}")
         } else {
@@ -151,9 +142,7 @@ impl BranchCore {
     async fn wait_for_memory(&self) -> Result<()> {
         self.wait_until(|state| state.frozen.len() < FROZEN_MEMTABLES_MAX)
             .await?;
-        // A partial append cannot be flushed, so it must be allowed to finish.
-        let has_partial_append = self.state.lock().has_partial_append;
-        while !has_partial_append && self.store.relieve_memory_pressure() {
+        while self.store.relieve_memory_pressure() {
             self.check_open()?;
             metrics::counter!("bunting_page_memtable_stalls_total").increment(1);
             tokio::time::sleep(MEMORY_POLL_INTERVAL).await;

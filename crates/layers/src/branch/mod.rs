@@ -14,6 +14,7 @@ mod orphans;
 mod publish;
 mod read;
 mod repair;
+mod run_upload;
 mod standby;
 
 use std::collections::VecDeque;
@@ -112,8 +113,6 @@ struct State {
     /// The floor of the active memtable.
     active_floor: Lsn,
     active: Option<Arc<Memtable>>,
-    /// The active memtable holds versions above the ingested LSN, so it cannot be frozen.
-    has_partial_append: bool,
     /// Oldest first.
     frozen: VecDeque<FrozenMemtable>,
     staged: VecDeque<StagedRun>,
@@ -125,6 +124,8 @@ struct State {
     running_job_count: usize,
     /// The errors of the jobs that wait to be retried.
     job_errors: VecDeque<Error>,
+    /// Why the oldest frozen memtable could not be encoded. A copy reads runs, which may be damaged.
+    flush_error: Option<Error>,
     is_inheriting: bool,
     last_orphan_sweep: Option<Instant>,
     is_fenced: bool,
@@ -158,7 +159,6 @@ impl State {
             active_floor: start.lsn,
             ingested: start,
             active: None,
-            has_partial_append: false,
             frozen: VecDeque::new(),
             staged: VecDeque::new(),
             is_imaging: false,
@@ -167,6 +167,7 @@ impl State {
             claims: Claims::default(),
             running_job_count: 0,
             job_errors: VecDeque::new(),
+            flush_error: None,
             is_inheriting: false,
             last_orphan_sweep: None,
             is_fenced: false,

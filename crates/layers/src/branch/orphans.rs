@@ -1,7 +1,8 @@
 //! Finds the objects that crashed or fenced owners left behind.
 //!
 //! An object whose generation is below the manifest's can never enter the manifest again, so it is
-//! garbage unless the manifest names it. The objects of a shard that was split are garbage when
+//! garbage unless the manifest names it, as a run or in a checkpoint.
+//! The objects of a shard that was split are garbage when
 //! every shard that descends from it has a manifest and none names them.
 
 use std::sync::Arc;
@@ -68,6 +69,12 @@ impl BranchCore {
         if !candidates.is_empty() {
             let mut live: HashSet<RunId> = self.list_segment_runs(&manifest.segments).await?;
             live.extend(manifest.iter_runs().map(|run| run.id));
+            live.extend(
+                manifest
+                    .job_checkpoints
+                    .iter()
+                    .flat_map(|it| [it.output, it.progress]),
+            );
             candidates.retain(|(id, _)| !live.contains(id));
         }
         Ok(())

@@ -9,8 +9,7 @@ use types::ShardId;
 
 use super::{BranchCore, RETRY_DELAY};
 use crate::manifest::{
-    Epoch, MANIFEST_FORMAT, Manifest, SEGMENT_FORMAT, Segment, SegmentReference, get_manifest_key,
-    get_segment_key,
+    Epoch, Manifest, SEGMENT_FORMAT, Segment, SegmentReference, get_manifest_key, get_segment_key,
 };
 use crate::run::{Access, Generation};
 use crate::{Error, Result};
@@ -54,13 +53,15 @@ impl BranchCore {
             .as_ref()
             .map_or_else(Generation::default, |it| it.generation);
         if let Some(manifest) = stored {
+            let has_unfinished_job = !manifest.job_checkpoints.is_empty();
             self.update_state(|state| {
                 state.active_floor = manifest.durable.lsn;
                 state.ingested = manifest.durable.clone();
                 state.manifest = Arc::new(manifest);
             });
             // With the same assignment there is no other owner, so the first change takes over.
-            if previous.assignment < self.assignment_generation {
+            // A takeover also starts jobs.
+            if previous.assignment < self.assignment_generation || has_unfinished_job {
                 self.start_takeover();
             }
         }
@@ -104,10 +105,7 @@ impl BranchCore {
             if manifest.generation != Generation::SPLIT {
                 manifest.generation = Generation::SPLIT;
                 (manifest.version, manifest.writer_id) = (manifest.version + 1, 0);
-                let (key, bytes) = (
-                    get_manifest_key(self.key, shard),
-                    MANIFEST_FORMAT.encode(&manifest),
-                );
+                let (key, bytes) = (get_manifest_key(self.key, shard), manifest.encode());
                 let objects = &self.store.cache.objects;
                 let outcome = objects
                     .compare_and_swap(&key, Some(&version), bytes.into())
@@ -117,6 +115,7 @@ impl BranchCore {
                 }
             }
             manifest.generation = Generation::default();
+            manifest.job_checkpoints.clear();
             return Ok(Some(manifest));
         }
     }
@@ -126,7 +125,7 @@ impl BranchCore {
         let Some(object) = self.store.cache.objects.get_object(&key).await? else {
             return Ok(None);
         };
-        match MANIFEST_FORMAT.decode(&object.bytes) {
+        match Manifest::decode(&object.bytes) {
             Ok(manifest) => Ok(Some((manifest, object.version))),
             Err(error) => Err(Error::Invalid(format!("object {key}: {error}"))),
         }
@@ -148,6 +147,9 @@ impl BranchCore {
             if !edit(&mut manifest) {
                 return Ok(false);
             }
+            manifest.remove_obsolete_checkpoints();
+            let mut replaced = self.get_manifest().job_checkpoints.clone();
+            replaced.retain(|checkpoint| !manifest.job_checkpoints.contains(checkpoint));
             manifest.version += 1;
             (manifest.generation, manifest.writer_id) = (generation, self.writer_id);
             if self.is_temporary {
@@ -171,6 +173,10 @@ impl BranchCore {
             *stored_version = Some(version);
             self.install_manifest(stored);
             if is_written {
+                let keys = replaced
+                    .iter()
+                    .map(|it| it.progress.get_object_key(self.key, 0));
+                self.schedule_deletion_after(keys.collect(), Vec::new());
                 return Ok(true);
             }
         }
@@ -184,7 +190,7 @@ impl BranchCore {
         expected: Option<&Version>,
     ) -> Option<StoredManifest> {
         let key = get_manifest_key(self.key, self.shard);
-        let bytes = Bytes::from(MANIFEST_FORMAT.encode(&manifest));
+        let bytes = Bytes::from(manifest.encode());
         metrics::histogram!("bunting_page_manifest_bytes").record(bytes.len() as f64);
         loop {
             let outcome = self

@@ -185,7 +185,7 @@ impl Rebuild {
             let inputs = temporary.get_manifest().current.history.clone();
             let lsns = LsnRange::new(temporary.start_lsn, lsn);
             let run = temporary
-                .write_merged_run(RunKind::Merge, &inputs, lsns, Retention::All)
+                .write_merged_run(RunKind::Merge, &inputs, lsns, Retention::All, None)
                 .await?;
             target.replace_run(&self.damaged, run).await?;
             drop((self.branch, self.horizon_guard));
@@ -243,7 +243,7 @@ impl BranchCore {
         let view = self
             .build_epoch_view(&manifest, epoch, lsns.ceiling)
             .await?;
-        let summary = self.write_summary(view, lsns).await?;
+        let summary = self.write_summary(view, lsns, None).await?;
         self.replace_run(&damaged, summary).await?;
         Ok(None)
     }

@@ -147,7 +147,7 @@ impl BranchCore {
             if durable.lsn <= state.ingested.lsn {
                 return (JoinOutcome::Joined, None);
             }
-            (state.active_floor, state.has_partial_append) = (durable.lsn, false);
+            state.active_floor = durable.lsn;
             state.ingested = durable;
             (JoinOutcome::Overtaken, state.active.take())
         });

@@ -1,10 +1,14 @@
 //! Planning which runs to write, and writing them.
 
+mod batches;
+mod checkpoint;
 mod images;
 mod pipeline;
 pub(crate) mod plan;
 #[cfg(test)]
 mod plan_tests;
 
+pub(crate) use batches::{check_digest, compute_batch_digests, verify_run};
+pub(crate) use checkpoint::{JobCheckpoint, JobKey};
 pub(crate) use images::Retention;
-pub(crate) use pipeline::{Input, Rewrite, RunKind, verify_run};
+pub(crate) use pipeline::{Input, Rewrite, RewriteJob, RunKind, WriteProgress};

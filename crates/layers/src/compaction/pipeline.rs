@@ -2,30 +2,28 @@
 //! on parallel threads, and the results are appended in order, so memory does not grow with the run.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
-use tokio_util::task::AbortOnDropHandle;
-use types::{Key, Lsn};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use types::Key;
 
+use super::batches::{check_digest, load_history_batch, map_batches, plan_batches};
 use super::images::{ImagePlan, PreviousValue, Retention};
 use crate::branch::BranchCore;
 use crate::chain::{Chain, LsnRange, Position};
 use crate::key_ranges::KeyRange;
 use crate::memtable::Memtable;
-use crate::run::{Access, BatchEncoder, EncodedBatch, Run, RunId, RunReader, RunWriter, Selection};
+use crate::run::{Access, BatchEncoder, EncodedBatch, Run, RunId, RunReader, RunWriter};
 use crate::tombstones::{Tombstone, TombstoneSet};
 use crate::view::View;
-use crate::workers::Workers;
 use crate::{Error, Result};
 
-const PARALLEL_BATCHES_MAX: usize = 8;
 /// A flush leaves an image to a later rewrite if its base takes longer than this to read.
 const FLUSH_BASE_TIMEOUT: Duration = Duration::from_secs(1);
-const FIRST_POSITION: Position = (Key(0), Lsn::ZERO);
 
 /// Why a run is written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,6 +85,26 @@ impl Input {
         Ok(Self::FinalState { view, batch_starts })
     }
 
+    /// Returns the runs that are read, and the first position of each batch.
+    fn list_runs_and_batches(&self) -> (Vec<&Run>, &[Position]) {
+        match self {
+            Self::Memtable { .. } => (Vec::new(), &[]),
+            Self::History {
+                readers,
+                batch_starts,
+            } => (readers.iter().map(|it| &*it.run).collect(), batch_starts),
+            Self::FinalState { view, batch_starts } => (
+                view.iter_readers().map(|it| &*it.run).collect(),
+                batch_starts,
+            ),
+        }
+    }
+
+    pub fn count_chain_bytes(&self) -> u64 {
+        let (runs, _) = self.list_runs_and_batches();
+        runs.iter().map(|run| run.layout.chain_bytes).sum()
+    }
+
     fn get_batch_count(&self) -> usize {
         match self {
             Self::Memtable { key_groups, .. } => key_groups.len(),
@@ -95,111 +113,6 @@ impl Input {
             }
         }
     }
-}
-
-/// Returns the first position of each batch. A batch starts at a new key or at a base, because a
-/// read takes only one chain of a key from each run.
-async fn plan_batches(
-    readers: &[RunReader],
-    batch_bytes: u64,
-    access: Access,
-) -> Result<Vec<Position>> {
-    let mut leaves = Vec::new();
-    for reader in readers {
-        let mut previous_key = None;
-        for leaf in reader.list_leaves(access).await? {
-            let (key, lsn) = leaf.first;
-            let is_base = previous_key == Some(key) && reader.run.lsns.contains_lsn(lsn);
-            leaves.push((
-                (key, if is_base { lsn } else { Lsn::ZERO }),
-                leaf.chain_bytes,
-            ));
-            previous_key = Some(leaf.last_key);
-        }
-    }
-    leaves.sort();
-    let (mut starts, mut byte_count) = (vec![FIRST_POSITION], 0);
-    for (position, leaf_bytes) in leaves {
-        if byte_count >= batch_bytes {
-            starts.push(position);
-            byte_count = 0;
-        }
-        byte_count += leaf_bytes;
-    }
-    starts.dedup();
-    Ok(starts)
-}
-
-/// Returns the chains of one batch of one run, clipped to `lsns`, and adds to the run's `digest`.
-async fn load_history_batch(
-    reader: &RunReader,
-    batch_starts: &[Position],
-    lsns: LsnRange,
-    access: Access,
-    digest: &AtomicU64,
-) -> Result<Vec<Chain>> {
-    let selection = Selection::Between(batch_starts[0], batch_starts.get(1).copied());
-    let locations = reader.locate_chains(&selection, access).await?;
-    let mut chains = Vec::with_capacity(locations.len());
-    let mut batch_digest = 0u64;
-    for chain in reader.load_chains(&locations, access).await? {
-        batch_digest = batch_digest.wrapping_add(chain.compute_digest());
-        chains.extend(reader.clip_chain(chain, lsns)?);
-    }
-    digest.fetch_add(batch_digest, Ordering::Relaxed);
-    Ok(chains)
-}
-
-fn check_digest(reader: &RunReader, digest: &AtomicU64) -> Result<()> {
-    match (digest.load(Ordering::Relaxed), reader.run.layout.digest) {
-        (actual, expected) if actual == expected => Ok(()),
-        (actual, expected) => Err(reader.report_damage(format!(
-            "the digest of its chains is {actual:016x}, expected {expected:016x}"
-        ))),
-    }
-}
-
-/// Runs `process(index)` for each batch on a thread of its own, off the threads that serve reads.
-fn map_batches<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
-    batch_count: usize,
-    workers: Workers,
-    process: impl Fn(usize) -> F,
-) -> impl Stream<Item = Result<T>> {
-    let spawn_batch =
-        move |index| AbortOnDropHandle::new(tokio::spawn(workers.clone().run_task(process(index))));
-    let results = stream::iter(0..batch_count)
-        .map(spawn_batch)
-        .buffered(PARALLEL_BATCHES_MAX);
-    results.map(|result| result?)
-}
-
-/// Reads all of a run through its index, and compares its chains with its digest.
-pub(crate) async fn verify_run(
-    branch: &BranchCore,
-    reader: RunReader,
-    access: Access,
-) -> Result<()> {
-    if access == Access::Background {
-        reader.cache.protect_output(reader.branch, &reader.run);
-    }
-    let batch_bytes = branch.get_geometry().batch_bytes;
-    let batch_starts = plan_batches(std::slice::from_ref(&reader), batch_bytes, access).await?;
-    reader.load_tombstones(access).await?;
-    let batch_count = batch_starts.len();
-    let shared = Arc::new((reader, batch_starts, AtomicU64::new(0)));
-    let batch_shared = shared.clone();
-    let verify_batch = move |index: usize| {
-        let shared = batch_shared.clone();
-        async move {
-            let (reader, starts, digest) = &*shared;
-            load_history_batch(reader, &starts[index..], LsnRange::ALL, access, digest).await?;
-            Ok(())
-        }
-    };
-    let workers = branch.store.compaction_workers.clone();
-    let results = map_batches(batch_count, workers, verify_batch).boxed();
-    results.try_collect::<()>().await?;
-    check_digest(&shared.0, &shared.2)
 }
 
 /// The description of one run to write.
@@ -214,75 +127,91 @@ pub(crate) struct Rewrite {
     pub base_view: Result<View>,
 }
 
+/// The state of a run's output between two batches, from which writing can resume.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct WriteProgress {
+    batch_count: usize,
+    /// The objects that were taken.
+    pub object_count: u64,
+    writer: RunWriter,
+    input_digests: Vec<u64>,
+    lacks_images: bool,
+}
+
 /// A run being written, which yields its objects in order.
 pub(crate) struct RunOutput {
     job: Arc<RewriteJob>,
-    batches: stream::BoxStream<'static, Result<EncodedBatch>>,
-    writer: RunWriter,
+    /// Each batch comes with its digest in each input run.
+    batches: stream::BoxStream<'static, Result<(EncodedBatch, Vec<u64>)>>,
+    pub progress: WriteProgress,
     run: Option<Run>,
     id: RunId,
 }
 
-struct RewriteJob {
+pub(crate) struct RewriteJob {
     branch: Arc<BranchCore>,
     rewrite: Rewrite,
     /// The tombstones that the input's chains do not reflect yet.
     tombstones: TombstoneSet,
-    input_digests: Vec<AtomicU64>,
     lacks_images: AtomicBool,
 }
 
 impl Rewrite {
-    pub fn start_output(self, branch: &Arc<BranchCore>, id: RunId) -> RunOutput {
-        let (tombstones, run_count) = match &self.input {
-            Input::Memtable { .. } => (self.tombstones.clone(), 0),
-            Input::History { readers, .. } => (self.tombstones.clone(), readers.len()),
-            Input::FinalState { .. } => (Vec::new(), 0),
+    pub fn into_job(self, branch: &Arc<BranchCore>) -> Arc<RewriteJob> {
+        let tombstones = match &self.input {
+            Input::Memtable { .. } | Input::History { .. } => self.tombstones.clone(),
+            Input::FinalState { .. } => Vec::new(),
         };
-        let workers = match self.kind {
-            RunKind::Flush => branch.store.flush_workers.clone(),
-            _ => branch.store.compaction_workers.clone(),
-        };
-        let batch_count = self.input.get_batch_count();
-        let job = Arc::new(RewriteJob {
+        Arc::new(RewriteJob {
             branch: branch.clone(),
             rewrite: self,
             tombstones: TombstoneSet::new(tombstones),
-            input_digests: (0..run_count).map(|_| AtomicU64::new(0)).collect(),
             lacks_images: AtomicBool::new(false),
-        });
-        let batch_job = job.clone();
-        let encode_batch = move |index| batch_job.clone().encode_batch(index);
-        RunOutput {
-            job,
-            batches: map_batches(batch_count, workers, encode_batch).boxed(),
-            writer: RunWriter::new(*branch.get_geometry()),
-            run: None,
-            id,
-        }
+        })
     }
 }
 
 impl RunOutput {
     pub async fn next_object(&mut self) -> Result<Option<Bytes>> {
         loop {
-            if let Some(object) = self.writer.take_object() {
-                let kind = self.job.rewrite.kind.get_label();
-                metrics::counter!("bunting_page_layer_written_bytes_total", "kind" => kind)
-                    .increment(object.len() as u64);
-                return Ok(Some(object));
+            let object = self.take_object();
+            if object.is_some() || self.is_finished() {
+                return Ok(object);
             }
-            if self.run.is_some() {
-                return Ok(None);
-            }
-            match self.batches.try_next().await? {
-                Some(batch) => self.writer.append_batch(batch),
-                None => self.finish_run()?,
-            }
+            self.append_next_batch().await?;
         }
     }
 
-    /// Must be called after [`Self::next_object`] has returned `None`.
+    /// Returns the next object, if it is complete.
+    pub fn take_object(&mut self) -> Option<Bytes> {
+        let object = self.progress.writer.take_object()?;
+        self.progress.object_count += 1;
+        let kind = self.job.rewrite.kind.get_label();
+        metrics::counter!("bunting_page_layer_written_bytes_total", "kind" => kind)
+            .increment(object.len() as u64);
+        Some(object)
+    }
+
+    /// Finishes the run if no batch remains.
+    pub async fn append_next_batch(&mut self) -> Result<()> {
+        let Some((batch, digests)) = self.batches.try_next().await? else {
+            return self.finish_run();
+        };
+        let progress = &mut self.progress;
+        progress.writer.append_batch(batch);
+        progress.batch_count += 1;
+        progress.lacks_images |= self.job.lacks_images.load(Ordering::Relaxed);
+        for (sum, digest) in progress.input_digests.iter_mut().zip(digests) {
+            *sum = sum.wrapping_add(digest);
+        }
+        Ok(())
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.run.is_some()
+    }
+
+    /// The run must be finished, and every object taken.
     pub fn into_run(self) -> Run {
         self.run.expect("every object must have been taken")
     }
@@ -290,16 +219,16 @@ impl RunOutput {
     fn finish_run(&mut self) -> Result<()> {
         let rewrite = &self.job.rewrite;
         if let Input::History { readers, .. } = &rewrite.input {
-            let mut inputs = readers.iter().zip(&self.job.input_digests);
-            inputs.try_for_each(|(reader, digest)| check_digest(reader, digest))?;
+            let mut inputs = readers.iter().zip(&self.progress.input_digests);
+            inputs.try_for_each(|(reader, digest)| check_digest(reader, *digest))?;
         }
-        let (layout, sample) = self.writer.finish_run(&rewrite.tombstones);
+        let (layout, sample) = self.progress.writer.finish_run(&rewrite.tombstones);
         self.run = Some(Run {
             id: self.id,
             lsns: rewrite.lsns,
             layout,
             rebuild_checkpoint: None,
-            needs_rewrite: self.job.lacks_images.load(Ordering::Relaxed),
+            needs_rewrite: self.progress.lacks_images,
             sample,
         });
         Ok(())
@@ -307,43 +236,98 @@ impl RunOutput {
 }
 
 impl RewriteJob {
-    async fn encode_batch(self: Arc<Self>, index: usize) -> Result<EncodedBatch> {
+    /// `progress` must come from a job with the same fingerprint.
+    pub fn start_output(self: &Arc<Self>, id: RunId, progress: Option<WriteProgress>) -> RunOutput {
+        let (input, store) = (&self.rewrite.input, &self.branch.store);
+        let geometry = *self.branch.get_geometry();
+        let mut progress = progress.unwrap_or_else(|| WriteProgress {
+            batch_count: 0,
+            object_count: 0,
+            writer: RunWriter::new(geometry),
+            input_digests: vec![0; input.list_runs_and_batches().0.len()],
+            lacks_images: false,
+        });
+        progress.writer.geometry = geometry;
+        // A copy may wait for the object store, which must not delay other branches' flushes.
+        let workers = match input {
+            Input::Memtable { memtable, .. } if memtable.copy.get().is_none() => {
+                &store.flush_workers
+            }
+            _ => &store.compaction_workers,
+        };
+        let (job, indexes) = (self.clone(), progress.batch_count..input.get_batch_count());
+        let encode_batch = move |index| job.clone().encode_batch(index);
+        RunOutput {
+            job: self.clone(),
+            batches: map_batches(indexes, workers.clone(), encode_batch).boxed(),
+            progress,
+            run: None,
+            id,
+        }
+    }
+
+    /// Covers what determines the division into batches and objects, and their versions.
+    pub fn compute_fingerprint(&self) -> u32 {
+        let (rewrite, geometry) = (&self.rewrite, self.branch.get_geometry());
+        let (runs, batch_starts) = rewrite.input.list_runs_and_batches();
+        let inputs = Vec::from_iter(runs.iter().map(|run| (run.id, run.lsns)));
+        let retained_lsns = match &rewrite.retention {
+            Retention::All => None,
+            Retention::At(lsns) => Some(&lsns[..]),
+        };
+        let sizes = (
+            geometry.object_bytes,
+            geometry.node_entries_max,
+            geometry.batch_bytes,
+        );
+        let description = (inputs, batch_starts, rewrite.lsns, retained_lsns, sizes);
+        crc_fast::crc32_iscsi(
+            &postcard::to_stdvec(&description).expect("stored types must serialize"),
+        )
+    }
+
+    async fn encode_batch(self: Arc<Self>, index: usize) -> Result<(EncodedBatch, Vec<u64>)> {
         let (geometry, materializer) = (self.branch.get_geometry(), &*self.branch.materializer);
-        let mut chains = self.load_batch(index).await?;
+        let (mut chains, digests) = self.load_batch(index).await?;
         chains.retain(|chain| materializer.retains_key(chain.key));
         let plan = ImagePlan::new(&chains, &self.tombstones, &self.rewrite.retention, geometry);
         let bases = self.resolve_bases(&plan.missing_bases).await?;
         let mut encoder = BatchEncoder::new(*geometry);
         plan.encode_chains(bases, materializer, &mut encoder);
-        Ok(encoder.finish_batch())
+        Ok((encoder.finish_batch(), digests))
     }
 
-    async fn load_batch(&self, index: usize) -> Result<Vec<Chain>> {
+    async fn load_batch(&self, index: usize) -> Result<(Vec<Chain>, Vec<u64>)> {
         match &self.rewrite.input {
             Input::Memtable {
                 memtable,
                 key_groups,
-            } => Ok(memtable.read_all(&key_groups[index])?),
+            } => {
+                let keys = &key_groups[index];
+                let mut chains = memtable.read_all(keys);
+                if let Some(copy) = memtable.copy.get() {
+                    chains.extend(
+                        copy.read_images(keys.iter().copied(), Access::Background)
+                            .await?,
+                    );
+                    chains.sort_by_key(|chain| chain.key);
+                }
+                Ok((chains, Vec::new()))
+            }
             Input::History {
                 readers,
                 batch_starts,
             } => {
                 let starts = &batch_starts[index..];
                 let mut loads = Vec::new();
-                for (reader, digest) in readers.iter().zip(&self.input_digests) {
+                for reader in readers {
                     let lsns = reader.run.lsns.intersect_range(self.rewrite.lsns);
-                    loads.push(load_history_batch(
-                        reader,
-                        starts,
-                        lsns,
-                        Access::Background,
-                        digest,
-                    ));
+                    loads.push(load_history_batch(reader, starts, lsns, Access::Background));
                 }
-                let mut chains: Vec<Chain> =
-                    try_join_all(loads).await?.into_iter().flatten().collect();
+                let (chains, digests): (Vec<_>, _) = try_join_all(loads).await?.into_iter().unzip();
+                let mut chains: Vec<Chain> = chains.into_iter().flatten().collect();
                 chains.sort_by_key(|chain| chain.key);
-                Ok(chains)
+                Ok((chains, digests))
             }
             Input::FinalState { view, batch_starts } => {
                 let last = (batch_starts.get(index + 1)).map_or(u128::MAX, |(key, _)| key.0 - 1);
@@ -351,7 +335,7 @@ impl RewriteJob {
                 let (chains, _) = view
                     .collect_chains(&keys.collect(), Access::Background)
                     .await?;
-                Ok(chains)
+                Ok((chains, Vec::new()))
             }
         }
     }

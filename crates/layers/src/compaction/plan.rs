@@ -50,23 +50,42 @@ impl Job {
 #[derive(Debug, Default)]
 pub(crate) struct Claims {
     runs: HashSet<RunId>,
+    /// The first input of each short job.
+    short_jobs: HashSet<RunId>,
     is_summarizing: bool,
 }
 
 impl Claims {
-    pub fn add_job(&mut self, job: &Job) {
+    pub fn add_job(&mut self, job: &Job, geometry: &Geometry) {
+        if sum_chain_bytes(job.get_inputs()) <= geometry.short_job_bytes_max {
+            self.short_jobs.insert(job.get_inputs()[0].id);
+        }
         self.runs.extend(job.get_inputs().iter().map(|run| run.id));
         self.is_summarizing |= matches!(job, Job::Summarize { .. });
     }
 
     pub fn remove_job(&mut self, job: &Job) {
         (job.get_inputs().iter()).for_each(|run| _ = self.runs.remove(&run.id));
+        self.short_jobs.remove(&job.get_inputs()[0].id);
         self.is_summarizing &= !matches!(job, Job::Summarize { .. });
+    }
+
+    pub fn has_short_job(&self) -> bool {
+        !self.short_jobs.is_empty()
     }
 
     fn contains_run(&self, run: &Run) -> bool {
         self.runs.contains(&run.id)
     }
+}
+
+/// Returns a job that has a checkpoint and does not run.
+pub(crate) fn plan_resumption(manifest: &Manifest, claims: &Claims) -> Option<Job> {
+    let mut jobs = manifest
+        .job_checkpoints
+        .iter()
+        .filter_map(|it| manifest.find_job(&it.key));
+    jobs.find(|job| !job.get_inputs().iter().any(|run| claims.contains_run(run)))
 }
 
 /// Seals the epoch as soon as its history pays for the summary: for its stored bytes, and for the
@@ -196,8 +215,14 @@ pub(crate) fn plan_merge(manifest: &Manifest, claims: &Claims, geometry: &Geomet
             rest = &rest[tier_length..];
         }
     }
-    if history.len() >= geometry.history_runs_max && claims.runs.is_empty() {
-        let smallest = (history.windows(geometry.merge_fanout)).min_by_key(|runs| sum_bytes(*runs));
+    if history.len() >= geometry.history_runs_max && !claims.has_short_job() {
+        let can_start = |runs: &&[Arc<Run>]| {
+            claims.runs.is_empty()
+                || sum_chain_bytes(runs) <= geometry.short_job_bytes_max
+                    && !runs.iter().any(|run| claims.contains_run(run))
+        };
+        let candidates = history.windows(geometry.merge_fanout).filter(can_start);
+        let smallest = candidates.min_by_key(|runs| sum_bytes(*runs));
         return smallest.map(|runs| Job::Merge(runs.to_vec()));
     }
     let needs_rewrite = |run: &&Arc<Run>| run.needs_rewrite && !claims.contains_run(run);

@@ -7,7 +7,7 @@ use types::{Key, Lsn, ShardId};
 
 use super::plan::{self, Claims, Job, SUMMARY_COUNT_MAX};
 use crate::chain::LsnRange;
-use crate::manifest::{Epoch, MANIFEST_FORMAT, Manifest, Segment, sum_bytes};
+use crate::manifest::{Epoch, Manifest, Segment, sum_bytes};
 use crate::run::{Generation, KeySample, Run, RunId, RunLayout};
 use crate::{Checkpoint, Geometry, VersionKind};
 
@@ -114,7 +114,7 @@ fn check_week(page_count: Option<u64>) {
     // The archive adds half a byte per byte of log.
     let to_ratio = |byte_count: u64| byte_count as f64 / WEEK_LOG_BYTES as f64 + 0.5;
     let (amplification, space) = (to_ratio(written_bytes), to_ratio(stored_bytes));
-    let root_bytes = MANIFEST_FORMAT.encode(&manifest).len();
+    let root_bytes = manifest.encode().len();
     let figures = format!(
         "{page_count:?} pages: written {amplification:.2}, stored {space:.2}, depth {depth_max}, root {root_bytes} bytes"
     );

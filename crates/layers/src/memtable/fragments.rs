@@ -3,13 +3,9 @@
 //! Small versions share a buffer, so a read or a flush copies a few contiguous fragments instead of
 //! gathering each version, and a version needs no index entry of its own.
 
-use std::io;
-use std::ops::Range;
-
 use smallvec::SmallVec;
 use types::Lsn;
 
-use super::spill::SpillFile;
 use crate::VersionKind;
 use crate::chain::{LsnRange, VERSION_HEADER_BYTES_MAX, Version, decode_version, encode_version};
 
@@ -22,13 +18,7 @@ pub(super) struct Fragment {
     pub first_lsn: Lsn,
     pub last_lsn: Lsn,
     pub kind: VersionKind,
-    storage: Storage,
-}
-
-enum Storage {
-    Encoded(Vec<u8>),
-    /// The range of one value in the spill file.
-    Spilled(Range<u64>),
+    bytes: Vec<u8>,
 }
 
 impl Fragment {
@@ -36,42 +26,21 @@ impl Fragment {
         let capacity = version.value.len() + VERSION_HEADER_BYTES_MAX;
         let mut bytes = Vec::with_capacity(capacity.max(minimum_capacity));
         encode_version(&mut bytes, 0, version.value);
-        Self::with_storage(version, Storage::Encoded(bytes))
-    }
-
-    pub fn spill_version(version: Version<'_>, file: &mut SpillFile) -> io::Result<Self> {
-        let range = file.append_value(version.value)?;
-        Ok(Self::with_storage(version, Storage::Spilled(range)))
-    }
-
-    fn with_storage(version: Version<'_>, storage: Storage) -> Self {
         Self {
             first_lsn: version.lsn,
             last_lsn: version.lsn,
             kind: version.kind,
-            storage,
-        }
-    }
-
-    fn get_length(&self) -> usize {
-        match &self.storage {
-            Storage::Encoded(bytes) => bytes.len(),
-            Storage::Spilled(range) => (range.end - range.start) as usize,
+            bytes,
         }
     }
 
     fn get_memory_bytes(&self) -> usize {
-        match &self.storage {
-            Storage::Encoded(bytes) => size_of::<Self>() + bytes.capacity(),
-            Storage::Spilled(_) => size_of::<Self>(),
-        }
+        size_of::<Self>() + self.bytes.capacity()
     }
 
     /// Moves the versions above `lsn` to a new fragment, unless all or none of them are above it.
     fn split_above(&mut self, lsn: Lsn) -> Option<Self> {
-        let Storage::Encoded(bytes) = &mut self.storage else {
-            return None;
-        };
+        let bytes = &mut self.bytes;
         if !(self.first_lsn..self.last_lsn).contains(&lsn) {
             return None;
         }
@@ -88,43 +57,31 @@ impl Fragment {
             first_lsn,
             last_lsn: std::mem::replace(&mut self.last_lsn, kept_lsn),
             kind: VersionKind::Delta,
-            storage: Storage::Encoded(bytes.split_off(offset)),
+            bytes: bytes.split_off(offset),
         })
     }
 }
 
 /// Returns an upper bound of the bytes that [`concatenate_fragments`] appends.
 pub(super) fn estimate_chain_bytes(fragments: &[Fragment]) -> usize {
-    let lengths = fragments.iter().map(Fragment::get_length);
+    let lengths = fragments.iter().map(|fragment| fragment.bytes.len());
     lengths
         .map(|length| length + VERSION_HEADER_BYTES_MAX)
         .sum()
 }
 
 /// Appends `fragments`, of which only the first may start with a base, to `output` as one chain.
-pub(super) fn concatenate_fragments(
-    fragments: &[Fragment],
-    spill_file: &SpillFile,
-    output: &mut Vec<u8>,
-) -> io::Result<()> {
+pub(super) fn concatenate_fragments(fragments: &[Fragment], output: &mut Vec<u8>) {
     output.reserve(estimate_chain_bytes(fragments));
     let mut previous_lsn = fragments[0].first_lsn;
     for fragment in fragments {
         let increment = fragment.first_lsn.bytes_since(previous_lsn);
         previous_lsn = fragment.last_lsn;
-        match &fragment.storage {
-            Storage::Encoded(bytes) => {
-                let mut rest = &bytes[..];
-                let (_, value) = decode_version(&mut rest).expect("a fragment must be valid");
-                encode_version(output, increment, value);
-                output.extend_from_slice(rest);
-            }
-            Storage::Spilled(range) => {
-                encode_version(output, increment, &spill_file.read_value(range.clone())?);
-            }
-        }
+        let mut rest = &fragment.bytes[..];
+        let (_, value) = decode_version(&mut rest).expect("a fragment must be valid");
+        encode_version(output, increment, value);
+        output.extend_from_slice(rest);
     }
-    Ok(())
 }
 
 /// Ascending by LSN. A base is never preceded by another version at its LSN.
@@ -142,10 +99,10 @@ impl FragmentList {
     pub fn insert_version(&mut self, version: Version<'_>, memory_bytes: &mut usize) {
         let mut minimum_capacity = FRAGMENT_BYTES_MIN;
         if let Some(last) = self.0.last_mut()
-            && let Storage::Encoded(bytes) = &mut last.storage
             && version.kind == VersionKind::Delta
             && last.last_lsn <= version.lsn
         {
+            let bytes = &mut last.bytes;
             let added_length = version.value.len() + VERSION_HEADER_BYTES_MAX;
             if bytes.len() + added_length <= FRAGMENT_BYTES_MAX {
                 if bytes.len() + added_length > bytes.capacity() {
@@ -248,7 +205,7 @@ mod tests {
             let fragments = list.find_last_chain(lsns);
             let chain = fragments.first().and_then(|first| {
                 let mut bytes = Vec::new();
-                concatenate_fragments(fragments, &SpillFile::default(), &mut bytes).unwrap();
+                concatenate_fragments(fragments, &mut bytes);
                 let (first_lsn, kind) = (first.first_lsn, first.kind);
                 Chain { key: types::Key(0), first_lsn, kind, bytes: bytes.into() }.clip_versions(lsns).unwrap()
             });

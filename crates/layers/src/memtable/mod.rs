@@ -1,10 +1,9 @@
 //! Versions that are not encoded as a run yet.
 
+mod copy;
 mod fragments;
-mod spill;
 
-use std::io;
-use std::path::Path;
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -17,7 +16,8 @@ use crate::store::Reservation;
 use crate::tombstones::TombstoneSet;
 use crate::{Batch, Geometry, VersionKind};
 use fragments::{Fragment, FragmentList, concatenate_fragments, estimate_chain_bytes};
-use spill::SpillFile;
+
+pub(crate) use copy::{DeferredCopy, KeyMapping};
 
 /// A writer yields the lock to readers after this many versions.
 const VERSIONS_PER_LOCK: usize = 256;
@@ -25,13 +25,14 @@ const VERSIONS_PER_LOCK: usize = 256;
 pub(crate) struct Memtable {
     contents: RwLock<Contents>,
     geometry: Geometry,
+    /// The newest change: a memtable is frozen once it has a copy.
+    pub copy: OnceLock<DeferredCopy>,
 }
 
 struct Contents {
     keys: HashMap<Key, KeyVersions>,
     tombstones: TombstoneSet,
     fragment_bytes: usize,
-    spill_file: SpillFile,
     /// Where a chain reached its limit, in the order of insertion.
     image_requests: Vec<Position>,
     reservation: Reservation,
@@ -50,11 +51,14 @@ impl Memtable {
             keys: HashMap::default(),
             tombstones: TombstoneSet::default(),
             fragment_bytes: 0,
-            spill_file: SpillFile::default(),
             image_requests: Vec::new(),
             reservation,
         });
-        Self { contents, geometry }
+        Self {
+            contents,
+            geometry,
+            copy: OnceLock::new(),
+        }
     }
 
     pub fn get_byte_count(&self) -> u64 {
@@ -71,21 +75,6 @@ impl Memtable {
         }
         contents.tombstones.add_tombstones(&batch.tombstones);
         contents.update_reservation();
-    }
-
-    /// Like [`Self::insert_batch`] for a batch of images, with the values in an unnamed file in `directory`.
-    pub fn insert_spilled(&self, batch: &Batch, directory: &Path) -> io::Result<()> {
-        let mut contents = self.contents.write();
-        contents.spill_file.create_if_missing(directory)?;
-        for entry in &batch.entries {
-            let fragment =
-                Fragment::spill_version(batch.get_version(entry), &mut contents.spill_file)?;
-            contents.insert_fragment(entry.key, fragment);
-            RwLockWriteGuard::bump(&mut contents);
-        }
-        contents.tombstones.add_tombstones(&batch.tombstones);
-        contents.update_reservation();
-        Ok(())
     }
 
     pub fn has_image_requests(&self) -> bool {
@@ -106,11 +95,7 @@ impl Memtable {
 
     /// Returns the last visible chain in `lsns` of each of `keys`, which must be few enough to
     /// enumerate, and the tombstones in `lsns` that overlap `keys`.
-    pub fn read_latest(
-        &self,
-        keys: &KeySet,
-        lsns: LsnRange,
-    ) -> io::Result<(Vec<Chain>, TombstoneSet)> {
+    pub fn read_latest(&self, keys: &KeySet, lsns: LsnRange) -> (Vec<Chain>, TombstoneSet) {
         let contents = self.contents.read();
         let mut chains = Vec::new();
         for key in keys.iter_keys() {
@@ -123,7 +108,7 @@ impl Memtable {
                 continue;
             };
             let mut output = Vec::new();
-            concatenate_fragments(fragments, &contents.spill_file, &mut output)?;
+            concatenate_fragments(fragments, &mut output);
             let chain = build_chain(key, first, output.into());
             match visible.contains_lsn(first.first_lsn) && visible.contains_lsn(last.last_lsn) {
                 true => chains.push(chain),
@@ -138,28 +123,30 @@ impl Memtable {
         for &range in keys.get_ranges() {
             (contents.tombstones).visit_overlapping(range, |&tombstone| tombstones.push(tombstone));
         }
-        Ok((chains, TombstoneSet::new(tombstones)))
+        (chains, TombstoneSet::new(tombstones))
     }
 
-    /// Returns every chain of each of `keys`, which must be present.
-    pub fn read_all(&self, keys: &[Key]) -> io::Result<Vec<Chain>> {
+    /// Returns every chain of each of `keys`, apart from the images of `copy`.
+    pub fn read_all(&self, keys: &[Key]) -> Vec<Chain> {
         let contents = self.contents.read();
-        let lists = Vec::from_iter(
-            keys.iter()
-                .map(|key| contents.keys[key].fragments.as_slice()),
-        );
+        let lists = Vec::from_iter(keys.iter().map(|key| {
+            contents
+                .keys
+                .get(key)
+                .map_or(&[][..], |it| it.fragments.as_slice())
+        }));
         let byte_count: usize = lists.iter().copied().map(estimate_chain_bytes).sum();
         let (mut output, mut spans) = (Vec::with_capacity(byte_count), Vec::new());
         for (key, list) in keys.iter().zip(lists) {
             for fragments in list.chunk_by(|_, next| !next.kind.is_base()) {
                 let start = output.len();
-                concatenate_fragments(fragments, &contents.spill_file, &mut output)?;
+                concatenate_fragments(fragments, &mut output);
                 spans.push((*key, &fragments[0], start..output.len()));
             }
         }
         let output = Bytes::from(output);
         let build = |(key, first, span)| build_chain(key, first, output.slice(span));
-        Ok(spans.into_iter().map(build).collect())
+        spans.into_iter().map(build).collect()
     }
 
     /// Returns all keys in ascending order, in groups of about `Geometry::batch_bytes`.
@@ -171,7 +158,17 @@ impl Memtable {
             )
         };
         let mut sizes: Vec<(Key, u64)> = self.contents.read().keys.iter().map(get_size).collect();
+        if let Some(copy) = self.copy.get() {
+            let image_bytes = 2 * u64::from(self.geometry.estimate_image_bytes());
+            sizes.extend(
+                copy.mapping
+                    .targets
+                    .iter_keys()
+                    .map(|key| (key, image_bytes)),
+            );
+        }
         sizes.sort_unstable_by_key(|&(key, _)| key);
+        sizes.dedup_by_key(|(key, _)| *key);
         let mut groups: Vec<Vec<Key>> = Vec::new();
         let mut group_bytes = 0;
         for (key, byte_count) in sizes {
@@ -195,7 +192,15 @@ impl Memtable {
             keys.overlaps_range((**key).into())
                 && versions.fragments.as_slice().iter().any(overlaps)
         });
-        changed.map(|(key, _)| (*key).into()).collect()
+        let copy = self.copy.get().filter(|copy| lsns.contains_lsn(copy.lsn));
+        let copied = copy
+            .into_iter()
+            .flat_map(|copy| copy.mapping.targets.find_overlapping(keys));
+        let copied = copied.map(|it| (it.first.max(keys.first), it.last.min(keys.last)).into());
+        changed
+            .map(|(key, _)| (*key).into())
+            .chain(copied)
+            .collect()
     }
 
     pub fn get_tombstones(&self) -> TombstoneSet {

@@ -6,18 +6,23 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use types::Key;
 
 use super::{EncodedBatch, Extent, KeySample, NodeReference, RunLayout};
 use crate::Geometry;
 use crate::tombstones::Tombstone;
 
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct RunWriter {
-    geometry: Geometry,
+    #[serde(skip)]
+    pub geometry: Geometry,
     finished_objects: VecDeque<Bytes>,
+    #[serde(with = "serde_bytes")]
     open_object: Vec<u8>,
     byte_count: u64,
     chain_bytes: u64,
+    #[serde(with = "serde_bytes")]
     held_leaves: Vec<u8>,
     held_references: Vec<NodeReference>,
     /// The references that have no parent yet, by their height above the leaves.

@@ -321,32 +321,48 @@ async fn delta_that_cannot_be_applied_fails_only_its_own_key() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn partial_append_larger_than_memory_is_invisible_until_it_completes() {
-    let (bucket, log) = create_history().await;
+async fn copy_is_appended_without_reads_and_keeps_the_values_of_its_lsn() {
+    const OFFSET: u128 = 1 << 40;
+    let (bucket, mut log) = create_history().await;
     let node = bucket.start_node(1, create_small_options());
-    let (branch, lsn) = (node.open_root(), log.get_end_lsn());
-    let create_value = |key: u128| vec![key as u8; 4096];
-    for key in 0..500 {
-        let mut batch = Batch::default();
-        batch.push_version(Key(key), lsn + 8, VersionKind::Image, &create_value(key));
-        branch.append_partial(&batch).await.unwrap();
+    let (branch, source_lsn) = (node.open_root(), log.get_end_lsn());
+    node.connection.faults.lock().paused_prefix = Some("GET layers/");
+    // The second copy's source is the first copy.
+    for first_key in [OFFSET, 2 * OFFSET] {
+        let (mut batch, lsn) = (Batch::default(), log.get_end_lsn() + 8);
+        let targets = Key(first_key)..=Key(first_key + KEY_COUNT);
+        batch.copy_keys(std::iter::once(targets), OFFSET);
+        branch
+            .append_batch(&batch, lsn, lsn.to_string().into())
+            .await
+            .unwrap();
+        let versions = (0..=KEY_COUNT).filter_map(|key| {
+            let value = log.get_value(Key(key), source_lsn)?;
+            Some((Key(first_key + key), VersionKind::Image, value.to_vec()))
+        });
+        let (deletion, versions) = (None, versions.collect());
+        log.push_record(Record {
+            lsn,
+            deletion,
+            versions,
+        });
     }
-    branch.flush_memtables().await.unwrap();
-    assert_eq!(
-        (branch.get_ingested_lsn(), branch.get_durable_lsn()),
-        (lsn, lsn)
-    );
-    log.check_read(&branch, 0..500, lsn).await;
-
-    branch
-        .append_batch(&Batch::default(), lsn + 8, "state".into())
-        .await
-        .unwrap();
-    let keys: Vec<Key> = (0..500).map(Key).collect();
-    let expected: Vec<_> = (0..500).map(|key| Some(create_value(key).into())).collect();
-    assert_eq!(branch.read_values(&keys, lsn + 8).await.unwrap(), expected);
-    flush_and_compact(&branch).await;
-    assert_eq!(branch.read_values(&keys, lsn + 8).await.unwrap(), expected);
+    log.push_record(Record {
+        lsn: log.get_end_lsn() + 8,
+        deletion: Some(Key(OFFSET + 2)..=Key(OFFSET + 3)),
+        versions: [0, OFFSET + 1, OFFSET + 2]
+            .map(|key| (Key(key), VersionKind::Delta, vec![1]))
+            .into(),
+    });
+    log.ingest_records(&branch, 1).await.unwrap();
+    node.connection.faults.lock().paused_prefix = None;
+    for _ in ["before the flush", "after the flush"] {
+        let checks = [0, OFFSET, 2 * OFFSET].map(|first_key| {
+            log.check_history(&branch, first_key..first_key + KEY_COUNT + 2, source_lsn, 1)
+        });
+        futures::future::join_all(checks).await;
+        flush_and_compact(&branch).await;
+    }
 }
 
 #[tokio::test]

@@ -25,6 +25,8 @@ pub struct Faults {
     pub latency: Duration,
     /// Requests whose method and key start with this, such as `PUT layers/`, wait until it is reset.
     pub paused_prefix: Option<&'static str>,
+    /// Once the node has written this much, its further writes never start.
+    pub written_bytes_max: Option<u64>,
     /// Layers are stored with one bit flipped.
     pub corrupts_layers: bool,
 }
@@ -95,6 +97,13 @@ impl ObjectStore for FaultyStore {
         options: PutOptions,
     ) -> Result<PutResult> {
         let faults = self.start_request(format!("PUT {path}")).await?;
+        if faults
+            .written_bytes_max
+            .is_some_and(|limit| self.statistics.lock().written_bytes >= limit)
+        {
+            self.statistics.lock().paused_request_count += 1;
+            return std::future::pending().await;
+        }
         self.statistics.lock().written_bytes += payload.content_length() as u64;
         if faults.corrupts_layers && path.as_ref().starts_with("layers/") {
             let mut bytes = bytes::Bytes::from(payload).to_vec();

@@ -247,6 +247,7 @@ pub fn create_small_options() -> StoreOptions {
         disk_cache_size: Some(ByteSize::mib(16)),
         layer_spill_size: ByteSize::mib(64),
         layer_deletion_grace: Duration::ZERO,
+        compaction_checkpoint_interval: Duration::from_secs(20),
         geometry: Geometry::SMALL,
     }
 }

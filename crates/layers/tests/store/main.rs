@@ -1,6 +1,7 @@
 //! Tests of the public API on an in-memory object store with injected faults.
 
 mod caching;
+mod checkpoints;
 mod depth;
 mod faults;
 mod faulty_store;

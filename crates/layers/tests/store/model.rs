@@ -231,7 +231,11 @@ impl Model {
             }
         }
         let generation = self.owner.node.assignment_generation + u32::from(!is_crash);
-        let node = self.bucket.start_node(generation, create_small_options());
+        let mut options = create_small_options();
+        if generation.is_multiple_of(2) {
+            options.compaction_checkpoint_interval = std::time::Duration::ZERO;
+        }
+        let node = self.bucket.start_node(generation, options);
         *node.connection.faults.lock() = self.faults.clone();
         let previous = std::mem::replace(
             &mut self.owner,

@@ -1,6 +1,6 @@
 //! Records about whole databases and relation maps. `crate::databases` explains the deferral.
 
-use super::{DatabaseCopy, Translator};
+use super::{Translator, owns_block};
 use crate::databases::{Effect, InvalidMark, RelationMap};
 use crate::records::{TransactionEnd, check_consumed, check_tablespace, read_database};
 use crate::slru::TransactionStatus;
@@ -8,7 +8,7 @@ use crate::{heap, key};
 use anyhow::{Context, Result, bail, ensure};
 use layers::{Batch, VersionKind};
 use pg_wal::{BlockReference, FieldReader, GLOBAL_TABLESPACE, Record, ResourceManager};
-use types::{Fork, Lsn, PAGE_BYTES, RelationId};
+use types::{FileId, Fork, Lsn, PAGE_BYTES, RelationId, STRIPE_BLOCK_COUNT};
 
 const CREATE_BY_FILE_COPY: u8 = pg_abi::XLOG_DBASE_CREATE_FILE_COPY as u8;
 const CREATE_BY_WAL: u8 = pg_abi::XLOG_DBASE_CREATE_WAL_LOG as u8;
@@ -25,15 +25,9 @@ pub(super) fn is_file_copy(record: &Record) -> bool {
 }
 
 impl Translator {
-    pub(super) fn translate_database(
-        &mut self,
-        record: &Record,
-        source_lsn: Lsn,
-        batch: &mut Batch,
-    ) -> Result<Option<DatabaseCopy>> {
+    pub(super) fn translate_database(&mut self, record: &Record, batch: &mut Batch) -> Result<()> {
         ensure!(record.xid != 0, "the record has no transaction ID");
         let mut fields = FieldReader::new(record.main_data);
-        let mut copy = None;
         match record.info {
             CREATE_BY_WAL | CREATE_BY_FILE_COPY => {
                 let database = read_database(&mut fields)?;
@@ -41,7 +35,7 @@ impl Translator {
                 (self.databases).defer_effect(record.xid, Effect::CreateDatabase(database));
                 if record.info == CREATE_BY_FILE_COPY {
                     let source = read_database(&mut fields)?;
-                    copy = Some(self.copy_database(source, database, source_lsn, batch)?);
+                    self.copy_database(source, database, batch)?;
                 }
             }
             DROP => {
@@ -55,33 +49,41 @@ impl Translator {
         }
         check_consumed(fields)?;
         self.store_databases(batch);
-        Ok(copy)
+        Ok(())
     }
 
+    /// A block has the same shard in both databases, so each shard copies its own blocks.
     fn copy_database(
         &mut self,
         source: u32,
         target_database: u32,
-        source_lsn: Lsn,
         batch: &mut Batch,
-    ) -> Result<DatabaseCopy> {
+    ) -> Result<()> {
         let map = (self.databases.maps.get(&source).cloned())
             .with_context(|| format!("source database {source} does not exist"))?;
         self.databases.maps.insert(target_database, map);
-        let source_forks = self.directory.list_forks(source);
-        for &((relation, fork), block_count) in &source_forks {
+        let mut targets = Vec::new();
+        for ((relation, fork), block_count) in self.directory.list_forks(source) {
             let target = RelationId {
                 database: target_database,
                 ..relation
             };
             let lsn = self.cursor.point.lsn;
-            (self.directory).set_block_count((target, fork), block_count, lsn, batch);
+            self.directory
+                .set_block_count((target, fork), block_count, lsn, batch);
+            for start in (0..block_count).step_by(STRIPE_BLOCK_COUNT as usize) {
+                if owns_block(self.shard, (target, fork), start) {
+                    let blocks = start..block_count.min(start.saturating_add(STRIPE_BLOCK_COUNT));
+                    targets.push(key::build_page_range(
+                        FileId::Relation(target, fork),
+                        blocks,
+                    ));
+                }
+            }
         }
-        Ok(DatabaseCopy {
-            source_lsn,
-            source_forks,
-            target_database,
-        })
+        let offset = key::compute_database_offset(source, target_database);
+        batch.copy_keys(targets.into_iter(), offset);
+        Ok(())
     }
 
     fn remove_database(&mut self, database: u32, batch: &mut Batch) {

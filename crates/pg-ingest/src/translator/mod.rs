@@ -22,14 +22,6 @@ const STORAGE_TRUNCATE: u8 = pg_abi::XLOG_SMGR_TRUNCATE as u8;
 const TRUNCATES_HEAP: u32 = pg_abi::SMGR_TRUNCATE_HEAP;
 const TRUNCATES_VISIBILITY_MAP: u32 = pg_abi::SMGR_TRUNCATE_VM;
 
-/// The pages that a `CREATE DATABASE ... STRATEGY FILE_COPY` record copies without logging them.
-pub(crate) struct DatabaseCopy {
-    /// The boundary before the record.
-    pub source_lsn: Lsn,
-    pub source_forks: Vec<(ForkId, u32)>,
-    pub target_database: u32,
-}
-
 /// The state of one shard at its ingest position. After an error it must be discarded, together
 /// with the batch.
 pub(crate) struct Translator {
@@ -69,25 +61,26 @@ impl Translator {
 
     /// Translates the records at the front of `wal`, which starts at the cursor, until they cover
     /// `byte_limit` bytes. A database copy reads the results of all earlier records, so it is
-    /// translated alone, and the caller adds its pages to `batch`.
+    /// translated alone.
     pub fn translate_records(
         &mut self,
         wal: &[u8],
         byte_limit: u64,
         batch: &mut Batch,
-    ) -> crate::Result<Option<DatabaseCopy>> {
+    ) -> crate::Result<()> {
         let start = self.cursor.point;
         let mut decoder = Decoder::new(start.lsn, wal).with_previous_record(start.last_record_lsn);
-        let mut copy = None;
+        let mut is_copy = false;
         let byte_limit = byte_limit.min(wal.len() as u64);
-        while copy.is_none() && self.cursor.point.lsn.bytes_since(start.lsn) < byte_limit {
+        while !is_copy && self.cursor.point.lsn.bytes_since(start.lsn) < byte_limit {
             let boundary = self.cursor.point.lsn;
             let reject = |reason| Error::InvalidRecord { boundary, reason };
             let translate = |record: &Record| {
-                if database_records::is_file_copy(record) && boundary != start.lsn {
+                is_copy = database_records::is_file_copy(record);
+                if is_copy && boundary != start.lsn {
                     return Ok(false);
                 }
-                copy = self.translate_record(record, batch).map_err(|error| {
+                self.translate_record(record, batch).map_err(|error| {
                     let (manager, info) = (record.resource_manager, record.info);
                     format!("{manager:?} record of type {info:#04x}: {error:#}")
                 })?;
@@ -110,26 +103,20 @@ impl Translator {
         if let Some(change_index) = &mut self.change_index {
             change_index.finish_segment(&self.cursor, batch);
         }
-        Ok(copy)
+        Ok(())
     }
 
     #[inline]
-    fn translate_record(
-        &mut self,
-        record: &Record,
-        batch: &mut Batch,
-    ) -> Result<Option<DatabaseCopy>> {
+    fn translate_record(&mut self, record: &Record, batch: &mut Batch) -> Result<()> {
         if let Some(change_index) = &mut self.change_index {
             if change_index.is_past_key(record) {
                 change_index.finish_segment(&self.cursor, batch);
             }
             change_index.add_record(record)?;
         }
-        let source_lsn = self.cursor.point.lsn;
         self.cursor.point.lsn = record.end_lsn;
         self.cursor.point.last_record_lsn = record.start_lsn;
         self.cursor.counters.advance_past_xid(record.xid);
-        let mut copy = None;
         if !self.intercept_invalid_mark(record, batch)? {
             self.translate_pages(record, batch)?;
         }
@@ -145,16 +132,14 @@ impl Translator {
             ResourceManager::Multixact => self.translate_multixact(record, batch)?,
             ResourceManager::Storage => self.translate_storage(record, batch)?,
             ResourceManager::RelationMap => self.translate_relation_map(record, batch)?,
-            ResourceManager::Database => {
-                copy = self.translate_database(record, source_lsn, batch)?
-            }
+            ResourceManager::Database => self.translate_database(record, batch)?,
             ResourceManager::Tablespace => bail!("tablespaces are not supported"),
             _ => {}
         }
         if let Some(record_index) = &mut self.record_index {
             record_index.add_record(&self.cursor, batch);
         }
-        Ok(copy)
+        Ok(())
     }
 
     #[inline]

@@ -1,4 +1,4 @@
-//! A copy of a database that is larger than one batch, with the write buffer full.
+//! A copy of a database with the write buffer full.
 
 use crate::harness::{Recording, Storage, load_template};
 use bytesize::ByteSize;
@@ -11,7 +11,7 @@ use stock_postgres::StockPostgres;
 const COPY_DATABASE: u32 = 70_000;
 const DEADLOCK_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// The copy's reads refer to the memtable whose release its first append waits for.
+/// The copy's reads refer to the memtable whose release later appends wait for.
 #[tokio::test(flavor = "multi_thread")]
 async fn copy_completes_while_its_source_exceeds_the_write_buffer() {
     let recording = Recording::new(StockPostgres::initialize(""), |server| {
