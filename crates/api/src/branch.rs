@@ -125,6 +125,13 @@ pub struct RestartCompute {
     pub kill: bool,
 }
 
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MoveCompute {
+    /// The name of a compute host. By default, the service chooses another host.
+    pub to: Option<String>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ComputeState {
     pub tenant: String,

@@ -246,6 +246,13 @@ impl Backend {
             return Ok(());
         };
         if number < self.cache.get_block_count(file) {
+            // Only the saved state outlives the cache.
+            if kind == WriteKind::Shutdown
+                && Pin::for_write(name, page, kind, 0) != Pin::Permanent
+                && !self.retry_on_timeout(|| self.cache.is_unlogged(name))
+            {
+                return Ok(());
+            }
             return self.store_block(name, key, page, kind, is_cancelled);
         }
         let entry = self.cache.get_file_entry(file.get_index());

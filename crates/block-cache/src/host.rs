@@ -66,12 +66,23 @@ impl BlockCache {
         let block = self.lock_block(key)?;
         let slot = match block.get_slot() {
             None if is_speculative => block.insert_slot(self.get_reserve_slot_count()),
+            Some(slot) if is_speculative && slot.has_flag(FAILED) => {
+                slot.change_state(REQUESTED);
+                Some(slot)
+            }
             slot => slot.filter(|slot| slot.has_flag(REQUESTED)),
         };
         Ok(slot.map(|slot| {
             slot.flags.fetch_xor(REQUESTED | FETCHING, Relaxed);
             block.take_snapshot(key, slot)
         }))
+    }
+
+    /// Credits a claimed block with the reads that an earlier compute counted.
+    pub fn seed_frequency(&self, claim: SlotSnapshot, frequency: u8) {
+        if let Ok(Some((_block, slot))) = self.lock_unchanged(claim) {
+            slot.record_reads(frequency);
+        }
     }
 
     /// Completes a claim. `pin` applies if PostgreSQL later changes only the page's hint bits.

@@ -21,6 +21,7 @@ mod misses;
 mod name;
 mod page;
 mod patch;
+mod preload;
 mod readahead;
 mod replacement;
 mod running;
@@ -40,6 +41,7 @@ pub use message::{
 pub use name::{Directory, FileName};
 pub use page::{Barrier, Page, Pin, WriteKind, mark_page_unlogged};
 pub use patch::PagePatch;
+pub use preload::PageDigest;
 pub use readahead::Readahead;
 pub use replacement::{FREQUENCY_MAX, ReplacementPolicy};
 pub use running::RunningTransactions;

@@ -37,6 +37,8 @@ pub enum WriteKind {
     Page,
     /// `CREATE DATABASE ... STRATEGY file_copy` logs one record, after it has copied every file.
     FileCopy,
+    /// A write of the shutdown checkpoint, after which no process reads a relation.
+    Shutdown,
 }
 
 /// How long a written page stays pinned, unless its relation turns out to be unlogged.

@@ -135,6 +135,19 @@ impl ReplacementPolicy {
         self.eviction_count += 1;
     }
 
+    pub fn get_eviction_count(&self) -> u64 {
+        self.eviction_count
+    }
+
+    /// Returns the block of a `VALID` slot, and its read frequency.
+    pub fn estimate_slot(&self, cache: &BlockCache, index: u32) -> Option<(BlockKey, u8)> {
+        let slot = cache.get_slot(index);
+        let key = BlockKey(slot.key.load(Relaxed));
+        let read_count = slot.read_count.load(Relaxed);
+        let frequency = add_frequencies(self.sketch.estimate_frequency(key), read_count);
+        slot.has_flag(VALID).then_some((key, frequency))
+    }
+
     fn start_rotation(&mut self, candidate_count: u32) {
         let mut total = 0;
         let priority = self.slot_counts.iter().position(|count| {

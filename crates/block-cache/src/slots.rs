@@ -209,7 +209,7 @@ impl BlockCache {
         (self.get_slot_limit() / 8).min(RESERVE_SLOTS_MAX)
     }
 
-    fn allocate_slot(&self, reserve: u32) -> Option<u32> {
+    pub(crate) fn allocate_slot(&self, reserve: u32) -> Option<u32> {
         let header = self.get_header();
         let increment_if_below_limit =
             |used: u32| (used + reserve < self.get_slot_limit()).then_some(used + 1);
@@ -231,7 +231,7 @@ impl BlockCache {
         Some(index.expect("used_slot_count must match the free list"))
     }
 
-    fn free_slot(&self, index: u32) {
+    pub(crate) fn free_slot(&self, index: u32) {
         let header = self.get_header();
         header.free_slot_head.update(SeqCst, SeqCst, |head| {
             self.get_slot(index).next.store(head as u32, SeqCst);

@@ -306,3 +306,24 @@ fn hot_blocks_outlast_a_scan_but_not_a_new_working_set() {
     let miss_count = count_misses(&fixture, policy, 1000..1600);
     assert!(miss_count < 30, "{miss_count} misses in the new set");
 }
+
+#[test]
+fn a_preloaded_page_is_readable_only_if_confirmed_before_any_use() {
+    let Fixture { host, backend, .. } = &create_fixture(64);
+    let file = host.add_file(FileName::parse("base/1/1").unwrap(), 9);
+    let keys = [5, 6, 7].map(|block| BlockKey::new(file.unwrap().unwrap(), block));
+    let preload = |index| {
+        host.files
+            .preload_page(index, &build_page(1000, index as u8))
+    };
+    let digests = [0, 1, 2, 3].map(|index| preload(index).unwrap());
+    let slots = host.reserve_preloaded_slots(&[Some(keys[0]), None, Some(keys[1]), Some(keys[2])]);
+    let result = backend.read_block(keys[0], &mut [0; _], || true, |_| None);
+    assert_eq!(result, Err(Errno::CANCELED));
+    write_page(backend, keys[1], &build_page(2000, 9));
+    let confirm =
+        |index: usize| host.confirm_preloaded_slot(slots[index].unwrap(), digests[index], 1);
+    assert_eq!([0, 2, 3].map(confirm), [false, false, true].map(Ok));
+    assert!(read_page(backend, keys[1]) == build_page(2000, 9));
+    assert!(read_page(backend, keys[2]) == build_page(1000, 3));
+}

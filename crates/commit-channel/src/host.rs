@@ -150,6 +150,11 @@ impl HostEnd {
         self.shared.control.lease_expiry.store(0, SeqCst);
     }
 
+    /// While `is_draining`, a session ends instead of starting a transaction.
+    pub fn set_draining(&self, is_draining: bool) {
+        self.shared.control.is_draining.store(is_draining, SeqCst);
+    }
+
     pub fn get_activity(&self) -> Activity {
         let control = &self.shared.control;
         // A client records its disconnect time before it lowers the count.

@@ -51,6 +51,8 @@ pub(crate) struct Control {
     pub lease_renewal_time: AtomicU64,
     pub is_lease_requested: AtomicBool,
     pub lease_event: Event,
+    /// Set while the compute is about to move.
+    pub is_draining: AtomicBool,
     pub is_space_requested: AtomicBool,
     pub space_event: Event,
     /// One more than the highest index of `waiters` ever used.

@@ -147,6 +147,10 @@ impl PostgresEnd {
         event.wait_once(Some(timeout), || self.check_lease())
     }
 
+    pub fn is_draining(&self) -> bool {
+        self.shared.control.is_draining.load(SeqCst)
+    }
+
     pub fn register_process(&self, kind: ProcessKind) {
         self.get_process_count(kind).fetch_add(1, SeqCst);
     }

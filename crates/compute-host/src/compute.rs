@@ -5,7 +5,7 @@ use crate::{
     postgres::{CLIENT_SOCKET_DIRECTORY, DataDirectory, SOCKET_FILE_NAME},
     verifiers::{OwnerVerifier, VerifierSource},
 };
-use commit_channel::{OPERATOR_SOCKET_DIRECTORY, OWNER_VERIFIER_FILE};
+use commit_channel::{HostEnd, OPERATOR_SOCKET_DIRECTORY, OWNER_VERIFIER_FILE};
 use compute_storage::ComputeStorage;
 use parking_lot::Mutex;
 use rpc::{
@@ -329,6 +329,15 @@ pub struct ComputeGuard {
 impl ComputeGuard {
     pub fn get_status(&self) -> &ComputeStatus {
         &self.endpoint.status
+    }
+
+    pub fn get_channel(&self) -> &HostEnd {
+        self.endpoint.lease.get_channel()
+    }
+
+    /// Returns `None` once the server has stopped.
+    pub fn get_storage(&self) -> Option<Arc<ComputeStorage>> {
+        self.endpoint.storage.upgrade()
     }
 
     pub fn record_client(&self) {

@@ -10,6 +10,7 @@ mod host;
 mod ingress;
 mod lifecycle;
 mod log;
+mod moves;
 mod options;
 mod postgres;
 mod readiness;

@@ -136,11 +136,13 @@ impl Server {
 
     /// Shuts PostgreSQL down cleanly, and returns once its checkpoint is durable.
     pub async fn shut_down(&self, log: &LogSender) -> anyhow::Result<()> {
+        let start_time = Instant::now();
         self.postmaster.send_signal(Signal::INT);
         let status = self.postmaster.wait_for_exit().await?;
         ensure!(status.success(), "PostgreSQL ended with {status}");
         log.wait_until_durable(Lsn(log.get_channel().get_published_lsn()))
             .await;
+        tracing::info!(duration = ?start_time.elapsed(), "PostgreSQL has shut down");
         Ok(())
     }
 

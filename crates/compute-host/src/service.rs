@@ -4,8 +4,8 @@ use crate::{host::Host, ingress, template::build_template, verifiers::OwnerVerif
 use rpc::{
     ErrorKind, Router,
     compute::{
-        BuildTemplate, GetCompute, HandOverCompute, ListComputes, PurgeBranches, ReleaseCompute,
-        StartCompute, StopCompute, UpdateCompute,
+        BuildTemplate, GetCompute, GetWorkingSet, HandOverCompute, ListComputes, PreloadCompute,
+        PurgeBranches, ReleaseCompute, StartCompute, StopCompute, UpdateCompute,
     },
     ingress::CancelQuery,
 };
@@ -39,6 +39,12 @@ pub fn create_router(host: &Arc<Host>) -> Router {
         })
         .add_route(host.clone(), |host, request: StopCompute| async move {
             host.stop_compute(request.key, request.mode).await
+        })
+        .add_route(host.clone(), |host, request: PreloadCompute| async move {
+            host.preload_compute(request.spec).await
+        })
+        .add_route(host.clone(), |host, request: GetWorkingSet| async move {
+            Ok(host.get_working_set(request.key).await)
         })
         .add_route(host.clone(), |host, request: HandOverCompute| async move {
             host.hand_over_compute(request).await

@@ -25,6 +25,7 @@ impl Host {
             if !request.may_end_sessions && self.get_compute(request.key).is_some() {
                 return Ok(false);
             }
+            let _drain_guard = self.finish_transactions(request.key).await;
             self.stop_and_upload(request.key, StopMode::Suspend).await?;
             hold.extend_for_move();
             Ok(true)

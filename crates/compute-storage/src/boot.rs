@@ -8,14 +8,16 @@ use crate::{
     page_client::PageClient,
     saved_state::SavedState,
     warmup,
+    working_set::{maintain_working_set, may_load_pages},
 };
 use anyhow::{Context, ensure};
 use block_cache::{
     BlockCache, CacheFiles, FileName, Geometry, MEMORY_VARIABLE, ReplacementPolicy, SOCKET_VARIABLE,
 };
+use futures::future::OptionFuture;
 use pg_boot::{BootCheckpoint, DataDirectory, Owner, ends_with_checkpoint};
 use std::{collections::HashMap, os::fd::OwnedFd, path::PathBuf, sync::Arc};
-use tokio::net::UnixDatagram;
+use tokio::{net::UnixDatagram, sync::Semaphore};
 use types::boot::BootState;
 use types::{BlockRange, ComputeSpec, Fork, Lsn, PAGE_BYTES, Timestamp};
 
@@ -31,6 +33,20 @@ pub fn check_disk_budget(byte_count: u64) -> anyhow::Result<()> {
         "the disk budget of {byte_count} bytes is below the minimum of {DISK_BUDGET_BYTES_MIN}"
     );
     Ok(())
+}
+
+impl HostState {
+    pub fn count_slots(&self, spec: &ComputeSpec) -> u64 {
+        let default_budget = self.options.disk_budget.as_u64();
+        let budget = spec.settings.disk_budget_bytes.unwrap_or(default_budget);
+        budget.max(DISK_BUDGET_BYTES_MIN) / PAGE_BYTES as u64
+    }
+
+    /// The files have no names, so the kernel frees them even if this process is killed.
+    pub fn create_cache_files(&self) -> anyhow::Result<CacheFiles> {
+        CacheFiles::open(|_| tempfile::tempfile_in(&self.cache_directory))
+            .context("cannot create the cache files")
+    }
 }
 
 pub struct BootRequest {
@@ -65,7 +81,12 @@ impl BootRequest {
         pages.ended_transactions.get_mut().limit_full_xid = counters.next_full_xid;
         let mut files = split_into_segments(pg_boot::list_file_extents(&state, &counters));
         files.extend(saved.iter().flat_map(SavedState::iter_file_sizes));
-        let (compute, descriptors) = self.create_compute(pages, &files)?;
+        let preload = (!self.is_snapshot).then(|| self.host.preloads.take_preload(pages.key));
+        let (cache_files, preloaded) = preload.flatten().unzip();
+        let cache_files = cache_files.map_or_else(|| self.host.create_cache_files(), Ok)?;
+        let (compute, descriptors) = self.create_compute(pages, &files, cache_files)?;
+        let reservations = preloaded.map(|pages| pages.reserve_slots(&compute, self.end_lsn));
+        let reservations = OptionFuture::from(reservations).await;
         let storage = ComputeStorage { compute };
         if let Some(saved) = saved {
             (checkpoint.control_file).set_unlogged_lsn(saved.unlogged_lsn);
@@ -73,6 +94,11 @@ impl BootRequest {
         }
         storage.compute.start_tasks();
         warmup::prefetch_startup_blocks(&storage.compute, &state, &counters).await;
+        if !self.is_snapshot && may_load_pages(&self.spec) {
+            storage
+                .compute
+                .spawn_task(|compute| maintain_working_set(compute, reservations));
+        }
         tokio::task::block_in_place(|| {
             directory.write_databases(&state.databases)?;
             directory.write_checkpoint(&checkpoint)
@@ -159,14 +185,10 @@ impl BootRequest {
         &self,
         pages: PageClient,
         files: &HashMap<FileName, u32>,
+        cache_files: CacheFiles,
     ) -> anyhow::Result<(Arc<Compute>, Descriptors)> {
         let options = &self.host.options;
-        let budget = (self.spec.settings.disk_budget_bytes).unwrap_or(options.disk_budget.as_u64());
-        let slot_count = budget.max(DISK_BUDGET_BYTES_MIN) / PAGE_BYTES as u64;
-        // The files have no names, so the kernel frees them even if this process is killed.
-        let cache_files = CacheFiles::open(|_| tempfile::tempfile_in(&self.host.cache_directory))
-            .context("cannot create the cache files")?;
-        let geometry = Geometry::new(slot_count, files.len());
+        let geometry = Geometry::new(self.host.count_slots(&self.spec), files.len());
         let (cache, memory) = BlockCache::create(geometry, cache_files)?;
         cache.set_settled_lsn(self.end_lsn);
         cache.set_prefetch_forced(options.continuous_eviction);
@@ -186,6 +208,7 @@ impl BootRequest {
             pages,
             barriers: Default::default(),
             replacement: ReplacementPolicy::new(options.continuous_eviction).into(),
+            miss_credits: Semaphore::new(0),
             miss_notice: Default::default(),
             reclaim_request: Default::default(),
             spill_notice: Default::default(),

@@ -28,6 +28,8 @@ pub struct Compute {
     pub barriers: Barriers,
     pub replacement: Mutex<ReplacementPolicy>,
     pub miss_notice: Notify,
+    /// Gains a permit for each miss, which the load of the working set consumes.
+    pub miss_credits: Semaphore,
     pub reclaim_request: Notify,
     pub spill_notice: Notify,
     /// Indexed by `Priority`, so that a waiting process never queues behind readahead.

@@ -21,12 +21,14 @@ mod saved_store;
 mod spill;
 mod staging;
 mod warmup;
+mod working_set;
 
 use bytes::Bytes;
 use bytesize::ByteSize;
 use compute::Compute;
 use object_client::ObjectClient;
 use pg_boot::Owner;
+use rpc::compute::ComputeWorkingSet;
 use saved_store::SavedStore;
 use std::{
     os::fd::OwnedFd,
@@ -100,6 +102,7 @@ struct HostState {
     objects: ObjectClient,
     cache_directory: PathBuf,
     saved_store: SavedStore,
+    preloads: working_set::Preloads,
     is_disk_low: watch::Sender<bool>,
     handle: Handle,
     runtime: Option<Runtime>,
@@ -166,6 +169,7 @@ impl StorageHost {
             objects,
             cache_directory,
             saved_store,
+            preloads: Default::default(),
             is_disk_low,
             handle: runtime.handle().clone(),
             runtime: Some(runtime),
@@ -194,6 +198,16 @@ impl StorageHost {
             .staging
             .wait_for_upload(branch)
             .await
+    }
+
+    /// Reads the pages of another host's compute, for the branch's next start on this host.
+    pub async fn preload_branch(
+        &self,
+        spec: ComputeSpec,
+        source: ComputeWorkingSet,
+    ) -> anyhow::Result<()> {
+        let preload = working_set::preload_branch(self.shared.clone(), spec, source);
+        AbortOnDropHandle::new(self.shared.handle.spawn(preload)).await?
     }
 
     /// Fills the empty `data_directory` for a start at `end_lsn`, the committed end of the log.
@@ -272,6 +286,17 @@ impl ComputeStorage {
     /// Returns when a page node keeps failing, so that the caller asks for a newer spec.
     pub async fn wait_for_page_failure(&self) {
         self.compute.pages.wait_for_failure().await;
+    }
+
+    /// Returns `None` if the compute uses too few blocks to gain from a preload.
+    pub async fn get_working_set(&self) -> Option<ComputeWorkingSet> {
+        let list = working_set::collect_working_set(self.compute.clone()).await?;
+        let ended_transactions = self.compute.pages.ended_transactions.lock().clone();
+        Some(ComputeWorkingSet {
+            list: list.encode(),
+            lsn: self.compute.pages.get_committed_lsn()?,
+            ended_transactions,
+        })
     }
 
     pub fn has_unlogged_relations(&self) -> bool {

@@ -16,6 +16,7 @@ const BATCHING_TIMEOUT: Duration = Duration::from_millis(1);
 
 pub async fn serve_misses(compute: Arc<Compute>) {
     let permits = Arc::new(Semaphore::new(CONCURRENT_REQUEST_COUNT));
+    let miss_counter = metrics::counter!("bunting_compute_page_misses_total");
     loop {
         let acquisition = timeout(BATCHING_TIMEOUT, permits.clone().acquire_owned());
         let mut permit = acquisition.await.ok();
@@ -25,6 +26,8 @@ pub async fn serve_misses(compute: Arc<Compute>) {
             compute.miss_notice.notified().await;
             continue;
         }
+        miss_counter.increment(keys.len() as u64);
+        compute.miss_credits.add_permits(keys.len());
         let batch_length = permit.as_ref().map_or(1, |_| SMALL_READ_BLOCKS_MAX);
         for batch in keys.chunks(batch_length) {
             let mut claims = Vec::with_capacity(batch.len());

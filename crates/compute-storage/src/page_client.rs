@@ -6,7 +6,9 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use rpc::ErrorKind;
-use rpc::page::{GetBootState, GetPages, HintRequest, OpenBranch, WaitForIngest};
+use rpc::page::{
+    FindUnchangedPages, GetBootState, GetPages, HintRequest, OpenBranch, WaitForIngest,
+};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{
@@ -151,6 +153,10 @@ impl PageClient {
 
     pub fn track_committed_lsn(&self, get_committed_lsn: Arc<dyn Fn() -> Lsn + Send + Sync>) {
         self.get_committed_lsn.get_or_init(|| get_committed_lsn);
+    }
+
+    pub fn get_committed_lsn(&self) -> Option<Lsn> {
+        self.get_committed_lsn.get().map(|get_lsn| get_lsn())
     }
 
     pub fn advance_read_lsn(&self, lsn: Lsn) {
@@ -303,12 +309,7 @@ impl PageClient {
     /// Returns the pages of `blocks`, concatenated.
     pub async fn read_pages(&self, blocks: &[(FileId, u32)]) -> rpc::Result<Bytes> {
         self.retry_call(|spec| async move {
-            let shard_count = spec.branch.page_shards.len() as u8;
-            let mut indexes_by_shard = BTreeMap::<_, Vec<_>>::new();
-            for (index, (file, block)) in blocks.iter().enumerate() {
-                let shard = ShardId::for_block(*file, *block, shard_count);
-                indexes_by_shard.entry(shard).or_default().push(index);
-            }
+            let indexes_by_shard = group_by_shard(&spec, blocks);
             let reads = indexes_by_shard.iter().map(|(shard, indexes)| {
                 let ranges = merge_into_ranges(indexes.iter().map(|index| blocks[*index]));
                 self.read_from_shard(&spec, *shard, ranges)
@@ -324,6 +325,41 @@ impl PageClient {
                 }
             }
             Ok(pages.concat().into())
+        })
+        .await
+    }
+
+    /// Returns the indexes of those of `blocks` that are the same at `after` and at `lsn`.
+    pub async fn find_unchanged_pages(
+        &self,
+        blocks: &[(FileId, u32)],
+        after: Lsn,
+        lsn: Lsn,
+    ) -> rpc::Result<Vec<usize>> {
+        let search_shard = |spec: Arc<ComputeSpec>, shard, indexes: Vec<usize>| async move {
+            let request = FindUnchangedPages {
+                key: self.key,
+                shard,
+                after,
+                lsn,
+                ranges: merge_into_ranges(indexes.iter().map(|index| blocks[*index])),
+            };
+            let flags = self.call_shard(
+                &self.clients.bulk,
+                &spec,
+                shard,
+                CallKind::BulkRead,
+                &request,
+            );
+            let flags = flags.await?.into_iter().zip(indexes);
+            let unchanged = flags.filter_map(|(is_unchanged, index)| is_unchanged.then_some(index));
+            rpc::Result::Ok(Vec::from_iter(unchanged))
+        };
+        self.retry_call(|spec| async move {
+            let groups = group_by_shard(&spec, blocks).into_iter();
+            let searches =
+                groups.map(|(shard, indexes)| search_shard(spec.clone(), shard, indexes));
+            Ok(try_join_all(searches).await?.concat())
         })
         .await
     }
@@ -494,7 +530,7 @@ impl PageClient {
                 if ingested_lsn < expected_lsn {
                     self.failure.notify_one();
                 }
-                expected_lsn = self.get_committed_lsn.get().map(|get_lsn| get_lsn());
+                expected_lsn = self.get_committed_lsn();
                 ingest_deadline = Instant::now() + INGEST_DELAY_MAX;
             }
             if ingested_lsn.is_none() {
@@ -504,6 +540,17 @@ impl PageClient {
             sleep(STATUS_INTERVAL_MIN).await;
         }
     }
+}
+
+/// Returns the indexes of each shard's elements of `blocks`.
+fn group_by_shard(spec: &ComputeSpec, blocks: &[(FileId, u32)]) -> BTreeMap<ShardId, Vec<usize>> {
+    let shard_count = spec.branch.page_shards.len() as u8;
+    let mut indexes_by_shard = BTreeMap::<_, Vec<_>>::new();
+    for (index, (file, block)) in blocks.iter().enumerate() {
+        let shard = ShardId::for_block(*file, *block, shard_count);
+        indexes_by_shard.entry(shard).or_default().push(index);
+    }
+    indexes_by_shard
 }
 
 fn merge_into_ranges(blocks: impl Iterator<Item = (FileId, u32)>) -> Vec<BlockRange> {

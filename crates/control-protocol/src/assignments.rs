@@ -13,7 +13,7 @@ use crate::{
 };
 use api::ErrorCode;
 use catalog::{BranchRecord, TenantRecord};
-use rpc::compute::{HandOverCompute, ReleaseCompute};
+use rpc::compute::{HandOverCompute, PreloadCompute, ReleaseCompute};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use types::{BranchId, NodeAddress};
 
@@ -22,6 +22,8 @@ const DETECTION_TIMEOUT: Duration = Duration::from_secs(1);
 const DETECTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A client waits for a move off an overloaded host, which is optional.
 const OPTIONAL_MOVE_TIMEOUT: Duration = Duration::from_secs(1);
+
+const PRELOAD_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The move of a compute, which applies only if it still has `generation`.
 #[derive(Clone)]
@@ -159,8 +161,10 @@ pub async fn hand_over(
     let branches = tenant
         .iter_branches()
         .filter(|branch| moves.contains_key(&branch.id));
-    let move_compute =
-        |branch: &BranchRecord| hand_over_compute(environment, &tenant, moves[&branch.id].clone());
+    let move_compute = |branch: &BranchRecord| {
+        let is_draining = environment.get_topology().is_draining(&branch.compute_host);
+        hand_over_compute(environment, &tenant, moves[&branch.id].clone(), is_draining)
+    };
     let results = map_branches(branches, move_compute).await;
     let latest = results.iter().flatten().max_by_key(|record| record.version);
     let updated =
@@ -171,18 +175,48 @@ pub async fn hand_over(
         .map_or(Ok(updated), Err)
 }
 
+pub async fn move_to_host(
+    environment: &impl Environment,
+    tenant: Arc<TenantRecord>,
+    id: BranchId,
+    target: NodeAddress,
+) -> Result<Arc<TenantRecord>> {
+    let branch = tenant.get_live_branch(id)?;
+    if target == branch.compute_host {
+        return Ok(tenant);
+    }
+    let planned = Move {
+        subject: id,
+        generation: branch.writer_generation,
+        target,
+    };
+    // No session ends for a move that the object store is known to refuse.
+    fences::schedule_fences(environment, &tenant.name).await?;
+    hand_over_compute(environment, &tenant, planned, true).await
+}
+
 /// Unless its host is down, a compute moves only once the next host can load its saved state.
 async fn hand_over_compute(
     environment: &impl Environment,
     tenant: &Arc<TenantRecord>,
     planned: Move<BranchId>,
+    may_end_sessions: bool,
 ) -> Result<Arc<TenantRecord>> {
     let branch = tenant.get_branch(planned.subject)?;
     let host = &branch.compute_host;
+    if may_end_sessions && !environment.get_topology().is_down(host) {
+        let request = PreloadCompute {
+            spec: tenant.build_compute_spec(branch),
+        };
+        let preload = call_while_up(environment, &planned.target, &request, PRELOAD_TIMEOUT);
+        if let Err(error) = preload.await {
+            tracing::warn!(branch = %branch.id, %error, "moving a compute without a preload");
+        }
+    }
     let request = HandOverCompute {
         key: tenant.get_key(branch),
         writer_generation: planned.generation,
-        may_end_sessions: environment.get_topology().is_draining(host),
+        may_end_sessions,
     };
     match call_while_up(environment, host, &request, STOP_TIMEOUT).await {
         Ok(false) => return Ok(tenant.clone()),

@@ -80,14 +80,37 @@ pub async fn restart_compute(
     let restart = |tenant: Arc<TenantRecord>| async move {
         stop_compute(environment, &tenant, tenant.get_live_branch(id)?, mode).await?;
         let tenant = assignments::leave_overloaded_host(environment, tenant, id).await;
-        let branch = tenant.get_live_branch(id)?;
-        let request = StartCompute {
-            spec: tenant.build_compute_spec(branch),
-        };
-        let status = call_while_up(environment, &branch.compute_host, &request, START_TIMEOUT);
-        Ok(describe_compute(&branch.compute_host, &status.await?))
+        start_compute(environment, &tenant, id).await
     };
     assignments::run_with_failover(environment, tenant, Some(id), restart).await
+}
+
+async fn start_compute(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    id: BranchId,
+) -> Result<api::Compute> {
+    let branch = tenant.get_live_branch(id)?;
+    let request = StartCompute {
+        spec: tenant.build_compute_spec(branch),
+    };
+    let status = call_while_up(environment, &branch.compute_host, &request, START_TIMEOUT);
+    Ok(describe_compute(&branch.compute_host, &status.await?))
+}
+
+/// Returns `None` if the compute was suspended, which it then still is.
+pub async fn move_compute(
+    environment: &impl Environment,
+    tenant: Arc<TenantRecord>,
+    id: BranchId,
+    target: NodeAddress,
+) -> Result<Option<api::Compute>> {
+    let previous = get_compute(environment, &tenant, tenant.get_live_branch(id)?).await;
+    let tenant = assignments::move_to_host(environment, tenant, id, target).await?;
+    if previous.is_none() {
+        return Ok(None);
+    }
+    start_compute(environment, &tenant, id).await.map(Some)
 }
 
 /// If the compute's host is down, fences its writer instead.

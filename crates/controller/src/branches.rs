@@ -289,6 +289,7 @@ pub async fn promote_branch(
         tenant = update.await?;
     }
     let (promoted, replaced) = tenant.find_promotion(operation).ok_or(Refusal::Outdated)?;
+    promotion::copy_working_set(controller, &tenant, replaced, promoted);
     let fences = tokio::try_join!(
         fences::revoke_writer(controller, &tenant, replaced),
         fences::revoke_writer(controller, &tenant, promoted)

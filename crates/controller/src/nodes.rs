@@ -71,8 +71,7 @@ pub async fn set_draining(
     name: &str,
     is_draining: bool,
 ) -> Result<api::Node> {
-    let check = || {
-        let topology = controller.get_topology();
+    let check = |topology: Topology| {
         let node = find_node(&topology, name)?;
         if is_draining {
             check_remaining_nodes(&topology, node)
@@ -80,11 +79,7 @@ pub async fn set_draining(
             Ok(())
         }
     };
-    if check().is_err() {
-        // The node that replaces this one may have started a moment ago.
-        tokio::time::sleep(DISCOVERY_TIME).await;
-        check()?;
-    }
+    check_topology(controller, check).await?;
     store_draining(controller, name, is_draining).await?;
     let topology = controller.get_topology();
     Ok(describe_node(
@@ -92,6 +87,47 @@ pub async fn set_draining(
         &topology,
         find_node(&topology, name)?,
     ))
+}
+
+/// Returns the compute host `name`, or else the best host other than that of `branch`.
+pub async fn choose_move_target(
+    controller: &Controller,
+    branch: &catalog::BranchRecord,
+    name: Option<&str>,
+) -> Result<types::NodeAddress> {
+    let choose = |mut candidates: Topology| {
+        candidates.nodes.retain(|view| {
+            let node = &view.record.node;
+            name.map_or(*node != branch.compute_host, |name| name == node.name)
+        });
+        match (candidates.choose_compute_host(branch.id), name) {
+            (Ok(host), _) if host.accepts_work() => Ok(host.record.node.clone()),
+            (Ok(host), _) => Err(Error::new_invalid_value(format!(
+                "cannot move the compute to {}, which is down or draining",
+                host.record.node.name
+            ))),
+            (Err(_), Some(name)) => Err(Error::new(
+                ErrorCode::NotFound,
+                format!("compute host {name:?} does not exist"),
+            )),
+            (Err(_), None) => Err(Error::new_invalid_value(
+                "the cluster has no other compute host",
+            )),
+        }
+    };
+    check_topology(controller, choose).await
+}
+
+/// Repeats a failed `check` once, because a node that it needs may have started a moment ago.
+async fn check_topology<T>(
+    controller: &Controller,
+    check: impl Fn(Topology) -> Result<T>,
+) -> Result<T> {
+    if let Ok(value) = check(controller.get_topology()) {
+        return Ok(value);
+    }
+    tokio::time::sleep(DISCOVERY_TIME).await;
+    check(controller.get_topology())
 }
 
 /// Forgets a stopped node and declares its disk destroyed. Whatever it still held is repaired

@@ -1,4 +1,4 @@
-//! The handlers of `ResolveChanges` and `ListChangedBlocks`.
+//! The handlers of `ResolveChanges`, `ListChangedBlocks` and `FindUnchangedPages`.
 
 use crate::branch::Branch;
 use crate::history::open_first_shard;
@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
 use pg_ingest::LogSource;
 use rpc::lineage::{ListChangedBlocks, ResolveChanges};
+use rpc::page::FindUnchangedPages;
 use std::{ops::Range, sync::Arc};
 use types::changes::ChangeSet;
 use types::{LogPoint, Lsn};
@@ -34,6 +35,18 @@ pub(crate) async fn list_changed_blocks(
     let (reader, log) = (&branch.reader, LineageLog(&branch));
     branch
         .run_with_repair(|| reader.list_changed_blocks(relation, after, lsn, &log))
+        .await
+}
+
+pub(crate) async fn find_unchanged_pages(
+    registry: Arc<Registry>,
+    request: FindUnchangedPages,
+) -> rpc::Result<Vec<bool>> {
+    let (ranges, after, lsn) = (&request.ranges, request.after, request.lsn);
+    let branch = registry.get_branch(request.key, request.shard)?;
+    branch.wait_until_readable(lsn).await?;
+    branch
+        .run_with_repair(|| branch.reader.find_unchanged_pages(ranges, after, lsn))
         .await
 }
 

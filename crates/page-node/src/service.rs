@@ -38,6 +38,7 @@ pub(crate) fn build_router(registry: &Arc<Registry>) -> Router {
         .add_route(registry.clone(), crate::history::get_activity)
         .add_route(registry.clone(), crate::changes::resolve_changes)
         .add_route(registry.clone(), crate::changes::list_changed_blocks)
+        .add_route(registry.clone(), crate::changes::find_unchanged_pages)
 }
 
 fn get_first_shard(spec: &BranchSpec) -> ShardId {

@@ -60,6 +60,29 @@ impl BranchReader {
         })
     }
 
+    /// Returns, for each block of `ranges`, whether it has no version and no tombstone above `after`
+    /// and at or below `lsn`.
+    pub async fn find_unchanged_pages(
+        &self,
+        ranges: &[BlockRange],
+        after: Lsn,
+        lsn: Lsn,
+    ) -> Result<Vec<bool>> {
+        let keys = self.list_page_keys(ranges)?;
+        let (Some(first), Some(last)) = (keys.iter().min(), keys.iter().max()) else {
+            return Ok(Vec::new());
+        };
+        let changed = self
+            .layers
+            .list_changed_keys(*first..=*last, after, lsn)
+            .await?;
+        let is_unchanged = |key: &Key| {
+            let index = changed.partition_point(|range| range.end() < key);
+            changed.get(index).is_none_or(|range| !range.contains(key))
+        };
+        Ok(keys.iter().map(is_unchanged).collect())
+    }
+
     fn list_page_keys(&self, ranges: &[BlockRange]) -> Result<Vec<Key>> {
         let mut keys = Vec::new();
         for range in ranges {

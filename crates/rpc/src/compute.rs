@@ -1,13 +1,18 @@
 //! Requests that a compute host serves.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use types::{BranchId, BranchKey, ComputeSpec, TemplateInfo, TenantId, Term};
+use types::{
+    BranchId, BranchKey, ComputeSpec, EndedTransactions, Lsn, TemplateInfo, TenantId, Term,
+};
 
 crate::define_requests! {
     StartCompute => ComputeStatus,
     UpdateCompute => (),
     StopCompute => (),
     ReleaseCompute => bool,
+    PreloadCompute => (),
+    GetWorkingSet => Option<ComputeWorkingSet>,
     HandOverCompute => bool,
     GetCompute => Option<ComputeStatus>,
     ListComputes => Vec<ComputeStatus>,
@@ -55,6 +60,28 @@ pub struct ReleaseCompute {
     /// Unless it is stopping, the host declines below this load. The caller's figure may include the
     /// stopped compute.
     pub cpu_percent_min: u32,
+}
+
+/// Sent to the target of a move. Returns once it has read the pages that the compute on `spec.host`
+/// uses, which it keeps for a start within the next minutes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PreloadCompute {
+    pub spec: ComputeSpec,
+}
+
+/// Returns `None` if the compute does not run or uses few blocks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetWorkingSet {
+    pub key: BranchKey,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ComputeWorkingSet {
+    /// The blocks, in the format of the saved working set.
+    pub list: Bytes,
+    /// A committed position.
+    pub lsn: Lsn,
+    pub ended_transactions: EndedTransactions,
 }
 
 /// Suspends the compute for a move. Returns true once the object store has its saved state. From the

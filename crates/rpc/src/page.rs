@@ -10,6 +10,7 @@ use types::{
 crate::define_requests! {
     OpenBranch => (),
     GetBootState => BootState,
+    FindUnchangedPages => Vec<bool>,
     WaitForIngest => IngestStatus,
     FindCut => LogPoint,
     ResolveLsn => LogPoint,
@@ -88,6 +89,17 @@ impl crate::Request for GetPages {
     fn decode_response(body: Bytes) -> crate::Result<Bytes> {
         Ok(body)
     }
+}
+
+/// Returns, for each block of `ranges`, whether the log has neither written nor removed it above
+/// `after` and at or below `lsn`. Every block must belong to `shard`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindUnchangedPages {
+    pub key: BranchKey,
+    pub shard: ShardId,
+    pub after: Lsn,
+    pub lsn: Lsn,
+    pub ranges: Vec<BlockRange>,
 }
 
 /// Returns when `lsn` is ingested, or after a second. Each call keeps the branch open.

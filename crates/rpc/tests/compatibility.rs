@@ -65,6 +65,7 @@ fn reads_and_writes_every_pinned_field() {
     check_calls! {
         StartCompute, UpdateCompute, StopCompute, ReleaseCompute, HandOverCompute, GetCompute,
         PurgeBranches, WarmStandby,
+        PreloadCompute, GetWorkingSet, FindUnchangedPages,
         ListComputes, BuildTemplate, CancelQuery, GetComputeSpec, ReadCurrentLog, CallAcceptor,
         ReadStoredFrames, ArchiveLog, ExchangeArchived, ReadCommitted, Ping, OpenBranch,
         GetBootState, GetPages, WaitForIngest, FindCut, ResolveLsn, FlushBranch, CollectGarbage,

@@ -12,3 +12,8 @@ pub const ROUTE_PARAMETER: &str = "bunting.route";
 /// Starts a statement of a service session that evaluates no tenant-defined expression. Only such a
 /// statement may call `setval`, `set_config` or the functions of large objects.
 pub const TRUSTED_STATEMENT_PREFIX: &str = "/* trusted */ ";
+
+/// The key of the object that lists the blocks which the branch's compute reads most often.
+pub fn format_working_set_key(branch: crate::BranchKey) -> String {
+    format!("compute/{branch}/working-set")
+}

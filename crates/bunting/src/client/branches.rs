@@ -107,6 +107,14 @@ pub enum ComputeCommand {
     },
     /// Stop a branch's PostgreSQL until the next connection
     Suspend(BranchName),
+    /// Move a branch's PostgreSQL to another compute host, with its cache warm
+    Move {
+        #[command(flatten)]
+        branch: BranchName,
+        /// The compute host [default: the service chooses another one]
+        #[arg(long, value_name = "HOST")]
+        to: Option<String>,
+    },
 }
 
 pub async fn restore_branch(
@@ -251,6 +259,12 @@ pub async fn run_compute_command(
             let path = branch.build_path(&["compute", "restart"]);
             service
                 .call_endpoint(Method::POST, &path, &api::RestartCompute { kill })
+                .await?
+        }
+        ComputeCommand::Move { branch, to } => {
+            let path = branch.build_path(&["compute", "move"]);
+            service
+                .call_endpoint(Method::POST, &path, &api::MoveCompute { to })
                 .await?
         }
         ComputeCommand::Suspend(branch) => {

@@ -37,7 +37,9 @@ async fn count_spilled_bytes(cluster: &TestCluster) -> u64 {
         .connect_object_store()
         .list_objects("compute/")
         .await;
-    objects.unwrap().iter().map(|object| object.size).sum()
+    let objects = objects.unwrap().into_iter();
+    let spilled = objects.filter(|object| object.key.ends_with(".pages"));
+    spilled.map(|object| object.size).sum()
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -11,6 +11,7 @@ mod saved_state;
 mod sequences;
 mod spill;
 mod suites;
+mod working_set;
 mod wraparound;
 
 use test_cluster::{Branch, Builder, Client, TestCluster, query_text};

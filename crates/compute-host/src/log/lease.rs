@@ -1,7 +1,7 @@
 //! Renews a compute's read lease on behalf of a client that is not admitted yet.
 
 use super::{clock::StepDetector, observer::Observer};
-use commit_channel::get_boot_time_nanoseconds;
+use commit_channel::{HostEnd, get_boot_time_nanoseconds};
 use log_client::LogWriter;
 use rpc::ErrorKind;
 use std::{sync::Arc, time::Duration};
@@ -13,6 +13,10 @@ pub struct Lease {
 }
 
 impl Lease {
+    pub fn get_channel(&self) -> &HostEnd {
+        &self.observer.channel
+    }
+
     /// Never returns if the lease has expired and the writer has stopped.
     pub async fn wait_until_valid(&self) {
         let now = Duration::from_nanos(get_boot_time_nanoseconds());

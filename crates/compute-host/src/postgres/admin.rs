@@ -21,6 +21,8 @@ const SESSION_OPTIONS: &str = "-c search_path=pg_catalog,pg_temp -c role=none \
 /// Bounds a start's wait for its first commit, which needs a log quorum.
 const FIRST_SESSION_TIMEOUT: Duration = Duration::from_secs(15);
 
+const TRANSACTION_POLL_INTERVAL: Duration = Duration::from_millis(3);
+
 /// Checks that the server admits sessions, and removes the owner's verifier from `pg_authid`, where
 /// 0.1.0 stored it. With `must_commit`, that removal is committed even if there is none.
 ///
@@ -73,6 +75,40 @@ pub async fn set_up_service_role(socket_directory: &Path, setup: &ServiceSetup) 
         _ => ErrorKind::Unavailable
             .with_message(anyhow::Error::new(error).context("cannot set up the service role")),
     })
+}
+
+/// Observes the transactions of the other sessions.
+pub struct TransactionMonitor(Client);
+
+impl TransactionMonitor {
+    pub async fn connect(socket_directory: &Path) -> Result<Self, tokio_postgres::Error> {
+        connect_as_admin(socket_directory, FALLBACK_DATABASE)
+            .await
+            .map(Self)
+    }
+
+    /// Returns once no open transaction is as old as `age_min`.
+    pub async fn wait_for_long_transactions(&self, age_min: Duration) {
+        let condition = format!("now() - xact_start >= '{} ms'", age_min.as_millis());
+        self.wait_while_any_session(&condition).await;
+    }
+
+    /// Returns once every session is outside a transaction, and has sent its last reply.
+    pub async fn wait_until_idle(&self) {
+        let condition = "xact_start IS NOT NULL OR wait_event IS DISTINCT FROM 'ClientRead'";
+        self.wait_while_any_session(condition).await;
+    }
+
+    /// Also returns when the server stops.
+    async fn wait_while_any_session(&self, condition: &str) {
+        let query = format!(
+            "SELECT FROM pg_stat_get_activity(NULL)
+            WHERE backend_type = 'client backend' AND pid <> pg_backend_pid() AND ({condition}) LIMIT 1"
+        );
+        while let Ok([_]) = self.0.query_typed(&query, &[]).await.as_deref() {
+            tokio::time::sleep(TRANSACTION_POLL_INTERVAL).await;
+        }
+    }
 }
 
 pub(super) async fn connect_as_admin(

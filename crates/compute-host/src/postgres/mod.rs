@@ -13,7 +13,9 @@ mod self_test;
 mod server_log;
 
 pub use account::{Account, Accounts};
-pub use admin::{check_owner_authentication, run_first_session, set_up_service_role};
+pub use admin::{
+    TransactionMonitor, check_owner_authentication, run_first_session, set_up_service_role,
+};
 pub use configuration::{Configuration, Setting};
 pub use control_group::ControlGroups;
 pub use cpu_time::read_cpu_time;

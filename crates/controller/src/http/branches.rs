@@ -4,8 +4,8 @@ use super::{
     Routes, State,
     access::Caller,
     extract::{
-        Body, BranchPath, Idempotency, Parameters, TenantPath, check_branch_name, check_name,
-        require_operator,
+        Body, BranchPath, Idempotency, Operator, Parameters, TenantPath, check_branch_name,
+        check_name, require_operator,
     },
 };
 use crate::{branches, maintenance};
@@ -33,6 +33,7 @@ pub fn build_routes() -> Routes {
         .routes(routes!(set_expiry))
         .routes(routes!(restart_compute))
         .routes(routes!(suspend_compute))
+        .routes(routes!(move_compute))
 }
 
 fn parse_optional_expiry(text: Option<&str>, now: Timestamp) -> Result<Option<Timestamp>> {
@@ -281,6 +282,26 @@ async fn restart_compute(
         tenant,
         branch,
         compute,
+    }))
+}
+
+/// Move a branch's compute to another host, with its cache warm
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/compute/move", params(BranchPath),
+    request_body = api::MoveCompute, responses((status = OK, body = api::ComputeState)))]
+async fn move_compute(
+    controller: State,
+    BranchPath { tenant, branch }: BranchPath,
+    _: Operator,
+    Body(body): Body<api::MoveCompute>,
+) -> Result<Json<api::ComputeState>> {
+    let record = controller.get_current_tenant(&tenant).await?;
+    let moved = record.find_live_branch(&branch)?;
+    let target = crate::nodes::choose_move_target(&controller, moved, body.to.as_deref()).await?;
+    Ok(Json(api::ComputeState {
+        compute: computes::move_compute(controller.as_ref(), record.clone(), moved.id, target)
+            .await?,
+        tenant,
+        branch,
     }))
 }
 

@@ -23,7 +23,7 @@ use control_protocol::{
 use quick_cache::sync::Cache;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::{sync::Mutex, time::sleep};
-use types::BranchId;
+use types::{BranchId, BranchKey, names::format_working_set_key};
 
 const ATTEMPT_COUNT_MAX: u32 = 3;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(600);
@@ -60,6 +60,23 @@ pub async fn prepare_promotion(
                 "nothing is promoted, because the sequences cannot be read; --skip-sequences promotes without them: {error}"
             ))
         })
+}
+
+/// Lets the next compute of `promoted` load the blocks that the application read on `replaced`.
+pub fn copy_working_set(
+    controller: &Controller,
+    tenant: &TenantRecord,
+    replaced: BranchId,
+    promoted: BranchId,
+) {
+    let (objects, tenant) = (controller.node.objects.clone(), tenant.id);
+    let [source, target] =
+        [replaced, promoted].map(|branch| format_working_set_key(BranchKey { tenant, branch }));
+    // A failure costs only a slower start.
+    tokio::spawn(async move {
+        let object = objects.get_object(&source).await.ok()??;
+        objects.put_object(&target, object.bytes).await.ok()
+    });
 }
 
 pub async fn complete_promotions(

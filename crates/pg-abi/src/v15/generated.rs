@@ -6172,6 +6172,20 @@ pub struct pg_be_sasl_mech {
         ) -> ffi::c_int,
     >,
 }
+pub const B_INVALID: BackendType = 0;
+pub const B_AUTOVAC_LAUNCHER: BackendType = 1;
+pub const B_AUTOVAC_WORKER: BackendType = 2;
+pub const B_BACKEND: BackendType = 3;
+pub const B_BG_WORKER: BackendType = 4;
+pub const B_BG_WRITER: BackendType = 5;
+pub const B_CHECKPOINTER: BackendType = 6;
+pub const B_STARTUP: BackendType = 7;
+pub const B_WAL_RECEIVER: BackendType = 8;
+pub const B_WAL_SENDER: BackendType = 9;
+pub const B_WAL_WRITER: BackendType = 10;
+pub const B_ARCHIVER: BackendType = 11;
+pub const B_LOGGER: BackendType = 12;
+pub type BackendType = ffi::c_uint;
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct RegisteredBgWorker {
@@ -6733,6 +6747,7 @@ unsafe extern "C" {
     pub static mut MyLatch: *mut Latch;
     pub static mut MyDatabaseId: Oid;
     pub fn stack_is_too_deep() -> bool;
+    pub static mut MyBackendType: BackendType;
     pub fn GetSessionUserId() -> Oid;
     pub fn GetUserIdAndSecContext(userid: *mut Oid, sec_context: *mut ffi::c_int);
     pub fn SetUserIdAndSecContext(userid: Oid, sec_context: ffi::c_int);

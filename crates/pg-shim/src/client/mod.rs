@@ -64,6 +64,7 @@ unsafe extern "C" fn recv(
         let Some(connection) = get_connection().as_mut().filter(|it| it.has_socket(socket)) else {
             return call_next!(recv(socket: c_int, buffer: *mut c_void, length: usize, flags: c_int) -> isize);
         };
+        commit::end_session_if_draining(socket);
         let result = connection.read_plaintext(slice::from_raw_parts_mut(buffer.cast(), length));
         if matches!(result, Ok(1..)) && !admit_transfer(|| commit::wait_for_lease(socket)) {
             return convert_result(Err(io::ErrorKind::ConnectionReset.into()));

@@ -13,7 +13,7 @@ use std::sync::OnceLock;
 
 pub use activity::register_client;
 pub use early_release::{find_unique_scan, record_function_call, record_utility_command};
-pub use output::{hold_output, wait_for_lease};
+pub use output::{end_session_if_draining, hold_output, wait_for_lease};
 
 static CHANNEL: OnceLock<PostgresEnd> = OnceLock::new();
 

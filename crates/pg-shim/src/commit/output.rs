@@ -24,6 +24,19 @@ pub fn wait_for_lease(socket: c_int) -> bool {
     })
 }
 
+/// Before a move, ends the session between two transactions. PostgreSQL handles the signal before it
+/// executes the request that it is about to read. The host's own sessions continue.
+pub fn end_session_if_draining(socket: c_int) {
+    if get_channel().is_some_and(|channel| channel.is_draining())
+        // SAFETY: reads a variable of this process.
+        && !unsafe { pg_abi::IsTransactionOrTransactionBlock() }
+        && !crate::privileges::is_operator_socket(socket)
+    {
+        // SAFETY: `raise` has no preconditions.
+        unsafe { libc::raise(libc::SIGTERM) };
+    }
+}
+
 /// Calls `wait_once` with a timeout until it returns true. Returns false if the backend is
 /// terminated or the client disconnects first.
 pub fn wait_while_connected(socket: c_int, wait_once: impl Fn(Duration) -> bool) -> bool {

@@ -33,6 +33,20 @@ fn is_statement_cancelled() -> bool {
     }
 }
 
+/// The postmaster asks the checkpointer to shut down only after every backend and worker has exited.
+fn get_page_write_kind() -> WriteKind {
+    // SAFETY: the variables are PostgreSQL's, and a signal handler writes the second.
+    let is_shutdown = unsafe {
+        pg_abi::MyBackendType == pg_abi::B_CHECKPOINTER
+            && (&raw const pg_abi::ShutdownRequestPending).read_volatile() != 0
+    };
+    if is_shutdown {
+        WriteKind::Shutdown
+    } else {
+        WriteKind::Page
+    }
+}
+
 /// PostgreSQL recovers from an error raised inside relation I/O, but not inside SLRU I/O.
 fn get_cancellation_check(segment: &Segment) -> fn() -> bool {
     match segment.name.file {
@@ -189,7 +203,7 @@ unsafe extern "C" fn pwrite(
                     buffer,
                     length,
                     offset,
-                    WriteKind::Page,
+                    get_page_write_kind(),
                 ));
             }
             Some(Descriptor::Wal { start_lsn }) => {

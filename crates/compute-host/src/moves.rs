@@ -1,0 +1,92 @@
+//! The preparation of a running compute's move: the target fills its cache, and the source lets open
+//! transactions end.
+
+use crate::{compute::ComputeGuard, host::Host, postgres::TransactionMonitor};
+use rpc::{
+    ErrorKind,
+    compute::{ComputeWorkingSet, GetWorkingSet},
+};
+use std::{
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+use types::{BranchKey, ComputeSpec};
+
+const LISTING_TIMEOUT: Duration = Duration::from_secs(5);
+const REFRESH_INTERVAL_MIN: Duration = Duration::from_secs(10);
+/// Refreshing a preload takes at most this fraction of the time.
+const REFRESH_TIME_DIVISOR: u32 = 10;
+/// How long a move waits for the transactions that are older than `SHORT_TRANSACTION_DURATION`. All
+/// clients keep working meanwhile.
+const LONG_TRANSACTION_TIMEOUT: Duration = Duration::from_secs(3);
+/// Also how long the remaining transactions may take once no new one can start.
+const SHORT_TRANSACTION_DURATION: Duration = Duration::from_millis(200);
+
+impl Host {
+    pub async fn get_working_set(&self, key: BranchKey) -> Option<ComputeWorkingSet> {
+        let guard = self.get_compute(key)?.try_acquire_guard()?;
+        guard.get_storage()?.get_working_set().await
+    }
+
+    /// Loads the working set of the compute that runs on `spec.host`.
+    pub async fn preload_compute(&self, spec: ComputeSpec) -> rpc::Result<()> {
+        let request = GetWorkingSet {
+            key: spec.branch.log.key,
+        };
+        let client = &self.node.client;
+        let response = client.call_with_timeout(&spec.host.address, &request, LISTING_TIMEOUT);
+        let Some(working_set) = response.await? else {
+            return Ok(());
+        };
+        let result = self.storage.preload_branch(spec, working_set).await;
+        result.map_err(|error| ErrorKind::Unavailable.with_message(error))
+    }
+
+    /// Refreshes the preload of a branch that runs on another host. Cancel-safe.
+    #[allow(dead_code)]
+    pub async fn keep_warm(&self, specs: watch::Receiver<Arc<ComputeSpec>>) -> Infallible {
+        loop {
+            let (spec, start) = (ComputeSpec::clone(&specs.borrow()), Instant::now());
+            if let Err(error) = self.preload_compute(spec).await {
+                tracing::debug!(%error, "cannot refresh a preload");
+            }
+            sleep(REFRESH_INTERVAL_MIN.max(start.elapsed() * REFRESH_TIME_DIVISOR)).await;
+        }
+    }
+
+    /// Returns once the compute has no open transaction, or after a timeout.
+    pub async fn finish_transactions(&self, key: BranchKey) -> Option<DrainGuard> {
+        let guard = self.get_compute(key)?.try_acquire_guard()?;
+        if guard.get_channel().get_activity().client_count == 0 {
+            return None;
+        }
+        let directory = guard.get_operator_socket_directory();
+        let connect = TransactionMonitor::connect(&directory);
+        let monitor = timeout(LONG_TRANSACTION_TIMEOUT, connect)
+            .await
+            .ok()?
+            .ok()?;
+        let long_wait = monitor.wait_for_long_transactions(SHORT_TRANSACTION_DURATION);
+        let _ = timeout(LONG_TRANSACTION_TIMEOUT, long_wait).await;
+        tracing::info!(branch = %key, "ending sessions for a move");
+        guard.get_channel().set_draining(true);
+        let guard = DrainGuard(guard);
+        let short_wait = monitor.wait_until_idle();
+        let _ = timeout(SHORT_TRANSACTION_DURATION, short_wait).await;
+        Some(guard)
+    }
+}
+
+/// While it exists, no client starts a transaction.
+pub struct DrainGuard(ComputeGuard);
+
+impl Drop for DrainGuard {
+    fn drop(&mut self) {
+        self.0.get_channel().set_draining(false);
+    }
+}

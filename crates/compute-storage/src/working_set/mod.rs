@@ -1,0 +1,172 @@
+//! Saves which blocks a compute reads, and loads them into its successor (journal/working-set.md).
+//!
+//! **Invariant:** the list changes only timing. It may be missing, outdated or another branch's.
+
+mod list;
+mod preload;
+
+pub use preload::{Preloads, Reservations, preload_branch};
+
+use crate::compute::{Compute, retry_on_timeout};
+use block_cache::{BlockKey, FileName, Priority};
+use futures::{StreamExt, future::ready, stream};
+use list::{ListedBlock, WorkingSet};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+use tokio::{sync::OnceCell, task::spawn_blocking, time::sleep};
+use types::{ComputeSpec, names::format_working_set_key};
+
+/// The computes of a database below 64 MiB neither save nor look for a list.
+const DATABASE_BLOCK_COUNT_MIN: u64 = 8192;
+/// Fewer blocks are fetched on demand within a second.
+const LISTED_BLOCK_COUNT_MIN: usize = 2048;
+const SAVE_INTERVAL_MIN: Duration = Duration::from_secs(10);
+/// Listing takes at most this fraction of a core.
+const SAVE_TIME_DIVISOR: u32 = 200;
+/// The list is saved again once this fraction of the cached blocks is new.
+const CHANGE_DIVISOR: u64 = 8;
+/// A compute that wakes for a few queries has fewer misses, and loads nothing.
+const MISS_COUNT_BEFORE_LOAD: u32 = 256;
+/// Each further miss allows one batch, so the load stops when the application has what it reads.
+const BATCH_BLOCK_COUNT: usize = 64;
+const CONCURRENT_BATCH_COUNT: usize = 4;
+
+/// Under a read limit, loading would delay the reads that processes wait for.
+pub fn may_load_pages(spec: &ComputeSpec) -> bool {
+    spec.settings.page_reads_per_second.is_none()
+}
+
+/// The branch's list from before this compute started.
+#[derive(Default)]
+struct InheritedList {
+    list: OnceCell<WorkingSet>,
+    is_loaded: AtomicBool,
+}
+
+impl InheritedList {
+    /// The first call downloads the list. It is empty if that fails.
+    async fn get_list(&self, compute: &Compute) -> &WorkingSet {
+        let download = async || {
+            download_list(compute).await.unwrap_or_else(|error| {
+                tracing::warn!(branch = %compute.pages.key, "cannot read the working set: {error:#}");
+                WorkingSet::default()
+            })
+        };
+        self.list.get_or_init(download).await
+    }
+
+    /// A cold cache must not replace a warm one's list.
+    async fn may_replace_with(&self, compute: &Compute, list: &WorkingSet) -> bool {
+        self.is_loaded.load(Relaxed)
+            || list.count_blocks() >= self.get_list(compute).await.count_blocks()
+    }
+}
+
+pub async fn maintain_working_set(compute: Arc<Compute>, reservations: Option<Reservations>) {
+    let inherited = InheritedList::default();
+    let load = async {
+        if let Some(reservations) = reservations {
+            let list = reservations.confirm_unchanged_pages(&compute).await;
+            load_blocks(&compute, &list).await;
+        } else if has_large_database(&compute) {
+            consume_misses(&compute, MISS_COUNT_BEFORE_LOAD).await;
+            load_blocks(&compute, inherited.get_list(&compute).await).await;
+        }
+        inherited.is_loaded.store(true, Relaxed);
+    };
+    tokio::join!(load, save_periodically(&compute, &inherited));
+}
+
+fn has_large_database(compute: &Compute) -> bool {
+    let files = compute.cache.iter_files();
+    let block_counts = files.map(|(file, _)| u64::from(compute.cache.get_block_count(file)));
+    block_counts.sum::<u64>() >= DATABASE_BLOCK_COUNT_MIN
+}
+
+async fn consume_misses(compute: &Compute, miss_count: u32) {
+    let permits = compute.miss_credits.acquire_many(miss_count).await;
+    permits.expect("the semaphore is never closed").forget();
+}
+
+async fn download_list(compute: &Compute) -> anyhow::Result<WorkingSet> {
+    let key = format_working_set_key(compute.pages.key);
+    let Some(object) = compute.host.objects.get_object(&key).await? else {
+        return Ok(WorkingSet::default());
+    };
+    WorkingSet::decode(&object.bytes)
+}
+
+/// Returns `None` unless the block exists.
+async fn find_key(compute: &Compute, listed: &ListedBlock) -> Option<BlockKey> {
+    let (name, block) = FileName::locate_block(listed.file, listed.block);
+    let file = retry_on_timeout(|| compute.cache.find_file(name)).await?;
+    (block < compute.cache.get_block_count(file)).then(|| BlockKey::new(file, block))
+}
+
+/// Fetches the blocks of `list` that are absent, until the cache is full.
+async fn load_blocks(compute: &Compute, list: &WorkingSet) {
+    let blocks = Vec::from_iter(list.iter_blocks());
+    let load_batch = |batch| async move {
+        let mut claims = Vec::new();
+        for listed in batch {
+            let Some(key) = find_key(compute, listed).await else {
+                continue;
+            };
+            let blocks = key.get_block()..key.get_block() + 1;
+            for claim in compute.claim_blocks(key.get_file(), blocks, true).await {
+                compute.cache.seed_frequency(claim.slot, listed.frequency);
+                claims.push(claim);
+            }
+        }
+        if claims.is_empty() {
+            tokio::task::yield_now().await;
+        } else {
+            metrics::counter!("bunting_compute_working_set_loaded_pages_total")
+                .increment(claims.len() as u64);
+            compute.fetch_claims(claims, Priority::Prefetch).await;
+            consume_misses(compute, 1).await;
+        }
+    };
+    stream::iter(blocks.chunks(BATCH_BLOCK_COUNT))
+        .take_while(|_| ready(compute.replacement.lock().get_eviction_count() == 0))
+        .for_each_concurrent(CONCURRENT_BATCH_COUNT, load_batch)
+        .await;
+}
+
+/// Returns `None` if the list is not worth loading.
+pub async fn collect_working_set(compute: Arc<Compute>) -> Option<WorkingSet> {
+    let collect = move || has_large_database(&compute).then(|| WorkingSet::collect(&compute));
+    let list = spawn_blocking(collect).await.ok()?;
+    list.filter(|list| list.count_blocks() >= LISTED_BLOCK_COUNT_MIN)
+}
+
+async fn save_periodically(compute: &Arc<Compute>, inherited: &InheritedList) {
+    let key = format_working_set_key(compute.pages.key);
+    let (mut interval, mut listed_allocation_count) = (SAVE_INTERVAL_MIN, 0);
+    loop {
+        sleep(interval).await;
+        let slot_count = u64::from(compute.cache.get_last_slot_index());
+        let allocation_count = slot_count + compute.replacement.lock().get_eviction_count();
+        if slot_count < LISTED_BLOCK_COUNT_MIN as u64
+            || allocation_count.abs_diff(listed_allocation_count) <= slot_count / CHANGE_DIVISOR
+        {
+            continue;
+        }
+        let start = Instant::now();
+        let list = collect_working_set(compute.clone()).await;
+        interval = SAVE_INTERVAL_MIN.max(start.elapsed() * SAVE_TIME_DIVISOR);
+        let Some(list) = list else { continue };
+        if !inherited.may_replace_with(compute, &list).await {
+            continue;
+        }
+        match compute.host.objects.put_object(&key, list.encode()).await {
+            Ok(()) => listed_allocation_count = allocation_count,
+            Err(error) => tracing::debug!(key, %error, "cannot save the working set"),
+        }
+    }
+}
