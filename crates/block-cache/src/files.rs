@@ -63,6 +63,11 @@ impl BlockCache {
         })
     }
 
+    /// Returns the most files that have existed at once.
+    pub fn estimate_file_count(&self) -> u32 {
+        self.get_header().last_file_index.load(SeqCst)
+    }
+
     /// Iterates over every file that exists throughout the iteration, and possibly others.
     pub fn iter_files(&self) -> impl Iterator<Item = (FileHandle, FileName)> {
         let last_index = self.get_header().last_file_index.load(SeqCst);

@@ -4,7 +4,7 @@ use crate::{
     Backend, BlockCache, BlockKey, Page, ToHost,
     slots::{FAILED, VALID},
 };
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 /// A block number takes up to three of a message's `MESSAGE_BYTES_MAX`.
 const MESSAGE_BLOCK_COUNT_MAX: usize = 64;
@@ -56,6 +56,8 @@ impl<'a> HintBatch<'a> {
             .insert_slot(cache.get_reserve_slot_count() / 4)
             .is_none()
         {
+            drop(block);
+            backend.request_reclaim_if_low();
             return BlockStatus::NoFreeSlot;
         }
         drop(block);
@@ -88,10 +90,26 @@ impl Drop for HintBatch<'_> {
     }
 }
 
+/// Counts a scan among those that divide a quarter of the cache between their windows.
+pub struct WindowShare<'a>(&'a AtomicU32);
+
+impl Drop for WindowShare<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
+
 impl BlockCache {
+    pub fn acquire_window_share(&self) -> WindowShare<'_> {
+        let share_count = &self.get_header().window_share_count;
+        share_count.fetch_add(1, Relaxed);
+        WindowShare(share_count)
+    }
+
     /// The most blocks that one scan may have requested and not yet read.
     pub fn get_hint_window_max(&self) -> u32 {
-        (self.get_slot_limit() / 8).clamp(1, WINDOW_BLOCKS_MAX)
+        let share_count = self.get_header().window_share_count.load(Relaxed).max(2);
+        (self.get_slot_limit() / 4 / share_count).clamp(1, WINDOW_BLOCKS_MAX)
     }
 
     /// The size of the largest relation that may be fetched whole because of its miss rate.

@@ -30,7 +30,7 @@ mod stripes;
 
 pub use backend::Backend;
 pub use files::FileHandle;
-pub use hints::{BlockStatus, HintBatch};
+pub use hints::{BlockStatus, HintBatch, WindowShare};
 pub use host::{SlotSnapshot, SlotStatus};
 pub use lock::LockTimeout;
 pub use memory::{BlockCache, Geometry};

@@ -50,6 +50,7 @@ pub(crate) struct Header {
     pub last_file_index: AtomicU32,
     pub misses: MissTable,
     pub is_prefetch_forced: AtomicU32,
+    pub window_share_count: AtomicU32,
 }
 
 const _: () = assert!(size_of::<Header>() <= HEADER_BYTES);

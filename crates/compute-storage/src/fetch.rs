@@ -17,8 +17,9 @@ use types::{FileId, Fork, PAGE_BYTES};
 const BATCH_BLOCK_COUNT_MAX: usize = 128;
 /// Another tenant's read may wait for a thread that decodes or stores one batch.
 const PACED_BATCH_BLOCK_COUNT_MAX: usize = 32;
-/// Scattered blocks take longer than adjacent ones, and the first is needed soon.
-const BATCH_REQUEST_COUNT_MAX: usize = 16;
+/// Scattered blocks take longer than adjacent ones, and the first is needed soon. A full batch
+/// exceeds `SMALL_READ_BLOCKS_MAX`, so hints are paced as readahead is.
+const BATCH_REQUEST_COUNT_MAX: usize = 64;
 const CONCURRENT_DEMAND_BATCHES_MAX: usize = 512;
 const CONCURRENT_PREFETCH_BATCHES_MAX: usize = 64;
 

@@ -50,8 +50,10 @@ pub struct PageId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Presence {
     Cached,
-    /// Requested, or to be requested again once the cache has a free slot.
+    /// Requested.
     Pending,
+    /// Not requested, because the cache has no free slot.
+    Deferred,
     /// Past the end of its file, or its fetch has failed.
     Unavailable,
 }
@@ -67,3 +69,6 @@ pub trait Pages {
     /// Like [`Self::request_page`], and copies a cached page to `content`.
     fn copy_page(&mut self, page: PageId, content: &mut Page) -> Presence;
 }
+
+#[cfg(test)]
+mod tests;

@@ -166,6 +166,11 @@ impl Stream {
             } else {
                 pages.request_page(page)
             };
+            if presence == Presence::Deferred {
+                is_waiting = true;
+                retained.push(task);
+                break;
+            }
             if presence == Presence::Unavailable {
                 self.requested.remove(&page);
                 continue;

@@ -50,7 +50,11 @@ fn copy_map_page(table: File, block: usize, pages: &mut impl Pages) -> Option<Bo
         ..table
     };
     let id = file.locate_page(block as u32);
-    (pages.request_page(id) != Presence::Pending).then(|| {
+    matches!(
+        pages.request_page(id),
+        Presence::Cached | Presence::Unavailable
+    )
+    .then(|| {
         let mut content = [0; PAGE_BYTES];
         pages.copy_page(id, &mut content);
         Box::new(MapPage { block, content })

@@ -34,6 +34,7 @@ pub(crate) enum Plan {
     Toast,
     Gin,
     ForeignKey,
+    RandomInsert,
     FirstScan,
 }
 
@@ -74,6 +75,7 @@ impl Plan {
             Self::Toast => ("indexscan", "Index Scan using documents_pkey"),
             Self::Gin => ("bitmapscan", "invoices_tags_idx"),
             Self::ForeignKey => ("indexscan", "Insert on reminders"),
+            Self::RandomInsert => ("indexscan", "Insert on payments"),
             Self::FirstScan => ("seqscan", "Seq Scan"),
         }
     }
@@ -166,6 +168,16 @@ impl Ledger {
                 let sql = format!(
                     "WITH inserted AS (INSERT INTO reminders SELECT unnest('{{{list}}}'::uuid[]) RETURNING 1)
                      SELECT count(*), 0::bigint FROM inserted"
+                );
+                (sql, (SELECTED_ROW_COUNT, 0), Vec::new())
+            }
+            Plan::RandomInsert => {
+                let invoice_id = self.generate_id(Field::InvoiceId, 0);
+                let sql = format!(
+                    "WITH inserted AS (
+                        INSERT INTO payments SELECT gen_random_uuid(), '{invoice_id}', -n, 0, {INITIAL_WRITER}, 0
+                        FROM generate_series(1, {SELECTED_ROW_COUNT}) n RETURNING id)
+                     SELECT count(DISTINCT id), 0::bigint FROM inserted"
                 );
                 (sql, (SELECTED_ROW_COUNT, 0), Vec::new())
             }

@@ -9,7 +9,7 @@ const SCHEMA: &str = "
         md5((-n)::text) || md5(n::text) AS name, hashint4(n) / 100.0 AS price,
         nullif(hashint4(n) & 255, 0) AS rank, repeat(md5(n::text), 12) AS payload
     FROM generate_series(1, 150000) n;
-    ALTER TABLE items ADD PRIMARY KEY (id);
+    ALTER TABLE items ADD PRIMARY KEY (id), ALTER id SET DEFAULT gen_random_uuid();
     CREATE INDEX ON items (name);
     CREATE INDEX ON items (category, price DESC);
     CREATE INDEX ON items (rank);
@@ -58,8 +58,15 @@ const QUERIES: &[(&str, &str)] = &[
     ("bitmapscan", "SELECT sum(hashtext(payload)) FROM events WHERE account = 7"),
     ("seqscan", "SELECT sum(hashtext(payload)) FROM events"),
     ("indexscan", "SELECT length(payload) FROM events ORDER BY account DESC LIMIT 1"),
+    ("indexscan", "WITH added AS (INSERT INTO items (n, id) SELECT n, gen_random_uuid()
+        FROM generate_series(1, 3000) n RETURNING id) SELECT count(DISTINCT id) FROM added"),
+    ("indexscan", "WITH added AS (INSERT INTO items (n) SELECT generate_series(1, 3000) RETURNING id)
+        SELECT count(DISTINCT id) FROM added"),
+    ("indexscan", "INSERT INTO items (n, id)
+        SELECT * FROM unnest(ARRAY(SELECT id FROM orders), ARRAY(SELECT md5('new' || id)::uuid FROM orders));
+        SELECT n FROM items WHERE id = md5('new1999')::uuid"),
 ];
-const READ_COUNT_MIN: f64 = 600.0;
+const READ_COUNT_MIN: f64 = 500.0;
 
 #[derive(Debug)]
 struct Execution {
@@ -69,6 +76,20 @@ struct Execution {
     /// The reads of a page that nothing had requested.
     miss_count: f64,
     fetch_count: f64,
+}
+
+fn select_scan_type(scan_type: &str, query: &str) -> String {
+    let disabled = [
+        "seqscan",
+        "indexscan",
+        "bitmapscan",
+        "hashjoin",
+        "mergejoin",
+    ];
+    let disabled = disabled
+        .map(|name| format!("SET enable_{name} = off;"))
+        .concat();
+    format!("{disabled} SET enable_{scan_type} = on; {query}")
 }
 
 async fn execute_on_copy(
@@ -108,7 +129,8 @@ async fn execute_on_copy(
 
 #[tokio::test]
 async fn scattered_reads_are_predicted_for_each_kind_of_plan() {
-    let settings = "autovacuum=off;jit=off;max_parallel_workers_per_gather=0";
+    let settings = "autovacuum=off;jit=off;max_parallel_workers_per_gather=0;\
+        parallel_setup_cost=0;min_parallel_index_scan_size=0";
     let cluster = TestCluster::builder()
         .with_environment("BUNTING_POSTGRES_SETTINGS", settings)
         .start()
@@ -124,17 +146,7 @@ async fn scattered_reads_are_predicted_for_each_kind_of_plan() {
 
     let mut failures = Vec::new();
     for (index, (scan_type, query)) in QUERIES.iter().enumerate() {
-        let disabled = [
-            "seqscan",
-            "indexscan",
-            "bitmapscan",
-            "hashjoin",
-            "mergejoin",
-        ];
-        let disabled = disabled
-            .map(|name| format!("SET enable_{name} = off;"))
-            .concat();
-        let sql = format!("{disabled} SET enable_{scan_type} = on; {query}");
+        let sql = select_scan_type(scan_type, query);
         let execution = execute_on_copy(&cluster, &main, &format!("copy-{index}"), &sql).await;
         println!("{execution:?}: {query}");
         let expected = query_text(&source, &format!("BEGIN; {sql}; ROLLBACK")).await;
@@ -147,6 +159,29 @@ async fn scattered_reads_are_predicted_for_each_kind_of_plan() {
         }
     }
     assert!(failures.is_empty(), "{failures:#?}");
+
+    // `read_count` omits the reads of parallel workers.
+    for scan_type in ["indexscan", "bitmapscan"] {
+        let query =
+            "SET max_parallel_workers_per_gather = 2; SET parallel_leader_participation = off;
+                     SET cpu_tuple_cost = 10; SELECT count(n) FROM items WHERE name < '08'";
+        let execution = execute_on_copy(
+            &cluster,
+            &main,
+            scan_type,
+            &select_scan_type(scan_type, query),
+        )
+        .await;
+        println!("{execution:?}: parallel {scan_type}");
+        let row_count = query_i64(&source, query).await;
+        assert_eq!(execution.answer, row_count.to_string());
+        assert!(execution.read_count < READ_COUNT_MIN, "the plan is serial");
+        assert!(
+            execution.miss_count < row_count as f64 / 8.0
+                && execution.fetch_count < row_count as f64 * 1.5,
+            "{execution:?}"
+        );
+    }
 
     let sql = "SELECT n FROM items WHERE name > '4' ORDER BY name LIMIT 1";
     let execution = execute_on_copy(&cluster, &main, "limit", sql).await;

@@ -110,7 +110,11 @@ impl Lookup {
         let key = row.get(..self.scan.keys.len())?.iter();
         search.bounds[usize::from(self.scan.is_backward)] = Bound {
             values: key.map(|field| copy_value(*field)).collect::<Option<_>>()?,
-            tid: tuple.iter_heap_tids().next(),
+            // The TID orders only tuples whose whole keys are equal.
+            tid: tuple
+                .iter_heap_tids()
+                .next()
+                .filter(|_| self.scan.keys.len() == row.len()),
         };
         Some(search.into_task())
     }

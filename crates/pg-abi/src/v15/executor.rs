@@ -3,24 +3,46 @@
 use super::generated::*;
 use std::{ffi::c_int, slice};
 
-/// The first fields of `FunctionScanPerFuncState`, which a `.c` file defines.
+/// `FunctionScanPerFuncState`, which a `.c` file defines.
 #[repr(C)]
-struct FunctionResult {
+pub struct FunctionResult {
     expression: *mut Node,
-    descriptor: TupleDesc,
-    column_count: c_int,
-    rows: *mut Tuplestorestate,
+    pub descriptor: TupleDesc,
+    pub column_count: c_int,
+    /// Null before the scan's first row.
+    pub rows: *mut Tuplestorestate,
+    row_count: i64,
+    slot: *mut TupleTableSlot,
 }
 
-/// Returns the stored result of a scan of one function, or null before its first row.
+/// Returns the result of each function of a scan.
 ///
 /// # Safety
 ///
 /// `scan` must be initialized.
 #[inline]
-pub unsafe fn get_function_rows(scan: *const FunctionScanState) -> *mut Tuplestorestate {
+pub unsafe fn list_function_results<'a>(scan: *const FunctionScanState) -> &'a [FunctionResult] {
     // SAFETY: a function scan has at least one function.
-    unsafe { (*(*scan).funcstates.cast::<FunctionResult>()).rows }
+    unsafe { slice::from_raw_parts((*scan).funcstates.cast(), (*scan).nfuncs as usize) }
+}
+
+/// Doubles the distance at which a parallel bitmap scan advises blocks, up to `distance_max`.
+///
+/// # Safety
+///
+/// `node` must be initialized.
+#[inline]
+pub unsafe fn extend_bitmap_advice(node: *mut PlanState, distance_max: u32) {
+    let scan = node.cast::<BitmapHeapScanState>();
+    // SAFETY: a node's tag determines its type. A maximum of zero means that no iterator exists.
+    unsafe {
+        if (*node).type_ == T_BitmapHeapScanState
+            && !(*scan).pstate.is_null()
+            && (1..distance_max as c_int).contains(&(*scan).prefetch_maximum)
+        {
+            (*scan).prefetch_maximum = (distance_max as c_int).min(2 * (*scan).prefetch_maximum);
+        }
+    }
 }
 
 /// Returns the index of the scan key of a started B-tree scan's only array, its elements in the

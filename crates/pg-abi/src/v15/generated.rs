@@ -936,6 +936,7 @@ pub const BM_TAG_VALID: u32 = 33554432;
 pub const XLOG_STANDBY_LOCK: u32 = 0;
 pub const XLOG_RUNNING_XACTS: u32 = 16;
 pub const XLOG_INVALIDATIONS: u32 = 32;
+pub const F_GEN_RANDOM_UUID: u32 = 3432;
 pub const F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT: u32 = 3577;
 pub const F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA: u32 = 3578;
 pub const XLOG_RELMAP_UPDATE: u32 = 0;
@@ -2513,6 +2514,20 @@ pub const COERCE_EXPLICIT_CAST: CoercionForm = 1;
 pub const COERCE_IMPLICIT_CAST: CoercionForm = 2;
 pub const COERCE_SQL_SYNTAX: CoercionForm = 3;
 pub type CoercionForm = ffi::c_uint;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct FuncExpr {
+    pub xpr: Expr,
+    pub funcid: Oid,
+    pub funcresulttype: Oid,
+    pub funcretset: bool,
+    pub funcvariadic: bool,
+    pub funcformat: CoercionForm,
+    pub funccollid: Oid,
+    pub inputcollid: Oid,
+    pub args: *mut List,
+    pub location: ffi::c_int,
+}
 pub const EXISTS_SUBLINK: SubLinkType = 0;
 pub const ALL_SUBLINK: SubLinkType = 1;
 pub const ANY_SUBLINK: SubLinkType = 2;
@@ -6526,6 +6541,7 @@ unsafe extern "C" {
     pub static mut emit_log_hook: emit_log_hook_type;
     pub static mut CurrentMemoryContext: MemoryContext;
     pub fn pfree(pointer: *mut ffi::c_void);
+    pub fn OidFunctionCall0Coll(functionId: Oid, collation: Oid) -> Datum;
     pub static mut needs_fmgr_hook: needs_fmgr_hook_type;
     pub static mut fmgr_hook: fmgr_hook_type;
     pub fn tbm_begin_iterate(tbm: *mut TIDBitmap) -> *mut TBMIterator;
@@ -6681,6 +6697,8 @@ unsafe extern "C" {
     pub fn get_role_oid(rolename: *const ffi::c_char, missing_ok: bool) -> Oid;
     pub fn get_database_oid(dbname: *const ffi::c_char, missing_ok: bool) -> Oid;
     pub static mut pgWalUsage: WalUsage;
+    pub fn InstrStartNode(instr: *mut Instrumentation);
+    pub fn InstrStopNode(instr: *mut Instrumentation, nTuples: f64);
     pub fn tuplestore_alloc_read_pointer(
         state: *mut Tuplestorestate,
         eflags: ffi::c_int,

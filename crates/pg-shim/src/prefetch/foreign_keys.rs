@@ -4,8 +4,9 @@
 //! and deleted rows are recorded here.
 
 use super::{
+    index_scans::COPIED_ROW_COUNT_MAX,
     lookups::create_key_lookup,
-    plan::borrow_array,
+    plan::{borrow_array, get_row_value, run_node},
     relations::{convert_tid, describe_table, get_row_tid},
     state::update_state,
 };
@@ -30,45 +31,31 @@ unsafe fn find_delete_target(state: *const EState) -> Option<*mut ResultRelInfo>
     }
 }
 
+/// Records the rows that `query` deletes from now on, if it is a `DELETE` that fires triggers.
+///
 /// # Safety
 ///
-/// `query` must be a `DELETE` that is about to run.
+/// The query's executor must have started.
+#[inline]
 pub unsafe fn record_deletions(query: *const QueryDesc) {
-    // SAFETY: the plan's root is a `ModifyTable`, which has an input.
+    // SAFETY: the root of a `DELETE` is a `ModifyTable`, which has an input.
     unsafe {
-        let input = (*(*query).planstate).lefttree;
-        if is_recording(input) {
-            (*input).ExecProcNode = Some(record_row);
+        if (*query).operation == CMD_DELETE && find_delete_target((*query).estate).is_some() {
+            (*(*(*query).planstate).lefttree).ExecProcNode = Some(record_row);
         }
-    }
-}
-
-/// Whether `node` supplies the rows of a `DELETE` that [`record_deletions`] records.
-pub unsafe fn is_recording(node: *const PlanState) -> bool {
-    // SAFETY: the node is initialized.
-    unsafe {
-        let statement = (*(*node).state).es_plannedstmt;
-        (*statement).commandType == CMD_DELETE
-            && (*(*statement).planTree).lefttree == (*node).plan
-            && (*node).instrument.is_null()
-            && find_delete_target((*node).state).is_some()
     }
 }
 
 unsafe extern "C" fn record_row(node: *mut PlanState) -> *mut TupleTableSlot {
     // SAFETY: for an ordinary table, the row's column `ri_RowIdAttNo` is its `ctid`.
     unsafe {
-        let row = (*node)
-            .ExecProcNodeReal
-            .expect("ExecProcNodeReal must be set")(node);
-        if let Some(target) = get_row_tid(row).and_then(|_| find_delete_target((*node).state))
+        let row = run_node(node);
+        if let Some(target) = find_delete_target((*node).state)
             && let table = (*target).ri_RelationDesc
             && (*(*table).rd_rel).relkind as u8 == RELKIND_RELATION
-            && (1..=(*row).tts_nvalid).contains(&(*target).ri_RowIdAttNo)
-            && let index = (*target).ri_RowIdAttNo as usize - 1
-            && !*(*row).tts_isnull.add(index)
+            && let Some(value) = get_row_value(row, (*target).ri_RowIdAttNo as usize - 1)
         {
-            let tid = convert_tid(*(*(*row).tts_values.add(index) as ItemPointer));
+            let tid = convert_tid(*(value as ItemPointer));
             update_state(|state| {
                 if state.deleted_rows.len() < DELETED_ROW_COUNT_MAX {
                     state.deleted_rows.push(((*table).rd_id, tid));
@@ -128,9 +115,7 @@ pub unsafe fn predict_checks(state: *const EState) -> Option<Vec<Task>> {
         if side == RI_TRIGGER_PK {
             return Some(Task::read_rows(
                 &table,
-                deleted_tids
-                    .into_iter()
-                    .take(super::index_scans::COPIED_ROW_COUNT_MAX),
+                deleted_tids.into_iter().take(COPIED_ROW_COUNT_MAX),
             ));
         }
         let creator = (*(*ExecFetchSlotHeapTuple(slot, false, null_mut())).t_data)

@@ -6,10 +6,11 @@
 use super::{
     foreign_keys,
     plan::Plan,
+    random_keys,
     sources::{is_active, predict_reads, reads_file},
     state::{SourceId, has_state, reset_state, update_state},
 };
-use crate::commit::find_unique_scan;
+use crate::{commit::find_unique_scan, files::get_backend};
 use lookahead::PageId;
 use pg_abi::*;
 use std::{ffi::c_void, ptr};
@@ -77,9 +78,7 @@ unsafe extern "C" fn run_executor(
         if IS_TRIGGER_RESTART_DUE {
             restart_trigger_stream();
         }
-        if (*query).operation == CMD_DELETE {
-            foreign_keys::record_deletions(query);
-        }
+        foreign_keys::record_deletions(query);
         let outer_query = ptr::replace(&raw mut RUNNING_QUERY, query);
         NEXT_RUN_HOOK.unwrap_or(standard_ExecutorRun)(
             query,
@@ -130,9 +129,17 @@ pub fn handle_miss(page: PageId) {
             DETOASTING_QUERY = query;
         }
         let plan = Plan::collect_nodes(query);
-        for &node in plan.nodes.iter().filter(|node| is_active(**node)) {
+        // Advice that finds no free slot is not repeated, so it gets half of a window.
+        let advice_distance_max = get_backend().cache.get_hint_window_max() / 2;
+        for &node in &plan.nodes {
             let id = identify_source(query, node);
-            if !count_miss(id) {
+            extend_bitmap_advice(node, advice_distance_max);
+            if let Some(input) = random_keys::find_random_input(node)
+                && count_miss(id)
+            {
+                (*input).ExecProcNode = Some(restart_and_run_node);
+            }
+            if !is_active(node) || !count_miss(id) {
                 continue;
             }
             if is_in_scan
@@ -140,7 +147,7 @@ pub fn handle_miss(page: PageId) {
                 && !update_state(|state| state.has_lookups(id))
             {
                 restart_stream(id, node, &Plan::default());
-            } else if !foreign_keys::is_recording(node) {
+            } else {
                 (*node).ExecProcNode = Some(restart_and_run_node);
             }
         }
@@ -160,12 +167,33 @@ unsafe extern "C" fn restart_and_run_node(node: *mut PlanState) -> *mut TupleTab
     unsafe {
         ExecSetExecProcNode(node, (*node).ExecProcNodeReal);
         let query = RUNNING_QUERY;
-        if !query.is_null() && (*query).estate == (*node).state && is_active(node) {
-            let mut plan = Plan::collect_nodes(query);
-            plan.reads_toast = DETOASTING_QUERY == query;
-            restart_stream(identify_source(query, node), node, &plan);
+        if !query.is_null() && (*query).estate == (*node).state {
+            restart_between_rows(query, node);
         }
         (*node).ExecProcNode.expect("ExecProcNode must be set")(node)
+    }
+}
+
+/// Also gives the input of a `DELETE` or `INSERT` the `ExecProcNode` that it needs for each row.
+unsafe fn restart_between_rows(query: *mut QueryDesc, node: *mut PlanState) {
+    // SAFETY: see `restart_and_run_node`.
+    unsafe {
+        let mut plan = Plan::collect_nodes(query);
+        plan.reads_toast = DETOASTING_QUERY == query;
+        if is_active(node) {
+            restart_stream(identify_source(query, node), node, &plan);
+        }
+        foreign_keys::record_deletions(query);
+        for &insert in &plan.nodes {
+            if random_keys::find_random_input(insert) == Some(node)
+                && let Some(tasks) = random_keys::predict_insertions(insert)
+            {
+                (*node).ExecProcNode = Some(random_keys::supply_key);
+                update_state(|state| {
+                    state.restart_stream(identify_source(query, insert), tasks, true)
+                });
+            }
+        }
     }
 }
 

@@ -183,12 +183,12 @@ unsafe fn stops_early(parent: *mut PlanState, node: *mut PlanState) -> bool {
     }
 }
 
-/// Returns a descent into each index that has missed, and whose new keys are fields of `source`.
+/// Returns the insertions whose keys are fields of `source`.
 unsafe fn find_index_insertions(
     node: *mut ModifyTableState,
     source: *mut PlanState,
 ) -> Vec<Lookup> {
-    // SAFETY: the node has a result relation, whose indexes are open once it has written a row.
+    // SAFETY: the node has a result relation and an input.
     unsafe {
         let (target, input) = ((*node).resultRelInfo, (*node).ps.lefttree);
         let scans_target =
@@ -202,6 +202,18 @@ unsafe fn find_index_insertions(
                 _ => None,
             }
         };
+        describe_insertions(node, find_field)
+    }
+}
+
+/// Returns a descent into each index that has missed, and for whose key `find_field` has a field.
+pub unsafe fn describe_insertions(
+    node: *mut ModifyTableState,
+    find_field: impl Fn(AttrNumber) -> Option<usize> + Copy,
+) -> Vec<Lookup> {
+    // SAFETY: a result relation lists its indexes once it has opened them.
+    unsafe {
+        let target = (*node).resultRelInfo;
         let indexes = borrow_array((*target).ri_IndexRelationDescs, (*target).ri_NumIndices);
         Vec::from_iter(indexes.iter().filter_map(|&index| {
             let mut lookup = create_key_lookup(index, Output::Nothing, find_field)?;

@@ -16,12 +16,21 @@ mod index_scans;
 mod lookups;
 mod pages;
 mod plan;
+mod random_keys;
 mod relations;
 mod sources;
 mod state;
 mod stored_rows;
 
 pub use hooks::install_hooks;
+// For the self-test.
+pub use {
+    pages::CachedPages,
+    plan::{Plan, get_row_value, run_node},
+    relations::convert_tid,
+    sources::{is_active, predict_reads},
+    stored_rows::visit_stored_rows,
+};
 
 use crate::files::get_backend;
 use block_cache::{FileHandle, FileName};
@@ -83,6 +92,7 @@ impl Read {
         if self.wait_start.is_some() {
             update_state(|state| state.refill_waiting_streams());
         } else {
+            update_state(|state| state.flush_advice());
             if is_absent {
                 update_state(|state| state.record_absence(page));
             }
@@ -96,13 +106,12 @@ impl Read {
     }
 
     pub fn finish(self) {
-        match self.page {
-            Some(page) if has_state() => update_state(|state| state.record_read(page)),
-            _ => {}
+        let Some(page) = self.page else { return };
+        if has_state() {
+            update_state(|state| state.record_read(page));
         }
-        match self.page {
-            Some(page) if is_forced() && !self.is_hinted => hooks::handle_miss(page),
-            _ => {}
+        if is_forced() && !self.is_hinted {
+            hooks::handle_miss(page);
         }
     }
 }

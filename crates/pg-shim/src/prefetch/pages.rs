@@ -79,7 +79,8 @@ impl CachedPages {
 fn convert_status(status: BlockStatus) -> Presence {
     match status {
         BlockStatus::Cached => Presence::Cached,
-        BlockStatus::Requested | BlockStatus::NoFreeSlot => Presence::Pending,
+        BlockStatus::Requested => Presence::Pending,
+        BlockStatus::NoFreeSlot => Presence::Deferred,
         BlockStatus::Unavailable => Presence::Unavailable,
     }
 }

@@ -1,5 +1,6 @@
 //! The nodes of a running plan, and the flow of columns between them.
 
+use super::relations::{get_row_tid, list_attributes};
 use pg_abi::*;
 use std::{cell::Cell, ffi::c_void, mem};
 
@@ -128,4 +129,34 @@ pub unsafe fn borrow_array<'a, T>(start: *const T, length: i32) -> &'a [T] {
     }
     // SAFETY: as for this function.
     unsafe { std::slice::from_raw_parts(start, length as usize) }
+}
+
+/// Returns the next row of `node`, as its standard `ExecProcNode` does.
+pub unsafe fn run_node(node: *mut PlanState) -> *mut TupleTableSlot {
+    // SAFETY: the node is initialized.
+    unsafe {
+        let instrument = (*node).instrument;
+        if !instrument.is_null() {
+            InstrStartNode(instrument);
+        }
+        let row = (*node)
+            .ExecProcNodeReal
+            .expect("ExecProcNodeReal must be set")(node);
+        if !instrument.is_null() {
+            InstrStopNode(instrument, get_row_tid(row).is_some().into());
+        }
+        row
+    }
+}
+
+/// Returns the value at `index`, unless it is NULL. `row` may be null or empty.
+pub unsafe fn get_row_value(row: *mut TupleTableSlot, index: usize) -> Option<Datum> {
+    // SAFETY: the first `tts_nvalid` values are valid.
+    unsafe {
+        get_row_tid(row).and_then(|_| list_attributes((*row).tts_tupleDescriptor).get(index))?;
+        if index >= (*row).tts_nvalid as usize {
+            slot_getsomeattrs_int(row, index as i32 + 1);
+        }
+        (!*(*row).tts_isnull.add(index)).then(|| *(*row).tts_values.add(index))
+    }
 }

@@ -6,7 +6,7 @@ use super::{
     index_scans::{BtreeScan, COPIED_ROW_COUNT_MAX},
     plan::{Plan, borrow_array, list_partitions},
     relations::{convert_tid, describe_file, describe_table, get_row_tid},
-    stored_rows::{has_stored_rows, predict_stored_lookups},
+    stored_rows::{has_stored_rows, visit_stored_rows},
 };
 use lookahead::{File, Lookup, Table, Task, Tid};
 use pg_abi::*;
@@ -58,7 +58,13 @@ pub unsafe fn predict_reads(node: *mut PlanState, plan: &Plan) -> Option<Vec<Tas
             return scan.predict_remainder(scan.describe_output(lookups));
         }
         if has_stored_rows(node) {
-            return (!lookups.is_empty()).then(|| predict_stored_lookups(node, &lookups));
+            return (!lookups.is_empty()).then(|| {
+                let mut tasks = Vec::new();
+                visit_stored_rows(node, |row| {
+                    tasks.extend(Lookup::start_searches(&lookups, row))
+                });
+                tasks
+            });
         }
         let table = describe_table((*node.cast::<ScanState>()).ss_currentRelation, lookups);
         Some(match (*node).type_ {
@@ -143,10 +149,7 @@ unsafe fn predict_partitions(node: *mut PlanState) -> Vec<Task> {
     }
 }
 
-pub unsafe fn predict_unstarted_scan(
-    node: *mut PlanState,
-    stops_at_first_match: bool,
-) -> Option<Task> {
+unsafe fn predict_unstarted_scan(node: *mut PlanState, stops_at_first_match: bool) -> Option<Task> {
     // SAFETY: a node's tag determines its type.
     unsafe {
         if node.as_ref()?.type_ == T_SeqScanState {

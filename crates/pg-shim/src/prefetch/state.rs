@@ -1,19 +1,23 @@
 //! What one transaction knows about its misses, and its streams.
 
-use super::{is_forced, pages::CachedPages};
+use super::{is_forced, pages::CachedPages, random_keys::RandomKeys};
 use crate::files::get_backend;
-use block_cache::{BlockKey, FileHandle, HintBatch};
+use block_cache::{BlockKey, FileHandle, HintBatch, WindowShare};
 use lookahead::{File, PageId, Stream, Task, Tid};
 use pg_abi::FirstNormalObjectId;
 use std::{cell::RefCell, collections::BTreeMap, ops::Range};
 use types::{FileId, Fork};
 
 const SOURCE_COUNT_MAX: usize = 16;
+/// A stream with this many requests reduces the windows of all others.
+const SHARED_WINDOW_MIN: usize = 32;
 /// A scan's first miss starts nothing, because it may be that of a `LIMIT 1`.
 const RESTART_MISS_COUNT_MIN: u32 = 2;
 const RESTART_MISS_COUNT_MAX: u32 = 1024;
 /// More first blocks than a query on a few tables reads.
 const FIRST_BLOCK_MISS_COUNT_MIN: u32 = 12;
+/// Keeps the time to list all files below that of the misses so far.
+const LISTED_FILES_PER_MISS: u32 = 2000;
 const PRELOAD_MISS_COUNT_MIN: u32 = 8;
 /// A miss that a page node serves from its cache takes as long as this many pages of a scan.
 const PRELOAD_BLOCKS_PER_MISS: u32 = 32;
@@ -35,6 +39,8 @@ struct Source {
     /// Doubles with each restart that does not help.
     restart_miss_count: u32,
     has_lookups: bool,
+    /// Held while the stream has many requests.
+    share: Option<WindowShare<'static>>,
 }
 
 #[derive(Default)]
@@ -50,6 +56,7 @@ pub struct State {
     files: BTreeMap<File, FileMisses>,
     first_block_miss_count: u32,
     advice: Vec<BlockKey>,
+    pub random_keys: RandomKeys,
     /// The OID of each table and the TID of each row, in the order of their trigger events.
     pub deleted_rows: Vec<(u32, Tid)>,
 }
@@ -106,6 +113,13 @@ impl State {
         for source in &mut self.sources {
             if source.stream.has_requested(page) {
                 source.stream.record_read(page, &mut CachedPages::new());
+                if source.stream.count_requests() >= SHARED_WINDOW_MIN {
+                    source
+                        .share
+                        .get_or_insert_with(|| get_backend().cache.acquire_window_share());
+                } else {
+                    source.share = None;
+                }
             }
         }
     }
@@ -153,7 +167,6 @@ impl State {
 
     /// Records a read of a page that was neither cached nor being fetched.
     pub fn record_absence(&mut self, page: PageId) {
-        self.flush_advice();
         let mut sources = self.sources.iter_mut();
         if let Some(source) = sources.find(|it| it.stream.has_requested(page)) {
             return source.stream.record_eviction();
@@ -165,13 +178,15 @@ impl State {
         if page.block == 0 && page.file.relation.file_number >= FirstNormalObjectId {
             self.first_block_miss_count += 1;
             let id = SourceId::default();
-            if self.first_block_miss_count >= FIRST_BLOCK_MISS_COUNT_MIN && self.count_miss(id) {
+            let file_count = get_backend().cache.estimate_file_count();
+            let miss_count_min = FIRST_BLOCK_MISS_COUNT_MIN + file_count / LISTED_FILES_PER_MISS;
+            if self.first_block_miss_count >= miss_count_min && self.count_miss(id) {
                 self.restart_stream(id, list_later_first_blocks(page.file), false);
             }
         }
     }
 
-    /// PostgreSQL advises one block at a time. The batch is sent early if the process misses.
+    /// PostgreSQL advises one block at a time. The batch is sent early if the process waits.
     pub fn add_advice(&mut self, file: FileHandle, blocks: Range<u32>) {
         let blocks = blocks.start..blocks.end.min(BlockKey::BLOCK_COUNT_MAX);
         self.advice
@@ -181,7 +196,7 @@ impl State {
         }
     }
 
-    fn flush_advice(&mut self) {
+    pub fn flush_advice(&mut self) {
         let mut batch = HintBatch::new(get_backend());
         for key in self.advice.drain(..) {
             batch.request_block(key, None);

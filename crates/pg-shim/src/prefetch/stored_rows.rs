@@ -6,7 +6,7 @@ use super::{
     plan::{borrow_array, cast_expression},
     relations::{borrow_datum, get_row_tid, list_attributes},
 };
-use lookahead::{Field, Lookup, Task};
+use lookahead::Field;
 use pg_abi::*;
 
 pub unsafe fn has_stored_rows(node: *mut PlanState) -> bool {
@@ -31,9 +31,7 @@ pub unsafe fn has_stored_rows(node: *mut PlanState) -> bool {
 /// # Safety
 ///
 /// [`has_stored_rows`] must be true, and the executor must be between two rows of `node`.
-pub unsafe fn predict_stored_lookups(node: *mut PlanState, lookups: &[Lookup]) -> Vec<Task> {
-    let mut tasks = Vec::new();
-    let visit = |row: &[Field]| tasks.extend(Lookup::start_searches(lookups, row));
+pub unsafe fn visit_stored_rows(node: *mut PlanState, visit: impl FnMut(&[Field])) {
     // SAFETY: a node's tag determines its type.
     unsafe {
         match (*node).type_ {
@@ -42,7 +40,6 @@ pub unsafe fn predict_stored_lookups(node: *mut PlanState, lookups: &[Lookup]) -
             _ => visit_groups((*node.cast::<AggState>()).perhash, visit),
         }
     }
-    tasks
 }
 
 /// The result is valid until the slot changes.
@@ -64,20 +61,41 @@ unsafe fn borrow_fields<'a>(slot: *mut TupleTableSlot) -> Vec<Field<'a>> {
 unsafe fn visit_function_rows(scan: *mut FunctionScanState, mut visit: impl FnMut(&[Field])) {
     // SAFETY: a new read pointer starts at the position of the scan's own, which has index 0.
     unsafe {
-        let rows = get_function_rows(scan);
-        if !(*scan).simple || rows.is_null() || !tuplestore_in_memory(rows) {
+        let results = list_function_results(scan);
+        if results
+            .iter()
+            .any(|it| it.rows.is_null() || !tuplestore_in_memory(it.rows))
+        {
             return;
         }
-        let descriptor = (*(*scan).ss.ss_ScanTupleSlot).tts_tupleDescriptor;
-        let slot = MakeSingleTupleTableSlot(descriptor, &TTSOpsMinimalTuple);
-        tuplestore_select_read_pointer(rows, tuplestore_alloc_read_pointer(rows, 0));
-        for _ in (0..COPIED_ROW_COUNT_MAX)
-            .take_while(|_| tuplestore_gettupleslot(rows, true, false, slot))
-        {
-            visit(&borrow_fields(slot));
+        let readers = Vec::from_iter(results.iter().map(|result| {
+            tuplestore_select_read_pointer(
+                result.rows,
+                tuplestore_alloc_read_pointer(result.rows, 0),
+            );
+            (
+                result,
+                MakeSingleTupleTableSlot(result.descriptor, &TTSOpsMinimalTuple),
+            )
+        }));
+        let advance_readers = || {
+            readers
+                .iter()
+                .all(|(result, slot)| tuplestore_gettupleslot(result.rows, true, false, *slot))
+        };
+        for _ in (0..COPIED_ROW_COUNT_MAX).take_while(|_| advance_readers()) {
+            visit(&Vec::from_iter(readers.iter().flat_map(
+                |(result, slot)| {
+                    borrow_fields(*slot)
+                        .into_iter()
+                        .take(result.column_count as usize)
+                },
+            )));
         }
-        tuplestore_select_read_pointer(rows, 0);
-        ExecDropSingleTupleTableSlot(slot);
+        for (result, slot) in readers {
+            tuplestore_select_read_pointer(result.rows, 0);
+            ExecDropSingleTupleTableSlot(slot);
+        }
     }
 }
 

@@ -14,6 +14,7 @@ macro_rules! check {
     };
 }
 
+mod prefetch;
 mod process;
 mod shared_memory;
 mod statements;
@@ -62,6 +63,7 @@ unsafe fn run_checks() -> Outcome {
         shared_memory::check_buffer_descriptors()?;
         statements::check_parse_trees()?;
         statements::check_plans()?;
-        statements::check_scan()
+        statements::check_scan()?;
+        prefetch::check_predictions()
     }
 }

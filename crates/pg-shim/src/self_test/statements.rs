@@ -27,7 +27,7 @@ unsafe fn parse_statement(sql: &CStr) -> *mut RawStmt {
 }
 
 /// Passes the started executor of `sql` to `inspect`.
-unsafe fn inspect_query<T>(sql: &CStr, inspect: impl FnOnce(*mut QueryDesc) -> T + Copy) -> T {
+pub unsafe fn inspect_query<T>(sql: &CStr, inspect: impl FnOnce(*mut QueryDesc) -> T + Copy) -> T {
     let text = sql.as_ptr();
     // SAFETY: this is the call sequence of a simple query.
     unsafe {
