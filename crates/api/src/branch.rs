@@ -44,6 +44,8 @@ pub struct Compute {
     /// The postmaster's process ID.
     pub pid: u32,
     pub term: u64,
+    /// The compute host that is ready to take over without a controller.
+    pub successor_host: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -135,6 +135,7 @@ impl TenantRecord {
             previous_names: Vec::new(),
             password_seed: Some(new.password_seed),
             manager: new.manager,
+            successors: Vec::new(),
         };
         self.branches.insert(branch.id, Arc::new(branch));
         Ok(())
@@ -175,7 +176,7 @@ impl TenantRecord {
         let branch = self.get_branch_mut(id)?;
         if branch.state == BranchState::Live {
             branch.state = BranchState::Deleted { at: now };
-            branch.writer_generation += 1;
+            branch.revoke_writers();
         }
         Ok(())
     }
@@ -184,7 +185,7 @@ impl TenantRecord {
     pub fn delete_tenant(&mut self) {
         self.is_deleted = true;
         for branch in self.branches.values_mut() {
-            Arc::make_mut(branch).writer_generation += 1;
+            Arc::make_mut(branch).revoke_writers();
         }
     }
 
@@ -198,7 +199,7 @@ impl TenantRecord {
         branch.state = BranchState::Live;
         branch.name = name.to_owned();
         branch.expires_at = None;
-        branch.writer_generation += 1;
+        branch.revoke_writers();
         Ok(())
     }
 
@@ -235,7 +236,7 @@ impl TenantRecord {
                 .previous_names
                 .push(std::mem::replace(&mut branch.name, name));
             branch.expires_at = None;
-            branch.writer_generation += 1;
+            branch.revoke_writers();
         }
         Ok(())
     }
@@ -286,7 +287,14 @@ impl TenantRecord {
         if self.get_branch(id)?.writer_generation == generation {
             let branch = self.get_branch_mut(id)?;
             branch.compute_host = host.clone();
-            branch.writer_generation += 1;
+            // A successor may be running already, in the generation that is reserved for it.
+            match branch.successors.iter().rposition(|it| it.host == *host) {
+                Some(index) => {
+                    branch.writer_generation = branch.successors[index].writer_generation;
+                    branch.successors.drain(..=index);
+                }
+                None => branch.revoke_writers(),
+            }
         }
         Ok(())
     }
@@ -341,7 +349,7 @@ impl TenantRecord {
         }
     }
 
-    fn get_branch_mut(&mut self, id: BranchId) -> Result<&mut BranchRecord, Refusal> {
+    pub(crate) fn get_branch_mut(&mut self, id: BranchId) -> Result<&mut BranchRecord, Refusal> {
         self.get_branch(id)?;
         let branch = self.branches.get_mut(&id).expect("checked above");
         Ok(Arc::make_mut(branch))

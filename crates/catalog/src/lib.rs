@@ -10,6 +10,7 @@ mod schedule;
 mod store;
 mod stored;
 mod stored_settings;
+mod successors;
 mod update;
 mod version_1;
 

@@ -8,7 +8,8 @@ use std::{
 };
 use types::{
     Ancestor, BranchId, BranchKey, BranchSpec, ComputeSettings, ComputeSpec, LogConfiguration,
-    LogPoint, LogSpec, Lsn, NodeAddress, PageShard, Password, TemplateId, TenantId, Timestamp,
+    LogPoint, LogSpec, Lsn, NodeAddress, PageShard, Password, Successor, TemplateId, TenantId,
+    Timestamp,
 };
 
 /// Everything known about one tenant. It is replaced as a whole by compare-and-swap.
@@ -77,9 +78,24 @@ pub struct BranchRecord {
     pub password_seed: Option<PasswordSeed>,
     /// The least authority that manages this branch.
     pub manager: Authority,
+    /// Every process that may have campaigned above `writer_generation`, or still may, by ascending
+    /// generation. One leaves only by attesting that it never will, or when a move overtakes it.
+    pub successors: Vec<Successor>,
 }
 
 impl BranchRecord {
+    /// Returns the highest generation in which any writer may campaign.
+    pub fn get_reserved_generation(&self) -> u32 {
+        let last = self.successors.last();
+        last.map_or(self.writer_generation, |last| last.writer_generation)
+    }
+
+    /// Enters a generation whose fence ends the writer and all its successors.
+    pub(crate) fn revoke_writers(&mut self) {
+        self.writer_generation = self.get_reserved_generation() + 1;
+        self.successors.clear();
+    }
+
     /// Returns whether a writer that this record no longer names may still be running.
     pub fn is_fence_pending(&self) -> bool {
         self.fenced_generation < self.writer_generation
@@ -287,6 +303,7 @@ impl TenantRecord {
             owner_password: self.derive_password(branch),
             settings: self.settings.clone(),
             created_at: branch.created_at,
+            successors: branch.successors.clone(),
         }
     }
 

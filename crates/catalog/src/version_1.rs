@@ -208,6 +208,7 @@ impl From<BranchRecord> for crate::BranchRecord {
             previous_names: old.previous_names,
             password_seed: None,
             manager: Authority::Tenant,
+            successors: Vec::new(),
         }
     }
 }

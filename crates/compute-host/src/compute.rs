@@ -3,6 +3,7 @@
 use crate::{
     log::Lease,
     postgres::{CLIENT_SOCKET_DIRECTORY, DataDirectory, SOCKET_FILE_NAME},
+    succession::writer::POLL_AGE_MAX,
     verifiers::{OwnerVerifier, VerifierSource},
 };
 use commit_channel::{HostEnd, OPERATOR_SOCKET_DIRECTORY, OWNER_VERIFIER_FILE};
@@ -11,6 +12,7 @@ use parking_lot::Mutex;
 use rpc::{
     ErrorKind,
     compute::{ComputeStatus, StopMode},
+    succession::WriterState,
 };
 use std::{
     path::{Path, PathBuf},
@@ -36,6 +38,7 @@ pub struct Compute {
     phase: watch::Sender<Phase>,
     stop_request: watch::Sender<Option<StopMode>>,
     usage: Mutex<Usage>,
+    last_poll: watch::Sender<Option<SuccessorPoll>>,
     has_lost_unlogged_data: AtomicBool,
     exited: CancellationToken,
 }
@@ -47,6 +50,13 @@ enum Phase {
     Stopping,
     /// The server can no longer serve, and a successor may start. Holds the error of a failed start.
     Released(rpc::Result<()>),
+}
+
+struct SuccessorPoll {
+    host_name: String,
+    received_at: Instant,
+    /// A successor takes over only from a writer that it has seen serving.
+    is_ready: bool,
 }
 
 struct Usage {
@@ -116,6 +126,7 @@ impl Compute {
                 last_release_time: Instant::now(),
                 has_had_client: false,
             }),
+            last_poll: watch::Sender::new(None),
             has_lost_unlogged_data: AtomicBool::new(false),
             exited: CancellationToken::new(),
         }
@@ -146,6 +157,11 @@ impl Compute {
         if spec.writer_generation > self.writer_generation {
             self.stop_for_successor(spec);
             return false;
+        }
+        if spec.writer_generation < self.writer_generation {
+            // The catalog may not have recorded this run's takeover yet.
+            let own_spec = spec.build_successor_spec(self.writer_generation);
+            return own_spec.is_none_or(|spec| self.update_spec(&spec));
         }
         self.spec.send_if_modified(|current| {
             let is_newer = spec.branch.catalog_version > current.branch.catalog_version;
@@ -179,7 +195,45 @@ impl Compute {
 
     /// Returns `None` unless the server runs.
     pub fn get_status(&self) -> Option<ComputeStatus> {
-        self.get_endpoint().map(|endpoint| endpoint.status.clone())
+        Some(ComputeStatus {
+            successor_host: self.get_successor_name(),
+            ..self.get_endpoint()?.status.clone()
+        })
+    }
+
+    /// Notes that a successor on `host_name` watches this run, and returns the state to report.
+    pub fn record_poll(&self, host_name: String) -> WriterState {
+        let state = match self.get_endpoint() {
+            Some(endpoint) if endpoint.lease.is_valid() => WriterState::Serving,
+            Some(_) => WriterState::Stalled,
+            None if matches!(*self.phase.borrow(), Phase::Starting) => WriterState::Starting,
+            None => WriterState::Stopped,
+        };
+        let is_ready = state == WriterState::Serving || self.get_successor_name().is_some();
+        self.last_poll.send_replace(Some(SuccessorPoll {
+            host_name,
+            received_at: Instant::now(),
+            is_ready,
+        }));
+        state
+    }
+
+    pub fn get_successor_name(&self) -> Option<String> {
+        let last_poll = self.last_poll.borrow();
+        let poll = last_poll.as_ref()?;
+        (poll.is_ready && poll.received_at.elapsed() < POLL_AGE_MAX).then(|| poll.host_name.clone())
+    }
+
+    /// Returns once a successor has polled within the last `age_max`.
+    pub async fn wait_for_successor(&self, age_max: Duration) {
+        let mut polls = self.last_poll.subscribe();
+        // `self` holds the sender, so the channel stays open.
+        let _ = polls
+            .wait_for(|poll| {
+                poll.as_ref()
+                    .is_some_and(|poll| poll.received_at.elapsed() < age_max)
+            })
+            .await;
     }
 
     fn get_endpoint(&self) -> Option<Arc<Endpoint>> {

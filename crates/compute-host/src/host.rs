@@ -10,6 +10,7 @@ use crate::{
     releases::{Assignment, Releases},
     sharing::{Sample, UsageTable},
     snapshot::Snapshots,
+    succession::Succession,
     verifiers::VerifierStore,
 };
 use anyhow::Context;
@@ -39,6 +40,7 @@ pub struct Host {
     pub snapshots: Snapshots,
     pub log_threads: LogThreads,
     pub storage: StorageHost,
+    pub succession: Succession,
     pub verifiers: VerifierStore,
     /// The preload library. It is in memory, so no directory must be readable or executable for it.
     pub shim_file: File,
@@ -82,6 +84,7 @@ impl Host {
                 node.objects.clone(),
                 &node.data_directory,
             )?,
+            succession: Succession::new(&node.client),
             verifiers: VerifierStore::open(&node.data_directory)?,
             shim_file: create_shim_file().context("cannot load the preload library")?,
             computes_directory,
@@ -239,6 +242,10 @@ impl Host {
         let mut registry = self.registry.lock();
         registry.usage.record_sample(key, sample);
         self.report_load(&registry);
+    }
+
+    pub fn get_client_millicores(&self, key: BranchKey) -> Option<u32> {
+        self.registry.lock().usage.get_client_millicores(key)
     }
 
     pub fn has_neighbour(&self, tenant: TenantId) -> bool {

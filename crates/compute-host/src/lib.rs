@@ -21,6 +21,7 @@ mod service_sessions;
 mod sharing;
 mod snapshot;
 mod stops;
+mod succession;
 mod template;
 mod verifiers;
 
@@ -42,6 +43,6 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         node::watch_reachability(node.clone(), &[Role::LogNode, Role::PageNode]),
     );
     node.serve_requests(router, None).await?;
-    host.suspend_all().await;
+    tokio::join!(host.suspend_all(), host.succession.wait_for_retirements());
     Ok(())
 }

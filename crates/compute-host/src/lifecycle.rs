@@ -6,6 +6,7 @@ use crate::{
     log::LogSender,
     server::Server,
     sharing::{CpuMonitor, SAMPLE_INTERVAL, Sample},
+    succession::writer::{check_successors, maintain_successor},
 };
 use rpc::{
     ErrorKind,
@@ -128,6 +129,7 @@ impl Run<'_> {
 
     async fn start_server(&self) -> rpc::Result<Server> {
         let start_time = Instant::now();
+        check_successors(self.host, &self.compute.get_spec()).await;
         let fail = |message: &str| Err(ErrorKind::Unavailable.with_message(message));
         let server = tokio::select! {
             result = Server::start(self.host, self.compute, &self.log) => result,
@@ -174,6 +176,7 @@ impl Run<'_> {
             }
             never = self.watch_idleness() => match never {},
             never = self.share_host(server) => match never {},
+            never = maintain_successor(self.host, self.compute, self.log.get_lease()) => match never {},
             never = self.track_spec(Some(server)) => match never {},
         }
     }
@@ -299,7 +302,7 @@ impl Run<'_> {
                     Some(()) = futures::future::OptionFuture::from(page_failure) => {}
                     () = self.log.wait_for_stall() => {
                         let spec = self.compute.get_spec();
-                        self.log.confirm_members(&self.host.node.directory, &spec).await;
+                        self.log.confirm_members(self.host, &spec).await;
                     }
                 }
                 if self.refresh_spec().await == Err(ErrorKind::NotFound) {

@@ -73,6 +73,9 @@ pub struct ComputeOptions {
     /// The CPU time, in thousandths of a core, that placement counts as a load of 100% [default: all cores]
     #[arg(long, env = "BUNTING_CPU_CAPACITY_MILLICORES")]
     pub cpu_capacity_millicores: Option<std::num::NonZeroU32>,
+    /// A compute with clients gets a successor on another host once it uses this many thousandths of a core
+    #[arg(long, env = "BUNTING_SUCCESSOR_CPU_MILLICORES", default_value_t = 250)]
+    pub successor_cpu_millicores: u32,
     /// The threads that ship all computes' WAL [default: one per eight cores]
     #[arg(long, env = "BUNTING_LOG_THREADS")]
     pub log_threads: Option<std::num::NonZeroUsize>,

@@ -115,6 +115,7 @@ impl Server {
             tenant_name: spec.tenant_name.clone(),
             pid,
             term,
+            successor_host: None,
         };
         let endpoint = Arc::new(Endpoint::new(
             status,

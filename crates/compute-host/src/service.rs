@@ -15,7 +15,7 @@ use types::BranchKey;
 
 pub fn create_router(host: &Arc<Host>) -> Router {
     let stream_host = host.clone();
-    Router::new()
+    crate::succession::create_router(host)
         .route_streams(move |incoming| {
             tokio::spawn(ingress::serve_stream(stream_host.clone(), incoming));
         })
@@ -38,6 +38,7 @@ pub fn create_router(host: &Arc<Host>) -> Router {
             host.update_compute(&request.spec).await
         })
         .add_route(host.clone(), |host, request: StopCompute| async move {
+            host.succession.retire_branch(request.key);
             host.stop_compute(request.key, request.mode).await
         })
         .add_route(host.clone(), |host, request: PreloadCompute| async move {

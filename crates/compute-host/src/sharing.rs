@@ -54,6 +54,15 @@ impl UsageTable {
         self.0.remove(&key);
     }
 
+    /// Returns the compute's average CPU use, or `None` if it has no clients.
+    pub fn get_client_millicores(&self, key: BranchKey) -> Option<u32> {
+        let usage = self.0.get(&key)?;
+        usage
+            .last_sample
+            .has_clients
+            .then_some(usage.average_millicores)
+    }
+
     pub fn has_neighbour(&self, tenant: TenantId) -> bool {
         let mut others = self.0.iter().filter(|(key, _)| key.tenant != tenant);
         others.any(|(_, usage)| usage.last_sample.has_clients && !usage.last_sample.is_busy())

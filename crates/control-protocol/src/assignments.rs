@@ -8,7 +8,7 @@ use crate::{
     error::Result,
     fences,
     placement::Topology,
-    records::map_branches,
+    records::{get_available_tenant, map_branches},
     shards::{self, ShardChange},
 };
 use api::ErrorCode;
@@ -39,7 +39,12 @@ pub struct HandOverPlan {
 }
 
 fn plan_compute_move(topology: &Topology, branch: &BranchRecord) -> Option<Move<BranchId>> {
-    let target = topology.choose_compute_host(branch.id).ok()?;
+    // A successor is warm, and may have taken over already.
+    let successors = branch.successors.iter();
+    let target = successors
+        .filter_map(|successor| topology.find_node(&successor.host.name))
+        .rfind(|host| host.accepts_work() && topology.is_down(&branch.compute_host))
+        .or_else(|| topology.choose_compute_host(branch.id).ok())?;
     let is_better = target.can_take_over_from(topology, &branch.compute_host)
         && target.record.node != branch.compute_host;
     is_better.then(|| Move {
@@ -110,9 +115,18 @@ pub async fn run_with_failover<T, F: Future<Output = Result<T>>>(
         Err(error) if error.0.code == ErrorCode::Unavailable => error,
         result => return result,
     };
+    let mut latest = tenant.clone();
+    if branch.is_some_and(|id| {
+        tenant
+            .get_branch(id)
+            .is_ok_and(|it| !it.successors.is_empty())
+    }) {
+        // A start resolves the successors, which can change the writer generation.
+        latest = get_available_tenant(environment, &tenant.name, Duration::ZERO).await?;
+    }
     let deadline = environment.get_monotonic_time() + DETECTION_TIMEOUT;
     while environment.get_monotonic_time() < deadline {
-        let current = fail_over(environment, tenant.clone(), branch).await?;
+        let current = fail_over(environment, latest.clone(), branch).await?;
         if current.version != tenant.version {
             return operation(current).await;
         }

@@ -6,6 +6,7 @@ use crate::{
     error::{Error, Result},
     fences, logs,
     records::{self, try_for_each_branch},
+    successors,
 };
 use catalog::{Authority, BranchRecord, BranchState, TenantRecord};
 use futures::{
@@ -24,7 +25,7 @@ pub const STOP_TIMEOUT: Duration = Duration::from_secs(120);
 const CONCURRENT_UPDATES_MAX: usize = 64;
 
 /// Returns `None` also if the compute's host does not answer. While a fence is pending, the
-/// previous writer may run on any host.
+/// previous writer may run on any host, and so may a successor.
 pub async fn get_compute(
     environment: &impl Environment,
     tenant: &TenantRecord,
@@ -39,7 +40,7 @@ pub async fn get_compute(
     };
     let topology = environment.get_topology();
     match ask_host(&branch.compute_host).await {
-        None if branch.is_fence_pending() => {
+        None if branch.is_fence_pending() || !branch.successors.is_empty() => {
             let other_hosts =
                 (topology.iter_live_compute_hosts()).filter(|host| **host != branch.compute_host);
             let computes = join_all(other_hosts.map(ask_host)).await;
@@ -77,6 +78,7 @@ pub async fn restart_compute(
 ) -> Result<api::Compute> {
     let tenant = records::get_tenant_with_branch(environment, name, branch_name).await?;
     let id = tenant.find_managed_branch(branch_name, authority)?.id;
+    let tenant = successors::record_takeover(environment, tenant, id).await?;
     let restart = |tenant: Arc<TenantRecord>| async move {
         stop_compute(environment, &tenant, tenant.get_live_branch(id)?, mode).await?;
         let tenant = assignments::leave_overloaded_host(environment, tenant, id).await;
@@ -185,10 +187,12 @@ async fn run_or_fence<F: Future<Output = Result<()>>>(
     id: BranchId,
     operation: impl Fn(Arc<TenantRecord>) -> F,
 ) -> Result<()> {
-    let (writer_generation, operation) = (tenant.get_branch(id)?.writer_generation, &operation);
+    let tenant = successors::record_takeover(environment, tenant, id).await?;
+    let (reserved_generation, operation) =
+        (tenant.get_branch(id)?.get_reserved_generation(), &operation);
     let attempt = |tenant: Arc<TenantRecord>| async move {
         let branch = tenant.get_branch(id)?;
-        if branch.state == BranchState::Live && branch.writer_generation == writer_generation {
+        if branch.state == BranchState::Live && branch.writer_generation <= reserved_generation {
             operation(tenant.clone()).await?;
         }
         fences::fence_if_needed(environment, &tenant, branch).await
@@ -255,5 +259,6 @@ fn describe_compute(host: &NodeAddress, status: &ComputeStatus) -> api::Compute 
         host: host.name.clone(),
         pid: status.pid,
         term: status.term.0,
+        successor_host: status.successor_host.clone(),
     }
 }

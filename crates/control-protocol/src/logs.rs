@@ -87,8 +87,10 @@ async fn maintain_log<T, F: Future<Output = std::result::Result<T, MaintenanceEr
         };
         let id = branch.id;
         let update = environment.update_logs(tenant, move |record| {
-            let host = record.get_branch(id)?.compute_host.clone();
-            record.move_compute(id, generation, &host)
+            let branch = record.get_branch(id)?;
+            // The candidate may be a successor, whose generation is above the record's.
+            let generation = generation.min(branch.writer_generation);
+            record.move_compute(id, generation, &branch.compute_host.clone())
         });
         log.writer_generation = update.await?.get_branch(id)?.writer_generation;
     }

@@ -104,7 +104,7 @@ pub async fn show_branch(
         let mut is_outdated = false;
         let find_latest = async {
             let head = logs::reach_head(controller, &tenant, branch).await?;
-            is_outdated = head.term.get_writer_generation() > branch.writer_generation;
+            is_outdated = head.term.get_writer_generation() > branch.get_reserved_generation();
             logs::archive_head(controller, &head).await
         };
         let state = tokio::join!(

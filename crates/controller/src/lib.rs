@@ -133,6 +133,8 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     });
     let router = rpc::Router::new()
         .add_route(controller.clone(), routes::get_compute_spec)
+        .add_route(controller.clone(), routes::designate_successor)
+        .add_route(controller.clone(), routes::resolve_successors)
         .add_route(controller.clone(), routes::read_current_log);
     let background = async {
         let prepare = async {

@@ -7,13 +7,15 @@ use control_protocol::{
     computes::START_TIMEOUT,
     error::{Error, Result},
     records::{self, RECORD_AGE_MAX},
+    successors,
 };
 use rpc::{
     compute::StartCompute,
     controller::{BranchSelector, GetComputeSpec, ReadCurrentLog},
+    succession::{DesignateSuccessor, ResolveSuccessors},
 };
 use std::{sync::Arc, time::Duration};
-use types::{ComputeSpec, LogSpec};
+use types::{ComputeSpec, LogSpec, Successor};
 
 pub async fn get_compute_spec(
     controller: Arc<Controller>,
@@ -25,12 +27,60 @@ pub async fn get_compute_spec(
 pub async fn read_current_log(
     controller: Arc<Controller>,
     request: ReadCurrentLog,
-) -> rpc::Result<(LogSpec, u32)> {
+) -> rpc::Result<(LogSpec, u32, Vec<Successor>)> {
     let tenant = controller.get_current_tenant(&request.tenant_name).await?;
     let branch = tenant
         .get_live_branch(request.branch)
         .map_err(Error::from)?;
-    Ok((tenant.build_log_spec(branch), branch.writer_generation))
+    Ok((
+        tenant.build_log_spec(branch),
+        branch.writer_generation,
+        branch.successors.clone(),
+    ))
+}
+
+pub async fn designate_successor(
+    controller: Arc<Controller>,
+    request: DesignateSuccessor,
+) -> rpc::Result<ComputeSpec> {
+    let DesignateSuccessor {
+        tenant_name,
+        branch,
+        writer_generation,
+    } = request;
+    let change = |tenant| successors::designate_successor(controller.as_ref(), tenant, branch);
+    Ok(change_successors(&controller, &tenant_name, branch, writer_generation, change).await?)
+}
+
+pub async fn resolve_successors(
+    controller: Arc<Controller>,
+    request: ResolveSuccessors,
+) -> rpc::Result<ComputeSpec> {
+    let ResolveSuccessors {
+        tenant_name,
+        branch,
+        writer_generation,
+        is_writer_stopped,
+    } = request;
+    let change = |tenant| {
+        successors::resolve_successors(controller.as_ref(), tenant, branch, is_writer_stopped)
+    };
+    Ok(change_successors(&controller, &tenant_name, branch, writer_generation, change).await?)
+}
+
+/// Runs `change` if branch `id` is in `writer_generation`, and returns the branch's spec.
+async fn change_successors<F: Future<Output = Result<Arc<TenantRecord>>>>(
+    controller: &Controller,
+    tenant_name: &str,
+    id: types::BranchId,
+    writer_generation: u32,
+    change: impl FnOnce(Arc<TenantRecord>) -> F,
+) -> Result<ComputeSpec> {
+    let mut tenant = controller.get_current_tenant(tenant_name).await?;
+    if tenant.get_live_branch(id)?.writer_generation == writer_generation {
+        tenant = change(tenant).await?;
+    }
+    Ok(tenant.build_compute_spec(tenant.get_live_branch(id)?))
 }
 
 fn select_branch<'a>(

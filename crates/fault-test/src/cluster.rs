@@ -22,8 +22,10 @@ const NODE_COUNT_ARGUMENTS: [&str; 4] = [
 ];
 
 /// Makes flushes, compaction, cleanup and repair happen within a short run, and makes computes
-/// small enough to evict pages. A variable of the same name in the environment takes precedence.
-const NODE_SETTINGS: [(&str, &str); 8] = [
+/// small enough to evict pages. A compute gets a successor after its first second with clients.
+/// A variable of the same name in the environment takes precedence.
+const NODE_SETTINGS: [(&str, &str); 9] = [
+    ("BUNTING_SUCCESSOR_CPU_MILLICORES", "0"),
     ("BUNTING_PAGE_FLUSH_INTERVAL", "3s"),
     ("BUNTING_MEMTABLE_SIZE", "2MiB"),
     ("BUNTING_MEMORY_CACHE_SIZE", "32MiB"),

@@ -11,7 +11,9 @@ mod session;
 mod timer;
 mod writer;
 
-pub use log_protocol::{LEASE_DURATION, LogPosition, MissingConfirmation, StopReason, WriterStart};
+pub use log_protocol::{
+    Designations, LEASE_DURATION, LogPosition, MissingConfirmation, StopReason, WriterStart,
+};
 pub use maintenance::{CatalogLog, Head, MaintenanceError, MemberState};
 pub use timer::get_monotonic_time;
 pub use writer::{LogWriter, WriterObserver};

@@ -3,7 +3,11 @@
 //! unless only a confirmation is missing.
 
 use crate::{LogClient, session::Session};
-use futures::future::{join_all, select_ok};
+use futures::{
+    StreamExt,
+    future::{join_all, select_ok},
+    stream::FuturesUnordered,
+};
 use log_protocol::{
     Answer, Command, Completion, Goal, LogPosition, Proposer, Reply, Request, StopReason,
 };
@@ -203,6 +207,38 @@ impl LogClient {
         reply
             .await
             .map_or(MemberState::Unreachable, MemberState::from)
+    }
+
+    /// Returns whether a majority of confirmed members reports that no writer holds a lease.
+    pub async fn is_lease_expired(&self, spec: &LogSpec) -> bool {
+        let members = &spec.configuration.members;
+        let mut probes = FuturesUnordered::new();
+        for member in members {
+            let request = CallAcceptor(Request::new(spec, member.disk, Command::InspectLease));
+            let (client, address) = (&self.driver.client, &member.node.address);
+            probes.push(async move {
+                client
+                    .call_with_timeout(address, &request, PROBE_TIMEOUT)
+                    .await
+            });
+        }
+        let mut reply_counts = [0, 0];
+        while let Some(reply) = probes.next().await {
+            let is_expired = match reply {
+                Ok(Reply::Answered {
+                    status,
+                    answer: Answer::LeaseInspected { is_expired },
+                    ..
+                }) => is_expired && status.is_confirmed,
+                _ => false,
+            };
+            let reply_count = &mut reply_counts[usize::from(is_expired)];
+            *reply_count += 1;
+            if *reply_count * 2 > members.len() {
+                return is_expired;
+            }
+        }
+        false
     }
 
     async fn notify_members(

@@ -4,7 +4,7 @@ use crate::{LogClient, driver::SessionHandle, session::Session, timer::get_now};
 use bytes::Bytes;
 use log_protocol::{Goal, LEASE_DURATION, MissingConfirmation, Proposer, StopReason, WriterStart};
 use std::{sync::Arc, time::Duration};
-use types::{LogSpec, Lsn, Timestamp};
+use types::{Attestation, LogSpec, Lsn, Timestamp};
 
 /// Called on the client's tasks, with no lock held; methods must not block. On a multi-threaded
 /// runtime calls can overlap and overtake each other, so keep the maximum of the reported values.
@@ -61,22 +61,26 @@ impl LogWriter {
     }
 
     /// Confirms the restarted members whose peers are unreachable, if there are any. `read_catalog`
-    /// must bypass every cache, and return the branch's log and its writer generation.
+    /// must bypass every cache, and return the branch's log, its writer generation, and an attestation
+    /// for each of its successors.
     pub async fn confirm_members(
         &self,
-        read_catalog: impl AsyncFnOnce() -> Option<(LogSpec, u32)>,
+        read_catalog: impl AsyncFnOnce() -> Option<(LogSpec, u32, Vec<Attestation>)>,
     ) {
         let incarnations = self
             .session
             .inspect_proposer(Proposer::list_unconfirmed_incarnations);
         if !incarnations.is_empty()
-            && let Some((spec, writer_generation)) = read_catalog().await
+            && let Some((spec, writer_generation, attestations)) = read_catalog().await
         {
             let generation = spec.configuration.generation;
             self.session.update_session(|session| {
-                session
-                    .proposer
-                    .confirm_from_catalog(&incarnations, writer_generation, generation);
+                session.proposer.confirm_from_catalog(
+                    &incarnations,
+                    writer_generation,
+                    generation,
+                    &attestations,
+                );
             });
         }
     }

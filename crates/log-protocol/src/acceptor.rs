@@ -234,6 +234,9 @@ impl Acceptor {
                 }
                 Ok(Answer::LeaseReleased)
             }
+            Command::InspectLease => Ok(Answer::LeaseInspected {
+                is_expired: self.lease.is_expired(context.now.monotonic),
+            }),
             Command::Inquire { incarnation } => {
                 self.confirmation.record_inquiry(incarnation);
                 Ok(Answer::Inquired(incarnation))

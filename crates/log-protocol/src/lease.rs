@@ -69,6 +69,10 @@ impl GrantedLease {
         }
     }
 
+    pub fn is_expired(&self, now: Duration) -> bool {
+        self.expiry <= now
+    }
+
     pub fn note_configuration_change(&mut self) {
         self.prior_configuration_expiry = self.expiry;
     }

@@ -6,6 +6,7 @@
 
 mod acceptor;
 mod confirmation;
+mod designation;
 mod history;
 mod inquiry;
 mod lease;
@@ -19,6 +20,7 @@ mod state;
 
 pub use acceptor::{Acceptor, Context, Outcome};
 pub use confirmation::{Confirmation, Epoch};
+pub use designation::Designations;
 pub use history::{LogPosition, TermHistory};
 pub use inquiry::MissingConfirmation;
 pub use lease::{GRANTED_LEASE_DURATION, LEASE_DURATION, Now};

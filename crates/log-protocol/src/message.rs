@@ -74,6 +74,8 @@ pub enum Command {
     },
     /// The writer of `term` will never serve a read again.
     ReleaseLease { term: Term },
+    /// Asks whether any writer may hold a lease.
+    InspectLease,
     /// Returns the status on behalf of a restarted member. Any other member changes its epoch.
     Inquire { incarnation: Incarnation },
     /// No vote or acknowledgement from before `incarnation` counts above `term` and `rank`.
@@ -164,6 +166,9 @@ pub enum Answer {
         granted_at: Timestamp,
     },
     LeaseReleased,
+    LeaseInspected {
+        is_expired: bool,
+    },
     Inquired(Incarnation),
     /// Answers `Confirm`. The status says whether the log has reached the rank.
     ConfirmationReceived,

@@ -10,6 +10,7 @@ mod relay;
 mod route;
 mod routing;
 mod startup;
+mod takeovers;
 
 use busy_poll::BusyPoller;
 use connection::Proxy;
@@ -56,13 +57,17 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     let tls = options.tls.load_server_config(options.postgres_listen)?;
     let listener = node::bind_listener(options.postgres_listen)?;
     let router = routing::Router::new(node.clone(), options.wakes_per_second);
+    let requests = rpc::Router::new().add_route(
+        router.takeovers.clone(),
+        takeovers::Takeovers::record_takeover,
+    );
     let proxy = Arc::new(Proxy::new(router, tls, options.always_relay));
     let poll_duration = Duration::from_micros(options.relay_poll_microseconds);
     let thread_count = node::get_thread_count(CORES_PER_THREAD);
     let threads =
         RuntimeThreads::start("clients", thread_count, || BusyPoller::start(poll_duration))?;
     tokio::select! {
-        result = node.serve_requests(rpc::Router::new(), None) => result,
+        result = node.serve_requests(requests, None) => result,
         () = accept_clients(listener, proxy, threads) => Ok(()),
     }
 }

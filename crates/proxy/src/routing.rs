@@ -4,7 +4,7 @@
 //! Moving, renaming or deleting a branch increments that generation, so an outdated route fails
 //! instead of reaching the wrong branch. A start uses a controller's spec whenever one answers.
 
-use crate::{liveness::HostWatcher, refusal::Refusal, route::Route};
+use crate::{liveness::HostWatcher, refusal::Refusal, route::Route, takeovers::Takeovers};
 use governor::{DefaultKeyedRateLimiter, Quota};
 use node::{Node, Role};
 use quick_cache::sync::Cache;
@@ -37,6 +37,7 @@ pub struct Admitted {
 pub struct Router {
     node: Node,
     hosts: HostWatcher,
+    pub takeovers: Takeovers,
     specs: Cache<Route, Arc<ComputeSpec>>,
     wake_limiter: DefaultKeyedRateLimiter<IpAddr>,
 }
@@ -46,6 +47,7 @@ impl Router {
         let burst = wakes_per_second.saturating_mul(const { NonZeroU32::new(10).unwrap() });
         Self {
             hosts: HostWatcher::new(node.client.clone()),
+            takeovers: Takeovers::default(),
             node,
             specs: Cache::new(CACHED_ROUTES_MAX),
             wake_limiter: governor::RateLimiter::keyed(
@@ -55,6 +57,26 @@ impl Router {
     }
 
     pub async fn admit_client(&self, route: &Route, peer: IpAddr) -> Result<Admitted, Refusal> {
+        let Some(spec) = self.specs.get(route) else {
+            return self.admit_by_route(route, peer).await;
+        };
+        // A lookup can wait for a controller or the object store, which a successor does not need.
+        let admit_at_successor = async {
+            let successor = self.takeovers.wait_for_successor(&spec).await;
+            self.specs.insert(route.clone(), successor.clone());
+            self.connect_host(&successor, false).await
+        };
+        if let Some(successor) = self.takeovers.find_successor(&spec) {
+            self.specs.insert(route.clone(), successor);
+            return self.admit_by_route(route, peer).await;
+        }
+        tokio::select! {
+            result = self.admit_by_route(route, peer) => result,
+            Ok(admitted) = Box::pin(admit_at_successor) => Ok(admitted),
+        }
+    }
+
+    async fn admit_by_route(&self, route: &Route, peer: IpAddr) -> Result<Admitted, Refusal> {
         let mut failed_version = None;
         if let Some(spec) = self.specs.get(route) {
             match self.connect_unless_moved(route, &spec, false).await {
@@ -92,9 +114,17 @@ impl Router {
         }
     }
 
-    /// Returns once the host of `spec` is silent and the branch has another writer or is deleted.
-    /// A session with the old writer can then neither commit nor read.
+    /// Returns once a session with the writer of `spec` can neither commit nor read, and its host
+    /// may never close it.
     pub async fn wait_until_abandoned(&self, route: &Route, spec: &ComputeSpec) {
+        tokio::select! {
+            _ = self.takeovers.wait_for_successor(spec) => {}
+            () = self.wait_for_failover(route, spec) => {}
+        }
+    }
+
+    /// Returns once the host of `spec` is silent and the branch has another writer or is deleted.
+    async fn wait_for_failover(&self, route: &Route, spec: &ComputeSpec) {
         let mut silence = self.hosts.watch_silence(&spec.host.address);
         loop {
             drop(silence.wait_for(|is_silent| *is_silent).await);
@@ -154,7 +184,10 @@ impl Router {
         };
         match self.node.directory.call_controller(&request).await {
             Ok(spec) => {
-                let spec = Arc::new(spec);
+                let spec = self
+                    .takeovers
+                    .find_successor(&spec)
+                    .unwrap_or_else(|| Arc::new(spec));
                 self.specs.insert(route.clone(), spec.clone());
                 Ok(spec)
             }
@@ -185,6 +218,17 @@ impl Router {
                 }
             }
         };
+        tokio::select! {
+            result = self.connect_host(spec, may_start) => result,
+            error = wait_for_move => Err(error),
+        }
+    }
+
+    async fn connect_host(
+        &self,
+        spec: &Arc<ComputeSpec>,
+        may_start: bool,
+    ) -> rpc::Result<Admitted> {
         let connect = async {
             let mut stream = self.node.client.open_stream(&spec.host.address).await?;
             let request = ConnectClient {
@@ -200,12 +244,8 @@ impl Router {
                 spec: spec.clone(),
             })
         };
-        tokio::select! {
-            result = timeout(ADMISSION_TIMEOUT, connect) => {
-                result.map_err(|error| ErrorKind::Unavailable.with_message(error))?
-            }
-            error = wait_for_move => Err(error),
-        }
+        let result = timeout(ADMISSION_TIMEOUT, connect).await;
+        result.map_err(|error| ErrorKind::Unavailable.with_message(error))?
     }
 }
 

@@ -117,6 +117,8 @@ pub struct ComputeStatus {
     /// The postmaster's process ID.
     pub pid: u32,
     pub term: Term,
+    /// The name of the host that is ready to take over.
+    pub successor_host: Option<String>,
 }
 
 /// Initializes a data directory and uploads it as a template under a new ID.

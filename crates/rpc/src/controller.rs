@@ -1,11 +1,11 @@
 //! Requests that a controller serves to other nodes.
 
 use serde::{Deserialize, Serialize};
-use types::{BranchId, ComputeSpec, LogSpec};
+use types::{BranchId, ComputeSpec, LogSpec, Successor};
 
 crate::define_requests! {
     GetComputeSpec => ComputeSpec,
-    ReadCurrentLog => (LogSpec, u32),
+    ReadCurrentLog => (LogSpec, u32, Vec<Successor>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -25,7 +25,8 @@ pub struct GetComputeSpec {
     pub failed_version: Option<u64>,
 }
 
-/// Returns a live branch's log and writer generation from the object store, never from a cache.
+/// Returns a live branch's log, writer generation and successors from the object store, never from
+/// a cache.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadCurrentLog {
     pub tenant_name: String,

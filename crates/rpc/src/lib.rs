@@ -17,6 +17,7 @@ pub mod page;
 mod request;
 mod response_memory;
 mod server;
+pub mod succession;
 mod wire;
 
 pub use client::Client;

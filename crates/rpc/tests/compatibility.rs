@@ -5,12 +5,15 @@ use log_protocol::{Answer, Command, Reply};
 use log_reader::{ReadCommitted, ReadOutcome};
 use node::{Ping, Role};
 use rpc::encoding::{decode_value, encode_value};
-use rpc::{Error, Request, compute::*, controller::*, ingress::*, lineage::*, log::*, page::*};
+use rpc::{
+    Error, Request, compute::*, controller::*, ingress::*, lineage::*, log::*, page::*,
+    succession::*,
+};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value;
 use std::sync::LazyLock;
 use types::changes::{CommitSelection, Operation};
-use types::{Fork, Slru, history::EventGroup};
+use types::{Attestation, Fork, Slru, history::EventGroup};
 
 /// Sample values by type name, as JSON. A call's sample is its request and its response. A string
 /// that starts with `$` stands for the entry of that name.
@@ -72,6 +75,11 @@ fn reads_and_writes_every_pinned_field() {
         VerifyBranch, CloseBranches, ListChangedBlocks, ResolveChanges, ListEvents, GetActivity,
         GetCacheUsage
     }
+    check_calls! {
+        DesignateSuccessor, ResolveSuccessors, OpenDesignation, WatchWriter, AttestDesignation,
+        PollWriter, AnnounceTakeover
+    }
+    check_types! { Attestation, WriterState }
     check_types! {
         Command, Reply, Answer, Error, ConnectClient, Admission, BranchSelector, StopMode,
         PeerLog, ReadOutcome, Role, Fork, Slru, Operation, CommitSelection, EventGroup

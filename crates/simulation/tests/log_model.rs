@@ -326,3 +326,38 @@ fn leaves_a_slow_election_to_the_writer_of_the_current_generation() {
     model.budget.tick_count = 1;
     run_model(model);
 }
+
+/// The catalog keeps naming the first writer, whose quorum overlaps its successor's only in the node
+/// that is rolled back.
+#[test]
+fn keeps_one_writer_when_a_designated_successor_is_forgotten() {
+    let actors = [build_writer(1, 1), build_writer(2, 1)];
+    run_model(LogModel {
+        partitions: vec![(0, 2), (1, 0)],
+        designated_actor: Some(1),
+        ..build_rollback_model(&actors)
+    });
+}
+
+#[test]
+fn fences_a_writer_and_its_designated_successor() {
+    let fence = Goal::Fence {
+        writer_generation: 3,
+    };
+    let actors = [
+        build_writer(1, 0),
+        build_writer(2, 0),
+        build_controller(fence, 1),
+    ];
+    let budget = Budget {
+        tick_count: 2,
+        ..Budget::default()
+    };
+    let events = [Event::Lease { actor: 1 }, Event::Success { actor: 2 }];
+    run_model(LogModel {
+        has_leases: true,
+        partitions: vec![(0, 2), (1, 0), (2, 1)],
+        designated_actor: Some(1),
+        ..build_model(&actors, budget, &events)
+    });
+}

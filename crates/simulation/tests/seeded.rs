@@ -4,7 +4,7 @@ use simulation::seeded::run_seed;
 use std::{collections::BTreeSet, ops::Range};
 
 /// Each range of seeds must reach all of these, or the simulation has stopped testing them.
-const EXPECTED_EVENTS: [&str; 21] = [
+const EXPECTED_EVENTS: [&str; 22] = [
     "abandoned election",
     "branch",
     "catalog check",
@@ -24,6 +24,7 @@ const EXPECTED_EVENTS: [&str; 21] = [
     "standby overtaken",
     "standby read across a join",
     "standby takeover",
+    "takeover",
     "torn write",
     "truncation",
 ];

@@ -13,6 +13,7 @@ mod log;
 pub mod names;
 mod page;
 mod spec;
+mod successor;
 pub mod template;
 mod time;
 mod transactions;
@@ -27,6 +28,7 @@ pub use page::{
 pub use spec::{
     Ancestor, BranchSpec, ComputeSettings, ComputeSpec, PageShard, Password, Replica, TemplateInfo,
 };
+pub use successor::{Attestation, DesignationId, Successor};
 pub use time::{CLOCK_SKEW_MAX, Clock, SystemClock, Timestamp};
 pub use transactions::EndedTransactions;
 

@@ -1,7 +1,7 @@
 //! What the controller derives from the catalog and hands to other nodes, which therefore serve an
 //! open branch without reading the catalog.
 
-use crate::{BranchId, LogPoint, LogSpec, NodeAddress, TemplateId, Timestamp};
+use crate::{BranchId, LogPoint, LogSpec, NodeAddress, Successor, TemplateId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -111,4 +111,7 @@ pub struct ComputeSpec {
     /// Every commit in the branch's own log must be stamped after this time.
     #[serde(default)]
     pub created_at: Timestamp,
+    /// By ascending writer generation.
+    #[serde(default)]
+    pub successors: Vec<Successor>,
 }

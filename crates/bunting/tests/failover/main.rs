@@ -10,5 +10,6 @@ mod maintenance;
 mod partial_failures;
 mod stalled_reads;
 mod standbys;
+mod successors;
 mod upgrade;
 mod workload;

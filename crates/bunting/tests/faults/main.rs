@@ -48,6 +48,7 @@ fn promises_hold_while_log_disks_fail() {
         "old-log-disk-in-partition",
         "corrupt-log-disk-in-partition",
         "roll-back-election",
+        "roll-back-takeover",
         "reboot-log-nodes",
         "replace-log-nodes",
     ]);

@@ -52,6 +52,7 @@ fn build_branch(id: u64, state: BranchState) -> (BranchId, Arc<BranchRecord>) {
         compute_host: build_address("compute-1"),
         writer_generation: 21,
         fenced_generation: 9,
+        successors: Vec::new(),
         password_seed: None,
         manager: Authority::Tenant,
         previous_names: vec!["copy".to_owned()],

@@ -17,6 +17,19 @@ impl Lease {
         &self.observer.channel
     }
 
+    pub fn is_valid(&self) -> bool {
+        *self.observer.lease_expiry.borrow() > Duration::from_nanos(get_boot_time_nanoseconds())
+    }
+
+    pub fn request_renewal(&self) {
+        match self.step_detector.check_clock() {
+            Ok(()) => self.writer.request_lease(),
+            Err(error) => self
+                .observer
+                .report_failure(ErrorKind::Internal.with_message(error)),
+        }
+    }
+
     /// Never returns if the lease has expired and the writer has stopped.
     pub async fn wait_until_valid(&self) {
         let now = Duration::from_nanos(get_boot_time_nanoseconds());
@@ -24,10 +37,7 @@ impl Lease {
         if *expiries.borrow() > now {
             return;
         }
-        match self.step_detector.check_clock() {
-            Ok(()) => self.writer.request_lease(),
-            Err(error) => (self.observer).report_failure(ErrorKind::Internal.with_message(error)),
-        }
+        self.request_renewal();
         // `self` holds the sender, so the channel stays open.
         let _ = expiries.wait_for(|expiry| *expiry > now).await;
     }

@@ -8,11 +8,12 @@ use super::{
     shipping::{Shipper, Throttle},
     threads::{LogThread, LogThreads},
 };
+use crate::{host::Host, succession::writer::read_current_writers};
 use bytes::Bytes;
 use commit_channel::HostEnd;
 use compute_storage::ComputeStorage;
 use log_client::{LogWriter, WriterStart};
-use rpc::{ErrorKind, controller::ReadCurrentLog};
+use rpc::ErrorKind;
 use std::{
     io,
     sync::{
@@ -144,12 +145,8 @@ impl LogSender {
     }
 
     /// Lets a restarted log node count toward quorums while another one is unreachable.
-    pub async fn confirm_members(&self, directory: &node::Directory, spec: &ComputeSpec) {
-        let request = ReadCurrentLog {
-            tenant_name: spec.tenant_name.clone(),
-            branch: spec.branch.log.key.branch,
-        };
-        let read_catalog = async || directory.call_controller(&request).await.ok();
+    pub async fn confirm_members(&self, host: &Host, spec: &ComputeSpec) {
+        let read_catalog = async || read_current_writers(host, spec).await;
         self.writer.confirm_members(read_catalog).await;
     }
 

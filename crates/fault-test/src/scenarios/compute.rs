@@ -29,6 +29,19 @@ pub(super) async fn find_compute(branch: &Branch) -> anyhow::Result<(String, i32
     .await
 }
 
+pub(super) async fn wait_for_successor(branch: &Branch) -> anyhow::Result<()> {
+    let description = format!("waiting for a successor of {}", branch.id);
+    retry_until_success(&description, RECOVERY_TIMEOUT, || async {
+        let compute = &branch.fetch_details().await?["compute"];
+        anyhow::ensure!(
+            compute["successor_host"].is_string(),
+            "the compute is {compute}"
+        );
+        Ok(())
+    })
+    .await
+}
+
 /// Kills the postmaster of `branch`, which runs in `host`'s directory.
 pub(super) fn kill_postmaster(host: &NodeStatus, pid: i32) -> anyhow::Result<()> {
     let processes = local_cluster::find_postgres_processes(&host.data_dir);

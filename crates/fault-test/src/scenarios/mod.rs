@@ -58,6 +58,8 @@ pub enum Scenario {
     OldLogDiskInPartition,
     /// Roll a log disk back to before an election, and resume the superseded writer
     RollBackElection,
+    /// The same after a takeover by a designated successor, which the catalog cannot record
+    RollBackTakeover,
     /// Reboot all log nodes. Then stop one, and restart and reboot another meanwhile
     RebootLogNodes,
     /// Restart a log node with flipped bits on its disk
@@ -173,7 +175,8 @@ impl<'a> Injector<'a> {
             EmptyLogDiskInPartition => self.damage_log_disk(DiskFault::Empty, true).await,
             OldLogDisk => self.damage_log_disk(DiskFault::Old, false).await,
             OldLogDiskInPartition => self.damage_log_disk(DiskFault::Old, true).await,
-            RollBackElection => self.roll_back_election().await,
+            RollBackElection => self.roll_back_election(false).await,
+            RollBackTakeover => self.roll_back_election(true).await,
             RebootLogNodes => self.reboot_log_nodes().await,
             CorruptLogDisk => self.damage_log_disk(DiskFault::Corrupt, false).await,
             CorruptLogDiskInPartition => self.damage_log_disk(DiskFault::Corrupt, true).await,

@@ -4,7 +4,7 @@ use futures::future::try_join_all;
 use local_cluster::{NodeStatus, Role};
 use rand::Rng;
 
-use super::Injector;
+use super::{Injector, compute::wait_for_successor};
 use crate::cluster::{Paused, find_process, kill_nodes, pause_node};
 use crate::disk::{copy_directory, erase_directory, imitate_reboot};
 use crate::record::get_time;
@@ -44,15 +44,20 @@ impl Injector<'_> {
     }
 
     /// The returning writer reaches two log nodes that know of no successor: one missed the
-    /// election, and the other has forgotten it.
-    pub(super) async fn roll_back_election(&mut self) -> anyhow::Result<()> {
+    /// election, and the other has forgotten it. With `is_unrecorded`, the catalog shows none either.
+    pub(super) async fn roll_back_election(&mut self, is_unrecorded: bool) -> anyhow::Result<()> {
         let [outdated_node, damaged_node, cut_off_node] = self.shuffle_nodes(Role::LogNode).await?;
         self.wait_for_three_log_copies().await?;
         let (host, _) = self.choose_busy_host().await?;
         let mut informed_nodes = self.cluster.find_nodes(Role::ComputeHost).await?;
         informed_nodes.retain(|node| node.name != host.name);
         informed_nodes.push(cut_off_node);
-        if self.rng.random() {
+        if is_unrecorded {
+            let branches = self.workload.loaded_branches.iter();
+            try_join_all(branches.map(|branch| wait_for_successor(branch))).await?;
+            let arguments = ["--outage", "--method=PUT", "--prefix=catalog/"];
+            self.cluster.change_store_faults(&arguments).await?;
+        } else if self.rng.random() {
             informed_nodes.extend(self.cluster.find_nodes(Role::Controller).await?);
         }
         self.wait_for_probers_to_connect().await;
@@ -77,6 +82,7 @@ impl Injector<'_> {
         drop(paused_host);
         self.sleep_randomly(2000..3000).await;
         drop(paused_nodes);
+        self.cluster.change_store_faults(&["--clear"]).await?;
         self.wait_for_redundancy(&damaged_node.name).await
     }
 }

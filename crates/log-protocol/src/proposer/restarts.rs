@@ -7,7 +7,7 @@
 use super::Proposer;
 use crate::{Answer, MissingConfirmation, Now, Status};
 use std::time::Duration;
-use types::{DiskId, Incarnation};
+use types::{Attestation, DiskId, Incarnation};
 
 const INQUIRY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -40,16 +40,19 @@ impl Proposer {
 
     /// Confirms `incarnations` if this writer has no successor, whose election they could have
     /// forgotten. The two generations must come from a read of the catalog that began after
-    /// `list_unconfirmed_incarnations` had returned `incarnations`.
+    /// `list_unconfirmed_incarnations` had returned `incarnations`, and `attestations` from each
+    /// designated successor in that record.
     pub fn confirm_from_catalog(
         &mut self,
         incarnations: &[Incarnation],
         writer_generation: u32,
         configuration_generation: u32,
+        attestations: &[Attestation],
     ) {
         if let Some(writer) = self.get_running_writer()
             && writer.term.get_writer_generation() == writer_generation
             && self.outbox.spec.configuration.generation == configuration_generation
+            && attestations.iter().all(|it| *it == Attestation::Unused)
         {
             let rank = (writer.term, writer.end.lsn);
             self.inquiries

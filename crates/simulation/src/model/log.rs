@@ -45,6 +45,8 @@ pub struct LogModel {
     pub partitions: Vec<(usize, usize)>,
     /// An actor whose messages arrive at once, which also makes a large model tractable.
     pub undelayed_actor: Option<usize>,
+    /// A writer that the catalog lists as a successor, and that starts without a catalog write.
+    pub designated_actor: Option<usize>,
     /// False drops all lease requests.
     pub has_leases: bool,
     /// False delivers a reply in the same step as its request.
@@ -101,6 +103,10 @@ pub enum Action {
         source: usize,
         node: usize,
     },
+    /// Replaces the successor's process. The requests of the previous one still arrive.
+    RestartSuccessor,
+    /// Retires the designation, and removes it from the catalog if it is attested as unused.
+    RetireSuccessor,
     PublishConfiguration,
     /// Announces the final configuration to a removed member.
     Retire {

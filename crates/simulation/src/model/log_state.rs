@@ -1,6 +1,9 @@
 //! The states and transitions of [`LogModel`]. Node `n` has disk `n`.
 
-use super::log::{Action, Budget, LogModel, ROLLBACK_NODE};
+use super::{
+    log::{Action, Budget, LogModel, ROLLBACK_NODE},
+    succession::Succession,
+};
 use crate::{
     Violation,
     fixture::{LOG_START, build_log_spec},
@@ -102,6 +105,7 @@ pub struct LogState {
     processes: Vec<Option<Arc<Process>>>,
     oracle: Arc<LogOracle>,
     has_truncated: bool,
+    succession: Option<Succession>,
 }
 
 impl LogState {
@@ -117,6 +121,7 @@ impl LogState {
             processes: vec![None; model.actors.len()],
             oracle: Arc::new(LogOracle::new(&LOG_START)),
             has_truncated: false,
+            succession: model.designated_actor.map(|_| Succession::new()),
         };
         let mut next_action = Some(Action::Start { actor: 0 }).filter(|_| model.has_initial_writer);
         while let Some(action) = next_action {
@@ -189,6 +194,9 @@ impl LogState {
         }
         for node in 0..self.nodes.len() {
             self.list_node_actions(model, node, actions);
+        }
+        if let Some(succession) = &self.succession {
+            succession.list_actions(actions);
         }
         if self.budget.rollback_count > 0 {
             let ages = 0..=self.nodes[ROLLBACK_NODE].copies.len();
@@ -353,6 +361,14 @@ impl LogState {
             }
             Action::ConfirmFromCatalog { actor } => self.confirm_from_catalog(model, actor),
             Action::Archive { source, node } => self.archive_frames(source, node)?,
+            Action::RestartSuccessor => self
+                .succession
+                .iter_mut()
+                .for_each(Succession::restart_process),
+            Action::RetireSuccessor => self
+                .succession
+                .iter_mut()
+                .for_each(Succession::retire_designation),
             Action::PublishConfiguration => self.configuration_index += 1,
             Action::Retire { node } => {
                 let spec = build_log_spec(self.get_configuration(model).clone());
@@ -380,6 +396,14 @@ impl LogState {
     }
 
     fn start_actor(&mut self, model: &LogModel, actor: usize) {
+        if model.designated_actor == Some(actor)
+            && !self
+                .succession
+                .as_mut()
+                .is_some_and(Succession::begin_campaign)
+        {
+            return;
+        }
         let spec = build_log_spec(self.get_configuration(model).clone());
         let goal = model.actors[actor].goal;
         self.processes[actor] = Some(Arc::new(Process {
@@ -395,17 +419,28 @@ impl LogState {
         }));
     }
 
-    /// The catalog publishes a writer generation just before the actor that uses it starts.
+    /// The catalog publishes a writer generation just before the actor that uses it starts, unless
+    /// that is the designated one.
     fn confirm_from_catalog(&mut self, model: &LogModel, actor: usize) {
-        let actors = model.actors.iter().zip(&self.processes);
-        let generations = actors.filter_map(|(actor, process)| {
+        let actors = model.actors.iter().zip(&self.processes).enumerate();
+        let actors = actors.filter(|(index, _)| model.designated_actor != Some(*index));
+        let generations = actors.filter_map(|(_, (actor, process))| {
             process.as_ref().and(actor.goal.get_writer_generation())
         });
         let writer_generation = generations.max().expect("a writer is running");
         let generation = self.get_configuration(model).generation;
+        let attestation = self
+            .succession
+            .as_ref()
+            .and_then(Succession::get_attestation);
         let writer = &mut self.get_process(actor).proposer;
         let incarnations = writer.list_unconfirmed_incarnations();
-        writer.confirm_from_catalog(&incarnations, writer_generation, generation);
+        writer.confirm_from_catalog(
+            &incarnations,
+            writer_generation,
+            generation,
+            attestation.as_slice(),
+        );
     }
 
     fn append_frame(&mut self, actor: usize) {

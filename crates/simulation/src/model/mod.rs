@@ -3,6 +3,7 @@
 pub mod log;
 mod log_state;
 pub mod retention;
+mod succession;
 
 use stateright::{Checker, Model};
 use std::{fmt::Debug, hash::Hash};

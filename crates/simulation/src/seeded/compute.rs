@@ -4,13 +4,15 @@ use super::{
     control::{Controller, get_host},
     scheduler::Task,
     session::Session,
+    succession::{attest_designation, begin_takeover, request_successor, wait_until_recorded},
     world::World,
 };
 use bytes::Bytes;
 use control_protocol::assignments::fail_over;
 use log_protocol::{Goal, LEASE_DURATION, LogPosition};
+use rpc::succession::AttestDesignation;
 use std::{rc::Rc, time::Duration};
-use types::{BranchId, Frame};
+use types::{BranchId, Frame, Successor};
 
 /// The length of one simulated WAL record. A frame holds one or more.
 pub const RECORD_BYTES: usize = 8;
@@ -18,12 +20,15 @@ pub const RECORD_BYTES: usize = 8;
 pub async fn run_computes(world: Rc<World>, branch: BranchId) {
     let controller = Rc::new(Controller::new(&world));
     let mut abandoned_writers: Vec<Task> = Vec::new();
+    let mut takeover: Option<Successor> = None;
     loop {
-        let record = controller.get_record().await;
+        let mut record = controller.get_record().await;
         let assigned = &record.branches[&branch];
-        let (spec, writer_generation) =
-            (record.build_log_spec(assigned), assigned.writer_generation);
-        let host = get_host(&assigned.compute_host);
+        let (spec, key) = (record.build_log_spec(assigned), record.get_key(assigned));
+        let (host, writer_generation) = match &takeover {
+            Some(successor) => (get_host(&successor.host), successor.writer_generation),
+            None => (get_host(&assigned.compute_host), assigned.writer_generation),
+        };
         let session = Session::start(&world, host, spec, Goal::Write { writer_generation });
         let writer = world
             .scheduler
@@ -35,6 +40,10 @@ pub async fn run_computes(world: Rc<World>, branch: BranchId) {
         ));
         let lifetime = world.draw_duration(0..world.profile.writer_lifetime_milliseconds * 2);
         let end = world.get_time() + lifetime;
+        let mut successor = None;
+        if takeover.is_none() && world.draw_fault(0.5) {
+            successor = request_successor(&controller, record.clone(), branch).await;
+        }
         while (world.get_time() < end || !world.is_fault_phase())
             && session.proposer.borrow().get_stop_reason().is_none()
         {
@@ -44,12 +53,20 @@ pub async fn run_computes(world: Rc<World>, branch: BranchId) {
                 session.update_proposer(|writer| writer.update_configuration(spec.configuration));
             }
         }
+        if let Some(successor) = &takeover {
+            record = wait_until_recorded(&world, &controller, branch, successor).await;
+        }
+        takeover = successor.filter(|it| world.draw_fault(0.6) && begin_takeover(&world, key, it));
+        if takeover.is_some() {
+            abandoned_writers.extend([writer, confirmer]);
+            continue;
+        }
         match world.draw_number(0..4) {
             0 => world.record_event("writer crash", branch),
             1 if world.is_fault_phase() => {
                 world.record_event("failover", branch);
                 abandoned_writers.extend([writer, confirmer]);
-                controller.set_suspected_node(Some(&assigned.compute_host));
+                controller.set_suspected_node(Some(&record.branches[&branch].compute_host));
                 fail_over(&*controller, record.clone(), Some(branch))
                     .await
                     .expect("a failover is never refused");
@@ -69,11 +86,27 @@ async fn confirm_from_catalog(controller: Rc<Controller>, world: Rc<World>, sess
         world.sleep_on_host(session.host, 0..300).await;
         let incarnations = session.proposer.borrow().list_unconfirmed_incarnations();
         if !incarnations.is_empty() {
-            let (spec, writer_generation) = controller.get_writer_spec(branch).await;
-            world.record_event("catalog check", (branch, writer_generation));
-            let generation = spec.configuration.generation;
+            let record = controller.get_record().await;
+            let assigned = &record.branches[&branch];
+            let (key, writer_generation) = (record.get_key(assigned), assigned.writer_generation);
+            let attestations = Vec::from_iter(assigned.successors.iter().map(|successor| {
+                let request = AttestDesignation {
+                    key,
+                    designation: successor.designation,
+                    retires: false,
+                };
+                attest_designation(&world, &successor.host, &request)
+            }));
+            world.record_event("catalog check", (branch, writer_generation, &attestations));
+            world.sleep_on_host(session.host, 0..20).await;
+            let generation = assigned.log_configuration.generation;
             session.update_proposer(|writer| {
-                writer.confirm_from_catalog(&incarnations, writer_generation, generation)
+                writer.confirm_from_catalog(
+                    &incarnations,
+                    writer_generation,
+                    generation,
+                    &attestations,
+                )
             });
         }
     }

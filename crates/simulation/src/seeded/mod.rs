@@ -14,6 +14,7 @@ mod scheduler;
 mod session;
 mod standby;
 mod store;
+mod succession;
 mod world;
 
 use crate::{Violation, fixture::LOG_KEY};

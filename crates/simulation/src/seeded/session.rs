@@ -54,6 +54,13 @@ impl Session {
         world.update_oracle(&spec, |oracle| {
             oracle.sessions.retain(|session| session.strong_count() > 0);
             oracle.sessions.push(Rc::downgrade(&session));
+            if let Goal::Write { writer_generation } = goal
+                && *oracle.writer_hosts.entry(writer_generation).or_insert(host) != host
+            {
+                world.check_result(Err(format!(
+                    "two hosts have generation {writer_generation}"
+                )));
+            }
         });
         session.update_proposer(|_| ());
         session

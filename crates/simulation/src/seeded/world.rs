@@ -3,7 +3,7 @@
 use super::{log_node::LogNode, scheduler::Scheduler, session::Session};
 use crate::{Violation, oracle::LogOracle};
 use futures::executor::LocalPool;
-use log_protocol::Now;
+use log_protocol::{Designations, Now};
 use object_store::memory::InMemory;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{
@@ -45,6 +45,7 @@ pub struct Host {
     clock_skew_microseconds: i64,
     pub clock_jump_microseconds: Cell<i64>,
     pub pause_end: Cell<Duration>,
+    pub designations: RefCell<Designations>,
 }
 
 /// What the simulation knows about one branch's log.
@@ -55,6 +56,8 @@ pub struct BranchOracle {
     pub member_disks: BTreeSet<DiskId>,
     /// The highest writer generation that the catalog has returned.
     pub published_generation: u32,
+    /// The host of the writers of each generation.
+    pub writer_hosts: BTreeMap<u32, usize>,
     pub sessions: Vec<Weak<Session>>,
 }
 
@@ -91,11 +94,12 @@ impl World {
             retention_window: Duration::from_millis([100, 500, 2000][draw_index()]),
             has_log_node_clock_jumps: draw_index() == 0,
         };
-        let hosts = (0..HOST_COUNT).map(|_| Host {
+        let hosts = (0..HOST_COUNT).map(|host| Host {
             clock_rate: random.random_range(980..=1020),
             clock_skew_microseconds: random.random_range(-200_000..200_000),
             clock_jump_microseconds: Cell::new(0),
             pause_end: Cell::default(),
+            designations: Designations::new(host as u64).into(),
         });
         Rc::new(Self {
             scheduler: Scheduler::new(pool),
@@ -227,6 +231,7 @@ impl World {
                 configuration: spec.configuration.clone(),
                 member_disks: BTreeSet::new(),
                 published_generation: 0,
+                writer_hosts: BTreeMap::new(),
                 sessions: Vec::new(),
             });
         if spec.configuration.generation > oracle.configuration.generation {

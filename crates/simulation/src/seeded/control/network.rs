@@ -1,6 +1,7 @@
 //! The compute hosts' and page nodes' answers to a controller, in the production encoding.
 
 use super::Controller;
+use crate::seeded::succession::{attest_designation, get_designations};
 use control_protocol::Network;
 use rpc::{
     ErrorKind, Request,
@@ -10,6 +11,7 @@ use rpc::{
     },
     encoding::{decode_value, encode_value},
     page::{CollectGarbage, FindCut, FlushBranch, IngestStatus},
+    succession::{AttestDesignation, OpenDesignation, WatchWriter},
 };
 use std::time::Duration;
 use types::{BranchSpec, LogPoint, Lsn, NodeAddress};
@@ -54,7 +56,7 @@ impl Controller {
 impl Network for Controller {
     async fn send_request<R: rpc::Request>(
         &self,
-        _: &NodeAddress,
+        node: &NodeAddress,
         request: &R,
         _: Duration,
     ) -> rpc::Result<R::Response> {
@@ -72,6 +74,22 @@ impl Network for Controller {
             HandOverCompute::METHOD => encode_value(&true),
             GetCompute::METHOD => encode_value(&None::<ComputeStatus>),
             ListComputes::METHOD => encode_value(&Vec::<ComputeStatus>::new()),
+            OpenDesignation::METHOD => {
+                let OpenDesignation {
+                    key,
+                    writer_generation,
+                } = decode_value(&body)?;
+                encode_value(
+                    &get_designations(&self.world, node).open_designation(key, writer_generation),
+                )
+            }
+            AttestDesignation::METHOD => encode_value(&attest_designation(
+                &self.world,
+                node,
+                &decode_value(&body)?,
+            )),
+            // A simulated successor takes over at random.
+            WatchWriter::METHOD => encode_value(&()),
             method => panic!("{method} is not simulated"),
         };
         R::decode_response(response?)

@@ -12,7 +12,7 @@ use crate::{
 use catalog::{BranchRecord, TenantRecord};
 use control_protocol::{
     ClusterView, assignments, clock::run_until_timeout, error::Result, fences, logs, members,
-    retention,
+    retention, successors,
 };
 use std::{rc::Rc, sync::Arc, time::Duration};
 
@@ -104,6 +104,12 @@ impl Controller {
     }
 
     async fn move_writer(&self, record: &Arc<TenantRecord>, branch: &BranchRecord) -> Result<()> {
+        if !branch.successors.is_empty() && self.world.draw_fault(0.5) {
+            let record = successors::record_takeover(self, record.clone(), branch.id).await?;
+            return successors::resolve_successors(self, record, branch.id, false)
+                .await
+                .map(drop);
+        }
         if self.world.draw_fault(0.5) {
             self.set_suspected_node(Some(&branch.compute_host));
             let record = assignments::fail_over(self, record.clone(), Some(branch.id)).await?;

@@ -1,0 +1,156 @@
+//! A writer's side of succession: it requests a successor, answers its polls, and asks for attestations.
+
+use super::detector::UNHEALTHY_TIMEOUT;
+use crate::{compute::Compute, host::Host, log::Lease};
+use futures::future::join_all;
+use rpc::{
+    ErrorKind,
+    controller::ReadCurrentLog,
+    succession::{
+        AttestDesignation, DesignateSuccessor, PollWriter, ResolveSuccessors, WriterReport,
+        WriterState,
+    },
+};
+use std::{convert::Infallible, time::Duration};
+use tokio::time::{sleep, timeout};
+use types::{Attestation, BranchKey, ComputeSpec, LogSpec, Successor};
+
+/// A successor that has not polled for this long is replaced.
+pub const POLL_AGE_MAX: Duration = Duration::from_secs(2);
+const DESIGNATION_DELAY_MIN: Duration = Duration::from_secs(1);
+const DESIGNATION_DELAY_MAX: Duration = Duration::from_secs(16);
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
+const ATTESTATION_TIMEOUT: Duration = Duration::from_millis(300);
+const RESOLUTION_TIMEOUT: Duration = Duration::from_millis(1500);
+
+pub fn answer_poll(host: &Host, request: PollWriter) -> WriterReport {
+    let compute = host.get_compute(request.key);
+    let Some(compute) =
+        compute.filter(|compute| compute.get_spec().writer_generation == request.writer_generation)
+    else {
+        return WriterReport {
+            state: WriterState::Stopped,
+            spec: None,
+        };
+    };
+    let spec = compute.get_spec();
+    WriterReport {
+        state: compute.record_poll(request.successor_name),
+        spec: (spec.branch.catalog_version > request.catalog_version)
+            .then(|| ComputeSpec::clone(&spec)),
+    }
+}
+
+/// Keeps a successor designated while the compute is busy or large.
+pub async fn maintain_successor(host: &Host, compute: &Compute, lease: Lease) -> Infallible {
+    let renew_lease = async {
+        loop {
+            // A successor that is cut off from this host takes an expired lease for a failure.
+            compute.wait_for_successor(UNHEALTHY_TIMEOUT * 2).await;
+            lease.request_renewal();
+            sleep(RENEWAL_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        never = renew_lease => never,
+        never = request_successors(host, compute) => never,
+    }
+}
+
+async fn request_successors(host: &Host, compute: &Compute) -> Infallible {
+    let mut delay = DESIGNATION_DELAY_MIN;
+    loop {
+        sleep(delay).await;
+        let spec = compute.get_spec();
+        let key = spec.branch.log.key;
+        // The controller gives standbys to the tenants that are too large to reload quickly.
+        let is_large = spec
+            .branch
+            .page_shards
+            .iter()
+            .any(|shard| shard.standby.is_some());
+        let needs_successor = host.get_client_millicores(key).is_some_and(|millicores| {
+            is_large || millicores >= host.options.successor_cpu_millicores
+        });
+        if !needs_successor || compute.get_successor_name().is_some() {
+            delay = DESIGNATION_DELAY_MIN;
+            continue;
+        }
+        let request = DesignateSuccessor {
+            tenant_name: spec.tenant_name.clone(),
+            branch: key.branch,
+            writer_generation: spec.writer_generation,
+        };
+        match host.node.directory.call_controller(&request).await {
+            Ok(spec) => host.record_spec(&spec),
+            Err(error) => tracing::debug!(%error, "cannot get a successor"),
+        }
+        delay = DESIGNATION_DELAY_MAX.min(delay * 2);
+    }
+}
+
+/// Precedes a start. A successor that cannot attest may have left a vote that blocks the election,
+/// and would keep the writer from confirming a log node, so a controller gets to revoke it.
+pub async fn check_successors(host: &Host, spec: &ComputeSpec) {
+    let attestations = collect_attestations(host, spec.branch.log.key, &spec.successors).await;
+    if attestations.iter().any(|it| *it != Attestation::Unused)
+        && let Err(error) = resolve_successors(host, spec, true).await
+    {
+        tracing::debug!(%error, "starting with unresolved successors");
+    }
+}
+
+/// Returns the catalog's writer generation.
+pub(super) async fn resolve_successors(
+    host: &Host,
+    spec: &ComputeSpec,
+    is_writer_stopped: bool,
+) -> rpc::Result<u32> {
+    let request = ResolveSuccessors {
+        tenant_name: spec.tenant_name.clone(),
+        branch: spec.branch.log.key.branch,
+        writer_generation: spec.writer_generation,
+        is_writer_stopped,
+    };
+    let response = timeout(
+        RESOLUTION_TIMEOUT,
+        host.node.directory.call_controller(&request),
+    )
+    .await;
+    let current = response.map_err(|error| ErrorKind::Unavailable.with_message(error))??;
+    host.record_spec(&current);
+    Ok(current.writer_generation)
+}
+
+/// Returns the evidence for `LogWriter::confirm_members`.
+pub async fn read_current_writers(
+    host: &Host,
+    spec: &ComputeSpec,
+) -> Option<(LogSpec, u32, Vec<Attestation>)> {
+    let request = ReadCurrentLog {
+        tenant_name: spec.tenant_name.clone(),
+        branch: spec.branch.log.key.branch,
+    };
+    let (log, writer_generation, successors) =
+        host.node.directory.call_controller(&request).await.ok()?;
+    let attestations = collect_attestations(host, log.key, &successors).await;
+    Some((log, writer_generation, attestations))
+}
+
+async fn collect_attestations(
+    host: &Host,
+    key: BranchKey,
+    successors: &[Successor],
+) -> Vec<Attestation> {
+    let calls = successors.iter().map(|successor| async move {
+        let request = AttestDesignation {
+            key,
+            designation: successor.designation,
+            retires: false,
+        };
+        let (client, address) = (&host.succession.client, &successor.host.address);
+        let response = client.call_with_timeout(address, &request, ATTESTATION_TIMEOUT);
+        response.await.unwrap_or(Attestation::Unknown)
+    });
+    join_all(calls).await
+}
