@@ -17,6 +17,9 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a request is repeated after responses were lost.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// A restore leaves a controller that is silent for this long, if another one answers.
+const RESTORE_PROBE_TIMEOUT: Duration = Duration::from_millis(400);
+const RESTORE_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Where the REST API is.
 #[derive(Clone, clap::Args)]
@@ -199,6 +202,8 @@ impl Service {
         }
         let key = format!("{:032x}", rand::random::<u128>());
         let mut first_failure_at = None;
+        let mut may_switch_early =
+            self.urls.len() > 1 && matches!(path, ["tenants", _, "restores"]);
         loop {
             let base = self.choose_controller().await;
             let request = self.http.request(method.clone(), build_url(base, path));
@@ -215,6 +220,10 @@ impl Service {
             let result = tokio::select! {
                 result = exchange => result.map_err(|error| anyhow!(error.without_url())),
                 () = self.wait_until_unresponsive(base) => Err(anyhow!("it has stopped answering")),
+                () = self.wait_for_better_controller(base), if may_switch_early => {
+                    may_switch_early = false;
+                    continue;
+                }
             };
             match result {
                 Ok(Ok(value)) => return Ok(value),
@@ -261,6 +270,16 @@ impl Service {
                 .await
                 .is_err_and(|error| error.is_timeout())
             {
+                return;
+            }
+        }
+    }
+
+    async fn wait_for_better_controller(&self, base: &Url) {
+        loop {
+            tokio::time::sleep(RESTORE_PROBE_INTERVAL).await;
+            let probe = tokio::time::timeout(RESTORE_PROBE_TIMEOUT, self.probe_controller(base));
+            if probe.await.is_err() && self.choose_controller().await != base {
                 return;
             }
         }

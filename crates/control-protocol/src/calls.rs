@@ -5,7 +5,9 @@ use futures::future::{Either, select};
 use std::{pin::pin, time::Duration};
 use types::NodeAddress;
 
-const DOWN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const DOWN_POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// Covers the ping that notices a node's return.
+const RETURN_TIMEOUT: Duration = Duration::from_millis(600);
 
 /// Sends `request` to `node`, and fails as soon as that node is found to be down.
 pub async fn call_while_up<R: rpc::Request>(
@@ -22,15 +24,12 @@ pub async fn call_while_up<R: rpc::Request>(
 }
 
 pub async fn wait_until_down(environment: &impl Environment, node: &NodeAddress) -> rpc::Error {
-    loop {
-        environment.sleep_for(DOWN_POLL_INTERVAL).await;
-        if environment.get_topology().is_down(node) {
-            // A node that has just come back gets the time that a ping needs to notice.
-            environment.sleep_for(DOWN_POLL_INTERVAL * 5).await;
-            if environment.get_topology().is_down(node) {
-                let message = format!("{} is down", node.name);
-                return rpc::ErrorKind::Unavailable.with_message(message);
-            }
-        }
+    environment.sleep_for(DOWN_POLL_INTERVAL).await;
+    if environment.get_topology().is_down(node) {
+        environment.sleep_for(RETURN_TIMEOUT).await;
     }
+    while !environment.get_topology().is_down(node) {
+        environment.sleep_for(DOWN_POLL_INTERVAL).await;
+    }
+    rpc::ErrorKind::Unavailable.with_message(format!("{} is down", node.name))
 }

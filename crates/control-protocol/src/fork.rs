@@ -22,6 +22,7 @@ use types::{BranchId, LogPoint, Lsn, Timestamp};
 const FORK_TIMEOUT: Duration = Duration::from_secs(55);
 const RETENTION_READ_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+const FAILOVER_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Target {
@@ -84,7 +85,15 @@ pub async fn fork_branch(
             return Ok(current);
         }
         let has_time = environment.get_monotonic_time() + RETRY_DELAY < deadline;
+        let topology = environment.get_topology();
+        let can_fail_over = topology.is_down(&tenant.page_shards[0].node)
+            && topology
+                .iter_role(node::Role::PageNode)
+                .any(|node| node.is_answering);
         match failure {
+            Failure::Transient(_) if has_time && can_fail_over => {
+                environment.sleep_for(FAILOVER_RETRY_DELAY).await;
+            }
             Failure::Transient(_) if has_time => environment.sleep_for(RETRY_DELAY).await,
             Failure::Refused(_) if has_time && differs_for(request, &tenant, &current) => {}
             Failure::Transient(error) | Failure::Refused(error) => {

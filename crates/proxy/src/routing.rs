@@ -13,7 +13,7 @@ use rpc::{
     controller::{BranchSelector, GetComputeSpec},
     ingress::{self, Admission, CancelQuery, ConnectClient},
 };
-use std::{net::IpAddr, num::NonZeroU32, sync::Arc, time::Duration};
+use std::{net::IpAddr, num::NonZeroU32, ops::Range, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 use types::ComputeSpec;
 
@@ -25,6 +25,9 @@ const REPEATED_ERROR_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// While a compute host does not answer, how often to ask whether the branch has moved.
 const MOVE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The same for a client that is not admitted yet, while its host may be about to count as down.
+const EARLY_MOVE_POLL_INTERVAL: Duration = Duration::from_millis(60);
+const EARLY_MOVE_POLLS: Range<u32> = 2..10;
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A connection to a compute host, and the spec with which the host admitted the client.
@@ -87,6 +90,7 @@ impl Router {
         }
         self.check_rate(peer)?;
         let deadline = Instant::now() + ADMISSION_TIMEOUT;
+        let mut retried_version = None;
         let mut last_error: Option<(rpc::Error, Instant)> = None;
         loop {
             let attempt = async {
@@ -110,7 +114,15 @@ impl Router {
                 return Err(error.into());
             }
             last_error = Some((error, first_seen_at));
-            sleep(RETRY_DELAY).await;
+            let cached_version = self
+                .specs
+                .get(route)
+                .map(|spec| spec.branch.catalog_version);
+            // A newer route is tried at once.
+            if failed_version.is_none() || cached_version <= failed_version.max(retried_version) {
+                sleep(RETRY_DELAY).await;
+            }
+            retried_version = cached_version;
         }
     }
 
@@ -209,8 +221,16 @@ impl Router {
         may_start: bool,
     ) -> rpc::Result<Admitted> {
         let wait_for_move = async {
+            let mut poll_count = 0;
             loop {
-                sleep(MOVE_POLL_INTERVAL).await;
+                let is_early = EARLY_MOVE_POLLS.contains(&poll_count);
+                sleep(if is_early {
+                    EARLY_MOVE_POLL_INTERVAL
+                } else {
+                    MOVE_POLL_INTERVAL
+                })
+                .await;
+                poll_count += 1;
                 match self.get_spec(route, None).await {
                     Ok(current) if is_same_writer(&current, spec) => {}
                     Ok(_) => return ErrorKind::Superseded.with_message("the branch has moved"),

@@ -38,6 +38,7 @@ enum Kind {
 }
 
 /// A database, or a restored copy of one.
+#[derive(Clone)]
 pub(crate) struct Database {
     /// The tenant, or the peer's primary.
     pub source: String,

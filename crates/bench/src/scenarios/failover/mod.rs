@@ -2,6 +2,7 @@
 
 mod faults;
 mod lost_time;
+mod restores;
 
 use clap::ValueEnum;
 use local_cluster::ClusterOptions;
@@ -29,6 +30,9 @@ pub(crate) struct Options {
     /// Make the object store unavailable from just before each fault, for --duration
     #[arg(long = "during-store-outage")]
     has_store_outage: bool,
+    /// Also start a restore at this interval, and time it up to its first answer
+    #[arg(long, value_parser = humantime::parse_duration, requires = "injected_faults", conflicts_with = "has_store_outage")]
+    restore_interval: Option<std::time::Duration>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -81,7 +85,31 @@ pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::
             trial.ledger.start_load(url, load_options).await?
         };
         tokio::time::sleep(options.ledger.warm_up.min(options.ledger.duration)).await;
-        for (name, figure) in trial.measure_fault(fault).await? {
+        let source = trial.database.clone();
+        let (end_sender, end) = tokio::sync::oneshot::channel::<()>();
+        let (mut results, restore_times) = tokio::try_join!(
+            async {
+                let _end_sender = end_sender;
+                trial.measure_fault(fault).await
+            },
+            async {
+                // A copy's URL names one proxy.
+                match options
+                    .restore_interval
+                    .filter(|_| fault != Fault::ProxyKilled)
+                {
+                    Some(interval) => {
+                        restores::measure_restores(bunting, &source, interval, end).await
+                    }
+                    None => Ok(Vec::new()),
+                }
+            }
+        )?;
+        for percent in [50, 99].into_iter().filter(|_| !restore_times.is_empty()) {
+            let time = restore_times[(restore_times.len() * percent).div_ceil(100) - 1];
+            results.push((format!("restore_p{percent}_ms"), time.as_secs_f64() * 1e3));
+        }
+        for (name, figure) in results {
             figures.add_figure(format!("{}.{name}", value.get_name()), figure);
         }
         load.stop_writers().await?;
