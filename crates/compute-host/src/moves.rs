@@ -48,7 +48,6 @@ impl Host {
     }
 
     /// Refreshes the preload of a branch that runs on another host. Cancel-safe.
-    #[allow(dead_code)]
     pub async fn keep_warm(&self, specs: watch::Receiver<Arc<ComputeSpec>>) -> Infallible {
         loop {
             let (spec, start) = (ComputeSpec::clone(&specs.borrow()), Instant::now());

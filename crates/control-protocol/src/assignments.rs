@@ -39,11 +39,13 @@ pub struct HandOverPlan {
 }
 
 fn plan_compute_move(topology: &Topology, branch: &BranchRecord) -> Option<Move<BranchId>> {
+    let must_leave =
+        topology.is_down(&branch.compute_host) || topology.is_draining(&branch.compute_host);
     // A successor is warm, and may have taken over already.
     let successors = branch.successors.iter();
     let target = successors
         .filter_map(|successor| topology.find_node(&successor.host.name))
-        .rfind(|host| host.accepts_work() && topology.is_down(&branch.compute_host))
+        .rfind(|host| must_leave && host.accepts_work())
         .or_else(|| topology.choose_compute_host(branch.id).ok())?;
     let is_better = target.can_take_over_from(topology, &branch.compute_host)
         && target.record.node != branch.compute_host;

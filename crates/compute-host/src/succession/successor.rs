@@ -35,7 +35,7 @@ pub async fn run_successor(host: Arc<Host>, request: WatchWriter) {
     let prepare = async {
         // A takeover during an object-store outage must know the proxies.
         host.node.directory.refresh_records().await;
-        std::future::pending::<Infallible>().await
+        host.keep_warm(specs.subscribe()).await
     };
     let has_writer_failed = tokio::select! {
         has_failed = wait_for_failure(&host, &specs, &successor, &detector) => has_failed,
