@@ -57,6 +57,8 @@ enum Scenario {
     Shards(WithSetup<scenarios::shards::Options>),
     /// The rate at which one page node ingests one branch's log
     Ingest(WithSetup<scenarios::ingest::Options>),
+    /// Commits beside rewrites and idle transactions; cascades; temporary and unlogged tables
+    Migrations(WithSetup<scenarios::migrations::Options>),
     /// pgbench's load and scripts
     Pgbench(WithSetup<scenarios::pgbench::Options>),
 }
@@ -163,6 +165,9 @@ pub async fn run_benchmark(mut options: Options) -> anyhow::Result<Report> {
         }
         Some(Scenario::Ingest(options)) => {
             measure_systems(options, scenarios::ingest::run_scenario).await
+        }
+        Some(Scenario::Migrations(options)) => {
+            measure_systems(options, scenarios::migrations::run_scenario).await
         }
         Some(Scenario::Wake(options)) => measure_systems(options, wake::run_scenario).await,
         Some(Scenario::Pgbench(options)) => measure_systems(options, pgbench::run_scenario).await,

@@ -87,6 +87,19 @@ async fn cold_scenario_checks_generated_shapes() {
 }
 
 #[tokio::test]
+async fn migrations_scenario_checks_every_phase() {
+    let report = run_bench("migrations --rows=5000 --duration=200ms").await;
+    let names = [
+        "shared_rewrite.alter.tps_percent",
+        "cascade.statement.seconds",
+        "idle_transaction.400.tps_percent",
+        "outage.commit_max_ms",
+        "unlogged.unlogged.seconds",
+    ];
+    assert_positive(&report["bunting"], &names);
+}
+
+#[tokio::test]
 async fn wake_scenario_reports_wakes() {
     let report = run_bench(&format!("wake {SMALL_LEDGER} --wakes=3")).await;
     assert_positive(&report["bunting"], &["wake_p50_ms"]);

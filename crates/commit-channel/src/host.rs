@@ -114,6 +114,17 @@ impl HostEnd {
         }
     }
 
+    /// Tells PostgreSQL's bulk writers the rate to stay below. The host still enforces it.
+    pub fn set_rate_limit(&self, bytes_per_second: Option<u64>) {
+        let (limit, value) = (
+            &self.shared.pacing.bytes_per_second_max,
+            bytes_per_second.unwrap_or(0),
+        );
+        if limit.load(SeqCst) != value {
+            limit.store(value, SeqCst);
+        }
+    }
+
     /// Returns true from a request for a lease until the next `set_lease`.
     pub fn is_lease_requested(&self) -> bool {
         self.shared.control.is_lease_requested.load(SeqCst)

@@ -36,6 +36,7 @@ pub(crate) struct Shared {
     /// A quorum of log nodes has committed the log below this position.
     pub durable_lsn: CacheLine<AtomicU64>,
     pub control: CacheLine<Control>,
+    pub pacing: CacheLine<Pacing>,
     /// Indexed by backend ID.
     pub waiters: [Waiter; WAITER_COUNT_MAX],
     /// The byte at LSN `n` has index `n % RING_BYTES`.
@@ -61,6 +62,16 @@ pub(crate) struct Control {
     pub autovacuum_count: AtomicU32,
     /// When a client last disconnected, on `CLOCK_BOOTTIME`, in nanoseconds.
     pub last_disconnect_time: AtomicU64,
+}
+
+/// The inputs of [`crate::pacing`].
+#[repr(C)]
+pub(crate) struct Pacing {
+    /// The rate at which the host reads the ring, or zero without a limit.
+    pub bytes_per_second_max: AtomicU64,
+    pub small_commit_count: AtomicU64,
+    /// On `CLOCK_BOOTTIME`, in nanoseconds.
+    pub pause_end_time: AtomicU64,
 }
 
 #[repr(C)]

@@ -11,6 +11,7 @@
 
 mod host;
 mod layout;
+pub mod pacing;
 mod postgres;
 
 pub use host::{Activity, HostEnd};

@@ -86,6 +86,43 @@ impl PostgresEnd {
         }
     }
 
+    pub fn get_published_lsn(&self) -> u64 {
+        self.shared.published_lsn.load(SeqCst)
+    }
+
+    pub fn get_rate_limit(&self) -> Option<u64> {
+        Some(self.shared.pacing.bytes_per_second_max.load(SeqCst)).filter(|rate| *rate > 0)
+    }
+
+    pub fn record_small_commit(&self) {
+        self.shared.pacing.small_commit_count.fetch_add(1, SeqCst);
+    }
+
+    pub fn count_small_commits(&self) -> u64 {
+        self.shared.pacing.small_commit_count.load(SeqCst)
+    }
+
+    /// Asks every bulk writer to wait for `duration`, unless a pause is running at `now`, which is
+    /// on `CLOCK_BOOTTIME`.
+    pub fn start_pause(&self, now: Duration, duration: Duration) {
+        let [now, new_end_time] = [now, now + duration].map(|time| time.as_nanos() as u64);
+        let choose_end_time = |end_time| {
+            if end_time > now {
+                end_time
+            } else {
+                new_end_time
+            }
+        };
+        self.shared
+            .pacing
+            .pause_end_time
+            .update(SeqCst, SeqCst, choose_end_time);
+    }
+
+    pub fn get_pause_end_time(&self) -> Duration {
+        Duration::from_nanos(self.shared.pacing.pause_end_time.load(SeqCst))
+    }
+
     pub fn get_durable_lsn(&self) -> u64 {
         self.shared.durable_lsn.load(SeqCst)
     }

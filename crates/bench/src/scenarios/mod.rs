@@ -6,6 +6,7 @@ pub(crate) mod dense;
 pub(crate) mod failover;
 pub(crate) mod ingest;
 pub(crate) mod main_job;
+pub(crate) mod migrations;
 pub(crate) mod pgbench;
 pub(crate) mod shards;
 pub(crate) mod wake;

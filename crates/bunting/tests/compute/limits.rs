@@ -1,5 +1,6 @@
 //! A tenant's limits hold, and do not apply to its neighbor.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use test_cluster::{Branch, ProcessId, TestCluster, query_i64};
@@ -41,7 +42,7 @@ async fn connections_past_the_limit_are_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn log_rate_stays_below_the_limit() {
+async fn log_rate_stays_below_the_limit_and_delays_only_the_bulk_writer() {
     let cluster = TestCluster::start().await;
     let [limited, _] = create_tenants(&cluster, &["--log-rate", "2MB"]).await;
     let client = limited.connect_client().await;
@@ -53,6 +54,24 @@ async fn log_rate_stays_below_the_limit() {
     assert!(byte_count > 6_000_000, "{byte_count}");
     let rate = byte_count as f64 / start_time.elapsed().as_secs_f64();
     assert!(rate < 2.2e6, "{rate} bytes per second");
+
+    // A commit that queued behind the copy's log would wait for megabytes of it.
+    let (other, mut positions) = (limited.connect_client().await, BTreeSet::new());
+    let commits = async {
+        loop {
+            let sql = "SELECT pg_current_wal_insert_lsn() - '0/0' FROM pg_current_xact_id()";
+            positions.insert(query_i64(&other, sql).await / 100_000);
+        }
+    };
+    tokio::select! {
+        result = client.batch_execute("CREATE TABLE copy AS TABLE items") => result.unwrap(),
+        () = commits => {}
+    }
+    assert!(positions.len() > 20, "{positions:?}");
+    let sql =
+        "SET statement_timeout = '200ms'; INSERT INTO copy SELECT items.* FROM items, items other";
+    assert!(get_error_message(&client, sql).await.contains("timeout"));
+    assert_eq!(query_i64(&other, "SELECT count(*) FROM copy").await, 80_000);
 }
 
 #[tokio::test(flavor = "multi_thread")]

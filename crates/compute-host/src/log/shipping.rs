@@ -2,6 +2,7 @@
 
 use super::{clock::StepDetector, framing::Framer, observer::Observer, rate_limit::RateLimiter};
 use crate::readiness::register_descriptor;
+use commit_channel::HostEnd;
 use compute_storage::ComputeStorage;
 use log_client::LogWriter;
 use rpc::ErrorKind;
@@ -87,7 +88,9 @@ impl Shipper {
         if !self.writer.has_space() {
             return Err(Pause::NoSpace);
         }
-        let allowance = self.throttle.get_allowance(self.framer.get_framed_lsn());
+        let allowance = self
+            .throttle
+            .get_allowance(self.framer.get_framed_lsn(), &self.observer.channel);
         Ok(allowance
             .map_err(Pause::ThrottledUntil)?
             .min(READ_BYTES_MAX))
@@ -135,10 +138,12 @@ impl Throttle {
         }
     }
 
-    fn get_allowance(&mut self, framed_lsn: Lsn) -> Result<usize, Instant> {
+    fn get_allowance(&mut self, framed_lsn: Lsn, channel: &HostEnd) -> Result<usize, Instant> {
         let lag = self.storage.get_ingest_lag(framed_lsn);
         let rate = get_lag_rate(lag, self.lag_max).min(self.tenant_rate.load(Ordering::Relaxed));
-        self.limiter.set_rate((rate < u64::MAX).then_some(rate));
+        let rate = (rate < u64::MAX).then_some(rate);
+        channel.set_rate_limit(rate);
+        self.limiter.set_rate(rate);
         self.limiter.get_allowance(Instant::now())
     }
 }

@@ -4,6 +4,7 @@
 mod activity;
 mod early_release;
 mod output;
+mod pacing;
 mod wait;
 pub mod wal;
 
@@ -14,6 +15,7 @@ use std::sync::OnceLock;
 pub use activity::register_client;
 pub use early_release::{find_unique_scan, record_function_call, record_utility_command};
 pub use output::{end_session_if_draining, hold_output, wait_for_lease};
+pub use pacing::pace_bulk_writer;
 
 static CHANNEL: OnceLock<PostgresEnd> = OnceLock::new();
 

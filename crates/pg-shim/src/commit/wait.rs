@@ -17,7 +17,7 @@
 
 use super::{
     early_release::{self, RowLock},
-    get_channel, get_waiter_index, wal,
+    get_channel, get_waiter_index, pacing, wal,
 };
 use pg_abi::{
     ErrorData, GetTopTransactionIdIfAny, LOCKTAG_TRANSACTION, LOCKTAG_TUPLE, MyLatch, MyProc,
@@ -167,6 +167,7 @@ extern "C" fn handle_transaction_event(event: XactEvent, _argument: *mut c_void)
                     COMMIT_LSN.store(XactLastCommitEnd, Relaxed);
                 }
                 early_release::end_transaction(has_commit_record);
+                pacing::end_transaction(has_commit_record);
                 let session_level = SESSION_COMMIT_LEVEL.swap(SYNCHRONOUS_COMMIT_ON, Relaxed);
                 if session_level != SYNCHRONOUS_COMMIT_ON {
                     set_commit_level(session_level);

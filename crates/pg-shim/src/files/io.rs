@@ -62,6 +62,7 @@ fn finish_transfer(result: Result<usize, Errno>) -> ssize_t {
         // SAFETY: the caller raises an error at the same point when its I/O fails.
         unsafe { ProcessInterrupts() };
     }
+    crate::commit::pace_bulk_writer();
     convert_result(result.map(|byte_count| byte_count as ssize_t))
 }
 

@@ -134,6 +134,7 @@ unsafe extern "C" fn run_executor(
         } else {
             set_state(RequestState::NotExempt);
         }
+        crate::commit::pace_bulk_writer();
         standard_ExecutorRun(query, direction, row_count_max, executes_once);
     }
 }
