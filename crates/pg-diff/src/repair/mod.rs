@@ -52,7 +52,7 @@ SELECT FROM set_config('search_path', format('pg_catalog, %s, pg_temp', coalesce
   WHERE setrole = 0 AND setdatabase = (SELECT oid FROM pg_database WHERE datname = current_database())), 'public')), true)";
 
 /// A temporary table's page that leaves these buffers cannot be evicted from the compute's cache, only
-/// spilled to the object store. They are allocated on use. A script's session may be unable to set this.
+/// spilled. They are allocated on use. A script's session may be unable to set this.
 const SET_TEMP_BUFFERS: &str = "SET temp_buffers = '512MB'";
 
 pub(crate) struct Repair {

@@ -1,0 +1,69 @@
+# The row engine of undo
+
+## The problem
+
+The script of `diff --sql` in 0.1.0 committed wrong data with exit code 0: it fired triggers again, reverted
+later writes, and ordered rows by foreign keys, which fails for a cycle. Two snapshots cannot tell a mistake
+from an intended write, so the fix had to start from the commits.
+
+## Decisions
+
+The alternatives in this table were reasoned about, not built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Which rows changed? | Pairs of `ctid` from the log | Comparing changed blocks by `xmin` and `xmax`. It cannot pair the versions of a row that has no key or whose key changed, so skipping one half duplicates the row |
+| Where are conflicts found? | In SQL, over temporary tables | In the controller, which would need every type's equality, index expressions and a sort on disk, and a second implementation for scripts |
+| How do values travel? | Text `COPY` | Binary `COPY`: some types have no binary form, and a script needs text anyway |
+| What is a preview? | The real transaction on a snapshot compute | A rollback on the branch, which takes locks there |
+| What depends on a skipped row? | One recursive query over recorded dependencies | Repeating the checks to a fixed point, which is quadratic for a chain |
+| Has an undo committed? | A ledger row in the same transaction | A transaction ID in the catalog, which branches do not inherit |
+| How is an update reversed? | `UPDATE` | Delete and insert, which needs no order, but makes a waiting concurrent `UPDATE` miss its row |
+| How does a script carry rows? | `INSERT` | `COPY FROM STDIN`, whose lines psql runs as commands after an error |
+
+## Wrong guesses
+
+| Guess | What showed it | Now |
+|---|---|---|
+| A later change from `int` to `numeric` keeps values | A test with `USING cents / 100` | Any `ALTER TYPE` that rewrites is a conflict |
+| A restored child is valid if a row with its parent's key exists | A new user with a deleted user's name got her rows | The child depends on its own parent |
+| A dropped column's values can be matched by key | A reused key got the old row's value | Rows are followed through later commits |
+| Text identifies a value | Exchanged enum labels, and a `regclass` after a rename | A conflict, and the OID |
+| An update to equal values can always be dropped | A mistake that ran twice became a conflict | It stays if it may continue an earlier step |
+| Refusing DDL confines tenant functions | A `CHECK` function copied another role's table | Functions run read-only as their owners |
+
+## Speed
+
+All figures are from release builds on the dense tenant at 1.3 GB, whose compute cache is 65 MB, on a shared
+32-core machine with a load average of 40 to 170. Unless a range is given, each is one run on an idle source.
+
+**10,000 scattered deletes.** Reading the rows takes 0.35 s. The rest is the transaction's page misses: three
+index leaves per row, and the referenced row with its leaf.
+
+| Variant | Time |
+|---|---|
+| No prefetch; 16 sessions read the pages first | 13.3 s. The pages were evicted before their use |
+| The same with a cache of 1 GB, after a restart | 5.7–7.0 s, against 7.5–8.3 s for the script, which has no such sessions |
+| The shim's prefetch, and those sessions | 7.5 s |
+| The shim's prefetch alone | 5.2 s |
+
+So the extra sessions were removed; commit 31195bc deletes them. The checks became plain joins and the reads
+`ctid = ANY`, which the shim hints. With the default `random_page_cost`, the planner scanned the table for each
+unique index, in 0.5–0.6 s each and dirtying up to 11,000 pages, so the transaction sets it to 1.1.
+
+**10,000 scattered updates** took 16.5 s, of which 14 s in the `UPDATE` itself, with about 4,700 reads outside
+its scan. The likely causes are index inserts that nothing hints, and pinned pages that then spilled to the object
+store. It was not measured again after spills moved to the host's disk.
+
+**A million rows.** With the default `temp_buffers`, the temporary tables spilled to the object store, and an
+update's undo had not finished after 5 minutes (unoptimized build, under load). With larger buffers, deletes took
+5.4–7.8 s and updates 15.4 s. Half of an update's time was the statement that locks and compares. Locking in
+block order and comparing stored bytes instead of text were added together; the result under load is 12.1–18.3 s.
+
+**Not tried.** Locking and updating in one statement when no constraint is involved, which would halve the log
+and the page visits. Leaving immediate unique indexes to PostgreSQL on a first attempt. Pacing the writes, which
+the source's commit latency needs.
+
+**Comparison.** Sorting both tables by key made a UUID key read the heap in random order. Hash sums by bucket
+need two sequential scans and transfer only the unequal buckets: 8.1 s for the invoices, against 1.4 s for one
+plain scan. By changed blocks it takes 0.5 s.
