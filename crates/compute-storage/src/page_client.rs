@@ -501,10 +501,12 @@ impl PageClient {
             if has_failed {
                 self.failure.notify_one();
             }
-            needs_announcement = timeout(ANNOUNCEMENT_INTERVAL, specs.changed())
-                .await
-                .is_ok()
-                || has_failed;
+            let delay = if has_failed {
+                RETRY_DELAY_MAX
+            } else {
+                ANNOUNCEMENT_INTERVAL
+            };
+            needs_announcement = timeout(delay, specs.changed()).await.is_ok() || has_failed;
         }
     }
 

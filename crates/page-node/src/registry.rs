@@ -141,17 +141,12 @@ impl Registry {
     }
 
     /// Returns the instance that serves pages, or fails with `NotOpen`. After a takeover, that is
-    /// the standby's until the new owner's has caught up.
+    /// the standby's until the new owner's can serve as fast.
     pub fn get_branch(&self, key: BranchKey, shard: ShardId) -> rpc::Result<BranchLease> {
         [Replica::Standby, Replica::Owner]
             .into_iter()
             .filter_map(|replica| self.find_instance(key, shard, replica))
-            .max_by_key(|branch| {
-                (
-                    !branch.closed.is_cancelled(),
-                    branch.layers.get_ingested_lsn(),
-                )
-            })
+            .min_by_key(|branch| branch.closed.is_cancelled())
             .ok_or_else(|| {
                 ErrorKind::NotOpen
                     .with_message(format!("shard {shard} of branch {key} is not open"))

@@ -41,7 +41,8 @@ pub(crate) async fn follow_manifest(branch: &Branch) {
     }
 }
 
-/// Closes a standby instance once this node owns the shard and has caught up. Never returns on an owner.
+/// Closes a standby instance once this node's instance as the owner has caught up and is as warm.
+/// That one starts at the latest manifest, whose runs may not be on disk yet. Never returns on an owner.
 pub(crate) async fn close_when_replaced(branch: &Branch) {
     if !branch.is_standby() {
         return pending().await;
@@ -51,7 +52,9 @@ pub(crate) async fn close_when_replaced(branch: &Branch) {
         sleep(OWNER_POLL_INTERVAL).await;
         let lsn = branch.layers.get_ingested_lsn();
         if let Some(owner) = registry.find_instance(identity.key, identity.shard, Replica::Owner)
+            && let Ok(Ok(_)) = timeout(OWNER_LAG_MAX, owner.layers.get_checkpoint()).await
             && let Ok(Ok(())) = timeout(OWNER_LAG_MAX, owner.wait_until_readable(lsn)).await
+            && owner.layers.count_missing_bytes() <= branch.layers.count_missing_bytes()
         {
             return branch.close();
         }

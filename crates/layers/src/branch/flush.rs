@@ -168,7 +168,9 @@ impl BranchCore {
         while let Some(staged_runs) = self.update_state(peek_staged) {
             if let Err(error) = self.publish_staged_runs(&staged_runs).await {
                 // The log still holds these versions, so the next handle ingests them again.
-                tracing::warn!(branch = %self.key, %error, "closing the branch after a failed flush");
+                if !self.is_standby {
+                    tracing::warn!(branch = %self.key, %error, "closing the branch after a failed flush");
+                }
                 return self.cancellation.cancel();
             }
         }

@@ -41,6 +41,11 @@ impl Branch {
         core.schedule_eviction(&manifest);
         Ok(core.join_manifest(manifest))
     }
+
+    /// Returns how much of this branch's own current runs is not in the disk cache.
+    pub fn count_missing_bytes(&self) -> u64 {
+        self.core.count_missing_bytes()
+    }
 }
 
 impl BranchCore {
@@ -78,19 +83,29 @@ impl BranchCore {
         Ok(None)
     }
 
-    /// Keeps a warm standby warm: its own versions serve reads until the runs that replace them are
-    /// on its disk, so an outage of the object store can begin at any moment.
-    async fn download_added_runs(&self, next: &Manifest) -> Result<()> {
-        let describe_run = |run: &Arc<Run>| CurrentRun {
+    fn describe_run(&self, run: &Arc<Run>) -> CurrentRun {
+        CurrentRun {
             reader: self.create_reader(run),
             shard: self.shard,
             materializer: self.materializer.clone(),
-        };
-        let is_cached = |run: &Arc<Run>| describe_run(run).count_missing_bytes() == 0;
-        if self.get_manifest().current.iter_runs().all(is_cached) {
+        }
+    }
+
+    fn count_missing_bytes(&self) -> u64 {
+        self.get_manifest()
+            .current
+            .iter_runs()
+            .map(|run| self.describe_run(run).count_missing_bytes())
+            .sum()
+    }
+
+    /// Keeps a warm standby warm: its own versions serve reads until the runs that replace them are
+    /// on its disk, so an outage of the object store can begin at any moment.
+    async fn download_added_runs(&self, next: &Manifest) -> Result<()> {
+        if self.count_missing_bytes() == 0 {
             let mut downloads = Vec::new();
             for run in next.current.iter_runs().chain(&next.inherited) {
-                downloads.push(self.download_run(describe_run(run), next.durable.lsn));
+                downloads.push(self.download_run(self.describe_run(run), next.durable.lsn));
             }
             try_join_all(downloads).await?;
         }
