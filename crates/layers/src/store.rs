@@ -16,6 +16,7 @@ use crate::branch::{BranchCore, FROZEN_MEMTABLES_MAX};
 use crate::cache::Cache;
 use crate::compaction::plan::{LINEAGE_BRANCHES_MAX, SUMMARY_COUNT_MAX};
 use crate::coverage::CurrentRun;
+use crate::view::ReadMetrics;
 use crate::workers::Workers;
 use crate::{Branch, BranchOptions, StoreOptions, WarmingOutcome};
 
@@ -45,6 +46,7 @@ pub(crate) struct StoreCore {
     pub options: StoreOptions,
     pub directory: PathBuf,
     pub cache: Arc<Cache>,
+    pub read_metrics: Arc<ReadMetrics>,
     /// `StoreOptions::write_buffer_size`, less its part of a memory deficit.
     write_buffer_bytes: AtomicU64,
     /// One for each byte of spilled objects that may be in memory for upload.
@@ -102,6 +104,7 @@ impl Store {
             directory: directory.to_owned(),
             cache: Arc::new(Cache::new(objects, directory, &options)?),
             options,
+            read_metrics: Arc::default(),
             write_buffer_bytes: AtomicU64::new(write_bytes),
             spilled_upload_permits: Semaphore::new((SPILLED_UPLOADS_MAX * object_bytes) as usize),
             memtable_usage: Usage::new("bunting_page_memtable_bytes"),

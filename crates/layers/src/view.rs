@@ -4,9 +4,9 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesOrdered;
-use futures::{FutureExt, StreamExt};
 use types::{Key, Lsn};
 
 use crate::chain::{Chain, LsnRange, Version};
@@ -39,6 +39,24 @@ pub(crate) struct View {
     pub branch_floors: Vec<Lsn>,
     /// No run of a manifest is deleted while the manifest is referenced.
     pub manifests: Vec<Arc<Manifest>>,
+    pub metrics: Arc<ReadMetrics>,
+}
+
+/// Registered once, because a lookup by name costs more than a sample.
+pub(crate) struct ReadMetrics {
+    pub branch_counts: metrics::Histogram,
+    layer_counts: metrics::Histogram,
+    version_counts: metrics::Histogram,
+}
+
+impl Default for ReadMetrics {
+    fn default() -> Self {
+        Self {
+            branch_counts: metrics::histogram!("bunting_page_read_branches"),
+            layer_counts: metrics::histogram!("bunting_page_read_layers"),
+            version_counts: metrics::histogram!("bunting_page_read_versions"),
+        }
+    }
 }
 
 /// What one source holds for a set of keys.
@@ -57,30 +75,56 @@ impl Source {
         }
     }
 
-    async fn look_up(&self, keys: &KeySet, access: Access) -> Result<Lookup> {
+    /// Returns `None` if a part of the run's index is not in memory.
+    fn look_up_cached(&self, keys: &KeySet) -> Option<Result<Lookup>> {
+        let reader = match &self.layer {
+            Layer::Memtable(memtable) if memtable.copy.get().is_some() => return None,
+            Layer::Memtable(memtable) => return Some(Ok(self.look_up_memtable(memtable, keys))),
+            Layer::Run(reader) => reader,
+        };
         let mut lookup = Lookup::default();
-        match &self.layer {
+        if let Some(extent) = &reader.run.layout.tombstones {
+            lookup.tombstones = Some(reader.get_cached_item(extent)?);
+        }
+        lookup.locations =
+            reader.locate_cached_chains(&Selection::Latest(keys, self.lsns.ceiling))?;
+        Some(Ok(lookup))
+    }
+
+    fn look_up_memtable(&self, memtable: &Memtable, keys: &KeySet) -> Lookup {
+        let (chains, tombstones) = memtable.read_latest(keys, self.lsns);
+        let tombstones = (!tombstones.as_slice().is_empty()).then(|| tombstones.into());
+        Lookup {
+            chains,
+            tombstones,
+            locations: Vec::new(),
+        }
+    }
+
+    async fn look_up(&self, keys: &KeySet, access: Access) -> Result<Lookup> {
+        let reader = match &self.layer {
             Layer::Memtable(memtable) => {
-                let (chains, tombstones) = memtable.read_latest(keys, self.lsns);
-                lookup.chains = chains;
+                let mut lookup = self.look_up_memtable(memtable, keys);
                 if let Some(copy) = memtable.copy.get()
                     && self.lsns.contains_lsn(copy.lsn)
                 {
-                    lookup
-                        .chains
-                        .extend(copy.read_images(keys.iter_keys(), access).await?);
+                    let images = copy.read_images(keys.iter_keys(), access).await?;
+                    lookup.chains.extend(images);
                 }
-                lookup.tombstones = (!tombstones.as_slice().is_empty()).then(|| tombstones.into());
+                return Ok(lookup);
             }
-            Layer::Run(reader) => {
-                let selection = Selection::Latest(keys, self.lsns.ceiling);
-                (lookup.locations, lookup.tombstones) = futures::try_join!(
-                    reader.locate_chains(&selection, access),
-                    reader.load_tombstones(access)
-                )?;
-            }
-        }
-        Ok(lookup)
+            Layer::Run(reader) => reader,
+        };
+        let selection = Selection::Latest(keys, self.lsns.ceiling);
+        let (locations, tombstones) = futures::try_join!(
+            reader.locate_chains(&selection, access),
+            reader.load_tombstones(access)
+        )?;
+        Ok(Lookup {
+            locations,
+            tombstones,
+            chains: Vec::new(),
+        })
     }
 
     async fn load_chains(&self, lookup: Lookup, access: Access) -> Result<Vec<Chain>> {
@@ -97,6 +141,10 @@ impl Source {
 }
 
 impl Lookup {
+    fn is_empty(&self) -> bool {
+        self.chains.is_empty() && self.locations.is_empty()
+    }
+
     fn find_visible_lsns(&self, key: Key, lsns: LsnRange) -> LsnRange {
         (self.tombstones.as_ref()).map_or(lsns, |set| set.find_visible_lsns(key, lsns))
     }
@@ -151,15 +199,15 @@ impl View {
         let mut pending = keys.clone();
         let mut lookups = Vec::with_capacity(self.sources.len());
         for source in &self.sources {
-            if pending.is_empty() {
-                return Ok((lookups, pending));
-            }
-            let Some(lookup) = source.look_up(&pending, access).now_or_never() else {
+            let Some(lookup) = source.look_up_cached(&pending) else {
                 break;
             };
             let mut lookup = lookup?;
             lookup.resolve_keys(&mut pending, source.lsns);
             lookups.push(lookup);
+            if pending.is_empty() {
+                return Ok((lookups, pending));
+            }
         }
         let (rest, keys) = (&self.sources[lookups.len()..], pending.clone());
         let mut results = FuturesOrdered::new();
@@ -185,11 +233,11 @@ impl View {
     ) -> Result<(Vec<Chain>, KeySet)> {
         let (lookups, unresolved) = self.look_up(keys, access).await?;
         if access.is_foreground() {
-            metrics::histogram!("bunting_page_read_layers").record(lookups.len() as f64);
+            self.metrics.layer_counts.record(lookups.len() as f64);
         }
-        let mut loads = Vec::new();
+        let mut loads = Vec::with_capacity(lookups.iter().filter(|it| !it.is_empty()).count());
         for (source, lookup) in self.sources.iter().zip(lookups).rev() {
-            if !(lookup.chains.is_empty() && lookup.locations.is_empty()) {
+            if !lookup.is_empty() {
                 loads.push(source.load_chains(lookup, access));
             }
         }
@@ -238,7 +286,7 @@ impl View {
         };
         let values = keys.iter().map(read_key).collect();
         if access.is_foreground() {
-            metrics::histogram!("bunting_page_read_versions").record(version_count_max as f64);
+            self.metrics.version_counts.record(version_count_max as f64);
         }
         Ok(values)
     }

@@ -21,6 +21,7 @@ use crate::{Error, Result};
 const KEYS_PER_TASK: usize = 128;
 /// A read of this many consecutive keys is part of a scan.
 const SCAN_KEYS_MIN: usize = 32;
+const TYPICAL_SOURCE_COUNT: usize = 24;
 const TASKS_PER_READ_MAX: usize = 32;
 
 /// What a read does about data that neither the memory cache nor the disk cache holds.
@@ -53,7 +54,9 @@ impl Branch {
         };
         let mut view = self.core.create_view();
         self.core.extend_view(&mut view, lsn, true, access).await?;
-        metrics::histogram!("bunting_page_read_branches").record(view.branch_floors.len() as f64);
+        view.metrics
+            .branch_counts
+            .record(view.branch_floors.len() as f64);
         if view.branch_floors.len() > LINEAGE_BRANCHES_MIN && lsn >= self.core.start_lsn {
             self.core.start_inheritance();
         }
@@ -121,9 +124,10 @@ impl BranchCore {
     pub(super) fn create_view(&self) -> View {
         View {
             materializer: self.materializer.clone(),
-            sources: Vec::new(),
+            sources: Vec::with_capacity(TYPICAL_SOURCE_COUNT),
             branch_floors: Vec::new(),
             manifests: Vec::new(),
+            metrics: self.store.read_metrics.clone(),
         }
     }
 

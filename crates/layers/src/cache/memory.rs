@@ -20,7 +20,7 @@ const ITEM_OVERHEAD_BYTES: usize = 128;
 const BLOCK_CAPACITY_DIVISOR: u64 = 4;
 
 /// A tenant, a run's nonce, and an extent's offset and checksum.
-type ItemKey = (TenantId, u64, u64, u32);
+pub(crate) type ItemKey = (TenantId, u64, u64, u32);
 type ItemCache = quick_cache::sync::Cache<ItemKey, Item, ItemWeighter>;
 
 pub(crate) struct MemoryCache {

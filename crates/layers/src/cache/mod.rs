@@ -27,7 +27,7 @@ use download::Downloads;
 use memory::MemoryCache;
 
 pub(crate) use budget::Purpose;
-pub(crate) use memory::CacheItem;
+pub(crate) use memory::{CacheItem, ItemKey};
 pub(crate) use replacement::Protection;
 
 pub(crate) struct Cache {

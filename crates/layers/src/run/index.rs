@@ -16,6 +16,7 @@ use crate::error::FormatError;
 use crate::key_ranges::{KeyRange, KeySet};
 
 const COMPRESSION_LEVEL: i32 = 1;
+const SEARCH_FANOUT: usize = 8;
 /// Bounds the allocation that an extent can cause.
 const UNCOMPRESSED_BYTES_MAX: u32 = 1 << 30;
 
@@ -259,11 +260,45 @@ pub(crate) enum Selection<'a> {
     Between(Position, Option<Position>),
 }
 
+/// Like `partition_point`. A node is rarely in the CPU's cache, and a binary search waits for each
+/// miss in turn, while the probes of one round here are independent.
+fn count_leading<T>(spans: &[T], is_leading: impl Fn(&T) -> bool) -> usize {
+    let (mut start, mut end) = (0, spans.len());
+    while start < end {
+        let stride = (end - start).div_ceil(SEARCH_FANOUT);
+        let (mut probe, mut leading_count) = (start + stride - 1, 0);
+        while probe < end {
+            leading_count += usize::from(is_leading(&spans[probe]));
+            probe += stride;
+        }
+        start += leading_count * stride;
+        end = end.min(start + stride - 1);
+    }
+    start
+}
+
 impl Selection<'_> {
+    /// Removes the locations that a search of one node at a time cannot exclude.
+    pub(super) fn remove_excess(&self, locations: &mut Vec<ChainLocation>) {
+        match *self {
+            // A key that spans two inner nodes yields a candidate from each.
+            Self::Latest(..) => locations.dedup_by(|next, previous| {
+                let is_same_key = next.key == previous.key;
+                if is_same_key {
+                    std::mem::swap(next, previous);
+                }
+                is_same_key
+            }),
+            Self::Between(start, _) => {
+                locations.retain(|location| (location.key, location.first_lsn) >= start);
+            }
+        }
+    }
+
     /// Calls `visit` with the index of each of `spans` that may hold a selected chain, ascending.
     pub(super) fn visit_spans<T: Span>(&self, spans: &[T], mut visit: impl FnMut(usize)) {
         let find_containing = |position: Position| {
-            (spans.partition_point(|span| span.get_first() <= position)).saturating_sub(1)
+            count_leading(spans, |span| span.get_first() <= position).saturating_sub(1)
         };
         match *self {
             Self::Between(start, end) => {

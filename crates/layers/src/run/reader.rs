@@ -10,7 +10,7 @@ use types::{BranchKey, Key, Lsn};
 
 pub(crate) use super::index::Selection;
 use super::{ChainLocation, Extent, Node, NodeReference, Run, StagedObjects};
-use crate::cache::{Cache, CacheItem, Purpose, concatenate_parts};
+use crate::cache::{Cache, CacheItem, ItemKey, Purpose, concatenate_parts};
 use crate::chain::{Chain, LsnRange};
 use crate::error::FormatError;
 use crate::key_ranges::KeyRange;
@@ -80,20 +80,63 @@ impl RunReader {
                 leaf.locate_chains(selection, &mut locations);
             }
         }
-        match *selection {
-            // A key that spans two inner nodes yields a candidate from each.
-            Selection::Latest(..) => locations.dedup_by(|next, previous| {
-                let is_same_key = next.key == previous.key;
-                if is_same_key {
-                    std::mem::swap(next, previous);
-                }
-                is_same_key
-            }),
-            Selection::Between(start, _) => {
-                locations.retain(|location| (location.key, location.first_lsn) >= start);
-            }
-        }
+        selection.remove_excess(&mut locations);
         Ok(locations)
+    }
+
+    /// Like [`Self::locate_chains`], but returns `None` if it needs a node that is not in memory.
+    pub fn locate_cached_chains(&self, selection: &Selection<'_>) -> Option<Vec<ChainLocation>> {
+        let mut locations = Vec::new();
+        if let Some(root) = &self.run.layout.root {
+            let level_count = self.run.layout.inner_level_count;
+            self.search_cached_nodes(
+                std::slice::from_ref(root),
+                level_count,
+                selection,
+                &mut locations,
+            )?;
+        }
+        selection.remove_excess(&mut locations);
+        Some(locations)
+    }
+
+    fn search_cached_nodes(
+        &self,
+        references: &[NodeReference],
+        height: u8,
+        selection: &Selection<'_>,
+        locations: &mut Vec<ChainLocation>,
+    ) -> Option<()> {
+        let mut search_node = |reference: &NodeReference| {
+            match &*self.get_cached_item::<Arc<Node>>(&reference.extent)? {
+                Node::Inner(children) => self.search_cached_nodes(
+                    children,
+                    height.checked_sub(1)?,
+                    selection,
+                    locations,
+                )?,
+                Node::Leaf(leaf) => leaf.locate_chains(selection, locations),
+            }
+            Some(())
+        };
+        let mut outcome = Some(());
+        selection.visit_spans(references, |index| {
+            outcome = outcome.and_then(|()| search_node(&references[index]))
+        });
+        outcome
+    }
+
+    pub fn get_cached_item<T: CacheItem>(&self, extent: &Extent) -> Option<T> {
+        self.cache.memory.get_item(self.get_item_key(extent))
+    }
+
+    fn get_item_key(&self, extent: &Extent) -> ItemKey {
+        (
+            self.branch.tenant,
+            self.run.id.nonce,
+            extent.offset,
+            extent.checksum,
+        )
     }
 
     pub async fn list_leaves(&self, access: Access) -> Result<Vec<NodeReference>> {
@@ -168,7 +211,15 @@ impl RunReader {
         let decode = |index: usize, stored: &[u8]| {
             extents[index].decompress_content(stored).map(Bytes::from)
         };
-        let is_retained = access == Access::Foreground;
+        static X: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
+            std::env::var("BUNTING_X_RETAIN").map_or(0, |it| it.parse().unwrap())
+        });
+        let is_retained = access == Access::Foreground
+            && match *X {
+                0 => true,
+                1 => locations.iter().all(|it| it.range.len() < 2048),
+                _ => false,
+            };
         let blocks = self
             .load_extents(&extents, access, is_retained, decode)
             .await?;
@@ -222,19 +273,7 @@ impl RunReader {
         decode: impl Fn(usize, &[u8]) -> Result<T, FormatError>,
     ) -> Result<Vec<T>> {
         let is_cached = access != Access::Uncached;
-        let get_key = |extent: &Extent| {
-            (
-                self.branch.tenant,
-                self.run.id.nonce,
-                extent.offset,
-                extent.checksum,
-            )
-        };
-        let get_cached = |extent| {
-            is_cached
-                .then(|| self.cache.memory.get_item(get_key(extent)))
-                .flatten()
-        };
+        let get_cached = |extent| is_cached.then(|| self.get_cached_item(extent)).flatten();
         let mut items: Vec<Option<T>> = extents.iter().map(get_cached).collect();
         let missing: Vec<usize> = (0..items.len())
             .filter(|&index| items[index].is_none())
@@ -250,7 +289,7 @@ impl RunReader {
                 if is_cached && is_retained {
                     self.cache
                         .memory
-                        .insert_item(get_key(&extents[index]), item.clone());
+                        .insert_item(self.get_item_key(&extents[index]), item.clone());
                 }
                 items[index] = Some(item);
             }
