@@ -30,9 +30,6 @@ pub struct StoreOptions {
     /// Disk space for cached parts of layers [default: 80% of the space that other files leave]
     #[arg(long, env = "BUNTING_DISK_CACHE_SIZE")]
     pub disk_cache_size: Option<ByteSize>,
-    /// Disk space for materialized pages. See `journal/page-cache.md`.
-    #[arg(long, env = "BUNTING_VALUE_CACHE_SIZE", hide = true)]
-    pub value_cache_size: Option<ByteSize>,
     /// Disk space for layers that await upload in an object-store outage
     #[arg(long, env = "BUNTING_LAYER_SPILL_SIZE", default_value = "8GiB")]
     pub layer_spill_size: ByteSize,

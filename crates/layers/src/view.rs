@@ -257,17 +257,6 @@ impl View {
         keys: &[Key],
         access: Access,
     ) -> Result<Vec<Result<Option<Bytes>>>> {
-        self.read_above(keys, access, |key| self.materializer.read_template(key))
-            .await
-    }
-
-    /// `read_base` returns a key's value below the view's sources.
-    pub async fn read_above(
-        &self,
-        keys: &[Key],
-        access: Access,
-        read_base: impl Fn(Key) -> Option<Bytes>,
-    ) -> Result<Vec<Result<Option<Bytes>>>> {
         let key_set = keys.iter().copied().collect();
         let (chains, unresolved) = self.collect_chains(&key_set, access).await?;
         let mut versions = Vec::new();
@@ -278,7 +267,9 @@ impl View {
             versions.clear();
             versions.extend(chains.iter().flat_map(Chain::iter_versions));
             version_count_max = version_count_max.max(versions.len());
-            let base = unresolved.contains_key(key).then(|| read_base(key));
+            let base = unresolved
+                .contains_key(key)
+                .then(|| self.materializer.read_template(key));
             match versions[..] {
                 [] => Ok(base.flatten()),
                 [only] if only.kind == VersionKind::Image => {

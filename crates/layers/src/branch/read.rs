@@ -67,12 +67,6 @@ impl Branch {
         if policy == MissPolicy::Download && keys.windows(SCAN_KEYS_MIN).any(is_consecutive) {
             access = Access::Scan;
         }
-        if access == Access::Foreground && self.core.store.cache.values.is_some() {
-            let reads = keys
-                .iter()
-                .map(|key| self.core.read_materialized(&view, *key, lsn));
-            return futures::future::try_join_all(reads).await;
-        }
         if keys.len() <= KEYS_PER_TASK {
             return view.read_values(keys, access).await?.into_iter().collect();
         }
@@ -104,51 +98,6 @@ impl Branch {
 }
 
 impl BranchCore {
-    /// Reads `key` from its cached value and the versions after it, and caches the result.
-    async fn read_materialized(&self, view: &View, key: Key, lsn: Lsn) -> Result<Option<Bytes>> {
-        let cache = self
-            .store
-            .cache
-            .values
-            .as_ref()
-            .expect("the value cache must be enabled");
-        let lineage = std::iter::successors(Some((self, lsn)), |(branch, lsn)| {
-            Some((&*branch.parent.as_ref()?.core, branch.start_lsn.min(*lsn)))
-        });
-        let cached = lineage
-            .into_iter()
-            .find_map(|(branch, lsn)| cache.read_value(branch.key, key, lsn));
-        let mut values = match &cached {
-            Some((cached_lsn, value)) => {
-                let mut newer = self.create_view();
-                for source in view
-                    .sources
-                    .iter()
-                    .take_while(|it| it.lsns.ceiling > *cached_lsn)
-                {
-                    let lsns = source.lsns.intersect_range(LsnRange::new(*cached_lsn, lsn));
-                    newer.sources.push(Source {
-                        lsns,
-                        layer: source.layer.clone(),
-                    });
-                }
-                newer
-                    .read_above(&[key], Access::Foreground, |_| Some(value.clone()))
-                    .await?
-            }
-            None => view.read_values(&[key], Access::Foreground).await?,
-        };
-        let value = values.remove(0)?;
-        if let Some(value) = value
-            .as_ref()
-            .filter(|value| value.len() == types::PAGE_BYTES)
-        {
-            let is_changed = cached.is_none_or(|(_, cached)| cached != value);
-            cache.write_value(self.key, key, lsn, value, is_changed);
-        }
-        Ok(value)
-    }
-
     /// Returns the view at `lsn` as long as the runs still hold that state, even below the horizon.
     pub async fn build_internal_view(self: &Arc<Self>, lsn: Lsn) -> Result<View> {
         let mut view = self.create_view();

@@ -9,7 +9,6 @@ mod run_file;
 mod sectors;
 #[cfg(test)]
 mod tests;
-mod values;
 
 use std::io;
 use std::ops::Range;
@@ -36,7 +35,6 @@ pub(crate) struct Cache {
     pub memory: MemoryCache,
     pub disk: DiskCache,
     pub pool: BlockingPool,
-    pub values: Option<values::ValueCache>,
     downloads: Downloads,
 }
 
@@ -55,10 +53,6 @@ impl Cache {
             memory: MemoryCache::new(options.memory_cache_size.as_u64())?,
             disk: DiskCache::open(directory.join("cache"), disk_bytes, pool)?,
             pool,
-            values: options
-                .value_cache_size
-                .map(|size| values::ValueCache::new(directory, size.as_u64()))
-                .transpose()?,
             downloads: Downloads::new(options.prefetch_buffer_size.as_u64()),
         })
     }
