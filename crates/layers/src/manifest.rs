@@ -11,7 +11,7 @@ use crate::compaction::JobCheckpoint;
 use crate::run::{Generation, KeySample, Run, RunId};
 use crate::{Error, Result};
 
-const MANIFEST_FORMAT: Format = Format {
+pub(crate) const MANIFEST_FORMAT: Format = Format {
     name: "layer manifest",
     magic: *b"BLMF",
     version: 2,

@@ -27,6 +27,11 @@ pub trait Materializer: Send + Sync + 'static {
     /// tombstone for them.
     fn overlaps_template(&self, keys: RangeInclusive<Key>) -> bool;
 
+    /// Returns false if a rebuild from the log may give `key` another value at some LSN.
+    fn is_cacheable(&self, _key: Key) -> bool {
+        true
+    }
+
     /// Returns false if `key` will never be read again, for example because it belongs to another
     /// shard. Compaction may then drop any of its versions.
     fn retains_key(&self, _key: Key) -> bool {

@@ -170,13 +170,23 @@ impl Store {
         let is_deleted =
             move |key: BranchKey| key.tenant == tenant && branch.is_none_or(|id| id == key.branch);
         let (cache, pool) = (self.shared.cache.clone(), self.shared.cache.pool);
-        let _ = pool
-            .spawn_task(move || cache.disk.remove_branches(is_deleted))
-            .await;
+        let manifest_directory = self.shared.get_manifest_directory(tenant, branch);
+        let erase = move || {
+            cache.disk.remove_branches(is_deleted);
+            std::fs::remove_dir_all(manifest_directory)
+        };
+        let _ = pool.spawn_task(erase).await;
     }
 }
 
 impl StoreCore {
+    /// Returns where the local manifests of a branch are, or with `None` those of all the tenant's.
+    pub fn get_manifest_directory(&self, tenant: TenantId, branch: Option<BranchId>) -> PathBuf {
+        let mut directory = self.directory.join("manifests").join(tenant.to_string());
+        directory.extend(branch.map(|branch| branch.to_string()));
+        directory
+    }
+
     pub fn list_branches(&self) -> Vec<Arc<BranchCore>> {
         self.branches
             .lock()

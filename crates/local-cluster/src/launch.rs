@@ -230,6 +230,8 @@ impl Launcher {
         };
         let mut command = Command::new(binary);
         command
+            // The default assumes that a page node has the machine to itself.
+            .env("BUNTING_PAGE_MEMORY_BUDGET", "3GiB")
             .envs(&configuration.environment)
             .envs(&self.environment)
             .env_remove("BUNTING_ADVERTISE")

@@ -38,7 +38,7 @@ const PARTITION_SEGMENT_COUNT: usize = 3;
 
 /// An object's ETag. It may be a hash of the content, so a record that is replaced by
 /// compare-and-swap must never repeat a body.
-#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Version(String);
 
 /// A whole object.

@@ -61,7 +61,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     let store = layers::Store::new(node.objects.clone(), &directory, plan.store.clone())
         .with_context(|| format!("cannot use {}", directory.display()))?;
     let limited_store = store.clone();
-    node::limit_resident_memory(options.memory.memory_budget.as_u64(), move |byte_count| {
+    node::limit_resident_memory(plan.budget.as_u64(), move |byte_count| {
         limited_store.set_memory_deficit(byte_count)
     })?;
     tasks::spawn_critical_loop("idle tenant eviction", evict_idle_tenants(store.clone()));

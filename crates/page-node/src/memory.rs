@@ -3,6 +3,7 @@
 use anyhow::ensure;
 use bytesize::ByteSize;
 use layers::StoreOptions;
+use sysinfo::{Pid, Process, ProcessesToUpdate, System};
 use types::PAGE_BYTES;
 
 const BUDGET_MIN: ByteSize = ByteSize::mib(512);
@@ -17,9 +18,9 @@ const SCALED_BYTES_MAX: u64 = 6 << 30;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct MemoryOptions {
-    /// Limit on the resident memory of the process, from which all buffers and caches are sized
-    #[arg(long, env = "BUNTING_PAGE_MEMORY_BUDGET", default_value = "3GiB")]
-    pub memory_budget: ByteSize,
+    /// Limit on the resident memory of the process, from which all buffers and caches are sized [default: half of the machine's or the control group's memory]
+    #[arg(long, env = "BUNTING_PAGE_MEMORY_BUDGET")]
+    pub memory_budget: Option<ByteSize>,
     /// Makes the memory cache smaller than its share, so that tests reach eviction with little data.
     #[arg(long, env = "BUNTING_MEMORY_CACHE_SIZE", hide = true)]
     pub memory_cache_size: Option<ByteSize>,
@@ -30,6 +31,7 @@ pub struct MemoryOptions {
 
 /// The limits that follow from one budget.
 pub(crate) struct MemoryPlan {
+    pub budget: ByteSize,
     pub store: StoreOptions,
     /// WAL that is fetched and not yet ingested.
     pub log_bytes: u64,
@@ -41,10 +43,20 @@ pub(crate) struct MemoryPlan {
     pub allows_huge_pages: bool,
 }
 
+/// The other half lets the kernel cache the disk cache's files, which are compressed.
+fn compute_default_budget() -> anyhow::Result<ByteSize> {
+    let (mut system, pid) = (System::new()?, Pid::from_u32(std::process::id()));
+    system.refresh_memory();
+    system.refresh_processes(ProcessesToUpdate::Some(&[pid]), false);
+    let limits = system.process(pid).and_then(Process::cgroup_limits);
+    let byte_count = limits.map_or(system.total_memory(), |limits| limits.total_memory);
+    Ok(ByteSize(byte_count / 2).max(BUDGET_MIN))
+}
+
 impl MemoryOptions {
     /// Replaces the memory sizes in `store`.
     pub(crate) fn divide_budget(&self, mut store: StoreOptions) -> anyhow::Result<MemoryPlan> {
-        let budget = self.memory_budget;
+        let budget = self.memory_budget.map_or_else(compute_default_budget, Ok)?;
         ensure!(
             budget >= BUDGET_MIN,
             "--memory-budget is {budget}, and a page node needs at least {BUDGET_MIN}"
@@ -63,6 +75,7 @@ impl MemoryOptions {
         store.memory_cache_size = cache_size.min(self.memory_cache_size.unwrap_or(cache_size));
         store.fit_units_to_buffers();
         Ok(MemoryPlan {
+            budget,
             store,
             allows_huge_pages: budget >= HUGE_PAGES_BUDGET_MIN,
             log_bytes,
@@ -79,7 +92,7 @@ mod tests {
 
     fn divide_budget(memory_budget: ByteSize) -> anyhow::Result<MemoryPlan> {
         let options = MemoryOptions {
-            memory_budget,
+            memory_budget: Some(memory_budget),
             memory_cache_size: None,
             write_buffer_size: None,
         };
@@ -102,7 +115,15 @@ mod tests {
     }
 
     #[test]
-    fn default_budget_keeps_full_memtables_and_objects() {
+    fn default_budget_is_at_most_half_of_the_machine() {
+        let mut system = System::new().unwrap();
+        system.refresh_memory();
+        let budgets = BUDGET_MIN..=ByteSize(system.total_memory() / 2);
+        assert!(budgets.contains(&compute_default_budget().unwrap()));
+    }
+
+    #[test]
+    fn budget_of_3_gib_keeps_full_memtables_and_objects() {
         let store = divide_budget(ByteSize::gib(3)).unwrap().store;
         assert_eq!(store.memtable_size, ByteSize::mib(64));
         assert_eq!(store.geometry.object_bytes, 16 << 20);

@@ -78,7 +78,7 @@ impl Registry {
         plan: &MemoryPlan,
     ) -> Arc<Self> {
         Arc::new(Self {
-            templates: Templates::new(node.objects.clone()),
+            templates: Templates::new(node.objects.clone(), node.data_directory.join("layers")),
             admission: Admission::new(plan.pages_in_flight_max),
             log_budget: ReadBudget::new(plan.log_bytes),
             status_cache: StatusCache::new(plan.status_cache_bytes),

@@ -52,6 +52,13 @@ impl Materializer for PostgresMaterializer {
         self.template.has_any_value(keys)
     }
 
+    fn is_cacheable(&self, key: Key) -> bool {
+        matches!(
+            Kind::from_key(key),
+            Some(Kind::RelationPage | Kind::SlruPage)
+        )
+    }
+
     fn retains_key(&self, key: Key) -> bool {
         key::is_owned(key, self.shard)
     }

@@ -2,6 +2,7 @@
 
 mod cold_reads;
 mod compaction;
+mod coverage;
 mod limits;
 mod prefetch;
 mod shard_split;

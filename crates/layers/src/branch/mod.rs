@@ -10,6 +10,7 @@ mod cleanup;
 mod compact;
 mod flush;
 mod ingest;
+mod local_manifest;
 mod orphans;
 mod publish;
 mod read;

@@ -14,7 +14,7 @@ use crate::manifest::{
 use crate::run::{Access, Generation};
 use crate::{Error, Result};
 
-type StoredManifest = (Manifest, Version);
+pub(super) type StoredManifest = (Manifest, Version);
 
 /// Returns the shards that `shard` descends from, nearest first.
 pub(super) fn list_parent_shards(shard: ShardId) -> impl Iterator<Item = ShardId> {
@@ -43,7 +43,8 @@ impl BranchCore {
         if self.is_standby {
             return self.load_standby_manifest().await;
         }
-        let (stored, version) = match self.fetch_manifest(self.shard).await? {
+        let (initial, is_local) = self.fetch_initial_manifest().await?;
+        let (stored, version) = match initial {
             Some((manifest, version)) => (Some(manifest), Some(version)),
             None => (self.adopt_parent_shard().await?, None),
         };
@@ -61,7 +62,7 @@ impl BranchCore {
             });
             // With the same assignment there is no other owner, so the first change takes over.
             // A takeover also starts jobs.
-            if previous.assignment < self.assignment_generation || has_unfinished_job {
+            if previous.assignment < self.assignment_generation || has_unfinished_job || is_local {
                 self.start_takeover();
             }
         }
@@ -170,6 +171,7 @@ impl BranchCore {
                 return Err(self.get_close_reason());
             };
             let is_written = stored.writer_id == self.writer_id;
+            self.save_local_manifest(&stored, &version).await;
             *stored_version = Some(version);
             self.install_manifest(stored);
             if is_written {
@@ -259,10 +261,7 @@ impl BranchCore {
         reference: &SegmentReference,
         access: Access,
     ) -> Result<Arc<Segment>> {
-        let (cache, cache_key) = (
-            &self.store.cache,
-            (self.key.tenant, reference.id.nonce, 0, 0),
-        );
+        let (cache, cache_key) = (&self.store.cache, (self.key.tenant, reference.id.nonce, 0));
         if let Some(segment) = cache
             .memory
             .get_item(cache_key)

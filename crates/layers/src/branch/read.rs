@@ -9,6 +9,7 @@ use tokio_util::task::AbortOnDropHandle;
 use types::{Key, Lsn};
 
 use super::{Branch, BranchCore, State};
+use crate::cache::ValueScope;
 use crate::chain::LsnRange;
 use crate::compaction::plan::LINEAGE_BRANCHES_MIN;
 use crate::key_ranges::KeySet;
@@ -67,6 +68,9 @@ impl Branch {
         if policy == MissPolicy::Download && keys.windows(SCAN_KEYS_MIN).any(is_consecutive) {
             access = Access::Scan;
         }
+        if access != Access::Scan {
+            view.cached_values = Some(self.core.create_value_scope(lsn));
+        }
         if keys.len() <= KEYS_PER_TASK {
             return view.read_values(keys, access).await?.into_iter().collect();
         }
@@ -121,12 +125,23 @@ impl BranchCore {
         Ok(view)
     }
 
+    fn create_value_scope(&self, lsn: Lsn) -> ValueScope {
+        let parent = self.parent.as_ref();
+        ValueScope {
+            cache: self.store.cache.clone(),
+            tenant: self.key.tenant,
+            branch: (self.writer_id, lsn),
+            parent: parent.map(|parent| (parent.core.writer_id, lsn.min(self.start_lsn))),
+        }
+    }
+
     pub(super) fn create_view(&self) -> View {
         View {
             materializer: self.materializer.clone(),
             sources: Vec::with_capacity(TYPICAL_SOURCE_COUNT),
             branch_floors: Vec::new(),
             manifests: Vec::new(),
+            cached_values: None,
             metrics: self.store.read_metrics.clone(),
         }
     }

@@ -1,14 +1,16 @@
 //! Decoded items in memory. A read needs an index node of every run and a block of only a few, so
-//! blocks have a cache of their own and cannot evict an index.
+//! blocks and values get only the memory that indexes leave.
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use foldhash::HashSet;
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter, sync::DefaultLifecycle};
 use types::TenantId;
 
+use super::CachedValue;
 use crate::manifest::Segment;
 use crate::run::Node;
 use crate::tombstones::TombstoneSet;
@@ -16,21 +18,23 @@ use crate::tombstones::TombstoneSet;
 /// Few, because an item must fit in one shard.
 const SHARD_COUNT: usize = 16;
 const ITEM_OVERHEAD_BYTES: usize = 128;
-/// Blocks get one in this many bytes.
+/// Blocks and values get at least one in this many bytes.
 const BLOCK_CAPACITY_DIVISOR: u64 = 4;
 
-/// A tenant, a run's nonce, and an extent's offset and checksum.
-pub(crate) type ItemKey = (TenantId, u64, u64, u32);
+/// A tenant, a run's nonce, and an extent's offset and checksum; or a tenant, a writer ID and a key.
+pub(crate) type ItemKey = (TenantId, u64, u128);
 type ItemCache = quick_cache::sync::Cache<ItemKey, Item, ItemWeighter>;
 
 pub(crate) struct MemoryCache {
     indexes: ItemCache,
     blocks: ItemCache,
+    capacity_bytes: AtomicU64,
 }
 
 #[derive(Clone)]
 pub(crate) enum Item {
     Block(Bytes),
+    Value(CachedValue),
     Node(Arc<Node>),
     Tombstones(Arc<TombstoneSet>),
     Segment(Arc<Segment>),
@@ -64,6 +68,7 @@ macro_rules! implement_cache_item {
 
 implement_cache_item!(
     Block(Bytes): false,
+    Value(CachedValue): false,
     Node(Arc<Node>): true,
     Tombstones(Arc<TombstoneSet>): true,
     Segment(Arc<Segment>): true
@@ -76,6 +81,7 @@ impl Weighter<ItemKey, Item> for ItemWeighter {
     fn weight(&self, _: &ItemKey, item: &Item) -> u64 {
         let byte_count = match item {
             Item::Block(block) => block.len(),
+            Item::Value(value) => value.bytes.len(),
             Item::Node(node) => node.get_byte_count(),
             Item::Tombstones(tombstones) => tombstones.get_byte_count(),
             Item::Segment(segment) => segment.get_byte_count(),
@@ -87,7 +93,7 @@ impl Weighter<ItemKey, Item> for ItemWeighter {
 fn create_item_cache(byte_count: u64) -> io::Result<ItemCache> {
     let options = OptionsBuilder::new()
         .shards(SHARD_COUNT)
-        .estimated_items_capacity(1024.max(byte_count as usize / (16 << 10)))
+        .estimated_items_capacity(1024.max(byte_count as usize / (4 << 10)))
         .weight_capacity(byte_count)
         .build()
         .map_err(io::Error::other)?;
@@ -105,6 +111,7 @@ impl MemoryCache {
         Ok(Self {
             indexes: create_item_cache(byte_count - block_bytes)?,
             blocks: create_item_cache(block_bytes)?,
+            capacity_bytes: AtomicU64::new(byte_count),
         })
     }
 
@@ -126,9 +133,17 @@ impl MemoryCache {
 
     /// Evicts the items that exceed `byte_count`.
     pub fn set_capacity(&self, byte_count: u64) {
-        let block_bytes = byte_count / BLOCK_CAPACITY_DIVISOR;
-        self.indexes.set_capacity(byte_count - block_bytes);
-        self.blocks.set_capacity(block_bytes);
+        self.capacity_bytes.store(byte_count, Ordering::Relaxed);
+        self.indexes
+            .set_capacity(byte_count - byte_count / BLOCK_CAPACITY_DIVISOR);
+        self.rebalance_capacity();
+    }
+
+    /// Gives blocks and values the memory that indexes do not use now.
+    pub fn rebalance_capacity(&self) {
+        let byte_count = self.capacity_bytes.load(Ordering::Relaxed);
+        self.blocks
+            .set_capacity(byte_count.saturating_sub(self.indexes.weight()));
     }
 
     pub fn retain_tenants(&self, tenants: &HashSet<TenantId>) {

@@ -9,6 +9,7 @@ mod run_file;
 mod sectors;
 #[cfg(test)]
 mod tests;
+mod values;
 
 use std::io;
 use std::ops::Range;
@@ -29,6 +30,7 @@ use memory::MemoryCache;
 pub(crate) use budget::Purpose;
 pub(crate) use memory::{CacheItem, ItemKey};
 pub(crate) use replacement::Protection;
+pub(crate) use values::{CachedValue, ValueScope};
 
 pub(crate) struct Cache {
     pub objects: ObjectClient,

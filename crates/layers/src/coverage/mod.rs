@@ -81,6 +81,7 @@ impl StoreCore {
     pub fn update_coverage(&self) -> CacheUsage {
         let disk = &self.cache.disk;
         disk.update_capacity();
+        self.cache.memory.rebalance_capacity();
         let mut tenants = BTreeMap::<TenantId, Vec<BranchDemand>>::new();
         for branch in self.list_branches() {
             if let Some(demand) = branch.take_demand() {

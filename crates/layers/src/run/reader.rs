@@ -131,12 +131,8 @@ impl RunReader {
     }
 
     fn get_item_key(&self, extent: &Extent) -> ItemKey {
-        (
-            self.branch.tenant,
-            self.run.id.nonce,
-            extent.offset,
-            extent.checksum,
-        )
+        let position = u128::from(extent.offset) << 32 | u128::from(extent.checksum);
+        (self.branch.tenant, self.run.id.nonce, position)
     }
 
     pub async fn list_leaves(&self, access: Access) -> Result<Vec<NodeReference>> {
@@ -211,15 +207,7 @@ impl RunReader {
         let decode = |index: usize, stored: &[u8]| {
             extents[index].decompress_content(stored).map(Bytes::from)
         };
-        static X: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
-            std::env::var("BUNTING_X_RETAIN").map_or(0, |it| it.parse().unwrap())
-        });
-        let is_retained = access == Access::Foreground
-            && match *X {
-                0 => true,
-                1 => locations.iter().all(|it| it.range.len() < 2048),
-                _ => false,
-            };
+        let is_retained = access == Access::Foreground;
         let blocks = self
             .load_extents(&extents, access, is_retained, decode)
             .await?;
