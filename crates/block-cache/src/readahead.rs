@@ -19,6 +19,8 @@ pub struct Readahead {
     run_length: u32,
     /// The end of the blocks requested for the current run.
     window_end: u32,
+    /// PostgreSQL has advised a block since the last read, so it predicts its own reads.
+    pub is_advised: bool,
 }
 
 impl Readahead {
@@ -50,7 +52,7 @@ impl Readahead {
             .min(window_max);
         let start = self.window_end.max(self.next_block);
         let end = self.next_block + window;
-        let run_length_min = if is_hinted {
+        let run_length_min = if std::mem::take(&mut self.is_advised) || is_hinted {
             HINTED_RUN_LENGTH_MIN
         } else {
             RUN_LENGTH_MIN

@@ -40,23 +40,26 @@ impl Table {
     }
 
     /// Adds the lookups for the rows from `first_item` on, or for those that `creator` inserted.
+    /// Returns whether there is such a row.
     pub(crate) fn expand_page(
         &self,
         page: &Page,
         first_item: u16,
         creator: Option<u32>,
         tasks: &mut Vec<Task>,
-    ) -> Option<()> {
+    ) -> Option<bool> {
+        let mut has_rows = false;
         for number in first_item..=count_items(page)? {
             let item = read_item(page, number)?;
             if item.state == LP_NORMAL
                 && !is_hot_updated(item.bytes)
                 && (creator.is_none() || creator == read_u32(item.bytes, offsets::TUPLE_XMIN))
             {
+                has_rows = true;
                 self.expand_tuple(item.bytes, tasks);
             }
         }
-        Some(())
+        Some(has_rows)
     }
 
     fn expand_tuple(&self, tuple: &[u8], tasks: &mut Vec<Task>) -> Option<()> {

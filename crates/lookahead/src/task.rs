@@ -22,7 +22,11 @@ pub(crate) enum Action {
         table: Rc<Table>,
         first_item: u16,
         end_block: u32,
-        creator: Option<u32>,
+    },
+    Insertions {
+        table: Rc<Table>,
+        first_item: u16,
+        creator: u32,
     },
     Search {
         search: Rc<Search>,
@@ -53,14 +57,25 @@ impl Task {
         tasks
     }
 
-    /// Reads the rows from `start` to `end_block`, or those that the transaction `creator` inserted.
-    pub fn scan_table(table: Rc<Table>, start: Tid, end_block: u32, creator: Option<u32>) -> Self {
+    /// Reads the rows from `start` to `end_block`.
+    pub fn scan_table(table: Rc<Table>, start: Tid, end_block: u32) -> Self {
         Self {
             page: table.file.locate_page(start.block),
             action: Action::Scan {
                 table,
                 first_item: start.item,
                 end_block,
+            },
+        }
+    }
+
+    /// Reads the rows that the transaction `creator` inserted from `start` on, until a page has none.
+    pub fn scan_insertions(table: Rc<Table>, start: Tid, creator: u32) -> Self {
+        Self {
+            page: table.file.locate_page(start.block),
+            action: Action::Insertions {
+                table,
+                first_item: start.item,
                 creator,
             },
         }
@@ -68,18 +83,20 @@ impl Task {
 
     /// Limits a scan to its first page, and returns the task for the other pages.
     pub(crate) fn split_off_remainder(&mut self) -> Option<Self> {
+        let start = self.locate_next_page()?;
         let Action::Scan {
-            table,
-            end_block,
-            creator,
-            ..
+            table, end_block, ..
         } = &mut self.action
         else {
             return None;
         };
-        let (block, end_block) = (self.page.block.checked_add(1)?, std::mem::take(end_block));
-        let start = Tid { block, item: 1 };
-        (block < end_block).then(|| Self::scan_table(table.clone(), start, end_block, *creator))
+        let end_block = std::mem::take(end_block);
+        (start.block < end_block).then(|| Self::scan_table(table.clone(), start, end_block))
+    }
+
+    fn locate_next_page(&self) -> Option<Tid> {
+        let block = self.page.block.checked_add(1)?;
+        Some(Tid { block, item: 1 })
     }
 
     pub(crate) fn needs_content(&self, follows_rows: bool) -> bool {
@@ -88,7 +105,7 @@ impl Task {
             Action::Row { table, .. } | Action::Scan { table, .. } => {
                 follows_rows && !table.lookups.is_empty()
             }
-            Action::Search { .. } => true,
+            Action::Insertions { .. } | Action::Search { .. } => true,
         }
     }
 
@@ -103,11 +120,20 @@ impl Task {
             Action::Read | Action::AwaitUse => None,
             Action::Row { table, item } => table.expand_row(content, *item, tasks),
             Action::Scan {
+                table, first_item, ..
+            } => table
+                .expand_page(content, *first_item, None, tasks)
+                .map(drop),
+            Action::Insertions {
                 table,
                 first_item,
                 creator,
-                ..
-            } => table.expand_page(content, *first_item, *creator, tasks),
+            } => {
+                let has_rows =
+                    table.expand_page(content, *first_item, Some(*creator), tasks) == Some(true);
+                let start = self.locate_next_page().filter(|_| has_rows);
+                start.map(|start| tasks.push(Self::scan_insertions(table.clone(), start, *creator)))
+            }
             Action::Search {
                 search,
                 parent_level,

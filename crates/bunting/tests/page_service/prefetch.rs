@@ -106,7 +106,7 @@ async fn execute_on_copy(
                    FROM pg_class";
         [
             query_i64(&client, sql).await as f64,
-            read_metric("bunting_compute_page_miss_seconds_count").await,
+            read_metric("bunting_compute_page_misses_total").await,
             read_metric("bunting_compute_pages_fetched_total").await,
         ]
     };

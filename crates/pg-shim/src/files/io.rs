@@ -281,7 +281,7 @@ unsafe extern "C" fn posix_fadvise(
     length: off_t,
     advice: c_int,
 ) -> c_int {
-    let Some(segment) = get_segment(number) else {
+    let Some(mut segment) = get_segment(number) else {
         return unsafe {
             call_next!(posix_fadvise(number: c_int, offset: off_t, length: off_t, advice: c_int) -> c_int)
         };
@@ -290,6 +290,8 @@ unsafe extern "C" fn posix_fadvise(
         && let [Ok(start), Ok(end)] = [offset, offset + length].map(convert_to_block_count)
     {
         prefetch::add_advice(segment.file, start..end);
+        segment.readahead.is_advised = true;
+        set_descriptor(number, Descriptor::Segment(segment)).expect("the descriptor is tracked");
     }
     0
 }

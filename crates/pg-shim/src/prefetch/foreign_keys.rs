@@ -10,7 +10,7 @@ use super::{
     relations::{convert_tid, describe_table, get_row_tid},
     state::update_state,
 };
-use lookahead::{Lookup, Output, Task};
+use lookahead::{Lookup, Output, Task, Tid};
 use pg_abi::*;
 use std::{mem, ptr::null_mut};
 
@@ -122,7 +122,11 @@ pub unsafe fn predict_checks(state: *const EState) -> Option<Vec<Task>> {
             .t_choice
             .t_heap
             .t_xmin;
-        Some(vec![Task::scan_table(table, tid, u32::MAX, Some(creator))])
+        let start = Tid {
+            item: tid.item + 1,
+            ..tid
+        };
+        Some(vec![Task::scan_insertions(table, start, creator)])
     }
 }
 

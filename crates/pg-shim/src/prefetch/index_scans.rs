@@ -87,10 +87,20 @@ impl BtreeScan<'_> {
         Some(unsafe { self.descriptor.as_ref() }?.opaque.cast())
     }
 
-    pub fn is_in_progress(&self) -> bool {
+    /// Whether the scan has begun, and may find another index tuple.
+    pub fn has_remainder(&self) -> bool {
         // SAFETY: see `find`.
         self.get_state().is_some_and(|state| unsafe {
-            (*state).currPos.currPage != InvalidBlockNumber || get_array_key(state).is_some()
+            let position = &(*state).currPos;
+            let has_more_items = || {
+                if self.is_backward {
+                    position.moreLeft || position.itemIndex > position.firstItem
+                } else {
+                    position.moreRight || position.itemIndex < position.lastItem
+                }
+            };
+            position.currPage != InvalidBlockNumber && has_more_items()
+                || get_array_key(state).is_some()
         })
     }
 

@@ -27,7 +27,7 @@ pub unsafe fn is_active(node: *mut PlanState) -> bool {
             T_SeqScanState | T_TidRangeScanState => get_scan_tid(node).is_some(),
             _ => {
                 has_stored_rows(node)
-                    || BtreeScan::find(node).is_some_and(|scan| scan.is_in_progress())
+                    || BtreeScan::find(node).is_some_and(|scan| scan.has_remainder())
             }
         }
     }
@@ -75,7 +75,7 @@ pub unsafe fn predict_reads(node: *mut PlanState, plan: &Plan) -> Option<Vec<Tas
             }
             // Readahead covers the table's own pages.
             _ if table.lookups.is_empty() => return None,
-            _ => vec![Task::scan_table(table, get_scan_tid(node)?, u32::MAX, None)],
+            _ => vec![Task::scan_table(table, get_scan_tid(node)?, u32::MAX)],
         })
     }
 }
@@ -103,12 +103,7 @@ unsafe fn predict_bitmap(scan: *const BitmapHeapScanState, table: &Rc<Table>) ->
             let locate_item = |item: &u16| Tid { block, item: *item };
             match items {
                 _ if block < first_block => {}
-                [] => tasks.push(Task::scan_table(
-                    table.clone(),
-                    locate_item(&1),
-                    block + 1,
-                    None,
-                )),
+                [] => tasks.push(Task::scan_table(table.clone(), locate_item(&1), block + 1)),
                 _ => tasks.extend(Task::read_rows(table, items.iter().map(locate_item))),
             }
             tasks.len() < COPIED_ROW_COUNT_MAX
@@ -158,7 +153,6 @@ unsafe fn predict_unstarted_scan(node: *mut PlanState, stops_at_first_match: boo
                 table,
                 Tid { block: 0, item: 1 },
                 PARTITION_BLOCK_COUNT_MAX,
-                None,
             ));
         }
         let Some(btree) = BtreeScan::find_with_table(node) else {
