@@ -122,6 +122,9 @@ struct Setup {
     /// Kill this node of the cluster after the data is loaded, such as log-3; may be repeated
     #[arg(long = "kill-node", value_name = "NAME")]
     killed_nodes: Vec<String>,
+    /// The controller adds no standbys, and neither splits nor moves shards.
+    #[arg(skip)]
+    has_fixed_shards: bool,
     #[command(flatten, next_help_heading = "Cluster")]
     cluster: ClusterOptions,
     #[command(
@@ -161,6 +164,7 @@ pub async fn run_benchmark(mut options: Options) -> anyhow::Result<Report> {
             .map(Report::from),
         Some(Scenario::Shards(options)) => {
             options.scenario.add_page_nodes(&mut options.setup.cluster);
+            options.setup.has_fixed_shards = true;
             measure_systems(options, scenarios::shards::run_scenario).await
         }
         Some(Scenario::Ingest(options)) => {

@@ -73,7 +73,7 @@ impl Archive {
         })
     }
 
-    pub(crate) async fn read_object(&self, object: ArchivedObject) -> Result<Vec<WalChunk>> {
+    pub async fn read_object(&self, object: ArchivedObject) -> Result<Vec<WalChunk>> {
         self.read_object_after(object, async {}).await
     }
 

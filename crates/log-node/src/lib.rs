@@ -17,6 +17,7 @@ mod recovery;
 mod restart_record;
 mod scrub;
 mod service;
+mod shard_reads;
 mod shared;
 mod store;
 mod waiters;

@@ -16,7 +16,7 @@ const CONCURRENT_COMPRESSION_COUNT: u64 = 3;
 const CONCURRENT_READ_COUNT: u64 = 8;
 const READ_WAL_BYTES_TARGET: u64 = 2 << 20;
 
-/// Limits in bytes. They leave over a quarter of the budget to the program, the logs' states and
+/// Limits in bytes. They leave over an eighth of the budget to the program, the logs' states and
 /// memory that is freed but still resident.
 #[derive(Clone, Copy, Debug)]
 pub struct MemoryShares {
@@ -27,6 +27,8 @@ pub struct MemoryShares {
     pub background_upload_bytes: u32,
     pub requested_upload_bytes: u32,
     pub read_bytes: u32,
+    /// The log of sharded tenants, while and after it is split.
+    pub split_bytes: u32,
     /// The requests of writers.
     pub receive_bytes: u32,
 }
@@ -47,6 +49,7 @@ impl MemoryShares {
             background_upload_bytes: get_transfer_share(6),
             requested_upload_bytes: get_transfer_share(2),
             read_bytes: get_transfer_share(2),
+            split_bytes: get_transfer_share(4),
             receive_bytes: get_transfer_share(1),
         })
     }

@@ -33,7 +33,11 @@ pub async fn read_committed(
     shared: Arc<Shared>,
     request: ReadCommitted,
 ) -> rpc::Result<ReadOutcome> {
-    let ReadCommitted { key, start_lsn } = request;
+    let ReadCommitted {
+        key,
+        start_lsn,
+        shard,
+    } = request;
     let threshold = Threshold {
         commit: Lsn(start_lsn.0.saturating_add(1)),
         ..Threshold::NEVER
@@ -42,23 +46,58 @@ pub async fn read_committed(
     let Ok(progress) = wait.await else {
         return Ok(ReadOutcome::Timeout);
     };
-    let range = start_lsn
-        ..progress
-            .commit
-            .min(start_lsn + shared.settings.memory.get_read_wal_bytes());
+    let length_max = shared.settings.memory.get_read_wal_bytes();
+    let range = start_lsn..progress.commit.min(start_lsn + length_max);
     rpc::reserve_response_memory(estimate_read_bytes(&shared, key, &range)).await;
-    let frames = read_frames(&shared, key, range, Visibility::Committed).await?;
-    let Some(last) = frames.last() else {
-        return match shared.store.lock().get_progress(key).archived > start_lsn {
-            true => Ok(ReadOutcome::Trimmed),
-            false => Err(ErrorKind::Unavailable.with_message(format!("log {key} was discarded"))),
+    if let Some(shard) = shard {
+        // Shards at different positions meet at the next multiple, and then share each split.
+        let aligned_end = Lsn((start_lsn.0 + 1).next_multiple_of(length_max));
+        let split = async {
+            let wal = read_wal(&shared, key, start_lsn..range.end.min(aligned_end)).await?;
+            let wal = wal.ok_or_else(|| ErrorKind::NotFound.with_message("the log is trimmed"))?;
+            let split = run_blocking(move || pg_filter::split_wal(start_lsn, &wal, shard.count));
+            split
+                .await
+                .map_err(|error| ErrorKind::Corrupt.with_message(error))
         };
+        // After a failure, the unfiltered response lets the reader find the cause.
+        if let Ok(batches) = shared
+            .splits
+            .get_or_split(key, start_lsn, shard, split)
+            .await
+        {
+            let has_more = batches
+                .last()
+                .is_some_and(|last| last.end_lsn < progress.commit);
+            return Ok(ReadOutcome::Records { batches, has_more });
+        }
+    }
+    match read_wal(&shared, key, range).await? {
+        Some(wal) => {
+            let has_more = start_lsn + (wal.len() as u64) < progress.commit;
+            Ok(ReadOutcome::Wal { wal, has_more })
+        }
+        None if shared.store.lock().get_progress(key).archived > start_lsn => {
+            Ok(ReadOutcome::Trimmed)
+        }
+        None => Err(ErrorKind::Unavailable.with_message(format!("log {key} was discarded"))),
+    }
+}
+
+/// Returns the committed WAL from `range.start` to the first frame boundary at or after `range.end`.
+async fn read_wal(
+    shared: &Shared,
+    key: BranchKey,
+    range: Range<Lsn>,
+) -> rpc::Result<Option<Bytes>> {
+    let start_lsn = range.start;
+    let frames = read_frames(shared, key, range, Visibility::Committed).await?;
+    let Some(first) = frames.first() else {
+        return Ok(None);
     };
-    let has_more = last.get_end_lsn() < progress.commit;
     let mut payloads: Vec<&[u8]> = frames.iter().map(|frame| &frame.payload[..]).collect();
-    payloads[0] = &payloads[0][start_lsn.bytes_since(frames[0].start_lsn) as usize..];
-    let wal = payloads.concat().into();
-    Ok(ReadOutcome::Wal { wal, has_more })
+    payloads[0] = &payloads[0][start_lsn.bytes_since(first.start_lsn) as usize..];
+    Ok(Some(payloads.concat().into()))
 }
 
 pub async fn read_stored(

@@ -10,6 +10,7 @@ use crate::{
     recovery::{open_disk, retire_journal},
     restart_record::RestartRecord,
     scrub,
+    shard_reads::{SplitCache, read_archived_records},
     shared::{Failure, Shared, run_blocking},
 };
 use anyhow::Context;
@@ -75,6 +76,7 @@ impl LogService {
         let (tasks, task_receiver) = mpsc::channel(TASK_QUEUE_LENGTH);
         let (unarchived_logs, unarchived_receiver) = mpsc::unbounded_channel();
         let shared = Arc::new(Shared {
+            splits: SplitCache::new(settings.memory.split_bytes.into()),
             settings,
             disk: control.disk,
             client,
@@ -140,6 +142,7 @@ impl LogService {
                 (shared.run_task(|sender| Task::Call(Box::new(request), sender))).await
             })
             .add_route(shared.clone(), reads::read_committed)
+            .add_route(shared.clone(), read_archived_records)
             .add_route(shared.clone(), reads::read_stored)
             .add_route(shared.clone(), archive::archive_log)
             .add_route(shared.clone(), archive::exchange_archived)

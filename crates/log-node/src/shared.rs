@@ -4,6 +4,7 @@ use crate::{
     Settings,
     append_loop::Task,
     journal::Segments,
+    shard_reads::SplitCache,
     store::{Notifications, Store},
     waiters::{Progress, Threshold},
 };
@@ -36,6 +37,7 @@ pub struct Shared {
     pub segments: Arc<Segments>,
     /// Limits the threads that read frames from the disk, each with its own buffer and heap.
     pub disk_reads: Semaphore,
+    pub splits: SplitCache,
     pub started_at: Instant,
     pub tasks: mpsc::Sender<Task>,
     /// Holds each log at most once.

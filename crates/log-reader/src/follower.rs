@@ -3,15 +3,16 @@
 //! One member serves a busy log. When it fails or is silent, all members are polled and the first
 //! to return WAL becomes the preferred one. A silent log therefore has a poll at every member.
 
-use crate::{Demand, Error, READ_WAIT_MAX, ReadCommitted, ReadOutcome, WalChunk};
+use crate::{Demand, Error, READ_WAIT_MAX, ReadCommitted, ReadOutcome};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use log_archive::{Archive, ReadBudget, ReadReservation};
+use pg_filter::LogInput;
 use std::{future::pending, pin::pin, time::Duration};
 use tokio::{
     sync::{mpsc, watch},
     time::{Instant, sleep, sleep_until, timeout},
 };
-use types::{BranchKey, LogConfiguration, Lsn};
+use types::{BranchKey, LogConfiguration, Lsn, ShardId};
 
 /// The interval between two polls of a busy log for which no caller waits.
 const BATCH_INTERVAL: Duration = Duration::from_millis(10);
@@ -39,10 +40,11 @@ pub(crate) struct Follower {
     pub archive: Archive,
     pub budget: ReadBudget,
     pub key: BranchKey,
+    pub shard: Option<ShardId>,
     /// The end of the last chunk sent to `output`.
     pub lsn: Lsn,
     pub demand: watch::Receiver<Demand>,
-    pub output: mpsc::Sender<Result<WalChunk, Error>>,
+    pub output: mpsc::Sender<Result<(Lsn, LogInput), Error>>,
     pub preferred_index: usize,
     /// Whether the preferred member reported WAL past `lsn`.
     pub has_backlog: bool,
@@ -51,12 +53,19 @@ pub(crate) struct Follower {
 enum PollOutcome {
     Wal {
         member_index: usize,
-        chunk: WalChunk,
+        inputs: Vec<LogInput>,
         has_more: bool,
     },
     /// The archive is known to continue the log.
     Archived,
     Reconfigured,
+}
+
+fn get_buffer(input: &mut LogInput) -> &mut bytes::Bytes {
+    match input {
+        LogInput::Wal(wal) => wal,
+        LogInput::Records(batch) => &mut batch.entries,
+    }
 }
 
 impl Follower {
@@ -102,23 +111,30 @@ impl Follower {
             match outcome {
                 PollOutcome::Wal {
                     member_index,
-                    mut chunk,
+                    mut inputs,
                     has_more,
                 } => {
-                    let Some(reservation) = reservation.or_else(|| self.try_reserve_chunk(&chunk))
+                    let byte_count = inputs.iter_mut().map(|input| get_buffer(input).len()).sum();
+                    let Some(reservation) =
+                        reservation.or_else(|| self.try_reserve_chunk(byte_count))
                     else {
                         // Waiting with the chunk would hold it outside the budget, so it is read again.
                         (self.preferred_index, self.has_backlog) = (member_index, true);
                         continue;
                     };
-                    chunk.wal = reservation.attach_to(chunk.wal);
+                    self.preferred_index = member_index;
+                    let had_backlog = std::mem::replace(&mut self.has_backlog, has_more);
+                    let start_lsn = self.lsn;
+                    for mut input in inputs {
+                        let buffer = get_buffer(&mut input);
+                        *buffer = reservation.attach_to(std::mem::take(buffer));
+                        self.send_input(input, "log-node").await;
+                    }
                     drop(reservation);
-                    (self.preferred_index, self.has_backlog) = (member_index, has_more);
-                    let interval = match chunk.wal.len() {
-                        BUSY_CHUNK_BYTES_MIN.. => BATCH_INTERVAL,
-                        _ => SLOW_BATCH_INTERVAL,
+                    let interval = match self.lsn.bytes_since(start_lsn) as usize {
+                        ..BUSY_CHUNK_BYTES_MIN if !had_backlog => SLOW_BATCH_INTERVAL,
+                        _ => BATCH_INTERVAL,
                     };
-                    self.send_chunk(chunk, "log-node").await;
                     if !has_more {
                         self.wait_for_request(poll_time + interval).await;
                     }
@@ -126,7 +142,7 @@ impl Follower {
                 PollOutcome::Archived => {
                     drop(reservation);
                     let start_lsn = self.lsn;
-                    let result = self.copy_archive().await;
+                    let result = self.copy_archive_through(&addresses).await;
                     if self.lsn == start_lsn {
                         self.report_failure(result).await;
                         sleep(MEMBER_RETRY_DELAY).await;
@@ -139,11 +155,11 @@ impl Follower {
         }
     }
 
-    fn try_reserve_chunk(&self, chunk: &WalChunk) -> Option<ReadReservation> {
-        if chunk.wal.len() < BUSY_CHUNK_BYTES_MIN {
+    fn try_reserve_chunk(&self, byte_count: usize) -> Option<ReadReservation> {
+        if byte_count < BUSY_CHUNK_BYTES_MIN {
             return Some(ReadReservation::default());
         }
-        let byte_count = chunk.wal.len() as u64 * RESERVED_BYTES_PER_WAL_BYTE;
+        let byte_count = byte_count as u64 * RESERVED_BYTES_PER_WAL_BYTE;
         self.budget.reserve_bytes(byte_count).now_or_never()
     }
 
@@ -192,7 +208,11 @@ impl Follower {
         on_failure: impl Fn(),
     ) -> PollOutcome {
         let (key, start_lsn) = (self.key, self.lsn);
-        let request = ReadCommitted { key, start_lsn };
+        let request = ReadCommitted {
+            key,
+            start_lsn,
+            shard: self.shard,
+        };
         loop {
             match (self
                 .client
@@ -202,7 +222,14 @@ impl Follower {
                 Ok(ReadOutcome::Wal { wal, has_more }) if !wal.is_empty() => {
                     return PollOutcome::Wal {
                         member_index,
-                        chunk: WalChunk { start_lsn, wal },
+                        inputs: vec![LogInput::Wal(wal)],
+                        has_more,
+                    };
+                }
+                Ok(ReadOutcome::Records { batches, has_more }) => {
+                    return PollOutcome::Wal {
+                        member_index,
+                        inputs: batches.into_iter().map(LogInput::Records).collect(),
                         has_more,
                     };
                 }
@@ -259,23 +286,42 @@ impl Follower {
         }
     }
 
+    /// Like [`Self::copy_archive`], but lets the members at `addresses` filter it if they can.
+    async fn copy_archive_through(&mut self, addresses: &[&str]) -> Result<(), Error> {
+        let start_lsn = self.lsn;
+        if let Some(shard) = self.shard.filter(|_| !addresses.is_empty())
+            && let Err(error) = self.copy_archived_records(shard, addresses).await
+        {
+            tracing::info!(key = %self.key, %error, "reading the archive without a filter");
+        } else if self.lsn > start_lsn {
+            return Ok(());
+        }
+        self.copy_archive().await
+    }
+
     /// Forwards the archive up to its first gap.
     async fn copy_archive(&mut self) -> Result<(), Error> {
         let budget = Some(self.budget.clone());
         let mut chunks = pin!(self.archive.read_with_budget(self.lsn, budget));
         while let Some(chunk) = chunks.next().await {
-            self.send_chunk(chunk?, "archive").await;
+            let chunk = chunk?;
+            assert_eq!(chunk.start_lsn, self.lsn, "chunks must be contiguous");
+            self.send_input(LogInput::Wal(chunk.wal), "archive").await;
         }
         Ok(())
     }
 
-    async fn send_chunk(&mut self, chunk: WalChunk, source: &'static str) {
-        assert_eq!(chunk.start_lsn, self.lsn, "chunks must be contiguous");
-        self.lsn = chunk.get_end_lsn();
+    /// The consumer checks that a filtered batch starts at its position.
+    pub async fn send_input(&mut self, mut input: LogInput, source: &'static str) {
+        let start_lsn = self.lsn;
+        self.lsn = match &input {
+            LogInput::Wal(wal) => start_lsn + wal.len() as u64,
+            LogInput::Records(batch) => batch.end_lsn,
+        };
         metrics::counter!("bunting_log_reader_bytes_total", "source" => source)
-            .increment(chunk.wal.len() as u64);
+            .increment(get_buffer(&mut input).len() as u64);
         // A closed channel means that this task is being aborted.
-        let _ = self.output.send(Ok(chunk)).await;
+        let _ = self.output.send(Ok((start_lsn, input))).await;
     }
 
     /// Reports an archive read that made no progress although WAL past `self.lsn` exists.

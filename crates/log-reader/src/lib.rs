@@ -1,24 +1,26 @@
 //! Follows the committed log of one branch, from its log nodes or from the archive.
 
+mod archived_records;
 mod follower;
 mod messages;
 
 pub use log_archive::{Error, ReadBudget, ReadReservation, WalChunk};
-pub use messages::{READ_WAIT_MAX, ReadCommitted, ReadOutcome};
+pub use messages::{READ_WAIT_MAX, ReadArchivedRecords, ReadCommitted, ReadOutcome};
 
 use follower::Follower;
 use log_archive::Archive;
 use object_client::ObjectClient;
+use pg_filter::LogInput;
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
-use types::{BranchKey, LogConfiguration, Lsn};
+use types::{BranchKey, LogConfiguration, Lsn, ShardId};
 
 /// The reader fetches the next chunk while the consumer processes the current one.
 const QUEUED_CHUNKS_MAX: usize = 1;
 
 /// Yields contiguous chunks of committed WAL. Dropping it stops all of its requests.
 pub struct LogReader {
-    chunks: mpsc::Receiver<Result<WalChunk, Error>>,
+    chunks: mpsc::Receiver<Result<(Lsn, LogInput), Error>>,
     control: ReaderControl,
     _follower: AbortOnDropHandle<()>,
 }
@@ -39,6 +41,7 @@ struct Demand {
 impl LogReader {
     /// Starts reading at the record boundary `start_lsn` of the branch's own log. Without a
     /// `configuration` it reads only the archive. Must be called inside a Tokio runtime.
+    /// With `shard`, the log nodes filter the log where they can.
     pub fn open(
         client: rpc::Client,
         objects: ObjectClient,
@@ -46,6 +49,7 @@ impl LogReader {
         key: BranchKey,
         configuration: Option<LogConfiguration>,
         start_lsn: Lsn,
+        shard: Option<ShardId>,
     ) -> Self {
         let (output, chunks) = mpsc::channel(QUEUED_CHUNKS_MAX);
         let (demand, demand_receiver) = watch::channel(Demand {
@@ -57,6 +61,7 @@ impl LogReader {
             archive: Archive::new(objects, key),
             budget,
             key,
+            shard,
             lsn: start_lsn,
             demand: demand_receiver,
             output,
@@ -77,9 +82,17 @@ impl LogReader {
     /// An error means that committed WAL exists but the archive did not deliver it: the log nodes
     /// have trimmed it, or it was requested and there is no configuration. The reader retries after
     /// a delay, so the caller may call this again.
-    pub async fn read_chunk(&mut self) -> Result<WalChunk, Error> {
+    pub async fn read_input(&mut self) -> Result<(Lsn, LogInput), Error> {
         let chunk = self.chunks.recv().await;
         chunk.expect("the follower must run until the reader is dropped")
+    }
+
+    /// Like [`Self::read_input`], for a reader that was opened without a shard.
+    pub async fn read_chunk(&mut self) -> Result<WalChunk, Error> {
+        match self.read_input().await? {
+            (start_lsn, LogInput::Wal(wal)) => Ok(WalChunk { start_lsn, wal }),
+            (_, LogInput::Records(_)) => panic!("read_chunk needs a reader without a shard"),
+        }
     }
 
     pub fn get_control(&self) -> ReaderControl {

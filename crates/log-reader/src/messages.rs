@@ -1,11 +1,15 @@
-//! The request that a log node serves to readers.
+//! The requests that a log node serves to readers.
 
 use bytes::Bytes;
+use pg_filter::RecordBatch;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use types::{BranchKey, Lsn};
+use types::{BranchKey, Lsn, ShardId};
 
-rpc::define_requests! { ReadCommitted => ReadOutcome }
+rpc::define_requests! {
+    ReadCommitted => ReadOutcome,
+    ReadArchivedRecords => Vec<RecordBatch>,
+}
 
 /// How long a log node holds a read for which it has no committed WAL.
 pub const READ_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -16,6 +20,19 @@ pub struct ReadCommitted {
     pub key: BranchKey,
     /// A record boundary, which may lie inside a frame.
     pub start_lsn: Lsn,
+    /// Allows [`ReadOutcome::Records`] for this shard.
+    pub shard: Option<ShardId>,
+}
+
+/// Returns consecutive batches of `shard` from the record boundary `start_lsn`, which lies in the
+/// named object of the archive. They usually end with the object. Any node may answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadArchivedRecords {
+    pub key: BranchKey,
+    pub shard: ShardId,
+    pub start_lsn: Lsn,
+    pub object_start_lsn: Lsn,
+    pub object_end_lsn: Lsn,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +41,11 @@ pub enum ReadOutcome {
     Wal {
         wal: Bytes,
         /// Whether the node holds committed WAL past the end of `wal`.
+        has_more: bool,
+    },
+    /// Like `Wal`, without the records that the shard does not need.
+    Records {
+        batches: Vec<RecordBatch>,
         has_more: bool,
     },
     /// The node no longer holds `start_lsn`, so the archive does.

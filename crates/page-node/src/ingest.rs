@@ -9,7 +9,7 @@ use pg_ingest::Ingester;
 use rpc::ErrorKind;
 use std::{future::pending, iter, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, sleep_until};
-use types::{Lsn, Timestamp};
+use types::{Lsn, ShardId, Timestamp};
 
 /// Bounds how long ingest of a backlog overlooks a change of demand.
 const PIPELINED_CHUNKS_MAX: usize = 32;
@@ -77,8 +77,9 @@ async fn flush_until_fenced(branch: &Branch) {
 }
 
 async fn ingest_until_fenced(branch: &Arc<Branch>) {
+    let mut filter = Some(branch.identity.shard).filter(|shard| shard.count > 1);
     loop {
-        let result = tasks::catch_panic("ingest", follow_log(branch))
+        let result = tasks::catch_panic("ingest", follow_log(branch, filter))
             .await
             .unwrap_or_else(|panic| Err(ErrorKind::Internal.with_message(panic)));
         let Err(error) = result else {
@@ -87,6 +88,11 @@ async fn ingest_until_fenced(branch: &Arc<Branch>) {
         let retry_delay = match error.kind {
             ErrorKind::Superseded => return,
             ErrorKind::Unavailable => TRANSIENT_RETRY_DELAY,
+            // The WAL itself is ingested up to the invalid record, and gives its position.
+            ErrorKind::Corrupt if filter.take().is_some() => {
+                tracing::warn!(key = %branch.identity.key, %error, "ingest continues without a filter");
+                continue;
+            }
             // A new instance starts at the owner's manifest, without a join.
             _ if branch.is_standby() => return report_failure(branch, error),
             _ => PERMANENT_RETRY_DELAY,
@@ -118,7 +124,7 @@ fn needs_log(demand: &Demand, ingested_lsn: Lsn) -> bool {
 }
 
 /// Waits until log is needed and ingests it. Returns when it is no longer needed.
-async fn follow_log(branch: &Arc<Branch>) -> rpc::Result<()> {
+async fn follow_log(branch: &Arc<Branch>, filter: Option<ShardId>) -> rpc::Result<()> {
     let start_lsn = (branch
         .reader
         .get_ingested_point()
@@ -133,7 +139,7 @@ async fn follow_log(branch: &Arc<Branch>) -> rpc::Result<()> {
                 .wait_for(|demand| needs_log(demand, start_lsn))
                 .await,
         );
-        let mut log = open_log(branch, start_lsn);
+        let mut log = open_filtered_log(branch, start_lsn, filter);
         tokio::select! {
             biased;
             () = forward_demand(branch, log.get_control()) => Ok(()),
@@ -149,6 +155,10 @@ async fn follow_log(branch: &Arc<Branch>) -> rpc::Result<()> {
 }
 
 pub(crate) fn open_log(branch: &Branch, start_lsn: Lsn) -> LogReader {
+    open_filtered_log(branch, start_lsn, None)
+}
+
+fn open_filtered_log(branch: &Branch, start_lsn: Lsn, filter: Option<ShardId>) -> LogReader {
     let node = &branch.registry.node;
     let configuration = branch.demand.borrow().configuration.clone();
     let key = branch.identity.key;
@@ -159,6 +169,7 @@ pub(crate) fn open_log(branch: &Branch, start_lsn: Lsn) -> LogReader {
         key,
         configuration,
         start_lsn,
+        filter,
     )
 }
 
@@ -211,8 +222,8 @@ async fn ingest_chunks(branch: &Arc<Branch>, log: &mut LogReader) -> rpc::Result
     let mut open_ingester = None;
     let mut horizon_time = None;
     loop {
-        let chunk = match log.read_chunk().await {
-            Ok(chunk) => chunk,
+        let chunk = match log.read_input().await {
+            Ok((_, chunk)) => chunk,
             Err(error) => {
                 report_failure(branch, convert_log_error(error));
                 continue;
@@ -235,14 +246,14 @@ async fn ingest_chunks(branch: &Arc<Branch>, log: &mut LogReader) -> rpc::Result
             horizon_time = Some(time);
         }
         let start_lsn = ingester.get_lsn();
-        let take_arrived_chunk = || match log.read_chunk().now_or_never()? {
-            Ok(chunk) => Some(chunk.wal),
+        let take_arrived_chunk = || match log.read_input().now_or_never()? {
+            Ok((_, chunk)) => Some(chunk),
             Err(error) => {
                 report_failure(branch, convert_log_error(error));
                 None
             }
         };
-        let chunks = iter::once(chunk.wal).chain(iter::from_fn(take_arrived_chunk));
+        let chunks = iter::once(chunk).chain(iter::from_fn(take_arrived_chunk));
         let ingester = match ingester
             .ingest_chunks(chunks.take(PIPELINED_CHUNKS_MAX))
             .await

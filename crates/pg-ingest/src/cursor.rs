@@ -15,6 +15,14 @@ pub(crate) struct Cursor {
     pub counters: Counters,
 }
 
+impl Cursor {
+    #[inline]
+    pub fn advance_past_record(&mut self, start_lsn: Lsn, end_lsn: Lsn, xid: u32) {
+        (self.point.last_record_lsn, self.point.lsn) = (start_lsn, end_lsn);
+        self.counters.advance_past_xid(xid);
+    }
+}
+
 /// What crash recovery would compute for the checkpoint that ends it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Counters {

@@ -7,6 +7,7 @@ use crate::translator::Translator;
 use crate::{BranchReader, Error, Result, changes, commit_index};
 use bytes::{Buf, Bytes};
 use layers::Batch;
+use pg_filter::LogInput;
 use std::sync::Arc;
 use types::envelope::Format;
 use types::{LogPoint, Lsn, Timestamp};
@@ -117,12 +118,14 @@ impl Ingester {
     /// Ingests `wal`, which starts at [`Self::get_lsn`] and ends on a record boundary. After
     /// `Error::InvalidRecord`, every record before the invalid one is ingested.
     pub async fn ingest_wal(self, wal: Bytes) -> Result<Self> {
-        self.ingest_chunks(std::iter::once(wal)).await
+        self.ingest_chunks(std::iter::once(LogInput::Wal(wal)))
+            .await
     }
 
     /// Like [`Self::ingest_wal`] for consecutive ranges. Each is taken from `chunks` only when the
-    /// previous one is translated, and is translated while that one is appended.
-    pub async fn ingest_chunks(self, chunks: impl Iterator<Item = Bytes>) -> Result<Self> {
+    /// previous one is translated, and is translated while that one is appended. Nothing of an
+    /// invalid filtered batch is ingested.
+    pub async fn ingest_chunks(self, chunks: impl Iterator<Item = LogInput>) -> Result<Self> {
         let reader = self.reader.clone();
         let mut remaining = Bytes::new();
         let result = self.ingest_batches(&mut remaining, chunks).await;
@@ -138,10 +141,11 @@ impl Ingester {
     async fn ingest_batches(
         mut self,
         remaining: &mut Bytes,
-        chunks: impl Iterator<Item = Bytes>,
+        chunks: impl Iterator<Item = LogInput>,
     ) -> Result<Self> {
         let (reader, mut pending) = (self.reader.clone(), None);
-        let mut chunks = chunks.filter(|chunk| !chunk.is_empty());
+        let mut chunks =
+            chunks.filter(|chunk| !matches!(chunk, LogInput::Wal(wal) if wal.is_empty()));
         loop {
             let append_pending = async {
                 match pending.take() {
@@ -149,29 +153,39 @@ impl Ingester {
                     None => Ok(()),
                 }
             };
-            if remaining.is_empty() {
-                match chunks.next() {
-                    Some(chunk) => *remaining = chunk,
-                    None => return append_pending.await.map(|()| self),
-                }
+            let rest = (!remaining.is_empty()).then(|| LogInput::Wal(remaining.clone()));
+            let Some(input) = rest.or_else(|| chunks.next()) else {
+                return append_pending.await.map(|()| self);
+            };
+            if let LogInput::Wal(wal) = &input {
+                *remaining = wal.clone();
             }
             let start_lsn = self.get_lsn();
-            let (translated, appended) =
-                tokio::join!(self.translate_batch(remaining.clone()), append_pending);
+            let (translated, appended) = tokio::join!(self.translate_batch(input), append_pending);
             appended?;
             let (ingester, translation) = translated?;
-            remaining.advance(translation.end.lsn.bytes_since(start_lsn) as usize);
+            if !remaining.is_empty() {
+                remaining.advance(translation.end.lsn.bytes_since(start_lsn) as usize);
+            }
             (self, pending) = (ingester, Some(translation));
         }
     }
 
-    pub(crate) async fn translate_batch(mut self, wal: Bytes) -> Result<(Self, Translation)> {
-        let is_small = wal.len() <= INLINE_WAL_BYTES;
+    pub(crate) async fn translate_batch(mut self, input: LogInput) -> Result<(Self, Translation)> {
+        let byte_count = match &input {
+            LogInput::Wal(wal) => wal.len().min(BATCH_WAL_BYTES as usize),
+            LogInput::Records(records) => records.uncompressed_length as usize,
+        };
+        let is_small = byte_count <= INLINE_WAL_BYTES;
         let translate = move || {
-            let byte_count = wal.len().min(BATCH_WAL_BYTES as usize);
             let mut batch = Batch::with_capacity(byte_count / WAL_BYTES_PER_VERSION, byte_count);
-            self.translator
-                .translate_records(&wal, BATCH_WAL_BYTES, &mut batch)?;
+            let translator = &mut self.translator;
+            match &input {
+                LogInput::Wal(wal) => {
+                    translator.translate_records(wal, BATCH_WAL_BYTES, &mut batch)?
+                }
+                LogInput::Records(records) => translator.translate_filtered(records, &mut batch)?,
+            }
             let end = self.translator.cursor.point;
             if let Some(time) = self.expired_time.take() {
                 commit_index::expire_entries(time, end.lsn, &mut batch);

@@ -80,7 +80,7 @@ impl RebuildIngester {
         let wal = self.take_wal(self.find_record_end_below(boundary)?);
         self.ingester = self.ingester.ingest_wal(wal).await?;
         let chunk = self.encode_longest_chunk().await?;
-        let last_record = self.take_wal(boundary);
+        let last_record = pg_filter::LogInput::Wal(self.take_wal(boundary));
         let mut translation;
         (self.ingester, translation) = self.ingester.translate_batch(last_record).await?;
         if key::is_owned(key::RECORD_INDEX, self.reader.shard) {

@@ -18,6 +18,7 @@ mod heap;
 mod operation;
 mod page;
 mod record_type;
+mod row_changes;
 mod spgist;
 mod tuple;
 mod visibility_map;
@@ -25,6 +26,7 @@ mod whole_page;
 
 pub use error::RedoError;
 pub use record_type::{RecordType, get_record_types};
+pub use row_changes::visit_row_changes;
 pub use visibility_map::{VisibilityMapTruncation, plan_visibility_map_truncation};
 
 use error::{Problem, check_condition};

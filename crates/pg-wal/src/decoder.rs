@@ -51,6 +51,15 @@ impl<'a> Decoder<'a> {
         &'b mut self,
         visit: impl FnOnce(&Record<'b>) -> T,
     ) -> Result<Option<T>, WalError> {
+        self.visit_next_with_bytes(|record, _| visit(record))
+    }
+
+    /// Like [`Self::visit_next`], and also passes the record's bytes, without page headers.
+    #[inline]
+    pub fn visit_next_with_bytes<'b, T>(
+        &'b mut self,
+        visit: impl FnOnce(&Record<'b>, &'b [u8]) -> T,
+    ) -> Result<Option<T>, WalError> {
         let extent = match self.range.locate_record(self.boundary)? {
             Some(extent) if extent.end_lsn <= self.range.get_end_lsn() => extent,
             _ => return Ok(None),
@@ -74,7 +83,7 @@ impl<'a> Decoder<'a> {
                 (actual, Some(expected)) if actual != expected => {
                     Err(DecodeError::PreviousRecordMismatch { actual, expected })
                 }
-                _ => Ok(visit(record)),
+                _ => Ok(visit(record, bytes)),
             }
         });
         let output = result.flatten().map_err(reject)?;

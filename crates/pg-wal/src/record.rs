@@ -148,7 +148,7 @@ impl<'a> Record<'a> {
 
     /// Like [`Self::parse`], and returns the result of `visit` for the record.
     #[inline(always)]
-    pub(crate) fn parse_with<T>(
+    pub fn parse_with<T>(
         bytes: &'a [u8],
         start_lsn: Lsn,
         end_lsn: Lsn,

@@ -2,7 +2,7 @@
 
 use bytes::BytesMut;
 use log_protocol::{Answer, Command, Reply};
-use log_reader::{ReadCommitted, ReadOutcome};
+use log_reader::{ReadArchivedRecords, ReadCommitted, ReadOutcome};
 use node::{Ping, Role};
 use rpc::encoding::{decode_value, encode_value};
 use rpc::{
@@ -69,6 +69,7 @@ fn reads_and_writes_every_pinned_field() {
         StartCompute, UpdateCompute, StopCompute, ReleaseCompute, HandOverCompute, GetCompute,
         PurgeBranches, WarmStandby,
         PreloadCompute, GetWorkingSet, FindUnchangedPages,
+        ReadArchivedRecords,
         ListComputes, BuildTemplate, CancelQuery, GetComputeSpec, ReadCurrentLog, CallAcceptor,
         ReadStoredFrames, ArchiveLog, ExchangeArchived, ReadCommitted, Ping, OpenBranch,
         GetBootState, GetPages, WaitForIngest, FindCut, ResolveLsn, FlushBranch, CollectGarbage,

@@ -25,6 +25,8 @@ pub(super) struct BacklogMeasurement {
     pub page_nodes: Vec<ProcessId>,
     /// Paused too, because they would move the shards of paused page nodes.
     controllers: Vec<ProcessId>,
+    /// They filter the log for a tenant with several shards.
+    log_nodes: Vec<ProcessId>,
     nodes: rpc::Client,
     spec: types::BranchSpec,
 }
@@ -48,13 +50,17 @@ impl BacklogMeasurement {
             );
             page_nodes.push(process);
         }
+        let find_processes = |role| {
+            let nodes = cluster.get_nodes().iter().filter(|node| node.role == role);
+            nodes
+                .filter_map(|node| cluster.find_process(&node.name))
+                .collect()
+        };
         Ok(Self {
             client: crate::connect_client(&database.url).await?,
             page_nodes,
-            controllers: (cluster.get_nodes().iter())
-                .filter(|node| node.role == Role::Controller)
-                .filter_map(|node| cluster.find_process(&node.name))
-                .collect(),
+            controllers: find_processes(Role::Controller),
+            log_nodes: find_processes(Role::LogNode),
             nodes: bunting.connect_nodes()?,
             spec,
         })
@@ -75,6 +81,7 @@ impl BacklogMeasurement {
         send_signal(&self.controllers, Signal::STOP)?;
         send_signal(&self.page_nodes, Signal::STOP)?;
         let end_lsn = async { load.await.and(self.commit_and_get_lsn().await) }.await;
+        let start_log_cpu_time = self.sum_log_cpu_time();
         send_signal(&self.page_nodes, Signal::CONT)?;
         let (started_at, end_lsn) = (Instant::now(), end_lsn?);
         self.flush_layers(end_lsn).await?;
@@ -82,12 +89,17 @@ impl BacklogMeasurement {
             started_at.elapsed(),
             self.read_cpu_time_since(&start_cpu_times)?,
         );
+        let log_cpu_time = self.sum_log_cpu_time().saturating_sub(start_log_cpu_time);
         self.wait_until_idle().await?;
         let final_cpu_time = self.read_cpu_time_since(&start_cpu_times)?;
         send_signal(&self.controllers, Signal::CONT)?;
 
         let megabytes = end_lsn.bytes_since(start_lsn) as f64 / 1e6;
         figures.add_figure(format!("{name}.log_mb"), megabytes);
+        figures.add_figure(
+            format!("{name}.log_nodes_cpu_s"),
+            log_cpu_time.as_secs_f64(),
+        );
         for (figure, duration) in [
             ("mb_per_s", elapsed),
             ("mb_per_cpu_s", durable_cpu_time),
@@ -121,6 +133,14 @@ impl BacklogMeasurement {
         };
         try_join_all((0..count).map(flush_shard)).await?;
         Ok(())
+    }
+
+    fn sum_log_cpu_time(&self) -> Duration {
+        let times = self
+            .log_nodes
+            .iter()
+            .filter_map(|process| process.read_cpu_times());
+        times.map(|times| times.0).sum()
     }
 
     fn read_cpu_times(&self) -> anyhow::Result<Vec<Duration>> {

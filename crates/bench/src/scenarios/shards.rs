@@ -6,7 +6,7 @@ use std::time::Instant;
 use anyhow::{Context, ensure};
 use futures::future::try_join_all;
 use jiff::Timestamp;
-use local_cluster::{ClusterOptions, ProcessId};
+use local_cluster::{ClusterOptions, LocalCluster, ProcessId, Role};
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 
 use super::backlog::BacklogMeasurement;
@@ -63,9 +63,18 @@ pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::
         };
         insert_rows(1, WARM_UP_ROW_COUNT.min(options.row_count)).await?;
         let load = insert_rows(WARM_UP_ROW_COUNT + 1, options.row_count);
+        let previous_bytes = read_log_bytes(bunting.get_cluster()).await?;
         measurement
             .measure_ingest(&name, load, &mut figures)
             .await?;
+        let counts = read_log_bytes(bunting.get_cluster())
+            .await?
+            .into_iter()
+            .zip(previous_bytes);
+        for (figure, (bytes, previous_bytes)) in ["split_mb", "received_mb"].into_iter().zip(counts)
+        {
+            figures.add_figure(format!("{name}.{figure}"), (bytes - previous_bytes) / 1e6);
+        }
         let mut scan_rates = Vec::new();
         for _ in 0..SCAN_COUNT {
             scan_rates.push(measure_scan(system, &database, options.row_count.into()).await?);
@@ -75,6 +84,21 @@ pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::
         bunting.suspend_compute(&database).await?;
     }
     Ok(figures)
+}
+
+/// Returns the WAL that all log nodes have split, and the bytes that all page nodes have received.
+/// Unfiltered WAL counts with its uncompressed size.
+async fn read_log_bytes(cluster: &LocalCluster) -> anyhow::Result<[f64; 2]> {
+    let mut byte_counts = [0.0; 2];
+    for node in cluster.get_nodes() {
+        let (index, metric) = match node.role {
+            Role::LogNode => (0, "bunting_log_node_split_bytes_total"),
+            Role::PageNode => (1, "bunting_log_reader_bytes_total"),
+            _ => continue,
+        };
+        byte_counts[index] += cluster.read_metric(&node.name, metric).await?;
+    }
+    Ok(byte_counts)
 }
 
 /// A table for each session keeps them from waiting for one another's extension lock.

@@ -56,6 +56,9 @@ impl Bunting {
             "BUNTING_SHARED_BUFFERS",
             setup.shared_buffers.as_u64().to_string(),
         );
+        if setup.has_fixed_shards {
+            set("BUNTING_STANDBY_SIZE_MIN", "1PiB".into());
+        }
         if !setup.postgres_settings.is_empty() {
             set(
                 "BUNTING_POSTGRES_SETTINGS",

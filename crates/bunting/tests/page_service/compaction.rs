@@ -24,6 +24,8 @@ async fn compaction_resumes_after_each_kill_of_the_page_node() {
             wait_until("a job saves its progress", has_checkpoint).await;
             cluster.kill_node("page-1");
             cluster.start_node("page-1").await;
+            // Any request opens the branch.
+            cluster.run_command(&["history", "shop"]).await;
             let has_resumed = async || read_metric("resumptions_total").await > 0.0;
             wait_until("the job resumes", has_resumed).await;
         }

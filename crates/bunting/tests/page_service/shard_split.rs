@@ -53,4 +53,18 @@ async fn splits_keep_every_instant_of_a_running_tenant() {
         ledger.check_copy(&client, time, Depth::Full).await.unwrap();
     }
     cluster.run_command(&["verify", "ledger"]).await;
+    let mut split_bytes = 0.0;
+    for name in ["log-1", "log-2", "log-3"] {
+        split_bytes += cluster
+            .read_metric(name, "bunting_log_node_split_bytes_total")
+            .await;
+    }
+    assert!(split_bytes > 0.0);
+    for name in PAGE_NODES {
+        assert!(
+            !cluster
+                .read_log(name)
+                .contains("ingest continues without a filter")
+        );
+    }
 }

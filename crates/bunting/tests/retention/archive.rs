@@ -33,7 +33,11 @@ impl TrimProbe {
 
     async fn count_nodes_that_trimmed(&self, lsn: u64) -> usize {
         let (key, start_lsn) = (self.key, Lsn(lsn));
-        let request = ReadCommitted { key, start_lsn };
+        let request = ReadCommitted {
+            shard: None,
+            key,
+            start_lsn,
+        };
         let timeout = Duration::from_millis(300);
         let calls = (self.addresses.iter())
             .map(|address| self.client.call_with_timeout(address, &request, timeout));

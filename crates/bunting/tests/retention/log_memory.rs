@@ -166,6 +166,7 @@ async fn many_logs_slow_readers_and_backlogs_stay_within_the_budget() {
 
     let address = &template.configuration.members[0].node.address;
     let request = ReadCommitted {
+        shard: None,
         key: logs[0].spec.key,
         start_lsn: template.start.lsn,
     };

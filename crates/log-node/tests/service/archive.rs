@@ -163,6 +163,7 @@ async fn no_node_trims_above_the_archive_while_uploads_fail_and_nodes_restart() 
         cluster.restart_node(round % 3).await;
     }
     let request = ReadCommitted {
+        shard: None,
         key: log.spec.key,
         start_lsn: START_LSN,
     };

@@ -114,6 +114,7 @@ async fn damage_that_a_read_finds_is_not_served_and_ends_the_identity() {
     let (mut cluster, log) = start_with_log().await;
     damage_first_frame(&cluster, &log);
     let request = ReadCommitted {
+        shard: None,
         key: log.spec.key,
         start_lsn: START_LSN,
     };

@@ -135,6 +135,7 @@ impl TestLog {
             self.spec.key,
             configuration,
             start_lsn,
+            None,
         )
     }
 

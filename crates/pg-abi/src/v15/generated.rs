@@ -726,6 +726,7 @@ pub const XACT_XINFO_HAS_DROPPED_STATS: u32 = 256;
 pub const FirstLowInvalidHeapAttributeNumber: i32 = -7;
 pub const TTS_FLAG_EMPTY: u32 = 2;
 pub const RelationRelationId: u32 = 1259;
+pub const Natts_pg_class: u32 = 33;
 pub const RELKIND_RELATION: u8 = 114u8;
 pub const RELKIND_INDEX: u8 = 105u8;
 pub const RELKIND_SEQUENCE: u8 = 83u8;

@@ -3,7 +3,6 @@
 use super::format::{CommitEntry, Effect, Header, WORD_BYTES, append_bytes};
 use super::{Part, get_key_index};
 use crate::cursor::Cursor;
-use crate::heap;
 use crate::records::{STORAGE_CREATE, TransactionEnd, read_relation};
 use crate::slru::TransactionStatus;
 use anyhow::Result;
@@ -79,17 +78,24 @@ impl SegmentWriter {
         }
     }
 
-    /// Returns whether `record` belongs to another key than the records of the segment.
+    /// Finishes the segment if the next record, which ends at `end_lsn`, belongs to another key.
     #[inline]
-    pub fn is_past_key(&self, record: &Record) -> bool {
-        get_key_index(record.end_lsn) != get_key_index(self.header.get_end_lsn())
+    pub fn finish_segment_before(&mut self, end_lsn: Lsn, cursor: &Cursor, batch: &mut Batch) {
+        if get_key_index(end_lsn) != get_key_index(self.header.get_end_lsn()) {
+            self.finish_segment(cursor, batch);
+        }
+    }
+
+    #[inline]
+    pub fn advance_to(&mut self, end_lsn: Lsn) {
+        self.header.wal_bytes = end_lsn.bytes_since(self.header.start_lsn);
     }
 
     #[inline]
     pub fn add_record(&mut self, record: &Record) -> Result<()> {
         match record.resource_manager {
             ResourceManager::Heap | ResourceManager::Heap2 => {
-                heap::visit_changes(record, |change| self.add_change(record.xid, change));
+                pg_redo::visit_row_changes(record, |change| self.add_change(record.xid, change));
             }
             ResourceManager::Transaction => {
                 if let Some(end) = TransactionEnd::parse(record)? {
@@ -103,7 +109,7 @@ impl SegmentWriter {
             }
             _ => {}
         }
-        self.header.wal_bytes = record.end_lsn.bytes_since(self.header.start_lsn);
+        self.advance_to(record.end_lsn);
         Ok(())
     }
 
@@ -114,7 +120,7 @@ impl SegmentWriter {
     }
 
     #[inline]
-    fn add_change(&mut self, xid: u32, change: Change) {
+    pub fn add_change(&mut self, xid: u32, change: Change) {
         let effects = self.get_effects(xid);
         if let Some(Effect::Rows(last)) = effects.last_mut()
             && last.try_extend(&change)

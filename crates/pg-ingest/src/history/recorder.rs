@@ -11,7 +11,6 @@ use super::transaction::{CatalogChanges, OpenTransactions, read_inserted_row};
 use super::{SUMMARIES, SUMMARY_INDEX, encode_entry, get_second};
 use crate::databases::Databases;
 use crate::directory::Directory;
-use crate::heap;
 use crate::records::TransactionEnd;
 use crate::slru::TransactionStatus;
 use layers::{Batch, VersionKind};
@@ -108,29 +107,34 @@ impl Recorder {
     }
 
     #[inline]
-    pub fn add_heap_record(&mut self, record: &Record) {
-        heap::visit_changes(record, |change| {
-            if let Some(&catalog) = self.catalog_files.get(&change.relation) {
-                return self.add_catalog_change(record, change, catalog);
-            }
-            let changes = self.state.open.0.entry(record.xid).or_default();
-            if matches!(
-                change.relation.file_number,
-                LARGE_OBJECTS_OID | FIRST_USER_OID..
-            ) && let Some(counts) = changes.get_counts(change.relation)
-            {
-                change.count_rows(counts);
-            }
-        });
+    pub fn add_row_change(&mut self, xid: u32, change: Change, record: Option<&Record>) {
+        if let Some(&catalog) = self.catalog_files.get(&change.relation) {
+            return self.add_catalog_change(xid, record, change, catalog);
+        }
+        let changes = self.state.open.0.entry(xid).or_default();
+        if matches!(
+            change.relation.file_number,
+            LARGE_OBJECTS_OID | FIRST_USER_OID..
+        ) && let Some(counts) = changes.get_counts(change.relation)
+        {
+            change.count_rows(counts);
+        }
     }
 
+    /// `record` may be `None` unless it inserts into `pg_class`.
     #[cold]
-    fn add_catalog_change(&mut self, record: &Record, change: Change, catalog: Catalog) {
+    fn add_catalog_change(
+        &mut self,
+        xid: u32,
+        record: Option<&Record>,
+        change: Change,
+        catalog: Catalog,
+    ) {
         let changes = self
             .state
             .open
             .0
-            .entry(record.xid)
+            .entry(xid)
             .or_default()
             .catalogs
             .get_or_insert_default();
@@ -145,7 +149,7 @@ impl Recorder {
             catalog == Catalog::Attribute && matches!(change.operation, Operation::Update(_));
         if catalog == Catalog::Class {
             let inserted = (change.operation == Operation::Insert)
-                .then(|| read_inserted_row(record))
+                .then(|| read_inserted_row(record?))
                 .flatten();
             let temporary_oid = match &inserted {
                 Some(row) => row.is_temporary().then(|| row.get_oid()),

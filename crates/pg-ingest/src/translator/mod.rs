@@ -1,6 +1,7 @@
 //! Turns WAL records into versions. No I/O.
 
 mod database_records;
+mod filtered_records;
 mod transaction_records;
 
 use crate::changes::SegmentWriter;
@@ -80,10 +81,8 @@ impl Translator {
                 if is_copy && boundary != start.lsn {
                     return Ok(false);
                 }
-                self.translate_record(record, batch).map_err(|error| {
-                    let (manager, info) = (record.resource_manager, record.info);
-                    format!("{manager:?} record of type {info:#04x}: {error:#}")
-                })?;
+                self.translate_record(record, batch)
+                    .map_err(|error| describe_failure(record, error))?;
                 Ok(true)
             };
             let is_translated = (decoder.visit_next(translate))
@@ -94,6 +93,11 @@ impl Translator {
                 break;
             }
         }
+        self.finish_batch(batch);
+        Ok(())
+    }
+
+    fn finish_batch(&mut self, batch: &mut Batch) {
         if let Some(record_index) = &mut self.record_index {
             record_index.finish_chunk(batch);
         }
@@ -103,27 +107,25 @@ impl Translator {
         if let Some(change_index) = &mut self.change_index {
             change_index.finish_segment(&self.cursor, batch);
         }
-        Ok(())
     }
 
     #[inline]
     fn translate_record(&mut self, record: &Record, batch: &mut Batch) -> Result<()> {
         if let Some(change_index) = &mut self.change_index {
-            if change_index.is_past_key(record) {
-                change_index.finish_segment(&self.cursor, batch);
-            }
+            change_index.finish_segment_before(record.end_lsn, &self.cursor, batch);
             change_index.add_record(record)?;
         }
-        self.cursor.point.lsn = record.end_lsn;
-        self.cursor.point.last_record_lsn = record.start_lsn;
-        self.cursor.counters.advance_past_xid(record.xid);
+        self.cursor
+            .advance_past_record(record.start_lsn, record.end_lsn, record.xid);
         if !self.intercept_invalid_mark(record, batch)? {
             self.translate_pages(record, batch)?;
         }
         match record.resource_manager {
             ResourceManager::Heap | ResourceManager::Heap2 => {
                 if let Some(history) = &mut self.history {
-                    history.add_heap_record(record);
+                    pg_redo::visit_row_changes(record, |change| {
+                        history.add_row_change(record.xid, change, Some(record))
+                    });
                 }
             }
             ResourceManager::Xlog => self.translate_checkpoint(record, batch)?,
@@ -243,6 +245,28 @@ fn owns_block(shard: ShardId, (relation, fork): ForkId, block: u32) -> bool {
         || ShardId::for_block(FileId::Relation(relation, fork), block, shard.count) == shard
 }
 
+fn describe_failure(record: &Record, error: anyhow::Error) -> String {
+    let (manager, info) = (record.resource_manager, record.info);
+    format!("{manager:?} record of type {info:#04x}: {error:#}")
+}
+
+/// Extends `fork` to include `block`. Returns false if the block must be ignored: a compute logs
+/// free-space maps in the background, possibly just after the relation's removal.
+#[inline]
+fn include_block(
+    directory: &mut Directory,
+    fork: ForkId,
+    block: u32,
+    lsn: Lsn,
+    batch: &mut Batch,
+) -> bool {
+    if fork.1 == Fork::FreeSpaceMap && directory.get_block_count((fork.0, Fork::Main)).is_none() {
+        return false;
+    }
+    directory.include_block(fork, block, lsn, batch);
+    true
+}
+
 #[inline]
 fn push_delta(
     directory: &mut Directory,
@@ -251,18 +275,9 @@ fn push_delta(
     lsn: Lsn,
     batch: &mut Batch,
 ) {
-    // A compute logs free-space maps in the background, possibly just after the relation's removal.
-    if delta.fork == Fork::FreeSpaceMap
-        && directory
-            .get_block_count((delta.relation, Fork::Main))
-            .is_none()
-    {
-        return;
-    }
     let (fork, block) = ((delta.relation, delta.fork), delta.block_number);
-    directory.include_block(fork, block, lsn, batch);
     let file = FileId::Relation(delta.relation, delta.fork);
-    if owns_block(shard, fork, block) {
+    if include_block(directory, fork, block, lsn, batch) && owns_block(shard, fork, block) {
         let kind = match delta.initializes {
             true => VersionKind::Initializer,
             false => VersionKind::Delta,

@@ -230,11 +230,18 @@ impl TestBranch {
     }
 
     /// Uses a new ingester, so no state survives in memory from one call to the next.
+    /// Several shards get filtered batches, as they do from a log node.
     pub async fn try_ingest(&self, wal: Bytes) -> pg_ingest::Result<()> {
-        for (_, reader) in &self.shards {
-            Ingester::open(reader.clone())
-                .await?
-                .ingest_wal(wal.clone())
+        for (index, (_, reader)) in self.shards.iter().enumerate() {
+            let ingester = Ingester::open(reader.clone()).await?;
+            if self.shards.len() == 1 {
+                ingester.ingest_wal(wal.clone()).await?;
+                continue;
+            }
+            let split = pg_filter::split_wal(ingester.get_lsn(), &wal, self.shards.len() as u8);
+            let batches = split.unwrap().swap_remove(index).into_iter();
+            ingester
+                .ingest_chunks(batches.map(pg_filter::LogInput::Records))
                 .await?;
         }
         Ok(())

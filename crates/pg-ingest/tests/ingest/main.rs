@@ -4,6 +4,7 @@ mod changes;
 mod cuts;
 mod database_copy;
 mod deferred_effects;
+mod filtering;
 mod harness;
 mod history;
 mod invalid_records;

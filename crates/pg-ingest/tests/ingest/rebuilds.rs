@@ -41,7 +41,9 @@ impl Fixture {
             points,
         };
         let (_storage, (layers, reader)) = fixture.open_shard();
-        let batches = fixture.iter_batches(split_index);
+        let batches = fixture
+            .iter_batches(split_index)
+            .map(pg_filter::LogInput::Wal);
         let ingester = Ingester::open(reader).await.unwrap();
         ingester.ingest_chunks(batches).await.unwrap();
         layers.flush_memtables().await.unwrap();

@@ -1,0 +1,170 @@
+//! Decides which shards need each record. It keeps no state from one batch to the next.
+
+use crate::batch::{BatchEncoder, RecordBatch};
+use anyhow::{Context, Result};
+use pg_wal::{Decoder, FieldReader, GLOBAL_TABLESPACE, Record, ResourceManager};
+use rustc_hash::FxHashMap;
+use types::changes::Change;
+use types::{FileId, Fork, Lsn, RelationId, ShardId};
+
+/// Bounds the memory and the time of one translation.
+const BATCH_WAL_BYTES: u64 = 3 << 19;
+
+type ForkId = (RelationId, Fork);
+
+/// Returns the consecutive batches of each shard. `wal` starts at the record boundary `start_lsn`
+/// and ends on one. Fails if any record is invalid.
+pub fn split_wal(start_lsn: Lsn, wal: &[u8], shard_count: u8) -> Result<Vec<Vec<RecordBatch>>> {
+    anyhow::ensure!(
+        shard_count.is_power_of_two(),
+        "shard_count {shard_count} is not a power of two"
+    );
+    let mut batches = vec![Vec::new(); shard_count.into()];
+    let mut decoder = Decoder::new(start_lsn, wal);
+    let capacity = wal.len().min(BATCH_WAL_BYTES as usize) / usize::from(shard_count);
+    let mut splitter = None::<Splitter>;
+    while decoder.get_boundary() < start_lsn + wal.len() as u64 {
+        let boundary = decoder.get_boundary();
+        let add_record = |record: &Record, bytes: &[u8]| {
+            // A database copy reads the results of all earlier records, so it is translated alone.
+            let is_alone = record.resource_manager == ResourceManager::Database;
+            if is_alone {
+                finish_batches(&mut splitter, &mut batches)?;
+            }
+            let open = splitter.get_or_insert_with(|| Splitter {
+                encoders: (0..shard_count)
+                    .map(|_| BatchEncoder::new(boundary, capacity))
+                    .collect(),
+                start_lsn: boundary,
+                previous_record_lsn: record.previous_lsn,
+                ..Splitter::default()
+            });
+            open.add_record(record, bytes)?;
+            if is_alone || record.end_lsn.bytes_since(open.start_lsn) >= BATCH_WAL_BYTES {
+                finish_batches(&mut splitter, &mut batches)?;
+            }
+            anyhow::Ok(())
+        };
+        decoder
+            .visit_next_with_bytes(add_record)?
+            .context("the log ends inside a record")??;
+    }
+    finish_batches(&mut splitter, &mut batches)?;
+    Ok(batches)
+}
+
+fn finish_batches(splitter: &mut Option<Splitter>, batches: &mut [Vec<RecordBatch>]) -> Result<()> {
+    if let Some(Splitter {
+        encoders,
+        previous_record_lsn,
+        last_record_lsn,
+        end_lsn,
+        ..
+    }) = splitter.take()
+    {
+        for (encoder, batches) in encoders.into_iter().zip(batches) {
+            batches.push(encoder.finish_batch(previous_record_lsn, last_record_lsn, end_lsn)?);
+        }
+    }
+    Ok(())
+}
+
+/// The open batch of every shard.
+#[derive(Default)]
+struct Splitter {
+    encoders: Vec<BatchEncoder>,
+    start_lsn: Lsn,
+    end_lsn: Lsn,
+    previous_record_lsn: Lsn,
+    last_record_lsn: Lsn,
+    /// Every shard knows that a fork has at least this many blocks.
+    known_block_counts: FxHashMap<ForkId, u32>,
+    /// Those of the current record.
+    extensions: Vec<(ForkId, u32)>,
+    changes: Vec<Change>,
+}
+
+impl Splitter {
+    #[inline]
+    fn add_record(&mut self, record: &Record, bytes: &[u8]) -> Result<()> {
+        (self.last_record_lsn, self.end_lsn) = (record.start_lsn, record.end_lsn);
+        if is_needed_by_all_shards(record) {
+            // It may truncate or remove forks.
+            self.known_block_counts.clear();
+            self.encoders
+                .iter_mut()
+                .for_each(|encoder| encoder.push_record(record, bytes));
+            return Ok(());
+        }
+        let shard_count = self.encoders.len() as u8;
+        let mut recipient_mask =
+            u128::from(record.blocks.is_empty() || may_insert_into_pg_class(record));
+        self.extensions.clear();
+        let mut add_block = |relation, fork, block| {
+            let shard = ShardId::for_block(FileId::Relation(relation, fork), block, shard_count);
+            recipient_mask |= 1 << shard.index;
+            let block_count = self.known_block_counts.entry((relation, fork)).or_default();
+            // Ingest ignores some pages of free-space maps, so they prove no size.
+            if block >= *block_count || fork == Fork::FreeSpaceMap {
+                *block_count = block + 1;
+                self.extensions.push(((relation, fork), block));
+            }
+        };
+        for block in &record.blocks {
+            add_block(block.relation, block.fork, block.block_number);
+        }
+        // Finds the visibility-map pages that the record changes without naming them.
+        pg_redo::for_each_delta_except(record, u64::MAX, &mut Vec::new(), |delta| {
+            add_block(delta.relation, delta.fork, delta.block_number);
+        })?;
+        if recipient_mask & 1 == 0 {
+            self.changes.clear();
+            pg_redo::visit_row_changes(record, |change| self.changes.push(change));
+            self.encoders[0].push_header(record, &self.changes);
+        }
+        for &(fork, block) in &self.extensions {
+            for (index, encoder) in self.encoders.iter_mut().enumerate() {
+                if recipient_mask >> index & 1 == 0 {
+                    encoder.push_extension(record.end_lsn, fork, block);
+                }
+            }
+        }
+        while recipient_mask != 0 {
+            self.encoders[recipient_mask.trailing_zeros() as usize].push_record(record, bytes);
+            recipient_mask &= recipient_mask - 1;
+        }
+        Ok(())
+    }
+}
+
+/// Every shard keeps the list of databases and forks. Unknown kinds of records go to all shards.
+#[inline]
+fn is_needed_by_all_shards(record: &Record) -> bool {
+    use ResourceManager::{Clog, Heap, LogicalMessage, Multixact, Standby, Transaction};
+    match (record.resource_manager, record.blocks.first()) {
+        // DROP DATABASE marks its row of `pg_database`.
+        (Heap, Some(block)) => block.tablespace == GLOBAL_TABLESPACE,
+        (_, Some(_)) | (Clog | Multixact | Standby | LogicalMessage, None) => false,
+        (Transaction, None) => !is_commit_without_catalog_changes(record),
+        (_, None) => true,
+    }
+}
+
+/// A commit that creates or drops a database, or changes a relation map, has invalidations.
+fn is_commit_without_catalog_changes(record: &Record) -> bool {
+    const CATALOG_FLAGS: u32 = pg_abi::XACT_XINFO_HAS_INVALS | pg_abi::XACT_XINFO_HAS_RELFILENODES;
+    let (info, mut fields) = (u32::from(record.info), FieldReader::new(record.main_data));
+    let flags = fields.read_i64().and_then(|_| fields.read_u32());
+    info & pg_abi::XLOG_XACT_OPMASK == pg_abi::XLOG_XACT_COMMIT
+        && (info & pg_abi::XLOG_XACT_HAS_INFO == 0
+            || flags.is_ok_and(|flags| flags & CATALOG_FLAGS == 0))
+}
+
+/// History reads the new rows of `pg_class`. Its file number can change, but not its column count.
+#[inline]
+fn may_insert_into_pg_class(record: &Record) -> bool {
+    let operation = u32::from(record.info) & pg_abi::XLOG_HEAP_OPMASK;
+    (record.resource_manager, operation) == (ResourceManager::Heap, pg_abi::XLOG_HEAP_INSERT)
+        && record.blocks.first().and_then(|block| block.data.first())
+            == Some(&(pg_abi::Natts_pg_class as u8))
+}
