@@ -5,6 +5,7 @@
 
 mod fleet;
 pub mod ledger;
+mod page_path;
 mod report;
 mod scenarios;
 mod shape;

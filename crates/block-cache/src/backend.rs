@@ -2,7 +2,7 @@
 
 use crate::{
     Barrier, BlockCache, BlockKey, FileHandle, FileName, LockTimeout, MESSAGE_BYTES_MAX, Page, Pin,
-    Priority, Readahead, ToHost, WriteKind, encode_message,
+    Priority, Readahead, ToHost, Wait, WriteKind, encode_message,
     lock::wait_for_change,
     memory::Slot,
     page::{get_logged_version, get_lsn},
@@ -17,7 +17,7 @@ use std::{
     ops::Range,
     os::fd::OwnedFd,
     sync::atomic::{AtomicU32, Ordering::*},
-    time::Duration,
+    time::{Duration, Instant},
 };
 use types::{FileId, Fork, PAGE_BYTES};
 
@@ -108,8 +108,13 @@ impl Backend {
                 return Ok((block, slot, true));
             }
             drop(block);
+            let start = Instant::now();
             self.request_reclaim_if_low();
             self.wait_for_host(reclaim_count, observed_count, POLL_INTERVAL, is_cancelled)?;
+            self.cache
+                .get_header()
+                .misses
+                .record_wait(Wait::FreeSlot, start);
         }
     }
 
@@ -220,6 +225,7 @@ impl Backend {
             slot.flags.fetch_or(HAS_WAITER, Relaxed);
             let sequence = slot.sequence.load(SeqCst);
             drop(block);
+            let start = Instant::now();
             if is_new {
                 has_requested = true;
                 let end = (self.cache.get_block_count(file))
@@ -230,6 +236,10 @@ impl Backend {
             }
             let timeout = on_wait(is_new).unwrap_or(POLL_INTERVAL).min(POLL_INTERVAL);
             self.wait_for_host(&slot.sequence, sequence, timeout, is_cancelled)?;
+            self.cache
+                .get_header()
+                .misses
+                .record_wait(Wait::Page, start);
         }
     }
 

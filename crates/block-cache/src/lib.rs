@@ -38,6 +38,7 @@ pub use message::{
     MEMORY_VARIABLE, MESSAGE_BYTES_MAX, Priority, SOCKET_VARIABLE, ToHost, ToWorker,
     create_socket_pair, encode_message,
 };
+pub use misses::Wait;
 pub use name::{Directory, FileName};
 pub use page::{Barrier, Page, Pin, WriteKind, mark_page_unlogged};
 pub use patch::PagePatch;

@@ -5,6 +5,7 @@
 
 use crate::{BlockCache, BlockKey, memory::hash_to_index};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::time::Instant;
 
 const CELL_COUNT: usize = 256;
 const PROBE_COUNT_MAX: usize = 32;
@@ -15,6 +16,15 @@ pub(crate) struct MissTable {
     cells: [AtomicU64; CELL_COUNT],
     /// Nonzero while the host will read `cells` without another message.
     is_host_notified: AtomicU32,
+    /// Indexed by `Wait`.
+    wait_microseconds: [AtomicU64; 2],
+}
+
+/// What a process waits for.
+#[derive(Clone, Copy)]
+pub enum Wait {
+    Page,
+    FreeSlot,
 }
 
 impl MissTable {
@@ -28,6 +38,10 @@ impl MissTable {
         Some(self.is_host_notified.swap(1, SeqCst) == 0)
     }
 
+    pub fn record_wait(&self, wait: Wait, start: Instant) {
+        self.wait_microseconds[wait as usize].fetch_add(start.elapsed().as_micros() as u64, SeqCst);
+    }
+
     fn take_keys(&self) -> Vec<BlockKey> {
         let cells = self.cells.iter().filter(|cell| cell.load(SeqCst) != 0);
         cells.map(|cell| BlockKey(cell.swap(0, SeqCst))).collect()
@@ -35,6 +49,11 @@ impl MissTable {
 }
 
 impl BlockCache {
+    /// Returns how long all processes have waited since the previous call.
+    pub fn take_wait_microseconds(&self, wait: Wait) -> u64 {
+        self.get_header().misses.wait_microseconds[wait as usize].swap(0, SeqCst)
+    }
+
     /// After `ToHost::Misses`, the host must call this until it returns no key.
     pub fn take_misses(&self) -> Vec<BlockKey> {
         let table = &self.get_header().misses;

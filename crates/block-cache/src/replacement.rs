@@ -49,7 +49,7 @@ impl FrequencySketch {
 
     fn estimate_frequency(&self, key: BlockKey) -> u8 {
         let (line_index, indexes) = self.locate_counters(key);
-        let get_minimum = |line: &SketchLine| indexes.map(|index| line.0[index]).into_iter().min();
+        let get_minimum = |line: &SketchLine| indexes.iter().map(|index| line.0[*index]).min();
         let line = self.lines.get(line_index);
         line.and_then(get_minimum).unwrap_or(0)
     }
@@ -85,6 +85,8 @@ pub struct ReplacementPolicy {
     victim_priority_max: u8,
     last_victim_priority: u8,
     eviction_count: u64,
+    /// The selected slots that were not evicted, in the previous and in the current rotation.
+    pinned_counts: [u32; 2],
     /// The slots that the current rotation has visited, counted by priority, without pinned victims.
     slot_counts: [u32; PRIORITY_MAX as usize + 1],
 }
@@ -101,6 +103,7 @@ impl ReplacementPolicy {
             victim_priority_max: 0,
             last_victim_priority: 0,
             eviction_count: 0,
+            pinned_counts: [0; 2],
             slot_counts: [0; _],
         }
     }
@@ -133,6 +136,12 @@ impl ReplacementPolicy {
     pub fn record_eviction(&mut self) {
         self.slot_counts[usize::from(self.last_victim_priority)] += 1;
         self.eviction_count += 1;
+        self.pinned_counts[1] = self.pinned_counts[1].saturating_sub(1);
+    }
+
+    /// Whether a quarter of the slots are pinned victims, so that frequently read pages are next.
+    pub fn is_crowded_by_pins(&self, cache: &BlockCache) -> bool {
+        self.pinned_counts[0].max(self.pinned_counts[1]) >= cache.get_last_slot_index() / 4
     }
 
     pub fn get_eviction_count(&self) -> u64 {
@@ -155,6 +164,7 @@ impl ReplacementPolicy {
             total >= candidate_count
         });
         self.victim_priority_max = priority.map_or(PRIORITY_MAX, |priority| priority as u8);
+        self.pinned_counts = [self.pinned_counts[1], 0];
         (self.hand, self.slot_counts) = (0, [0; _]);
     }
 
@@ -184,6 +194,7 @@ impl ReplacementPolicy {
             idle_count > 0 && (self.is_continuous || priority <= self.victim_priority_max);
         self.slot_counts[usize::from(priority)] += u32::from(!is_victim);
         self.last_victim_priority = priority;
+        self.pinned_counts[1] += u32::from(is_victim);
         is_victim
     }
 }

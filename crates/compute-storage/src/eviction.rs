@@ -23,6 +23,7 @@ const SWEEP_GOAL_DIVISOR: usize = 8;
 struct Sweep<'a> {
     checker: PinChecker<'a>,
     dropped_count: usize,
+    is_crowded_by_pins: bool,
     spill_target: Option<SpillTarget>,
     /// The candidates for a spill to `spill_target`.
     held_slots: Vec<HeldSlot>,
@@ -33,6 +34,10 @@ impl<'a> Sweep<'a> {
         Self {
             checker: PinChecker::new(compute),
             dropped_count: 0,
+            is_crowded_by_pins: compute
+                .replacement
+                .lock()
+                .is_crowded_by_pins(&compute.cache),
             spill_target,
             held_slots: Vec::new(),
         }
@@ -83,10 +88,9 @@ impl<'a> Sweep<'a> {
             PinStatus::Held => true,
         };
         // A local write costs less than a wait for a barrier, or than the loss of a page in use.
-        if self
-            .spill_target
-            .is_some_and(|target| is_stalled || target == SpillTarget::Disk)
-        {
+        if self.spill_target.is_some_and(|target| {
+            is_stalled || (target == SpillTarget::Disk && self.is_crowded_by_pins)
+        }) {
             self.held_slots.push((slot, pin));
         }
         Ok(false)

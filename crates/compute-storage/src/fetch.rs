@@ -163,13 +163,24 @@ impl Compute {
         self.spawn_task(|compute| async move { compute.fetch_claims(claims, priority).await });
     }
 
+    /// Like `start_fetch`, for `claims` that different processes wait for.
+    pub fn start_shared_fetch(self: &Arc<Self>, claims: Vec<Claim>) {
+        self.spawn_task(|compute| async move {
+            compute.run_fetch(claims, Priority::Demand, true).await
+        });
+    }
+
     pub async fn fetch_claims(&self, claims: Vec<Claim>, priority: Priority) {
+        self.run_fetch(claims, priority, false).await;
+    }
+
+    async fn run_fetch(&self, claims: Vec<Claim>, priority: Priority, is_shared: bool) {
         let _permit = self.fetch_permits[priority as usize].acquire().await;
         let start = Instant::now();
         if priority == Priority::Prefetch {
             self.pace_prefetch(&claims).await;
         }
-        self.fetch_batch(claims).await;
+        self.fetch_batch(claims, is_shared).await;
         if priority == Priority::Demand {
             metrics::histogram!("bunting_compute_page_miss_seconds").record(start.elapsed());
         }
@@ -188,7 +199,7 @@ impl Compute {
         }
     }
 
-    async fn fetch_batch(&self, claims: Vec<Claim>) {
+    async fn fetch_batch(&self, claims: Vec<Claim>, is_shared: bool) {
         let (mut logged, mut unlogged, mut stored) = (vec![], vec![], vec![]);
         for Claim { slot, source } in claims {
             match source {
@@ -201,14 +212,15 @@ impl Compute {
         }
         let runs = stored.chunk_by(|(_, first), (_, second)| first.is_followed_by(second));
         let overlay_fetches = join_all(runs.map(|run| self.fetch_from_overlay(run)));
-        let logged_fetch = self.fetch_from_page_service(logged, |pages| pages);
-        let unlogged_fetch = self.fetch_from_page_service(unlogged, mark_pages_unlogged);
+        let logged_fetch = self.fetch_from_page_service(logged, is_shared, |pages| pages);
+        let unlogged_fetch = self.fetch_from_page_service(unlogged, false, mark_pages_unlogged);
         join3(overlay_fetches, logged_fetch, unlogged_fetch).await;
     }
 
     async fn fetch_from_page_service(
         &self,
         requests: Vec<(SlotSnapshot, (FileId, u32))>,
+        is_shared: bool,
         convert_pages: fn(Bytes) -> Bytes,
     ) {
         let (slots, blocks): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
@@ -216,7 +228,23 @@ impl Compute {
             return;
         }
         metrics::counter!("bunting_compute_pages_fetched_total").increment(blocks.len() as u64);
-        match self.pages.read_pages(&blocks).await.map(convert_pages) {
+        let result = self
+            .pages
+            .read_pages(&blocks, is_shared && blocks.len() > 1)
+            .await;
+        if !result.as_ref().is_ok_and(Bytes::is_empty) {
+            return self.fill_slots(&slots, result.map(convert_pages)).await;
+        }
+        // Separate requests keep a process from waiting for the download of another's page.
+        let fetch_block = |(slot, block)| async move {
+            let result = self.pages.read_pages(&[block], false).await;
+            self.fill_slots(&[slot], result.map(convert_pages)).await;
+        };
+        join_all(slots.into_iter().zip(blocks).map(fetch_block)).await;
+    }
+
+    async fn fill_slots(&self, slots: &[SlotSnapshot], response: rpc::Result<Bytes>) {
+        match response {
             Ok(pages) => {
                 let keys = slots.iter().map(|slot| slot.key);
                 let pages = self.overlay.patches.patch_pages(keys, pages);

@@ -306,17 +306,25 @@ impl PageClient {
         }
     }
 
-    /// Returns the pages of `blocks`, concatenated.
-    pub async fn read_pages(&self, blocks: &[(FileId, u32)]) -> rpc::Result<Bytes> {
+    /// Returns the pages of `blocks`, concatenated. With `is_cache_only`, returns no bytes if one of
+    /// them must come from the object store.
+    pub async fn read_pages(
+        &self,
+        blocks: &[(FileId, u32)],
+        is_cache_only: bool,
+    ) -> rpc::Result<Bytes> {
         self.retry_call(|spec| async move {
             let indexes_by_shard = group_by_shard(&spec, blocks);
             let reads = indexes_by_shard.iter().map(|(shard, indexes)| {
                 let ranges = merge_into_ranges(indexes.iter().map(|index| blocks[*index]));
-                self.read_from_shard(&spec, *shard, ranges)
+                self.read_from_shard(&spec, *shard, ranges, is_cache_only)
             });
             let mut responses = try_join_all(reads).await?;
             if responses.len() == 1 {
                 return Ok(responses.remove(0));
+            }
+            if responses.iter().any(Bytes::is_empty) {
+                return Ok(Bytes::new());
             }
             let mut pages = vec![&[][..]; blocks.len()];
             for (indexes, response) in indexes_by_shard.values().zip(&responses) {
@@ -369,6 +377,7 @@ impl PageClient {
         spec: &ComputeSpec,
         shard: ShardId,
         ranges: Vec<BlockRange>,
+        is_cache_only: bool,
     ) -> rpc::Result<Bytes> {
         let block_count: u32 = ranges.iter().map(|range| range.block_count).sum();
         let first_shard = ShardId { index: 0, ..shard };
@@ -384,6 +393,8 @@ impl PageClient {
             ranges,
             pages_per_second_max: get_node_read_rate(spec),
             hints: Some(hints),
+            // A declined read would count twice toward the limit.
+            is_cache_only: is_cache_only && spec.settings.page_reads_per_second.is_none(),
         };
         let client = match block_count as usize <= SMALL_READ_BLOCKS_MAX {
             true => &self.clients.small,
@@ -396,7 +407,8 @@ impl PageClient {
             None => CallKind::BulkRead,
         };
         let response = self.call_shard(client, spec, shard, kind, &request).await?;
-        if response.len() != block_count as usize * PAGE_BYTES {
+        let is_declined = is_cache_only && response.is_empty();
+        if !is_declined && response.len() != block_count as usize * PAGE_BYTES {
             let message = format!("got {} bytes for {block_count} blocks", response.len());
             return Err(ErrorKind::Corrupt.with_message(message));
         }

@@ -240,6 +240,7 @@ impl HintWriter {
             lsn: self.lsn,
             ranges,
             pages_per_second_max: None,
+            is_cache_only: false,
             hints: None,
         };
         let client = &self.branch.registry.node.client;

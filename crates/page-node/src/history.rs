@@ -114,6 +114,7 @@ impl ShardedPages<'_> {
             lsn,
             ranges,
             pages_per_second_max: None,
+            is_cache_only: false,
             hints: None,
         };
         let response = self

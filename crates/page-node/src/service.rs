@@ -80,6 +80,7 @@ async fn get_pages(registry: Arc<Registry>, request: GetPages) -> Result<Bytes> 
         ranges,
         pages_per_second_max,
         hints,
+        is_cache_only,
     } = request;
     let page_count: u64 = ranges
         .iter()
@@ -113,6 +114,10 @@ async fn get_pages(registry: Arc<Registry>, request: GetPages) -> Result<Bytes> 
         .await
     {
         Some(pages) => pages,
+        None if is_cache_only => match read_pages(MissPolicy::Fail).await {
+            Ok(pages) => pages,
+            Err(_) => return Ok(Bytes::new()),
+        },
         None => (branch.run_with_repair(|| read_pages(MissPolicy::Download))).await?,
     };
     if let Some(request) = hints {

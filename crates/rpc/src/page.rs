@@ -65,6 +65,9 @@ pub struct GetPages {
     pub pages_per_second_max: Option<u64>,
     /// Without it, the pages are exactly as redo leaves them.
     pub hints: Option<HintRequest>,
+    /// Allows an empty response instead of a wait for the object store.
+    #[serde(default)]
+    pub is_cache_only: bool,
 }
 
 /// Allows hint bits for those of `ended` whose outcome the log has at the read LSN.

@@ -9,6 +9,7 @@ use tokio::time::sleep;
 
 use super::{LedgerOptions, OpenCopy, add_restore_figures, choose_early_instant};
 use crate::ledger::{Commit, Depth, Ledger};
+use crate::page_path::{PagePath, sample_wait_events};
 use crate::report::{Figures, find_percentile};
 use crate::systems::{Database, System};
 use crate::usage::{Usage, add_peak_memory};
@@ -82,11 +83,21 @@ pub(crate) async fn measure_commits(
     sleep(options.ledger.warm_up).await;
 
     let measure_load = async {
+        let earlier_path = PagePath::sample(system).await;
         let (before, start) = (Usage::sample(system, &clients).await?, Timestamp::now());
-        let lags = sample_ingest_lag(system, source, &clients[0], duration).await?;
+        let (lags, mut waits) = tokio::try_join!(
+            sample_ingest_lag(system, source, &clients[0], duration),
+            sample_wait_events(&clients[0], duration)
+        )?;
         let (end, after) = (Timestamp::now(), Usage::sample(system, &clients).await?);
+        let path = PagePath::sample(system).await;
         load.stop_writers().await?;
-        anyhow::Ok((start, end, before, after, lags))
+        path.add_figures(
+            &earlier_path,
+            ledger.find_commits(start, end).len() as f64,
+            &mut waits,
+        );
+        anyhow::Ok((start, end, before, after, lags, waits))
     };
     let cold_lock = &tokio::sync::Mutex::new(());
     let run_burst = |index| async move {
@@ -113,7 +124,8 @@ pub(crate) async fn measure_commits(
         anyhow::Ok((restores, start..end))
     };
     let run_bursts = try_join_all((0..restore_count).map(run_burst));
-    let ((start, end, before, after, lags), bursts) = tokio::try_join!(measure_load, run_bursts)?;
+    let ((start, end, before, after, lags, waits), bursts) =
+        tokio::try_join!(measure_load, run_bursts)?;
 
     let mut figures = Figures::default();
     let commits = ledger.find_commits(start, end);
@@ -137,6 +149,7 @@ pub(crate) async fn measure_commits(
         );
     }
     after.add_figures(&before, commits.len() as f64, "", &mut figures);
+    figures.append_figures(waits);
     let (first_half, second_half) = lags.split_at(lags.len() / 2);
     for (name, lags) in [("first_half", first_half), ("second_half", second_half)] {
         if let Some(lag) = lags.iter().max() {

@@ -37,6 +37,7 @@ async fn create_table(cluster: &TestCluster, tenant_name: &str) -> (FlushBranch,
             block_count: PAGES_PER_REQUEST_MAX as u32,
         }],
         pages_per_second_max: None,
+        is_cache_only: false,
         hints: None,
     };
     (FlushBranch { spec, shard, lsn }, read)

@@ -163,7 +163,7 @@ pub async fn preload_branch(
     };
     let load_batch = |batch: Vec<(usize, ListedBlock)>| async move {
         let locations = Vec::from_iter(batch.iter().map(|(_, listed)| listed.get_location()));
-        let response = client.read_pages(&locations).await?;
+        let response = client.read_pages(&locations, false).await?;
         let (files, preloaded) = &mut *lock_preload()?;
         for ((index, listed), page) in batch.into_iter().zip(response.as_chunks().0) {
             preloaded.pages[index] = Some((listed, files.preload_page(index as u32, page)?));

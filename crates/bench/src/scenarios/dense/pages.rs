@@ -85,6 +85,7 @@ impl PageReader {
             lsn: self.lsn,
             ranges: pages.to_vec(),
             pages_per_second_max: None,
+            is_cache_only: false,
             hints: None,
         };
         let address = &self.spec.page_shards[usize::from(request.shard.index)]

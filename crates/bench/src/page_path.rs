@@ -1,0 +1,102 @@
+//! Where a load's transactions wait: sampled wait events, and the counters of the page path.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use tokio_postgres::Client;
+
+use crate::report::Figures;
+use crate::systems::System;
+
+const WAIT_SAMPLE_INTERVAL: Duration = Duration::from_millis(97);
+const REPORTED_WAIT_PERCENT_MIN: f64 = 0.5;
+
+/// A prefix of node names, a metric, and a text that the labels of the summed series contain.
+type Counter = (&'static str, &'static str, &'static str);
+
+const MISSES: Counter = ("compute", "compute_page_misses_total", "");
+const MISS_REQUESTS: Counter = ("compute", "compute_page_miss_seconds_count", "");
+
+/// A figure's name, counter, divisor (by default the transactions) and factor.
+#[rustfmt::skip]
+const FIGURES: [(&str, Counter, Option<Counter>, f64); 9] = [
+    ("per_txn.misses", MISSES, None, 1.0),
+    ("per_txn.miss_requests", MISS_REQUESTS, None, 1.0),
+    ("per_txn.fetched_pages", ("compute", "compute_pages_fetched_total", ""), None, 1.0),
+    ("per_txn.spilled_pages", ("compute", "compute_pages_spilled_total", ""), None, 1.0),
+    ("per_txn.slot_wait_us", ("compute", "compute_slot_wait_microseconds_total", ""), None, 1.0),
+    ("per_1000_txn.page_node_gets", ("page", "object_store_requests_total", "\"get\""), None, 1e3),
+    ("miss_us.backend", ("compute", "compute_page_wait_microseconds_total", ""), Some(MISSES), 1.0),
+    ("miss_us.host", ("compute", "compute_page_miss_seconds_sum", ""), Some(MISS_REQUESTS), 1e6),
+    ("miss_us.page_node", ("page", "rpc_duration_seconds_sum", "getpages"),
+        Some(("page", "rpc_duration_seconds_count", "getpages")), 1e6),
+];
+
+/// The metrics of each local compute host and page node at one instant, in lower case.
+pub(crate) struct PagePath(Vec<(String, String)>);
+
+impl PagePath {
+    pub async fn sample(system: &System) -> Self {
+        let mut metrics = Vec::new();
+        for (name, _) in system.list_processes() {
+            // A scenario may have killed the node.
+            if (name.starts_with("compute") || name.starts_with("page"))
+                && let Ok(bunting) = system.get_bunting()
+                && let Ok(text) = bunting.get_cluster().read_metrics(&name).await
+            {
+                metrics.push((name, text.to_lowercase()));
+            }
+        }
+        Self(metrics)
+    }
+
+    fn sum_counter(&self, (node_prefix, metric, label): Counter) -> f64 {
+        let parse_line = |line: &str| {
+            let rest = line.strip_prefix("bunting_")?.strip_prefix(metric)?;
+            let (labels, value) = rest.rsplit_once(' ')?;
+            value.parse::<f64>().ok().filter(|_| labels.contains(label))
+        };
+        let nodes = self
+            .0
+            .iter()
+            .filter(|(name, _)| name.starts_with(node_prefix));
+        nodes
+            .flat_map(|(_, text)| text.lines())
+            .filter_map(parse_line)
+            .sum()
+    }
+
+    pub fn add_figures(&self, earlier: &Self, transaction_count: f64, figures: &mut Figures) {
+        let get_increase = |counter| self.sum_counter(counter) - earlier.sum_counter(counter);
+        for (name, counter, divisor, factor) in FIGURES {
+            let value = get_increase(counter) / divisor.map_or(transaction_count, get_increase);
+            if value.is_finite() && value > 0.0 {
+                figures.add_figure(name, value * factor);
+            }
+        }
+    }
+}
+
+/// Returns after `duration`, with the share of the other sessions' time in each wait event.
+pub(crate) async fn sample_wait_events(
+    client: &Client,
+    duration: Duration,
+) -> anyhow::Result<Figures> {
+    let sql = "SELECT coalesce(wait_event, 'none'), count(*) FROM pg_stat_get_activity(NULL)
+        WHERE backend_type = 'client backend' AND pid <> pg_backend_pid() GROUP BY 1";
+    let (start, mut counts) = (Instant::now(), BTreeMap::<String, i64>::new());
+    while start.elapsed() + WAIT_SAMPLE_INTERVAL < duration {
+        for row in client.query_typed(sql, &[]).await? {
+            *counts.entry(row.get(0)).or_default() += row.get::<_, i64>(1);
+        }
+        tokio::time::sleep(WAIT_SAMPLE_INTERVAL).await;
+    }
+    let (total, mut figures) = (counts.values().sum::<i64>() as f64, Figures::default());
+    for (event, count) in counts {
+        let percent = count as f64 / total * 100.0;
+        if percent >= REPORTED_WAIT_PERCENT_MIN {
+            figures.add_figure(format!("wait_percent.{event}"), percent);
+        }
+    }
+    Ok(figures)
+}
