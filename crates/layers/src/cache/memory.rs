@@ -12,7 +12,7 @@ use types::TenantId;
 
 use super::CachedValue;
 use crate::manifest::Segment;
-use crate::run::Node;
+use crate::run::{KeyFilter, Node};
 use crate::tombstones::TombstoneSet;
 
 /// Few, because an item must fit in one shard.
@@ -36,6 +36,7 @@ pub(crate) enum Item {
     Block(Bytes),
     Value(CachedValue),
     Node(Arc<Node>),
+    Filter(Arc<KeyFilter>),
     Tombstones(Arc<TombstoneSet>),
     Segment(Arc<Segment>),
 }
@@ -70,6 +71,7 @@ implement_cache_item!(
     Block(Bytes): false,
     Value(CachedValue): false,
     Node(Arc<Node>): true,
+    Filter(Arc<KeyFilter>): true,
     Tombstones(Arc<TombstoneSet>): true,
     Segment(Arc<Segment>): true
 );
@@ -82,6 +84,7 @@ impl Weighter<ItemKey, Item> for ItemWeighter {
         let byte_count = match item {
             Item::Block(block) => block.len(),
             Item::Value(value) => value.bytes.len(),
+            Item::Filter(filter) => filter.get_byte_count(),
             Item::Node(node) => node.get_byte_count(),
             Item::Tombstones(tombstones) => tombstones.get_byte_count(),
             Item::Segment(segment) => segment.get_byte_count(),

@@ -18,6 +18,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use object_client::ObjectClient;
+use tokio::sync::Semaphore;
 use types::BranchKey;
 
 use crate::run::{Access, Run, RunReader};
@@ -37,6 +38,9 @@ pub(crate) struct Cache {
     pub memory: MemoryCache,
     pub disk: DiskCache,
     pub pool: BlockingPool,
+    pub filter_permits: Arc<Semaphore>,
+    /// About as many searches of an inner node as cost one build of its filter.
+    pub searches_per_filter_build: u32,
     downloads: Downloads,
 }
 
@@ -55,6 +59,8 @@ impl Cache {
             memory: MemoryCache::new(options.memory_cache_size.as_u64())?,
             disk: DiskCache::open(directory.join("cache"), disk_bytes, pool)?,
             pool,
+            filter_permits: Arc::new(Semaphore::new(1)),
+            searches_per_filter_build: 2 * options.geometry.node_entries_max as u32,
             downloads: Downloads::new(options.prefetch_buffer_size.as_u64()),
         })
     }

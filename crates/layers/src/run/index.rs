@@ -221,6 +221,10 @@ impl Leaf {
         selection.visit_spans(&self.entries, |index| output.push(self.get_location(index)));
     }
 
+    pub fn iter_keys(&self) -> impl Iterator<Item = Key> {
+        self.entries.iter().map(|entry| entry.key)
+    }
+
     pub fn contains_any(&self, keys: KeyRange) -> bool {
         let index = self.entries.partition_point(|entry| entry.key < keys.first);
         (self.entries.get(index)).is_some_and(|entry| entry.key <= keys.last)

@@ -3,6 +3,7 @@
 //! reference carries the checksum of its target. See `docs/formats/layer.md`.
 
 mod encoder;
+mod filter;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod index;
@@ -23,6 +24,7 @@ use crate::Checkpoint;
 use crate::chain::LsnRange;
 
 pub(crate) use encoder::{BatchEncoder, EncodedBatch};
+pub(crate) use filter::KeyFilter;
 pub(crate) use index::{ChainLocation, Extent, Node, NodeReference};
 pub(crate) use reader::{Access, RunReader, Selection};
 pub(crate) use sample::{KeySample, estimate_summary_bytes};

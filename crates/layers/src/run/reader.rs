@@ -9,7 +9,7 @@ use object_client::ObjectClient;
 use types::{BranchKey, Key, Lsn};
 
 pub(crate) use super::index::Selection;
-use super::{ChainLocation, Extent, Node, NodeReference, Run, StagedObjects};
+use super::{ChainLocation, Extent, KeyFilter, Node, NodeReference, Run, StagedObjects};
 use crate::cache::{Cache, CacheItem, ItemKey, Purpose, concatenate_parts};
 use crate::chain::{Chain, LsnRange};
 use crate::error::FormatError;
@@ -92,6 +92,7 @@ impl RunReader {
             self.search_cached_nodes(
                 std::slice::from_ref(root),
                 level_count,
+                None,
                 selection,
                 &mut locations,
             )?;
@@ -104,14 +105,21 @@ impl RunReader {
         &self,
         references: &[NodeReference],
         height: u8,
+        parent_filter: Option<&KeyFilter>,
         selection: &Selection<'_>,
         locations: &mut Vec<ChainLocation>,
     ) -> Option<()> {
         let mut search_node = |reference: &NodeReference| {
+            let own_filter = self.get_filter(reference, height);
+            let filter = own_filter.as_deref().or(parent_filter);
+            if filter.is_some_and(|filter| !filter.may_match(reference, selection)) {
+                return Some(());
+            }
             match &*self.get_cached_item::<Arc<Node>>(&reference.extent)? {
                 Node::Inner(children) => self.search_cached_nodes(
                     children,
                     height.checked_sub(1)?,
+                    filter,
                     selection,
                     locations,
                 )?,
@@ -130,7 +138,7 @@ impl RunReader {
         self.cache.memory.get_item(self.get_item_key(extent))
     }
 
-    fn get_item_key(&self, extent: &Extent) -> ItemKey {
+    pub(super) fn get_item_key(&self, extent: &Extent) -> ItemKey {
         let position = u128::from(extent.offset) << 32 | u128::from(extent.checksum);
         (self.branch.tenant, self.run.id.nonce, position)
     }
@@ -149,13 +157,22 @@ impl RunReader {
         if let Some(root) = self.run.layout.root {
             selection.visit_spans(&[root], |_| references.push(root));
         }
-        for _ in 0..self.run.layout.inner_level_count {
+        for height in (1..=self.run.layout.inner_level_count).rev() {
             let nodes = self.load_nodes(&references, false, access).await?;
-            references.clear();
-            for node in nodes {
-                if let Node::Inner(children) = &*node {
-                    selection.visit_spans(children, |index| references.push(children[index]));
-                }
+            for (parent, node) in std::mem::take(&mut references).iter().zip(nodes) {
+                let Node::Inner(children) = &*node else {
+                    continue;
+                };
+                let filter = self.get_filter(parent, height);
+                selection.visit_spans(children, |index| {
+                    let child = children[index];
+                    if filter
+                        .as_ref()
+                        .is_none_or(|filter| filter.may_match(&child, selection))
+                    {
+                        references.push(child);
+                    }
+                });
             }
         }
         Ok(references)
@@ -239,17 +256,28 @@ impl RunReader {
         }
     }
 
-    async fn load_nodes(
+    pub(super) async fn load_nodes(
         &self,
         references: &[NodeReference],
         is_leaf: bool,
         access: Access,
     ) -> Result<Vec<Arc<Node>>> {
+        self.read_nodes(references, is_leaf, access, true).await
+    }
+
+    pub(super) async fn read_nodes(
+        &self,
+        references: &[NodeReference],
+        is_leaf: bool,
+        access: Access,
+        is_retained: bool,
+    ) -> Result<Vec<Arc<Node>>> {
         let extents: Vec<Extent> = references.iter().map(|node| node.extent).collect();
         let decode = |index: usize, stored: &[u8]| {
             Node::decode(&references[index], is_leaf, stored).map(Arc::new)
         };
-        self.load_extents(&extents, access, true, decode).await
+        self.load_extents(&extents, access, is_retained, decode)
+            .await
     }
 
     /// Returns the decoded contents of `extents`, and caches them if `is_retained`.
