@@ -65,11 +65,10 @@ impl Branch {
         let is_consecutive = |run: &[Key]| {
             run[SCAN_KEYS_MIN - 1].0.wrapping_sub(run[0].0) == SCAN_KEYS_MIN as u128 - 1
         };
-        if policy == MissPolicy::Download && keys.windows(SCAN_KEYS_MIN).any(is_consecutive) {
-            access = Access::Scan;
-        }
-        if access != Access::Scan {
+        if !keys.windows(SCAN_KEYS_MIN).any(is_consecutive) {
             view.cached_values = Some(self.core.create_value_scope(lsn));
+        } else if policy == MissPolicy::Download {
+            access = Access::Scan;
         }
         if keys.len() <= KEYS_PER_TASK {
             return view.read_values(keys, access).await?.into_iter().collect();

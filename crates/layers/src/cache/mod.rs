@@ -74,7 +74,10 @@ impl Cache {
         is_index: bool,
         access: Access,
     ) -> Result<Vec<Bytes>> {
-        let (nonce, is_reference) = (reader.run.id.nonce, access == Access::Foreground);
+        let (nonce, is_reference) = (
+            reader.run.id.nonce,
+            matches!(access, Access::Foreground | Access::CacheOnly),
+        );
         let cached = self.disk.read_ranges(nonce, ranges, is_reference).await;
         if cached.iter().all(Option::is_some) {
             return Ok(cached.into_iter().map(Option::unwrap_or_default).collect());
