@@ -1,5 +1,6 @@
 /* Preloaded into one node. Refuses connections to the ports in REFUSED_PORTS, each of which has a
-   comma on both sides, and blocks positional writes while the file DISK_STALL_FILE exists. */
+   comma on both sides, unless the file CONNECTIVITY_FILE exists. Blocks positional writes while the
+   file DISK_STALL_FILE exists. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <netinet/in.h>
@@ -11,7 +12,8 @@
 
 int connect(int descriptor, const struct sockaddr *address, socklen_t length) {
     const char *ports = getenv("REFUSED_PORTS");
-    if (ports && address->sa_family == AF_INET) {
+    const char *path = getenv("CONNECTIVITY_FILE");
+    if (ports && !(path && access(path, F_OK) == 0) && address->sa_family == AF_INET) {
         char port[8];
         snprintf(port, sizeof port, ",%d,", ntohs(((const struct sockaddr_in *)address)->sin_port));
         if (strstr(ports, port)) {

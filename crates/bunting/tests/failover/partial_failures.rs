@@ -5,7 +5,11 @@ use std::process::Command;
 use jiff::SignedDuration;
 use test_cluster::{ProcessId, Signal, TestClock, TestCluster, wait_until};
 
+use crate::successors::{start_workload, wait_for_successor};
 use crate::workload::{Workload, configure_cluster};
+
+/// While this file exists in the scratch directory, no node is cut off.
+const CONNECTIVITY_FILE_NAME: &str = "connectivity";
 
 /// Restarts the node with `io_faults.c` preloaded, and with `variable` set to `value`.
 async fn restart_with_io_faults(cluster: &TestCluster, name: &str, variable: &str, value: &str) {
@@ -21,7 +25,12 @@ async fn restart_with_io_faults(cluster: &TestCluster, name: &str, variable: &st
             .success()
     );
     cluster.kill_node(name);
-    let environment = [("LD_PRELOAD", library), (variable, value)];
+    let connectivity_file = cluster.get_scratch_directory().join(CONNECTIVITY_FILE_NAME);
+    let environment = [
+        ("LD_PRELOAD", library),
+        ("CONNECTIVITY_FILE", connectivity_file.to_str().unwrap()),
+        (variable, value),
+    ];
     cluster
         .start_node_with_environment(name, &environment)
         .await;
@@ -69,6 +78,33 @@ async fn compute_moves_off_a_host_that_is_cut_off_from_a_log_quorum() {
     cut_off_node(cluster, &host, &["log-1", "log-2"]).await;
     workload.check_branch().await;
     assert_ne!(workload.get_compute_host().await, host);
+    workload.check_new_commits().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn successor_replaces_a_writer_that_answers_but_is_cut_off_from_a_log_quorum() {
+    let workload = start_workload().await;
+    let cluster = &workload.cluster;
+    let host = workload.get_compute_host().await;
+    let connectivity_file = cluster.get_scratch_directory().join(CONNECTIVITY_FILE_NAME);
+    std::fs::write(&connectivity_file, "").unwrap();
+    cluster.pause_node("controller-1");
+    cut_off_node(cluster, &host, &["log-1", "log-2"]).await;
+    cluster.resume_node("controller-1");
+    let load = workload.start_load().await;
+    let [writer, successor] = wait_for_successor(&workload).await;
+    assert_eq!(writer, host);
+    cluster.pause_node("controller-1");
+    std::fs::remove_file(connectivity_file).unwrap();
+    // The restarts end the writer's established connections.
+    for name in ["log-1", "log-2"] {
+        cluster.restart_node(name).await;
+    }
+    let has_taken_over = async || cluster.read_log(&successor).contains("taking over");
+    wait_until("the successor takes over", has_taken_over).await;
+    assert!(load.stop_writers().await.is_err());
+    workload.check_branch().await;
+    cluster.resume_node("controller-1");
     workload.check_new_commits().await;
 }
 

@@ -9,7 +9,7 @@ use crate::workload::{Workload, configure_cluster};
 
 const TAKEOVERS: &str = "bunting_compute_takeovers_total";
 
-async fn start_workload() -> Workload {
+pub async fn start_workload() -> Workload {
     let builder = configure_cluster("--compute-hosts 2")
         .with_environment("BUNTING_SUCCESSOR_CPU_MILLICORES", 0)
         .with_environment("BUNTING_ALWAYS_RELAY", true);
@@ -17,7 +17,7 @@ async fn start_workload() -> Workload {
 }
 
 /// Returns the hosts of the writer and of its successor.
-async fn wait_for_successor(workload: &Workload) -> [String; 2] {
+pub async fn wait_for_successor(workload: &Workload) -> [String; 2] {
     let _client = workload.main.wait_for_connection().await;
     wait_for_value(
         "the compute has a successor",
