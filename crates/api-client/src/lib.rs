@@ -17,9 +17,9 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a request is repeated after responses were lost.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
-/// A restore leaves a controller that is silent for this long, if another one answers.
-const RESTORE_PROBE_TIMEOUT: Duration = Duration::from_millis(400);
-const RESTORE_PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// A restore or a GET leaves a controller that is silent for this long, if another one answers.
+const EARLY_PROBE_TIMEOUT: Duration = Duration::from_millis(400);
+const EARLY_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Where the REST API is.
 #[derive(Clone, clap::Args)]
@@ -202,8 +202,8 @@ impl Service {
         }
         let key = format!("{:032x}", rand::random::<u128>());
         let mut first_failure_at = None;
-        let mut may_switch_early =
-            self.urls.len() > 1 && matches!(path, ["tenants", _, "restores"]);
+        let mut may_switch_early = self.urls.len() > 1
+            && (method == Method::GET || matches!(path, ["tenants", _, "restores"]));
         loop {
             let base = self.choose_controller().await;
             let request = self.http.request(method.clone(), build_url(base, path));
@@ -277,8 +277,8 @@ impl Service {
 
     async fn wait_for_better_controller(&self, base: &Url) {
         loop {
-            tokio::time::sleep(RESTORE_PROBE_INTERVAL).await;
-            let probe = tokio::time::timeout(RESTORE_PROBE_TIMEOUT, self.probe_controller(base));
+            tokio::time::sleep(EARLY_PROBE_INTERVAL).await;
+            let probe = tokio::time::timeout(EARLY_PROBE_TIMEOUT, self.probe_controller(base));
             if probe.await.is_err() && self.choose_controller().await != base {
                 return;
             }
