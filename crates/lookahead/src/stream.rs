@@ -59,7 +59,11 @@ impl Stream {
             self.has_reported_success,
         ) = (0, 0, false);
         self.refill_window(pages);
-        let expected = self.tasks.iter().take(self.window).map(|task| task.page);
+        let expected = self
+            .tasks
+            .iter()
+            .take(self.window * STEPS_PER_WINDOW_PAGE)
+            .map(|task| task.page);
         let retained: HashSet<_> = expected
             .filter(|page| self.requested.contains(page))
             .collect();
@@ -149,14 +153,27 @@ impl Stream {
         let follows_rows = self.unused_count <= self.used_count + EXCESS_UNUSED_COUNT_MAX;
         let (mut retained, mut successors) = (Vec::<Task>::new(), Vec::new());
         let (mut content, mut copied_page) = ([0; PAGE_BYTES], None);
-        let mut is_waiting = false;
+        let (mut is_waiting, mut duplicate_count) = (false, 0);
         for _ in 0..task_count * STEPS_PER_WINDOW_PAGE {
-            let Some(mut task) = self.tasks.pop_front_if(|_| retained.len() < task_count) else {
+            let Some(mut task) = self
+                .tasks
+                .pop_front_if(|_| retained.len() - duplicate_count < task_count)
+            else {
                 break;
             };
             let page = task.page;
             let needs_content =
                 task.needs_content(follows_rows) && self.tasks.len() < TASK_COUNT_MAX;
+            // Rows that wait for one page count once, so a join's outer pages are requested far ahead.
+            if needs_content
+                && retained
+                    .last()
+                    .is_some_and(|last| last.page == page && last.needs_content(true))
+            {
+                retained.push(task);
+                duplicate_count += 1;
+                continue;
+            }
             let presence = if matches!(task.action, Action::AwaitUse) || copied_page == Some(page) {
                 Presence::Cached
             } else if needs_content {
