@@ -3,13 +3,15 @@
 
 use block_cache::{BlockKey, PagePatch, RunningTransactions};
 use bytes::{Bytes, BytesMut};
-use parking_lot::RwLock;
+use parking_lot::{RwLock, RwLockWriteGuard};
 use rangemap::RangeMap;
 
 /// Beyond this, pages that need a patch are spilled.
 const MEMORY_BYTES_MAX: usize = 256 << 20;
 /// The key, the allocation's header, and the unused part of a tree node.
 const ENTRY_OVERHEAD_BYTES: usize = 80;
+/// Every miss needs the lock, so a scan releases it after this many entries.
+const SCAN_ENTRY_COUNT: usize = 256;
 
 #[derive(Default)]
 struct Entries {
@@ -61,28 +63,35 @@ impl PatchTable {
         pages.freeze()
     }
 
-    /// `running` may be older than a patch, whose later transactions then count as running.
+    /// `running` may be older than a patch, whose later transactions then count as running. Calls
+    /// must not overlap.
     pub fn remove_obsolete(&self, running: &RunningTransactions) {
-        let is_needed = |patch: &PagePatch| running.contains_any(&patch.full_xids);
-        let mut entries = self.0.write();
-        let (mut obsolete_keys, mut byte_count) = (Vec::new(), 0);
-        for (range, patch) in entries.patches.iter() {
-            if is_needed(patch) {
-                byte_count += estimate_entry_bytes(patch);
-            } else {
-                obsolete_keys.push(range.start);
-            }
-        }
-        entries.byte_count = byte_count;
+        let entries = self.0.read();
+        let first_and_last = entries
+            .patches
+            .first_range_value()
+            .zip(entries.patches.last_range_value());
+        let mut remaining = first_and_last.map(|((first, _), (last, _))| first.start..last.end);
+        let (previous_byte_count, mut byte_count) = (entries.byte_count, 0);
         drop(entries);
-        // Removal takes far longer than the scan, so it releases the lock after each entry.
-        for key in obsolete_keys {
-            let patches = &mut self.0.write().patches;
-            if let Some((range, patch)) = patches.get_key_value(&key)
-                && !is_needed(patch)
-            {
-                patches.remove(range.clone());
+        while let Some(keys) = remaining.filter(|keys| !keys.is_empty()) {
+            let mut entries = self.0.write();
+            let mut obsolete_ranges = Vec::new();
+            remaining = None;
+            for (range, patch) in entries.patches.overlapping(&keys).take(SCAN_ENTRY_COUNT) {
+                remaining = Some(range.end..keys.end);
+                if running.contains_any(&patch.full_xids) {
+                    byte_count += estimate_entry_bytes(patch);
+                } else {
+                    obsolete_ranges.push(range.clone());
+                }
             }
+            for range in obsolete_ranges {
+                entries.patches.remove(range);
+            }
+            RwLockWriteGuard::unlock_fair(entries);
         }
+        let mut entries = self.0.write();
+        entries.byte_count = entries.byte_count - previous_byte_count + byte_count;
     }
 }

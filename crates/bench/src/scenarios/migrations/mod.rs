@@ -280,9 +280,12 @@ impl Trial<'_> {
                     ..FaultRule::default()
                 })
                 .await?;
-            load_table(&client, "TEMPORARY", "report", self.options.row_count / 8).await?;
-            tokio::time::sleep(self.options.duration).await;
-            store.clear_faults().await
+            let end_outage = async {
+                tokio::time::sleep(self.options.duration).await;
+                store.clear_faults().await
+            };
+            let load = load_table(&client, "TEMPORARY", "report", self.options.row_count / 8);
+            tokio::try_join!(load, end_outage).map(drop)
         };
         load.compare_commits(&self.name, self.options.duration, outage, figures)
             .await?;
