@@ -48,8 +48,8 @@ Reading the code for cases where "ingested" is not enough found three exceptions
 pages copied by `file_copy`, unlogged GiST pages whose init fork does not exist yet, and shared
 catalogs, because page nodes defer the mark of DROP DATABASE.
 
-**Not built.** A load that is not its transaction's first command still spills. Its pages usually have
-one command ID, so the host could keep that number instead of the page, and patch a fetched copy.
+Under this rule, a load that was not its transaction's first command still spilled.
+[page-patches.md](page-patches.md) replaces it.
 
 ## Wrong guesses
 

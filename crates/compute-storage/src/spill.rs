@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use std::{ops::Bound, sync::Arc, time::Duration};
 use tokio::{
-    sync::Semaphore,
+    sync::Mutex,
     task::block_in_place,
     time::{Instant, sleep},
 };
@@ -21,6 +21,7 @@ use types::PAGE_BYTES;
 /// Makes objects of 2 MiB, which are uploaded in parallel.
 const BATCH_PAGE_COUNT: usize = 256;
 const UPLOAD_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const UPLOAD_WAIT_TIMEOUT: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const EXPIRY_INTERVAL_MIN: Duration = Duration::from_secs(1);
 /// Expiry scans the whole overlay, and takes at most this fraction of the time.
@@ -37,7 +38,9 @@ pub enum SpillTarget {
 /// Uploads run in the background, so that eviction goes on in an outage of the object store.
 pub struct Spiller {
     compute: Arc<Compute>,
-    upload_permit: Arc<Semaphore>,
+    /// Locked while an upload runs.
+    has_upload_failed: Arc<Mutex<bool>>,
+    upload_wait_deadline: Instant,
     disk_retry_time: Instant,
 }
 
@@ -45,23 +48,26 @@ impl Spiller {
     pub fn new(compute: Arc<Compute>) -> Self {
         Self {
             compute,
-            upload_permit: Arc::new(Semaphore::new(1)),
+            has_upload_failed: Arc::default(),
+            upload_wait_deadline: Instant::now(),
             disk_retry_time: Instant::now(),
         }
     }
 
-    /// Returns `None` if nothing can be spilled now. Waits for a running upload only while enough
-    /// slots are free, which spares the unpinned pages that a sweep would drop instead.
+    /// Returns `None` if nothing can be spilled now. A sweep would then drop pages in use, so this
+    /// waits for a running upload while enough slots are free, and briefly if the last one succeeded.
     pub async fn choose_target(&self) -> Option<SpillTarget> {
         let Compute { cache, overlay, .. } = &*self.compute;
         loop {
             if overlay.file.has_space() && Instant::now() >= self.disk_retry_time {
                 return Some(SpillTarget::Disk);
             }
-            if self.upload_permit.available_permits() > 0 {
+            if self.has_upload_failed.try_lock().is_ok() {
                 return Some(SpillTarget::ObjectStore);
             }
-            if cache.get_free_slot_count() < cache.get_reserve_slot_count() / 2 {
+            if cache.get_free_slot_count() < cache.get_reserve_slot_count() / 2
+                && Instant::now() >= self.upload_wait_deadline
+            {
                 return None;
             }
             sleep(UPLOAD_POLL_INTERVAL).await;
@@ -86,17 +92,19 @@ impl Spiller {
         freed_count
     }
 
-    fn start_upload(&self, slots: Vec<HeldSlot>) {
-        let permit = self.upload_permit.clone().try_acquire_owned();
-        let permit = permit.expect("no upload may be running");
+    fn start_upload(&mut self, slots: Vec<HeldSlot>) {
+        let guard = self.has_upload_failed.clone().try_lock_owned();
+        let mut has_failed = guard.expect("no upload may be running");
+        self.upload_wait_deadline = Instant::now() + UPLOAD_WAIT_TIMEOUT * u32::from(!*has_failed);
         self.compute.spawn_task(|compute| async move {
             let batches = slots.chunks(BATCH_PAGE_COUNT);
             let uploads =
                 batches.map(|batch| spill_batch(&compute, batch, SpillTarget::ObjectStore));
-            if join_all(uploads).await.contains(&None) {
+            *has_failed = join_all(uploads).await.contains(&None);
+            if *has_failed {
                 sleep(RETRY_DELAY).await;
             }
-            drop(permit);
+            drop(has_failed);
             compute.barriers.progress.notify_one();
         });
     }

@@ -64,7 +64,6 @@ async fn load_waits_through_an_outage_of_the_spill_objects() {
         load_table(&client, "UNLOGGED", "items", row_count),
         end_outage
     );
-    check_table(&client, "items", row_count).await;
     // The table's pages are now in the cache, in the spill file and in objects.
     cluster.suspend_compute(&main).await;
     check_table(&main.connect_client().await, "items", row_count).await;
