@@ -247,6 +247,7 @@ impl Cache {
             .download_range(&objects, range)
             .await
             .map_err(Arc::new);
+        tracing::debug!(run = %reader.run.id, offset, byte_count, duration = ?started_at.elapsed(), "downloaded a range");
         let mut sender = Some(sender);
         if let Ok(bytes) = response.clone() {
             metrics::counter!("bunting_page_layer_downloaded_bytes_total").increment(byte_count);
