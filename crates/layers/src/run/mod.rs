@@ -3,6 +3,7 @@
 //! reference carries the checksum of its target. See `docs/formats/layer.md`.
 
 mod encoder;
+mod extents;
 mod filter;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
