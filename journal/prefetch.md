@@ -92,3 +92,7 @@ included. Page faults on a new compute's untouched buffers take 28%.
 The rows in a sort, the queue of deferred triggers and the batches of `COPY` are private to PostgreSQL's
 `.c` files. Keys computed by an expression would need its evaluation. These reads stay serial unless
 their relation fits a quarter of the cache.
+
+A cold nested loop misses its 5 s when the compute's cache is only 50 MB, which limits the window to 800
+pages: 15,000 pages took 6.7 s, 7 s and over 9 s. Counting the rows that wait for one outer page once
+gave 7 s and 8 s, so that change has no gain that this machine could show.
