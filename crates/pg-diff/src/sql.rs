@@ -34,6 +34,23 @@ pub(crate) fn format_is_identical(left: &str, right: &str) -> String {
     format!("record_image_eq(ROW({left}), ROW({right}))")
 }
 
+/// Makes `statement` search a table once for each row of a temporary table, whatever their sizes. Each
+/// of its joins must be by `ctid` or by the key of an index.
+pub(crate) fn force_nested_loops(statement: &str) -> String {
+    let set_methods = |value| {
+        let methods = ["hashjoin", "mergejoin", "memoize"];
+        join_with(
+            "; ",
+            methods.map(|method| format!("SET LOCAL enable_{method} = {value}")),
+        )
+    };
+    format!(
+        "{};\n{statement};\n{}",
+        set_methods("off"),
+        set_methods("on")
+    )
+}
+
 /// Escapes control characters, so that each row is one line, and an editor that converts line endings
 /// or trims lines changes no value.
 pub(crate) fn format_literal(text: &str) -> String {

@@ -79,13 +79,21 @@ pub(super) fn check_table(target: &Target) -> Vec<String> {
     index_checks.chain(check_row_conditions(target)).collect()
 }
 
-fn may_add_entries(target: &Target, index: &Index) -> bool {
+pub(super) fn may_add_entries(target: &Target, index: &Index) -> bool {
     let parts = index.parts.iter().map(|part| &part.expression);
     let mut expressions = parts.chain(&index.predicate);
     target.has_deletes() || expressions.any(|expression| target.may_update(expression))
 }
 
 fn check_row_conditions(target: &Target) -> Option<String> {
+    let (plan, violation) = (&target.plan, format_violation(target)?);
+    Some(format!(
+        "INSERT INTO {CONFLICTS} SELECT * FROM (SELECT {ID}, {violation} FROM {plan} p WHERE {KEEPS}) checked (id, reason) WHERE reason IS NOT NULL"
+    ))
+}
+
+/// Returns an expression that describes a condition which the row `p` violates, or else is NULL.
+pub(super) fn format_violation(target: &Target) -> Option<String> {
     let mut cases = String::new();
     let mut add_case = |condition: &str, description: &str| {
         let reason = format_literal(&format!("the row would violate {description}"));
@@ -107,12 +115,7 @@ fn check_row_conditions(target: &Target) -> Option<String> {
     for check in &target.table.checks {
         add_case(&check.expression, &check.description);
     }
-    let plan = &target.plan;
-    (!cases.is_empty()).then(|| {
-        format!(
-            "INSERT INTO {CONFLICTS} SELECT * FROM (SELECT {ID}, CASE{cases}\n  END FROM {plan} p WHERE {KEEPS}) checked (id, reason) WHERE reason IS NOT NULL"
-        )
-    })
+    (!cases.is_empty()).then(|| format!("CASE{cases}\n  END"))
 }
 
 fn check_index(target: &Target, index: &Index) -> String {

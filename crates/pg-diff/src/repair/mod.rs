@@ -6,6 +6,7 @@
 mod apply;
 pub(crate) mod catalog;
 mod constraints;
+mod direct_updates;
 mod foreign_keys;
 pub(crate) mod input;
 pub(crate) mod large_objects;
@@ -158,7 +159,15 @@ impl Repair {
             (reversals, result.schema_changes) = (&[], Vec::new());
         }
         let schema = SchemaExecution::run_before_rows(transaction, reversals).await?;
-        let targets = self.lock_tables(transaction, &mut result).await?;
+        let mut targets = self.lock_tables(transaction, &mut result).await?;
+        let session = transaction.session;
+        let mut table_oids: Vec<u32> = targets.iter().map(|target| target.table.oid).collect();
+        let keys = catalog::list_foreign_keys(session, &table_oids).await?;
+        // Any row may depend on a large object.
+        for target in targets.iter_mut().filter(|_| self.large_objects.is_none()) {
+            target.directly_updated = direct_updates::has_independent_updates(target, &keys)
+                .then(|| format!("{}_updated", target.staging));
+        }
         let change_count = targets.iter().map(Target::count_changes).sum();
         report_progress("loading changes", change_count);
         stage::stage_changes(transaction, &targets, self.options.merges_columns).await?;
@@ -170,9 +179,6 @@ impl Repair {
             self.select_changes(transaction, set, &mut result).await?;
         }
         report_progress("locking and checking rows", change_count);
-        let session = transaction.session;
-        let mut table_oids: Vec<u32> = targets.iter().map(|target| target.table.oid).collect();
-        let keys = catalog::list_foreign_keys(session, &table_oids).await?;
         table_oids.extend(
             keys.iter()
                 .flat_map(|key| [key.child.table_oids[0], key.parent.table_oids[0]]),

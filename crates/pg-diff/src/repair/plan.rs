@@ -1,6 +1,7 @@
 //! Locks the current version of each changed row, and decides what the row becomes.
 //!
-//! A plan table has one row per change, with the table's own columns and these:
+//! A plan table has one row per change that `direct_updates.rs` has not reversed,
+//! with the table's own columns and these:
 //!
 //! | Column | Meaning |
 //! |---|---|
@@ -12,6 +13,7 @@
 //! **Invariant:** a row is compared with the change only while this transaction holds its lock.
 
 use super::constraints::CONFLICTS;
+use super::direct_updates::update_intact_rows;
 use super::input::REFILL_BIT;
 use super::target::{Target, TargetColumn};
 use super::transaction::Transaction;
@@ -38,9 +40,13 @@ pub(super) async fn plan_actions(
     {
         transaction.run_statement(relocate_versions(target)).await?;
     }
+    let changes = match &target.directly_updated {
+        Some(updated) => update_intact_rows(transaction, target, updated, merges_columns).await?,
+        None => target.staging.clone(),
+    };
     let plan = &target.plan;
     transaction
-        .create_table_as(plan, &select_actions(target, merges_columns))
+        .create_table_as(plan, &select_actions(target, &changes, merges_columns))
         .await?;
     if merges_columns && target.batches.len() > 1 {
         // Two changes that could not be joined both match the row if the later one restored a value.
@@ -78,30 +84,83 @@ fn relocate_versions(target: &Target) -> String {
     )
 }
 
-fn select_actions(target: &Target, merges_columns: bool) -> String {
-    let (staging, table) = (&target.staging, &target.table.name);
+/// The condition that `t` is the row of the change `s`.
+pub(super) fn format_is_same_row(target: &Target) -> String {
     let key_match = target
         .format_key_match(|column| [column.format_current_value(), format!("s.{}", column.new)]);
-    let is_refill = format!("s.id & {REFILL_BIT} <> 0");
-    let missing_reason = match key_match {
-        // A row that was deleted since needs no value for a recreated column.
-        Some(_) => format!(
-            "CASE WHEN NOT {is_refill} THEN 'the row was deleted, or its key was changed' END"
-        ),
-        None => "'the row was updated or deleted'".to_owned(),
-    };
-    let is_same_row = key_match.unwrap_or_else(|| {
+    key_match.unwrap_or_else(|| {
         let is_equal =
             join_conditions(target.list_identifying_columns().into_iter().map(|column| {
                 format_is_identical(&column.format_current_value(), &format!("s.{}", column.new))
             }));
         format!("t.ctid = s.new_tid AND t.xmin = s.new_version AND {is_equal}")
-    });
-    let mut is_intact = format!("t.xmin = s.new_version OR {is_refill}");
+    })
+}
+
+/// The condition that no later write of the row `t` conflicts with the change `s`.
+pub(super) fn format_is_intact(target: &Target, merges_columns: bool) -> String {
+    let mut is_intact = format!("t.xmin = s.new_version OR s.id & {REFILL_BIT} <> 0");
     if merges_columns {
         is_intact += " OR ";
         is_intact += &target.format_is_mergeable("s", TargetColumn::format_current_value);
     }
+    is_intact
+}
+
+/// The compute prefetches the searches of an index, but reads ahead by `ctid` only in block order.
+pub(super) fn order_changes(target: &Target, changes: &str) -> String {
+    if target.has_updates() && target.find_key().is_none() {
+        return format!("(SELECT * FROM {changes} ORDER BY new_tid, id)");
+    }
+    changes.to_owned()
+}
+
+/// The value that `column` of the row `t` has once the change `s` is reversed. It is not generated.
+pub(super) fn format_resulting_value(column: &TargetColumn) -> String {
+    let mut is_restored = "s.new_version IS NULL".to_owned();
+    if column.is_updated {
+        is_restored += &format!(" OR NOT {}", column.format_is_kept("s"));
+    }
+    format!(
+        "\n    CASE WHEN {is_restored} THEN s.{} WHEN s.old_version IS NOT NULL THEN {} END",
+        column.old,
+        column.format_current_value()
+    )
+}
+
+/// Selects `header`, which must include `KEEPS`, and the resulting columns.
+pub(super) fn select_resulting_rows(target: &Target, header: &str, from_clause: &str) -> String {
+    let (mut values, mut generated_values) = (Vec::new(), Vec::new());
+    for column in &target.columns {
+        let definition = &column.definition;
+        let suffix = format!(
+            "::{}{} AS {}",
+            definition.base_type, definition.collation_clause, definition.quoted_name
+        );
+        match &definition.generation_expression {
+            Some(expression) => generated_values.push(format!(
+                "\n  CASE WHEN {KEEPS} THEN {expression} END{suffix}"
+            )),
+            None => values.push(format_resulting_value(column) + &suffix),
+        }
+    }
+    let (values, generated_values) = (continue_list(values), continue_list(generated_values));
+    format!(
+        "SELECT *{generated_values} FROM (\n  SELECT {header}{values}\n  {from_clause}) actions"
+    )
+}
+
+fn select_actions(target: &Target, changes: &str, merges_columns: bool) -> String {
+    let (table, changes) = (&target.table.name, order_changes(target, changes));
+    let missing_reason = match target.find_key() {
+        // A row that was deleted since needs no value for a recreated column.
+        Some(_) => format!(
+            "CASE WHEN s.id & {REFILL_BIT} = 0 THEN 'the row was deleted, or its key was changed' END"
+        ),
+        None => "'the row was updated or deleted'".to_owned(),
+    };
+    let is_same_row = format_is_same_row(target);
+    let is_intact = format_is_intact(target, merges_columns);
     // As in PostgreSQL, an update of no unique column lets others insert rows that refer to the row.
     let mut parts = target.indexes.iter().flat_map(|index| &index.parts);
     let removes_keys =
@@ -111,46 +170,17 @@ fn select_actions(target: &Target, merges_columns: bool) -> String {
     } else {
         "NO KEY UPDATE"
     };
-    // The compute prefetches the searches of an index, but reads ahead by `ctid` only in block order.
-    let changes = if target.has_updates() && target.find_key().is_none() {
-        format!("(SELECT * FROM {staging} ORDER BY new_tid, id)")
-    } else {
-        staging.clone()
-    };
-    let (mut values, mut generated_values) = (Vec::new(), Vec::new());
-    for column in &target.columns {
-        let definition = &column.definition;
-        let suffix = format!(
-            "::{}{} AS {}",
-            definition.base_type, definition.collation_clause, definition.quoted_name
-        );
-        if let Some(expression) = &definition.generation_expression {
-            generated_values.push(format!(
-                "\n  CASE WHEN {KEEPS} THEN {expression} END{suffix}"
-            ));
-            continue;
-        }
-        let mut is_restored = "s.new_version IS NULL".to_owned();
-        if column.is_updated {
-            is_restored += &format!(" OR NOT {}", column.format_is_kept("s"));
-        }
-        values.push(format!(
-            "\n    CASE WHEN {is_restored} THEN s.{} WHEN s.old_version IS NOT NULL THEN {} END{suffix}",
-            column.old,
-            column.format_current_value()
-        ));
-    }
-    let (values, generated_values) = (continue_list(values), continue_list(generated_values));
-    format!(
-        "SELECT *{generated_values} FROM (
-  SELECT s.id AS {ID}, c.reason AS {CONFLICT}, CASE WHEN c.reason IS NULL THEN t.ctid END AS {TID},
-    c.reason IS NULL AND s.old_version IS NOT NULL AND (s.new_version IS NULL OR t.ctid IS NOT NULL) AS {KEEPS}{values}
-  FROM {changes} s
+    let header = format!(
+        "s.id AS {ID}, c.reason AS {CONFLICT}, CASE WHEN c.reason IS NULL THEN t.ctid END AS {TID},
+    c.reason IS NULL AND s.old_version IS NOT NULL AND (s.new_version IS NULL OR t.ctid IS NOT NULL) AS {KEEPS}"
+    );
+    let from_clause = format!(
+        "FROM {changes} s
   LEFT JOIN LATERAL (
     SELECT t.ctid, t.xmin, t.* FROM ONLY {table} t WHERE s.new_version IS NOT NULL AND {is_same_row}
     FOR {lock_strength}) t ON true
   CROSS JOIN LATERAL (SELECT CASE WHEN s.new_version IS NULL THEN NULL WHEN t.ctid IS NULL THEN {missing_reason}
-    WHEN NOT ({is_intact}) THEN {WRITTEN_AGAIN} END) c (reason)
-) actions"
-    )
+    WHEN NOT ({is_intact}) THEN {WRITTEN_AGAIN} END) c (reason)"
+    );
+    select_resulting_rows(target, &header, &from_clause)
 }

@@ -4,6 +4,7 @@ use super::constraints::{CONFLICTS, SKIPPED, format_is_reversed};
 use super::input::{HEADER_FIELD_COUNT, TableChanges};
 use super::plan::{ID, KEEPS, TID};
 use super::stage::MOVES;
+use super::target::Target;
 use crate::spool::Spool;
 use crate::sql::decode_field;
 use crate::{Result, Session};
@@ -60,11 +61,14 @@ pub(super) async fn count_actions(
     Ok(records.pop().unwrap_or_default())
 }
 
-/// Presents the actions of a plan table as staged changes.
-pub(super) fn select_planned_changes(plan: &str) -> String {
+/// Presents the actions of `target` as staged changes.
+pub(super) fn select_planned_changes(target: &Target) -> String {
+    let select_updates = |table| format!(" UNION ALL SELECT id, true, '(0,0)'::tid FROM {table}");
+    let updates = target.directly_updated.as_ref().map(select_updates);
+    let (plan, updates) = (&target.plan, updates.unwrap_or_default());
     format!(
         "(SELECT {ID} AS id, nullif({KEEPS}, false) AS old_version, {TID} AS new_version \
-         FROM {plan} WHERE {KEEPS} OR {TID} IS NOT NULL)"
+         FROM {plan} WHERE {KEEPS} OR {TID} IS NOT NULL{updates})"
     )
 }
 

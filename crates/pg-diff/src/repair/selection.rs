@@ -56,7 +56,7 @@ impl Repair {
                 reported_name: &target.table.root_name,
                 table_oid: target.format_oid(),
                 staging: &target.staging,
-                planned_changes: report::select_planned_changes(&target.plan),
+                planned_changes: report::select_planned_changes(target),
                 key: format!("json_object(ARRAY[{}]::text[])", join_list(pairs)),
                 is_left_out: is_other_kind.clone(),
             });

@@ -27,6 +27,8 @@ pub(super) struct Target<'a> {
     pub staging: String,
     /// The temporary table of its actions, which `plan.rs` describes.
     pub plan: String,
+    /// The temporary table of the IDs that `direct_updates.rs` reverses, if that module applies.
+    pub directly_updated: Option<String>,
     /// Why no change of this table can be reversed.
     pub incompatibility: Option<String>,
 }
@@ -74,6 +76,7 @@ impl<'a> Target<'a> {
             batches,
             staging: format!("pg_temp.undo_changes_{index}"),
             plan: format!("pg_temp.undo_plan_{index}"),
+            directly_updated: None,
             incompatibility: None,
         };
         for (batch, source) in batches
