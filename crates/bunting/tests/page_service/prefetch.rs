@@ -54,6 +54,7 @@ const QUERIES: &[(&str, &str)] = &[
         SELECT count(*) FROM added"),
     ("indexscan", "CREATE TEMPORARY TABLE keys AS SELECT md5((-id)::text)::uuid, md5(id::text) AS name FROM orders;
         INSERT INTO items (id, name) SELECT * FROM keys LIMIT 500; SELECT 1"),
+    ("indexscan", "INSERT INTO items (id) SELECT item_id FROM orders ON CONFLICT DO NOTHING; SELECT 1"),
     ("indexscan", "DELETE FROM orders WHERE id <= 300; SELECT count(*) FROM orders"),
     ("bitmapscan", "SELECT sum(hashtext(payload)) FROM events WHERE account = 7"),
     ("seqscan", "SELECT sum(hashtext(payload)) FROM events"),

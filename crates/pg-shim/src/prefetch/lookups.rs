@@ -4,7 +4,8 @@ use super::{
     index_scans::BtreeScan,
     plan::{Plan, borrow_array, trace_expression, trace_output},
     relations::{
-        describe_file, describe_index, describe_toast_index, list_attributes, list_key_columns,
+        describe_file, describe_index, describe_table, describe_toast_index, list_attributes,
+        list_key_columns,
     },
     state::update_state,
 };
@@ -216,7 +217,17 @@ pub unsafe fn describe_insertions(
         let target = (*node).resultRelInfo;
         let indexes = borrow_array((*target).ri_IndexRelationDescs, (*target).ri_NumIndices);
         Vec::from_iter(indexes.iter().filter_map(|&index| {
-            let mut lookup = create_key_lookup(index, Output::Nothing, find_field)?;
+            // The uniqueness check reads the rows that had the key, such as a deleted one.
+            let mut columns = list_key_columns(index).iter();
+            let output = if (*node).operation == CMD_INSERT
+                && (*(*index).rd_index).indisunique
+                && columns.all(|column| find_field(*column).is_some())
+            {
+                Output::Rows(describe_table((*target).ri_RelationDesc, Vec::new()))
+            } else {
+                Output::Nothing
+            };
+            let mut lookup = create_key_lookup(index, output, find_field)?;
             // A new row follows the others with its key.
             let scan = Rc::get_mut(&mut lookup.scan)?;
             (scan.is_backward, scan.stops_at_first_match) = (true, true);
