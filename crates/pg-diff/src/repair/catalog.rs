@@ -130,6 +130,11 @@ pub(super) struct Index {
 }
 
 impl Index {
+    /// Whether PostgreSQL rejects every violating write, although no trigger fires.
+    pub fn is_enforced(&self) -> bool {
+        self.is_valid && self.is_immediate
+    }
+
     /// Whether it finds every row by equality.
     pub fn is_total(&self) -> bool {
         self.is_valid && !self.is_exclusion && self.predicate.is_none()

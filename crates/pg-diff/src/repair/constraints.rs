@@ -8,8 +8,8 @@ use super::catalog::Index;
 use super::plan::{ID, KEEPS, TID};
 use super::target::Target;
 use super::transaction::Transaction;
-use crate::Result;
 use crate::sql::{continue_list, format_literal, join_conditions};
+use crate::{Result, Session};
 
 /// `(id, reason, required_id, is_ordered)`. A row without `required_id` is a conflict. `is_ordered`
 /// marks an update that takes a unique value from the required update.
@@ -67,16 +67,27 @@ pub(super) fn exclude_writers(target: &Target) -> Vec<String> {
     }))
 }
 
+/// Returns the checks that a successful write does not imply.
 pub(super) fn check_table(target: &Target) -> Vec<String> {
+    let mut checks = check_indexes(target, |index| !index.is_enforced());
+    if target.has_deletes() || target.has_updates() {
+        checks.extend(check_row_conditions(target));
+    }
+    checks
+}
+
+pub(super) fn check_indexes(target: &Target, is_selected: fn(&Index) -> bool) -> Vec<String> {
     if !target.has_deletes() && !target.has_updates() {
         return Vec::new();
     }
-    let indexes = target
-        .indexes
-        .iter()
-        .filter(|index| may_add_entries(target, index));
-    let index_checks = indexes.map(|index| check_index(target, index));
-    index_checks.chain(check_row_conditions(target)).collect()
+    let indexes = target.indexes.iter();
+    let indexes = indexes.filter(|index| is_selected(index) && may_add_entries(target, index));
+    indexes.map(|index| check_index(target, index)).collect()
+}
+
+pub(super) async fn has_conflicts(session: &Session) -> Result<bool> {
+    let query = format!("SELECT EXISTS (SELECT FROM {CONFLICTS} WHERE required_id IS NULL)");
+    Ok(session.query_values(&query, &[]).await?[0])
 }
 
 pub(super) fn may_add_entries(target: &Target, index: &Index) -> bool {

@@ -35,8 +35,8 @@ use target::Target;
 use transaction::Transaction;
 use types::names::TRUSTED_STATEMENT_PREFIX;
 
-/// A deadlock, or a unique value that a concurrent transaction inserts, ends an attempt.
-const ATTEMPT_COUNT_MAX: usize = 5;
+/// A deadlock, or a unique value that no check has found, ends an attempt.
+const ATTEMPT_COUNT_MAX: usize = 6;
 
 /// Each statement must see the commits that an earlier one has waited for. A function in a constraint
 /// may rely on the database's search path, and a parallel worker would not confine it.
@@ -95,7 +95,10 @@ impl Repair {
         let mut attempt_count = 1;
         let (mut transaction, mut result) = loop {
             let mut transaction = Transaction::new(session, &self.spool);
-            let error = match self.run_transaction(&mut transaction, output).await {
+            // A script cannot be repeated after an error.
+            let is_optimistic = attempt_count == 1 && mode != UndoMode::Sql;
+            let attempt = self.run_transaction(&mut transaction, is_optimistic, output);
+            let error = match attempt.await {
                 Ok(result) => break (transaction, result),
                 Err(error) => error,
             };
@@ -129,6 +132,7 @@ impl Repair {
     async fn run_transaction(
         &self,
         transaction: &mut Transaction<'_>,
+        is_optimistic: bool,
         output: &Output,
     ) -> Result<UndoResult> {
         let report_progress = |step, row_count| {
@@ -185,7 +189,9 @@ impl Repair {
         );
         let bypass = privileges::plan_row_security_bypass(session, &table_oids).await?;
         transaction.add_to_script(bypass.begin);
-        self.find_conflicts(transaction, &targets, &keys).await?;
+        let is_optimistic = is_optimistic && result.conflict_count == 0;
+        self.find_conflicts(transaction, &targets, &keys, is_optimistic)
+            .await?;
         let mut listed_ids = Vec::new();
         let has_conflicts = report::count_conflicts(session, &mut result).await? > 0;
         for set in &sets {
@@ -252,11 +258,14 @@ impl Repair {
         Ok(targets)
     }
 
+    /// With `is_optimistic` and no other conflict, unique values are left to PostgreSQL's check of the
+    /// writes, which reads the same pages.
     async fn find_conflicts(
         &self,
         transaction: &mut Transaction<'_>,
         targets: &[Target<'_>],
         keys: &[catalog::ForeignKey],
+        is_optimistic: bool,
     ) -> Result<()> {
         constraints::create_conflict_table(transaction).await?;
         for target in targets {
@@ -277,6 +286,12 @@ impl Repair {
             checks.extend(large_objects::check_objects(targets));
         }
         transaction.run_statements(checks).await?;
+        if !is_optimistic || constraints::has_conflicts(transaction.session).await? {
+            for target in targets {
+                let checks = constraints::check_indexes(target, catalog::Index::is_enforced);
+                transaction.run_statements(checks).await?;
+            }
+        }
         constraints::collect_skipped_changes(transaction).await
     }
 
