@@ -6,7 +6,7 @@
 
 use crate::sql::{join_list, join_with};
 use crate::table::{Leaf, Side, Table, TablePair};
-use crate::{Branches, Comparison, Result};
+use crate::{Branches, Comparison, Result, Session};
 use futures::{StreamExt, TryStreamExt};
 use serde::Deserialize;
 use std::collections::HashSet;
@@ -127,6 +127,15 @@ struct Bucket {
     hash_sum: String,
 }
 
+/// The planner expects one bucket per key, and would sort the whole table on disk.
+async fn list_buckets(session: &Session, query: &str) -> Result<Vec<Bucket>> {
+    let settings = "SET LOCAL enable_sort = off; SET LOCAL parallel_tuple_cost = 0; SET LOCAL work_mem = '64MB'";
+    session.run_statements(settings).await?;
+    let buckets = session.query_records(query, &[]).await?;
+    session.run_statements("SET LOCAL enable_sort = on").await?;
+    Ok(buckets)
+}
+
 async fn select_unequal_buckets(
     comparison: &Comparison<impl Branches>,
     table: &TablePair,
@@ -134,13 +143,16 @@ async fn select_unequal_buckets(
 ) -> Result<Candidates> {
     // With a random seed, no pair of values collides in every comparison.
     let seed: i64 = rand::random();
-    let format_hash =
-        |texts: Vec<String>| format!("hash_array_extended(ARRAY[{}], {seed})", join_list(texts));
     let [old_side, new_side] = [(Side::Old, &table.old), (Side::New, new)].map(|(side, side_table)| {
+        let format_hash = |texts: Vec<String>| {
+            let columns = table.columns.iter().zip(texts);
+            let inputs = columns.map(|(pair, text)| pair.format_hash_input(side).unwrap_or(text));
+            format!("hash_record_extended(ROW({}), {seed})", join_list(inputs))
+        };
         let index = format!("({} & {})", format_hash(table.list_key_texts(side)), BUCKET_COUNT - 1);
         let row_hash = format_hash(table.columns.iter().map(|pair| pair.format_text(side)).collect());
         let source = format!("{} t", side_table.format_source());
-        // An array's hash is linear in those of its elements. Without a second hash, two rows could
+        // A record's hash is linear in those of its fields. Without a second hash, two rows could
         // exchange values and keep their sum.
         let query = format!(
             "SELECT {index} AS index, count(*) AS row_count, sum(hashtextextended({row_hash}::text, {seed}))::text AS hash_sum \
@@ -149,8 +161,8 @@ async fn select_unequal_buckets(
         (query, source, index)
     });
     let (old_buckets, new_buckets) = tokio::try_join!(
-        comparison.old.query_records(&old_side.0, &[]),
-        comparison.new.query_records(&new_side.0, &[])
+        list_buckets(&comparison.old, &old_side.0),
+        list_buckets(&comparison.new, &new_side.0)
     )?;
     let [old_buckets, new_buckets] = [old_buckets, new_buckets].map(HashSet::<Bucket>::from_iter);
     let mut bitmap = vec![0u8; BUCKET_COUNT / 8];

@@ -93,6 +93,27 @@ impl ColumnPair {
         format!("{value}::text COLLATE \"C\"")
     }
 
+    /// An expression for the row `t` that is cheaper than its text, and whose hash tells the same values
+    /// apart. The hash of a 64-bit value uses only the XOR of its halves, so those are hashed as bytes.
+    pub fn format_hash_input(&self, side: Side) -> Option<String> {
+        let has_same_type = |new: &&Column| new.base_type == self.old.base_type;
+        let type_name = &*self.new.as_ref().filter(has_same_type)?.base_type;
+        let value = format!("t.{}::{type_name}", self.get_column(side)?.quoted_name);
+        let function = match type_name.trim_end_matches("[]") {
+            "boolean" | "smallint" | "integer" | "date" | "uuid" | "bytea" => "",
+            "bigint" => "int8send",
+            "timestamp with time zone" => "timestamptz_send",
+            "timestamp without time zone" => "timestamp_send",
+            _ => return None,
+        };
+        // The hash of an array ignores its dimensions.
+        let is_array = type_name.ends_with("[]");
+        Some(format!(
+            "{}({value})",
+            if is_array { "array_send" } else { function }
+        ))
+    }
+
     /// A text that is equal for equal keys.
     fn format_key_text(&self, side: Side) -> String {
         let are_both =

@@ -143,6 +143,19 @@ async fn lists_rows_by_primary_key() {
 }
 
 #[tokio::test]
+async fn finds_changed_values_whose_standard_hashes_are_equal() {
+    let databases = Databases::create(
+        "CREATE TABLE t (id int PRIMARY KEY, total bigint, at timestamp, tags int[], price numeric);
+         INSERT INTO t SELECT generate_series(1, 5), 0, '2000-01-01', '{1,2}', 1",
+        "UPDATE t SET total = 4294967297 WHERE id = 1; UPDATE t SET at = at + '4294967297 us' WHERE id = 2;
+         UPDATE t SET tags = '{{1},{2}}' WHERE id = 3; UPDATE t SET price = 1.0 WHERE id = 4",
+    );
+    let entries = databases.compare_tables(&["t"], false).await.unwrap();
+    let rows = entries.iter().filter(|it| matches!(it, DiffEntry::Row(_)));
+    assert_eq!(rows.count(), 4);
+}
+
+#[tokio::test]
 async fn lists_schema_differences() {
     let databases = Databases::create(
         "CREATE TYPE size AS ENUM ('s'); CREATE DOMAIN positive AS int CHECK (VALUE > 0);
