@@ -47,9 +47,9 @@ enum Phase {
     WarmPages,
     /// Each query on a new copy
     WarmReads,
-    /// The undo of a delete of 10,000 scattered rows
+    /// The undo of a delete and of an update of 10,000 scattered rows
     Undo,
-    /// The same, if the delete's transaction stays open
+    /// The undo of that delete, if its transaction stays open
     LongUndo,
     /// The undo of a delete and of an update of a million rows
     BulkUndo,
@@ -61,7 +61,7 @@ enum Phase {
     ColdPages,
     /// Each query on a new copy, with such a page node
     ColdReads,
-    /// The phase undo with such a page node
+    /// The undo of the scattered delete, with such a page node
     ColdUndo,
 }
 

@@ -43,8 +43,14 @@ impl Tenant<'_> {
     }
 
     pub(super) async fn measure_scattered_undo(&self) -> anyhow::Result<Figures> {
-        self.measure_undo(self.choose_scattered_delete("scattered"))
-            .await
+        let delete = self.choose_scattered_delete("scattered");
+        let update = Mistake {
+            statement: "UPDATE payments SET amount = amount + 1",
+            ..self.choose_scattered_delete("scattered_update")
+        };
+        let mut figures = self.measure_undo(delete).await?;
+        figures.append_figures(self.measure_undo(update).await?);
+        Ok(figures)
     }
 
     pub(super) async fn measure_long_transaction_undo(&self) -> anyhow::Result<Figures> {

@@ -9,10 +9,17 @@ async fn finds_a_conflict_that_commits_while_it_waits_for_a_lock() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     let (writer, observer) = (main.connect_client().await, main.connect_client().await);
-    let setup = "DROP TABLE IF EXISTS parent, child; CREATE TABLE parent (id int PRIMARY KEY, n int UNIQUE);
+    let setup = "DROP TABLE IF EXISTS parent, child, counter;
+        CREATE TABLE counter (id int PRIMARY KEY, n int); INSERT INTO counter VALUES (9, 0);
+        CREATE TABLE parent (id int PRIMARY KEY, n int UNIQUE);
         CREATE TABLE child (id int REFERENCES parent ON DELETE CASCADE, seat int UNIQUE DEFERRABLE);
         INSERT INTO parent VALUES (1, 1), (2, 2); INSERT INTO child VALUES (1, 9)";
     for (mistake, concurrent, expected) in [
+        (
+            "UPDATE counter SET n = 5",
+            "UPDATE counter SET n = 5",
+            "1|1 1|9 2|2 9|5",
+        ),
         (
             "UPDATE parent SET n = 5 WHERE id = 2",
             "UPDATE parent SET n = 5 WHERE id = 2",
@@ -77,7 +84,11 @@ async fn finds_a_conflict_that_commits_while_it_waits_for_a_lock() {
             "{error:?}"
         );
         assert_eq!(
-            read_state(&main, "TABLE parent; TABLE child").await,
+            read_state(
+                &main,
+                "TABLE parent; TABLE child; SELECT * FROM counter WHERE n > 0"
+            )
+            .await,
             expected
         );
     }

@@ -30,6 +30,15 @@ async fn keeps_rows_that_were_written_again() {
         },
         orders,
         Case {
+            name: "independent-updates",
+            mistake: "UPDATE t SET status = 'paid'",
+            later: "UPDATE t SET status = 'paid' WHERE id = 1; DELETE FROM t WHERE id = 2;
+                ALTER TABLE t ADD CHECK (id <> 3 OR status = 'paid');; VACUUM FULL t",
+            expected: Some("1|paid|0 3|paid|0 4|open|0 5|open|0"),
+            expected_result: "t+0~2-0 conflict_count=3",
+            ..orders
+        },
+        Case {
             name: "merged",
             arguments: &["--merge-columns"],
             expected: Some("1|open|0 2|open|9 3|sent|0 5|open|0 6|new|9"),
