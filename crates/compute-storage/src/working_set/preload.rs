@@ -264,3 +264,34 @@ impl Reservations {
         Ok(confirmed_count)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refresh_reuses_the_slots_of_changed_and_unlisted_pages() {
+        let files = CacheFiles::open(|_| tempfile::tempfile()).unwrap();
+        let digest = files.preload_page(0, &[0; _]).unwrap();
+        let list_block = |block| ListedBlock {
+            file: FileId::Slru(types::Slru::TransactionStatus),
+            block,
+            frequency: 1,
+        };
+        let mut preloaded = PreloadedPages {
+            lsn: Lsn::ZERO,
+            list: WorkingSet::default(),
+            pages: Vec::from_iter((10..15).map(|block| Some((list_block(block), digest)))),
+            refreshed_at: Instant::now(),
+        };
+        // Block 10 has changed, block 12 is no longer listed, and the slot of block 14 is cut off.
+        let missing =
+            preloaded.assign_slots(vec![1, 2, 3, 4], [14, 13, 11, 10].map(list_block).into());
+        assert_eq!(missing, [(0, list_block(14)), (2, list_block(10))]);
+        let kept = preloaded
+            .pages
+            .iter()
+            .map(|page| page.map(|(listed, _)| listed.block));
+        assert_eq!(Vec::from_iter(kept), [None, Some(11), None, Some(13)]);
+    }
+}

@@ -1,0 +1,70 @@
+# The compute's side of a page miss
+
+**Problem.** On `bench dense` at 1 GB, a transaction had 4.1 misses, each with its own request, and cost
+the compute host 330 to 400 µs of CPU time. At 30,000 tps that is 125,000 misses a second.
+
+Figures at 1 GB are single unthrottled runs of 5 to 8 s with 96 clients, on a 32-core virtual machine
+with a load average of 40 to 110. Counts are reliable, CPU times vary by about 20%, and rates mean nothing.
+
+## Roofline
+
+A profile of the host gave, per miss: 19 µs to wake the backend, 17 to send, 14 to write the cache file,
+14 to sleep and wake itself, 7 to receive, and about 18 in user space. Only the backend's wake-up and
+one copy are inherent, about 25 µs. The rest is per request, so the levers are fewer misses and fewer
+requests.
+
+## Fewer misses
+
+PostgreSQL's buffers absorb repeated reads, so the clock saw an index leaf and a heap page that is read
+once as equally recent.
+
+| Policy | Pages fetched per transaction |
+|---|---|
+| Clock, freeing an eighth of the cache in each sweep | 4.18 |
+| Read counts in a sketch that outlasts eviction, freeing a 64th in each sweep | 3.15 to 3.48 |
+
+The two parts were not measured apart. The first version ranked only the slots that survived a rotation.
+When a scan's pages were all evicted in the same rotation, the next threshold fell among the hot pages,
+and a test lost 120 of 600. Evicted slots now count in the ranking, and pinned ones do not.
+
+The cost: a new working set displaces a hot one only as the counts decay, which takes several passes.
+
+Cold written pages now become victims before their barrier has passed. Spilling every such page to the
+host's disk made 0.5 to 1.3 spills per transaction. They are now spilled only once they fill a quarter of
+the cache, and a run at 2 GB spilled none.
+
+## Fewer requests
+
+| Requests in flight, misses in each | Requests per transaction | Host µs | Page node µs |
+|---|---|---|---|
+| 512, 1 | 3.20 | 327 | 428 |
+| 8, at most 16 | 0.78 | 246 | 253 |
+| 8 groups, split into requests of at most 4 | 1.28 | 283 | 302 |
+
+**Wrong guess.** I chose the second row, by CPU time, and expected it to behave like group commit. On a
+quiet machine at 20 GB it limited the tenant to 11,700 tps with 13 cores idle. A page node reads a
+request's pages in series, so a larger batch takes longer, and eight requests are eight serial readers:
+5,500 requests a second at 1.6 ms each. One object-store read also delayed its whole batch. A loaded
+machine could not show either.
+
+**Chosen:** no limit in flight, and at most four of the misses that the host finds together in one
+request. Batches then grow only while the host waits for a CPU. A shared request is served from the page
+node's caches or declined, and a declined one is repeated block by block. At 2 GB this made 1.21
+requests for 3.76 misses.
+
+## Cache files
+
+ext4 takes a file's lock for each buffered write. At 3,800 tps, that lock was already about 1.4% of
+the compute's CPU time. At 30,000 tps there would be about 220,000 writes a second, of several
+microseconds each (extrapolated), so the slots are striped over eight files. That gain was not measured
+by itself.
+
+**Not built.** Mapping the cache would cost each backend 2 MB of page tables per GB, and would turn a
+disk error into SIGBUS in the host. Passing a fetched page through shared memory would save one `pread`,
+under 2% of the compute's CPU time.
+
+## Measuring on one machine
+
+With `kernel.sched_autogroup_enabled`, each backend is a scheduling group, because it calls `setsid`,
+while all nodes of a local cluster share one. On the loaded machine, the threads of the page node and the
+host waited for a CPU two to five times as long as they ran.
