@@ -46,3 +46,28 @@ async fn a_cold_copy_fetches_few_pages_and_batches_its_misses() {
         "{scan_miss_count} misses for 8,000 pages"
     );
 }
+
+/// The page node declines a shared request that needs the object store.
+#[tokio::test]
+async fn concurrent_misses_on_a_cold_copy_each_get_their_own_page() {
+    // With a larger cache, a few misses would prefetch the whole table.
+    let builder = TestCluster::builder().with_environment("BUNTING_DISK_BUDGET", "128MiB");
+    let cluster = builder.start().await;
+    let main = cluster.create_tenant("shop").await;
+    create_table(&main, ROW_COUNT).await;
+    let time = get_current_time();
+    cluster.suspend_compute(&main).await;
+    empty_caches(&cluster, &["compute-1", "page-1"]).await;
+    let copy = &cluster.restore_branch(&main, time).await;
+    let read_rows = |session: u32| async move {
+        let client = copy.connect_client().await;
+        for step in session * 20..(session + 1) * 20 {
+            let id = step * 7919 % ROW_COUNT + 1;
+            let sql = format!(
+                "SELECT count(*) FROM items WHERE id = {id} AND payload = repeat(md5('{id}'), 30)"
+            );
+            assert_eq!(query_i64(&client, &sql).await, 1, "row {id}");
+        }
+    };
+    futures::future::join_all((0..64).map(read_rows)).await;
+}

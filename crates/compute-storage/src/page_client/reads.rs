@@ -1,0 +1,161 @@
+//! Requests about blocks, which are divided between the shards.
+
+use super::{PageClient, SMALL_READ_BLOCKS_MAX, get_address, list_shards};
+use crate::hedging::CallKind;
+use bytes::Bytes;
+use futures::future::try_join_all;
+use rpc::ErrorKind;
+use rpc::page::{FindUnchangedPages, GetPages, HintRequest};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, atomic::Ordering::SeqCst},
+};
+use types::{BlockRange, ComputeSpec, FileId, Lsn, PAGE_BYTES, ShardId};
+
+/// Divides the tenant's read limit between its page nodes.
+fn get_node_read_rate(spec: &ComputeSpec) -> Option<u64> {
+    let rate = spec.settings.page_reads_per_second?;
+    let nodes: BTreeSet<_> = list_shards(spec)
+        .map(|shard| get_address(spec, shard))
+        .collect();
+    Some(rate / nodes.len() as u64)
+}
+
+impl PageClient {
+    /// Returns the pages of `blocks`, concatenated. With `is_cache_only`, returns no bytes if one of
+    /// them must come from the object store.
+    pub async fn read_pages(
+        &self,
+        blocks: &[(FileId, u32)],
+        is_cache_only: bool,
+    ) -> rpc::Result<Bytes> {
+        self.retry_call(|spec| async move {
+            let indexes_by_shard = group_by_shard(&spec, blocks);
+            let reads = indexes_by_shard.iter().map(|(shard, indexes)| {
+                let ranges = merge_into_ranges(indexes.iter().map(|index| blocks[*index]));
+                self.read_from_shard(&spec, *shard, ranges, is_cache_only)
+            });
+            let mut responses = try_join_all(reads).await?;
+            if responses.len() == 1 {
+                return Ok(responses.remove(0));
+            }
+            if responses.iter().any(Bytes::is_empty) {
+                return Ok(Bytes::new());
+            }
+            let mut pages = vec![&[][..]; blocks.len()];
+            for (indexes, response) in indexes_by_shard.values().zip(&responses) {
+                for (index, page) in indexes.iter().zip(response.chunks(PAGE_BYTES)) {
+                    pages[*index] = page;
+                }
+            }
+            Ok(pages.concat().into())
+        })
+        .await
+    }
+
+    /// Returns the indexes of those of `blocks` that are the same at `after` and at `lsn`.
+    pub async fn find_unchanged_pages(
+        &self,
+        blocks: &[(FileId, u32)],
+        after: Lsn,
+        lsn: Lsn,
+    ) -> rpc::Result<Vec<usize>> {
+        let search_shard = |spec: Arc<ComputeSpec>, shard, indexes: Vec<usize>| async move {
+            let request = FindUnchangedPages {
+                key: self.key,
+                shard,
+                after,
+                lsn,
+                ranges: merge_into_ranges(indexes.iter().map(|index| blocks[*index])),
+            };
+            let flags = self.call_shard(
+                &self.clients.bulk,
+                &spec,
+                shard,
+                CallKind::BulkRead,
+                &request,
+            );
+            let flags = flags.await?.into_iter().zip(indexes);
+            let unchanged = flags.filter_map(|(is_unchanged, index)| is_unchanged.then_some(index));
+            rpc::Result::Ok(Vec::from_iter(unchanged))
+        };
+        self.retry_call(|spec| async move {
+            let groups = group_by_shard(&spec, blocks).into_iter();
+            let searches =
+                groups.map(|(shard, indexes)| search_shard(spec.clone(), shard, indexes));
+            Ok(try_join_all(searches).await?.concat())
+        })
+        .await
+    }
+
+    async fn read_from_shard(
+        &self,
+        spec: &ComputeSpec,
+        shard: ShardId,
+        ranges: Vec<BlockRange>,
+        is_cache_only: bool,
+    ) -> rpc::Result<Bytes> {
+        let block_count: u32 = ranges.iter().map(|range| range.block_count).sum();
+        let first_shard = ShardId { index: 0, ..shard };
+        let hints = HintRequest {
+            ended: self.ended_transactions.lock().clone(),
+            boot_lsn: self.boot_lsn,
+            first_shard_address: (shard.index > 0).then(|| get_address(spec, first_shard).into()),
+        };
+        let request = GetPages {
+            key: self.key,
+            shard,
+            lsn: Lsn(self.read_lsn.load(SeqCst)),
+            ranges,
+            pages_per_second_max: get_node_read_rate(spec),
+            hints: Some(hints),
+            // A declined read would count twice toward the limit.
+            is_cache_only: is_cache_only && spec.settings.page_reads_per_second.is_none(),
+        };
+        let client = match block_count as usize <= SMALL_READ_BLOCKS_MAX {
+            true => &self.clients.small,
+            false if self.pacer.lock().has_rate() => &self.clients.paced_bulk,
+            false => &self.clients.bulk,
+        };
+        let kind = match request.pages_per_second_max {
+            Some(_) => CallKind::ThrottledRead,
+            None if block_count as usize <= SMALL_READ_BLOCKS_MAX => CallKind::SmallRead,
+            None => CallKind::BulkRead,
+        };
+        let response = self.call_shard(client, spec, shard, kind, &request).await?;
+        let is_declined = is_cache_only && response.is_empty();
+        if !is_declined && response.len() != block_count as usize * PAGE_BYTES {
+            let message = format!("got {} bytes for {block_count} blocks", response.len());
+            return Err(ErrorKind::Corrupt.with_message(message));
+        }
+        Ok(response)
+    }
+}
+
+/// Returns the indexes of each shard's elements of `blocks`.
+fn group_by_shard(spec: &ComputeSpec, blocks: &[(FileId, u32)]) -> BTreeMap<ShardId, Vec<usize>> {
+    let shard_count = spec.branch.page_shards.len() as u8;
+    let mut indexes_by_shard = BTreeMap::<_, Vec<_>>::new();
+    for (index, (file, block)) in blocks.iter().enumerate() {
+        let shard = ShardId::for_block(*file, *block, shard_count);
+        indexes_by_shard.entry(shard).or_default().push(index);
+    }
+    indexes_by_shard
+}
+
+fn merge_into_ranges(blocks: impl Iterator<Item = (FileId, u32)>) -> Vec<BlockRange> {
+    let mut ranges = Vec::<BlockRange>::new();
+    for (file, block) in blocks {
+        match ranges.last_mut() {
+            Some(last) if last.file == file && last.first_block + last.block_count == block => {
+                last.block_count += 1;
+            }
+            _ => ranges.push(BlockRange {
+                file,
+                first_block: block,
+                block_count: 1,
+            }),
+        }
+    }
+    ranges
+}
