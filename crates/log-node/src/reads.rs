@@ -61,14 +61,17 @@ pub async fn read_committed(
                 .map_err(|error| ErrorKind::Corrupt.with_message(error))
         };
         // After a failure, the unfiltered response lets the reader find the cause.
-        if let Ok(batches) = shared
+        if let Ok(mut batches) = shared
             .splits
             .get_or_split(key, start_lsn, shard, split)
             .await
         {
-            let has_more = batches
-                .last()
-                .is_some_and(|last| last.end_lsn < progress.commit);
+            let end_lsn = shared
+                .splits
+                .append_cached(key, shard, aligned_end, &mut batches);
+            // If each shard asked at once for the log since the last split, every one of its polls
+            // would make another split, which all shards then receive.
+            let has_more = (aligned_end..progress.commit).contains(&end_lsn);
             return Ok(ReadOutcome::Records { batches, has_more });
         }
     }

@@ -78,6 +78,27 @@ impl SplitCache {
         })
     }
 
+    /// Appends the cached batches that follow `batches`, until they reach `limit`. Returns their end.
+    pub fn append_cached(
+        &self,
+        key: BranchKey,
+        shard: ShardId,
+        limit: Lsn,
+        batches: &mut Vec<RecordBatch>,
+    ) -> Lsn {
+        let entries = self.entries.lock();
+        loop {
+            let end_lsn = batches.last().expect("a split has a batch").end_lsn;
+            let cell = entries.splits.get(&(key, end_lsn, shard.count));
+            match cell.and_then(|cell| cell.get()) {
+                Some(split) if end_lsn < limit => {
+                    batches.extend_from_slice(&split[usize::from(shard.index)])
+                }
+                _ => return end_lsn,
+            }
+        }
+    }
+
     fn record_size(&self, split_key: SplitKey, split: &Split) {
         let wal_bytes = split[0]
             .iter()

@@ -43,7 +43,8 @@ pub enum ReadOutcome {
         /// Whether the node holds committed WAL past the end of `wal`.
         has_more: bool,
     },
-    /// Like `Wal`, without the records that the shard does not need.
+    /// Like `Wal`, without the records that the shard does not need. `has_more` may be false
+    /// although the node holds a little more.
     Records {
         batches: Vec<RecordBatch>,
         has_more: bool,

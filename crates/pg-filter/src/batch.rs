@@ -9,7 +9,6 @@ use types::changes::{Change, Operation};
 use types::{Fork, Lsn, RelationId, encoding::append_value};
 
 const WORD_BYTES: u64 = 8;
-const COMPRESSION_LEVEL: i32 = 1;
 const INSERT_SLOT_COUNT: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -173,11 +172,12 @@ impl BatchEncoder {
 
     pub fn finish_batch(
         self,
+        compressor: &mut zstd::bulk::Compressor,
         previous_record_lsn: Lsn,
         last_record_lsn: Lsn,
         end_lsn: Lsn,
     ) -> Result<RecordBatch> {
-        let entries = zstd::bulk::compress(&self.entries, COMPRESSION_LEVEL)?;
+        let entries = compressor.compress(&self.entries)?;
         Ok(RecordBatch {
             start_lsn: self.start_lsn,
             end_lsn,

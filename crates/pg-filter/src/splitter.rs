@@ -9,6 +9,7 @@ use types::{FileId, Fork, Lsn, RelationId, ShardId};
 
 /// Bounds the memory and the time of one translation.
 const BATCH_WAL_BYTES: u64 = 3 << 19;
+const COMPRESSION_LEVEL: i32 = 1;
 
 type ForkId = (RelationId, Fork);
 
@@ -62,8 +63,14 @@ fn finish_batches(splitter: &mut Option<Splitter>, batches: &mut [Vec<RecordBatc
         ..
     }) = splitter.take()
     {
+        let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL)?;
         for (encoder, batches) in encoders.into_iter().zip(batches) {
-            batches.push(encoder.finish_batch(previous_record_lsn, last_record_lsn, end_lsn)?);
+            batches.push(encoder.finish_batch(
+                &mut compressor,
+                previous_record_lsn,
+                last_record_lsn,
+                end_lsn,
+            )?);
         }
     }
     Ok(())
