@@ -45,6 +45,8 @@ const QUERIES: &[(&str, &str)] = &[
     ("bitmapscan", "SELECT sum(n) FROM items WHERE tags @> '{5}'"),
     ("tidscan", "SELECT sum(n) FROM items
         WHERE ctid = ANY (ARRAY(SELECT format('(%s,1)', id * 4)::tid FROM orders))"),
+    ("tidscan", "CREATE TEMPORARY TABLE tids AS SELECT format('(%s,1)', id * 769 % 2003 * 4)::tid FROM orders;
+        SELECT sum((SELECT n FROM items WHERE items.ctid = tids.format)) FROM tids"),
     ("indexscan", "SELECT sum(n) FROM orders LEFT JOIN items ON items.id = item_id"),
     ("indexscan", "SELECT sum((SELECT n FROM items WHERE id = item_id)) FROM orders WHERE id > 5"),
     ("indexscan", "SELECT sum(n) FROM unnest(ARRAY(SELECT item_id FROM orders)) id LEFT JOIN items USING (id)"),

@@ -5,7 +5,9 @@ mod search;
 
 pub(crate) use search::Search;
 
-use crate::{Column, Field, File, Page, Table, Task, VisibilityMap, compare::Comparator};
+use crate::{
+    Column, Field, File, Page, Table, Task, VisibilityMap, compare::Comparator, tuple::read_tid,
+};
 use page::IndexTuple;
 use search::{Bound, copy_value};
 use std::{cell::Cell, cmp::Ordering, rc::Rc};
@@ -32,7 +34,7 @@ pub enum Output {
 pub struct IndexScan {
     pub file: File,
     pub columns: Vec<Column>,
-    /// The leading key columns whose order is known.
+    /// The leading key columns whose order is known. Empty for a lookup by TID.
     pub keys: Vec<KeyColumn>,
     pub is_backward: bool,
     pub stops_at_first_match: bool,
@@ -93,12 +95,29 @@ impl Operand {
 }
 
 impl Lookup {
+    /// Reads the row of `table` whose TID is the input's field at `field_index`. It uses no index.
+    pub fn from_tid_field(table: Rc<Table>, field_index: usize) -> Self {
+        let scan = IndexScan::new(table.file, Vec::new(), Vec::new(), Output::Rows(table));
+        Self {
+            scan: Rc::new(scan),
+            conditions: vec![Condition {
+                key_index: 0,
+                ordering: Ordering::Equal,
+                operand: Operand::Field(field_index),
+            }],
+        }
+    }
+
     pub fn start_searches(lookups: &[Self], row: &[Field]) -> impl Iterator<Item = Task> {
         lookups.iter().filter_map(|lookup| lookup.start_search(row))
     }
 
     /// Returns `None` if `row` has no value for an operand.
     pub fn start_search(&self, row: &[Field]) -> Option<Task> {
+        if let ([], Output::Rows(table)) = (&self.scan.keys[..], &self.scan.output) {
+            let tid = read_tid(&self.conditions.first()?.operand.evaluate(row)?, 0);
+            return Task::read_rows(table, tid.into_iter()).pop();
+        }
         self.create_search(row).map(Search::into_task)
     }
 

@@ -51,9 +51,8 @@ pub(super) fn apply_actions(target: &Target) -> Vec<String> {
         if !assignments.is_empty() {
             // The second statement skips the first one's rows, whose `ctid` has changed.
             let update = format!(
-                "UPDATE ONLY {table} t SET {}\nFROM {plan} p WHERE {} AND {is_reversed}",
-                join_list(assignments),
-                format_is_locked_version(target)
+                "UPDATE ONLY {table} t SET {}\nFROM {plan} p WHERE t.ctid = p.{TID} AND {is_reversed}",
+                join_list(assignments)
             );
             statements.extend([format!("{update} AND {is_awaited}"), update]);
         }
@@ -77,21 +76,6 @@ pub(super) fn apply_actions(target: &Target) -> Vec<String> {
         ));
     }
     statements
-}
-
-/// The condition that `t` is the version which the action `p` updates. After a search by key, the
-/// compute prefetches the row and the index leaves of its new version.
-fn format_is_locked_version(target: &Target) -> String {
-    let key = target.find_key();
-    let keeps_key = key.is_some_and(|(_, columns)| columns.iter().all(|it| !it.is_updated));
-    let key_match = target.format_key_match(|column| {
-        let planned_value = format!("p.{}", column.definition.quoted_name);
-        [column.format_current_value(), planned_value]
-    });
-    match key_match.filter(|_| keeps_key) {
-        Some(key_match) => format!("{key_match} AND tideq(t.ctid, p.{TID})"),
-        None => format!("t.ctid = p.{TID}"),
-    }
 }
 
 /// Advances a restarted sequence past the restored values that it had issued. If there are none, the

@@ -41,23 +41,25 @@ pub(super) async fn update_intact_rows(
 ) -> Result<String> {
     let (staging, table) = (&target.staging, &target.table.name);
     let is_same_row = plan::format_is_same_row(target);
-    let mut is_valid = format!("({})", plan::format_is_intact(target, merges_columns));
+    let is_intact = plan::format_is_intact(target, merges_columns);
+    let mut is_valid = format!("{is_same_row} AND ({is_intact})");
+    let search_condition = target
+        .find_key()
+        .map_or("t.ctid = s.new_tid", |_| &is_same_row);
     if let Some(violation) = format_violation(target) {
         // Without `CASE`, a constraint could raise an error on the values of two different rows.
         let row = plan::select_resulting_rows(target, &format!("true AS {KEEPS}"), "");
-        is_valid = format!(
-            "CASE WHEN {is_same_row} AND {is_valid} THEN (SELECT {violation} FROM ({row}) p) IS NULL END"
-        );
+        is_valid =
+            format!("CASE WHEN {is_valid} THEN (SELECT {violation} FROM ({row}) p) IS NULL END");
     }
     let assignments = join_list(iter_assigned_columns(target).map(|column| {
         let value = plan::format_resulting_value(column);
         format!("{} = {value}", column.definition.quoted_name)
     }));
-    let changes = plan::order_changes(target, staging);
     transaction.create_table(updated, "id int8").await?;
     let update = format!(
         "WITH updated AS (UPDATE ONLY {table} t SET {assignments}
-  FROM {changes} s WHERE {is_same_row} AND {is_valid} RETURNING s.id)
+  FROM {staging} s WHERE {search_condition} AND {is_valid} RETURNING s.id)
 INSERT INTO {updated} TABLE updated"
     );
     transaction

@@ -107,14 +107,6 @@ pub(super) fn format_is_intact(target: &Target, merges_columns: bool) -> String 
     is_intact
 }
 
-/// The compute prefetches the searches of an index, but reads ahead by `ctid` only in block order.
-pub(super) fn order_changes(target: &Target, changes: &str) -> String {
-    if target.has_updates() && target.find_key().is_none() {
-        return format!("(SELECT * FROM {changes} ORDER BY new_tid, id)");
-    }
-    changes.to_owned()
-}
-
 /// The value that `column` of the row `t` has once the change `s` is reversed. It is not generated.
 pub(super) fn format_resulting_value(column: &TargetColumn) -> String {
     let mut is_restored = "s.new_version IS NULL".to_owned();
@@ -151,7 +143,7 @@ pub(super) fn select_resulting_rows(target: &Target, header: &str, from_clause: 
 }
 
 fn select_actions(target: &Target, changes: &str, merges_columns: bool) -> String {
-    let (table, changes) = (&target.table.name, order_changes(target, changes));
+    let table = &target.table.name;
     let missing_reason = match target.find_key() {
         // A row that was deleted since needs no value for a recreated column.
         Some(_) => format!(

@@ -55,6 +55,7 @@ impl Plan {
         // SAFETY: see `find_lookups`.
         unsafe {
             let mut lookups = self.find_joins(source, depth);
+            lookups.extend(self.find_tid_joins(source, depth));
             lookups.extend(self.find_toast_reads(source).into_iter().flatten());
             for &node in self
                 .nodes
@@ -135,6 +136,33 @@ impl Plan {
                     }),
             )
         }
+    }
+
+    /// Takes each parameter that has the length of a TID as the key of each TID scan.
+    unsafe fn find_tid_joins(&self, source: *mut PlanState, depth: usize) -> Vec<Lookup> {
+        let mut lookups = Vec::new();
+        // SAFETY: see `find_lookups`. Both node types start with a `ScanState`, whose relation is open.
+        unsafe {
+            if (*source).type_ != T_SeqScanState {
+                return lookups;
+            }
+            let get_table = |node: *mut PlanState| (*node.cast::<ScanState>()).ss_currentRelation;
+            let attributes = list_attributes((*get_table(source)).rd_att);
+            let is_tid =
+                |field: &usize| attributes[*field].attlen == size_of::<ItemPointerData>() as i16;
+            let scans = self
+                .nodes
+                .iter()
+                .filter(|node| (***node).type_ == T_TidScanState);
+            for &scan in scans.take(JOIN_COUNT_MAX) {
+                for field in self.trace_parameters(source).into_values().filter(is_tid) {
+                    let table =
+                        describe_table(get_table(scan), self.find_nested_lookups(scan, depth + 1));
+                    lookups.push(Lookup::from_tid_field(table, field));
+                }
+            }
+        }
+        lookups
     }
 
     unsafe fn find_toast_reads(&self, source: *mut PlanState) -> Option<Vec<Lookup>> {
@@ -230,8 +258,12 @@ pub unsafe fn describe_insertions(
             let mut lookup = create_key_lookup(index, output, find_field)?;
             // A new row follows the others with its key.
             let scan = Rc::get_mut(&mut lookup.scan)?;
-            (scan.is_backward, scan.stops_at_first_match) = (true, true);
-            update_state(|state| state.has_missed(describe_file(index))).then_some(lookup)
+            let reads_rows = matches!(scan.output, Output::Rows(_));
+            (scan.is_backward, scan.stops_at_first_match) = (true, !reads_rows);
+            let has_missed =
+                |relation| update_state(|state| state.has_missed(describe_file(relation)));
+            (has_missed(index) || reads_rows && has_missed((*target).ri_RelationDesc))
+                .then_some(lookup)
         }))
     }
 }
