@@ -11,13 +11,17 @@ use crate::wait::{RECOVERY_TIMEOUT, retry_until_success};
 impl Injector<'_> {
     /// The standbys remain for the scenarios that follow.
     async fn enable_standbys(&self) -> anyhow::Result<()> {
-        let service = self
-            .cluster
-            .service
-            .with_variables(&[("BUNTING_STANDBY_SIZE_MIN", "0")]);
-        for controller in self.cluster.find_nodes(Role::Controller).await? {
-            kill_nodes(&[&controller])?;
-            start_node(&service, &controller).await?;
+        // With larger memtables, a standby would stage no run within this scenario.
+        let variables = [
+            ("BUNTING_STANDBY_SIZE_MIN", "0"),
+            ("BUNTING_MEMTABLE_SIZE", "256KiB"),
+        ];
+        let service = self.cluster.service.with_variables(&variables);
+        for role in [Role::Controller, Role::PageNode] {
+            for node in self.cluster.find_nodes(role).await? {
+                kill_nodes(&[&node])?;
+                start_node(&service, &node).await?;
+            }
         }
         retry_until_success("assigning standbys", RECOVERY_TIMEOUT, || async {
             for branch in &self.workload.loaded_branches {

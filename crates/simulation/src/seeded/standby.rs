@@ -88,6 +88,16 @@ impl PageNode {
         let Ok(layers) = result else {
             return Ok(());
         };
+        if world.draw_fault(0.1) {
+            // A page node does this before it closes any idle branch.
+            let flush = async {
+                layers
+                    .flush_memtables()
+                    .await
+                    .and(layers.wait_for_compaction().await)
+            };
+            let _ = store.run_operation(flush).await;
+        }
         let ingested_lsn = layers.get_ingested_lsn();
         let offset = world.draw_choice(&[1, 0, 0, -1, -4, -16, -64]) * RECORD_BYTES as i64;
         let lsn = Lsn(ingested_lsn.0.saturating_add_signed(offset)).max(branch.start.lsn);
