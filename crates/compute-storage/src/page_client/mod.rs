@@ -155,6 +155,16 @@ impl PageClient {
         self.failure.notified().await;
     }
 
+    async fn send_control_request<R: rpc::Request>(
+        &self,
+        spec: &ComputeSpec,
+        shard: ShardId,
+        request: &R,
+    ) -> rpc::Result<R::Response> {
+        self.call_shard(&self.clients.small, spec, shard, CallKind::Control, request)
+            .await
+    }
+
     /// Sends `request` to the shard's owner, its standby, or both.
     async fn call_shard<R: rpc::Request>(
         &self,
@@ -275,16 +285,7 @@ impl PageClient {
         };
         let deadline = Instant::now() + BOOT_RETRY_TIMEOUT;
         loop {
-            match self
-                .call_shard(
-                    &self.clients.small,
-                    &spec,
-                    shard,
-                    CallKind::Control,
-                    &request,
-                )
-                .await
-            {
+            match self.send_control_request(&spec, shard, &request).await {
                 Err(error) if error.kind == ErrorKind::Unavailable && Instant::now() < deadline => {
                     sleep(RETRY_DELAY_MAX / 4).await;
                 }
@@ -298,14 +299,7 @@ impl PageClient {
         let key = self.key;
         let queries = list_shards(spec).map(|shard| async move {
             let request = WaitForIngest { key, shard, lsn };
-            self.call_shard(
-                &self.clients.small,
-                spec,
-                shard,
-                CallKind::Control,
-                &request,
-            )
-            .await
+            self.send_control_request(spec, shard, &request).await
         });
         let statuses = try_join_all(queries).await?;
         let positions = statuses.iter().map(|status| status.ingested_lsn);
@@ -318,14 +312,7 @@ impl PageClient {
                 spec: spec.branch.clone(),
                 shard,
             };
-            self.call_shard(
-                &self.clients.small,
-                spec,
-                shard,
-                CallKind::Control,
-                &request,
-            )
-            .await
+            self.send_control_request(spec, shard, &request).await
         });
         try_join_all(calls).await.map(drop)
     }
