@@ -50,7 +50,7 @@ only the direction.
 | Object-store requests of those computes | 22,862 | 4 |
 | Unlogged lookups; logged ones | 3.2 s; 0.12 s | 0.38 s; 0.11 s |
 | Commit rate beside 40 and 400 idle subtransactions | No figure | 97% and 89% |
-| Commit rate and longest commit in an outage with a temporary table | The table's load had not ended at the run's 100 s limit | 104%, 39 ms |
+| Commit rate and longest commit in an outage with a temporary table | The phase had not ended at the run's 100 s limit | 104%, 39 ms |
 
 With `--rows 300000`, a load and three rewrites of a table 15 times the cache made 2 requests under `compute/`.
 

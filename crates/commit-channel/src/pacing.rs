@@ -25,7 +25,7 @@ const TIMER_DELAY_MAX: Duration = Duration::from_micros(200);
 /// A writer waits for at most this multiple of its own log, so that others cannot starve it.
 const COST_MULTIPLE_MAX: u64 = 10;
 /// The share of their throughput that other commits may lose.
-const THROUGHPUT_LOSS_MAX: f64 = 0.2;
+const THROUGHPUT_LOSS_MAX: f64 = 0.15;
 /// Pauses never cease, because they measure the undisturbed commit rate.
 const ACTIVE_SHARE_MAX: f64 = 0.9;
 /// The least log between two pauses.
@@ -216,9 +216,9 @@ mod tests {
             ([0.0, 0.0], None, [200e6, 0.0]),
             ([20.0, 20.0], None, [180e6, 20.0]),
             ([15e3, 15e3], None, [180e6, 15e3]),
-            ([5e3, 10e3], None, [80e6, 8e3]),
-            // The active time of 2.7 ms is rounded up to 17 steps.
-            ([0.5e3, 10e3], None, [43.6e6, 8e3]),
+            ([5e3, 10e3], None, [60e6, 8.5e3]),
+            // The active time of 1.9 ms is rounded up to 12 steps.
+            ([0.5e3, 10e3], None, [32.9e6, 8.5e3]),
             ([100.0, 100.0], Some(2_000_000), [1.8e6, 100.0]),
             ([100.0, 100.0], Some(130_000_000), [105e6, 100.0]),
         ] {
