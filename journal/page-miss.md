@@ -52,6 +52,17 @@ request. Batches then grow only while the host waits for a CPU. A shared request
 node's caches or declined, and a declined one is repeated block by block. At 2 GB this made 1.21
 requests for 3.76 misses.
 
+## What remains
+
+At 2 GB on a nearly idle machine, one run reached 14,178 tps at p99 14.8 ms, with 37% of the CPU time
+unused. A miss took 1,581 µs in the backend, 1,312 µs at the host, and 408 µs in the page node's handler.
+The page node used 4.3 cores, and its threads waited 135 µs for a CPU after each wake-up. Tokio wakes one
+idle worker at a time, so requests probably queue there; that is not proven.
+
+Tried: waking a second worker for each request, so that one keeps polling the sockets. At 2,500 tps a
+miss fell from 577 to 517 µs, but the unthrottled rate fell from 11,284 to 10,805 tps, and the page node
+used a quarter more CPU time. Not tried: workers that poll briefly before they sleep.
+
 ## Cache files
 
 ext4 takes a file's lock for each buffered write. At 3,800 tps, that lock was already about 1.4% of

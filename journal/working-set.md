@@ -14,7 +14,8 @@ Times are from single runs on a loaded 32-core virtual machine.
 | After 256 misses, 64 blocks for each further miss; a promotion copies the list | Chosen |
 
 In the test, reading 600 of 3,000 hot pages loads the others, and a pass over all then has fewer than
-200 misses.
+200 misses. On `bench dense` at 2 GB, a promoted copy ran at 97% of the source's 12,635 tps in its first
+second, and at 121% in the next. The same run without the list was not measured.
 
 **Wrong guess.** At first a compute saved its list only after it had loaded the previous one. A compute
 whose reads were all prefetched never reached 256 misses, and so never saved. It now also saves a list
