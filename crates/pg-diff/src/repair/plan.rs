@@ -18,7 +18,7 @@ use super::input::REFILL_BIT;
 use super::target::{Target, TargetColumn};
 use super::transaction::Transaction;
 use crate::Result;
-use crate::sql::{continue_list, format_is_identical, join_conditions};
+use crate::sql::{continue_list, join_conditions};
 
 pub(super) const ID: &str = "\"undo id\"";
 pub(super) const TID: &str = "\"undo tid\"";
@@ -91,7 +91,10 @@ pub(super) fn format_is_same_row(target: &Target) -> String {
     key_match.unwrap_or_else(|| {
         let is_equal =
             join_conditions(target.list_identifying_columns().into_iter().map(|column| {
-                format_is_identical(&column.format_current_value(), &format!("s.{}", column.new))
+                column.format_is_identical(
+                    &column.format_current_value(),
+                    &format!("s.{}", column.new),
+                )
             }));
         format!("t.ctid = s.new_tid AND t.xmin = s.new_version AND {is_equal}")
     })

@@ -226,7 +226,7 @@ impl<'a> Target<'a> {
         let stored = columns.filter(|column| column.definition.generation_expression.is_none());
         join_conditions(stored.map(|column| {
             let new_value = format!("{change}.{}", column.new);
-            let is_intact = format_is_identical(&new_value, &format_later_value(column));
+            let is_intact = column.format_is_identical(&new_value, &format_later_value(column));
             let mut is_untouched = column.format_is_kept(change);
             if column.is_in_every_batch {
                 // An insert sets every column, also to NULL.
@@ -238,9 +238,27 @@ impl<'a> Target<'a> {
 }
 
 impl TargetColumn {
+    /// Compares the bytes of two of its values. Where the equality operator does that, it is faster.
+    pub fn format_is_identical(&self, left: &str, right: &str) -> String {
+        let definition = &self.definition;
+        if definition.is_integer()
+            || matches!(
+                &*definition.base_type,
+                "boolean"
+                    | "date"
+                    | "uuid"
+                    | "timestamp with time zone"
+                    | "timestamp without time zone"
+            )
+        {
+            return format!("({left} IS NOT DISTINCT FROM {right})");
+        }
+        format_is_identical(left, right)
+    }
+
     /// The condition that the change `change` leaves this column as it is.
     pub fn format_is_kept(&self, change: &str) -> String {
-        format_is_identical(
+        self.format_is_identical(
             &format!("{change}.{}", self.old),
             &format!("{change}.{}", self.new),
         )
