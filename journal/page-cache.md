@@ -42,6 +42,20 @@ A trace of a cold restore of 2 GB (0.99 s) showed about twelve dependent misses,
 B-tree descents, at one to three round trips each. A root's inner nodes are therefore downloaded together. That
 applies only to runs above 1 GB of pages, and its gain was not measured.
 
+Exact reads made the cold restore of a small tenant on an unlimited link slower, because its first query had
+profited from whole chunks. `bench cold --accounts 150000`, two runs at a load average of 20, with the
+variants of each run side by side:
+
+| Variant | Cold restore p50, ms | Of which the first query | Cold scan, MB/s | Cold index scan, rows/s |
+|---|---|---|---|---|
+| Chunks and whole objects | 405, 469 | 48, 39 | 1,334, 1,297 | 1,180, 1,331 |
+| Sectors | 499, 513 | 114, 139 | 1,057, 978 | 1,742, 2,059 |
+| Sectors, and chunks for each run's first 16 index misses | 475 | 110 | 1,010 | 2,260 |
+| **Sectors, and chunks for the node's first 64 misses in 10 s** | 416 | 57 | 1,141 | 2,257 |
+
+Those chunks add at most 1.7 kB to each of 10,000 pages. Scans remain 12-25% slower, and the cause is not isolated:
+the first row's binary also lacks hint bits and the compute's prefetch, and smaller blocks take longer to decompress.
+
 ## Cached runs or materialized pages
 
 Materialized pages on disk were built in 93dfc75 and removed in d692013. Both ran on `bench dense --size 1GB`
@@ -82,6 +96,15 @@ The machine's load changed during the first round.
 | With both, and no decoded blocks in memory | 94 | 117 |
 
 So at this memory size the two together gain 10-15%, and the noise hides each alone.
+
+Uniform single-page reads of the same tenant, with the node pinned to 8 shared cores and 256 requests in flight:
+
+| Memory cache | With filters, µs a page | Without |
+|---|---|---|
+| 256 MiB | 76 | 79 |
+| 16 MiB | 156 | 177 |
+
+76 µs would be 105,000 pages a second on 8 cores, so the target is missed. The measured rate was 44,000.
 
 A profile of uniform reads before the filters was flat: the kernel 19%, zstd 15%, index searches 13%, copies 6%,
 allocation 6%, redo 4%. Pinned to one core, a page took 53 µs instead of 60 to 68, so contention is a small part.

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::Shared;
@@ -29,6 +30,10 @@ const REQUEST_BYTES_MAX: u64 = 1 << 20;
 /// Ranges that are at most this far apart share a request.
 const GAP_BYTES_MAX: u64 = 16 << 10;
 const DENSE_CHUNK_BYTES_MIN: u64 = CHUNK_BYTES / 4;
+/// The first misses of each period download whole chunks, up to this size and an eighth of the
+/// prefetch buffer. A restore makes few misses, in series and close together.
+const SPECULATIVE_BYTES_MAX: u64 = 16 << 20;
+const SPECULATION_PERIOD: Duration = Duration::from_secs(10);
 /// A prefetch up to this size, such as that of a restore, does not wait for the background budget.
 const URGENT_PREFETCH_BYTES_MAX: u64 = 4 << 20;
 /// Writes to one file take turns in the kernel, so more would only occupy threads.
@@ -41,6 +46,9 @@ pub(super) struct Downloads {
     /// One for each byte of a download that the disk cache does not have yet.
     memory_permits: Semaphore,
     write_permits: Semaphore,
+    /// The start of the current period, and the speculative chunks in it.
+    speculation: Mutex<(Instant, u64)>,
+    speculative_chunks_max: u64,
 }
 
 /// The downloads that one reader may share.
@@ -67,7 +75,18 @@ impl Downloads {
             budget: Arc::new(BackgroundBudget::new(prefetch_bytes)),
             memory_permits: Semaphore::new(2 * prefetch_bytes as usize),
             write_permits: Semaphore::new(DISK_WRITES_MAX),
+            speculation: Mutex::new((Instant::now(), 0)),
+            speculative_chunks_max: (prefetch_bytes / 8).min(SPECULATIVE_BYTES_MAX) / CHUNK_BYTES,
         }
+    }
+
+    fn take_speculative_chunk(&self) -> bool {
+        let (period_start, chunk_count) = &mut *self.speculation.lock();
+        if period_start.elapsed() >= SPECULATION_PERIOD {
+            (*period_start, *chunk_count) = (Instant::now(), 0);
+        }
+        *chunk_count += 1;
+        *chunk_count <= self.speculative_chunks_max
     }
 }
 
@@ -117,7 +136,7 @@ impl Cache {
         Ok(contents)
     }
 
-    /// Returns the missing part of each chunk that is dense with `ranges`.
+    /// Returns the missing part of each chunk that is dense with `ranges`, or speculative.
     fn list_dense_chunks(&self, reader: &RunReader, ranges: &[Range<u64>]) -> Vec<Range<u64>> {
         let file = self.disk.get_file(reader.run.id.nonce);
         let mut masks = BTreeMap::<u64, u64>::new();
@@ -126,7 +145,9 @@ impl Cache {
         }
         let find_missing = |(index, mask): (u64, u64)| {
             let cached = file.as_ref().map_or(0, |file| file.get_sectors(index));
-            let is_dense = count_sector_bytes(cached | mask) >= DENSE_CHUNK_BYTES_MIN;
+            let is_dense = count_sector_bytes(cached | mask) >= DENSE_CHUNK_BYTES_MIN
+                || u64::from(reader.run.layout.object_bytes) >= CHUNK_BYTES
+                    && self.downloads.take_speculative_chunk();
             is_dense.then(|| get_sector_span(index, !cached | mask))
         };
         masks.into_iter().filter_map(find_missing).collect()

@@ -20,6 +20,7 @@ const DATA_BYTES: u64 = KEY_COUNT as u64 * IMAGE_BYTES as u64;
 fn create_options(disk_cache_size: ByteSize) -> StoreOptions {
     StoreOptions {
         memory_cache_size: ByteSize::mib(1),
+        prefetch_buffer_size: ByteSize::mib(2),
         disk_cache_size: Some(disk_cache_size),
         geometry: Geometry::default(),
         ..StoreOptions::default()
