@@ -25,7 +25,8 @@ Seeds 0 to 3,499 found no lost commit and no stale read. Five of them failed the
 new check of a copy's cut. In each, a writer whose clock lagged had stamped a commit before its branch's creation, and a
 restore to a time between the two left that commit out. The commit was made after that time, so the
 copy is right, and the check now says so. The same restore includes the commit once it is archived:
-within the clock skew after a branch's creation, two restores to one instant can differ.
+within the clock skew after a branch's creation, two restores to one instant can differ. That judgement
+was wrong, and [the strict check is back](successors.md#a-lagging-writer-and-a-branchs-creation-time).
 
 The eighteen earlier planted bugs are still caught, the same four only by a model check. Eight are new:
 

@@ -61,3 +61,14 @@ Found by reading the first version, before it had run:
 Recovery was expected to need tuning, but the first run of `bunting bench failover` met every target. Its
 worst figure was a gap of 28 ms, with a p99 of 119 ms, while a wiped log node was repaired. The benchmark
 deleted the wiped journal from the disk that all log nodes share, and now renames it instead.
+
+## A small cache in 0.1.0
+
+With a compute whose cache is too small for its data, commits wait for the page node's takeover. At 3,000
+transactions per second on a shared, loaded machine, in three runs of commit 8d4d2dc, they stopped for
+0.9, 1.1 and 0.9 s when the page node was killed and for 2.2, 2.0 and 1.9 s when it was paused:
+
+```
+BUNTING_DISK_BUDGET=32MiB bunting bench failover --accounts 50000 --rate 3000 --clients 32 \
+    --duration 3s --shared-buffers 32MiB --fault page-killed,page-paused
+```

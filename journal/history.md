@@ -76,3 +76,15 @@ concurrent cold runs on a shared, loaded machine:
 
 Each schema change still reads its catalog rows at its commit. Deciding by the head row's `xmin` was rejected
 by reasoning: at 15,000 tps, transaction IDs wrap around twice in a week.
+
+## Version 0.1.0
+
+The [history of seven days](../docs/performance/recovery.md#history-of-seven-days), as the range of three runs. A release
+build of commit 8d4d2dc on 32 cores, at a load average of 68 to 166.
+
+| Request | Cold | Object-store requests | Warm |
+|---|---|---|---|
+| Newest 100 | 0.34–0.85 s | 63–81 | 0.05–0.11 s |
+| `--table`, whose only event is the oldest | 1.5–2.5 s | 889–1,122 | 0.21–0.33 s |
+| All events | 1.3–2.1 s | 905–1,099 | 0.11–0.23 s |
+| The console's activity | | | 0.02–0.07 s |

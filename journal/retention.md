@@ -56,3 +56,17 @@ The second is the usual trap: a cache conceals the loss, and a log node's journa
 Restores by time cannot race with cleanup unless a controller stalls, because cleanup trails the window
 by a tenth. The race test therefore also pauses controllers, and requests a third of its branches by LSN
 in the range where the horizon moves.
+
+## Outages in 0.1.0
+
+`make test-retention-full TEST=NAME`: single runs of commit 8d4d2dc on a shared, loaded 32-core virtual machine.
+The compute is killed and restarted during each outage. The nodes have their smallest memory budgets:
+256 MiB for a log node and 512 MiB for the page node.
+
+| `TEST` | Outage | Log | Archive catches up | Peak memory: log node, page node |
+|---|---|---|---|---|
+| `outage_at` | 67 s | 38.5 MB/s | In 21.9 s, at 3.1 times the write rate | 174 MiB, 402 MiB |
+| `long_outage` | 610 s | 5.2 MB/s | In 17.5 s, at 35 times the write rate | 189 MiB, 428 MiB |
+
+The target is three times the write rate. A restore of an archived instant is refused after 9 s, because
+the catalog cannot be written.

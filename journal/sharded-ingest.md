@@ -49,3 +49,16 @@ commit statuses, so they will scale less well. An unsharded tenant's stream is s
 **A wrong guess.** The first two runs gave 175 and 174 MB/s, with 6.5 CPU seconds on the log nodes, which looked like repeated splits.
 The counter shows few. That build did not inline small copies in the record parser, and the load average was up to 184, at which
 the splitter's low-priority threads get little time.
+
+## Version 0.1.0
+
+`bunting bench shards --shards 1,2,4 --rows 1000000`. Each page node is confined to one core. The backlog is 481 MB of 80-byte insert records. These are three runs of commit
+8d4d2dc, in order. The machine was shared (load average 91 to 164), and `--directory` was on a memory file system.
+
+| Shards | Ingest, MB/s | MB per CPU second of the busiest node | Scan of a new copy, MB/s |
+|---|---|---|---|
+| 1 | 106, 115, 106 | 177, 135, 118 | 162, 317, 223 |
+| 2 | 83, 153, 139 | 146, 215, 157 | 180, 318, 403 |
+| 4 | 124, 171, 100 | 221, 257, 169 | 521, 312, 297 |
+
+Within each run, two shards ingest 0.8 to 1.3 times as fast as one, and four 0.9 to 1.5 times.

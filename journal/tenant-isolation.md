@@ -60,5 +60,5 @@ Idle priority has a price. Switching it every 10 s under a busy tenant that shar
 9,900, 10,900 and 12,400 tps, against 13,000, 12,600 and 13,300 in an ordinary group. The other
 tenants' p99 was 24, 22 and 40 ms, against 71, 26 and 33 ms. The quiet tenants are many, so it stays.
 
-The shared rate allows the brief's busiest tenant three times its log. A bulk insert wrote about
+The shared rate allows a tenant at 15,000 tps three times its log. A bulk insert wrote about
 115 MB/s beside a neighbour, with the client's start included, and 151–218 MB/s alone.

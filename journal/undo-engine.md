@@ -67,3 +67,28 @@ the source's commit latency needs.
 **Comparison.** Sorting both tables by key made a UUID key read the heap in random order. Hash sums by bucket
 need two sequential scans and transfer only the unequal buckets: 8.1 s for the invoices, against 1.4 s for one
 plain scan. By changed blocks it takes 0.5 s.
+
+## Against the targets, at commit f7662d0
+
+```sh
+bunting bench dense --running --size 1300MB --rate 500 --clients 16 --phase undo,bulk-undo,long-undo,diff,cold-undo
+```
+
+These are from the [dense tenant](../docs/performance/dense.md) at 1.3 GB, on a 32-core machine that other work kept at a load
+average of 70 to 170. A range is three runs, and any other figure one.
+
+| Undo of | Time | Target | Source's commit p99, before and during |
+|---|---|---|---|
+| A delete of 10,000 scattered rows | 6.1–11.0 s | 3 s: missed | 47–55 ms, 60–175 ms |
+| The same, open for 60 s | 10.8 s | Within 2x of the above | 27 ms, 852 ms |
+| The same, with an empty page node | 80 s | 10 s: missed | 2.4 s, 10.2 s |
+| A delete of a million rows without an index | 160,000–173,000 rows/s | 100,000 rows/s | 16–1,753 ms, 128–616 ms |
+| An update of those rows | 55,000–83,000 rows/s | 100,000 rows/s: missed | 20–3,583 ms, 255–1,971 ms |
+
+The target for the commit p99, 1.5x, is missed. The controller's memory peaked at 207 MB.
+
+| `diff --table` of 524,000 invoices | Time |
+|---|---|
+| No changed block | 0.23 s |
+| 1,000 scattered rows deleted | 0.52 s |
+| The same after `VACUUM FULL`, which needs a full comparison | 8.1 s, or 5.6 times one scan |
