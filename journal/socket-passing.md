@@ -195,3 +195,10 @@ Commit 3e4bbbd on 32 cores. The last column is the median per transaction.
 
 The relay became faster, but not cheaper: it spends idle CPU time to save wake-ups. Separate machines with
 a round trip below 1 ms were not measured.
+
+## Polling is off by default
+
+0.1.0 polled for 300 µs by default. Under load that kept 6 to 16 cores busy, and between machines, which is the only
+place where the relay runs by default, it gained nothing. The default is now 0. The flag stays for clients that are
+relayed on the proxy's own machine, such as those with TLS 1.2. `--always-relay` with `--encrypt-loopback` reproduces
+the path between machines on one.

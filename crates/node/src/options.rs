@@ -29,7 +29,8 @@ pub struct NodeOptions {
     /// The random secret, at least 16 bytes, that authenticates and encrypts traffic between nodes
     #[arg(long, env = "BUNTING_CLUSTER_SECRET", hide_env_values = true)]
     pub cluster_secret: Secret,
-    /// Use TLS between nodes on loopback too, as on every other address
+    /// Use TLS between nodes on loopback too, as on every other address. It is off because it costs
+    /// CPU time; turn it on to test or measure the path between machines on one (journal/socket-passing.md)
     #[arg(long, env = "BUNTING_ENCRYPT_LOOPBACK")]
     pub encrypt_loopback: bool,
     /// The format of the log on stderr; BUNTING_LOG sets its level

@@ -42,8 +42,9 @@ pub struct Options {
     #[arg(long, env = "BUNTING_ALWAYS_RELAY")]
     pub always_relay: bool,
     /// For how long a thread that relays busy sessions polls for the next message before it sleeps.
-    /// Polling spends idle CPU time to save wake-ups; 0 disables it (journal/socket-passing.md)
-    #[arg(long, env = "BUNTING_RELAY_POLL_MICROSECONDS", default_value = "300")]
+    /// Polling saves wake-ups. It is off because it keeps cores busy and gains nothing between machines;
+    /// set 300 for relayed clients on the proxy's own, idle machine (journal/socket-passing.md)
+    #[arg(long, env = "BUNTING_RELAY_POLL_MICROSECONDS", default_value = "0")]
     #[arg(value_parser = clap::value_parser!(u64).range(..=10_000))]
     pub relay_poll_microseconds: u64,
     /// How many route lookups and compute starts one client IP address may cause per second.
