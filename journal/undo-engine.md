@@ -60,9 +60,7 @@ update's undo had not finished after 5 minutes (unoptimized build, under load). 
 5.4–7.8 s and updates 15.4 s. Half of an update's time was the statement that locks and compares. Locking in
 block order and comparing stored bytes instead of text were added together; the result under load is 12.1–18.3 s.
 
-**Not tried.** Locking and updating in one statement when no constraint is involved, which would halve the log
-and the page visits. Leaving immediate unique indexes to PostgreSQL on a first attempt. Pacing the writes, which
-the source's commit latency needs.
+[The speed of undo and diff](undo-speed.md) has the later changes.
 
 **Comparison.** Sorting both tables by key made a UUID key read the heap in random order. Hash sums by bucket
 need two sequential scans and transfer only the unequal buckets: 8.1 s for the invoices, against 1.4 s for one
