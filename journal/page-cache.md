@@ -109,6 +109,12 @@ Uniform single-page reads of the same tenant, with the node pinned to 8 shared c
 A profile of uniform reads before the filters was flat: the kernel 19%, zstd 15%, index searches 13%, copies 6%,
 allocation 6%, redo 4%. Pinned to one core, a page took 53 µs instead of 60 to 68, so contention is a small part.
 
+## Files of purged branches
+
+A purge asks every page node to erase its files, but gives up on one that is down for a retention window. A durable
+list of purged branches would grow for ever, so a node instead lists the manifests of each closed branch that it has
+files of. An empty listing erases them, and a failed one erases nothing.
+
 ## Wrong guesses
 
 - The first measurement showed a sixth of the old version's rate, and a serializing lock was suspected. The old

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use object_client::ObjectClient;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -36,6 +36,7 @@ const COMPACTION_NICE_INCREMENT: i32 = 10;
 /// Each upload of a spilled object reads it into memory outside the write buffer.
 const SPILLED_UPLOADS_MAX: u64 = 4;
 const READAHEAD_TASKS_MAX: usize = 16;
+const MANIFEST_DIRECTORY: &str = "manifests";
 
 #[derive(Clone)]
 pub struct Store {
@@ -165,6 +166,19 @@ impl Store {
         self.shared.warm_covered_runs().await
     }
 
+    /// Returns the branches that are not open and have a run or a manifest on disk. Blocks on the disk.
+    pub fn list_closed_cached_branches(&self) -> Vec<BranchKey> {
+        let mut keys = HashSet::from_iter(self.shared.cache.disk.list_branches());
+        for tenant in parse_entry_names(self.shared.directory.join(MANIFEST_DIRECTORY)) {
+            let branches = parse_entry_names(self.shared.get_manifest_directory(tenant, None));
+            keys.extend(branches.map(|branch| BranchKey { tenant, branch }));
+        }
+        for branch in self.shared.list_branches() {
+            keys.remove(&branch.key);
+        }
+        Vec::from_iter(keys)
+    }
+
     /// Erases a deleted branch from the disk cache, or with `None` a deleted tenant.
     pub async fn erase_cached_runs(&self, tenant: TenantId, branch: Option<BranchId>) {
         let is_deleted =
@@ -179,10 +193,19 @@ impl Store {
     }
 }
 
+/// Yields nothing if `directory` is absent or unreadable.
+fn parse_entry_names<T: std::str::FromStr>(directory: PathBuf) -> impl Iterator<Item = T> {
+    let entries = std::fs::read_dir(directory).into_iter().flatten();
+    entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
+}
+
 impl StoreCore {
     /// Returns where the local manifests of a branch are, or with `None` those of all the tenant's.
     pub fn get_manifest_directory(&self, tenant: TenantId, branch: Option<BranchId>) -> PathBuf {
-        let mut directory = self.directory.join("manifests").join(tenant.to_string());
+        let mut directory = self
+            .directory
+            .join(MANIFEST_DIRECTORY)
+            .join(tenant.to_string());
         directory.extend(branch.map(|branch| branch.to_string()));
         directory
     }

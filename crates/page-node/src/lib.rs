@@ -13,6 +13,7 @@ mod history;
 mod ingest;
 mod memory;
 mod prefetch;
+mod purged_files;
 mod registry;
 mod repair;
 mod service;
@@ -65,6 +66,10 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         limited_store.set_memory_deficit(byte_count)
     })?;
     tasks::spawn_critical_loop("idle tenant eviction", evict_idle_tenants(store.clone()));
+    tasks::spawn_critical_loop(
+        "the sweep of purged files",
+        purged_files::sweep_purged_files(store.clone(), node.objects.clone()),
+    );
     let registry = Registry::new(node.clone(), store, options.branches, &plan);
     coverage::start_coverage(&registry);
     let preloading_registry = registry.clone();

@@ -118,3 +118,66 @@ async fn deleting_a_busy_tenant_leaves_none_of_its_objects() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn page_node_erases_the_files_of_a_tenant_that_was_purged_while_it_was_down() {
+    let cluster = configure_cleanup(Duration::from_secs(5)).start().await;
+    let mut infixes = Vec::new();
+    for name in ["purged", "retained"] {
+        let branch = cluster.create_tenant(name).await;
+        let sql = "CREATE TABLE items AS SELECT generate_series(1, 50000)";
+        branch
+            .connect_client()
+            .await
+            .batch_execute(sql)
+            .await
+            .unwrap();
+        let details = cluster.show_branch(&branch).await;
+        infixes.push(
+            ["tenant_id", "branch_id"]
+                .map(|name| details[name].as_str().unwrap())
+                .join("/"),
+        );
+        cluster.suspend_compute(&branch).await;
+    }
+    let mut nodes = cluster.open_local_cluster().get_status();
+    nodes.retain(|node| node.name.starts_with("page-"));
+    // Whether any page node has a cached run, and a local manifest.
+    let find_files = |infix: &str| {
+        [
+            ("cache".to_owned(), infix.replace('/', "-")),
+            (format!("manifests/{infix}"), String::new()),
+        ]
+        .map(|(directory, prefix)| {
+            nodes
+                .iter()
+                .flat_map(|node| std::fs::read_dir(node.data_dir.join("layers").join(&directory)))
+                .flatten()
+                .any(|entry| {
+                    entry
+                        .unwrap()
+                        .file_name()
+                        .to_string_lossy()
+                        .starts_with(&prefix)
+                })
+        })
+    };
+    wait_until("both tenants have local files", async || {
+        infixes.iter().all(|infix| find_files(infix) == [true; 2])
+    })
+    .await;
+
+    for node in &nodes {
+        cluster.kill_node(&node.name);
+    }
+    cluster.run_command(&["tenant", "delete", "purged"]).await;
+    // This includes the catalog's record of the deletion, so no controller repeats the purge.
+    wait_until_deleted(&cluster, infixes[0].split_once('/').unwrap().0).await;
+    assert_eq!(find_files(&infixes[0]), [true; 2]);
+    cluster.start_all_nodes().await;
+    wait_until("the purged tenant has no local file", async || {
+        find_files(&infixes[0]) == [false; 2]
+    })
+    .await;
+    assert_eq!(find_files(&infixes[1]), [true; 2]);
+}

@@ -295,6 +295,11 @@ impl DiskCache {
         self.remove_locked_file(file, &file.write_lock.lock());
     }
 
+    /// Returns the branch of each file.
+    pub fn list_branches(&self) -> Vec<BranchKey> {
+        self.files.read().values().map(|file| file.branch).collect()
+    }
+
     /// Removes the runs of the branches for which `is_selected` holds. Blocks on the disk.
     pub fn remove_branches(&self, is_selected: impl Fn(BranchKey) -> bool) {
         let files: Vec<_> = self
