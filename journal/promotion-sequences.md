@@ -23,6 +23,23 @@ has gone further around a cycle, which two values alone cannot. It starts only f
 A controller can resume after another has finished and clients have drawn values. Each write therefore
 compares the state under a lock. `LOCK` does not take a sequence; `ALTER SEQUENCE ... OWNER TO` its owner does.
 
+## Closed databases
+
+The first version opened such a database with `ALTER DATABASE` for the login, and a crash left it open.
+
+| Option | Objection |
+|---|---|
+| Record the old settings in the same transaction, and restore them in the next attempt | A copy from the instant in between is still open |
+| Clear `IsUnderPostmaster` during the login, which skips the checks | A failed login would then exit as if it had crashed |
+| The shim edits the backend's cached copy of the row | Chosen. PostgreSQL cannot read a TOAST value that early, so a closed database with a very long privilege list should refuse the login. A promotion therefore tries it before it changes anything |
+
+## Dropped and restarted sequences
+
+The last value before a restart needs a snapshot before each commit that may have restarted one. Their number has no
+bound, clients would wait for all of them, and the history has no event for `ALTER SEQUENCE` or `setval`. The result
+names the sequences instead, by comparing a snapshot at the divergence with the replaced branch. The figures below
+are from before that comparison.
+
 ## Cost
 
 Time from the start of `bunting branch promote` to the first `nextval`, with both computes running and every

@@ -117,6 +117,26 @@ pub struct Promotion {
     pub branch: Branch,
     /// The replaced branch, under its new name.
     pub previous: Branch,
+    /// The sequences that the replaced branch has dropped or restarted since the branches diverged.
+    /// They can repeat the values that it issued before that. Null if they were not read.
+    pub reset_sequences: Option<Vec<ResetSequence>>,
+}
+
+/// Both names are those from where the branches diverged.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ResetSequence {
+    pub database: String,
+    /// `schema.name`, with SQL quoting where needed.
+    pub sequence: String,
+    pub change: SequenceChange,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SequenceChange {
+    Dropped,
+    /// Also a sequence that was set back, or whose parameters were altered.
+    Restarted,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]

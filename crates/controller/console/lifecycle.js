@@ -53,11 +53,17 @@ export function openPromoteDialog(context) {
   };
   confirmChange(options, "Promoting", async (idempotencyKey) => {
     const request = { body: { replace: select.value }, idempotencyKey };
-    /** @type {Branch & {previous: Branch}} */
-    const { branch, previous } = await callApi(buildBranchPath(context, "promote"), request);
+    /** @type {Branch & {previous: Branch, reset_sequences: {sequence: string}[] | null}} */
+    const promotion = await callApi(buildBranchPath(context, "promote"), request);
+    const { branch, previous, reset_sequences: resets } = promotion;
+    let warning = resets ? "" : " It was not checked for dropped or restarted sequences.";
+    if (resets?.length) {
+      const names = resets.map(({ sequence }) => sequence).join(", ");
+      warning = ` It dropped or restarted these sequences, which can repeat its values: ${names}.`;
+    }
     return {
       branch,
-      notice: `${context.branch} is now ${branch}. The previous ${branch} is kept as ${previous.branch}.`,
+      notice: `${context.branch} is now ${branch}. The previous ${branch} is kept as ${previous.branch}.${warning}`,
     };
   });
 }

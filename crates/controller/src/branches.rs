@@ -301,7 +301,17 @@ pub async fn promote_branch(
                 previous.branch
             ))
         })?;
-    promotion::complete_promotion(controller, &tenant, promoted).await.map_err(|error| {
+    let completion = if skips_sequences {
+        promotion::complete_promotion(controller, &tenant, promoted)
+            .await
+            .map(|_| None)
+    } else {
+        Box::pin(promotion::resets::complete_and_list_resets(
+            controller, &tenant, promoted, replaced,
+        ))
+        .await
+    };
+    let reset_sequences = completion.map_err(|error| {
             Error::new_unavailable(format!(
                 "the branch is promoted, but admits no client until its sequences are advanced, which the next connection retries: {error}"
             ))
@@ -309,6 +319,7 @@ pub async fn promote_branch(
     Ok(api::Promotion {
         branch: describe_branch(controller, &tenant, tenant.get_branch(promoted)?, authority)?,
         previous,
+        reset_sequences,
     })
 }
 

@@ -10,7 +10,7 @@ use pg_diff::Session;
 use rpc::Stream;
 use rpc::ingress::{self, Admission, ConnectClient, ServiceLogin, ServiceSetup, SnapshotSpec};
 use std::sync::Arc;
-use types::names::SERVICE_ROLE;
+use types::names::{CLOSED_DATABASE_OPTION, SERVICE_ROLE};
 use types::{BranchId, ComputeSpec, Lsn};
 
 /// One database of a server in which the service role is set up. A snapshot compute runs until this
@@ -98,11 +98,16 @@ impl Controller {
 
 impl ServiceDatabase {
     pub async fn open_session(&self) -> Result<Session> {
-        self.open_session_in(&self.database).await
+        self.open_session_in(&self.database, None).await
     }
 
     /// Opens another database of the same server, in which the set-up's statements have not run.
-    pub async fn open_session_in(&self, database: &str) -> Result<Session> {
+    /// `closed_oid` is its OID if it refuses connections.
+    pub async fn open_session_in(
+        &self,
+        database: &str,
+        closed_oid: Option<u32>,
+    ) -> Result<Session> {
         let login = ServiceLogin {
             snapshot: self.snapshot,
             setup: None,
@@ -110,13 +115,15 @@ impl ServiceDatabase {
         let mut stream = request_admission(&self.client, &self.spec, login).await?;
         let address = ingress::get_socket(&stream).local_addr();
         ingress::start_relay(&mut stream, address.map_err(Error::new_unavailable)?).await?;
+        // A backend whose controller has failed must release its locks, also inside a long query.
+        let mut options = "-c client_connection_check_interval=200ms".to_owned();
+        options.extend(closed_oid.map(|oid| format!("{CLOSED_DATABASE_OPTION}{oid}")));
         let mut config = pg_diff::Config::new();
         config
             .user(SERVICE_ROLE)
             .dbname(database)
             .application_name("bunting undo")
-            // A backend whose controller has failed must release its locks, also inside a long query.
-            .options("-c client_connection_check_interval=200ms");
+            .options(&options);
         Ok(Session::connect(&self.label, &config, stream).await?)
     }
 }

@@ -18,6 +18,7 @@
 mod symbols;
 
 mod client;
+mod closed_databases;
 mod commit;
 mod files;
 mod owner_login;

@@ -78,6 +78,7 @@ unsafe extern "C" fn check_login(port: *mut Port, status: c_int) {
         }
         if is_service {
             crate::service_role::begin_session();
+            crate::closed_databases::admit_if_requested(port);
         }
     }
     crate::commit::register_client();

@@ -9,6 +9,9 @@ pub const SERVICE_ROLE: &str = "pg_bunting_service";
 
 /// The startup parameter, passed through `options`, whose value is `tenant.branch`.
 pub const ROUTE_PARAMETER: &str = "bunting.route";
+/// Ends the `options` of a service session, followed by a database's OID. The session is exempt from
+/// that database's connection restrictions, and must not alter the database or its privileges.
+pub const CLOSED_DATABASE_OPTION: &str = " -c bunting.closed_database=";
 /// Starts a statement of a service session that evaluates no tenant-defined expression. Only such a
 /// statement may call `setval`, `set_config` or the functions of large objects.
 pub const TRUSTED_STATEMENT_PREFIX: &str = "/* trusted */ ";

@@ -232,8 +232,9 @@ pub async fn run_branch_command(
             output.print_result(&promotion, || {
                 let (name, previous) = (&promotion.branch.branch, &promotion.previous.branch);
                 format!(
-                    "{} is now {name}, at the same URL. The previous {name} is kept as {previous}.",
-                    branch.branch
+                    "{} is now {name}, at the same URL. The previous {name} is kept as {previous}.{}",
+                    branch.branch,
+                    format_reset_sequences(&promotion)
                 )
             })
         }
@@ -247,6 +248,24 @@ pub async fn run_branch_command(
             )
         }
     }
+}
+
+fn format_reset_sequences(promotion: &api::Promotion) -> String {
+    let previous = &promotion.previous.branch;
+    let Some(resets) = &promotion.reset_sequences else {
+        return format!("\n{previous} was not checked for dropped or restarted sequences.");
+    };
+    let format_line = |reset: &api::ResetSequence| {
+        let change = match reset.change {
+            api::SequenceChange::Dropped => "dropped",
+            api::SequenceChange::Restarted => "restarted or altered",
+        };
+        format!(
+            "\nSequence {} in database {} can repeat values that {previous} issued before it was {change} there.",
+            reset.sequence, reset.database
+        )
+    };
+    resets.iter().map(format_line).collect()
 }
 
 pub async fn run_compute_command(

@@ -96,6 +96,10 @@ async fn promotion_advances_every_kind_of_shared_sequence() {
     for (index, case) in CASES.iter().enumerate() {
         run_sql(&main, &expand_case(index, case.0)).await;
     }
+    run_sql(&main, "CREATE DATABASE dropped").await;
+    run_sql(&select_database(&main, "dropped"), "CREATE SEQUENCE ids").await;
+    let sql = "CREATE TABLE truncated (id serial); CREATE SEQUENCE lowered; SELECT setval('lowered', 500)";
+    run_sql(&main, sql).await;
     let copy = cluster.create_branch(&main, "copy").await;
     // After a crash, `main` continues from the same logged OID as the copy.
     cluster
@@ -126,10 +130,53 @@ async fn promotion_advances_every_kind_of_shared_sequence() {
     )
     .await;
     run_sql(&copy, "ALTER DATABASE closed ALLOW_CONNECTIONS false").await;
+    run_sql(&main, "DROP DATABASE dropped WITH (FORCE)").await;
+    run_sql(
+        &main,
+        "TRUNCATE truncated RESTART IDENTITY; SELECT setval('lowered', 7)",
+    )
+    .await;
+    let read_row_version = async |url: &str| {
+        let sql = "SELECT xmin::text FROM pg_database WHERE datname = 'closed'";
+        query_text(&connect_client(url).await, sql).await
+    };
+    let row_versions = [
+        read_row_version(&copy.url).await,
+        read_row_version(&main.url).await,
+    ];
 
-    cluster
+    let promotion = cluster
         .run_command(&["branch", "promote", "shop", "copy"])
         .await;
+    let mut resets: Vec<_> = promotion["reset_sequences"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|reset| ["database", "sequence", "change"].map(|name| reset[name].as_str().unwrap()))
+        .collect();
+    resets.sort_unstable();
+    let expected = [
+        ["app", "public.\"Case; 11\"", "dropped"],
+        ["app", "public.\"Case; 6\"", "restarted"],
+        ["app", "public.\"Case; 9\"", "dropped"],
+        ["app", "public.lowered", "restarted"],
+        ["app", "public.truncated_id_seq", "restarted"],
+        ["dropped", "public.ids", "dropped"],
+    ];
+    assert_eq!(resets, expected);
+    // Neither branch has written the row, so no interruption can leave the database open.
+    let urls = [
+        main.url.as_str(),
+        promotion["previous"]["url"].as_str().unwrap(),
+    ];
+    for (url, expected) in urls.into_iter().zip(row_versions) {
+        assert_eq!(read_row_version(url).await, expected);
+        assert!(
+            test_cluster::try_connect(&url.replace("/app", "/closed"))
+                .await
+                .is_err()
+        );
+    }
     let client = main.connect_client().await;
     for (index, case) in CASES.iter().enumerate() {
         let value = query_i64(&client, &expand_case(index, "DRAW(1, 1)")).await;

@@ -18,7 +18,7 @@ use types::{BranchId, Lsn};
 /// Belongs to the superuser, so a tenant can neither drop nor close it.
 const MAINTENANCE_DATABASE: &str = "postgres";
 
-fn build_setup() -> ServiceSetup {
+pub(super) fn build_setup() -> ServiceSetup {
     ServiceSetup {
         database: MAINTENANCE_DATABASE.to_owned(),
         statements: String::new(),
@@ -26,7 +26,10 @@ fn build_setup() -> ServiceSetup {
 }
 
 /// Returns the last position that two lineages share, unless that is the template's end.
-fn find_divergence(tenant: &TenantRecord, branches: [&BranchRecord; 2]) -> Option<(BranchId, Lsn)> {
+pub(super) fn find_divergence(
+    tenant: &TenantRecord,
+    branches: [&BranchRecord; 2],
+) -> Option<(BranchId, Lsn)> {
     let [left, right] = branches.map(|branch| {
         let mut end = Lsn::MAX;
         let lineage = tenant.iter_lineage(branch);

@@ -7,6 +7,7 @@
 //! Invariant: no proxy gets a route to a branch whose promotion is pending.
 
 mod merge;
+pub mod resets;
 mod sequence;
 mod server;
 
@@ -51,7 +52,10 @@ pub async fn prepare_promotion(
         }
         let open = |tenant: Arc<TenantRecord>| async move {
             let servers = ids.map(|id| merge::open_server(controller, &tenant, id));
-            futures::future::try_join_all(servers).await.map(drop)
+            for server in futures::future::try_join_all(servers).await? {
+                server.check_closed_databases().await?;
+            }
+            Ok(())
         };
         retry_on_computes(controller, tenant.clone(), ids, open).await
     };

@@ -10,6 +10,8 @@ pub struct Sequence {
     pub oid: u32,
     /// Qualified and quoted.
     pub name: String,
+    /// A restart changes it, and so does a change of any parameter.
+    pub file_number: u32,
     /// The qualified name of the serial or identity column.
     pub column: Option<String>,
     /// The quoted name of the owner, if the service role has its privileges.
@@ -40,6 +42,14 @@ impl Sequence {
         };
         let get_rank = |state| (self.measure_progress(base, state), state != base);
         std::cmp::max_by_key(other, self.state, |state| get_rank(*state))
+    }
+
+    /// Returns whether `later`, a later version of this sequence, may have moved back in between.
+    pub fn is_reset_in(&self, later: &Self) -> bool {
+        let distance = self.get_last_issued(self.state) - self.get_last_issued(later.state);
+        let logged_count = LOGGED_VALUE_COUNT + i128::from(self.cache_size);
+        later.file_number != self.file_number
+            || (!self.is_cycling && distance / i128::from(self.increment) > logged_count)
     }
 
     /// Moves by whole increments, so that interleaved sequences stay disjoint. A sequence whose range

@@ -1,4 +1,4 @@
-SELECT c.oid::int8, c.oid::regclass::text AS name,
+SELECT c.oid::int8, c.oid::regclass::text AS name, relfilenode::int8 AS file_number,
     (SELECT format('%s.%I', attrelid::regclass, attname)
      FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
      WHERE (classid, objid, refclassid) = ('pg_class'::regclass, c.oid, 'pg_class'::regclass)

@@ -6,7 +6,6 @@ use catalog::Refusal;
 use control_protocol::error::Result;
 use futures::{StreamExt, TryStreamExt};
 use pg_diff::Session;
-use postgres_protocol::escape::escape_identifier;
 use serde::Deserialize;
 use types::names::TRUSTED_STATEMENT_PREFIX;
 
@@ -19,22 +18,19 @@ const CONCURRENT_READS_MAX: usize = 32;
 /// No tenant role can create a sequence in the superuser's databases. A limit of -2 marks a database
 /// whose drop was interrupted.
 const LIST_DATABASES: &str = "
-SELECT d.oid::int8, datname AS name, datallowconn AS allows_connections,
-    datconnlimit AS connection_limit, has_database_privilege(d.oid, 'CONNECT') AS may_connect
+SELECT d.oid::int8, datname AS name,
+    NOT (datallowconn AND datconnlimit <> 0 AND has_database_privilege(d.oid, 'CONNECT')) AS is_closed
 FROM pg_database d JOIN pg_roles r ON r.oid = datdba WHERE NOT rolsuper AND datconnlimit <> -2";
 
 #[derive(Deserialize)]
 pub struct Database {
     pub oid: u32,
     pub name: String,
-    allows_connections: bool,
-    connection_limit: i32,
-    may_connect: bool,
+    is_closed: bool,
 }
 
 pub struct Server {
     service: ServiceDatabase,
-    session: Session,
     pub databases: Vec<Database>,
 }
 
@@ -42,39 +38,25 @@ impl Server {
     pub async fn open(service: ServiceDatabase) -> Result<Self> {
         let session = service.open_session().await?;
         let databases = session.query_records(LIST_DATABASES, &[]).await?;
-        Ok(Self {
-            service,
-            session,
-            databases,
-        })
+        Ok(Self { service, databases })
     }
 
-    /// A database that refuses connections accepts them for the duration of this login.
-    pub async fn open_session(&self, database: &Database) -> Result<Session> {
-        let name = escape_identifier(&database.name);
-        let (mut before_login, mut after_login) = (String::new(), String::new());
-        if !database.allows_connections || database.connection_limit == 0 {
-            let format_statement = |is_allowed, limit| {
-                format!(
-                    "ALTER DATABASE {name} ALLOW_CONNECTIONS {is_allowed} CONNECTION LIMIT {limit};"
-                )
-            };
-            before_login += &format_statement(true, 1);
-            after_login +=
-                &format_statement(database.allows_connections, database.connection_limit);
+    /// Fails unless the service role can log in to each database that refuses connections.
+    pub async fn check_closed_databases(&self) -> Result<()> {
+        for database in &self.databases {
+            if database.is_closed {
+                self.open_session(database).await?;
+            }
         }
-        if !database.may_connect {
-            before_login += &format!("GRANT CONNECT ON DATABASE {name} TO CURRENT_ROLE");
-            after_login += &format!("REVOKE CONNECT ON DATABASE {name} FROM CURRENT_ROLE");
-        }
-        self.session.run_statements(&before_login).await?;
-        let session = self.log_in(database).await;
-        self.session.run_statements(&after_login).await?;
-        session
+        Ok(())
     }
 
-    async fn log_in(&self, database: &Database) -> Result<Session> {
-        let session = self.service.open_session_in(&database.name).await?;
+    async fn open_session(&self, database: &Database) -> Result<Session> {
+        let closed_oid = database.is_closed.then_some(database.oid);
+        let session = self
+            .service
+            .open_session_in(&database.name, closed_oid)
+            .await?;
         let settings = "SET search_path = pg_catalog; SET lock_timeout = '10s'; SET jit = off";
         session.run_statements(settings).await?;
         Ok(session)
@@ -91,7 +73,7 @@ impl Server {
             reads.push(async move {
                 // Beyond the database's connection limit, batches share the first session.
                 let own_session = if index > 0 {
-                    self.log_in(database).await.ok()
+                    self.open_session(database).await.ok()
                 } else {
                     None
                 };

@@ -21,6 +21,8 @@ pub unsafe fn check_port() -> Outcome {
             check!((2..=size_of::<libc::sockaddr_un>()).contains(&(address.salen as usize)));
         }
         check!(get_role_oid((*port).user_name, true) == GetSessionUserId());
+        let options = crate::closed_databases::get_startup_options(port);
+        check!(options.is_some_and(|options| options.starts_with("-c ")));
     }
     Ok(())
 }
