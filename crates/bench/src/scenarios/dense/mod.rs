@@ -112,6 +112,8 @@ pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::
             Phase::Promotion => tenant.measure_promotion().await?,
             Phase::ColdReads => tenant.measure_cold_reads().await?,
         };
+        // A later phase can fail, and a run takes minutes.
+        eprintln!("{}", serde_json::to_string(&phase_figures)?);
         figures.append_figures(phase_figures);
     }
     Ok(figures)
