@@ -32,6 +32,17 @@ The alternatives in this table were reasoned about, not built.
 | An update to equal values can always be dropped | A mistake that ran twice became a conflict | It stays if it may continue an earlier step |
 | Refusing DDL confines tenant functions | A `CHECK` function copied another role's table | Functions run read-only as their owners |
 
+## Large objects, references and sequences
+
+| Fault | Rejected | Chosen |
+|---|---|---|
+| A large object was compared without a lock | Row locks alone: an append inserts a page and locks no row. A grant: PostgreSQL ignores write privileges on catalogs | A `SECURITY DEFINER` function that locks `pg_largeobject`. Readers wait too, because they take the writers' lock mode |
+| A `regclass` in a composite type or a recreated column was restored by name | Always the OID: an object that the undo recreates has a new one | An expression per type that prints OIDs, and names only for recreated objects in recreated columns. In a surviving key column, a name would not match the stored OID |
+| An expression could call `nextval` as the service role | Refusing it: `serial` columns need it. Marking the statement as trusted: a domain's check can hide a call | The shim refuses it for the service role, and such a default runs as the table's owner |
+
+A deleted row comes back although a later row took its key and was deleted too. This is intended: the first
+row was not written again, and its reversal violates no constraint now.
+
 ## Speed
 
 All figures are from release builds on the dense tenant at 1.3 GB, whose compute cache is 65 MB, on a shared

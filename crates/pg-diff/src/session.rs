@@ -12,6 +12,7 @@ use tokio_postgres::types::{FromSqlOwned, ToSql};
 use tokio_postgres::{Client, Config, CopyOutStream, NoTls};
 use tokio_util::codec::{Decoder, FramedRead};
 use tokio_util::{io::StreamReader, task::AbortOnDropHandle};
+use types::names::TRUSTED_STATEMENT_PREFIX;
 
 /// The server decides the size of a row, so the client must bound it.
 const MESSAGE_BYTES_MAX: usize = 64 << 20;
@@ -132,7 +133,13 @@ impl Session {
         query: &str,
         parameters: &[&(dyn ToSql + Sync)],
     ) -> Result<Vec<T>> {
-        let query = format!("SELECT pg_catalog.row_to_json(record.*)::text FROM ({query}) record");
+        let prefix = if query.starts_with(TRUSTED_STATEMENT_PREFIX) {
+            TRUSTED_STATEMENT_PREFIX
+        } else {
+            ""
+        };
+        let query =
+            format!("{prefix}SELECT pg_catalog.row_to_json(record.*)::text FROM ({query}) record");
         let records: Vec<String> = self.query_values(&query, parameters).await?;
         let parse_record = |record: &String| {
             serde_json::from_str(record).map_err(|error| {

@@ -34,6 +34,14 @@ const RESTRICTED_NAME_PREFIXES: [&str; 19] = [
     "ts_stat",
 ];
 
+/// These check the current user's privileges, so they are restricted only while that is the service role.
+const SEQUENCE_FUNCTION_NAMES: [&[u8]; 4] = [
+    b"currval",
+    b"lastval",
+    b"nextval",
+    b"pg_sequence_last_value",
+];
+
 const RESTRICTED_FUNCTION: Report = Report {
     level: Level::Error,
     sqlstate: *b"42501",
@@ -62,6 +70,7 @@ struct Function {
     is_tenant_defined: bool,
     is_security_definer: bool,
     has_restricted_name: bool,
+    accesses_sequence: bool,
 }
 
 /// # Safety
@@ -93,6 +102,7 @@ unsafe fn find_function(oid: Oid) -> Option<Function> {
         let has_restricted_name = RESTRICTED_NAME_PREFIXES
             .iter()
             .any(|prefix| name.starts_with(prefix.as_bytes()));
+        let accesses_sequence = SEQUENCE_FUNCTION_NAMES.contains(&name);
         let owner = get_column(pg_abi::Anum_pg_proc_proowner) as Oid;
         let is_security_definer = get_column(pg_abi::Anum_pg_proc_prosecdef) != 0;
         pg_abi::ReleaseSysCache(tuple);
@@ -101,6 +111,7 @@ unsafe fn find_function(oid: Oid) -> Option<Function> {
             is_tenant_defined: !pg_abi::superuser_arg(owner),
             is_security_definer,
             has_restricted_name,
+            accesses_sequence,
         })
     }
 }
@@ -123,6 +134,12 @@ unsafe extern "C" fn switch_user(event: FmgrHookEventType, info: *mut FmgrInfo, 
         {
             pg_abi::XactReadOnly = state.is_read_only;
             if let Some((user, context)) = state.user_and_context {
+                // Without a context, `user` may come from the function's `SET role` clause, which has ended.
+                let user = if context == 0 {
+                    pg_abi::GetOuterUserId()
+                } else {
+                    user
+                };
                 pg_abi::SetUserIdAndSecContext(user, context);
             }
         }
@@ -142,20 +159,11 @@ unsafe fn enter_function(oid: Oid) {
         let (mut user, mut context) = (0, 0);
         pg_abi::GetUserIdAndSecContext(&mut user, &mut context);
         CALLER_STATE.set(Some(CallerState {
-            // The function's own `SET role` clause is in effect by now, and ends with the call.
-            user_and_context: (!function.is_security_definer).then(|| {
-                (
-                    if context == 0 {
-                        pg_abi::GetSessionUserId()
-                    } else {
-                        user
-                    },
-                    context,
-                )
-            }),
+            user_and_context: (!function.is_security_definer).then_some((user, context)),
             is_read_only: pg_abi::XactReadOnly,
         }));
-        pg_abi::XactReadOnly = true;
+        // The service's own function locks the rows of large objects.
+        pg_abi::XactReadOnly |= function.is_tenant_defined || !function.is_security_definer;
         pg_abi::SetUserIdAndSecContext(
             function.owner,
             context | pg_abi::SECURITY_RESTRICTED_OPERATION as c_int,
@@ -175,8 +183,13 @@ unsafe extern "C" fn check_function_call(
         if let Some(next_hook) = NEXT_ACCESS_HOOK.get() {
             next_hook(access, class, oid, sub_id, argument);
         }
-        let is_restricted =
-            |function: Function| function.has_restricted_name && !function.is_tenant_defined;
+        let (mut user, mut context) = (0, 0);
+        pg_abi::GetUserIdAndSecContext(&mut user, &mut context);
+        let is_service_role = user == pg_abi::GetSessionUserId();
+        let is_restricted = |function: Function| {
+            (function.has_restricted_name || function.accesses_sequence && is_service_role)
+                && !function.is_tenant_defined
+        };
         // A trusted extension's script runs as a superuser.
         if access != pg_abi::OAT_FUNCTION_EXECUTE
             || !find_function(oid).is_some_and(is_restricted)

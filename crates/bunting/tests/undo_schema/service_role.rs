@@ -128,6 +128,11 @@ async fn a_constraint_gets_no_privilege_of_the_service_role() {
             "query_to_xml('TABLE secrets', true, true, '')",
             "built-in function",
         ),
+        ("nextval('secrets_id_seq')", "built-in function"),
+        (
+            "pg_sequence_last_value('secrets_id_seq')",
+            "built-in function",
+        ),
         ("lo_get(101)", "built-in function"),
         ("setval('secrets_id_seq', 9)", "built-in function"),
         (
@@ -149,4 +154,17 @@ async fn a_constraint_gets_no_privilege_of_the_service_role() {
             "{expression}: {failure:?}"
         );
     }
+
+    // The default of a column that was added since reaches only the sequences of the table's owner.
+    query_rows(&client, "INSERT INTO copies VALUES (1)").await;
+    let undo = run_mistake(&main, "DELETE FROM copies").await;
+    let add_column = "ALTER TABLE copies ADD number int,
+        ALTER number SET DEFAULT run_command('SELECT')::int * nextval('secrets_id_seq'); RESET ROLE";
+    query_rows(&client, add_column).await;
+    let failure = run_undo(&cluster, &undo, &["--apply"]).await.unwrap_err();
+    let expected = "permission denied for sequence secrets_id_seq";
+    assert!(failure.get_message().contains(expected), "{failure:?}");
+    query_rows(&client, "GRANT USAGE ON secrets_id_seq TO web").await;
+    run_undo(&cluster, &undo, &["--apply"]).await.unwrap();
+    assert_eq!(query_text(&client, "SELECT number FROM copies").await, "1");
 }

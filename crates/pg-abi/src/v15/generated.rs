@@ -6767,6 +6767,7 @@ unsafe extern "C" {
     pub static mut MyDatabaseId: Oid;
     pub fn stack_is_too_deep() -> bool;
     pub static mut MyBackendType: BackendType;
+    pub fn GetOuterUserId() -> Oid;
     pub fn GetSessionUserId() -> Oid;
     pub fn GetUserIdAndSecContext(userid: *mut Oid, sec_context: *mut ffi::c_int);
     pub fn SetUserIdAndSecContext(userid: Oid, sec_context: ffi::c_int);

@@ -4,6 +4,7 @@
 use crate::{Result, Session};
 use serde::Deserialize;
 use std::collections::BTreeSet;
+use types::names::TRUSTED_STATEMENT_PREFIX;
 
 #[derive(Clone, Deserialize)]
 pub(crate) struct Sequence {
@@ -81,6 +82,7 @@ pub(super) struct Table {
     pub name: String,
     /// The root of its partition tree, or the table itself.
     pub root_name: String,
+    pub owner: String,
     pub is_partition: bool,
     pub checks: Vec<Check>,
     pub replica_triggers: Vec<ReplicaTrigger>,
@@ -175,8 +177,8 @@ fn add_operators(query: &str) -> String {
 }
 
 pub(crate) async fn list_columns(session: &Session, table_oid: u32) -> Result<Vec<Column>> {
-    let query = include_str!("columns.sql");
-    session.query_records(query, &[&table_oid]).await
+    let query = [TRUSTED_STATEMENT_PREFIX, include_str!("columns.sql")].concat();
+    session.query_records(&query, &[&table_oid]).await
 }
 
 pub(super) async fn find_table(session: &Session, oid: u32) -> Result<Option<Table>> {

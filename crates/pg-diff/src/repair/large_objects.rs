@@ -77,12 +77,19 @@ pub(super) fn format_is_unreferenced(targets: &[Target]) -> String {
     }))
 }
 
+/// Each object is compared under a lock that excludes its writers.
 /// An object stays as long as a row that refers to it does.
 pub(super) fn check_objects(targets: &[Target]) -> Vec<String> {
-    let mut statements = vec![format!(
-        "{TRUSTED_STATEMENT_PREFIX}INSERT INTO {CONFLICTS} SELECT id, 'the large object was written again' FROM {STAGING}\n\
+    let lock = format!(
+        "SELECT information_schema.bunting_lock_large_objects(array_agg(object_oid)) FROM {STAGING}"
+    );
+    let mut statements = vec![
+        lock,
+        format!(
+            "{TRUSTED_STATEMENT_PREFIX}INSERT INTO {CONFLICTS} SELECT id, 'the large object was written again' FROM {STAGING}\n\
          WHERE is_written_between OR new_version IS DISTINCT FROM {SELECT_VERSION}"
-    )];
+        ),
+    ];
     statements.extend(iter_oid_columns(targets).map(|(staging, TargetColumn { new, .. })| {
         format!(
             "INSERT INTO {CONFLICTS} SELECT o.id, NULL, s.id FROM {STAGING} o JOIN {staging} s ON {new} = object_oid \

@@ -144,9 +144,16 @@ async fn load_changes(transaction: &mut Transaction<'_>, target: &Target<'_>) ->
         }
         if !assignments.is_empty() {
             let (assignments, step_index) = (join_list(assignments), batch.step_index);
-            let statement = format!(
+            let mut statement = format!(
                 "UPDATE {staging} SET {assignments} WHERE new_version IS NULL AND id >> {STEP_SHIFT} = {step_index}"
             );
+            // The shim refuses `nextval` with the privileges of the service role.
+            if assignments.contains("nextval(") {
+                let owner = &target.table.owner;
+                statement = format!(
+                    "GRANT SELECT, UPDATE ON {staging} TO {owner};\nSET LOCAL ROLE {owner};\n{statement};\nSET LOCAL ROLE NONE"
+                );
+            }
             transaction.run_statement(statement).await?;
         }
     }

@@ -12,3 +12,11 @@ CREATE TABLE IF NOT EXISTS information_schema.bunting_undo (
     skipped_ids pg_catalog.int8[] NOT NULL
 );
 GRANT SELECT, INSERT, DELETE ON information_schema.bunting_undo TO owner, pg_database_owner;
+-- Only a superuser can lock these catalogs. A write that appends to an object locks none of its rows.
+CREATE OR REPLACE FUNCTION information_schema.bunting_lock_large_objects(pg_catalog.oid[]) RETURNS pg_catalog.int8
+LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    LOCK pg_largeobject IN SHARE ROW EXCLUSIVE MODE;
+    SELECT count(*) FROM (SELECT FROM pg_largeobject_metadata WHERE oid = ANY ($1) FOR UPDATE) locked
+$$;
+REVOKE ALL ON FUNCTION information_schema.bunting_lock_large_objects FROM PUBLIC;
+GRANT EXECUTE ON FUNCTION information_schema.bunting_lock_large_objects TO owner, pg_database_owner;

@@ -2,6 +2,7 @@
 
 use super::Snapshots;
 use super::net::NetChange;
+use super::references::ColumnTypes;
 use super::sessions::{PooledSession, SessionPool};
 use crate::repair::catalog::Column;
 use crate::repair::input::{ChangeWriter, Changes, Identity, SourceColumn};
@@ -26,7 +27,7 @@ const PROGRESS_INTERVAL_ROW_COUNT: u64 = 100_000;
 pub(super) struct Source<'a, S> {
     pub pool: &'a SessionPool<'a, S>,
     pub name: &'a str,
-    /// For each column of the batch: its quoted name, if this snapshot has it.
+    /// For each column of the batch: the expression that reads it, if this snapshot has it.
     pub columns: Vec<Option<String>>,
 }
 
@@ -37,32 +38,33 @@ pub(super) struct VersionStream<'a> {
 }
 
 impl<'a, S: Snapshots> Source<'a, S> {
-    pub fn new(
+    /// A recreated column refers to the objects `recreated_oids` by name, because they get new OIDs.
+    pub async fn describe_table(
         pool: &'a SessionPool<'a, S>,
         name: &'a str,
         columns: &[SourceColumn],
         present_columns: &[Column],
-    ) -> Self {
-        let find_name = |column: &SourceColumn| {
+        recreated_oids: &[u32],
+    ) -> Result<Self> {
+        let types =
+            ColumnTypes::load_types(&*pool.acquire_session().await?, present_columns).await?;
+        let format_column = |column: &SourceColumn| {
             let present = present_columns
                 .iter()
-                .find(|it| it.number == column.definition.number)?;
-            // A `regclass` or similar value refers to an object whatever its name is now. In a recreated
-            // column it keeps the name, because that object may be recreated with a new OID too.
-            let type_name = &present.base_type;
-            let is_reference = type_name.starts_with("reg") && !type_name.contains('.');
-            let cast = match column.identity {
-                Identity::Number(_) if is_reference && type_name.ends_with("[]") => "::oid[]",
-                Identity::Number(_) if is_reference => "::oid",
-                _ => "",
+                .find(|it| it.number == column.definition.number);
+            let named_oids = match column.identity {
+                Identity::Number(_) => &[],
+                Identity::Name(_) => recreated_oids,
             };
-            Some(format!("{}{cast}", present.quoted_name))
+            present
+                .map(|it| types.format_column(it, named_oids))
+                .transpose()
         };
-        Self {
+        Ok(Self {
             pool,
             name,
-            columns: columns.iter().map(find_name).collect(),
-        }
+            columns: columns.iter().map(format_column).collect::<Result<_>>()?,
+        })
     }
 
     pub(super) fn select_versions(&self) -> String {

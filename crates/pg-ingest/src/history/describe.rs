@@ -157,7 +157,9 @@ impl<'a> Describer<'a> {
                 Catalog::Attribute if column_number > 0 => {
                     self.describe_column(oid, change).await?
                 }
-                Catalog::Procedure => describe_object("function", change),
+                Catalog::Procedure if !self.is_service_function(change).await? => {
+                    describe_object("function", change)
+                }
                 Catalog::Database => describe_object("database", change),
                 Catalog::DatabaseSetting => self.describe_setting(oid).await?,
                 _ => None,
@@ -186,6 +188,18 @@ impl<'a> Describer<'a> {
             findings.push(Finding::new("alter_schema", None, None));
         }
         Ok(findings)
+    }
+
+    /// Each undo creates or replaces such a function.
+    async fn is_service_function(&self, change: &RowChange) -> Result<bool> {
+        let row = change.new.as_ref();
+        let Some(row) = row.filter(|row| row.get_name().starts_with("bunting_")) else {
+            return Ok(false);
+        };
+        let name = self
+            .catalogs
+            .find_name(&self.after, self.summary.database, row);
+        Ok(name.await?.is_internal())
     }
 
     fn is_created_or_dropped(&self, oid: u32) -> bool {

@@ -61,6 +61,11 @@ impl TableName {
         })
     }
 
+    /// Only the service writes in this schema, for undos.
+    pub fn is_internal(&self) -> bool {
+        self.schema == "information_schema"
+    }
+
     /// Ignores quotes and letter case.
     fn contains_text(&self, text: &str) -> bool {
         let normalize = |text: &str| text.trim().replace('"', "").to_lowercase();
@@ -71,8 +76,7 @@ impl TableName {
 /// Returns whether `filter` selects the events of `tables`.
 pub(super) fn matches_filter(tables: &[TableName], filter: &EventFilter) -> bool {
     let (table, search) = (filter.table.as_ref(), filter.search.as_ref());
-    // Only the service writes there, for its record of applied undos.
-    let is_internal = tables.iter().any(|it| it.schema == "information_schema");
+    let is_internal = tables.iter().any(TableName::is_internal);
     !is_internal
         && table.is_none_or(|text| tables.iter().any(|table| table.matches_name(text)))
         && search.is_none_or(|text| tables.iter().any(|table| table.contains_text(text)))

@@ -13,7 +13,8 @@ async fn finds_a_conflict_that_commits_while_it_waits_for_a_lock() {
         CREATE TABLE counter (id int PRIMARY KEY, n int); INSERT INTO counter VALUES (9, 0);
         CREATE TABLE parent (id int PRIMARY KEY, n int UNIQUE);
         CREATE TABLE child (id int REFERENCES parent ON DELETE CASCADE, seat int UNIQUE DEFERRABLE);
-        INSERT INTO parent VALUES (1, 1), (2, 2); INSERT INTO child VALUES (1, 9)";
+        INSERT INTO parent VALUES (1, 1), (2, 2); INSERT INTO child VALUES (1, 9);
+        SELECT lo_unlink(oid) FROM pg_largeobject_metadata; SELECT lo_from_bytea(101, 'a')";
     for (mistake, concurrent, expected) in [
         (
             "UPDATE counter SET n = 5",
@@ -49,6 +50,21 @@ async fn finds_a_conflict_that_commits_while_it_waits_for_a_lock() {
             "DELETE FROM child",
             "INSERT INTO child VALUES (2, 9)",
             "1|1 2|2 2|9",
+        ),
+        (
+            "SELECT lo_put(101, 0, 'b')",
+            "SELECT lo_put(101, 1, 'c')",
+            "1|1 1|9 2|2 b|2",
+        ),
+        (
+            "SELECT lo_put(101, 0, 'b')",
+            "SELECT lo_put(101, 2048, 'c')",
+            "1|1 1|9 2|2 b|2049",
+        ),
+        (
+            "SELECT lo_put(101, 0, 'b')",
+            "SELECT lo_unlink(101)",
+            "1|1 1|9 2|2",
         ),
     ] {
         run_sql(&main, setup).await;
@@ -86,7 +102,8 @@ async fn finds_a_conflict_that_commits_while_it_waits_for_a_lock() {
         assert_eq!(
             read_state(
                 &main,
-                "TABLE parent; TABLE child; SELECT * FROM counter WHERE n > 0"
+                "TABLE parent; TABLE child; SELECT * FROM counter WHERE n > 0;
+                 SELECT chr(get_byte(content, 0)), length(content) FROM pg_largeobject_metadata, lo_get(oid) content WHERE content <> 'a'"
             )
             .await,
             expected

@@ -1,6 +1,8 @@
 //! Mistakes without conflicts, in schemas that make a naive repair wrong.
 
-use super::{Case, check_cases};
+use super::{Case, Mistake, check_cases};
+use crate::run_sql;
+use test_cluster::TestCluster;
 
 #[tokio::test]
 async fn fires_no_trigger_and_needs_no_order_of_rows() {
@@ -150,6 +152,50 @@ async fn restores_the_rows_of_any_table() {
             ..Case::default()
         },
         Case {
+            name: "nested-references",
+            setup: r#"CREATE TABLE a (); CREATE DOMAIN relation AS regclass; CREATE TYPE link AS (target relation, note text, types regtype[]);
+                CREATE TABLE t (link link, d link[]);
+                INSERT INTO t SELECT link, array_fill(link, '{2,1}', '{0,5}') FROM (SELECT ('a', '"%s\,', '{a,NULL}')::link) links (link);
+                INSERT INTO t VALUES (NULL, '{}'), ('(,,)', '{NULL}'), ('(-,"",{})', NULL); CREATE TABLE original AS TABLE t"#,
+            mistake: "DELETE FROM t",
+            later: "ALTER TABLE a RENAME TO b; CREATE TABLE a ()",
+            query: "SELECT count(*) FROM t JOIN original ON t::text = original::text",
+            expected: Some("4"),
+            expected_result: "t+4~0-0",
+            ..Case::default()
+        },
+        Case {
+            name: "recreated-references",
+            setup: "CREATE TABLE a (); CREATE TABLE c (); CREATE TABLE t (id int PRIMARY KEY, relation regclass, types regtype[]);
+                INSERT INTO t VALUES (1, 'a', '{a}'), (2, 'c', '{a,c}')",
+            mistake: "ALTER TABLE t DROP relation, DROP types; DROP TABLE c",
+            later: "ALTER TABLE a RENAME TO b; CREATE TABLE a ()",
+            query: "TABLE t",
+            expected: Some("1|b|{b} 2|c|{b,c}"),
+            expected_result: "t+0~2-0",
+            ..Case::default()
+        },
+        Case {
+            name: "recreated-serial",
+            setup: "CREATE TABLE t (id int PRIMARY KEY, number serial); INSERT INTO t VALUES (1);
+                ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY visible ON t USING (true)",
+            mistake: "ALTER TABLE t DROP number",
+            later: "INSERT INTO t VALUES (2)",
+            query: "SELECT id, number > 1, row_security_active('t') FROM t",
+            expected: Some("1|f|t 2|t|t"),
+            expected_result: "t+0~1-0",
+            ..Case::default()
+        },
+        Case {
+            name: "released-key",
+            setup: "CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t VALUES (1, 'a')",
+            mistake: "DELETE FROM t",
+            later: "INSERT INTO t VALUES (1, 'b');; DELETE FROM t",
+            query: "TABLE t",
+            expected_result: "t+1~0-0",
+            ..Case::default()
+        },
+        Case {
             name: "later-rewrite",
             setup: "CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t VALUES (1, 'a'), (2, 'b')",
             mistake: "DELETE FROM t WHERE id = 1",
@@ -173,4 +219,28 @@ async fn restores_the_rows_of_any_table() {
         },
     ])
     .await;
+}
+
+#[tokio::test]
+async fn refuses_a_range_of_references_and_adds_no_history_event() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let setup = "CREATE TYPE span AS RANGE (subtype = regclass); CREATE TABLE t AS SELECT '[pg_class,)'::span AS relations";
+    run_sql(&main, setup).await;
+    let mistake = Mistake::commit(&main, "TRUNCATE t").await;
+    let list_events = async || cluster.run_command(&["history", "shop"]).await["events"].take();
+    let events = list_events().await;
+    assert!(events[0].is_object(), "{events}");
+    // The first set-up creates its function, and the second replaces it.
+    for _ in 0..2 {
+        let failure = cluster
+            .expect_failure(&mistake.list_arguments(&["--apply"]))
+            .await;
+        assert_eq!(failure.get_code(), "irreversible");
+        assert!(
+            failure.get_message().contains("column relations"),
+            "{failure:?}"
+        );
+    }
+    assert_eq!(list_events().await, events);
 }

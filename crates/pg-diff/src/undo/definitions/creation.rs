@@ -17,6 +17,8 @@ pub(super) enum StatementKind {
     /// Makes the table a partition.
     Attachment,
     Property,
+    /// The text is a JSON array of a table and a column, whose NULLs get the default.
+    Default,
     /// The text ends with a list of roles.
     Revocation,
     /// The text is a JSON array of the command, the object's schema and the new owner.

@@ -27,6 +27,17 @@ const CAN_CREATE: &str = "SELECT coalesce(
 /// The role that runs a script creates objects with its default privileges.
 const LIST_DEFAULT_GRANTEES: &str = "SELECT DISTINCT ', ' || grantee::regrole FROM pg_default_acl, aclexplode(nullif(defaclacl, '{}')) WHERE grantee <> 0";
 
+/// The command for the `StatementKind::Default` $1. The shim refuses `nextval` with the privileges of the
+/// service role, so the table's owner evaluates such a default.
+const FORMAT_DEFAULT_UPDATE: &str = "
+SELECT CASE WHEN pg_get_expr(adbin, adrelid) NOT LIKE '%nextval(%' THEN command ELSE concat_ws('; ',
+  alter_table || ' NO FORCE ROW LEVEL SECURITY', 'SET LOCAL ROLE ' || relowner::regrole, command,
+  'SET LOCAL ROLE NONE', alter_table || ' FORCE ROW LEVEL SECURITY') END
+FROM pg_class c JOIN pg_attribute ON attrelid = c.oid JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum),
+  format('UPDATE ONLY %s SET %2$I = DEFAULT WHERE num_nulls(%2$I) = 1', attrelid::regclass, attname) command,
+  LATERAL (SELECT CASE WHEN relforcerowsecurity THEN 'ALTER TABLE ' || attrelid::regclass END) forced (alter_table)
+WHERE c.oid = ($1::text::json ->> 0)::regclass AND attname = $1::text::json ->> 1";
+
 const FIND_RELATION: &str =
     "SELECT oid FROM pg_class WHERE (tableoid, relname, relnamespace) = ($1, $2, $3)";
 
@@ -307,6 +318,13 @@ async fn run_creation(transaction: &mut Transaction<'_>, statements: &[Statement
             let mut command = statement.text.clone();
             if statement.kind == StatementKind::Revocation {
                 command += &default_grantees.concat();
+            }
+            if statement.kind == StatementKind::Default {
+                let session = transaction.session;
+                command = session
+                    .query_values::<String>(FORMAT_DEFAULT_UPDATE, &[&command])
+                    .await?
+                    .concat();
             }
             run_command(transaction, &command).await?;
             continue;

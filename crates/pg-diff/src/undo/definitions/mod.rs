@@ -21,6 +21,12 @@ use std::collections::{HashMap, HashSet};
 
 const REFUSALS_LISTED_MAX: usize = 20;
 
+/// The objects $1, with their row types, array types and extension members.
+const LIST_IMPLIED_OBJECTS: &str = "
+WITH RECURSIVE objects (oid) AS (
+  SELECT unnest($1::oid[]) UNION SELECT objid FROM objects JOIN pg_depend ON refobjid = oid AND deptype IN ('i', 'e'))
+TABLE objects";
+
 /// The statements that surround the reversal of one step's rows.
 #[derive(Default)]
 pub struct SchemaReversal {
@@ -28,6 +34,8 @@ pub struct SchemaReversal {
     pub recreated_tables: Vec<RecreatedTable>,
     /// Added without a default before the rows. The row engine fills them.
     pub recreated_columns: Vec<RecreatedColumn>,
+    /// The old OIDs of all recreated objects.
+    pub recreated_oids: Vec<u32>,
     /// The OIDs of the tables that the step created. They are dropped before the rows.
     pub dropped_tables: HashSet<u32>,
     pub descriptions: Vec<String>,
@@ -177,13 +185,19 @@ impl SchemaReversal {
     }
 
     async fn add_recreated_objects(&mut self, before: &Session) -> Result<()> {
-        let mut relation_oid = None;
+        let (mut relation_oid, mut oids) = (None, Vec::new());
         // A relation's entry directly precedes those of its columns.
         for change in &self.changes {
             let Change::Drop(Entry { id, fields, .. }) = change else {
                 continue;
             };
             let Address { oid, sub, .. } = id.address;
+            if matches!(
+                &*id.catalog,
+                "pg_class" | "pg_type" | "pg_proc" | "pg_namespace" | "pg_extension"
+            ) {
+                oids.push(oid);
+            }
             if id.catalog == "pg_class" {
                 relation_oid = Some(oid);
                 if fields["relkind"] == "r" {
@@ -204,6 +218,7 @@ impl SchemaReversal {
                 });
             }
         }
+        self.recreated_oids = before.query_values(LIST_IMPLIED_OBJECTS, &[&oids]).await?;
         Ok(())
     }
 }

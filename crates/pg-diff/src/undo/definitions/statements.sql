@@ -79,8 +79,8 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
        CASE WHEN has_table AND attinhcount = 0 AND relkind IN ('r', 'p') THEN
          format('ALTER TABLE %s ADD COLUMN %s', attrelid::regclass, definition) END),
       -- Rows that were inserted without the column.
-      ('pg_attribute', 56, 'property', CASE WHEN has_table AND attnotnull AND atthasdef AND attgenerated = '' THEN
-         format('UPDATE ONLY %s SET %2$I = DEFAULT WHERE num_nulls(%2$I) = 1', attrelid::regclass, attname) END),
+      ('pg_attribute', 56, 'default', CASE WHEN has_table AND attnotnull AND atthasdef AND attgenerated = '' THEN
+         json_build_array(attrelid::regclass, attname)::text END),
       (catalog, 57, 'property', CASE WHEN has_table AND attnotnull THEN
          format('ALTER TABLE %s%s ALTER %I SET NOT NULL', CASE relkind WHEN 'r' THEN 'ONLY ' END, attrelid::regclass, attname) END),
       ('attnotnull', CASE relkind WHEN 'p' THEN 45 ELSE 46 END, 'property', CASE WHEN NOT attnotnull THEN
@@ -156,7 +156,7 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
   WHERE catalog = 'pg_description' AND identity IS NOT NULL
   UNION ALL
   -- A function runs as its owner while the rows are restored, so it and what it may read get theirs first.
-  SELECT CASE WHEN type IN ('function', 'schema', 'table') THEN 49 ELSE 93 END,
+  SELECT CASE WHEN type IN ('function', 'schema', 'sequence', 'table') THEN 49 ELSE 93 END,
          'owner', json_build_array(format('ALTER %s %s OWNER TO %s', keyword, identity, owner::regrole),
                                        namespace::regnamespace, owner::regrole)::text
   FROM ownerships o WHERE (o.class, o.oid, o.sub) = (e.class, e.oid, 0) AND e.class::regclass::text = catalog AND keyword IS NOT NULL
@@ -164,10 +164,13 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
   UNION ALL
   SELECT v.* FROM ownerships o, concat(keyword, ' ', (pg_identify_object(e.class, e.oid, 0)).identity) target,
     LATERAL (SELECT (SELECT format(' (%I)', attname) FROM pg_attribute WHERE (attrelid, attnum) = (o.oid, o.sub))) a (column_list),
+    -- A default advances a sequence with the privileges of its table's owner.
+    LATERAL (SELECT CASE WHEN type = 'sequence' AND NOT EXISTS (SELECT FROM sequence_owners WHERE objid = e.oid AND deptype = 'i')
+                         THEN 54 ELSE 95 END) r (grant_rank),
     LATERAL (VALUES
-      (95, 'revocation', CASE o.sub WHEN 0 THEN format('REVOKE ALL ON %s FROM PUBLIC, %s', target, owner::regrole) END),
+      (grant_rank, 'revocation', CASE o.sub WHEN 0 THEN format('REVOKE ALL ON %s FROM PUBLIC, %s', target, owner::regrole) END),
       -- A grant option lets PostgreSQL choose among several grantors, unless the role is set.
-      (95, 'property', (SELECT string_agg(format(
+      (grant_rank, 'property', (SELECT string_agg(format(
            CASE WHEN acl::text LIKE '%*%' THEN 'SET LOCAL ROLE %2$s; %1$s; SET LOCAL ROLE NONE' ELSE '%s' END,
            format('GRANT %s ON %s TO %s%s', privileges, target, coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'),
                   CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END), grantor::regrole), E';\n' ORDER BY grantor <> owner, number)
