@@ -47,7 +47,7 @@ const RESTRICTED_FUNCTION: Report = Report {
     sqlstate: *b"42501",
     message:
         c"an expression cannot call this built-in function in a session of role pg_bunting_service",
-    hint: c"Run the script of --sql instead, or remove the call from constraints and defaults.",
+    hint: c"Remove the call from constraints and defaults.",
 };
 
 /// What the outermost call of a tenant's function has replaced.
