@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use types::Lsn;
 
 use super::{Branch, BranchCore, State};
@@ -72,6 +72,13 @@ impl BranchCore {
             };
             state.claims.add_job(&job, geometry);
             let work = self.clone().run_job(job.clone(), state.manifest.clone());
+            // A resumed expiry excludes a rebuild, as the garbage collection that planned it did.
+            let horizon_lock = job.is_splitting_run().then(|| self.horizon_lock.clone());
+            let work = Box::pin(async move {
+                let _horizon_guard =
+                    OptionFuture::from(horizon_lock.map(|lock| lock.read_owned())).await;
+                work.await
+            });
             self.spawn_job(state, work, move |state, _| state.claims.remove_job(&job));
         }
     }

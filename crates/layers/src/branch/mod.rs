@@ -98,7 +98,7 @@ pub(crate) struct BranchCore {
     stored_version: tokio::sync::Mutex<Option<object_client::Version>>,
     /// Serializes changes to sealed epochs and segments.
     sealed_lock: tokio::sync::Mutex<()>,
-    /// Shared by garbage collections, and held exclusively by a [`Rebuild`].
+    /// Shared by garbage collections and resumed expiries, and held exclusively by a [`Rebuild`].
     horizon_lock: Arc<tokio::sync::RwLock<()>>,
     readahead: Mutex<ReadaheadDetector>,
     activity: Mutex<Option<Box<activity::Activity>>>,

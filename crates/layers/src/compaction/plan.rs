@@ -39,6 +39,12 @@ pub(crate) enum Job {
 }
 
 impl Job {
+    /// Returns whether the job adds an epoch boundary inside one of its inputs.
+    pub fn is_splitting_run(&self) -> bool {
+        matches!(self, Self::Summarize { inputs, lsn, .. }
+            if inputs.iter().any(|run| run.lsns.ceiling > *lsn))
+    }
+
     pub fn get_inputs(&self) -> &[Arc<Run>] {
         match self {
             Self::Merge(inputs) | Self::Summarize { inputs, .. } => inputs,

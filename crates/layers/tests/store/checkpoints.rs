@@ -120,3 +120,42 @@ async fn flushes_pass_the_depth_limit_while_only_long_jobs_run() {
     flush_and_compact(&branch).await;
     log.check_history(&branch, 0..20, START_LSN, 1).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rebuild_includes_the_epoch_boundary_of_a_resumed_expiry() {
+    let (bucket, mut log, mut random) =
+        (Bucket::default(), Log::default(), StdRng::seed_from_u64(3));
+    (0..60).for_each(|_| log.push_deltas(&mut random, 0..KEY_COUNT));
+    let horizon = log.get_end_lsn();
+    log.push_deltas(&mut random, 0..10);
+    let node = bucket.start_node(1, create_options(10));
+    let branch = node.open_root();
+    log.ingest_records(&branch, 1).await.unwrap();
+    flush_and_compact(&branch).await;
+    let (client, objects) = (bucket.create_client(), bucket.list_objects("layers").await);
+    let key = &objects[0].key;
+    let object = client.get_object(key).await.unwrap().unwrap();
+    client.delete_object(key).await.unwrap();
+    let run_id = branch.verify_runs().await.unwrap().damaged_runs[0];
+    client.put_immutable(key, object.bytes).await.unwrap();
+
+    let node = bucket.start_node(2, create_options(10));
+    node.connection.faults.lock().written_bytes_max = Some(100_000);
+    let branch = node.open_root();
+    let is_blocked = async || node.connection.statistics.lock().paused_request_count > 0;
+    tokio::select! {
+        result = branch.collect_garbage(horizon, &[]) => panic!("the expiry ended: {result:?}"),
+        () = wait_until("the expiry is blocked", is_blocked) => branch.close().await,
+    }
+
+    let node = bucket.start_node(3, create_options(10));
+    node.connection.faults.lock().paused_prefix = Some("PUT layers/");
+    let branch = node.open_root();
+    let is_blocked = async || node.connection.statistics.lock().paused_request_count > 0;
+    wait_until("the resumed expiry is blocked", is_blocked).await;
+    let (rebuild, ()) = tokio::join!(branch.begin_rebuild(run_id), async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        node.connection.faults.lock().paused_prefix = None;
+    });
+    assert_eq!(rebuild.unwrap().unwrap().epoch_boundaries, [horizon].into());
+}
