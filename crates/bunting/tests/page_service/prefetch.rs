@@ -190,3 +190,46 @@ async fn scattered_reads_are_predicted_for_each_kind_of_plan() {
     let execution = execute_on_copy(&cluster, &main, "limit", sql).await;
     assert!(execution.fetch_count < 12.0, "{execution:?}");
 }
+
+/// Each scan stops at its first row. The next outer row's longer name then overwrites the memory of its
+/// key, and a subquery misses on the same table before the scan gets its new key.
+#[tokio::test]
+async fn freed_keys_of_a_stopped_scan_are_not_read() {
+    let cluster = TestCluster::builder().start().await;
+    let main = cluster.create_tenant("shop").await;
+    let schema = "
+        CREATE TABLE items AS
+        SELECT id, repeat('x', 1 + id % 2 * 100) AS name, 1 AS kind, 'west' AS region, repeat('p', 400) AS payload
+        FROM generate_series(1, 100000) id ORDER BY hashint4(id);
+        CREATE INDEX ON items (id);
+        CREATE INDEX ON items (name, kind, region);
+        CREATE TABLE probes AS
+        SELECT n * 300 + 1 AS id, repeat('x', 1 + n % 2 * 100) AS name FROM generate_series(0, 299) n;
+        ANALYZE items, probes";
+    main.connect_client()
+        .await
+        .batch_execute(schema)
+        .await
+        .unwrap();
+    let subquery =
+        "(SELECT max(kind + 0) FROM items WHERE id BETWEEN probes.id - 10 AND probes.id)";
+    let conditions = [
+        "name = probes.name AND region >= item.region",
+        "name = ANY (ARRAY[probes.name, 'y', 'z'])",
+    ];
+    for (index, condition) in conditions.iter().enumerate() {
+        let sql = format!(
+            "SET plan_cache_mode = force_generic_plan; SET jit = off;
+            DO $$ DECLARE item record; BEGIN FOR item IN SELECT region FROM items WHERE id = 1 LOOP
+                ASSERT 300 = (SELECT count(*) FROM probes
+                    WHERE EXISTS (SELECT FROM items WHERE {condition} AND kind = {subquery} OFFSET 0));
+            END LOOP; END $$"
+        );
+        let copy = cluster.create_branch(&main, &format!("copy-{index}")).await;
+        let client = copy.connect_client().await;
+        let result = client
+            .batch_execute(&select_scan_type("indexscan", &sql))
+            .await;
+        result.expect(condition);
+    }
+}

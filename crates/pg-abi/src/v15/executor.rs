@@ -63,6 +63,21 @@ pub unsafe fn get_array_key<'a>(scan: BTScanOpaque) -> Option<(usize, &'a [Datum
     }
 }
 
+/// Whether an initplan has yet to set the executor's parameter `parameter_id`.
+///
+/// # Safety
+///
+/// The plan of `state` must have that parameter.
+#[inline]
+pub unsafe fn has_pending_initplan(state: *const EState, parameter_id: c_int) -> bool {
+    // SAFETY: the array has an element for each parameter.
+    unsafe {
+        !(*(*state).es_param_exec_vals.add(parameter_id as usize))
+            .execPlan
+            .is_null()
+    }
+}
+
 /// Returns the block at which a bitmap scan is, unless the scan is parallel or not in progress.
 ///
 /// # Safety

@@ -5,6 +5,7 @@
 
 use super::{
     foreign_keys,
+    index_scans::BtreeScan,
     plan::Plan,
     random_keys,
     sources::{is_active, predict_reads, reads_file},
@@ -144,6 +145,7 @@ pub fn handle_miss(page: PageId) {
             }
             if is_in_scan
                 && reads_file(node, page.file)
+                && BtreeScan::find(node).is_none_or(|scan| !scan.has_transient_array())
                 && !update_state(|state| state.has_lookups(id))
             {
                 restart_stream(id, node, &Plan::default());

@@ -131,13 +131,34 @@ impl BtreeScan<'_> {
         let node = unsafe { &*self.node };
         // SAFETY: a node has a plan.
         let is_independent = unsafe { (*node.plan).allParam.is_null() } && node.subPlan.is_null();
+        // An initplan that is due or running interrupts the evaluation of the keys.
+        let is_evaluated = |parameter: &Param| {
+            // SAFETY: the plan uses the parameter.
+            parameter.paramkind != PARAM_EXEC
+                || !unsafe { has_pending_initplan(node.state, parameter.paramid) }
+        };
         let is_argument = get_parameter(runtime_key).is_some_and(|it| it.paramkind == PARAM_EXTERN)
             && self
                 .runtime_keys
                 .iter()
-                .all(|it| get_parameter(it).is_some());
+                .all(|it| get_parameter(it).is_some_and(is_evaluated));
         self.are_runtime_keys_ready
             && (self.get_attribute(key).attbyval || is_independent || is_argument)
+    }
+
+    /// Whether the elements of the scan's array are valid only when the scan is about to run. A scan
+    /// that its parent has stopped early keeps pointers into the array of the previous outer row.
+    /// The scan of a bitmap index never stops early.
+    pub fn has_transient_array(&self) -> bool {
+        // SAFETY: see `find`.
+        let (tag, array) = unsafe {
+            (
+                (*self.node).type_,
+                self.get_state().and_then(|state| get_array_key(state)),
+            )
+        };
+        let key = array.and_then(|(key_index, ..)| self.keys.get(key_index));
+        tag != T_BitmapIndexScanState && key.is_some_and(|key| !self.is_key_readable(key))
     }
 
     /// `datum` must be a valid argument of `key`.
@@ -269,7 +290,7 @@ impl BtreeScan<'_> {
                     .keys
                     .get(key_index)
                     .filter(|key| self.has_column_type(key))?;
-                // SAFETY: see `get_array_key`.
+                // SAFETY: see `get_array_key` and `has_transient_array`.
                 let operand = unsafe { self.copy_argument(array_key, element) };
                 let conditions = self
                     .list_conditions(|key| operand.clone().filter(|_| ptr::eq(key, array_key)))?;

@@ -98,6 +98,12 @@ pub unsafe fn check_predictions() -> Outcome {
         check_scan(range, T_BitmapHeapScanState)?;
         set_option(c"enable_sort", c"off");
         set_option(c"enable_hashagg", c"on");
+        inspect_query(c"SELECT (SELECT 7)", |query| {
+            check!(has_pending_initplan((*query).estate, 0));
+            run_node((*query).planstate);
+            check!(!has_pending_initplan((*query).estate, 0));
+            Ok(())
+        })?;
         inspect_query(c"VALUES (7), (8)", |query| check_stored_rows(query))?;
         inspect_query(c"SELECT DISTINCT * FROM (VALUES (7), (8)) keys", |query| {
             check_stored_rows(query)
