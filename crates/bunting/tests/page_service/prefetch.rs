@@ -217,12 +217,14 @@ async fn freed_keys_of_a_stopped_scan_are_not_read() {
         "name = probes.name AND region >= item.region",
         "name = ANY (ARRAY[probes.name, 'y', 'z'])",
     ];
-    for (index, condition) in conditions.iter().enumerate() {
+    // The first outer row determines in which rescans a stream restarts.
+    for (index, condition) in conditions.iter().cycle().take(12).enumerate() {
+        let id_min = index / 2 * 300;
         let sql = format!(
             "SET plan_cache_mode = force_generic_plan; SET jit = off;
             DO $$ DECLARE item record; BEGIN FOR item IN SELECT region FROM items WHERE id = 1 LOOP
-                ASSERT 300 = (SELECT count(*) FROM probes
-                    WHERE EXISTS (SELECT FROM items WHERE {condition} AND kind = {subquery} OFFSET 0));
+                ASSERT (SELECT bool_and(EXISTS (SELECT FROM items WHERE {condition} AND kind = {subquery} OFFSET 0))
+                    FROM probes WHERE id > {id_min});
             END LOOP; END $$"
         );
         let copy = cluster.create_branch(&main, &format!("copy-{index}")).await;
