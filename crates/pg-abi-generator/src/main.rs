@@ -20,14 +20,15 @@ fn main() -> anyhow::Result<()> {
     };
     let directory = Path::new(directory);
     let items_text = read_file(&directory.join("items.txt"))?;
-    let patterns: Vec<&str> = items_text
+    let (opaque_names, patterns): (Vec<&str>, Vec<&str>) = items_text
         .lines()
         .filter(|line| !line.starts_with('#'))
         .flat_map(str::split_whitespace)
-        .collect();
+        .partition(|item| item.starts_with('!'));
     let build_directory = tempfile::tempdir()?;
     let configure = |include_directory| {
         configure_bindgen(directory, include_directory, &patterns)
+            .opaque_type(opaque_names.join("|").replace('!', ""))
             .clang_macro_fallback_build_dir(&build_directory)
     };
     let bindings = configure(include_directory).generate()?.to_string();
