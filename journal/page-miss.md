@@ -61,7 +61,7 @@ idle worker at a time, so requests probably queue there; that is not proven.
 
 Tried: waking a second worker for each request, so that one keeps polling the sockets. At 2,500 tps a
 miss fell from 577 to 517 µs, but the unthrottled rate fell from 11,284 to 10,805 tps, and the page node
-used a quarter more CPU time. Not tried: workers that poll briefly before they sleep.
+used a quarter more CPU time. [commit-ceiling.md](commit-ceiling.md) has the later experiments.
 
 ## Cache files
 
