@@ -27,9 +27,10 @@ pub fn parse_expiry(text: &str, now: Timestamp) -> Result<Timestamp, ApiError> {
         Expression::Instant(time) => time,
         Expression::Offset(span) => add_span(text, now, span)?,
     };
-    match time > now {
-        true => Ok(time),
-        false => Err(refuse_text(text, "an expiry time must be in the future")),
+    if time > now {
+        Ok(time)
+    } else {
+        Err(refuse_text(text, "an expiry time must be in the future"))
     }
 }
 
@@ -45,7 +46,8 @@ fn parse_expression(text: &str) -> Result<Expression, ApiError> {
         return Ok(Expression::Offset(Span::new()));
     }
     // psql and `date` separate the offset with a space, or print the zone's name.
-    let instant = (words.to_ascii_uppercase())
+    let instant = words
+        .to_ascii_uppercase()
         .replace(" UTC", "Z")
         .replace(" +", "+")
         .replace(" -", "-");

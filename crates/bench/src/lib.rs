@@ -155,7 +155,9 @@ pub async fn run_benchmark(mut options: Options) -> anyhow::Result<Report> {
         }
         Some(Scenario::Fleet(options)) => measure_systems(options, fleet::idle::run_scenario).await,
         Some(Scenario::Neighbours(options)) if options.scenario.uses_running_cluster => {
-            (fleet::neighbours::run_on_service(&options.scenario).await).map(Report::from)
+            fleet::neighbours::run_on_service(&options.scenario)
+                .await
+                .map(Report::from)
         }
         Some(Scenario::Neighbours(options)) => {
             measure_systems(options, fleet::neighbours::run_scenario).await

@@ -93,8 +93,9 @@ pub(crate) async fn add_peak_memory(system: &System, figures: &mut Figures) -> a
         if let Some(byte_count) = process.read_peak_memory_bytes()
             && (name.starts_with("log-") || name.starts_with("page-"))
         {
-            let budget_bytes =
-                (system.get_bunting()?).read_metric(&name, "bunting_memory_budget_bytes");
+            let budget_bytes = system
+                .get_bunting()?
+                .read_metric(&name, "bunting_memory_budget_bytes");
             figures.add_figure(format!("memory_mb.{name}.peak"), byte_count as f64 / 1e6);
             figures.add_figure(
                 format!("memory_mb.{name}.budget"),

@@ -76,9 +76,10 @@ impl Backend {
         if !wait_for_change(word, value, timeout) {
             self.check_host();
         }
-        match word.load(SeqCst) == value && is_cancelled() {
-            true => Err(Errno::CANCELED),
-            false => Ok(()),
+        if word.load(SeqCst) == value && is_cancelled() {
+            Err(Errno::CANCELED)
+        } else {
+            Ok(())
         }
     }
 
@@ -217,9 +218,10 @@ impl Backend {
             if slot.has_flag(FAILED) {
                 block.remove_slot();
                 // The failure of an earlier prefetch is no reason to fail this read.
-                match has_requested {
-                    true => return Err(Errno::IO),
-                    false => continue,
+                if has_requested {
+                    return Err(Errno::IO);
+                } else {
+                    continue;
                 }
             }
             slot.flags.fetch_or(HAS_WAITER, Relaxed);
@@ -228,7 +230,9 @@ impl Backend {
             let start = Instant::now();
             if is_new {
                 has_requested = true;
-                let end = (self.cache.get_block_count(file))
+                let end = self
+                    .cache
+                    .get_block_count(file)
                     .min(u32::from(number == 0) * FIRST_FETCH_BLOCK_COUNT)
                     .max(number + 1);
                 self.request_absent_blocks(file, number + 1..end);
@@ -301,9 +305,10 @@ impl Backend {
             pin = slot.get_pin();
         }
         let result = block.store_page(slot, page, pin, WRITTEN);
-        match result.is_err() && is_new {
-            true => block.remove_slot(),
-            false => drop(block),
+        if result.is_err() && is_new {
+            block.remove_slot()
+        } else {
+            drop(block)
         }
         if is_new {
             self.request_reclaim_if_low();

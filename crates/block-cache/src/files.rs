@@ -52,7 +52,8 @@ impl BlockCache {
 
     /// Returns zero once the file is removed.
     pub fn get_block_count(&self, file: FileHandle) -> u32 {
-        (self.get_live_entry(file)).map_or(0, |entry| entry.block_count.load(SeqCst))
+        self.get_live_entry(file)
+            .map_or(0, |entry| entry.block_count.load(SeqCst))
     }
 
     /// Whether a block that was written earlier has since been truncated or removed.

@@ -143,7 +143,10 @@ impl BlockCache {
 
     /// The highest slot index in use. Indexes start at 1.
     pub fn get_last_slot_index(&self) -> u32 {
-        (self.get_header().last_slot_index.load(SeqCst)).min(self.get_slot_count())
+        self.get_header()
+            .last_slot_index
+            .load(SeqCst)
+            .min(self.get_slot_count())
     }
 
     /// Returns `None` for a slot that is free or waits for its page.
@@ -157,9 +160,10 @@ impl BlockCache {
         if block.get_index() != index || !slot.has_flag(VALID | FAILED) {
             return Ok(None);
         }
-        let status = match slot.has_flag(WRITTEN) {
-            true => SlotStatus::Written(slot.get_pin()),
-            false => SlotStatus::Clean,
+        let status = if slot.has_flag(WRITTEN) {
+            SlotStatus::Written(slot.get_pin())
+        } else {
+            SlotStatus::Clean
         };
         Ok(Some((block.take_snapshot(key, slot), status)))
     }

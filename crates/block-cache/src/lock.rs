@@ -34,7 +34,10 @@ impl Lock {
     pub fn acquire_guard(&self) -> Result<LockGuard<'_>, LockTimeout> {
         for _ in 0..SPIN_COUNT {
             if self.0.load(Relaxed) == UNLOCKED
-                && (self.0.compare_exchange(UNLOCKED, LOCKED, Acquire, Relaxed)).is_ok()
+                && self
+                    .0
+                    .compare_exchange(UNLOCKED, LOCKED, Acquire, Relaxed)
+                    .is_ok()
             {
                 return Ok(LockGuard(self));
             }

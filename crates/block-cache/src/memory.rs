@@ -147,7 +147,9 @@ impl BlockCache {
         let cache = Self::map_memory(&memory, geometry, files)?;
         let header = cache.get_header();
         header.slot_count.store(geometry.slot_count, SeqCst);
-        (header.file_bucket_count).store(geometry.file_bucket_count, SeqCst);
+        header
+            .file_bucket_count
+            .store(geometry.file_bucket_count, SeqCst);
         header.slot_limit.store(geometry.slot_count, SeqCst);
         header.epoch.store(1, SeqCst);
         Ok((cache, memory.into()))
@@ -217,7 +219,10 @@ impl BlockCache {
     }
 
     pub(crate) fn get_slot_limit(&self) -> u32 {
-        (self.get_header().slot_limit.load(SeqCst)).min(self.get_slot_count())
+        self.get_header()
+            .slot_limit
+            .load(SeqCst)
+            .min(self.get_slot_count())
     }
 
     pub fn allow_growth(&self, temporary_bytes_max: u64) {
@@ -233,8 +238,13 @@ impl BlockCache {
         let header = self.get_header();
         let slot_limit = self.get_last_slot_index().max(SLOT_LIMIT_MIN);
         header.slot_limit.store(slot_limit, SeqCst);
-        let temporary_limit = (header.temporary_bytes.load(SeqCst)).max(TEMPORARY_LIMIT_BYTES_MIN);
-        (header.temporary_bytes_max).store(temporary_limit.min(temporary_bytes_max), SeqCst);
+        let temporary_limit = header
+            .temporary_bytes
+            .load(SeqCst)
+            .max(TEMPORARY_LIMIT_BYTES_MIN);
+        header
+            .temporary_bytes_max
+            .store(temporary_limit.min(temporary_bytes_max), SeqCst);
     }
 }
 

@@ -51,7 +51,8 @@ impl Directory {
         }
         match path.strip_prefix("base/") {
             Some(database) => database.parse().ok().map(Self::Database),
-            None => (SLRU_DIRECTORIES.iter())
+            None => SLRU_DIRECTORIES
+                .iter()
                 .find(|(_, directory)| *directory == path)
                 .map(|(directory, _)| *directory),
         }
@@ -90,15 +91,16 @@ impl FileName {
 
     /// Returns the number, across segments, of this segment's first block.
     pub fn get_first_block(self) -> u32 {
-        (self.segment_number).wrapping_mul(Self::get_segment_block_count(self.file))
+        self.segment_number
+            .wrapping_mul(Self::get_segment_block_count(self.file))
     }
 
     pub fn get_directory(self) -> Directory {
         match self.file {
             FileId::Relation(relation, _) => Directory::Database(relation.database),
-            FileId::Slru(slru) => {
-                (self.transient_id).map_or(Directory::Slru(slru), Directory::TransientSlru)
-            }
+            FileId::Slru(slru) => self
+                .transient_id
+                .map_or(Directory::Slru(slru), Directory::TransientSlru),
         }
     }
 

@@ -67,9 +67,10 @@ impl Pin {
         let has_cycle_id = special_bytes == 16
             && (1..=BTREE_CYCLE_ID_MAX).contains(&read_u16(page, PAGE_BYTES - 2));
         let is_logged_later = kind == WriteKind::FileCopy || get_lsn(page) < FIRST_LOGGED_LSN;
-        let barrier = match has_cycle_id || is_logged_later {
-            true => Barrier::VirtualTransactions,
-            false => Barrier::Transactions,
+        let barrier = if has_cycle_id || is_logged_later {
+            Barrier::VirtualTransactions
+        } else {
+            Barrier::Transactions
         };
         Self::Until { barrier, epoch }
     }

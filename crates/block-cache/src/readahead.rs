@@ -47,7 +47,9 @@ impl Readahead {
             (self.run_length, self.window_end) = (1, 0);
         }
         self.next_block = block + 1;
-        let window = (self.run_length.saturating_mul(WINDOW_GROWTH_FACTOR))
+        let window = self
+            .run_length
+            .saturating_mul(WINDOW_GROWTH_FACTOR)
             .min(WINDOW_BLOCKS_MAX)
             .min(window_max);
         let start = self.window_end.max(self.next_block);

@@ -61,14 +61,16 @@ impl Slot {
     }
 
     pub fn get_pin(&self) -> Pin {
-        let barrier = match self.has_flag(PIN_VIRTUAL) {
-            true => Barrier::VirtualTransactions,
-            false => Barrier::Transactions,
+        let barrier = if self.has_flag(PIN_VIRTUAL) {
+            Barrier::VirtualTransactions
+        } else {
+            Barrier::Transactions
         };
         let epoch = self.epoch.load(Relaxed);
-        match self.has_flag(PIN_PERMANENT) {
-            true => Pin::Permanent,
-            false => Pin::Until { barrier, epoch },
+        if self.has_flag(PIN_PERMANENT) {
+            Pin::Permanent
+        } else {
+            Pin::Until { barrier, epoch }
         }
     }
 
@@ -142,9 +144,10 @@ impl<'a> LockedBlock<'a> {
             return Ok(());
         }
         self.cache.files.read_page(self.get_index(), page)?;
-        match crc_fast::crc32_iscsi(page) == slot.checksum.load(Relaxed) {
-            true => Ok(()),
-            false => Err(io::Error::other("checksum mismatch in the cache file")),
+        if crc_fast::crc32_iscsi(page) == slot.checksum.load(Relaxed) {
+            Ok(())
+        } else {
+            Err(io::Error::other("checksum mismatch in the cache file"))
         }
     }
 
@@ -213,10 +216,10 @@ impl BlockCache {
         let header = self.get_header();
         let increment_if_below_limit =
             |used: u32| (used + reserve < self.get_slot_limit()).then_some(used + 1);
-        (header
+        header
             .used_slot_count
-            .fetch_update(SeqCst, SeqCst, increment_if_below_limit))
-        .ok()?;
+            .fetch_update(SeqCst, SeqCst, increment_if_below_limit)
+            .ok()?;
         // A slot is freed before `used_slot_count` falls, so one of the two sources has a slot.
         let pop = |head: u64| {
             let next = self.get_slot(head as u32).next.load(SeqCst);
@@ -226,7 +229,10 @@ impl BlockCache {
         let index = (0..RESERVE_SLOTS_MAX).find_map(|_| {
             let popped = header.free_slot_head.fetch_update(SeqCst, SeqCst, pop);
             let grown = || header.last_slot_index.fetch_update(SeqCst, SeqCst, grow);
-            (popped.ok().map(|head| head as u32)).or_else(|| grown().ok().map(|last| last + 1))
+            popped
+                .ok()
+                .map(|head| head as u32)
+                .or_else(|| grown().ok().map(|last| last + 1))
         });
         Some(index.expect("used_slot_count must match the free list"))
     }

@@ -86,7 +86,11 @@ pub async fn start_cluster(options: UpOptions, output: Output) -> anyhow::Result
 }
 
 async fn wait_until_stopped(cluster: &LocalCluster) {
-    while (cluster.get_status().iter()).any(|node| node.state != NodeState::Down) {
+    while cluster
+        .get_status()
+        .iter()
+        .any(|node| node.state != NodeState::Down)
+    {
         tokio::time::sleep(SUPERVISION_INTERVAL).await;
     }
 }
@@ -160,9 +164,12 @@ pub async fn change_faults(options: FaultOptions, output: Output) -> anyhow::Res
         admin.inject_faults(&options.rule).await?;
     }
     let rules = admin.get_faults().await?;
-    output.print_result(&json!({ "faults": rules }), || match rules.is_empty() {
-        true => "No faults: the default profile applies".to_owned(),
-        false => rules.iter().map(format_rule).collect(),
+    output.print_result(&json!({ "faults": rules }), || {
+        if rules.is_empty() {
+            "No faults: the default profile applies".to_owned()
+        } else {
+            rules.iter().map(format_rule).collect()
+        }
     })
 }
 

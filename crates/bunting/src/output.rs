@@ -33,9 +33,10 @@ impl Output {
         value: &impl Serialize,
         format_text: impl FnOnce() -> String,
     ) -> anyhow::Result<()> {
-        let text = match self.is_json {
-            true => serde_json::to_string(value)?,
-            false => format_text(),
+        let text = if self.is_json {
+            serde_json::to_string(value)?
+        } else {
+            format_text()
         };
         match writeln!(std::io::stdout(), "{}", text.trim_end()) {
             // The reader, such as `head`, has what it needs.
@@ -92,9 +93,10 @@ pub fn report_usage_error(error: &clap::Error) -> ExitCode {
 pub fn escape_controls(text: &str) -> String {
     let mut escaped = String::with_capacity(text.len());
     for character in text.chars() {
-        match character.is_control() {
-            true => escaped.extend(character.escape_default()),
-            false => escaped.push(character),
+        if character.is_control() {
+            escaped.extend(character.escape_default())
+        } else {
+            escaped.push(character)
         }
     }
     escaped

@@ -93,7 +93,9 @@ impl TenantRecord {
         &self,
         operation: OperationId,
     ) -> Option<&(OperationId, Option<BranchId>)> {
-        (self.recent_operations.iter()).find(|(applied, _)| *applied == operation)
+        self.recent_operations
+            .iter()
+            .find(|(applied, _)| *applied == operation)
     }
 
     pub fn add_branch(&mut self, new: NewBranch) -> Result<(), Refusal> {
@@ -155,9 +157,10 @@ impl TenantRecord {
             // `branch` itself pins this position in its parent.
             return Ok(branch.parent);
         }
-        match point.lsn >= branch.horizon.cut.lsn || self.get_pins(id).contains(&point.lsn) {
-            true => Ok(Some(id)),
-            false => Err(Refusal::BelowHorizon),
+        if point.lsn >= branch.horizon.cut.lsn || self.get_pins(id).contains(&point.lsn) {
+            Ok(Some(id))
+        } else {
+            Err(Refusal::BelowHorizon)
         }
     }
 

@@ -107,7 +107,8 @@ impl BranchRecord {
         let is_deleted = matches!(self.state, BranchState::Deleted { .. });
         let is_reachable =
             self.is_fence_pending() && (is_deleted || self.state == BranchState::Live);
-        (self.previous_names.iter())
+        self.previous_names
+            .iter()
             .chain(is_deleted.then_some(&self.name))
             .filter(move |_| is_reachable)
             .map(String::as_str)

@@ -111,7 +111,9 @@ impl TlsConnection {
 
     pub(crate) fn export_session(self) -> io::Result<(TcpStream, TlsSecrets)> {
         let (socket, connection) = self.stream.into_inner();
-        let keys = (connection.dangerous_extract_secrets()).map_err(io::Error::other)?;
+        let keys = connection
+            .dangerous_extract_secrets()
+            .map_err(io::Error::other)?;
         let secrets = TlsSecrets {
             client: combine_state(&self.secrets.client, keys.rx)?,
             server: combine_state(&self.secrets.server, keys.tx)?,
@@ -138,8 +140,9 @@ fn combine_state(
         sequence_number,
     };
     // An outdated secret with a newer key's sequence number would repeat a nonce.
-    match !state.secret.is_empty() && state.derive_initialization_vector() == vector.as_ref() {
-        true => Ok(state),
-        false => Err(io::Error::other("the TLS key changed during start-up")),
+    if !state.secret.is_empty() && state.derive_initialization_vector() == vector.as_ref() {
+        Ok(state)
+    } else {
+        Err(io::Error::other("the TLS key changed during start-up"))
     }
 }

@@ -23,9 +23,10 @@ struct FragmentingSocket {
 impl FragmentingSocket {
     fn choose_length(&mut self, length: usize) -> io::Result<usize> {
         self.is_blocked = !self.is_blocked;
-        match self.is_blocked {
-            true => Err(io::ErrorKind::WouldBlock.into()),
-            false => Ok(length.min(1 << rand::random_range(0..16))),
+        if self.is_blocked {
+            Err(io::ErrorKind::WouldBlock.into())
+        } else {
+            Ok(length.min(1 << rand::random_range(0..16)))
         }
     }
 }

@@ -103,7 +103,9 @@ impl Cipher {
     fn update_key(&mut self) {
         *self = Self::new(TrafficSecret {
             suite: self.state.suite,
-            secret: (self.state).expand_label(b"traffic upd", self.state.secret.len()),
+            secret: self
+                .state
+                .expand_label(b"traffic upd", self.state.secret.len()),
             sequence_number: 0,
         });
     }
@@ -126,7 +128,8 @@ impl Cipher {
         output.extend_from_slice(content);
         output.push(content_type);
         let nonce = self.take_nonce();
-        let tag = (self.key)
+        let tag = self
+            .key
             .seal_in_place_separate_tag(nonce, aead::Aad::from(header), &mut output[start..])
             .expect("content must fit one record");
         output.extend_from_slice(tag.as_ref());
@@ -136,9 +139,13 @@ impl Cipher {
     fn open_record(&mut self, record: &mut [u8]) -> io::Result<(u8, usize)> {
         let (header, body) = record.split_at_mut(HEADER_BYTES);
         let nonce = self.take_nonce();
-        let plaintext = (self.key.open_in_place(nonce, aead::Aad::from(header), body))
+        let plaintext = self
+            .key
+            .open_in_place(nonce, aead::Aad::from(header), body)
             .map_err(|_| create_protocol_error("a TLS record failed authentication"))?;
-        let length = (plaintext.iter().rposition(|byte| *byte != 0))
+        let length = plaintext
+            .iter()
+            .rposition(|byte| *byte != 0)
             .ok_or_else(|| create_protocol_error("a TLS record has no content type"))?;
         Ok((plaintext[length], length))
     }
@@ -241,11 +248,13 @@ impl TlsSession {
             if std::mem::take(&mut self.is_key_update_requested)
                 || self.server.state.sequence_number >= RECORDS_PER_KEY_MAX
             {
-                (self.server).append_record(HANDSHAKE, &KEY_UPDATE, &mut self.output);
+                self.server
+                    .append_record(HANDSHAKE, &KEY_UPDATE, &mut self.output);
                 self.server.update_key();
             }
             let content = &data[..data.len().min(PLAINTEXT_BYTES_MAX)];
-            (self.server).append_record(APPLICATION_DATA, content, &mut self.output);
+            self.server
+                .append_record(APPLICATION_DATA, content, &mut self.output);
             self.pending_byte_count = content.len();
         }
         self.flush_output(socket)?;
@@ -254,7 +263,8 @@ impl TlsSession {
 
     /// Tells the client that the stream is complete.
     pub fn send_close_notify(&mut self, socket: &mut impl Write) -> io::Result<()> {
-        (self.server).append_record(ALERT, &CLOSE_NOTIFY, &mut self.output);
+        self.server
+            .append_record(ALERT, &CLOSE_NOTIFY, &mut self.output);
         self.flush_output(socket)
     }
 

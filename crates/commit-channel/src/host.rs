@@ -37,7 +37,10 @@ impl HostEnd {
         rustix::fs::ftruncate(&memory, size_of::<Shared>() as u64)?;
         rustix::fs::fcntl_add_seals(&memory, SealFlags::SHRINK | SealFlags::GROW)?;
         let shared = Mapping::new(&memory)?;
-        (shared.control.last_disconnect_time).store(get_boot_time_nanoseconds(), SeqCst);
+        shared
+            .control
+            .last_disconnect_time
+            .store(get_boot_time_nanoseconds(), SeqCst);
         Ok(Self {
             shared,
             memory,

@@ -194,7 +194,10 @@ impl PostgresEnd {
 
     pub fn unregister_process(&self, kind: ProcessKind) {
         if kind == ProcessKind::Client {
-            (self.shared.control.last_disconnect_time).store(get_boot_time_nanoseconds(), SeqCst);
+            self.shared
+                .control
+                .last_disconnect_time
+                .store(get_boot_time_nanoseconds(), SeqCst);
         }
         self.get_process_count(kind).fetch_sub(1, SeqCst);
     }

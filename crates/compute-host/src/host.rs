@@ -153,12 +153,11 @@ impl Host {
         let Some(compute) = self.get_compute(spec.branch.log.key) else {
             return Ok(());
         };
-        match compute.update_spec(spec) {
-            true => compute.apply_owner_verifier().await,
-            false => {
-                compute.wait_until_exited().await;
-                Ok(())
-            }
+        if compute.update_spec(spec) {
+            compute.apply_owner_verifier().await
+        } else {
+            compute.wait_until_exited().await;
+            Ok(())
         }
     }
 
@@ -189,7 +188,7 @@ impl Host {
         if self.node.shutdown.is_cancelled() {
             return Err(ErrorKind::Unavailable.with_message("the compute host is stopping"));
         }
-        if (registry.releases).is_held(
+        if registry.releases.is_held(
             (spec.branch.log.key, spec.writer_generation),
             Instant::now(),
         ) {
@@ -277,7 +276,8 @@ impl Host {
     fn report_load(&self, registry: &Registry) {
         self.node.set_load(registry.computes.len() as u64);
         let cpu_percent = registry.usage.get_cpu_percent(self.capacity_millicores);
-        (self.node).update_condition(|condition| condition.compute_cpu_percent = cpu_percent);
+        self.node
+            .update_condition(|condition| condition.compute_cpu_percent = cpu_percent);
         metrics::gauge!("bunting_compute_cpu_percent").set(cpu_percent);
         metrics::gauge!("bunting_compute_active").set(registry.computes.len() as f64);
     }

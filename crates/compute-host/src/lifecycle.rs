@@ -275,7 +275,9 @@ impl Run<'_> {
         let shared_log_rate = has_neighbour.then_some(options.shared_log_rate.as_u64());
         self.log.set_rate(log_limit.or(shared_log_rate));
         let is_paced = has_neighbour && settings.page_reads_per_second.is_none();
-        (server.storage).set_readahead_rate(is_paced.then_some(options.shared_scan_rate.as_u64()));
+        server
+            .storage
+            .set_readahead_rate(is_paced.then_some(options.shared_scan_rate.as_u64()));
     }
 
     /// Applies each new spec, and asks for one while the log or a page node fails.
@@ -339,9 +341,10 @@ async fn wait_until_paused(server: &Server) {
     let mut paused_count = 0;
     while paused_count < PAUSED_POLLS_UNTIL_KILL {
         sleep(PAUSE_POLL_INTERVAL).await;
-        paused_count = match server.postmaster.is_stopped() {
-            true => paused_count + 1,
-            false => 0,
+        paused_count = if server.postmaster.is_stopped() {
+            paused_count + 1
+        } else {
+            0
         };
     }
 }

@@ -203,7 +203,11 @@ pub fn create_command(
         let number = command.inherit_descriptor(descriptor)?;
         command.set_variable(name, number.to_string());
     }
-    if (spec.settings.early_lock_release).unwrap_or(host.options.early_lock_release) {
+    if spec
+        .settings
+        .early_lock_release
+        .unwrap_or(host.options.early_lock_release)
+    {
         command.set_variable(EARLY_RELEASE_VARIABLE, "1");
     }
     let library_path = format!(

@@ -32,7 +32,9 @@ pub fn create_router(host: &Arc<Host>) -> Router {
                     host.verifiers
                         .store_verifier(spec.branch.log.key, &OwnerVerifier::from_spec(&spec))
                 });
-                (store.await.unwrap_or_else(|error| Err(error.into())))
+                store
+                    .await
+                    .unwrap_or_else(|error| Err(error.into()))
                     .map_err(|error| ErrorKind::Internal.with_message(error))?;
             }
             host.update_compute(&request.spec).await

@@ -139,7 +139,9 @@ impl VerifierStore {
             file.as_file().sync_all()?;
             file.persist(self.get_path(key))?;
         }
-        (File::open(&self.directory)?.sync_all()).context("cannot flush the verifiers' directory")
+        File::open(&self.directory)?
+            .sync_all()
+            .context("cannot flush the verifiers' directory")
     }
 
     pub fn remove_verifiers(&self, is_selected: impl Fn(BranchKey) -> bool) -> io::Result<()> {

@@ -89,7 +89,7 @@ impl BootRequest {
         let reservations = OptionFuture::from(reservations).await;
         let storage = ComputeStorage { compute };
         if let Some(saved) = saved {
-            (checkpoint.control_file).set_unlogged_lsn(saved.unlogged_lsn);
+            checkpoint.control_file.set_unlogged_lsn(saved.unlogged_lsn);
             saved.restore_files(&storage.compute, &directory).await?;
         }
         storage.compute.start_tasks();

@@ -31,9 +31,10 @@ pub async fn apply_disk_limits(compute: Arc<Compute>) {
     let mut is_low = compute.host.is_disk_low.subscribe();
     let temporary_bytes_max = compute.host.options.temporary_file_budget.as_u64();
     loop {
-        match *is_low.borrow_and_update() {
-            true => compute.cache.stop_growth(temporary_bytes_max),
-            false => compute.cache.allow_growth(temporary_bytes_max),
+        if *is_low.borrow_and_update() {
+            compute.cache.stop_growth(temporary_bytes_max)
+        } else {
+            compute.cache.allow_growth(temporary_bytes_max)
         }
         if is_low.changed().await.is_err() {
             return;

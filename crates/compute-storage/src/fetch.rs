@@ -54,9 +54,10 @@ impl<'a> FetchQueue<'a> {
             let claims = self.compute.claim_blocks(file, blocks, false).await;
             return self.compute.start_fetch(claims, priority);
         }
-        let block_count_max = match self.compute.pages.pacer.lock().has_rate() {
-            true => PACED_BATCH_BLOCK_COUNT_MAX,
-            false => BATCH_BLOCK_COUNT_MAX,
+        let block_count_max = if self.compute.pages.pacer.lock().has_rate() {
+            PACED_BATCH_BLOCK_COUNT_MAX
+        } else {
+            BATCH_BLOCK_COUNT_MAX
         };
         for claim in self.compute.claim_blocks(file, blocks, false).await {
             self.prefetches.push(claim);
@@ -118,7 +119,11 @@ fn choose_source(name: FileName, is_unlogged: bool, block: u32) -> Source {
 
 fn mark_pages_unlogged(pages: Bytes) -> Bytes {
     let mut pages = Vec::from(pages);
-    (pages.as_chunks_mut().0.iter_mut()).for_each(mark_page_unlogged);
+    pages
+        .as_chunks_mut()
+        .0
+        .iter_mut()
+        .for_each(mark_page_unlogged);
     pages.into()
 }
 
@@ -192,8 +197,11 @@ impl Compute {
         if block_count <= SMALL_READ_BLOCKS_MAX {
             return;
         }
-        let start_time =
-            (self.pages.pacer.lock()).schedule_request(block_count * PAGE_BYTES, Instant::now());
+        let start_time = self
+            .pages
+            .pacer
+            .lock()
+            .schedule_request(block_count * PAGE_BYTES, Instant::now());
         if let Some(time) = start_time {
             tokio::time::sleep_until(time.into()).await;
         }

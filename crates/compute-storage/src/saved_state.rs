@@ -60,7 +60,9 @@ pub enum SavedPage {
 
 impl SavedState {
     pub fn iter_file_sizes(&self) -> impl Iterator<Item = (FileName, u32)> {
-        (self.segments.iter()).map(|segment| (segment.name, segment.block_count))
+        self.segments
+            .iter()
+            .map(|segment| (segment.name, segment.block_count))
     }
 
     /// The cache must have the files of `iter_file_sizes`, and no block yet.
@@ -72,7 +74,9 @@ impl SavedState {
         for (path, bytes) in &self.data_files {
             directory.write_file(path, bytes)?;
         }
-        let objects: Vec<_> = (self.object_keys.into_iter())
+        let objects: Vec<_> = self
+            .object_keys
+            .into_iter()
             .map(|key| compute.overlay.objects.refer_to_object(key, false))
             .collect();
         for SavedSegment { name, pages, .. } in self.segments {
@@ -182,7 +186,8 @@ impl<'a> StateBuilder<'a> {
             self.pages
                 .insert(*key, SavedPage::Inline(pages.slice_ref(page)));
         }
-        let uploads: Vec<_> = (others.chunks(OBJECT_PAGE_COUNT))
+        let uploads: Vec<_> = others
+            .chunks(OBJECT_PAGE_COUNT)
             .map(|batch| store_pages(compute, batch, writer))
             .collect();
         let uploads = futures::stream::iter(uploads).buffer_unordered(CONCURRENT_UPLOADS_MAX);
@@ -293,7 +298,9 @@ fn read_data_file(data_directory: &Path, relative_path: &str) -> anyhow::Result<
     let directory = File::open(data_directory)?;
     let file = rustix::fs::openat2(directory, relative_path, flags, Mode::empty(), resolution)?;
     let mut bytes = Vec::new();
-    let length = (File::from(file).take(DATA_FILE_BYTES_MAX)).read_to_end(&mut bytes)?;
+    let length = File::from(file)
+        .take(DATA_FILE_BYTES_MAX)
+        .read_to_end(&mut bytes)?;
     ensure!(
         (length as u64) < DATA_FILE_BYTES_MAX,
         "{relative_path} exceeds {DATA_FILE_BYTES_MAX} bytes"
@@ -307,7 +314,9 @@ pub async fn save_state(compute: Arc<Compute>) -> anyhow::Result<()> {
     let directory = &compute.data_directory;
     let control_file = read_data_file(directory, ControlFile::PATH).context(ControlFile::PATH)?;
     let control_file = ControlFile::decode(&control_file)?;
-    let stop_lsn = (control_file.get_shutdown_lsn()).context("PostgreSQL did not stop cleanly")?;
+    let stop_lsn = control_file
+        .get_shutdown_lsn()
+        .context("PostgreSQL did not stop cleanly")?;
     let data_files = [STATISTICS_PATH.to_owned()].into_iter().filter_map(|path| {
         let bytes = read_data_file(directory, &path).ok()?;
         Some((path, bytes))

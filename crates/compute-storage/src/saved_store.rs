@@ -228,7 +228,9 @@ pub async fn delete_obsolete_objects(
     let retained_keys: HashSet<_> = retained_keys.into_iter().collect();
     let first_current_key = format_key(branch, stop_lsn, "");
     let listing = objects.list_objects(&format_prefix(branch)).await?;
-    let obsolete_keys: Vec<_> = (listing.into_iter().map(|object| object.key))
+    let obsolete_keys: Vec<_> = listing
+        .into_iter()
+        .map(|object| object.key)
         .filter(|key| *key < first_current_key && !retained_keys.contains(key))
         .collect();
     objects.delete_batch(&obsolete_keys).await

@@ -55,9 +55,15 @@ fn list_catalogs(state: &BootState) -> impl Iterator<Item = (FileId, u32)> {
     let databases = state.databases.iter().map(|files| files.database);
     let database = databases.filter(|oid| *oid > POSTGRES_DATABASE_OID).min();
     let database = database.unwrap_or_default();
-    let shared = (SHARED_CATALOGS.iter()).map(|file| (0, *file, CATALOG_BLOCK_COUNT));
-    let local = (DATABASE_CATALOGS.iter()).map(|file| (*file, CATALOG_BLOCK_COUNT));
-    let local = (local.chain(LARGE_CATALOGS)).map(move |(file, count)| (database, file, count));
+    let shared = SHARED_CATALOGS
+        .iter()
+        .map(|file| (0, *file, CATALOG_BLOCK_COUNT));
+    let local = DATABASE_CATALOGS
+        .iter()
+        .map(|file| (*file, CATALOG_BLOCK_COUNT));
+    let local = local
+        .chain(LARGE_CATALOGS)
+        .map(move |(file, count)| (database, file, count));
     shared
         .chain(local)
         .map(|(database, file_number, block_count)| {

@@ -64,7 +64,9 @@ pub async fn fail_over(
 ) -> Result<Arc<TenantRecord>> {
     let topology = environment.get_topology();
     let shards = shards::plan_takeovers(&topology, &tenant);
-    let compute = (branch.map(|id| tenant.get_branch(id)).transpose()?)
+    let compute = branch
+        .map(|id| tenant.get_branch(id))
+        .transpose()?
         .filter(|branch| topology.is_down(&branch.compute_host))
         .and_then(|branch| plan_compute_move(&topology, branch));
     apply_moves(environment, tenant, shards, Vec::from_iter(compute)).await
@@ -85,7 +87,9 @@ pub async fn leave_overloaded_host(
                 .is_some_and(|node| !node.is_answering && !node.is_down)
     };
     let try_move = async {
-        let branch = (tenant.get_live_branch(id).ok())
+        let branch = tenant
+            .get_live_branch(id)
+            .ok()
             .filter(|branch| should_leave(&branch.compute_host))?;
         let planned = plan_compute_move(&topology, branch)?;
         let request = ReleaseCompute {

@@ -41,8 +41,9 @@ pub async fn get_compute(
     let topology = environment.get_topology();
     match ask_host(&branch.compute_host).await {
         None if branch.is_fence_pending() || !branch.successors.is_empty() => {
-            let other_hosts =
-                (topology.iter_live_compute_hosts()).filter(|host| **host != branch.compute_host);
+            let other_hosts = topology
+                .iter_live_compute_hosts()
+                .filter(|host| **host != branch.compute_host);
             let computes = join_all(other_hosts.map(ask_host)).await;
             computes
                 .into_iter()
@@ -141,7 +142,8 @@ pub async fn distribute_password(
     environment: &impl Environment,
     tenant: &Arc<TenantRecord>,
 ) -> Result<()> {
-    let ids: Vec<BranchId> = (tenant.iter_branches())
+    let ids: Vec<BranchId> = tenant
+        .iter_branches()
         .filter(|branch| {
             branch.state == BranchState::Live || fences::needs_fence(environment, branch)
         })
@@ -170,7 +172,7 @@ pub async fn distribute_password(
 /// A host may lose its disk. A query stores a branch's marked configuration on its log quorum.
 async fn store_rotation_marks(environment: &impl Environment, name: &str) -> Result<()> {
     let tenant = environment.get_current_tenant(name).await?;
-    let branches = (tenant.iter_branches()).filter(|branch| {
+    let branches = tenant.iter_branches().filter(|branch| {
         branch.state == BranchState::Live && !logs::is_quorum_destroyed(environment, branch)
     });
     try_for_each_branch(branches, |branch| {
@@ -203,7 +205,8 @@ async fn run_or_fence<F: Future<Output = Result<()>>>(
 /// Returns the computes on the hosts that answer.
 pub async fn list_running_computes(environment: &impl Environment) -> Vec<ComputeStatus> {
     let topology = environment.get_topology();
-    let calls = (topology.iter_live_compute_hosts())
+    let calls = topology
+        .iter_live_compute_hosts()
         .map(|host| call_while_up(environment, host, &ListComputes, STATUS_TIMEOUT));
     join_all(calls)
         .await
@@ -219,7 +222,8 @@ pub async fn update_running_computes(
     tenant: &TenantRecord,
 ) -> Result<()> {
     let running = list_running_computes(environment).await;
-    let branches = (running.iter())
+    let branches = running
+        .iter()
         .filter(|compute| compute.key.tenant == tenant.id)
         .filter_map(|compute| tenant.get_live_branch(compute.key.branch).ok());
     try_join_all(branches.map(|branch| update_compute(environment, tenant, branch, false))).await?;

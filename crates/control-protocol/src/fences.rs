@@ -125,9 +125,10 @@ pub async fn fence_if_needed(
     tenant: &TenantRecord,
     branch: &BranchRecord,
 ) -> Result<()> {
-    match needs_fence(environment, branch) {
-        true => logs::fence_log(environment, tenant, branch).await,
-        false => Ok(()),
+    if needs_fence(environment, branch) {
+        logs::fence_log(environment, tenant, branch).await
+    } else {
+        Ok(())
     }
 }
 

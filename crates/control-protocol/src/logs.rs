@@ -50,7 +50,11 @@ fn is_disk_destroyed(environment: &impl Environment, disk: DiskId) -> bool {
     let is_declared =
         environment.inspect_cluster(|cluster| cluster.destroyed_disks.contains(&disk));
     is_declared
-        && (environment.get_topology().nodes.iter()).all(|node| node.record.disk != Some(disk))
+        && environment
+            .get_topology()
+            .nodes
+            .iter()
+            .all(|node| node.record.disk != Some(disk))
 }
 
 /// Returns whether most members' disks are declared destroyed, or replaced on their nodes.
@@ -59,7 +63,7 @@ pub fn is_quorum_destroyed(environment: &impl Environment, branch: &BranchRecord
         environment.get_topology(),
         &branch.log_configuration.members,
     );
-    let destroyed = (members.iter()).filter(|member| {
+    let destroyed = members.iter().filter(|member| {
         is_disk_destroyed(environment, member.disk) || topology.is_disk_replaced(member)
     });
     destroyed.count() * 2 > members.len()

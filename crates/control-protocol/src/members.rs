@@ -48,12 +48,20 @@ fn plan_joint_configuration(
         )))
     };
     if joint.next_members.is_none() {
-        return match (joint.members.iter()).any(|member| topology.is_draining(&member.node)) {
-            true => refuse("no node can replace a draining member"),
-            false => Ok(None),
+        return if joint
+            .members
+            .iter()
+            .any(|member| topology.is_draining(&member.node))
+        {
+            refuse("no node can replace a draining member")
+        } else {
+            Ok(None)
         };
     }
-    let available = (joint.members.iter()).filter(|member| topology.is_member_available(member));
+    let available = joint
+        .members
+        .iter()
+        .filter(|member| topology.is_member_available(member));
     match available.count() * 2 > joint.members.len() {
         true => Ok(Some(joint)),
         // Deleting a branch whose log is beyond repair lets passes and drains complete again.
@@ -121,7 +129,10 @@ async fn change_members(
     logs::complete_joint_phase(environment, &tenant, tenant.get_branch(id)?).await?;
     let last = LogConfiguration {
         generation: joint.generation + 1,
-        members: (joint.next_members.clone()).expect("the configuration must be joint"),
+        members: joint
+            .next_members
+            .clone()
+            .expect("the configuration must be joint"),
         next_members: None,
         initial_incarnations: joint.initial_incarnations.clone(),
     };

@@ -75,7 +75,7 @@ impl Topology {
     }
 
     pub fn iter_live_compute_hosts(&self) -> impl Iterator<Item = &NodeAddress> {
-        (self.iter_role(Role::ComputeHost))
+        self.iter_role(Role::ComputeHost)
             .filter(|host| !host.is_down)
             .map(|host| &host.record.node)
     }
@@ -194,7 +194,8 @@ impl Topology {
     pub fn choose_compute_host(&self, branch: BranchId) -> Result<&NodeView> {
         let overload_percent = self.get_overload_percent();
         let is_overloaded = |host: &NodeView| host.compute_cpu_percent >= overload_percent;
-        (self.rank_nodes(Role::ComputeHost, branch.0).into_iter())
+        self.rank_nodes(Role::ComputeHost, branch.0)
+            .into_iter()
             .min_by_key(|host| {
                 (
                     !host.accepts_work(),
@@ -217,7 +218,8 @@ impl Topology {
                 .filter(|shard| shard.node == node.record.node)
                 .count()
         };
-        (self.rank_nodes(Role::PageNode, tenant.0).into_iter())
+        self.rank_nodes(Role::PageNode, tenant.0)
+            .into_iter()
             .min_by_key(|node| (!node.accepts_work(), !node.is_answering, count_shards(node)))
             .ok_or_else(|| Error::new_unavailable("no page node is registered"))
     }
@@ -257,9 +259,10 @@ impl Topology {
         rebalances: bool,
     ) -> Option<Vec<LogMember>> {
         // A lost node's logs are spread over all others, instead of doubling its neighbour's load.
-        let mut candidates = match rebalances {
-            true => self.rank_log_nodes(branch),
-            false => self.rank_nodes(Role::LogNode, branch.0),
+        let mut candidates = if rebalances {
+            self.rank_log_nodes(branch)
+        } else {
+            self.rank_nodes(Role::LogNode, branch.0)
         };
         candidates.retain(|node| node.accepts_work());
         let (mut kept, mut fallback) = (Vec::new(), Vec::new());
@@ -304,7 +307,8 @@ impl Topology {
                 nodes.filter(|node| node.record.zone == zone).count()
             };
             let is_member = |name: &str| members.iter().any(|member| member.node.name == name);
-            let next = (candidates.iter())
+            let next = candidates
+                .iter()
                 .filter(|node| !is_member(&node.record.node.name))
                 .min_by_key(|node| {
                     (

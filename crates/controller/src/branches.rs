@@ -250,11 +250,12 @@ pub async fn promote_branch(
         tokio::try_join!(
             logs::reach_head(controller, &tenant, promoted),
             async {
-                match logs::is_quorum_destroyed(controller, replaced) {
-                    true => Ok(()),
-                    false => logs::reach_head(controller, &tenant, replaced)
+                if logs::is_quorum_destroyed(controller, replaced) {
+                    Ok(())
+                } else {
+                    logs::reach_head(controller, &tenant, replaced)
                         .await
-                        .map(drop),
+                        .map(drop)
                 }
             },
             // An interrupted promotion may have left an earlier branch of that name unfenced.

@@ -55,7 +55,8 @@ async fn schedule_active_tenants(controller: Arc<Controller>) {
         tokio::time::sleep(interval.min(ACTIVITY_POLL_INTERVAL_MAX)).await;
         let topology = controller.get_topology();
         let computes = computes::list_running_computes(controller.as_ref()).await;
-        let names: BTreeSet<String> = (computes.into_iter())
+        let names: BTreeSet<String> = computes
+            .into_iter()
             .map(|compute| compute.tenant_name)
             .filter(|name| {
                 topology.is_responsible(&controller.node.address.name, compute_hash(0, name))

@@ -153,9 +153,10 @@ pub async fn remove_node(controller: &Controller, name: &str) -> Result<api::Nod
 
 async fn store_draining(controller: &Controller, name: &str, is_draining: bool) -> Result<()> {
     let update = controller.update_cluster(|cluster| {
-        match is_draining {
-            true => cluster.draining_nodes.insert(name.to_owned()),
-            false => cluster.draining_nodes.remove(name),
+        if is_draining {
+            cluster.draining_nodes.insert(name.to_owned())
+        } else {
+            cluster.draining_nodes.remove(name)
         };
     });
     update.await

@@ -174,7 +174,11 @@ async fn purge_tenant(controller: &Controller, id: TenantId) -> Result<()> {
 }
 
 fn is_pass_due(controller: &Controller, scope: Scope) -> bool {
-    (controller.purges.0.get(&scope)).is_none_or(|progress| progress.next_pass_at <= Instant::now())
+    controller
+        .purges
+        .0
+        .get(&scope)
+        .is_none_or(|progress| progress.next_pass_at <= Instant::now())
 }
 
 /// Deletes the objects of `scope`, after `stop_writers` unless every node has confirmed that
@@ -209,9 +213,10 @@ async fn run_purge_pass(
         controller.purges.0.remove(&scope);
         return Ok(true);
     }
-    let delay = match were_all_nodes_up {
-        true => grace_period / 2,
-        false => (grace_period / 2).max(age / 4),
+    let delay = if were_all_nodes_up {
+        grace_period / 2
+    } else {
+        (grace_period / 2).max(age / 4)
     };
     let progress = PurgeProgress {
         next_pass_at: now + delay,
@@ -232,7 +237,7 @@ async fn delete_log(
     let mut spec = tenant.build_log_spec(branch);
     spec.configuration.members = spec.configuration.iter_members().cloned().collect();
     spec.configuration.next_members = None;
-    (spec.configuration.members).retain(|member| {
+    spec.configuration.members.retain(|member| {
         topology
             .find_node(&member.node.name)
             .is_some_and(|node| !node.is_lost)
@@ -249,9 +254,10 @@ async fn stop_branch(
     let stopped = computes::stop_compute(controller, tenant, branch, StopMode::Kill).await;
     // A compute on a host that is down can no longer commit, and stops when it finds that out.
     deleted.and(stopped.or_else(|error| {
-        match controller.get_topology().is_down(&branch.compute_host) {
-            true => Ok(()),
-            false => Err(error),
+        if controller.get_topology().is_down(&branch.compute_host) {
+            Ok(())
+        } else {
+            Err(error)
         }
     }))
 }

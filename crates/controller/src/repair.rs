@@ -105,7 +105,8 @@ pub fn is_repaired(controller: &Controller, topology_hash: u64) -> bool {
 /// Returns the topology's hash if this controller is the one that runs passes.
 fn get_repair_duty(controller: &Controller) -> Option<u64> {
     let topology = controller.get_topology();
-    (topology.is_responsible(&controller.node.address.name, 0))
+    topology
+        .is_responsible(&controller.node.address.name, 0)
         .then(|| topology.compute_repair_hash())
 }
 
@@ -130,7 +131,9 @@ async fn complete_repair(
     propagated_at: Instant,
 ) -> Result<()> {
     let (topology, now) = (controller.get_topology(), Timestamp::now());
-    let incarnations: BTreeSet<_> = (topology.nodes.iter())
+    let incarnations: BTreeSet<_> = topology
+        .nodes
+        .iter()
         .filter_map(|node| node.incarnation.filter(|_| node.is_answering))
         .collect();
     controller
@@ -199,7 +202,9 @@ async fn list_tenants_by_urgency(controller: &Controller) -> Result<Vec<String>>
         computes::list_running_computes(controller),
     );
     let (running, names) = tokio::join!(running, controller.catalog.list_stored_tenants());
-    let active: BTreeSet<String> = (running.into_iter().flatten())
+    let active: BTreeSet<String> = running
+        .into_iter()
+        .flatten()
         .map(|compute| compute.tenant_name)
         .collect();
     let mut names = names?;

@@ -25,7 +25,11 @@ impl Controller {
         let mut pings = FuturesUnordered::new();
         for node in witnesses.take(WITNESS_COUNT) {
             let address = &node.record.node.address;
-            pings.push((self.node.client).call_with_timeout(address, &Ping, PING_TIMEOUT));
+            pings.push(
+                self.node
+                    .client
+                    .call_with_timeout(address, &Ping, PING_TIMEOUT),
+            );
         }
         let mut clocks = vec![RequestClock {
             received_at: own_time,

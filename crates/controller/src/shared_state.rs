@@ -19,7 +19,7 @@ impl Controller {
         branch: Option<BranchId>,
         change: impl Fn(&mut TenantRecord) -> std::result::Result<(), Refusal> + Send + Sync + 'static,
     ) -> std::result::Result<Arc<TenantRecord>, catalog::Error> {
-        let update = (self.catalog).update_tenant(tenant, move |record| {
+        let update = self.catalog.update_tenant(tenant, move |record| {
             record.apply_once(operation, branch, &change)
         });
         update.await

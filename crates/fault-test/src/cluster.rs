@@ -92,7 +92,9 @@ impl Cluster {
 
     pub async fn find_node(&self, name: &str) -> anyhow::Result<NodeStatus> {
         let mut nodes = self.list_nodes().await?.into_iter();
-        (nodes.find(|node| node.name == name)).with_context(|| format!("no node {name:?}"))
+        nodes
+            .find(|node| node.name == name)
+            .with_context(|| format!("no node {name:?}"))
     }
 
     pub async fn start_node(&self, node: &NodeStatus) -> anyhow::Result<()> {
@@ -132,7 +134,9 @@ impl Cluster {
         let arguments = ["object-store", "statistics"];
         let statistics = self.service.run_command(&arguments).await?;
         let has_text = |value: &Value, text| {
-            (value.as_str()).is_some_and(|value| value.eq_ignore_ascii_case(text))
+            value
+                .as_str()
+                .is_some_and(|value| value.eq_ignore_ascii_case(text))
         };
         let counters = statistics["counters"].as_array().into_iter().flatten();
         Ok(counters
@@ -225,7 +229,10 @@ impl Paused {
         for process in &processes {
             process.send_signal(Signal::STOP)?;
         }
-        while (processes.iter()).any(|process| process.get_state() == NodeState::Up) {
+        while processes
+            .iter()
+            .any(|process| process.get_state() == NodeState::Up)
+        {
             std::thread::sleep(Duration::from_millis(1));
         }
         Ok(())

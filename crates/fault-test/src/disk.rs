@@ -53,9 +53,10 @@ pub fn flip_bits(directory: &Path, old_copy: &Path, rng: &mut impl Rng) -> anyho
         if index > 0 && rng.random_bool(0.7) {
             continue;
         }
-        let candidates = match rng.random() {
-            true => &ranges[ranges.len().saturating_sub(rng.random_range(1..3))..],
-            false => ranges,
+        let candidates = if rng.random() {
+            &ranges[ranges.len().saturating_sub(rng.random_range(1..3))..]
+        } else {
+            ranges
         };
         let file = std::fs::File::options().read(true).write(true).open(path)?;
         let bit_count = rng.random_range(1..4);

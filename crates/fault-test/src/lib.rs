@@ -111,7 +111,9 @@ async fn finish_workload(workload: Workload, result: anyhow::Result<()>) -> anyh
             workload.finish_tasks().await?;
         }
         Err(error) => {
-            (context.recorder).record_failure(Promise::Recovery, format!("{error:#}"));
+            context
+                .recorder
+                .record_failure(Promise::Recovery, format!("{error:#}"));
             workload.abort_tasks();
         }
     }
@@ -142,9 +144,10 @@ async fn observe_cluster(
 }
 
 async fn test_temporary_cluster(options: &Options) -> anyhow::Result<Report> {
-    let scenarios = match options.scenarios.is_empty() {
-        true => Scenario::value_variants(),
-        false => &options.scenarios,
+    let scenarios = if options.scenarios.is_empty() {
+        Scenario::value_variants()
+    } else {
+        &options.scenarios
     };
     if options.rounds > 0 && CLOCK_SCENARIOS.iter().any(|step| scenarios.contains(step)) {
         scenarios::find_faketime_library()?;
@@ -155,7 +158,10 @@ async fn test_temporary_cluster(options: &Options) -> anyhow::Result<Report> {
     let seed = options.seed.unwrap_or_else(rand::random);
     let path = directory.get_path().display();
     report_progress(&format!("cluster in {path}, seed {seed}"));
-    let record_path = (options.record.clone()).unwrap_or(cluster.get_scratch_path("record.jsonl"));
+    let record_path = options
+        .record
+        .clone()
+        .unwrap_or(cluster.get_scratch_path("record.jsonl"));
     let result = async {
         let workload = start_workload(options, cluster.service.clone(), &record_path).await?;
         let injector = Injector::new(&cluster, &workload, seed);

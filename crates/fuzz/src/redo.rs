@@ -23,7 +23,9 @@ fn join_parts(first_part: &[u8], rest: &[u8]) -> Vec<u8> {
 /// Pads a page that the input cuts short with zeros.
 fn take_page(input: &mut &[u8]) -> Page {
     let mut page = [0; PAGE_BYTES];
-    let bytes = (input.split_off(..input.len().min(PAGE_BYTES))).unwrap_or_default();
+    let bytes = input
+        .split_off(..input.len().min(PAGE_BYTES))
+        .unwrap_or_default();
     page[..bytes.len()].copy_from_slice(bytes);
     page
 }
@@ -114,8 +116,9 @@ fn visit_sample_records(mut visit: impl FnMut(&Record, &[(Vec<u8>, Page)])) {
     while let Some(record) = decoder.decode_next().unwrap() {
         let get_shape = |block: &BlockReference| (block.id, block.image.is_some());
         let blocks = Vec::from_iter(record.blocks.iter().map(get_shape));
-        let count =
-            (shape_counts.entry((record.resource_manager, record.info, blocks))).or_default();
+        let count = shape_counts
+            .entry((record.resource_manager, record.info, blocks))
+            .or_default();
         *count += 1;
         // Later samples find fuller pages.
         let is_sample = count.is_power_of_two() && count.ilog2().is_multiple_of(3);

@@ -101,6 +101,9 @@ impl Batch {
 
     pub(crate) fn iter_lsns(&self) -> impl Iterator<Item = Lsn> {
         let tombstone_lsns = self.tombstones.iter().map(|tombstone| tombstone.lsn);
-        (self.entries.iter().map(|entry| entry.lsn)).chain(tombstone_lsns)
+        self.entries
+            .iter()
+            .map(|entry| entry.lsn)
+            .chain(tombstone_lsns)
     }
 }

@@ -57,7 +57,9 @@ impl KeySet {
     }
 
     pub fn iter_keys(&self) -> impl Iterator<Item = Key> {
-        (self.0.iter()).flat_map(|range| (range.first.0..=range.last.0).map(Key))
+        self.0
+            .iter()
+            .flat_map(|range| (range.first.0..=range.last.0).map(Key))
     }
 
     pub fn find_overlapping(&self, keys: KeyRange) -> &[KeyRange] {

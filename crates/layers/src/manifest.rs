@@ -145,9 +145,10 @@ impl Manifest {
     }
 
     pub fn check_readable(&self, lsn: Lsn) -> Result<()> {
-        match lsn >= self.horizon || self.pins.binary_search(&lsn).is_ok() {
-            true => Ok(()),
-            false => Err(self.report_expired(lsn)),
+        if lsn >= self.horizon || self.pins.binary_search(&lsn).is_ok() {
+            Ok(())
+        } else {
+            Err(self.report_expired(lsn))
         }
     }
 
@@ -160,7 +161,8 @@ impl Manifest {
     /// may arrive in any order. `pins` must be sorted.
     pub fn restrict_reads(&mut self, horizon: Lsn, pins: &[Lsn]) {
         let horizon = horizon.min(self.durable.lsn);
-        (self.pins).retain(|pin| *pin >= horizon || pins.binary_search(pin).is_ok());
+        self.pins
+            .retain(|pin| *pin >= horizon || pins.binary_search(pin).is_ok());
         let new_pins = pins
             .iter()
             .filter(|pin| (self.horizon..horizon).contains(pin));

@@ -22,15 +22,18 @@ pub async fn pad_layer_map(
 ) -> Result<usize> {
     let key = get_manifest_key(branch, ShardId::UNSHARDED);
     let invalid = |reason: &str| Error::Invalid(format!("cannot pad {key}: {reason}"));
-    let object = (objects.get_object(&key).await?).ok_or_else(|| invalid("it does not exist"))?;
+    let object = objects
+        .get_object(&key)
+        .await?
+        .ok_or_else(|| invalid("it does not exist"))?;
     let mut manifest: Manifest =
         Manifest::decode(&object.bytes).map_err(|error| invalid(&error.to_string()))?;
     let sealed = std::mem::take(&mut manifest.sealed);
-    let model = (sealed
+    let model = sealed
         .last()
         .filter(|_| manifest.segments.is_empty())
-        .cloned())
-    .ok_or_else(|| invalid("it must have a sealed epoch and no segment"))?;
+        .cloned()
+        .ok_or_else(|| invalid("it must have a sealed epoch and no segment"))?;
     let model_id = model.iter_runs().next().map(|run| run.id);
     let model_id = model_id.ok_or_else(|| invalid("its last sealed epoch is empty"))?;
 
@@ -64,7 +67,10 @@ pub async fn pad_layer_map(
     manifest.version += 1;
     let root = manifest.encode();
     let root_bytes = root.len();
-    match (objects.compare_and_swap(&key, Some(&object.version), root.into())).await? {
+    match objects
+        .compare_and_swap(&key, Some(&object.version), root.into())
+        .await?
+    {
         CasOutcome::Written(_) => Ok(root_bytes),
         _ => Err(invalid("it was replaced meanwhile")),
     }

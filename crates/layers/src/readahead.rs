@@ -39,11 +39,13 @@ impl ReadaheadDetector {
         // Concurrent requests arrive out of order, and a shard sees only its own stripes.
         let is_near = |stream: &Stream| stream.last_key.abs_diff(keys.first.0) <= WINDOW_KEYS_MAX;
         let index = self.streams.iter().position(is_near);
-        let mut stream = (index.and_then(|index| self.streams.remove(index))).unwrap_or(Stream {
-            last_key: 0,
-            key_count: 0,
-            prefetched_key: 0,
-        });
+        let mut stream = index
+            .and_then(|index| self.streams.remove(index))
+            .unwrap_or(Stream {
+                last_key: 0,
+                key_count: 0,
+                prefetched_key: 0,
+            });
         stream.last_key = stream.last_key.max(keys.last.0);
         stream.key_count += key_count;
         let window = (stream.key_count * WINDOW_GROWTH_FACTOR)

@@ -145,7 +145,9 @@ impl Store {
         let options = &self.shared.options;
         let cache_bytes = reduce_size(options.memory_cache_size, CACHE_REDUCTION_FACTOR_MAX);
         let write_bytes = reduce_size(options.write_buffer_size, WRITE_BUFFER_REDUCTION_FACTOR_MAX);
-        (self.shared.write_buffer_bytes).store(write_bytes, Ordering::Relaxed);
+        self.shared
+            .write_buffer_bytes
+            .store(write_bytes, Ordering::Relaxed);
         self.shared.cache.memory.set_capacity(cache_bytes);
     }
 
@@ -234,9 +236,11 @@ impl StoreCore {
         if self.memtable_usage.get_byte_count() <= self.get_memtable_budget() {
             return false;
         }
-        let branches: Vec<_> = (self.branches.lock().values().cloned()).collect();
-        let (closed, open): (Vec<_>, Vec<_>) =
-            (branches.iter().filter_map(Weak::upgrade)).partition(|branch| branch.is_closed());
+        let branches: Vec<_> = self.branches.lock().values().cloned().collect();
+        let (closed, open): (Vec<_>, Vec<_>) = branches
+            .iter()
+            .filter_map(Weak::upgrade)
+            .partition(|branch| branch.is_closed());
         let closed_bytes: u64 = closed
             .iter()
             .map(|branch| branch.get_memtable_bytes())

@@ -161,7 +161,9 @@ impl Lookup {
     }
 
     fn find_visible_lsns(&self, key: Key, lsns: LsnRange) -> LsnRange {
-        (self.tombstones.as_ref()).map_or(lsns, |set| set.find_visible_lsns(key, lsns))
+        self.tombstones
+            .as_ref()
+            .map_or(lsns, |set| set.find_visible_lsns(key, lsns))
     }
 
     /// Drops what newer sources have superseded, and removes from `pending` the keys that need no
@@ -421,9 +423,11 @@ pub(crate) fn materialize_versions(
     };
     let to_delta = |&Version { lsn, value, .. }| Delta { lsn, value };
     let deltas: Vec<Delta<'_>> = deltas.iter().map(to_delta).collect();
-    (materializer.materialize(key, base, &deltas)).map_err(|error| Error::Materialize {
-        key,
-        lsn: versions[versions.len() - 1].lsn,
-        reason: format!("{error:#}"),
-    })
+    materializer
+        .materialize(key, base, &deltas)
+        .map_err(|error| Error::Materialize {
+            key,
+            lsn: versions[versions.len() - 1].lsn,
+            reason: format!("{error:#}"),
+        })
 }

@@ -19,9 +19,10 @@ impl BlockingPool {
         self,
         task: impl FnOnce() -> T + Send + 'static,
     ) -> JoinHandle<T> {
-        match self.is_inline {
-            true => tokio::spawn(async move { task() }),
-            false => tokio::task::spawn_blocking(task),
+        if self.is_inline {
+            tokio::spawn(async move { task() })
+        } else {
+            tokio::task::spawn_blocking(task)
         }
     }
 }

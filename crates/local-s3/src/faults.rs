@@ -154,13 +154,16 @@ pub(crate) fn draw_injection(
     let rules = rules.map(|active| &active.rule);
     let latency_ms = rules.clone().filter_map(|rule| rule.latency_ms).max();
     let page_size = rules.clone().filter_map(|rule| rule.list_page_size).min();
-    let mut faults = (rules.clone()).filter_map(|rule| draw_fault(rule, method, is_conditional));
+    let mut faults = rules
+        .clone()
+        .filter_map(|rule| draw_fault(rule, method, is_conditional));
     Injection {
         links,
         latency: latency_ms.map_or_else(draw_latency, |ms| Duration::from_millis(ms.into())),
-        fault: match rules.clone().any(|rule| rule.outage) {
-            true => Some(Fault::Outage),
-            false => faults.next(),
+        fault: if rules.clone().any(|rule| rule.outage) {
+            Some(Fault::Outage)
+        } else {
+            faults.next()
         },
         list_page_size: page_size.map_or(usize::MAX, usize::from),
         ignores_preconditions: rules.clone().any(|rule| rule.ignore_preconditions),

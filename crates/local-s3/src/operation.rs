@@ -140,7 +140,9 @@ fn parse_precondition(request: &Parts) -> Result<Precondition, S3Error> {
 fn parse_list_query(mut query: HashMap<String, String>) -> Result<ListQuery, S3Error> {
     let key_count = query.get("max-keys").map(|text| text.parse()).transpose();
     let key_count = key_count.map_err(|_| S3Error::invalid_argument("max-keys is not a count"))?;
-    let start_after = (query.remove("continuation-token")).or(query.remove("start-after"));
+    let start_after = query
+        .remove("continuation-token")
+        .or(query.remove("start-after"));
     Ok(ListQuery {
         prefix: query.remove("prefix").unwrap_or_default(),
         start_after: start_after.unwrap_or_default(),
@@ -204,12 +206,13 @@ fn verify_checksums(request: &Parts, chunks: &[Bytes]) -> Result<(), S3Error> {
     };
     let is_crc_valid = get_header(request, "x-amz-checksum-crc64nvme")
         .is_none_or(|crc| BASE64_STANDARD.encode(compute_crc64(chunks).to_be_bytes()) == crc);
-    match is_sha256_valid && is_crc_valid {
-        true => Ok(()),
-        false => Err(S3Error::new(
+    if is_sha256_valid && is_crc_valid {
+        Ok(())
+    } else {
+        Err(S3Error::new(
             400,
             "BadDigest",
             "the body does not match its checksum",
-        )),
+        ))
     }
 }

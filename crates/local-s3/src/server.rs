@@ -191,9 +191,10 @@ impl Execution {
             Operation::Delete { keys, is_batch } => {
                 self.apply_to_storage(move |storage| {
                     storage.delete_objects(&keys)?;
-                    Ok(match is_batch {
-                        true => response::build_delete_response(&keys),
-                        false => StatusCode::NO_CONTENT.into_response(),
+                    Ok(if is_batch {
+                        response::build_delete_response(&keys)
+                    } else {
+                        StatusCode::NO_CONTENT.into_response()
                     })
                 })
                 .await

@@ -37,7 +37,11 @@ pub(crate) fn verify_signature(request: &Parts, options: &Options) -> Result<(),
 /// Returns the time of a valid signature.
 fn check_signature(request: &Parts, options: &Options) -> Option<Timestamp> {
     let fields = get_header(request, "authorization")?.strip_prefix(ALGORITHM)?;
-    let get_field = |name| (fields.split(',')).find_map(|field| field.trim().strip_prefix(name));
+    let get_field = |name| {
+        fields
+            .split(',')
+            .find_map(|field| field.trim().strip_prefix(name))
+    };
     let (access_key_id, scope) = get_field("Credential=")?.split_once('/')?;
     let date = get_header(request, "x-amz-date")?;
     let canonical_request = build_canonical_request(request, get_field("SignedHeaders=")?)?;

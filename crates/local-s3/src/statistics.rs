@@ -46,7 +46,8 @@ impl Statistics {
 
     pub(crate) fn get_counter(&mut self, method: Method, key: &str) -> &mut RequestCounter {
         let find = |prefix: &str| {
-            (self.counters.iter())
+            self.counters
+                .iter()
                 .position(|counter| counter.method == method && counter.prefix == prefix)
         };
         let mut prefix = key.split('/').next().unwrap_or_default();

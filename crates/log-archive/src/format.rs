@@ -55,7 +55,9 @@ pub(crate) async fn encode_object(key: BranchKey, frames: Vec<Frame>) -> (Archiv
         (1..=OBJECT_WAL_BYTES_MAX).contains(&object.get_wal_length()),
         "the length of {object:?} must be within 1..={OBJECT_WAL_BYTES_MAX}"
     );
-    let compressions = (groups.into_iter()).map(|group| run_blocking(move || encode_block(&group)));
+    let compressions = groups
+        .into_iter()
+        .map(|group| run_blocking(move || encode_block(&group)));
     let (blocks, bodies): (Vec<_>, Vec<_>) = join_all(compressions).await.into_iter().unzip();
     let header = FORMAT.encode(&Header {
         key,
@@ -98,15 +100,16 @@ fn decode_blocks(
     object: ArchivedObject,
     encoded: &[u8],
 ) -> std::result::Result<Vec<WalChunk>, String> {
-    let (header, mut bodies) = (encoded.split_first_chunk())
+    let (header, mut bodies) = encoded
+        .split_first_chunk()
         .and_then(|(length, rest)| rest.split_at_checked(u32::from_le_bytes(*length) as usize))
         .ok_or("the header is truncated")?;
     let header: Header = FORMAT.decode(header).map_err(|error| error.to_string())?;
-    let wal_length: u64 = (header
+    let wal_length: u64 = header
         .blocks
         .iter()
-        .map(|block| u64::from(block.wal_length)))
-    .sum();
+        .map(|block| u64::from(block.wal_length))
+        .sum();
     if (header.key, header.start_lsn, wal_length)
         != (key, object.start_lsn, object.get_wal_length())
         || wal_length > OBJECT_WAL_BYTES_MAX
@@ -119,7 +122,8 @@ fn decode_blocks(
     let mut chunks = Vec::with_capacity(header.blocks.len());
     let mut start_lsn = object.start_lsn;
     for block in &header.blocks {
-        let wal = (bodies.split_off(..block.compressed_length as usize))
+        let wal = bodies
+            .split_off(..block.compressed_length as usize)
             .and_then(|body| decode_block(block, body))
             .ok_or_else(|| format!("the block at {start_lsn} does not match its checksum"))?;
         chunks.push(WalChunk { start_lsn, wal });

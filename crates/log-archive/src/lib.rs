@@ -108,7 +108,11 @@ impl Archive {
         EncodedObject { object, encoded }: EncodedObject,
     ) -> Result<ArchivedObject> {
         let object_key = object.get_key(self.key);
-        match (self.objects.put_immutable(&object_key, encoded.clone())).await {
+        match self
+            .objects
+            .put_immutable(&object_key, encoded.clone())
+            .await
+        {
             // The existing object is damaged or another encoding of the same WAL, so any version
             // that a delayed write leaves behind is at least as good.
             Err(object_client::Error::AlreadyExists { .. }) => {

@@ -57,7 +57,8 @@ impl Archive {
                 return Ok(None);
             };
             let prefix = format!("log/{}", archive.key);
-            let page = (archive.objects)
+            let page = archive
+                .objects
                 .list_page(&prefix, Some(&start_after), KEYS_PER_PAGE)
                 .await?;
             let objects = page.iter().map(|info| ArchivedObject::parse_key(&info.key));

@@ -111,7 +111,9 @@ impl Prefetcher {
             while let Some(chunk) = self.chunks.pop_front() {
                 if chunk.get_end_lsn() > self.lsn {
                     assert!(chunk.start_lsn <= self.lsn, "chunks must be contiguous");
-                    let wal = (chunk.wal).slice(self.lsn.bytes_since(chunk.start_lsn) as usize..);
+                    let wal = chunk
+                        .wal
+                        .slice(self.lsn.bytes_since(chunk.start_lsn) as usize..);
                     let start_lsn = std::mem::replace(&mut self.lsn, chunk.get_end_lsn());
                     return Ok(Some(WalChunk { start_lsn, wal }));
                 }

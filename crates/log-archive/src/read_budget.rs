@@ -58,12 +58,18 @@ impl ReadBudget {
         if self.permits.available_permits() < byte_count as usize + self.byte_count / 4 {
             return None;
         }
-        let permit = (self.permits.clone()).try_acquire_many_owned(byte_count as u32);
+        let permit = self
+            .permits
+            .clone()
+            .try_acquire_many_owned(byte_count as u32);
         Some(ReadReservation(Some(Arc::new(permit.ok()?))))
     }
 
     fn remove_added_permits(&self, added_bytes: &mut usize) {
-        let surplus = (self.permits.available_permits()).saturating_sub(self.byte_count / 2);
+        let surplus = self
+            .permits
+            .available_permits()
+            .saturating_sub(self.byte_count / 2);
         *added_bytes -= self.permits.forget_permits(surplus.min(*added_bytes));
     }
 }

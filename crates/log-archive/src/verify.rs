@@ -51,7 +51,9 @@ impl Archive {
             let (key, start, end) = (self.key, gap.start, gap.end);
             format!("the log archive of branch {key} has a gap from {start} to {end}")
         };
-        (report.problems).extend(coverage.into_gaps(range.end).map(describe_gap));
+        report
+            .problems
+            .extend(coverage.into_gaps(range.end).map(describe_gap));
         Ok(report)
     }
 }

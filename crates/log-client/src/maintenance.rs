@@ -126,7 +126,10 @@ impl LogClient {
             position: completion.commit,
             archived: completion.archived,
             key: spec.key,
-            addresses: (members.iter().map(|member| member.node.address.clone())).collect(),
+            addresses: members
+                .iter()
+                .map(|member| member.node.address.clone())
+                .collect(),
         })
     }
 
@@ -250,7 +253,11 @@ impl LogClient {
         let calls = members.map(|member| {
             let request = CallAcceptor(Request::new(spec, member.disk, command.clone()));
             let (client, address) = (&self.driver.client, &member.node.address);
-            async move { (client.call_with_timeout(address, &request, NOTIFICATION_TIMEOUT)).await }
+            async move {
+                client
+                    .call_with_timeout(address, &request, NOTIFICATION_TIMEOUT)
+                    .await
+            }
         });
         let results: Vec<rpc::Result<Reply>> = join_all(calls.collect::<Vec<_>>()).await;
         results.into_iter().try_for_each(|result| result.map(drop))

@@ -114,7 +114,7 @@ impl LogWriter {
 
     /// After the start, covers every configuration that a quorum had stored before the election.
     pub fn get_credentials_version(&self) -> u64 {
-        (self.session).inspect_proposer(|proposer| {
+        self.session.inspect_proposer(|proposer| {
             proposer.get_spec().configuration.get_credentials_version()
         })
     }

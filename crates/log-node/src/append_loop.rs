@@ -183,9 +183,10 @@ impl AppendLoop {
             self.add_task(task.unwrap_or(Task::Stop));
             has_work = true;
         }
-        match self.read_connections(context) || has_work {
-            true => Poll::Ready(()),
-            false => Poll::Pending,
+        if self.read_connections(context) || has_work {
+            Poll::Ready(())
+        } else {
+            Poll::Pending
         }
     }
 
@@ -210,7 +211,8 @@ impl AppendLoop {
             connection.close_on_error(&output_poll);
             let input_poll =
                 connection.poll_requests(context, &mut round_bytes, |session_id, request| {
-                    (self.requests).push((Origin::Stream { index, session_id }, request));
+                    self.requests
+                        .push((Origin::Stream { index, session_id }, request));
                 });
             connection.close_on_error(&input_poll);
             has_work |= input_poll.is_ready() || connection.is_closed;
@@ -268,12 +270,14 @@ impl AppendLoop {
         };
         let write_start = Instant::now();
         if let Some(batch) = &batch {
-            writer = (writer.write_batch(batch))
+            writer = writer
+                .write_batch(batch)
                 .map_err(|error| Failure::Fatal(format!("a journal write failed: {error}")))?;
         }
         let write_duration = write_start.elapsed();
         let end_sector = batch.as_ref().map(|batch| batch.get_sectors().end);
-        (self.restart_record.record_round(end_sector, confirmations))
+        self.restart_record
+            .record_round(end_sector, confirmations)
             .map_err(|error| Failure::Fatal(format!("the restart record is outdated: {error}")))?;
         if let Some(failure) = &*self.shared.failure.borrow() {
             return Err(failure.clone());

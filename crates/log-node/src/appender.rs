@@ -78,9 +78,10 @@ impl Appender {
     /// Returns the first sector of the entry's batch.
     pub fn append_state(&mut self, key: BranchKey, encoded_state: &[u8]) -> u64 {
         let length = encoded_state.len() as u32;
-        (self.tail).append_entry(Entry::State { key, length }, |output| {
-            output.put_slice(encoded_state)
-        });
+        self.tail
+            .append_entry(Entry::State { key, length }, |output| {
+                output.put_slice(encoded_state)
+            });
         let sector = self.tail.get_open_sector();
         self.usage.note_entry(sector, key, Lsn::ZERO);
         sector
@@ -137,7 +138,8 @@ impl Appender {
             end_lsn: frames[frames.len() - 1].get_end_lsn(),
             location: self.tail.append_entry(entry, write_body),
         };
-        (self.usage).note_entry(self.tail.get_open_sector(), key, extent.end_lsn);
+        self.usage
+            .note_entry(self.tail.get_open_sector(), key, extent.end_lsn);
         index.insert_extent(extent);
     }
 }

@@ -55,11 +55,13 @@ impl Budget {
 
     /// Returns the journal size at which no log may append frames.
     fn get_usable_bytes(&self) -> u64 {
-        let configured = (self.configured_bytes)
+        let configured = self
+            .configured_bytes
             .saturating_sub(RESERVED_SEGMENTS * self.segment_bytes)
             .max(self.configured_bytes / 2);
-        let device =
-            (self.device_limit_bytes).map(|bytes| bytes.saturating_sub(self.segment_bytes * 5 / 2));
+        let device = self
+            .device_limit_bytes
+            .map(|bytes| bytes.saturating_sub(self.segment_bytes * 5 / 2));
         configured.min(device.unwrap_or(u64::MAX))
     }
 

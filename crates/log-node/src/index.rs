@@ -129,7 +129,8 @@ impl FrameIndex {
     }
 
     fn get_end_lsn(&self) -> Lsn {
-        (self.get_previous((self.chunks.len(), 0))).map_or(Lsn::ZERO, |last| last.end_lsn)
+        self.get_previous((self.chunks.len(), 0))
+            .map_or(Lsn::ZERO, |last| last.end_lsn)
     }
 
     fn get_previous(&self, (chunk_index, index): Position) -> Option<&Extent> {
@@ -141,8 +142,9 @@ impl FrameIndex {
 
     /// Returns the position of the first extent for which `is_before` is false.
     fn find_position(&self, is_before: impl Fn(&Extent) -> bool) -> Position {
-        let chunk_index =
-            (self.chunks).partition_point(|chunk| chunk.last().is_some_and(&is_before));
+        let chunk_index = self
+            .chunks
+            .partition_point(|chunk| chunk.last().is_some_and(&is_before));
         let chunk = self.chunks.get(chunk_index);
         (
             chunk_index,

@@ -123,7 +123,7 @@ pub async fn read_stored(
 /// Returns the memory for reading `range` and encoding it as a response or an object.
 pub fn estimate_read_bytes(shared: &Shared, key: BranchKey, range: &Range<Lsn>) -> u64 {
     let store = shared.store.lock();
-    (store.active.get(&key)).map_or(0, |log| {
+    store.active.get(&key).map_or(0, |log| {
         let wal_bytes = log.index.count_overlapping_wal_bytes(range);
         estimate_transfer_bytes(wal_bytes, log.index.estimate_stored_bytes(wal_bytes))
     })
@@ -147,7 +147,9 @@ pub async fn read_frames(
         let Some(extent_frames) = fetch_extents(shared, &reads).await? else {
             continue;
         };
-        let overlapping = (extent_frames.into_iter().flatten())
+        let overlapping = extent_frames
+            .into_iter()
+            .flatten()
             .filter(|frame| frame.get_end_lsn() > lsn && frame.start_lsn < end_lsn);
         let mut overlapping = overlapping.peekable();
         // Between two steps, a truncation may have replaced the frames.
@@ -181,7 +183,8 @@ fn find_extents(
     {
         return (Vec::new(), range.start);
     }
-    let reads = (extents.take_while(|extent| extent.start_lsn < end_lsn))
+    let reads = extents
+        .take_while(|extent| extent.start_lsn < end_lsn)
         .take(EXTENTS_PER_STEP_MAX)
         .map(|&extent| ExtentRead {
             key,
@@ -212,7 +215,9 @@ async fn decode_extents(shared: &Shared, reads: &[ExtentRead]) -> journal::Resul
             .increment(locations.len() as u64);
         let _permit = shared.disk_reads.acquire().await;
         let segments = shared.segments.clone();
-        fetched = (run_blocking(move || segments.read_bodies(&locations)).await?).into_iter();
+        fetched = run_blocking(move || segments.read_bodies(&locations))
+            .await?
+            .into_iter();
     }
     let decode_read = |read: &ExtentRead| {
         let body = read.body.clone().or_else(|| fetched.next());
@@ -226,7 +231,8 @@ fn decode_extent(extent: Extent, mut body: Bytes) -> journal::Result<Vec<Frame>>
     let mut lsn = extent.start_lsn;
     while lsn < extent.end_lsn {
         let frame = Frame::decode(&mut body).ok();
-        let frame = (frame.filter(|frame| frame.start_lsn == lsn))
+        let frame = frame
+            .filter(|frame| frame.start_lsn == lsn)
             .ok_or_else(|| journal::Error::Damaged(format!("the frame at {lsn} is invalid")))?;
         lsn = frame.get_end_lsn();
         frames.push(frame);

@@ -63,7 +63,8 @@ fn iter_old_extents(
     end_lsn: Lsn,
     end_sector: u64,
 ) -> impl Iterator<Item = &Extent> {
-    (log.index.iter_from(start_lsn))
+    log.index
+        .iter_from(start_lsn)
         .take_while(move |extent| extent.start_lsn < end_lsn)
         .filter(move |extent| extent.is_below_sector(end_sector))
 }
@@ -75,7 +76,9 @@ async fn evacuate_frames(shared: &Shared, logs: &SegmentLogs, end_sector: u64) -
     loop {
         let is_relocation_due = shared.update_store(|store| {
             let journal_bytes = store.appender.get_journal_bytes();
-            (store.budget).is_relocation_due(journal_bytes, store.estimate_live_bytes())
+            store
+                .budget
+                .is_relocation_due(journal_bytes, store.estimate_live_bytes())
         });
         let extents_per_log_max = if is_relocation_due { usize::MAX } else { 1 };
         let mut reads = Vec::new();

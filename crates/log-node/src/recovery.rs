@@ -76,7 +76,11 @@ fn create_journal(directory: &Path, settings: &Settings) -> Result<()> {
     ControlFile::create(&temporary_directory, control)?;
     fs::rename(temporary_directory, directory)?;
     // The data directory itself may have been created a moment ago.
-    (directory.ancestors().skip(1).take(2)).try_for_each(sync_directory)?;
+    directory
+        .ancestors()
+        .skip(1)
+        .take(2)
+        .try_for_each(sync_directory)?;
     Ok(())
 }
 
@@ -134,7 +138,9 @@ fn recover_journal(
             .unwrap_or(&initial_confirmation);
         let log = log.into_active_log(key, *confirmation)?;
         if log.acceptor.get_confirmation() != *confirmation {
-            (state.confirmations).insert(key, log.acceptor.get_confirmation());
+            state
+                .confirmations
+                .insert(key, log.acceptor.get_confirmation());
         }
         store.add_recovered_log(key, log);
     }
@@ -157,8 +163,9 @@ struct ReplayedLog {
 
 impl ReplayedLog {
     fn into_active_log(mut self, key: BranchKey, confirmation: Confirmation) -> Result<ActiveLog> {
-        let state =
-            (self.state).ok_or_else(|| Error::Damaged(format!("log {key} has no state")))?;
+        let state = self
+            .state
+            .ok_or_else(|| Error::Damaged(format!("log {key} has no state")))?;
         let (archived_lsn, end_lsn) = (state.get_archived().lsn, state.end.lsn);
         let start_lsn = self.index.retain_contiguous(end_lsn);
         if start_lsn > archived_lsn {
@@ -186,11 +193,12 @@ impl Replay {
 
     pub fn apply_batch(&mut self, first_sector: u64, payload: &[u8]) -> Result<()> {
         decode_entries(first_sector, payload, |entry, location, body| {
-            (self.apply_entry(first_sector, entry, location, body)).ok_or_else(|| {
-                Error::Damaged(format!(
-                    "{entry:?} at sector {first_sector} is inconsistent"
-                ))
-            })
+            self.apply_entry(first_sector, entry, location, body)
+                .ok_or_else(|| {
+                    Error::Damaged(format!(
+                        "{entry:?} at sector {first_sector} is inconsistent"
+                    ))
+                })
         })
     }
 
@@ -240,11 +248,15 @@ impl Replay {
         };
         (start_lsn <= end_lsn).then_some(())?;
         self.usage.note_entry(sector, key, end_lsn);
-        (self.logs.entry(key).or_default().index).insert_extent(Extent {
-            start_lsn,
-            end_lsn,
-            location,
-        });
+        self.logs
+            .entry(key)
+            .or_default()
+            .index
+            .insert_extent(Extent {
+                start_lsn,
+                end_lsn,
+                location,
+            });
         Some(())
     }
 

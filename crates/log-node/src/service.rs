@@ -139,7 +139,9 @@ impl LogService {
         rpc::Router::new()
             .limit_response_memory(shared.settings.memory.read_bytes)
             .add_route(shared.clone(), |shared, CallAcceptor(request)| async move {
-                (shared.run_task(|sender| Task::Call(Box::new(request), sender))).await
+                shared
+                    .run_task(|sender| Task::Call(Box::new(request), sender))
+                    .await
             })
             .add_route(shared.clone(), reads::read_committed)
             .add_route(shared.clone(), read_archived_records)

@@ -108,9 +108,12 @@ impl Shared {
         change: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let is_stopped = self.is_stopped.clone();
-        run_blocking(move || match *is_stopped.read() {
-            true => Err(io::Error::other("the log node has stopped")),
-            false => change(),
+        run_blocking(move || {
+            if *is_stopped.read() {
+                Err(io::Error::other("the log node has stopped"))
+            } else {
+                change()
+            }
         })
         .await
     }
@@ -128,7 +131,8 @@ impl Shared {
         let (sender, receiver) = oneshot::channel();
         // A failed send drops `sender`, which the receiver reports.
         let _ = self.tasks.send(build_task(sender)).await;
-        (receiver.await)
+        receiver
+            .await
             .map_err(|_| ErrorKind::Unavailable.with_message("the log node is stopping"))
     }
 }

@@ -160,7 +160,9 @@ impl Store {
             extent_count: log.index.get_extent_count(),
         };
         let journal_bytes = self.appender.get_journal_bytes();
-        let pause = (self.budget).admit_frames(journal_bytes, &usage, get_frame_bytes(&request));
+        let pause = self
+            .budget
+            .admit_frames(journal_bytes, &usage, get_frame_bytes(&request));
         context.has_space = pause.is_some() && now.monotonic >= log.paused_until;
         let outcome = log.acceptor.handle_request(request, &context);
         for record in outcome.records {
@@ -247,12 +249,19 @@ impl Store {
     }
 
     pub fn list_unused_logs(&self, now: Duration) -> Vec<BranchKey> {
-        let unused = (self.active.iter()).filter(|(_, log)| log.used_at + IDLE_TIMEOUT <= now);
+        let unused = self
+            .active
+            .iter()
+            .filter(|(_, log)| log.used_at + IDLE_TIMEOUT <= now);
         unused.map(|(key, _)| *key).collect()
     }
 
     pub fn deactivate_if_unused(&mut self, key: BranchKey, now: Duration) {
-        if (self.active.get(&key)).is_some_and(|log| log.used_at + IDLE_TIMEOUT <= now) {
+        if self
+            .active
+            .get(&key)
+            .is_some_and(|log| log.used_at + IDLE_TIMEOUT <= now)
+        {
             self.deactivate_log(key);
         }
     }
@@ -295,15 +304,17 @@ impl Store {
         }
         // A discarded log is complete without reaching a threshold, and its archiver must stop.
         let is_ready = |threshold: &Threshold| is_complete || threshold.is_reached(&progress);
-        (self.waiters).take_waiters(key, is_ready, &mut self.notifications.waiters);
+        self.waiters
+            .take_waiters(key, is_ready, &mut self.notifications.waiters);
     }
 }
 
 fn get_frame_bytes(request: &Request) -> u64 {
     match &request.command {
-        Command::Append { frames, .. } => {
-            (frames.iter().map(|frame| frame.get_encoded_length() as u64)).sum()
-        }
+        Command::Append { frames, .. } => frames
+            .iter()
+            .map(|frame| frame.get_encoded_length() as u64)
+            .sum(),
         _ => 0,
     }
 }

@@ -70,7 +70,9 @@ impl Waiters {
         output: &mut Vec<oneshot::Sender<()>>,
     ) {
         if let Entry::Occupied(mut waiters) = self.by_log.entry(key) {
-            let ready = (waiters.get_mut()).extract_if(.., |(threshold, _)| is_ready(threshold));
+            let ready = waiters
+                .get_mut()
+                .extract_if(.., |(threshold, _)| is_ready(threshold));
             output.extend(ready.map(|(_, sender)| sender));
             if waiters.get().is_empty() {
                 waiters.remove();

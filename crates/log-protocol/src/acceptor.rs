@@ -54,10 +54,11 @@ impl Acceptor {
         Ok(Self {
             state: AcceptorState::new(spec.clone()),
             is_dirty: true,
-            lease: match confirmation.is_confirmed() {
-                true => GrantedLease::default(),
+            lease: if confirmation.is_confirmed() {
+                GrantedLease::default()
+            } else {
                 // The disk may be a copy from before the log's creation.
-                false => GrantedLease::assume_after_restart(Term::ZERO, context.started_at),
+                GrantedLease::assume_after_restart(Term::ZERO, context.started_at)
             },
             confirmation,
         })
@@ -92,9 +93,10 @@ impl Acceptor {
 
     pub fn handle_request(&mut self, request: Request, context: &Context) -> Outcome {
         let mut records = Vec::new();
-        let reply = match request.disk == context.disk {
-            true => self.build_reply(request, context, &mut records),
-            false => Reply::WrongDisk,
+        let reply = if request.disk == context.disk {
+            self.build_reply(request, context, &mut records)
+        } else {
+            Reply::WrongDisk
         };
         records.extend(self.take_state_record());
         Outcome { records, reply }
@@ -152,9 +154,10 @@ impl Acceptor {
             }
         }
         let is_outdated = request.generation < self.state.spec.configuration.generation;
-        let result = match self.is_member(context.disk) {
-            true => self.execute_command(request.command, is_outdated, context, records),
-            false => Err(Rejection::NotMember),
+        let result = if self.is_member(context.disk) {
+            self.execute_command(request.command, is_outdated, context, records)
+        } else {
+            Err(Rejection::NotMember)
         };
         let rank = (self.state.get_last_log_term(), self.state.end.lsn);
         self.confirmation.confirm_if_reached(rank);
@@ -308,9 +311,10 @@ impl Acceptor {
             return;
         }
         let is_contained = state.history.contains_position(archived);
-        match is_contained {
-            true => state.history.advance_archived(archived),
-            false => state.history = TermHistory::new(archived),
+        if is_contained {
+            state.history.advance_archived(archived)
+        } else {
+            state.history = TermHistory::new(archived)
         }
         if !is_contained || archived.lsn > state.end.lsn {
             state.skip_to(archived);

@@ -31,17 +31,19 @@ impl Inquiry {
     fn notify_subject(&self, subject: DiskId, outbox: &mut Outbox) {
         let (incarnation, term) = (self.incarnation, self.term);
         // An intact member need not catch up, which could take an election that needs its vote.
-        let rank = match outbox.shares_list_with_lost_disk(subject) {
-            true => Rank::default(),
-            false => self.rank,
+        let rank = if outbox.shares_list_with_lost_disk(subject) {
+            Rank::default()
+        } else {
+            self.rank
         };
-        let command = match self.pending_disks.is_empty() {
-            true => Command::Confirm {
+        let command = if self.pending_disks.is_empty() {
+            Command::Confirm {
                 incarnation,
                 term,
                 rank,
-            },
-            false => Command::Inquire { incarnation },
+            }
+        } else {
+            Command::Inquire { incarnation }
         };
         outbox.send_command(subject, command);
     }

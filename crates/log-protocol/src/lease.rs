@@ -79,9 +79,10 @@ impl GrantedLease {
 
     /// Returns how long a writer with a term below `term` may still hold the lease.
     pub fn get_prior_term_remainder(&self, term: Term, now: Duration) -> Duration {
-        match self.is_holder_unknown || self.term < term {
-            true => self.expiry.saturating_sub(now),
-            false => Duration::ZERO,
+        if self.is_holder_unknown || self.term < term {
+            self.expiry.saturating_sub(now)
+        } else {
+            Duration::ZERO
         }
     }
 

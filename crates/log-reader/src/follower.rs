@@ -92,15 +92,17 @@ impl Follower {
 
     /// Returns when the configuration changes.
     async fn follow_members(&mut self, configuration: &LogConfiguration) {
-        let addresses: Vec<&str> = (configuration.iter_members())
+        let addresses: Vec<&str> = configuration
+            .iter_members()
             .map(|member| member.node.address.as_str())
             .collect();
         loop {
             let poll_time = Instant::now();
             let backlog_bytes = BACKLOG_CHUNK_BYTES * RESERVED_BYTES_PER_WAL_BYTE;
-            let reservation = match self.has_backlog {
-                true => Some(self.budget.reserve_bytes(backlog_bytes).await),
-                false => None,
+            let reservation = if self.has_backlog {
+                Some(self.budget.reserve_bytes(backlog_bytes).await)
+            } else {
+                None
             };
             let is_newer = |demand: &Demand| demand.configuration.as_ref() != Some(configuration);
             let outcome = tokio::select! {
@@ -166,12 +168,16 @@ impl Follower {
     async fn poll_members(&self, addresses: &[&str]) -> PollOutcome {
         let preferred_index = self.preferred_index % addresses.len().max(1);
         let preferred_failed = tokio_util::sync::CancellationToken::new();
-        let mut polls: FuturesUnordered<_> = (addresses.iter().enumerate())
+        let mut polls: FuturesUnordered<_> = addresses
+            .iter()
+            .enumerate()
             .map(|(index, address)| {
                 let preferred_failed = &preferred_failed;
                 async move {
                     if index != preferred_index {
-                        (preferred_failed.run_until_cancelled(self.wait_for_hedge())).await;
+                        preferred_failed
+                            .run_until_cancelled(self.wait_for_hedge())
+                            .await;
                     }
                     let on_failure = || preferred_failed.cancel();
                     self.poll_member(index, address, on_failure).await
@@ -214,10 +220,10 @@ impl Follower {
             shard: self.shard,
         };
         loop {
-            match (self
+            match self
                 .client
-                .call_with_timeout(address, &request, CALL_TIMEOUT))
-            .await
+                .call_with_timeout(address, &request, CALL_TIMEOUT)
+                .await
             {
                 Ok(ReadOutcome::Wal { wal, has_more }) if !wal.is_empty() => {
                     return PollOutcome::Wal {
@@ -247,9 +253,10 @@ impl Follower {
     async fn wait_for_hedge(&self) {
         let deadline = Instant::now() + HEDGE_DELAY;
         if self.wait_for_request(deadline).await {
-            match self.has_backlog {
-                true => sleep(BACKLOG_HEDGE_DELAY).await,
-                false => sleep(REQUESTED_HEDGE_DELAY).await,
+            if self.has_backlog {
+                sleep(BACKLOG_HEDGE_DELAY).await
+            } else {
+                sleep(REQUESTED_HEDGE_DELAY).await
             }
         }
     }
@@ -257,7 +264,8 @@ impl Follower {
     /// Returns once the archive holds a requested position that no member delivers, because the
     /// members are down or replaced, or restarted with an older commit position.
     async fn wait_for_archived_request(&self) {
-        (self.wait_for_demand(|demand| demand.requested_lsn > self.lsn)).await;
+        self.wait_for_demand(|demand| demand.requested_lsn > self.lsn)
+            .await;
         sleep(REQUESTED_ARCHIVE_DELAY).await;
         while !matches!(
             pin!(self.archive.list_contiguous(self.lsn)).next().await,

@@ -98,9 +98,10 @@ impl Directory {
         };
         let mut added = self.get_recent_nodes(Role::Controller).await;
         added.retain(|controller| !known.contains(controller));
-        match added.is_empty() {
-            true => Err(error),
-            false => self.call_any_controller(added, request).await,
+        if added.is_empty() {
+            Err(error)
+        } else {
+            self.call_any_controller(added, request).await
         }
     }
 

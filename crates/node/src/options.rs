@@ -69,13 +69,16 @@ impl fmt::Debug for Secret {
 pub fn parse_name(text: &str) -> Result<String, String> {
     let is_valid = text.len() <= NAME_BYTES_MAX
         && text.starts_with(|first: char| first.is_ascii_alphanumeric())
-        && (text.bytes()).all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
-    match is_valid {
-        true => Ok(text.to_owned()),
-        false => Err(format!(
+        && text
+            .bytes()
+            .all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
+    if is_valid {
+        Ok(text.to_owned())
+    } else {
+        Err(format!(
             "invalid name {:?}: use 1 to {NAME_BYTES_MAX} ASCII letters, digits, '-' or '_', \
-             starting with a letter or digit",
+         starting with a letter or digit",
             text.chars().take(2 * NAME_BYTES_MAX).collect::<String>()
-        )),
+        ))
     }
 }

@@ -27,14 +27,17 @@ async fn ping_storage_nodes(node: &Node, roles: &[Role]) {
         let mut targets = node.directory.get_known_nodes();
         targets.retain(|target| roles.contains(&target.role));
         let ping = async |NodeRecord { node: target, .. }| {
-            let response = (node.client).call_with_timeout(&target.address, &Ping, PING_TIMEOUT);
+            let response = node
+                .client
+                .call_with_timeout(&target.address, &Ping, PING_TIMEOUT);
             response.await.err()?;
             let count = failure_counts.get(&target.name).unwrap_or(&0);
             Some((target.name, count.saturating_add(1)))
         };
         let failures = futures::future::join_all(targets.into_iter().map(ping)).await;
         failure_counts = failures.into_iter().flatten().collect();
-        let unreachable = (failure_counts.iter())
+        let unreachable = failure_counts
+            .iter()
             .filter(|(_, count)| **count >= FAILED_PINGS_UNTIL_UNREACHABLE)
             .map(|(name, _)| name.clone());
         node.update_condition(|condition| condition.unreachable_nodes = unreachable.collect());

@@ -27,8 +27,11 @@ pub fn limit_resident_memory(
 ) -> anyhow::Result<()> {
     let process = Process::myself()?;
     process.statm()?;
-    let read_resident_bytes =
-        move || (process.statm()).map_or(0, |pages| pages.resident * procfs::page_size());
+    let read_resident_bytes = move || {
+        process
+            .statm()
+            .map_or(0, |pages| pages.resident * procfs::page_size())
+    };
     let target_bytes = budget_bytes / 100 * TARGET_PERCENT;
     let purge_delay = mimalloc::option_get(mi_option_purge_delay);
     metrics::gauge!("bunting_memory_budget_bytes").set(budget_bytes as f64);
@@ -66,14 +69,17 @@ fn compute_sample_interval(resident_bytes: u64, target_bytes: u64) -> Duration {
 }
 
 fn compute_deficit(previous_bytes: u64, resident_bytes: u64, target_bytes: u64) -> u64 {
-    let time_constant = match resident_bytes > target_bytes {
-        true => DEFICIT_GROWTH_TIME,
-        false => DEFICIT_DECAY_TIME,
+    let time_constant = if resident_bytes > target_bytes {
+        DEFICIT_GROWTH_TIME
+    } else {
+        DEFICIT_DECAY_TIME
     };
     let interval = compute_sample_interval(resident_bytes, target_bytes);
     let excess_bytes = resident_bytes as f64 - target_bytes as f64;
     let change_bytes = excess_bytes * interval.div_duration_f64(time_constant);
-    (previous_bytes.saturating_add_signed(change_bytes as i64)).min(target_bytes)
+    previous_bytes
+        .saturating_add_signed(change_bytes as i64)
+        .min(target_bytes)
 }
 
 #[cfg(test)]

@@ -93,9 +93,12 @@ impl Telemetry {
             }
         });
         let is_healthy = telemetry.is_healthy.clone();
-        let get_health = async move || match is_healthy.load(Ordering::Relaxed) {
-            true => (StatusCode::OK, "serving\n"),
-            false => (StatusCode::SERVICE_UNAVAILABLE, "starting or stopping\n"),
+        let get_health = async move || {
+            if is_healthy.load(Ordering::Relaxed) {
+                (StatusCode::OK, "serving\n")
+            } else {
+                (StatusCode::SERVICE_UNAVAILABLE, "starting or stopping\n")
+            }
         };
         let transient_metrics = telemetry.transient_metrics.clone();
         let get_metrics = async move || recorder.render() + transient_metrics.lock().as_str();

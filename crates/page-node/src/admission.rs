@@ -104,9 +104,10 @@ impl Admission {
     /// Waits until `tenant` may start a read of `page_count` pages, which must begin with
     /// [`ReadPermit::try_cached_read`]. Cancel-safe.
     pub async fn admit_read(&self, tenant: TenantId, page_count: u64) -> ReadPermit<'_> {
-        let queues = match page_count <= SMALL_READ_PAGES_MAX {
-            true => &self.small_reads,
-            false => &self.bulk_reads,
+        let queues = if page_count <= SMALL_READ_PAGES_MAX {
+            &self.small_reads
+        } else {
+            &self.bulk_reads
         };
         let (permits, tenant_count) = {
             let mut tenants = queues.tenants.lock();

@@ -130,9 +130,10 @@ impl Branch {
         }
         drop(activity);
         let lease = BranchLease(self.clone());
-        match self.closed.is_cancelled() {
-            true => Err(self.build_closed_error()),
-            false => Ok(lease),
+        if self.closed.is_cancelled() {
+            Err(self.build_closed_error())
+        } else {
+            Ok(lease)
         }
     }
 
@@ -230,7 +231,9 @@ impl Branch {
         let mut failure = self.failure.subscribe();
         let wait_for_permanent_failure = async {
             let is_permanent = |failure: &Option<rpc::Error>| {
-                (failure.as_ref()).is_some_and(|error| error.kind != ErrorKind::Unavailable)
+                failure
+                    .as_ref()
+                    .is_some_and(|error| error.kind != ErrorKind::Unavailable)
             };
             drop(failure.wait_for(is_permanent).await);
         };
@@ -242,7 +245,10 @@ impl Branch {
             () = tokio::time::sleep(INGEST_WAIT_TIMEOUT) => {}
         }
         let (key, ingested_lsn) = (self.identity.key, self.layers.get_ingested_lsn());
-        let cause = (self.failure.borrow().clone())
+        let cause = self
+            .failure
+            .borrow()
+            .clone()
             .unwrap_or_else(|| ErrorKind::Unavailable.with_message("no more log has arrived"));
         let message = format!("branch {key} has ingested {ingested_lsn}, not {lsn}: {cause}");
         Err(cause.kind.with_message(message))

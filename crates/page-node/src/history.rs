@@ -137,7 +137,8 @@ impl PageSource for ShardedPages<'_> {
     ) -> BoxFuture<'a, pg_ingest::Result<Vec<Bytes>>> {
         let get_shard =
             move |block: &u32| ShardId::for_block(file, *block, self.branch.identity.shard.count);
-        let reads: Vec<_> = (blocks.chunk_by(|left, right| get_shard(left) == get_shard(right)))
+        let reads: Vec<_> = blocks
+            .chunk_by(|left, right| get_shard(left) == get_shard(right))
             .map(|blocks| {
                 let ranges = blocks.iter().map(|&first_block| BlockRange {
                     file,

@@ -111,9 +111,10 @@ fn report_failure(branch: &Branch, error: rpc::Error) {
     metrics::counter!("bunting_page_ingest_errors_total", "transient" => is_transient.to_string())
         .increment(1);
     if branch.failure.borrow().as_ref() != Some(&error) {
-        match is_transient {
-            true => tracing::warn!(%key, %error, "ingest is delayed"),
-            false => tracing::error!(%key, %error, "ingest has stopped"),
+        if is_transient {
+            tracing::warn!(%key, %error, "ingest is delayed")
+        } else {
+            tracing::error!(%key, %error, "ingest has stopped")
         }
         branch.failure.send_replace(Some(error));
     }
@@ -125,12 +126,12 @@ fn needs_log(demand: &Demand, ingested_lsn: Lsn) -> bool {
 
 /// Waits until log is needed and ingests it. Returns when it is no longer needed.
 async fn follow_log(branch: &Arc<Branch>, filter: Option<ShardId>) -> rpc::Result<()> {
-    let start_lsn = (branch
+    let start_lsn = branch
         .reader
         .get_ingested_point()
         .await
-        .map_err(convert_error)?)
-    .lsn;
+        .map_err(convert_error)?
+        .lsn;
     let ingest = async {
         drop(
             branch
@@ -184,7 +185,11 @@ pub(crate) async fn bound_cut_after_failure(
     if error.kind != ErrorKind::Corrupt {
         return Err(error);
     }
-    let point = (branch.reader.get_ingested_point().await).map_err(convert_error)?;
+    let point = branch
+        .reader
+        .get_ingested_point()
+        .await
+        .map_err(convert_error)?;
     let (mut log, mut scanned_lsn) = (open_log(branch, point.lsn), point.lsn);
     log.get_control().request_lsn(through_lsn);
     while scanned_lsn < through_lsn && point.max_commit_time <= time {

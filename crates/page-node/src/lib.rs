@@ -80,7 +80,10 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     );
     let router = service::build_router(&registry).limit_response_memory(plan.response_bytes);
     node.serve_requests(router, None).await?;
-    if (tokio::time::timeout(SHUTDOWN_FLUSH_TIMEOUT, registry.flush_all()).await).is_err() {
+    if tokio::time::timeout(SHUTDOWN_FLUSH_TIMEOUT, registry.flush_all())
+        .await
+        .is_err()
+    {
         tracing::warn!("stopping with unflushed versions, which the next owner ingests again");
     }
     Ok(())

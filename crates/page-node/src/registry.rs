@@ -268,7 +268,11 @@ impl Registry {
     /// Returns once the branches write no more objects. They cannot be opened again.
     pub async fn close_deleted(&self, tenant: TenantId, branch: Option<BranchId>) {
         self.tombstones.insert((tenant, branch), ());
-        let instances: Vec<_> = (self.tenants.lock().get(&tenant).into_iter())
+        let instances: Vec<_> = self
+            .tenants
+            .lock()
+            .get(&tenant)
+            .into_iter()
             .flat_map(|shards| shards.values().flat_map(TenantShard::iter_branches))
             .filter(|instance| branch.is_none_or(|branch| branch == instance.identity.key.branch))
             .collect();
@@ -280,7 +284,10 @@ impl Registry {
     }
 
     pub async fn flush_all(&self) {
-        let branches: Vec<_> = (self.tenants.lock().values())
+        let branches: Vec<_> = self
+            .tenants
+            .lock()
+            .values()
             .flat_map(|shards| shards.values().flat_map(TenantShard::iter_branches))
             .collect();
         join_all(

@@ -117,7 +117,9 @@ impl Branch {
     async fn rebuild_run(self: &Arc<Self>, run: RunId) -> Result<(), RebuildError> {
         let lease = self.acquire_lease().map_err(RebuildError::Other)?;
         let _guard = lease.repair_lock.lock().await;
-        (self.wait_until_readable(self.identity.start.lsn).await).map_err(RebuildError::Other)?;
+        self.wait_until_readable(self.identity.start.lsn)
+            .await
+            .map_err(RebuildError::Other)?;
         if let Some(rebuild) = self.layers.begin_rebuild(run).await? {
             self.ingest_again(rebuild).await?;
         }

@@ -118,7 +118,11 @@ async fn get_pages(registry: Arc<Registry>, request: GetPages) -> Result<Bytes> 
             Ok(pages) => pages,
             Err(_) => return Ok(Bytes::new()),
         },
-        None => (branch.run_with_repair(|| read_pages(MissPolicy::Download))).await?,
+        None => {
+            branch
+                .run_with_repair(|| read_pages(MissPolicy::Download))
+                .await?
+        }
     };
     if let Some(request) = hints {
         let branch = branch.clone();
@@ -181,12 +185,16 @@ async fn find_cut(registry: Arc<Registry>, request: FindCut) -> Result<LogPoint>
         }
     };
     branch.wait_until_readable(lsn).await?;
-    let estimate = (branch.run_with_repair(|| branch.reader.estimate_cut(time, lsn))).await?;
+    let estimate = branch
+        .run_with_repair(|| branch.reader.estimate_cut(time, lsn))
+        .await?;
     if expects_boot {
         // A boot at the cut reads almost the same blocks as one at the estimate.
         branch.start_restore_prefetch(estimate);
     }
-    (branch.run_with_repair(|| branch.reader.refine_cut(time, estimate))).await
+    branch
+        .run_with_repair(|| branch.reader.refine_cut(time, estimate))
+        .await
 }
 
 async fn resolve_lsn(registry: Arc<Registry>, request: ResolveLsn) -> Result<LogPoint> {
@@ -220,7 +228,8 @@ async fn collect_garbage(registry: Arc<Registry>, request: CollectGarbage) -> Re
     let branch = registry.open_branch(&request.spec, request.shard).await?;
     branch.wait_until_readable(request.horizon.lsn).await?;
     let horizon_time = Some(request.horizon_time);
-    (branch.demand)
+    branch
+        .demand
         .send_modify(|demand| demand.horizon_time = demand.horizon_time.max(horizon_time));
     let collect = || async {
         Ok(branch
@@ -234,8 +243,11 @@ async fn collect_garbage(registry: Arc<Registry>, request: CollectGarbage) -> Re
 /// Damage that this finds is reported, and then repaired while the archive still covers it.
 async fn verify_branch(registry: Arc<Registry>, request: VerifyBranch) -> Result<VerifyReport> {
     let branch = registry.open_branch(&request.spec, request.shard).await?;
-    let report =
-        (branch.layers.verify_through(request.horizon_lsn).await).map_err(convert_error)?;
+    let report = branch
+        .layers
+        .verify_through(request.horizon_lsn)
+        .await
+        .map_err(convert_error)?;
     tokio::spawn(async move {
         for run in report.damaged_runs {
             if let Err(error) = branch.repair_run(run).await {

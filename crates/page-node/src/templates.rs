@@ -67,7 +67,10 @@ impl Templates {
 
     async fn download_template(&self, id: TemplateId) -> rpc::Result<Arc<TemplateState>> {
         let key = id.get_object_key();
-        let object = (self.objects.get_object(&key).await)
+        let object = self
+            .objects
+            .get_object(&key)
+            .await
             .map_err(|error| ErrorKind::Unavailable.with_message(error))?
             .ok_or_else(|| ErrorKind::Corrupt.with_message(format!("object {key} is missing")))?;
         let path = self.get_path(id);
@@ -76,7 +79,8 @@ impl Templates {
             let _ = std::fs::write(path, &object.bytes);
             decode_template(&object.bytes)
         };
-        (tokio::task::spawn_blocking(decode).await)
+        tokio::task::spawn_blocking(decode)
+            .await
             .map_err(|error| ErrorKind::Internal.with_message(error))?
             .map(Arc::new)
             .map_err(|error| {

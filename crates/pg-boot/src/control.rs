@@ -25,7 +25,9 @@ impl ControlFile {
     pub const PATH: &str = "global/pg_control";
 
     pub fn decode(bytes: &[u8]) -> anyhow::Result<Self> {
-        let (content, rest) = (bytes.split_first_chunk()).context("pg_control is truncated")?;
+        let (content, rest) = bytes
+            .split_first_chunk()
+            .context("pg_control is truncated")?;
         let file = Self(*content);
         let version = u32::from_le_bytes(file.read_field(VERSION_OFFSET));
         ensure!(

@@ -69,7 +69,11 @@ impl DataDirectory<'_> {
         let path = self.path.join(relative_path);
         let (user, group) = self.owner.unzip();
         let mut options = File::options();
-        (options.write(true).create(true).mode(0o600).open(&path))
+        options
+            .write(true)
+            .create(true)
+            .mode(0o600)
+            .open(&path)
             .and_then(|file| fchown(&file, user, group).and_then(|()| modify(&file)))
             .with_context(|| format!("cannot write {}", path.display()))
     }
@@ -77,7 +81,9 @@ impl DataDirectory<'_> {
     fn create_directory(&self, relative_path: &str) -> anyhow::Result<()> {
         let path = self.path.join(relative_path);
         let (user, group) = self.owner.unzip();
-        (DirBuilder::new().mode(0o700).create(&path))
+        DirBuilder::new()
+            .mode(0o700)
+            .create(&path)
             .and_then(|()| chown(&path, user, group))
             .with_context(|| format!("cannot create {}", path.display()))
     }

@@ -47,9 +47,10 @@ async fn find_changed_value(
     let (old_type, new_type) = (&column.type_name, &new_column.type_name);
     let value = format!("t.{}::text COLLATE \"C\"", column.quoted_name);
     let stored = format!("t.{}::text::{new_type}::text", column.quoted_name);
-    let condition = match column.is_number() && new_column.is_number() {
-        true => format!("{stored}::numeric <> ({value})::numeric"),
-        false => format!("{stored}::{old_type}::text <> {value}"),
+    let condition = if column.is_number() && new_column.is_number() {
+        format!("{stored}::numeric <> ({value})::numeric")
+    } else {
+        format!("{stored}::{old_type}::text <> {value}")
     };
     let target = table.old.format_source();
     let query = format!("SELECT left({value}, 100) FROM {target} t WHERE {condition} LIMIT 1");

@@ -144,11 +144,12 @@ impl<B: Branches> Comparison<B> {
 }
 
 fn check_table_count(table_count: usize) -> Result<()> {
-    match table_count > TABLE_COUNT_MAX {
-        true => Err(refuse_request(format!(
+    if table_count > TABLE_COUNT_MAX {
+        Err(refuse_request(format!(
             "a comparison has at most {TABLE_COUNT_MAX} tables, including inheritance children"
-        ))),
-        false => Ok(()),
+        )))
+    } else {
+        Ok(())
     }
 }
 

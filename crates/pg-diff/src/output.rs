@@ -50,9 +50,10 @@ impl Output {
     pub(crate) async fn send_entry(&mut self, entry: &(impl Serialize + Sync)) -> Result<()> {
         serde_json::to_writer(&mut self.buffer, entry).expect("an entry must serialize");
         self.buffer.push(b'\n');
-        match self.buffer.len() >= CHUNK_BYTES {
-            true => self.flush_buffer().await,
-            false => Ok(()),
+        if self.buffer.len() >= CHUNK_BYTES {
+            self.flush_buffer().await
+        } else {
+            Ok(())
         }
     }
 

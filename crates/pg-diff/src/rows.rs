@@ -79,7 +79,8 @@ fn describe_pair(table: &TablePair, pair: &Pair) -> RowDifference {
     let select_values =
         |values: &[Option<&str>], is_selected: &dyn Fn(usize) -> bool| -> ColumnValues {
             let columns = table.columns.iter().zip(values).enumerate();
-            (columns.filter(|(index, _)| is_selected(*index)))
+            columns
+                .filter(|(index, _)| is_selected(*index))
                 .map(|(_, (column, value))| (column.old.name.clone(), value.map(str::to_owned)))
                 .collect()
         };

@@ -21,9 +21,10 @@ pub(crate) async fn compare_schemas(
         .flat_map(|pair| std::iter::once(&pair.old).chain(&pair.new))
         .map(|table| escape_literal(&table.name))
         .collect();
-    let condition = match names.is_empty() {
-        true => "true".to_owned(),
-        false => format!("parent IN ({})", names.join(", ")),
+    let condition = if names.is_empty() {
+        "true".to_owned()
+    } else {
+        format!("parent IN ({})", names.join(", "))
     };
     let query = format!(
         "SELECT parent COLLATE \"C\", rank::text COLLATE \"C\", object_type COLLATE \"C\", name COLLATE \"C\", definition

@@ -169,19 +169,19 @@ async fn lists_schema_differences() {
          GRANT SELECT ON t TO PUBLIC; DROP EXTENSION citext; GRANT UPDATE (b) ON t TO PUBLIC;
          REVOKE ALL ON FUNCTION f FROM PUBLIC; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC",
     );
-    let differences: Vec<_> = (databases
+    let differences: Vec<_> = databases
         .compare_tables(&[], false)
         .await
         .unwrap()
-        .into_iter())
-    .filter_map(|entry| {
-        if let DiffEntry::Schema(it) = entry {
-            Some((it.change, format!("{} {}", it.object_type, it.name)))
-        } else {
-            None
-        }
-    })
-    .collect();
+        .into_iter()
+        .filter_map(|entry| {
+            if let DiffEntry::Schema(it) = entry {
+                Some((it.change, format!("{} {}", it.object_type, it.name)))
+            } else {
+                None
+            }
+        })
+        .collect();
     let expected = [
         (Change::Missing, "extension citext"),
         (

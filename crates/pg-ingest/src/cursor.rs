@@ -85,8 +85,9 @@ impl Counters {
         if xid >= FIRST_NORMAL_XID && !is_earlier_id(xid, next_xid) {
             let distance = u64::from(xid.wrapping_sub(next_xid)) + 1;
             let skipped_count = u32::from(xid == u32::MAX) * FIRST_NORMAL_XID;
-            self.next_full_xid =
-                (self.next_full_xid).wrapping_add(distance + u64::from(skipped_count));
+            self.next_full_xid = self
+                .next_full_xid
+                .wrapping_add(distance + u64::from(skipped_count));
         }
     }
 

@@ -115,7 +115,9 @@ impl Directory {
     }
 
     pub fn list_forks(&self, database: u32) -> Vec<(ForkId, u32)> {
-        let mut forks: Vec<_> = (self.block_counts.iter())
+        let mut forks: Vec<_> = self
+            .block_counts
+            .iter()
             .filter(|((relation, _), _)| relation.database == database)
             .map(|(fork, block_count)| (*fork, *block_count))
             .collect();

@@ -39,10 +39,10 @@ fn reads_a_stored_slru_delta() {
 fn reads_a_stored_chunk_of_the_record_index() {
     let (point, counters) = ([64, 32, 10], [100, 1, 0, 7, 3, 1, 1, 1, 0, 32]);
     let chunk = [&point[..], &point, &counters, &[8], &[11, 3, 20, 1]].concat();
-    let cursor = (ChunkReader::new(&chunk)
+    let cursor = ChunkReader::new(&chunk)
         .unwrap()
-        .replay_through(Lsn(136), Timestamp::MAX))
-    .unwrap();
+        .replay_through(Lsn(136), Timestamp::MAX)
+        .unwrap();
     let point = cursor.last_commit;
     assert_eq!((point.last_record_lsn, point.lsn), (Lsn(96), Lsn(136)));
     assert_eq!(point.max_commit_time, Timestamp(25));

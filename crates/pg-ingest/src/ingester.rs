@@ -132,7 +132,9 @@ impl Ingester {
         if let Err(Error::InvalidRecord { boundary, .. }) = &result {
             let ingester = Self::open(reader).await?;
             remaining.truncate(boundary.bytes_since(ingester.get_lsn()) as usize);
-            (ingester.ingest_batches(&mut remaining, std::iter::empty())).await?;
+            ingester
+                .ingest_batches(&mut remaining, std::iter::empty())
+                .await?;
         }
         result
     }

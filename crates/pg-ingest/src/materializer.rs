@@ -70,12 +70,14 @@ fn fold_page(
     deltas: &[Delta<'_>],
     apply_delta: impl Fn(&mut Page, &Delta<'_>) -> Result<()>,
 ) -> Result<Vec<u8>> {
-    let mut image = match base.is_empty() {
-        true => vec![0; PAGE_BYTES],
-        false => base.to_vec(),
+    let mut image = if base.is_empty() {
+        vec![0; PAGE_BYTES]
+    } else {
+        base.to_vec()
     };
-    let page =
-        (image.as_mut_array()).with_context(|| format!("a page has {} bytes", base.len()))?;
+    let page = image
+        .as_mut_array()
+        .with_context(|| format!("a page has {} bytes", base.len()))?;
     for delta in deltas {
         apply_delta(page, delta).with_context(|| format!("the delta at {}", delta.lsn))?;
     }

@@ -88,7 +88,9 @@ impl BranchReader {
         for range in ranges {
             let shard = self.shard;
             let is_owned = |block| ShardId::for_block(range.file, block, shard.count) == shard;
-            let blocks = (range.first_block.checked_add(range.block_count))
+            let blocks = range
+                .first_block
+                .checked_add(range.block_count)
                 .map(|end| range.first_block..end)
                 .filter(|blocks| blocks.clone().all(is_owned))
                 .ok_or_else(|| {

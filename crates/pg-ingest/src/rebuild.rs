@@ -68,7 +68,11 @@ impl RebuildIngester {
 
     fn find_pending_boundary(&self) -> Option<Lsn> {
         let pending_lsns = self.ingester.get_lsn() + 1..=self.get_lsn();
-        (self.rebuild.epoch_boundaries.iter().copied()).find(|lsn| pending_lsns.contains(lsn))
+        self.rebuild
+            .epoch_boundaries
+            .iter()
+            .copied()
+            .find(|lsn| pending_lsns.contains(lsn))
     }
 
     fn take_wal(&mut self, end_lsn: Lsn) -> Bytes {
@@ -84,12 +88,9 @@ impl RebuildIngester {
         let mut translation;
         (self.ingester, translation) = self.ingester.translate_batch(last_record).await?;
         if key::is_owned(key::RECORD_INDEX, self.reader.shard) {
-            (translation.batch).push_version(
-                key::RECORD_INDEX,
-                boundary,
-                VersionKind::Image,
-                &chunk,
-            );
+            translation
+                .batch
+                .push_version(key::RECORD_INDEX, boundary, VersionKind::Image, &chunk);
         }
         append_translation(&self.reader, translation).await?;
         Ok(self)
@@ -99,10 +100,12 @@ impl RebuildIngester {
         let mut decoder = pg_wal::Decoder::new(self.ingester.get_lsn(), &self.pending_wal);
         loop {
             let boundary = decoder.get_boundary();
-            let record = (decoder.decode_next()).map_err(|error| Error::InvalidRecord {
-                boundary,
-                reason: error.cause.to_string(),
-            })?;
+            let record = decoder
+                .decode_next()
+                .map_err(|error| Error::InvalidRecord {
+                    boundary,
+                    reason: error.cause.to_string(),
+                })?;
             if record.is_none_or(|record| record.end_lsn >= lsn) {
                 return Ok(boundary);
             }

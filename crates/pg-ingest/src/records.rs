@@ -131,7 +131,9 @@ impl<'a> TransactionEnd<'a> {
     }
 
     pub fn iter_dropped_relations(&self) -> impl Iterator<Item = Result<RelationId>> + use<'a> {
-        (self.dropped_relations.iter()).map(|bytes| read_relation(&mut FieldReader::new(bytes)))
+        self.dropped_relations
+            .iter()
+            .map(|bytes| read_relation(&mut FieldReader::new(bytes)))
     }
 }
 
@@ -156,7 +158,9 @@ impl<'a> MultixactCreation<'a> {
 
     /// Iterates over each member's transaction ID and lock mode.
     pub fn iter_members(&self) -> impl Iterator<Item = (u32, u8)> + use<'a> {
-        (self.members.iter()).map(|member| (u64::from_le_bytes(*member) as u32, member[4]))
+        self.members
+            .iter()
+            .map(|member| (u64::from_le_bytes(*member) as u32, member[4]))
     }
 }
 

@@ -91,7 +91,8 @@ impl PatchWriter<'_> {
     fn finish_delta(&mut self) {
         if !self.delta.is_empty() {
             let key = key::build_slru_key(self.slru, self.page_number);
-            (self.batch).push_version(key, self.lsn, VersionKind::Delta, self.delta);
+            self.batch
+                .push_version(key, self.lsn, VersionKind::Delta, self.delta);
             self.delta.clear();
         }
     }
@@ -196,9 +197,10 @@ fn get_segment_start(slru: Slru, entry: u32) -> u32 {
 }
 
 fn split_at_wraparound(slru: Slru, pages: Range<u32>) -> [Range<u32>; 2] {
-    match pages.start <= pages.end {
-        true => [pages, 0..0],
-        false => [pages.start..slru.locate_entry(u32::MAX).0 + 1, 0..pages.end],
+    if pages.start <= pages.end {
+        [pages, 0..0]
+    } else {
+        [pages.start..slru.locate_entry(u32::MAX).0 + 1, 0..pages.end]
     }
 }
 
@@ -244,7 +246,8 @@ mod tests {
             next_member_offset: 9,
             ..Counters::default()
         };
-        let segments: Vec<_> = (list_segments(&counters).iter())
+        let segments: Vec<_> = list_segments(&counters)
+            .iter()
             .map(|segment| (segment.slru, segment.segment_number, segment.block_count))
             .collect();
         let expected = [

@@ -31,10 +31,14 @@ impl TemplateState {
         );
         let mut contents = Contents::default();
         for (path, file) in template.files {
-            (contents.add_file(&path, file)).with_context(|| format!("template file {path}"))?;
+            contents
+                .add_file(&path, file)
+                .with_context(|| format!("template file {path}"))?;
         }
-        let control_file =
-            (contents.control_file.take()).context("the template has no pg_control")?;
+        let control_file = contents
+            .control_file
+            .take()
+            .context("the template has no pg_control")?;
         let mut fields = FieldReader::new(&control_file);
         fields.skip_bytes(CONTROL_FILE_CHECKPOINT_OFFSET)?;
         let checkpoint = CheckPoint::decode(fields.get_remaining())?;
@@ -96,7 +100,9 @@ impl Contents {
         match (name, parse_relation_file_name(name)) {
             ("pg_control", _) => self.control_file = Some(file),
             ("pg_filenode.map", _) => {
-                (self.databases.maps).insert(database, RelationMap::parse_file(&file)?);
+                self.databases
+                    .maps
+                    .insert(database, RelationMap::parse_file(&file)?);
             }
             (_, Some((file_number, fork, segment_number))) => {
                 let relation = RelationId {
@@ -122,7 +128,8 @@ impl Contents {
         );
         let mut end = 0;
         for (block, page) in (first_block..u32::MAX).zip(file.chunks(PAGE_BYTES)) {
-            (self.values).insert(key::build_page_key(file_id, block), file.slice_ref(page));
+            self.values
+                .insert(key::build_page_key(file_id, block), file.slice_ref(page));
             end = block + 1;
         }
         Ok(end)
@@ -134,7 +141,9 @@ impl Contents {
         }
         let slru = Slru::MultixactOffsets;
         let (page_number, index) = slru.locate_entry(counters.oldest_multixact);
-        let page = (self.values.get(&key::build_slru_key(slru, page_number)))
+        let page = self
+            .values
+            .get(&key::build_slru_key(slru, page_number))
             .context("the template lacks the offset of its oldest multixact")?;
         Ok(FieldReader::new(&page[index as usize * 4..]).read_u32()?)
     }
@@ -149,7 +158,8 @@ impl Contents {
             (key::DATABASES, self.databases.encode()),
             (key::RECORD_INDEX, record_index::encode_empty_chunk(cursor)),
         ]);
-        (self.values).extend(metadata.map(|(key, value)| (key, value.into())));
+        self.values
+            .extend(metadata.map(|(key, value)| (key, value.into())));
         self.values
     }
 }

@@ -350,9 +350,10 @@ impl<'a> SlottedPage<'a> {
 
     pub fn release_item(&mut self, offset: u16) -> Result {
         self.resize_item(offset, 0)?;
-        match offset == self.get_item_count() {
-            true => self.truncate_pointers(offset - 1),
-            false => self.set_pointer(offset, LinePointer::UNUSED),
+        if offset == self.get_item_count() {
+            self.truncate_pointers(offset - 1)
+        } else {
+            self.set_pointer(offset, LinePointer::UNUSED)
         }
     }
 

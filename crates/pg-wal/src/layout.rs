@@ -25,9 +25,10 @@ pub fn get_segment_start(lsn: Lsn) -> Lsn {
 
 /// Returns the header length of the page that contains `lsn`.
 pub fn get_page_header_length(lsn: Lsn) -> usize {
-    match lsn.0 % SEGMENT_BYTES < WAL_PAGE_BYTES {
-        true => LONG_PAGE_HEADER_BYTES,
-        false => SHORT_PAGE_HEADER_BYTES,
+    if lsn.0 % SEGMENT_BYTES < WAL_PAGE_BYTES {
+        LONG_PAGE_HEADER_BYTES
+    } else {
+        SHORT_PAGE_HEADER_BYTES
     }
 }
 
@@ -38,18 +39,20 @@ pub fn get_page_remainder(lsn: Lsn) -> usize {
 
 /// Returns the start of the record that follows `boundary`.
 pub fn get_record_start(boundary: Lsn) -> Lsn {
-    match boundary.0.is_multiple_of(WAL_PAGE_BYTES) {
-        true => boundary + get_page_header_length(boundary) as u64,
-        false => boundary,
+    if boundary.0.is_multiple_of(WAL_PAGE_BYTES) {
+        boundary + get_page_header_length(boundary) as u64
+    } else {
+        boundary
     }
 }
 
 /// The inverse of [`get_record_start`]: converts a record's start, or PostgreSQL's insert
 /// position, to the boundary before it. Any other position is returned unchanged.
 pub fn get_boundary_before(record_start: Lsn) -> Lsn {
-    match record_start.0 % WAL_PAGE_BYTES == get_page_header_length(record_start) as u64 {
-        true => get_page_start(record_start),
-        false => record_start,
+    if record_start.0 % WAL_PAGE_BYTES == get_page_header_length(record_start) as u64 {
+        get_page_start(record_start)
+    } else {
+        record_start
     }
 }
 

@@ -51,7 +51,9 @@ impl Session {
 
     async fn relay_client(mut self, client: Connection, poller: &BusyPoller) -> io::Result<()> {
         let host = &mut self.admitted.host;
-        (ingress::start_relay(host, self.client_address).await).map_err(io::Error::other)?;
+        ingress::start_relay(host, self.client_address)
+            .await
+            .map_err(io::Error::other)?;
         host.write_all(&self.startup).await?;
         host.flush().await?;
         relay_session(client.into(), self.admitted.host.into(), poller).await

@@ -107,7 +107,8 @@ impl Router {
                     return Err(last_error.map_or(timeout_error, |(error, _)| error).into());
                 }
             };
-            let first_seen_at = (last_error.filter(|(previous, _)| *previous == error))
+            let first_seen_at = last_error
+                .filter(|(previous, _)| *previous == error)
                 .map_or_else(Instant::now, |(_, time)| time);
             let is_transient = matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Superseded);
             if !is_transient || first_seen_at.elapsed() >= REPEATED_ERROR_TIMEOUT {
@@ -165,7 +166,9 @@ impl Router {
             .get_recent_nodes(Role::ComputeHost)
             .await;
         let calls = hosts.iter().map(|host| {
-            (self.node.client).call_with_timeout(&host.node.address, &request, CANCEL_TIMEOUT)
+            self.node
+                .client
+                .call_with_timeout(&host.node.address, &request, CANCEL_TIMEOUT)
         });
         // Only the host that runs the backend succeeds, and the protocol reports no outcome.
         futures::future::join_all(calls).await;

@@ -194,7 +194,11 @@ impl Connection {
         let outcome = tokio::time::timeout(timeout, response).await;
         match outcome {
             Ok(Some(body)) => Ok(body),
-            Ok(None) => Err((calls.lock().failure.clone()).unwrap_or("connection closed".into())),
+            Ok(None) => Err(calls
+                .lock()
+                .failure
+                .clone()
+                .unwrap_or("connection closed".into())),
             Err(_) => {
                 let mut calls = calls.lock();
                 calls.is_unresponsive |= calls.response_count == response_count;

@@ -100,12 +100,11 @@ impl IncomingStream {
     pub async fn authenticate_peer(self) -> io::Result<Stream> {
         let handshake = async {
             let socket = TcpStream::from_std(self.socket)?;
-            let mut stream = match self.uses_tls {
-                true => {
-                    let tls = self.credentials.acceptor.accept(socket).await?;
-                    Either::Right(Box::new(tls.into()))
-                }
-                false => Either::Left(socket),
+            let mut stream = if self.uses_tls {
+                let tls = self.credentials.acceptor.accept(socket).await?;
+                Either::Right(Box::new(tls.into()))
+            } else {
+                Either::Left(socket)
             };
             exchange_proofs(&mut stream, &self.credentials, b"server", b"client").await?;
             Ok(stream)
@@ -151,13 +150,12 @@ async fn connect_with_version(
         let uses_tls = credentials.encrypts_loopback || !is_loopback(&socket)?;
         let preamble = [&MAGIC[..], &[version, kind as u8, uses_tls.into()]].concat();
         socket.write_all(&preamble).await?;
-        let mut stream = match uses_tls {
-            true => {
-                let server_name = Credentials::get_server_name();
-                let tls = credentials.connector.connect(server_name, socket).await?;
-                Either::Right(Box::new(tls.into()))
-            }
-            false => Either::Left(socket),
+        let mut stream = if uses_tls {
+            let server_name = Credentials::get_server_name();
+            let tls = credentials.connector.connect(server_name, socket).await?;
+            Either::Right(Box::new(tls.into()))
+        } else {
+            Either::Left(socket)
         };
         exchange_proofs(&mut stream, credentials, b"client", b"server").await?;
         Ok(stream)
@@ -183,9 +181,10 @@ async fn exchange_proofs(
     let own_proof = compute_proof(own_role, &own_nonce, &peer_nonce);
     let peer_proof = exchange_values(stream, own_proof.as_bytes()).await?;
     // `blake3::Hash` compares in constant time.
-    match compute_proof(peer_role, &peer_nonce, &own_nonce) == peer_proof {
-        true => Ok(()),
-        false => Err(io::Error::other("the peer has a different cluster secret")),
+    if compute_proof(peer_role, &peer_nonce, &own_nonce) == peer_proof {
+        Ok(())
+    } else {
+        Err(io::Error::other("the peer has a different cluster secret"))
     }
 }
 

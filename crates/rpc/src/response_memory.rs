@@ -40,8 +40,10 @@ impl ResponseMemory {
     }
 
     pub fn add_connection(&self) -> Self {
-        let shares =
-            (self.0.iter()).map(|(_, total)| create_limit(total / CONNECTION_SHARE_DIVISOR));
+        let shares = self
+            .0
+            .iter()
+            .map(|(_, total)| create_limit(total / CONNECTION_SHARE_DIVISOR));
         Self(shares.chain(self.0.iter().cloned()).collect())
     }
 
@@ -72,7 +74,9 @@ pub async fn reserve_response_memory(byte_count: u64) {
     let mut reservation = Reservation::default();
     for (semaphore, _) in memory.0.iter() {
         let permit_count = byte_count.min(u64::from(memory.0[0].1)) as u32;
-        (reservation.0).extend(semaphore.clone().acquire_many_owned(permit_count).await);
+        reservation
+            .0
+            .extend(semaphore.clone().acquire_many_owned(permit_count).await);
     }
     CALL.with(|(_, reserved)| reserved.set(reservation));
 }

@@ -167,7 +167,10 @@ impl LogOracle {
                 outranked.count() * 2 > members.len()
             };
             let can_win = has_majority(&configuration.members)
-                && (configuration.next_members.as_deref()).is_none_or(has_majority);
+                && configuration
+                    .next_members
+                    .as_deref()
+                    .is_none_or(has_majority);
             require!(
                 !can_win || self.is_prefix(self.committed, end),
                 "lost commit: the log of disk {} can win an election but ends at {end:?}, without {:?}",

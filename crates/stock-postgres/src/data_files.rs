@@ -40,9 +40,10 @@ impl StockPostgres {
                 .map(Result::unwrap)
             {
                 let path = format!("{directory}/{}", entry.file_name().display());
-                match entry.file_type().unwrap().is_dir() {
-                    true => directories.push(path),
-                    false => files.push((path, fs::read(entry.path()).unwrap().into())),
+                if entry.file_type().unwrap().is_dir() {
+                    directories.push(path)
+                } else {
+                    files.push((path, fs::read(entry.path()).unwrap().into()))
                 }
             }
         }
@@ -87,7 +88,9 @@ impl StockPostgres {
         let segment = fs::File::create(path).unwrap();
         segment.set_len(layout::SEGMENT_BYTES).unwrap();
         let write_at = |lsn: Lsn, bytes: &[u8]| {
-            (segment.write_all_at(bytes, lsn.0 % layout::SEGMENT_BYTES)).unwrap();
+            segment
+                .write_all_at(bytes, lsn.0 % layout::SEGMENT_BYTES)
+                .unwrap();
         };
         for page_start in
             [layout::get_segment_start, layout::get_page_start].map(|get| get(boundary))

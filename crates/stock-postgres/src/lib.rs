@@ -48,7 +48,9 @@ fn query_pg_config(option: &str) -> PathBuf {
 
 /// Returns the trimmed standard output of a command that must succeed.
 pub fn run_command(command: &mut Command) -> String {
-    let output = (command.output()).unwrap_or_else(|error| panic!("{command:?}: {error}"));
+    let output = command
+        .output()
+        .unwrap_or_else(|error| panic!("{command:?}: {error}"));
     let stdout = String::from_utf8_lossy(&output.stdout);
     let stderr = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success(), "{command:?}: {stdout}{stderr}");
@@ -118,7 +120,9 @@ impl StockPostgres {
     /// or an absolute path.
     pub fn build_command(&self, program: impl AsRef<Path>) -> Command {
         let mut command = Command::new(PROGRAM_DIRECTORY.join(program));
-        (command.env_clear().current_dir(&self.directory))
+        command
+            .env_clear()
+            .current_dir(&self.directory)
             .envs(std::env::vars_os().filter(|(name, _)| name == "PATH"))
             .envs([("PGUSER", self.superuser), ("PGDATABASE", "postgres")])
             .env("PGHOST", self.get_socket_directory())
@@ -195,7 +199,9 @@ impl StockPostgres {
 
     /// Returns the file in `pg_wal` that contains the byte at `lsn`.
     pub fn get_segment_path(&self, lsn: Lsn) -> PathBuf {
-        (self.get_data_directory().join("pg_wal")).join(layout::format_segment_name(lsn))
+        self.get_data_directory()
+            .join("pg_wal")
+            .join(layout::format_segment_name(lsn))
     }
 
     /// Returns WAL that the server has written to its files.

@@ -52,7 +52,9 @@ impl Suite {
             .unwrap()
             .lines()
         {
-            let mut tests: Vec<_> = (line.strip_prefix("test:").unwrap_or_default())
+            let mut tests: Vec<_> = line
+                .strip_prefix("test:")
+                .unwrap_or_default()
                 .split_whitespace()
                 .collect();
             tests.retain(|test| !excluded_tests.contains(test));
@@ -79,7 +81,10 @@ impl InstalledSuite {
     pub fn get_program(&self) -> PathBuf {
         let [name, program, _] = self.suite.get_file_names();
         let library_directory = crate::query_pg_config("--pkglibdir");
-        (library_directory.join("pgxs/src/test").join(name)).join(program)
+        library_directory
+            .join("pgxs/src/test")
+            .join(name)
+            .join(program)
     }
 
     /// Runs the suite with `driver`, a command of [`Self::get_program`] that is aimed at a server.
@@ -95,7 +100,9 @@ impl InstalledSuite {
         ] {
             driver.arg(OsString::from_iter([option.as_ref(), path.as_os_str()]));
         }
-        let output = (driver.output()).unwrap_or_else(|error| panic!("{driver:?}: {error}"));
+        let output = driver
+            .output()
+            .unwrap_or_else(|error| panic!("{driver:?}: {error}"));
         if output.status.success() {
             return Ok(());
         }

@@ -53,10 +53,9 @@ impl TestClock {
     /// Sets the difference from the machine's clock, at once for every process on this clock.
     pub fn set_offset(&self, offset: SignedDuration) {
         let microseconds = i64::try_from(offset.as_micros()).unwrap();
-        (self
-            .offset_file
-            .write_all_at(&microseconds.to_ne_bytes(), 0))
-        .unwrap();
+        self.offset_file
+            .write_all_at(&microseconds.to_ne_bytes(), 0)
+            .unwrap();
     }
 }
 

@@ -198,12 +198,13 @@ pub(crate) async fn run_json_command(command: &mut Command) -> Result<Value, Com
             output.status
         )
     });
-    match output.status.success() {
-        true => Ok(json),
-        false => Err(CommandFailure {
+    if output.status.success() {
+        Ok(json)
+    } else {
+        Err(CommandFailure {
             exit_code: output.status.code(),
             error: json["error"].take(),
             stderr,
-        }),
+        })
     }
 }

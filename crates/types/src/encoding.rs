@@ -19,9 +19,10 @@ impl Flavor for AppendToVector<'_> {
 
     #[inline(always)]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        match bytes.len() <= SHORT_SLICE_BYTES_MAX {
-            true => bytes.iter().for_each(|&byte| self.0.push(byte)),
-            false => self.0.extend_from_slice(bytes),
+        if bytes.len() <= SHORT_SLICE_BYTES_MAX {
+            bytes.iter().for_each(|&byte| self.0.push(byte))
+        } else {
+            self.0.extend_from_slice(bytes)
         }
         Ok(())
     }

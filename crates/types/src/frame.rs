@@ -63,12 +63,15 @@ impl Frame {
     /// Removes one frame from the front of `input` without copying. On error `input` is unchanged.
     pub fn decode(input: &mut Bytes) -> Result<Self, FrameError> {
         let available = input.len();
-        let require = |expected: usize| match available >= expected {
-            true => Ok(expected),
-            false => Err(FrameError::Truncated {
-                available,
-                expected,
-            }),
+        let require = |expected: usize| {
+            if available >= expected {
+                Ok(expected)
+            } else {
+                Err(FrameError::Truncated {
+                    available,
+                    expected,
+                })
+            }
         };
         let mut header = &input[..require(FRAME_HEADER_BYTES)?];
         let expected = header.get_u32_le();

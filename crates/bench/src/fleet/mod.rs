@@ -31,9 +31,10 @@ impl From<api::Branch> for Branch {
         Self {
             tenant: branch.tenant,
             name: branch.branch,
-            url: match branch.url.contains("sslmode=require") {
-                true => branch.url + REMOTE_PARAMETERS,
-                false => branch.url,
+            url: if branch.url.contains("sslmode=require") {
+                branch.url + REMOTE_PARAMETERS
+            } else {
+                branch.url
             },
         }
     }
@@ -79,10 +80,9 @@ impl Fleet {
 
     async fn delete_tenant(&self, name: &str) -> anyhow::Result<()> {
         let path = ["tenants", name];
-        (self
-            .service
+        self.service
             .call_without_body::<serde_json::Value>(Method::DELETE, &path)
-            .await)
+            .await
             .map(drop)
     }
 

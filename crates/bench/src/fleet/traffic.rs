@@ -234,11 +234,12 @@ async fn create_active_tenants(
         .sum();
     let creations = (1..=options.active_count + options.busy_count).map(|rank| {
         let is_busy = rank > options.active_count;
-        let rate = match is_busy {
-            true => Some(f64::from(options.busy_rate)),
-            false => options
+        let rate = if is_busy {
+            Some(f64::from(options.busy_rate))
+        } else {
+            options
                 .rate
-                .map(|rate| f64::from(rate) / f64::from(rank) / weight_sum),
+                .map(|rate| f64::from(rate) / f64::from(rank) / weight_sum)
         };
         Tenant::create(
             fleet,
@@ -268,7 +269,8 @@ pub(crate) async fn run_scenario(options: &Options) -> anyhow::Result<Figures> {
     let tenants = &create_active_tenants(fleet, options).await?;
     let (active, busy) = tenants.split_at(options.active_count as usize);
     if options.busy_lead_time.is_some() {
-        (stream::iter(active).map(Ok))
+        stream::iter(active)
+            .map(Ok)
             .try_for_each_concurrent(usize::from(population.concurrency), |tenant| {
                 fleet.suspend_compute(&tenant.main)
             })

@@ -217,7 +217,9 @@ impl Ledger {
         let (id, writer, sequence): (i32, i32, i64) = (row.get(0), row.get(1), row.get(2));
         let written_account = match writer {
             INITIAL_WRITER => Some(sequence as i32),
-            _ => (self.commits.get(writer as usize))
+            _ => self
+                .commits
+                .get(writer as usize)
                 .and_then(|commits| Some(commits.lock().get(sequence as usize)?.account)),
         };
         ensure!(

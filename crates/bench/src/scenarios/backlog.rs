@@ -40,7 +40,9 @@ impl BacklogMeasurement {
         );
         let mut page_nodes = Vec::new();
         for address in spec.page_shards.iter().map(|shard| &shard.node.address) {
-            let process = (cluster.get_nodes().iter())
+            let process = cluster
+                .get_nodes()
+                .iter()
                 .find(|node| node.get_internal_address().to_string() == *address)
                 .and_then(|node| cluster.find_process(&node.name))
                 .with_context(|| format!("the page node at {address} is down"))?;
@@ -126,10 +128,9 @@ impl BacklogMeasurement {
             let (spec, shard) = (self.spec.clone(), ShardId { index, count });
             let address = &self.spec.page_shards[usize::from(index)].node.address;
             let request = FlushBranch { spec, shard, lsn };
-            (self
-                .nodes
-                .call_with_timeout(address, &request, FLUSH_TIMEOUT))
-            .await
+            self.nodes
+                .call_with_timeout(address, &request, FLUSH_TIMEOUT)
+                .await
         };
         try_join_all((0..count).map(flush_shard)).await?;
         Ok(())
@@ -169,5 +170,7 @@ impl BacklogMeasurement {
 }
 
 fn send_signal(processes: &[ProcessId], signal: Signal) -> std::io::Result<()> {
-    (processes.iter()).try_for_each(|process| process.send_signal(signal))
+    processes
+        .iter()
+        .try_for_each(|process| process.send_signal(signal))
 }

@@ -42,7 +42,8 @@ async fn measure_small_records(
     let build_command = || build_client_command(system, "pgbench", &database);
     let scale = format!("--scale={PGBENCH_SCALE}");
     run_program(build_command()?.args(["--initialize", "--quiet", &scale])).await?;
-    (crate::connect_client(&database.url).await?)
+    crate::connect_client(&database.url)
+        .await?
         .batch_execute(include_str!("transfers.sql"))
         .await?;
     let script_path = system.get_directory().join("transfers.pgbench");
@@ -60,7 +61,9 @@ async fn measure_small_records(
     };
     let measurement = BacklogMeasurement::new(system, &database).await?;
     run_load(WARM_UP_DURATION).await?;
-    (measurement.measure_ingest("small_records", run_load(options.duration), figures)).await?;
+    measurement
+        .measure_ingest("small_records", run_load(options.duration), figures)
+        .await?;
     let copy = system.restore_database(&database, Timestamp::now()).await?;
     let actual = read_totals(&crate::connect_client(&copy.url).await?).await?;
     let expected = read_totals(&measurement.client).await?;
@@ -79,13 +82,17 @@ async fn measure_ledger(
 ) -> anyhow::Result<()> {
     let (database, ledger) = options.create_ledger(system).await?;
     let run_load = async |duration| {
-        let load = (ledger.start_load(&database.url, options.get_load_options())).await?;
+        let load = ledger
+            .start_load(&database.url, options.get_load_options())
+            .await?;
         tokio::time::sleep(duration).await;
         load.stop_writers().await
     };
     let measurement = BacklogMeasurement::new(system, &database).await?;
     run_load(WARM_UP_DURATION).await?;
-    (measurement.measure_ingest("ledger", run_load(options.duration), figures)).await?;
+    measurement
+        .measure_ingest("ledger", run_load(options.duration), figures)
+        .await?;
     let time = Timestamp::now();
     let copy = crate::connect_client(&system.restore_database(&database, time).await?.url).await?;
     ledger

@@ -45,7 +45,9 @@ pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::
             format!("shards-{shard_count}"),
         );
         let database = system.create_database(&tenant).await?;
-        (bunting.run_command(&["tenant", "split", &tenant, "--shards", &shard_count])).await?;
+        bunting
+            .run_command(&["tenant", "split", &tenant, "--shards", &shard_count])
+            .await?;
         let measurement = BacklogMeasurement::new(system, &database).await?;
         pin_to_cores(&measurement.page_nodes)?;
         measurement.client.batch_execute(&build_schema()).await?;

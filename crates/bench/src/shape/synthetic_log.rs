@@ -83,7 +83,9 @@ impl SyntheticLog {
             lsn: start.map_err(|reason| anyhow!("{reason}"))?.end.lsn,
         };
         let address = &spec.page_shards[0].node.address;
-        let end = (client.call_with_timeout(address, &request, FLUSH_TIMEOUT)).await?;
+        let end = client
+            .call_with_timeout(address, &request, FLUSH_TIMEOUT)
+            .await?;
         Ok(Self {
             client,
             spec,
@@ -169,10 +171,9 @@ impl SyntheticLog {
         self.writer.close().await;
         let (spec, shard) = (self.spec.clone(), ShardId::UNSHARDED);
         let (address, request) = (self.get_page_address(), FlushBranch { spec, shard, lsn });
-        (self
-            .client
-            .call_with_timeout(address, &request, FLUSH_TIMEOUT))
-        .await?;
+        self.client
+            .call_with_timeout(address, &request, FLUSH_TIMEOUT)
+            .await?;
         Ok(())
     }
 
@@ -182,9 +183,10 @@ impl SyntheticLog {
 
     async fn append_record(&mut self, record: NewRecord<'_>) -> anyhow::Result<()> {
         self.encoder.append_record(&record, &mut self.frame);
-        match self.frame.len() >= FRAME_BYTES {
-            true => self.send_frame().await,
-            false => Ok(()),
+        if self.frame.len() >= FRAME_BYTES {
+            self.send_frame().await
+        } else {
+            Ok(())
         }
     }
 
@@ -200,10 +202,9 @@ impl SyntheticLog {
             let (spec, shard) = (self.spec.clone(), ShardId::UNSHARDED);
             let (key, lsn) = (spec.log.key, Lsn(end_lsn.0 - INGEST_LAG_BYTES_MAX / 2));
             let address = self.get_page_address();
-            (self
-                .client
-                .send_request(address, &OpenBranch { spec, shard }))
-            .await?;
+            self.client
+                .send_request(address, &OpenBranch { spec, shard })
+                .await?;
             let request = WaitForIngest { key, shard, lsn };
             self.ingested_lsn = self
                 .client

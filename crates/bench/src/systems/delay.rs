@@ -39,8 +39,11 @@ fn relay_connection(client: TcpStream, target: SocketAddr, delay: Duration) -> i
     });
     let (sender, queue) = mpsc::sync_channel(QUEUED_CHUNKS_MAX);
     thread::spawn(move || {
-        let enqueue =
-            |chunk: &[u8]| (sender.send((Instant::now() + delay, chunk.to_vec()))).is_ok();
+        let enqueue = |chunk: &[u8]| {
+            sender
+                .send((Instant::now() + delay, chunk.to_vec()))
+                .is_ok()
+        };
         read_chunks(server_input, enqueue);
     });
     thread::spawn(move || {

@@ -261,9 +261,10 @@ impl Printer {
             self.print_json(&DiffEntry::Error(error.clone()))?;
         }
         self.stdout.flush()?;
-        Err(match self.is_json {
-            true => anyhow::Error::new(error).context(PrintedError),
-            false => error.into(),
+        Err(if self.is_json {
+            anyhow::Error::new(error).context(PrintedError)
+        } else {
+            error.into()
         })
     }
 }

@@ -91,9 +91,10 @@ fn format_history(history: &api::History) -> String {
                 .unwrap_or_default(),
         ]
     });
-    let mut text = match history.events.is_empty() {
-        true if history.next_until.is_none() => format!("No events since {}", history.since),
-        _ => format_table(
+    let mut text = if history.events.is_empty() && history.next_until.is_none() {
+        format!("No events since {}", history.since)
+    } else {
+        format_table(
             [
                 "COMMITTED",
                 "EVENT",
@@ -104,7 +105,7 @@ fn format_history(history: &api::History) -> String {
                 "UNDO WITH",
             ],
             rows,
-        ),
+        )
     };
     if let Some(time) = &history.next_until {
         text += &format!("For older events, add --until {time}");

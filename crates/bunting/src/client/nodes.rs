@@ -51,9 +51,10 @@ pub async fn run_node_command(command: NodeCommand, output: Output) -> anyhow::R
     match command {
         NodeCommand::List(service) => {
             let list: api::NodeList = service.connect_service()?.get_resource(&["nodes"]).await?;
-            let note = match list.is_repair_pending {
-                true => "\nRepair is in progress: keep the log nodes running",
-                false => "",
+            let note = if list.is_repair_pending {
+                "\nRepair is in progress: keep the log nodes running"
+            } else {
+                ""
             };
             output.print_result(&list, || format_nodes(&list.nodes) + note)
         }
@@ -109,7 +110,9 @@ fn format_nodes(nodes: &[api::Node]) -> String {
             &node.zone,
             &state,
             &node.load.to_string(),
-            &(node.compute_cpu_percent).map_or(String::new(), |percent| format!("{percent}%")),
+            &node
+                .compute_cpu_percent
+                .map_or(String::new(), |percent| format!("{percent}%")),
             &node.address,
         ]
         .map(String::clone)

@@ -9,7 +9,9 @@ use tokio::process::Command;
 use crate::run_command;
 
 fn get_source_path(relative_path: &str) -> PathBuf {
-    (Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/clients")).join(relative_path)
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("tests/clients")
+        .join(relative_path)
 }
 
 /// Returns the directory of the installed driver.

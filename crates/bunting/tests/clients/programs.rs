@@ -97,7 +97,10 @@ async fn owner_creates_every_trusted_extension() {
     assert!(names.len() >= 20, "only {names:?} are trusted");
     for name in names {
         let statement = format!("CREATE EXTENSION IF NOT EXISTS {name} CASCADE");
-        (owner.batch_execute(&statement).await).unwrap_or_else(|error| panic!("{name}: {error:?}"));
+        owner
+            .batch_execute(&statement)
+            .await
+            .unwrap_or_else(|error| panic!("{name}: {error:?}"));
     }
 }
 

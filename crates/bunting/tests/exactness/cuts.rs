@@ -103,7 +103,9 @@ async fn list_databases(server: &OperatorSocket) -> Result<Vec<String>, String> 
 async fn compute_digests(server: &OperatorSocket) -> Result<BTreeSet<String>, String> {
     let mut digests = BTreeSet::new();
     for database in list_databases(server).await? {
-        let lines = (server.run_script(&database, include_str!("sql/digest.sql"))).await?;
+        let lines = server
+            .run_script(&database, include_str!("sql/digest.sql"))
+            .await?;
         digests.extend(lines.lines().map(|line| format!("{database}.{line}")));
     }
     Ok(digests)
@@ -112,9 +114,10 @@ async fn compute_digests(server: &OperatorSocket) -> Result<BTreeSet<String>, St
 fn compare_digests(actual: &BTreeSet<String>, expected: &BTreeSet<String>) -> Result<(), String> {
     let extra = Vec::from_iter(actual.difference(expected));
     let missing = Vec::from_iter(expected.difference(actual));
-    match actual == expected {
-        true => Ok(()),
-        false => Err(format!("the rows are {extra:?}, expected {missing:?}")),
+    if actual == expected {
+        Ok(())
+    } else {
+        Err(format!("the rows are {extra:?}, expected {missing:?}"))
     }
 }
 
@@ -172,7 +175,9 @@ async fn check_structures(
         return Err(format!("pg_amcheck reports {findings:?}"));
     }
     for database in list_databases(server).await? {
-        let problems = (server.run_script(&database, include_str!("sql/check_maps.sql"))).await?;
+        let problems = server
+            .run_script(&database, include_str!("sql/check_maps.sql"))
+            .await?;
         if !problems.is_empty() {
             return Err(format!("pg_visibility in {database}: {problems}"));
         }
@@ -190,7 +195,9 @@ async fn check_branch(
     compare_digests(&compute_digests(&server).await?, &stock.digests)?;
     check_structures(&server, stock, false).await?;
     for database in list_databases(&server).await? {
-        (server.run_script(&database, include_str!("sql/write.sql"))).await?;
+        server
+            .run_script(&database, include_str!("sql/write.sql"))
+            .await?;
     }
     // A commit, which makes the preceding VACUUM durable.
     server
@@ -223,7 +230,8 @@ async fn check_cut(
     index: usize,
     cut: &Cut,
 ) -> Result<(), String> {
-    let stock = (inspect_stock_recovery(log.clone(), cut.oracle_lsn).await)
+    let stock = inspect_stock_recovery(log.clone(), cut.oracle_lsn)
+        .await
         .map_err(|error| format!("stock server: {error}"))?;
     if !stock.findings.is_empty() {
         println!(

@@ -7,9 +7,9 @@ async fn tenant_cannot_write_a_record_that_ingest_refuses() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     let owner = main.connect_client().await;
-    (owner
+    owner
         .batch_execute("CREATE TABLE items AS SELECT 1 AS id")
-        .await)
+        .await
         .unwrap();
     for (statement, expected) in [
         (
@@ -41,9 +41,9 @@ async fn tenant_cannot_write_a_record_that_ingest_refuses() {
         assert!(message.contains(expected), "{statement}: {message}");
     }
     let operator = cluster.connect_as_operator(&main).await;
-    (operator
+    operator
         .batch_execute("SET allow_in_place_tablespaces = on")
-        .await)
+        .await
         .unwrap();
     let read_only = r#"parameter "wal_compression" cannot be changed"#;
     for (statement, expected) in [

@@ -37,12 +37,13 @@ impl OperatorSocket {
         let output = tokio::join!(write_input, child.wait_with_output())
             .1
             .unwrap();
-        match output.status.success() && output.stderr.is_empty() {
-            true => Ok(String::from_utf8_lossy(&output.stdout).into_owned()),
-            false => Err(format!(
+        if output.status.success() && output.stderr.is_empty() {
+            Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+        } else {
+            Err(format!(
                 "in {database}: {}",
                 String::from_utf8_lossy(&output.stderr)
-            )),
+            ))
         }
     }
 }

@@ -34,15 +34,17 @@ pub async fn move_template_near_wraparound(cluster: &TestCluster) {
             control_file.set_shutdown_checkpoint(&checkpoint);
             bytes = control_file.encode();
         } else if !path.starts_with("pg_") && !path.contains("/pg_") {
-            (bytes.chunks_exact_mut(PAGE_BYTES)).for_each(|page| page[..8].fill(0));
+            bytes
+                .chunks_exact_mut(PAGE_BYTES)
+                .for_each(|page| page[..8].fill(0));
         }
         files.extend((!path.ends_with("pg_internal.init")).then(|| (path, bytes.into())));
     }
     let envelope = TEMPLATE_FORMAT.encode(&Template { info, files });
     let object = zstd::encode_all(&envelope[..], 1).unwrap();
-    (objects
+    objects
         .put_object(&info.id.get_object_key(), object.into())
-        .await)
+        .await
         .unwrap();
     cluster.restart_node("page-1").await;
 }
@@ -57,7 +59,9 @@ impl StockLog {
     /// `branch` must be the root of its tenant.
     pub async fn download(cluster: &TestCluster, branch: &Branch) -> Self {
         // A restore waits until the log is archived.
-        (cluster.restore_branch(branch, test_cluster::get_current_time())).await;
+        cluster
+            .restore_branch(branch, test_cluster::get_current_time())
+            .await;
         let (objects, shown) = (
             cluster.connect_object_store(),
             cluster.show_branch(branch).await,

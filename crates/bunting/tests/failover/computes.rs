@@ -25,12 +25,12 @@ async fn compute_moves_off_a_killed_host_and_off_a_stopped_one() {
     // Only a clean stop keeps the rows of an unlogged table.
     cluster.start_node(&first_host).await;
     let sql = "CREATE UNLOGGED TABLE sessions AS SELECT generate_series(1, 100)";
-    (workload
+    workload
         .main
         .connect_client()
         .await
         .batch_execute(sql)
-        .await)
+        .await
         .unwrap();
     let load = workload.start_load().await;
     cluster.stop_node(&second_host).await;
@@ -161,7 +161,9 @@ async fn compute_moves_off_a_host_whose_clock_jumps() {
     let cluster = &workload.cluster;
     for (host, clock) in hosts.iter().zip(&clocks) {
         cluster.kill_node(host);
-        (cluster.start_node_with_environment(host, &clock.get_environment())).await;
+        cluster
+            .start_node_with_environment(host, &clock.get_environment())
+            .await;
     }
     for offset_seconds in [600, -600] {
         workload.check_branch().await;

@@ -30,7 +30,11 @@ async fn first_request_succeeds_after_a_controller_or_a_proxy_is_lost() {
         let client = route_through(&workload, &copy, "proxy-2")
             .connect_client()
             .await;
-        (workload.ledger.check_first_query(&client, time).await).unwrap();
+        workload
+            .ledger
+            .check_first_query(&client, time)
+            .await
+            .unwrap();
     };
     cluster.kill_node("controller-1");
     check_restore().await;

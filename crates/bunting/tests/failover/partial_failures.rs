@@ -120,7 +120,9 @@ async fn log_nodes_with_a_stalled_disk_or_a_wrong_clock_are_replaced_with_no_fai
     let stall_path = stall_file.to_str().unwrap();
     restart_with_io_faults(cluster, &members[0], "DISK_STALL_FILE", stall_path).await;
     cluster.kill_node(&members[1]);
-    (cluster.start_node_with_environment(&members[1], &clock.get_environment())).await;
+    cluster
+        .start_node_with_environment(&members[1], &clock.get_environment())
+        .await;
     let wait_for_removal = async |name: &String| {
         wait_until(&format!("{name} is replaced"), async || {
             !workload.list_log_nodes().await.contains(name)

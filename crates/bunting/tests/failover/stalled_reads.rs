@@ -25,7 +25,9 @@ async fn create_table(cluster: &TestCluster, tenant_name: &str) -> (FlushBranch,
     };
     let (shard, lsn) = (ShardId::UNSHARDED, row[2].parse().unwrap());
     let selector = BranchSelector::Name("main".into());
-    let spec = (get_spec(cluster, "controller-1", tenant_name, selector).await).branch;
+    let spec = get_spec(cluster, "controller-1", tenant_name, selector)
+        .await
+        .branch;
     let read = GetPages {
         key: spec.log.key,
         shard,
@@ -78,7 +80,9 @@ async fn read_beside_a_stalled_one_uses_the_cache_or_waits_for_the_object_store(
     }
     send_request(&cluster, address, &cached.1).await;
 
-    (cluster.inject_faults(&["--outage", "--prefix=layers/"])).await;
+    cluster
+        .inject_faults(&["--outage", "--prefix=layers/"])
+        .await;
     let wait_for_admissions = async |request_count: u64| {
         wait_until("the reads are admitted", async || {
             let page_count = cluster.read_metric("page-1", "bunting_page_reads_total");

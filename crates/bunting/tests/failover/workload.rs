@@ -60,7 +60,10 @@ impl Workload {
     pub async fn check_restore(&self, time: jiff::Timestamp) {
         let copy = self.cluster.restore_branch(&self.main, time).await;
         let client = copy.connect_client().await;
-        (self.ledger.check_copy(&client, time, Depth::Full).await).unwrap();
+        self.ledger
+            .check_copy(&client, time, Depth::Full)
+            .await
+            .unwrap();
     }
 
     /// Commits some transactions, and checks a copy as of an instant among them.

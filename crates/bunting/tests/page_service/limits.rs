@@ -23,7 +23,9 @@ async fn the_read_limit_covers_all_branches_of_a_tenant() {
     let main = cluster.create_tenant("limited").await;
     create_table(&main, ROW_COUNT).await;
     let rate = PAGES_PER_SECOND.to_string();
-    (cluster.run_command(&["tenant", "set", "limited", "--page-read-rate", &rate])).await;
+    cluster
+        .run_command(&["tenant", "set", "limited", "--page-read-rate", &rate])
+        .await;
     let first = cluster.create_branch(&main, "first").await;
     let second = cluster.create_branch(&main, "second").await;
 
@@ -86,10 +88,12 @@ async fn backpressure_bounds_the_lag_of_a_slow_page_node() {
     let mut lag_max: f64 = 0.0;
     let sample_lag = async {
         loop {
-            let written =
-                (cluster.read_metric("compute-1", "bunting_compute_log_bytes_total")).await;
-            let ingested =
-                (cluster.read_metric("page-1", "bunting_page_ingested_bytes_total")).await;
+            let written = cluster
+                .read_metric("compute-1", "bunting_compute_log_bytes_total")
+                .await;
+            let ingested = cluster
+                .read_metric("page-1", "bunting_page_ingested_bytes_total")
+                .await;
             lag_max = lag_max.max(written - ingested);
             tokio::time::sleep(Duration::from_millis(50)).await;
         }

@@ -43,7 +43,10 @@ async fn splits_keep_every_instant_of_a_running_tenant() {
 
     empty_caches(&cluster, &PAGE_NODES).await;
     let client = idle_copy.wait_for_connection().await;
-    (ledger.check_copy(&client, times[0], Depth::Full).await).unwrap();
+    ledger
+        .check_copy(&client, times[0], Depth::Full)
+        .await
+        .unwrap();
     for time in times {
         let client = cluster
             .restore_branch(&main, time)

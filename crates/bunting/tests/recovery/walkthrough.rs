@@ -59,15 +59,16 @@ async fn the_documented_commands_print_the_documented_output() {
                     "printed:\n{stdout}documented:\n{expected}"
                 );
                 for (word, expected_word) in words.zip(expected_words) {
-                    match is_variable(expected_word) {
-                        true => substitutions.push((
+                    if is_variable(expected_word) {
+                        substitutions.push((
                             expected_word.trim_end_matches('.'),
                             word.trim_end_matches('.').to_owned(),
-                        )),
-                        false => assert_eq!(
+                        ))
+                    } else {
+                        assert_eq!(
                             word, expected_word,
                             "printed:\n{stdout}documented:\n{expected}"
-                        ),
+                        )
                     }
                 }
             }

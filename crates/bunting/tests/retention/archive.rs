@@ -39,7 +39,9 @@ impl TrimProbe {
             start_lsn,
         };
         let timeout = Duration::from_millis(300);
-        let calls = (self.addresses.iter())
+        let calls = self
+            .addresses
+            .iter()
             .map(|address| self.client.call_with_timeout(address, &request, timeout));
         let outcomes = futures::future::join_all(calls).await;
         let is_trimmed = |outcome: &&_| matches!(outcome, Ok(ReadOutcome::Trimmed));

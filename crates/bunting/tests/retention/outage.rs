@@ -21,7 +21,10 @@ const MEMORY_LIMITS: [(&str, u64); 6] = [
 
 async fn expect_refused_restore(cluster: &TestCluster, database: &Database) {
     let time = get_current_time();
-    let failure = (cluster.try_restore_branch(&database.branch, time).await).unwrap_err();
+    let failure = cluster
+        .try_restore_branch(&database.branch, time)
+        .await
+        .unwrap_err();
     assert_eq!(failure.get_code(), "time_out_of_range", "{failure:?}");
     assert!(
         failure
@@ -40,7 +43,10 @@ async fn expect_unavailable_restore(
     time: jiff::Timestamp,
 ) {
     let start = Instant::now();
-    let failure = (cluster.try_restore_branch(&database.branch, time).await).unwrap_err();
+    let failure = cluster
+        .try_restore_branch(&database.branch, time)
+        .await
+        .unwrap_err();
     println!(
         "refused after {:.0?}: {}",
         start.elapsed(),

@@ -22,7 +22,10 @@ async fn load_rows(branch: &Branch, row_count: u32) -> String {
 }
 
 fn check_peak_memory(cluster: &TestCluster, phase: &str) {
-    let peak_bytes = (cluster.get_process("page-1").read_peak_memory_bytes()).unwrap();
+    let peak_bytes = cluster
+        .get_process("page-1")
+        .read_peak_memory_bytes()
+        .unwrap();
     println!("{phase}: peak memory {} MiB", peak_bytes >> 20);
     assert!(
         peak_bytes <= BUDGET_BYTES,
@@ -52,7 +55,9 @@ async fn check_budget(tenant_count: usize, row_count: u32) {
         .await;
     let create_tenant = async |index| cluster.create_tenant(&format!("tenant-{index}")).await;
     let branches = join_all((0..tenant_count).map(create_tenant)).await;
-    (cluster.inject_faults(&["--outage", "--method=PUT", "--prefix=layers/"])).await;
+    cluster
+        .inject_faults(&["--outage", "--method=PUT", "--prefix=layers/"])
+        .await;
     let digests = join_all(branches.iter().map(|branch| load_rows(branch, row_count))).await;
     check_peak_memory(&cluster, "ingest while uploads fail");
 

@@ -73,7 +73,9 @@ impl Database {
             is_interactive: false,
         };
         let batch_size = (rate / COMMITS_PER_SECOND).ceil() as usize;
-        let load = (self.ledger).start_batched_load(&self.branch.url, options, batch_size);
+        let load = self
+            .ledger
+            .start_batched_load(&self.branch.url, options, batch_size);
         load.await.unwrap()
     }
 
@@ -113,7 +115,9 @@ impl Database {
             self.check_copy(&copy, time).await;
             cluster.suspend_compute(&copy).await;
         };
-        (stream::iter(times).for_each_concurrent(CONCURRENT_CHECK_COUNT, check_restore)).await;
+        stream::iter(times)
+            .for_each_concurrent(CONCURRENT_CHECK_COUNT, check_restore)
+            .await;
     }
 
     pub async fn list_objects(&self, cluster: &TestCluster, prefix: &str) -> Vec<ObjectInfo> {
@@ -144,12 +148,12 @@ impl Database {
 
     /// Waits until cleanup has deleted the log that had been archived at the call.
     pub async fn wait_for_expiry(&self, cluster: &TestCluster) {
-        let last_end = (self
+        let last_end = self
             .list_log_ranges(cluster)
             .await
             .iter()
-            .map(|range| range.1))
-        .max();
+            .map(|range| range.1)
+            .max();
         // The object that holds the last commit is kept, so a later commit must follow it.
         let client = self.branch.wait_for_connection().await;
         wait_for_value("cleanup deletes the old log", LONG_TIMEOUT, async || {

@@ -128,7 +128,9 @@ async fn token_cannot_create_a_successor_during_its_revocation() {
     cluster.create_tenant("shop").await;
     let local = cluster.open_local_cluster();
     let (client, _) = cluster.build_api_request("GET", "/").build_split();
-    let urls: Vec<_> = (local.get_api_urls().iter())
+    let urls: Vec<_> = local
+        .get_api_urls()
+        .iter()
         .map(|url| format!("{url}/v1/tenants/shop/tokens"))
         .collect();
     let mut token = create_token(&cluster, "shop").await;

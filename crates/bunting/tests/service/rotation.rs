@@ -113,7 +113,9 @@ async fn branches_without_a_quorum_do_not_keep_the_new_password_from_others() {
     available.connect_client().await;
     cluster.kill_node("log-1");
     cluster.kill_node("log-2");
-    let failure = (cluster.expect_failure(&["tenant", "rotate-password", "shop"])).await;
+    let failure = cluster
+        .expect_failure(&["tenant", "rotate-password", "shop"])
+        .await;
     assert_eq!(failure.get_code(), "unavailable");
     let error = try_connect(&available.url).await.unwrap_err();
     assert_eq!(error.code(), Some(&SqlState::INVALID_PASSWORD));

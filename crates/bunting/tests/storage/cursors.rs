@@ -41,7 +41,8 @@ impl Session {
             }
             35..39 if self.savepoint_depth > 0 => {
                 self.savepoint_depth -= 1;
-                (self.cursors).retain(|(_, depth, _)| *depth <= self.savepoint_depth);
+                self.cursors
+                    .retain(|(_, depth, _)| *depth <= self.savepoint_depth);
                 "ROLLBACK TO step; RELEASE step".to_owned()
             }
             // More subtransactions than PostgreSQL lists in shared memory.

@@ -42,7 +42,8 @@ impl WriterObserver for Observer {
 
     fn on_lease(&self, expiry: Duration) {
         self.channel.set_lease(expiry.as_nanos() as u64);
-        (self.lease_expiry).send_modify(|latest| *latest = expiry.max(*latest));
+        self.lease_expiry
+            .send_modify(|latest| *latest = expiry.max(*latest));
     }
 
     fn on_stop(&self, reason: StopReason) {

@@ -45,9 +45,10 @@ impl RateLimiter {
         };
         let burst_duration =
             Duration::from_secs_f64(BURST_BYTES_MAX as f64 / rate as f64).min(BURST_DURATION_MAX);
-        match self.paid_until <= now + burst_duration {
-            true => Ok(get_read_size(rate)),
-            false => Err(self.paid_until - burst_duration),
+        if self.paid_until <= now + burst_duration {
+            Ok(get_read_size(rate))
+        } else {
+            Err(self.paid_until - burst_duration)
         }
     }
 

@@ -43,7 +43,7 @@ impl LogSender {
         let step_detector = StepDetector::new();
         let thread = threads.choose_thread();
         let observer = Arc::new(Observer::new(HostEnd::create()?));
-        let writer = (thread.state).start_writer(
+        let writer = thread.state.start_writer(
             spec.branch.log.clone(),
             spec.writer_generation,
             observer.clone(),

@@ -98,8 +98,10 @@ impl Shipper {
 
     fn ship_wal(&mut self, byte_count_max: usize) -> anyhow::Result<usize> {
         let byte_count_max = byte_count_max.min(self.framer.get_free_byte_count());
-        let byte_count =
-            (self.observer.channel).read_wal(byte_count_max, |bytes| self.framer.add_bytes(bytes));
+        let byte_count = self
+            .observer
+            .channel
+            .read_wal(byte_count_max, |bytes| self.framer.add_bytes(bytes));
         self.throttle
             .limiter
             .record_bytes(byte_count, Instant::now());

@@ -211,7 +211,9 @@ fn launch_process(command: Command) -> io::Result<(Process, pipe::Receiver)> {
         duplicate_descriptor(input)?,
         duplicate_descriptor(output_writer)?,
     );
-    let variables = (command.environment.iter())
+    let variables = command
+        .environment
+        .iter()
         .map(|(name, value)| [name.as_os_str(), value.as_os_str()].join(OsStr::new("=")));
     let arguments = convert_strings(command.arguments.iter().cloned())?;
     let variables = convert_strings(variables)?;

@@ -277,7 +277,8 @@ impl PageClient {
     /// Times out soon, because the caller can get a newer spec.
     pub async fn get_boot_state(&self, lsn: Lsn) -> rpc::Result<BootState> {
         let spec = self.spec.borrow().clone();
-        let shard = (list_shards(&spec).next())
+        let shard = list_shards(&spec)
+            .next()
             .ok_or_else(|| ErrorKind::InvalidRequest.with_message("the spec has no page shard"))?;
         let request = GetBootState {
             spec: spec.branch.clone(),

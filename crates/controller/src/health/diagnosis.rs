@@ -97,12 +97,15 @@ impl Observations {
             (status.condition.is_disk_stalled, Fault::DiskStall),
             (is_partitioned, Fault::Partition),
         ];
-        (faults.into_iter()).find_map(|(is_present, fault)| is_present.then_some(fault))
+        faults
+            .into_iter()
+            .find_map(|(is_present, fault)| is_present.then_some(fault))
     }
 
     /// Returns the median of the log nodes' clocks minus ours, in microseconds.
     pub fn find_median_offset(&self) -> Option<i64> {
-        let mut offsets: Vec<i64> = (self.iter_responsive(Role::LogNode))
+        let mut offsets: Vec<i64> = self
+            .iter_responsive(Role::LogNode)
             .map(|(node, _)| node.clock_offset.0.midpoint(node.clock_offset.1))
             .collect();
         offsets.sort_unstable();
@@ -110,7 +113,8 @@ impl Observations {
     }
 
     fn iter_responsive(&self, role: Role) -> impl Iterator<Item = (&Observation, &NodeStatus)> {
-        (self.0.values())
+        self.0
+            .values()
             .filter(move |node| node.record.role == role)
             .filter(|node| node.unanswered_ping_count < FAILED_PINGS_UNTIL_DOWN)
             .filter_map(|node| Some((node, node.status.as_ref()?)))
@@ -208,7 +212,10 @@ mod tests {
     }
 
     fn list_faulty(nodes: &Observations, fault: Fault) -> String {
-        let faulty = (nodes.0.iter()).filter(|(_, node)| nodes.find_fault(node) == Some(fault));
+        let faulty = nodes
+            .0
+            .iter()
+            .filter(|(_, node)| nodes.find_fault(node) == Some(fault));
         Vec::from_iter(faulty.map(|(name, _)| name.as_str())).join(" ")
     }
 

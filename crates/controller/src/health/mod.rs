@@ -56,9 +56,9 @@ impl ClusterView for Controller {
         let views = nodes.0.values().map(|node| {
             let down_time = match lost_log_nodes.get(&node.record.node.name) {
                 // The node failed before this controller started.
-                Some(time) if node.status.is_none() => {
-                    (Timestamp::now().duration_since(*time)).max(node.last_healthy_at.elapsed())
-                }
+                Some(time) if node.status.is_none() => Timestamp::now()
+                    .duration_since(*time)
+                    .max(node.last_healthy_at.elapsed()),
                 _ if node.is_down() => node.last_healthy_at.elapsed(),
                 _ => Duration::ZERO,
             };
@@ -78,7 +78,9 @@ impl ClusterView for Controller {
                     .and_then(|status| status.condition.incarnation),
                 is_draining: draining_nodes.contains(&node.record.node.name),
                 load: node.status.as_ref().map_or(0, |status| status.load),
-                compute_cpu_percent: (node.status.as_ref())
+                compute_cpu_percent: node
+                    .status
+                    .as_ref()
                     .map_or(0, |status| status.condition.compute_cpu_percent),
             }
         });
@@ -155,7 +157,10 @@ fn record_ping(
             0
         }
     };
-    let node = (nodes.0.get_mut(&target.name)).filter(|node| node.record.node == *target)?;
+    let node = nodes
+        .0
+        .get_mut(&target.name)
+        .filter(|node| node.record.node == *target)?;
     if status.is_some() {
         let round_trip = match node.unanswered_ping_count {
             0 => Timestamp::now()

@@ -148,9 +148,10 @@ async fn identify_caller(controller: &Controller, token: &str, address: IpAddr) 
     let cached = controller
         .catalog
         .get_cached_tenant(&name, std::time::Duration::MAX);
-    let (key, age_max) = match cached.is_some_and(|tenant| accepts(&tenant)) {
-        true => (RateKey::Tenant(name.clone()), RECORD_AGE_MAX),
-        false => (RateKey::Address(address), std::time::Duration::ZERO),
+    let (key, age_max) = if cached.is_some_and(|tenant| accepts(&tenant)) {
+        (RateKey::Tenant(name.clone()), RECORD_AGE_MAX)
+    } else {
+        (RateKey::Address(address), std::time::Duration::ZERO)
     };
     controller.rate_limits.count_request(key)?;
     let token_hash = *hash.as_bytes();

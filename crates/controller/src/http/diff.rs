@@ -89,8 +89,9 @@ async fn compare_branches(
         },
     };
     let prepare = branches.prepare_comparison(body);
-    let comparison =
-        (tokio::time::timeout(PREPARATION_TIMEOUT, prepare).await).map_err(|_| {
+    let comparison = tokio::time::timeout(PREPARATION_TIMEOUT, prepare)
+        .await
+        .map_err(|_| {
             Error::new_unavailable(format!(
                 "the branches did not answer within {PREPARATION_TIMEOUT:?}"
             ))

@@ -170,7 +170,8 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Parameters<T> {
 pub async fn receive_body(request: Request) -> Result<Request> {
     let (parts, body) = request.into_parts();
     let read = tokio::time::timeout(BODY_TIMEOUT, axum::body::to_bytes(body, BODY_BYTES_MAX));
-    let bytes = (read.await)
+    let bytes = read
+        .await
         .map_err(|_| {
             Error::new_invalid_value(format!(
                 "the request body took longer than {BODY_TIMEOUT:?}"

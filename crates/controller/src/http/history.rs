@@ -78,13 +78,14 @@ fn check_range<T: PartialOrd + std::fmt::Debug>(
     value: T,
     range: RangeInclusive<T>,
 ) -> Result<T> {
-    match range.contains(&value) {
-        true => Ok(value),
-        false => Err(Error::new_invalid_value(format!(
+    if range.contains(&value) {
+        Ok(value)
+    } else {
+        Err(Error::new_invalid_value(format!(
             "{name} is {value:?}, expected {:?} to {:?}",
             range.start(),
             range.end()
-        ))),
+        )))
     }
 }
 

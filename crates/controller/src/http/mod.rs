@@ -66,7 +66,9 @@ pub async fn serve_api(
     let mut server = axum_server::from_tcp(listener.into_std()?)?
         .handle(handle)
         .http1_only();
-    (server.http_builder().http1())
+    server
+        .http_builder()
+        .http1()
         .timer(hyper_util::rt::TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
         .max_buf_size(HEADER_BYTES_MAX);

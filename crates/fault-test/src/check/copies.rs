@@ -77,7 +77,9 @@ fn find_cut_problems(
         let depth = forest.get_depth(head);
         let required_depth = match request.restore_time {
             Some(_) => chain.get_confirmed_depth(threshold),
-            None => (chain.get_confirmed_depth(threshold)).max(chain.inherited_depth),
+            None => chain
+                .get_confirmed_depth(threshold)
+                .max(chain.inherited_depth),
         };
         if depth < required_depth {
             let (count, first) = (required_depth - depth, chain.describe_transaction(depth));

@@ -77,7 +77,8 @@ pub(super) struct ChainHistory<'a> {
 impl<'a> ChainHistory<'a> {
     /// Returns how many transactions were known to be committed before `time`.
     pub fn get_confirmed_depth(&self, time: Time) -> usize {
-        (self.confirmation_times).partition_point(|&confirmation_time| confirmation_time < time)
+        self.confirmation_times
+            .partition_point(|&confirmation_time| confirmation_time < time)
     }
 
     pub fn describe_transaction(&self, index: usize) -> String {
@@ -109,9 +110,10 @@ impl<'a> ChainHistory<'a> {
         let heads = observations.iter().map(|seen| seen.head);
         let deepest_head = heads.max_by_key(|&head| forest.get_depth(head));
         let deepest_path = forest.trace_path(deepest_head.unwrap_or(NO_TRANSACTION));
-        match latest_path.is_empty() || deepest_path[latest_path.len() - 1].id == latest_head {
-            true => deepest_path,
-            false => latest_path,
+        if latest_path.is_empty() || deepest_path[latest_path.len() - 1].id == latest_head {
+            deepest_path
+        } else {
+            latest_path
         }
     }
 
@@ -129,7 +131,9 @@ impl<'a> ChainHistory<'a> {
         if let Some((source, _)) = origin {
             let times = history.confirmation_times.iter_mut();
             let pairs = times.zip(&source.confirmation_times);
-            (pairs.take(history.inherited_depth)).for_each(|(time, source)| *time = *source);
+            pairs
+                .take(history.inherited_depth)
+                .for_each(|(time, source)| *time = *source);
         }
         for seen in observations.iter().filter(|seen| !seen.is_from_copy) {
             if seen.head != NO_TRANSACTION && history.contains_transaction(forest, seen.head) {
@@ -158,9 +162,10 @@ impl<'a> ChainHistory<'a> {
                 let message = format!("{branch}: transaction {id} is visible without a COMMIT");
                 report.add_violation(Promise::Atomicity, seen.time, message);
             } else if !self.contains_transaction(forest, id) {
-                let (promise, evidence) = match seen.is_from_copy {
-                    true => (Promise::ExactCopies, "is in a copy"),
-                    false => (Promise::Durability, "was acknowledged or read"),
+                let (promise, evidence) = if seen.is_from_copy {
+                    (Promise::ExactCopies, "is in a copy")
+                } else {
+                    (Promise::Durability, "was acknowledged or read")
                 };
                 let message =
                     format!("{branch}: transaction {id} {evidence}, but later history lacks it");
@@ -207,7 +212,9 @@ impl<'a> Histories<'a> {
     }
 
     pub fn get_chains(&self, branch: &str) -> &[ChainHistory<'a>] {
-        (self.chains_by_branch.get(branch)).map_or(&[], |chains| chains)
+        self.chains_by_branch
+            .get(branch)
+            .map_or(&[], |chains| chains)
     }
 }
 
@@ -238,8 +245,10 @@ fn collect_observations<'a>(
         }
     }
     for request in &index.copy_requests {
-        let heads =
-            (index.find_first_read(&request.branch).into_iter()).flat_map(|read| &read.heads);
+        let heads = index
+            .find_first_read(&request.branch)
+            .into_iter()
+            .flat_map(|read| &read.heads);
         for (chain_index, &head) in heads.enumerate() {
             let time = request.interval.end;
             add_observation(&request.source, chain_index, head, time, true);

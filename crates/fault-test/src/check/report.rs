@@ -56,7 +56,8 @@ impl Report {
         let mut acknowledgement_times = HashMap::new();
         let mut commit_gap_max = 0;
         // The administrator's branches lose their clients by design.
-        let administered_branches: HashSet<_> = (events.iter())
+        let administered_branches: HashSet<_> = events
+            .iter()
             .filter_map(|event| match event {
                 Event::Lookup(lookup) => lookup.value.as_ref(),
                 _ => None,
@@ -125,7 +126,9 @@ impl Report {
     pub(super) fn add_violation(&mut self, promise: Promise, time: Time, message: String) {
         let violations = self.violations.entry(promise).or_default();
         violations.count += 1;
-        (violations.examples).push(format!("{} {message}", format_time(time)));
+        violations
+            .examples
+            .push(format!("{} {message}", format_time(time)));
         violations.examples.sort_unstable();
         violations.examples.truncate(EXAMPLE_COUNT_MAX);
     }

@@ -64,7 +64,8 @@ impl RecordBuilder {
 
     fn add_commit(self, branch: &str, id: TransactionId, previous_id: TransactionId) -> Self {
         let time = (id as Time * 10 + 2) * SECOND;
-        (self.send_commit(branch, id, previous_id)).add_event(Event::Acknowledgement { id, time })
+        self.send_commit(branch, id, previous_id)
+            .add_event(Event::Acknowledgement { id, time })
     }
 
     fn add_read(self, branch: &str, kind: ReadKind, time: Time, ids: &[TransactionId]) -> Self {
@@ -191,7 +192,9 @@ fn detects_a_lost_last_commit() {
 
 #[test]
 fn detects_a_commit_that_a_new_writer_overwrote() {
-    (build_record().add_commit(MAIN, 5, 1)).expect_violations(&[Durability]);
+    build_record()
+        .add_commit(MAIN, 5, 1)
+        .expect_violations(&[Durability]);
 }
 
 #[test]
@@ -211,10 +214,10 @@ fn detects_a_stale_read() {
 
 #[test]
 fn detects_a_stale_read_inside_a_transaction() {
-    (build_record()
+    build_record()
         .send_commit(MAIN, 5, 1)
-        .add_commit(MAIN, 7, 3))
-    .expect_violations(&[FreshReads]);
+        .add_commit(MAIN, 7, 3)
+        .expect_violations(&[FreshReads]);
 }
 
 #[test]
@@ -251,7 +254,9 @@ fn detects_an_error_that_indicates_damage() {
 fn detects_an_acknowledgement_without_a_quorum() {
     for (start, end, expected) in [(29, 33, &[Quorum][..]), (31, 41, &[])] {
         let interval = build_interval(start, end);
-        (build_record().add_event(Event::QuorumOutage { interval })).expect_violations(expected);
+        build_record()
+            .add_event(Event::QuorumOutage { interval })
+            .expect_violations(expected);
     }
 }
 
@@ -265,14 +270,20 @@ fn detects_an_inexact_restore() {
         (29, &[1, 2, 3], &[ExactCopies]),
         (35, &[1, 3], &[ExactCopies]),
     ] {
-        (build_record().copy_main(Some(restore_time), ids)).expect_violations(expected);
+        build_record()
+            .copy_main(Some(restore_time), ids)
+            .expect_violations(expected);
     }
 }
 
 #[test]
 fn detects_a_branch_that_lacks_an_acknowledged_commit() {
-    (build_record().copy_main(None, &[1, 2, 3, 4])).expect_violations(&[]);
-    (build_record().copy_main(None, &[1, 2, 3])).expect_violations(&[ExactCopies]);
+    build_record()
+        .copy_main(None, &[1, 2, 3, 4])
+        .expect_violations(&[]);
+    build_record()
+        .copy_main(None, &[1, 2, 3])
+        .expect_violations(&[ExactCopies]);
 }
 
 #[test]
@@ -321,7 +332,8 @@ fn checks_a_restore_of_a_copy_against_the_copys_lineage() {
 fn detects_a_write_that_crosses_branches() {
     let build_copy = || build_record().copy_main(None, &[1, 2, 3, 4]);
     for (writer, reader) in [(COPY, MAIN), (MAIN, COPY)] {
-        (build_copy().add_commit(writer, 5, 3))
+        build_copy()
+            .add_commit(writer, 5, 3)
             .add_read(reader, Last, 60, &[1, 2, 3, 4, 5])
             .expect_violations(&[Independence]);
     }
@@ -347,7 +359,9 @@ fn detects_a_wrong_refusal() {
         (300, Some(150), &[Refusals]),
         (150, Some(149), &[Refusals]),
     ] {
-        (build_record().add_refusal(restore_time, nearest)).expect_violations(expected);
+        build_record()
+            .add_refusal(restore_time, nearest)
+            .expect_violations(expected);
     }
 }
 
@@ -355,7 +369,9 @@ fn detects_a_wrong_refusal() {
 fn excuses_a_refusal_during_a_fault_unless_the_service_named_that_instant() {
     let build_refusal = || {
         let (name, interval) = ("fault".to_owned(), build_interval(140, 210));
-        (build_record().add_event(Event::Scenario { name, interval })).add_refusal(150, Some(140))
+        build_record()
+            .add_event(Event::Scenario { name, interval })
+            .add_refusal(150, Some(140))
     };
     build_refusal().expect_violations(&[]);
     build_refusal()
@@ -442,7 +458,9 @@ fn detects_a_wrong_history_listing() {
         (35, &[(4, 41), (5, 51)], &[History]),
     ] {
         let record = build_record().send_commit(MAIN, 5, 3);
-        (record.list_migrations(since, migrations)).expect_violations(expected);
+        record
+            .list_migrations(since, migrations)
+            .expect_violations(expected);
     }
 }
 

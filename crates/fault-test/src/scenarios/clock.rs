@@ -22,7 +22,10 @@ pub fn find_faketime_library() -> anyhow::Result<PathBuf> {
     let directories = [&multiarch_directory, "/usr/lib", "/usr/local/lib"];
     let paths = directories.map(|name| Path::new(name).join("faketime/libfaketime.so.1"));
     let configured_path = std::env::var_os(LIBRARY_VARIABLE).map(PathBuf::from);
-    let path = (configured_path.into_iter().chain(paths)).find(|path| path.exists());
+    let path = configured_path
+        .into_iter()
+        .chain(paths)
+        .find(|path| path.exists());
     path.with_context(|| {
         format!(
             "stepping a clock needs libfaketime: install it, or set {LIBRARY_VARIABLE} to its path"

@@ -100,12 +100,11 @@ impl Injector<'_> {
     pub(super) async fn pause_writer(&mut self) -> anyhow::Result<()> {
         let (host, _) = self.choose_busy_host().await?;
         self.wait_for_probers_to_connect().await;
-        let _paused = match self.rng.random_bool(0.3) {
-            true => {
-                let name = format!("{} but not its PostgreSQL", host.name);
-                Paused::stop_processes(&name, find_process(&host))?
-            }
-            false => pause_node(&host)?,
+        let _paused = if self.rng.random_bool(0.3) {
+            let name = format!("{} but not its PostgreSQL", host.name);
+            Paused::stop_processes(&name, find_process(&host))?
+        } else {
+            pause_node(&host)?
         };
         self.wait_for_takeover().await
     }

@@ -33,7 +33,10 @@ impl Injector<'_> {
         let start = get_time();
         self.sleep_randomly(3000..5000).await;
         let interval = Interval::end_now(start);
-        (self.workload.context.recorder).record_event(Event::QuorumOutage { interval });
+        self.workload
+            .context
+            .recorder
+            .record_event(Event::QuorumOutage { interval });
         // Either node restores the quorum, although the killed one lacks recent commits.
         if self.rng.random() {
             drop(paused);
@@ -182,7 +185,9 @@ impl Injector<'_> {
             self.add_log_node().await?;
         }
         for node in &old_nodes {
-            (self.cluster.run_node_command(&["drain", &node.name])).await?;
+            self.cluster
+                .run_node_command(&["drain", &node.name])
+                .await?;
         }
         for node in &old_nodes {
             self.wait_for_replacement(&node.name).await?;

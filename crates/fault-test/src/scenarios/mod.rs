@@ -154,7 +154,10 @@ impl<'a> Injector<'a> {
         };
         let result = result.await.context(name.clone());
         let interval = Interval::end_now(start);
-        (self.workload.context.recorder).record_event(Event::Scenario { name, interval });
+        self.workload
+            .context
+            .recorder
+            .record_event(Event::Scenario { name, interval });
         result
     }
 

@@ -96,10 +96,9 @@ impl Injector<'_> {
         self.cluster.change_store_faults(&["--clear"]).await?;
         self.add_log_node().await?;
         self.sleep_randomly(0..3000).await;
-        (self
-            .cluster
-            .run_node_command(&["remove", &removed_node.name]))
-        .await?;
+        self.cluster
+            .run_node_command(&["remove", &removed_node.name])
+            .await?;
         self.workload.wait_for_commits().await?;
         idle_branch.commit_and_suspend().await?;
         self.wait_for_replacement(&removed_node.name).await?;
@@ -111,14 +110,17 @@ impl Injector<'_> {
         let (host, _) = self.choose_busy_host().await?;
         for node in [host, self.choose_node(Role::PageNode).await?] {
             self.wait_for_probers_to_connect().await;
-            (self.cluster.run_node_command(&["drain", &node.name])).await?;
+            self.cluster
+                .run_node_command(&["drain", &node.name])
+                .await?;
             self.restart_controller().await?;
-            (self
-                .cluster
-                .run_node_command(&["drain", &node.name, "--wait"]))
-            .await?;
+            self.cluster
+                .run_node_command(&["drain", &node.name, "--wait"])
+                .await?;
             stop_node(&node).await?;
-            (self.cluster.run_node_command(&["remove", &node.name])).await?;
+            self.cluster
+                .run_node_command(&["remove", &node.name])
+                .await?;
             self.wait_for_takeover().await?;
             erase_directory(&node.data_dir)?;
             self.cluster.start_node(&node).await?;
@@ -139,11 +141,10 @@ impl Injector<'_> {
         self.start_nodes(other_hosts).await?;
         // A promotion stops two computes, which move while a controller's cache has their old names.
         for _ in 0..3 {
-            (self
-                .workload
+            self.workload
                 .context
-                .wait_for_operation(OperationKind::Promotion))
-            .await?;
+                .wait_for_operation(OperationKind::Promotion)
+                .await?;
         }
         let branch = self.choose_branch()?;
         retry_until_success("a move by load", RECOVERY_TIMEOUT, || async {

@@ -41,9 +41,10 @@ impl Injector<'_> {
             self.remove_fault(fault).await?;
         }
         self.cluster.change_store_faults(&["--clear"]).await?;
-        match has_reboots {
-            true => self.wait_for_three_log_copies().await,
-            false => Ok(()),
+        if has_reboots {
+            self.wait_for_three_log_copies().await
+        } else {
+            Ok(())
         }
     }
 

@@ -86,7 +86,9 @@ impl Injector<'_> {
         self.intercept_store_request("DELETE", LAYER_PREFIX).await?;
         self.swap_paused_node(&mut paused, first).await?;
         self.wait_for_page_takeover(&first.name).await?;
-        (self.cluster.wait_for_store_request("DELETE", LAYER_PREFIX)).await?;
+        self.cluster
+            .wait_for_store_request("DELETE", LAYER_PREFIX)
+            .await?;
         drop(paused);
         self.sleep_randomly(1000..2000).await;
         self.kill_computes().await
@@ -98,10 +100,9 @@ impl Injector<'_> {
         let manifest_writes = ["--method=PUT", "--prefix=manifests/"];
         let delay = ["--delayed-write-rate=1", "--write-delay-ms=6000"];
         let start = get_time();
-        (self
-            .cluster
-            .change_store_faults(&[delay, manifest_writes].concat()))
-        .await?;
+        self.cluster
+            .change_store_faults(&[delay, manifest_writes].concat())
+            .await?;
         self.sleep_randomly(3000..3500).await;
         kill_nodes(&nodes.each_ref())?;
         let restore_times = (start..get_time()).step_by(RESTORE_TIME_STEP);
@@ -137,7 +138,9 @@ impl Injector<'_> {
             Ok(())
         })
         .await?;
-        (self.cluster.wait_for_store_request("PUT", LAYER_PREFIX)).await
+        self.cluster
+            .wait_for_store_request("PUT", LAYER_PREFIX)
+            .await
     }
 
     pub(super) async fn split_shards(&mut self) -> anyhow::Result<()> {
@@ -225,9 +228,10 @@ impl Injector<'_> {
             self.cluster.change_store_faults(arguments).await?;
             self.sleep_randomly(3000..6000).await;
             self.workload.wait_for_commits().await?;
-            let killed_node = match self.rng.random() {
-                true => self.choose_node(Role::LogNode).await?,
-                false => self.choose_node(Role::PageNode).await?,
+            let killed_node = if self.rng.random() {
+                self.choose_node(Role::LogNode).await?
+            } else {
+                self.choose_node(Role::PageNode).await?
             };
             kill_nodes(&[&killed_node])?;
             self.cluster.change_store_faults(&["--clear"]).await?;

@@ -55,9 +55,10 @@ impl Administrator {
     pub async fn run_operations(mut self, stop: CancellationToken) -> Copier {
         let context = self.main.context.clone();
         for step_index in (1..).take_while(|_| !stop.is_cancelled()) {
-            let result = match step_index % ROTATION_STEP_INTERVAL == 0 {
-                true => rotate_password(&self.main).await,
-                false => self.replace_main().await,
+            let result = if step_index % ROTATION_STEP_INTERVAL == 0 {
+                rotate_password(&self.main).await
+            } else {
+                self.replace_main().await
             };
             context.recorder.record_recovery_failure(result);
             sleep(STEP_INTERVAL_MAX.mul_f64(rand::random())).await;
@@ -154,7 +155,10 @@ impl Administrator {
             (previous.get_name_key(), Some(previous.id.clone())),
             (branch.get_name_key(), None),
         ];
-        (branch.context.recorder).record_operation(kind, interval, changes);
+        branch
+            .context
+            .recorder
+            .record_operation(kind, interval, changes);
         for session in sessions {
             spawn_request(branch, async move { session.read_heads().await });
         }
@@ -206,7 +210,10 @@ async fn delete_branch(branch: &Branch) -> anyhow::Result<()> {
         Interval::end_now(start),
         vec![(branch.get_name_key(), None)],
     );
-    (branch.context.recorder).record_operation(OperationKind::Deletion, interval, changes);
+    branch
+        .context
+        .recorder
+        .record_operation(OperationKind::Deletion, interval, changes);
     Ok(())
 }
 
@@ -234,7 +241,10 @@ async fn undelete_branch(branch: &Branch, name: &str) -> anyhow::Result<Option<A
             (branch.get_name_key(), None),
         ),
     };
-    (branch.context.recorder).record_operation(kind, interval, vec![change]);
+    branch
+        .context
+        .recorder
+        .record_operation(kind, interval, vec![change]);
     Ok(recovered)
 }
 
@@ -246,7 +256,10 @@ async fn set_expiry(branch: &Branch) -> anyhow::Result<()> {
         Interval { start, end: start },
         vec![(branch.get_name_key(), None)],
     );
-    (branch.context.recorder).record_operation(OperationKind::Expiry, interval, changes);
+    branch
+        .context
+        .recorder
+        .record_operation(OperationKind::Expiry, interval, changes);
     Ok(())
 }
 
@@ -264,7 +277,9 @@ async fn rotate_password(main: &Arc<Branch>) -> anyhow::Result<()> {
     let branches = branches.collect::<anyhow::Result<Vec<_>>>()?;
     let previous_key = context.passwords.finish_rotation(&main.tenant, &branches)?;
     let changes = vec![(previous_key, None)];
-    (context.recorder).record_operation(OperationKind::Rotation, Interval::end_now(start), changes);
+    context
+        .recorder
+        .record_operation(OperationKind::Rotation, Interval::end_now(start), changes);
     send_previous_password(main);
     Ok(())
 }

@@ -60,7 +60,9 @@ impl Copier {
 
     async fn run_step(&mut self) -> anyhow::Result<()> {
         let expiry_time = get_time() - 2 * self.context.settings.retention;
-        if let Some((_, copy)) = (self.unread_copies).pop_front_if(|(time, _)| *time < expiry_time)
+        if let Some((_, copy)) = self
+            .unread_copies
+            .pop_front_if(|(time, _)| *time < expiry_time)
         {
             copy.read_with_retries(ReadKind::First).await?;
             self.delete_branch(&copy.name).await?;
@@ -158,7 +160,9 @@ impl Copier {
             let arguments = ["branch", "show", &self.main.tenant, &name];
             if self.context.service.run_command(&arguments).await.is_ok() {
                 let message = format!("{}/{name} exists after a refusal", self.main.tenant);
-                (self.context.recorder).record_failure(Promise::Refusals, message);
+                self.context
+                    .recorder
+                    .record_failure(Promise::Refusals, message);
             }
         }
         Ok(copy)
@@ -203,7 +207,10 @@ impl Copier {
 
     /// Lets `copy` diverge from its source. Deletes an older copy, which may be its parent.
     async fn keep_copy(&mut self, copy: Arc<Branch>) -> anyhow::Result<()> {
-        (self.context.written_copies.lock()).insert(copy.id.clone(), copy.clone());
+        self.context
+            .written_copies
+            .lock()
+            .insert(copy.id.clone(), copy.clone());
         self.written_copies.push(copy.clone());
         for _ in 0..random_range(1..4) {
             copy.commit_with_retries().await?;
@@ -251,9 +258,10 @@ impl Copier {
         let arguments = ["verify", &self.main.tenant];
         match self.context.service.run_command(&arguments).await {
             Err(error) if error.has_code("unavailable") => bail!(error),
-            Err(error) => {
-                (self.context.recorder).record_failure(Promise::Durability, error.to_string())
-            }
+            Err(error) => self
+                .context
+                .recorder
+                .record_failure(Promise::Durability, error.to_string()),
             Ok(_) => {}
         }
         Ok(())

@@ -184,7 +184,9 @@ impl Branch {
             session.extend_chain(SINGLE_COMMIT_CHAIN_INDEX).await
         };
         let result = tokio::time::timeout(ATTEMPT_TIMEOUT, attempt).await;
-        (result.unwrap_or_else(|elapsed| Err(elapsed.into()))).context(self.id.clone())
+        result
+            .unwrap_or_else(|elapsed| Err(elapsed.into()))
+            .context(self.id.clone())
     }
 
     pub async fn connect_with_retries(self: &Arc<Self>) -> anyhow::Result<Session> {
@@ -338,9 +340,10 @@ async fn create_tenant(context: &Arc<Context>, prefix: &str) -> anyhow::Result<A
     let branch = Arc::new(Branch::from_json(context, &json)?);
     let attempt = || async {
         let session = Session::connect(branch.clone()).await?;
-        match session.has_tables().await? {
-            true => Ok(()),
-            false => session.create_tables().await,
+        if session.has_tables().await? {
+            Ok(())
+        } else {
+            session.create_tables().await
         }
     };
     retry_until_success("creating the tables", RECOVERY_TIMEOUT, attempt).await?;

@@ -287,7 +287,9 @@ async fn open_connection(
 fn load_tls_connector() -> anyhow::Result<MakeRustlsConnect> {
     static CONNECTOR: LazyLock<Option<MakeRustlsConnect>> =
         LazyLock::new(|| Some(MakeRustlsConnect::with_native_certs().ok()?.0));
-    (CONNECTOR.clone()).context("found no trusted certificate authority: set SSL_CERT_FILE")
+    CONNECTOR
+        .clone()
+        .context("found no trusted certificate authority: set SSL_CERT_FILE")
 }
 
 /// Payloads are hexadecimal digits, which compress 2:1. Some transactions are large, and some have

@@ -185,13 +185,20 @@ impl BranchCore {
     ) -> Result<()> {
         let apply = |epochs: &[Epoch]| -> Vec<Epoch> {
             let change = |epoch: &Epoch| {
-                (changes.get(&epoch.start_lsn).cloned()).unwrap_or_else(|| Some(epoch.clone()))
+                changes
+                    .get(&epoch.start_lsn)
+                    .cloned()
+                    .unwrap_or_else(|| Some(epoch.clone()))
             };
             epochs.iter().filter_map(change).collect()
         };
         let mut replacements: HashMap<RunId, Option<SegmentReference>> = HashMap::default();
         for segment in segments {
-            if (segment.epochs.iter()).any(|epoch| changes.contains_key(&epoch.start_lsn)) {
+            if segment
+                .epochs
+                .iter()
+                .any(|epoch| changes.contains_key(&epoch.start_lsn))
+            {
                 let replacement = match apply(&segment.epochs) {
                     epochs if epochs.is_empty() => None,
                     epochs => Some(self.write_segment(epochs).await?),

@@ -33,7 +33,8 @@ impl Branch {
 
 impl State {
     fn is_upload_stalled(&self) -> bool {
-        (self.upload_start).is_some_and(|start| start.elapsed() >= UPLOAD_STALL_DURATION)
+        self.upload_start
+            .is_some_and(|start| start.elapsed() >= UPLOAD_STALL_DURATION)
     }
 }
 
@@ -150,7 +151,9 @@ impl BranchCore {
             } else {
                 let spill = move || {
                     let reservation = store.spill_usage.create_reservation();
-                    (staged.push_spilled(&object, &store.directory, reservation)).map(|()| staged)
+                    staged
+                        .push_spilled(&object, &store.directory, reservation)
+                        .map(|()| staged)
                 };
                 staged = self.store.cache.pool.spawn_task(spill).await??;
             }
@@ -218,11 +221,16 @@ impl BranchCore {
                 None => None,
             };
             let objects = objects.clone();
-            let bytes = (cache.pool.spawn_task(move || objects.read_object(index))).await??;
+            let bytes = cache
+                .pool
+                .spawn_task(move || objects.read_object(index))
+                .await??;
             let caching = (!std::mem::replace(&mut is_cached, true)).then(|| {
                 let (cache, run, bytes) = (cache.clone(), run.clone(), bytes.clone());
                 let branch = self.key;
-                (cache.pool).spawn_task(move || cache.insert_output(branch, &run, offset, &bytes))
+                cache
+                    .pool
+                    .spawn_task(move || cache.insert_output(branch, &run, offset, &bytes))
             });
             let result = cache.objects.put_immutable(&key, bytes).await;
             if let Some(caching) = caching {

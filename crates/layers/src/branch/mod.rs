@@ -221,7 +221,10 @@ impl Branch {
             cancellation: CancellationToken::new(),
             tasks: TaskTracker::new(),
         });
-        (core.store.branches.lock()).insert(core.writer_id, Arc::downgrade(&core));
+        core.store
+            .branches
+            .lock()
+            .insert(core.writer_id, Arc::downgrade(&core));
         Self {
             _close_on_drop: Arc::new(core.cancellation.clone().drop_guard()),
             core,
@@ -312,16 +315,18 @@ impl BranchCore {
     }
 
     fn check_open(&self) -> Result<()> {
-        match self.is_closed() {
-            true => Err(self.get_close_reason()),
-            false => Ok(()),
+        if self.is_closed() {
+            Err(self.get_close_reason())
+        } else {
+            Ok(())
         }
     }
 
     fn get_close_reason(&self) -> Error {
-        match self.state.lock().is_fenced {
-            true => Error::Fenced { branch: self.key },
-            false => Error::Closed { branch: self.key },
+        if self.state.lock().is_fenced {
+            Error::Fenced { branch: self.key }
+        } else {
+            Error::Closed { branch: self.key }
         }
     }
 
@@ -370,7 +375,9 @@ impl BranchCore {
         &self,
         task: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
-        (self.spawn_task(task).await?).unwrap_or_else(|| Err(self.get_close_reason()))
+        self.spawn_task(task)
+            .await?
+            .unwrap_or_else(|| Err(self.get_close_reason()))
     }
 }
 

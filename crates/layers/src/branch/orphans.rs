@@ -25,7 +25,12 @@ const GRACE_PERIODS_PER_SWEEP: u32 = 30;
 impl BranchCore {
     pub(super) async fn sweep_orphans(self: &Arc<Self>) -> Result<()> {
         let interval: Duration = self.store.options.layer_deletion_grace * GRACE_PERIODS_PER_SWEEP;
-        if (self.state.lock().last_orphan_sweep).is_some_and(|last| last.elapsed() < interval) {
+        if self
+            .state
+            .lock()
+            .last_orphan_sweep
+            .is_some_and(|last| last.elapsed() < interval)
+        {
             return Ok(());
         }
         let generation = self.load_manifest_once().await?;

@@ -127,7 +127,9 @@ impl Branch {
             return Ok(None);
         };
         let core = &self.core;
-        let checkpoint = (damaged.rebuild_checkpoint.clone())
+        let checkpoint = damaged
+            .rebuild_checkpoint
+            .clone()
             .filter(|start| start.lsn >= core.get_manifest().horizon || start.lsn == core.start_lsn)
             .ok_or_else(|| core.report_irreplaceable(id))?;
         // A previous owner could otherwise add an epoch boundary too.

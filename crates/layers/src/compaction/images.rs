@@ -159,10 +159,11 @@ impl<'a> ImagePlan<'a> {
                 let group = skip_superseded(group);
                 length.add_versions(group);
                 // A short chain without a base is smaller than its image.
-                let is_replaced = match group[0].kind.is_base() {
-                    true => length.delta_count > 0,
-                    false => length
-                        .reaches_limit(geometry.chain_deltas_max / 4, geometry.chain_bytes_max / 8),
+                let is_replaced = if group[0].kind.is_base() {
+                    length.delta_count > 0
+                } else {
+                    length
+                        .reaches_limit(geometry.chain_deltas_max / 4, geometry.chain_bytes_max / 8)
                 };
                 self.add_group(group, is_replaced, &mut length);
             }

@@ -330,7 +330,9 @@ impl RewriteJob {
                 Ok((chains, digests))
             }
             Input::FinalState { view, batch_starts } => {
-                let last = (batch_starts.get(index + 1)).map_or(u128::MAX, |(key, _)| key.0 - 1);
+                let last = batch_starts
+                    .get(index + 1)
+                    .map_or(u128::MAX, |(key, _)| key.0 - 1);
                 let keys = std::iter::once(KeyRange::from((batch_starts[index].0, Key(last))));
                 let (chains, _) = view
                     .collect_chains(&keys.collect(), Access::Background)

@@ -71,7 +71,9 @@ impl Claims {
     }
 
     pub fn remove_job(&mut self, job: &Job) {
-        (job.get_inputs().iter()).for_each(|run| _ = self.runs.remove(&run.id));
+        job.get_inputs()
+            .iter()
+            .for_each(|run| _ = self.runs.remove(&run.id));
         self.short_jobs.remove(&job.get_inputs()[0].id);
         self.is_summarizing &= !matches!(job, Job::Summarize { .. });
     }
@@ -159,9 +161,9 @@ pub(crate) fn plan_expiry(
         let freed_bytes = input_bytes.saturating_sub(summary_bytes + unexpired_bytes);
         (freed_bytes * EXPIRY_BYTES_PER_FREED_BYTE >= input_bytes).then_some(kept_count)
     };
-    let kept_count = (choose_summaries(epoch, history, tombstones, geometry)
-        .filter_map(count_freed_bytes))
-    .last()?;
+    let kept_count = choose_summaries(epoch, history, tombstones, geometry)
+        .filter_map(count_freed_bytes)
+        .last()?;
     Some(build_summary_job(epoch, kept_count, history, horizon))
 }
 
@@ -232,7 +234,10 @@ pub(crate) fn plan_merge(manifest: &Manifest, claims: &Claims, geometry: &Geomet
         return smallest.map(|runs| Job::Merge(runs.to_vec()));
     }
     let needs_rewrite = |run: &&Arc<Run>| run.needs_rewrite && !claims.contains_run(run);
-    (history.iter().find(needs_rewrite)).map(|run| Job::Merge(vec![run.clone()]))
+    history
+        .iter()
+        .find(needs_rewrite)
+        .map(|run| Job::Merge(vec![run.clone()]))
 }
 
 /// Returns how many of the nearest ancestors an inherited summary should replace, given the stored

@@ -129,8 +129,10 @@ impl FragmentList {
         if self.0.last().is_none_or(|last| last.last_lsn < lsn) {
             return self.0.push(fragment);
         }
-        let start =
-            (fragment.kind.is_base()).then(|| self.split_above(Lsn(lsn.0 - 1), memory_bytes));
+        let start = fragment
+            .kind
+            .is_base()
+            .then(|| self.split_above(Lsn(lsn.0 - 1), memory_bytes));
         let end = self.split_above(lsn, memory_bytes);
         match start.filter(|&start| start < end) {
             Some(start) => {
@@ -144,7 +146,10 @@ impl FragmentList {
     /// Returns the index from which the fragments hold exactly the versions above `lsn`.
     fn split_above(&mut self, lsn: Lsn, memory_bytes: &mut usize) -> usize {
         let index = self.0.partition_point(|it| it.first_lsn <= lsn);
-        if let Some(upper) = (self.0[..index].last_mut()).and_then(|it| it.split_above(lsn)) {
+        if let Some(upper) = self.0[..index]
+            .last_mut()
+            .and_then(|it| it.split_above(lsn))
+        {
             *memory_bytes += upper.get_memory_bytes();
             self.0.insert(index, upper);
         }

@@ -110,18 +110,21 @@ impl Memtable {
             let mut output = Vec::new();
             concatenate_fragments(fragments, &mut output);
             let chain = build_chain(key, first, output.into());
-            match visible.contains_lsn(first.first_lsn) && visible.contains_lsn(last.last_lsn) {
-                true => chains.push(chain),
-                false => chains.extend(
+            if visible.contains_lsn(first.first_lsn) && visible.contains_lsn(last.last_lsn) {
+                chains.push(chain)
+            } else {
+                chains.extend(
                     chain
                         .clip_versions(visible)
                         .expect("a fragment must be valid"),
-                ),
+                )
             }
         }
         let mut tombstones = Vec::new();
         for &range in keys.get_ranges() {
-            (contents.tombstones).visit_overlapping(range, |&tombstone| tombstones.push(tombstone));
+            contents
+                .tombstones
+                .visit_overlapping(range, |&tombstone| tombstones.push(tombstone));
         }
         (chains, TombstoneSet::new(tombstones))
     }
@@ -212,7 +215,9 @@ impl Contents {
     #[inline]
     fn insert_version(&mut self, key: Key, version: Version<'_>, geometry: &Geometry) {
         let versions = self.keys.entry(key).or_default();
-        (versions.fragments).insert_version(version, &mut self.fragment_bytes);
+        versions
+            .fragments
+            .insert_version(version, &mut self.fragment_bytes);
         let length = version.value.len() as u32;
         versions.chain_delta_count += 1;
         versions.chain_byte_count = versions.chain_byte_count.saturating_add(length);
@@ -231,7 +236,9 @@ impl Contents {
 
     fn insert_fragment(&mut self, key: Key, fragment: Fragment) {
         let versions = self.keys.entry(key).or_default();
-        (versions.fragments).insert_fragment(fragment, &mut self.fragment_bytes);
+        versions
+            .fragments
+            .insert_fragment(fragment, &mut self.fragment_bytes);
     }
 
     fn update_reservation(&mut self) {

@@ -52,7 +52,10 @@ impl BatchEncoder {
 
     /// Versions must ascend by key and LSN, and a base must be the first at its LSN.
     pub fn push_version(&mut self, key: Key, version: Version<'_>) {
-        let last_position = (self.chains.last()).map(|chain| (chain.position.0, self.last_lsn));
+        let last_position = self
+            .chains
+            .last()
+            .map(|chain| (chain.position.0, self.last_lsn));
         if version.kind.is_base() || last_position.is_none_or(|(last_key, _)| last_key != key) {
             assert!(
                 last_position < Some((key, version.lsn)),
@@ -116,7 +119,7 @@ impl BatchEncoder {
             let digest = compute_digest(chain.position, chain.kind, bytes);
             self.output.digest = self.output.digest.wrapping_add(digest);
         }
-        (self.blocks).push(Extent::compress_content(
+        self.blocks.push(Extent::compress_content(
             &self.block,
             &mut self.output.blocks,
         ));
@@ -134,13 +137,16 @@ impl BatchEncoder {
             blocks: std::mem::take(&mut self.blocks),
             ..StoredLeaf::default()
         };
-        (leaf.blocks.iter_mut()).for_each(|block| block.offset -= blocks_offset);
+        leaf.blocks
+            .iter_mut()
+            .for_each(|block| block.offset -= blocks_offset);
         let mut previous = (Key(0), Lsn(leaf.lsn_base));
         for chain in &self.chains {
             let (key, lsn) = chain.position;
-            let lsn_base = match key == previous.0 {
-                true => previous.1.0,
-                false => leaf.lsn_base,
+            let lsn_base = if key == previous.0 {
+                previous.1.0
+            } else {
+                leaf.lsn_base
             };
             leaf.key_increments.push(key.0 - previous.0.0);
             leaf.lsn_increments.push(lsn.0 - lsn_base);
@@ -160,7 +166,10 @@ impl BatchEncoder {
 
     fn sample_keys(&mut self, stored_bytes: u64, next_key: Option<Key>) {
         let compression_ratio = stored_bytes as f32 / self.leaf_chain_bytes as f32;
-        for chains in (self.chains).chunk_by(|left, right| left.position.0 == right.position.0) {
+        for chains in self
+            .chains
+            .chunk_by(|left, right| left.position.0 == right.position.0)
+        {
             let last = &chains[chains.len() - 1];
             let length = match last.kind {
                 VersionKind::Image => last.first_value_length,
@@ -168,7 +177,7 @@ impl BatchEncoder {
             };
             if Some(last.position.0) != next_key {
                 let byte_count = (length as f32 * compression_ratio) as u32;
-                (self.output.sample).add_version(
+                self.output.sample.add_version(
                     last.position.0,
                     last.kind,
                     byte_count,

@@ -81,7 +81,10 @@ impl RunReader {
             None => Ok(contents),
             Some(index) => {
                 let offset = extents[index].offset;
-                let (object_index, within) = (self.run.layout.split_by_object(offset..offset + 1))
+                let (object_index, within) = self
+                    .run
+                    .layout
+                    .split_by_object(offset..offset + 1)
                     .next()
                     .expect("a byte must lie in an object");
                 let key = self.run.id.get_object_key(self.branch, object_index);

@@ -155,9 +155,10 @@ impl Node {
             && children.is_sorted_by(|left, right| {
                 left.first < right.first && left.last_key <= right.first.0
             });
-        match is_valid {
-            true => Ok(Self::Inner(children)),
-            false => Err("an inner index node is inconsistent".into()),
+        if is_valid {
+            Ok(Self::Inner(children))
+        } else {
+            Err("an inner index node is inconsistent".into())
         }
     }
 
@@ -227,7 +228,9 @@ impl Leaf {
 
     pub fn contains_any(&self, keys: KeyRange) -> bool {
         let index = self.entries.partition_point(|entry| entry.key < keys.first);
-        (self.entries.get(index)).is_some_and(|entry| entry.key <= keys.last)
+        self.entries
+            .get(index)
+            .is_some_and(|entry| entry.key <= keys.last)
     }
 }
 

@@ -62,7 +62,10 @@ impl KeySample {
     /// Adds the sample of the next batch of the same run.
     pub fn merge_sample(&mut self, other: Self) {
         self.total_bytes += other.total_bytes;
-        (other.entries.into_iter()).for_each(|entry| self.insert_entry(entry));
+        other
+            .entries
+            .into_iter()
+            .for_each(|entry| self.insert_entry(entry));
     }
 
     fn insert_entry(&mut self, entry: SampledKey) {
@@ -70,7 +73,10 @@ impl KeySample {
         if hash > self.get_hash_limit() {
             return;
         }
-        match (self.entries).binary_search_by_key(&hash, |other| hash_key(other.key)) {
+        match self
+            .entries
+            .binary_search_by_key(&hash, |other| hash_key(other.key))
+        {
             Ok(index) => self.entries[index] = entry,
             Err(index) => self.entries.insert(index, entry),
         }
@@ -79,7 +85,9 @@ impl KeySample {
 
     /// Every key of the run whose hash is at most this limit is in the sample.
     fn get_hash_limit(&self) -> u64 {
-        (self.entries.get(SAMPLE_SIZE - 1)).map_or(u64::MAX, |last| hash_key(last.key))
+        self.entries
+            .get(SAMPLE_SIZE - 1)
+            .map_or(u64::MAX, |last| hash_key(last.key))
     }
 }
 

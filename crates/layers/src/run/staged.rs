@@ -34,7 +34,8 @@ impl StagedObjects {
 
     pub fn push_in_memory(&mut self, bytes: Bytes, mut reservation: Reservation) {
         reservation.set_byte_count(bytes.len() as u64);
-        (self.objects).push((StagedObject::InMemory(bytes), reservation));
+        self.objects
+            .push((StagedObject::InMemory(bytes), reservation));
     }
 
     pub fn push_spilled(
@@ -52,7 +53,8 @@ impl StagedObjects {
         self.spill_length = range.end;
         reservation.set_byte_count(bytes.len() as u64);
         let checksum = crc_fast::crc32_iscsi(bytes);
-        (self.objects).push((StagedObject::Spilled { range, checksum }, reservation));
+        self.objects
+            .push((StagedObject::Spilled { range, checksum }, reservation));
         Ok(())
     }
 
@@ -76,9 +78,10 @@ impl StagedObjects {
             StagedObject::InMemory(bytes) => Ok(bytes.clone()),
             StagedObject::Spilled { range, checksum } => {
                 let bytes = self.read_range(object_index, 0..range.end - range.start)?;
-                match crc_fast::crc32_iscsi(&bytes) == *checksum {
-                    true => Ok(bytes),
-                    false => Err(io::Error::other("a spilled layer has a wrong checksum")),
+                if crc_fast::crc32_iscsi(&bytes) == *checksum {
+                    Ok(bytes)
+                } else {
+                    Err(io::Error::other("a spilled layer has a wrong checksum"))
                 }
             }
         }

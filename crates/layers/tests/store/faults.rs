@@ -61,8 +61,10 @@ async fn owner_that_resumes_a_compaction_after_a_takeover_changes_nothing() {
         let mut new_branch = new_node.open_root();
         extend_log(&mut log, 2000);
         // An old owner whose reads are paused can still publish a flush before the takeover.
-        while let Err(error) =
-            (log.ingest_records(&new_branch, 10).await).and(new_branch.flush_memtables().await)
+        while let Err(error) = log
+            .ingest_records(&new_branch, 10)
+            .await
+            .and(new_branch.flush_memtables().await)
         {
             assert!(matches!(error, Error::Fenced { .. }), "{error}");
             let durable_lsn = new_branch.get_durable_lsn();

@@ -58,8 +58,12 @@ impl FaultyStore {
     }
 
     async fn start_request(&self, request: String) -> Result<Faults> {
-        let is_paused =
-            || (self.faults.lock().paused_prefix).is_some_and(|it| request.starts_with(it));
+        let is_paused = || {
+            self.faults
+                .lock()
+                .paused_prefix
+                .is_some_and(|it| request.starts_with(it))
+        };
         self.statistics.lock().paused_request_count += usize::from(is_paused());
         while is_paused() {
             tokio::time::sleep(Duration::from_millis(2)).await;
@@ -72,12 +76,13 @@ impl FaultyStore {
     }
 
     fn fail_at_random(&self, probability: f64) -> Result<()> {
-        match self.random.lock().random_bool(probability) {
-            true => Err(Error::Generic {
+        if self.random.lock().random_bool(probability) {
+            Err(Error::Generic {
                 store: "faulty",
                 source: "injected error".into(),
-            }),
-            false => Ok(()),
+            })
+        } else {
+            Ok(())
         }
     }
 }

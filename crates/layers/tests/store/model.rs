@@ -89,13 +89,16 @@ impl Model {
 
     fn open_shard(&self, index: usize, shard_index: u8) -> Branch {
         let branch = &self.branches[index];
-        let parent = (branch.parent_index)
+        let parent = branch
+            .parent_index
             .map(|it| self.owner.handles[it][usize::from(shard_index)].clone());
         let shard = ShardId {
             index: shard_index,
             count: self.shard_count,
         };
-        (self.owner.node).open_shard(index as u64, shard, branch.start_lsn, parent)
+        self.owner
+            .node
+            .open_shard(index as u64, shard, branch.start_lsn, parent)
     }
 
     async fn ingest_into_zombies(&self, index: usize) {

@@ -63,9 +63,11 @@ pub async fn archive_log(shared: Arc<Shared>, request: ArchiveLog) -> rpc::Resul
         .lock()
         .get_state(key)
         .map(|state| state.get_archived());
-    (archived.filter(|archived| archived.lsn >= lsn)).ok_or_else(|| {
-        refuse(format!(
-            "the object store did not confirm the upload within {REQUEST_TIMEOUT:?}"
-        ))
-    })
+    archived
+        .filter(|archived| archived.lsn >= lsn)
+        .ok_or_else(|| {
+            refuse(format!(
+                "the object store did not confirm the upload within {REQUEST_TIMEOUT:?}"
+            ))
+        })
 }

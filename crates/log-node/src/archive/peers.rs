@@ -39,7 +39,12 @@ pub async fn exchange_archived(
 
 /// Sends the archived position to the other members and adopts what they know.
 pub async fn exchange_with_peers(shared: Arc<Shared>, key: BranchKey, has_uploaded: bool) {
-    let Some(state) = (shared.store.lock().get_state(key)).map(|state| state.into_owned()) else {
+    let Some(state) = shared
+        .store
+        .lock()
+        .get_state(key)
+        .map(|state| state.into_owned())
+    else {
         return;
     };
     let request = ExchangeArchived {
@@ -47,14 +52,17 @@ pub async fn exchange_with_peers(shared: Arc<Shared>, key: BranchKey, has_upload
         archived: state.get_archived(),
         uploader_rank: has_uploaded.then(|| get_uploader_rank(&state, shared.disk)),
     };
-    let peers =
-        (state.spec.configuration.iter_members()).filter(|member| member.disk != shared.disk);
+    let peers = state
+        .spec
+        .configuration
+        .iter_members()
+        .filter(|member| member.disk != shared.disk);
     let exchanges = peers.map(async |peer| {
         let address = &peer.node.address;
-        match (shared
+        match shared
             .client
-            .call_with_timeout(address, &request, CALL_TIMEOUT))
-        .await
+            .call_with_timeout(address, &request, CALL_TIMEOUT)
+            .await
         {
             Ok(PeerLog::Archived(archived)) => {
                 shared.update_store(|store| store.advance_archived(key, archived));

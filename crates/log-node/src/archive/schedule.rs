@@ -84,11 +84,10 @@ impl LogArchiver {
             let threshold = Threshold {
                 archived: progress.archived + 1,
                 requested: progress.requested + 1,
-                commit: match is_due {
-                    true => Lsn::MAX,
-                    false => {
-                        self.scheduled_lsn + self.shared.settings.memory.get_object_wal_bytes()
-                    }
+                commit: if is_due {
+                    Lsn::MAX
+                } else {
+                    self.scheduled_lsn + self.shared.settings.memory.get_object_wal_bytes()
                 },
             };
             let timer = self.takeover_time.or((!is_due).then_some(self.deadline));
@@ -114,7 +113,10 @@ impl LogArchiver {
     /// Returns `None` once it has unregistered this archiver.
     fn refresh_progress(&mut self) -> Option<Progress> {
         let mut store = self.shared.store.lock();
-        let log = (store.active.get_mut(&self.key)).expect("a log with an archiver must be active");
+        let log = store
+            .active
+            .get_mut(&self.key)
+            .expect("a log with an archiver must be active");
         let progress = log.get_progress();
         // Only a new writer can decide an uncommitted tail, and its commit starts a new archiver.
         let is_abandoned = self.is_uploader && Instant::now() >= self.deadline;
@@ -125,7 +127,11 @@ impl LogArchiver {
             return None;
         }
         self.rank = get_uploader_rank(log.acceptor.get_state(), self.shared.disk);
-        if (log.reported_uploader_rank.take()).is_some_and(|rank| rank < self.rank) {
+        if log
+            .reported_uploader_rank
+            .take()
+            .is_some_and(|rank| rank < self.rank)
+        {
             self.is_uploader = false;
         }
         drop(store);
@@ -179,7 +185,10 @@ impl LogArchiver {
                 self.scheduled_lsn,
                 self.shared.settings.memory.get_object_wal_bytes(),
             );
-            if (self.start_upload(start_lsn, length, progress, Priority::Background)).is_none() {
+            if self
+                .start_upload(start_lsn, length, progress, Priority::Background)
+                .is_none()
+            {
                 self.deadline = Instant::now() + self.shared.settings.archive_interval;
                 return;
             }
@@ -237,7 +246,8 @@ impl LogArchiver {
             .retain(|range| range.end.lsn > self.archived_lsn);
         if let Some(archived) = archived {
             self.takeover_time = None;
-            (self.shared).update_store(|store| store.advance_archived(self.key, archived));
+            self.shared
+                .update_store(|store| store.advance_archived(self.key, archived));
             tokio::spawn(exchange_with_peers(self.shared.clone(), self.key, true));
         }
     }

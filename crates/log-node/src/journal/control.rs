@@ -58,7 +58,8 @@ impl ControlFile {
         let file = OpenOptions::new().read(true).write(true).open(&path)?;
         // The first copy is written first, so it is never the older one.
         for copy in fs::read(&path)?.chunks(COPY_BYTES) {
-            let encoded = (copy.split_first_chunk())
+            let encoded = copy
+                .split_first_chunk()
                 .and_then(|(length, rest)| rest.get(..u16::from_le_bytes(*length).into()));
             match FORMAT.decode(encoded.unwrap_or_default()) {
                 Ok(control) => return Ok(Self { file, control }),

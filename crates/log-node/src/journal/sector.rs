@@ -47,9 +47,10 @@ pub fn classify_sector(sector: &[u8], number: u64) -> SectorState {
     let index = u64::from(trailer.get_u32_le());
     let sector_count = u64::from(trailer.get_u32_le());
     if trailer.get_u32_le() != crc32c::crc32c(&sector[..CHECKSUM_OFFSET]) {
-        return match sector == [0; SECTOR_BYTES] {
-            true => SectorState::Stale,
-            false => SectorState::Damaged,
+        return if sector == [0; SECTOR_BYTES] {
+            SectorState::Stale
+        } else {
+            SectorState::Damaged
         };
     }
     match number.checked_sub(index) {

@@ -58,7 +58,9 @@ impl Segments {
         for file in fs::read_dir(directory)? {
             let file = file?;
             let name = file.file_name();
-            let Some(number) = (name.to_str()).and_then(|name| u64::from_str_radix(name, 16).ok())
+            let Some(number) = name
+                .to_str()
+                .and_then(|name| u64::from_str_radix(name, 16).ok())
             else {
                 continue;
             };
@@ -120,7 +122,9 @@ impl Segments {
         let surplus: Vec<u64> = free.skip(FREE_SEGMENTS_MAX).copied().collect();
         numbers.retain(|number| !surplus.contains(number));
         drop(numbers);
-        (surplus.into_iter()).try_for_each(|number| fs::remove_file(self.get_path(number)))
+        surplus
+            .into_iter()
+            .try_for_each(|number| fs::remove_file(self.get_path(number)))
     }
 
     /// If preallocation has fallen behind, creates a sparse segment, which is slower to write.
@@ -164,7 +168,8 @@ impl Segments {
         let mut buffer = AlignedBuffer::new(READ_SECTORS_TARGET.min(sectors.end - sectors.start));
         for piece in self.split_sectors(sectors, READ_SECTORS_TARGET) {
             let buffer = &mut buffer[..piece.get_length()];
-            let result = (self.open_segment(piece.segment))
+            let result = self
+                .open_segment(piece.segment)
                 .and_then(|file| file.read_exact_at(buffer, piece.offset));
             result.map_err(|error| classify_read_error(piece.segment, error))?;
             for (number, sector) in piece.sectors.zip(buffer.chunks_exact(SECTOR_BYTES)) {
@@ -190,7 +195,9 @@ impl Segments {
         };
         for run in order.chunk_by(is_near) {
             let start = get_sectors(run[0]).start / BLOCK_SECTORS * BLOCK_SECTORS;
-            let end = (get_sectors(run[run.len() - 1]).end).next_multiple_of(BLOCK_SECTORS);
+            let end = get_sectors(run[run.len() - 1])
+                .end
+                .next_multiple_of(BLOCK_SECTORS);
             let run_locations: Vec<Location> = run.iter().map(|&index| locations[index]).collect();
             let mut content = self.read_run(start..end, &run_locations)?;
             for &index in run {
@@ -242,9 +249,10 @@ impl Segments {
         open_file: impl Fn(u64) -> io::Result<File>,
     ) -> io::Result<()> {
         let zeros = AlignedBuffer::new(ZERO_FILL_SECTORS);
-        (self.split_sectors(sectors, ZERO_FILL_SECTORS)).try_for_each(|piece| {
-            open_file(piece.segment)?.write_all_at(&zeros[..piece.get_length()], piece.offset)
-        })
+        self.split_sectors(sectors, ZERO_FILL_SECTORS)
+            .try_for_each(|piece| {
+                open_file(piece.segment)?.write_all_at(&zeros[..piece.get_length()], piece.offset)
+            })
     }
 
     fn link_segment(&self, numbers: &mut BTreeSet<u64>, path: &Path) -> io::Result<()> {
@@ -283,11 +291,11 @@ fn require_current(number: u64, sector: &[u8]) -> Result<()> {
 /// rejects `O_DIRECT` with `EINVAL`.
 fn open_synchronous(path: &Path) -> io::Result<File> {
     let open = |flags| {
-        (OpenOptions::new()
+        OpenOptions::new()
             .read(true)
             .write(true)
-            .custom_flags(flags))
-        .open(path)
+            .custom_flags(flags)
+            .open(path)
     };
     match open(libc::O_DSYNC | libc::O_DIRECT) {
         Err(error) if error.raw_os_error() == Some(libc::EINVAL) => open(libc::O_DSYNC),

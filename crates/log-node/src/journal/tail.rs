@@ -121,8 +121,14 @@ impl Tail {
             let body = &self.open_payload[location.get_range_from(self.open_sector)];
             return Some(Bytes::copy_from_slice(body));
         }
-        let count = (self.cache).partition_point(|batch| batch.first_sector <= sector);
+        let count = self
+            .cache
+            .partition_point(|batch| batch.first_sector <= sector);
         let batch = &self.cache[count.checked_sub(1)?];
-        Some((batch.payload).slice(location.get_range_from(batch.first_sector)))
+        Some(
+            batch
+                .payload
+                .slice(location.get_range_from(batch.first_sector)),
+        )
     }
 }

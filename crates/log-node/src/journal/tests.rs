@@ -57,7 +57,10 @@ impl TestJournal {
         while segments.get_end_sector() < batch.get_sectors().end {
             segments.add_segment(self.start_sector).unwrap();
         }
-        let before = (batch.get_sectors().map(|number| self.read_sector(number))).collect();
+        let before = batch
+            .get_sectors()
+            .map(|number| self.read_sector(number))
+            .collect();
         Writer::new(Arc::new(segments)).write_batch(batch).unwrap();
         before
     }
@@ -71,7 +74,9 @@ impl TestJournal {
     }
 
     fn get_segment_path(&self, sector: u64) -> PathBuf {
-        (self.directory.path()).join(format!("{:016x}", sector / SEGMENT_SECTORS))
+        self.directory
+            .path()
+            .join(format!("{:016x}", sector / SEGMENT_SECTORS))
     }
 
     fn read_sector(&self, number: u64) -> [u8; SECTOR_BYTES] {
@@ -178,7 +183,9 @@ fn flipped_bit_in_any_acknowledged_sector_is_damage_even_in_the_last_batch() {
     let mut journal = TestJournal::new(2);
     for number in journal.fill_segments() {
         let payload_bit = journal.random.random_range(0..SECTOR_PAYLOAD_BYTES * 8);
-        let trailer_bit = (journal.random).random_range(SECTOR_PAYLOAD_BYTES * 8..SECTOR_BYTES * 8);
+        let trailer_bit = journal
+            .random
+            .random_range(SECTOR_PAYLOAD_BYTES * 8..SECTOR_BYTES * 8);
         for bit_index in [payload_bit, trailer_bit] {
             journal.flip_bit(number, bit_index);
             journal.assert_damaged();

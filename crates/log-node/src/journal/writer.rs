@@ -29,7 +29,10 @@ impl Writer {
     pub fn write_batch(mut self, batch: &Batch) -> io::Result<Self> {
         let sectors = batch.get_sectors();
         let mut payloads = batch.payload.chunks(SECTOR_PAYLOAD_BYTES);
-        for piece in (self.segments).split_sectors(sectors.clone(), WRITE_SECTORS_MAX) {
+        for piece in self
+            .segments
+            .split_sectors(sectors.clone(), WRITE_SECTORS_MAX)
+        {
             let buffer = &mut self.buffer[..piece.get_length()];
             for (sector, number) in buffer.chunks_exact_mut(SECTOR_BYTES).zip(piece.sectors) {
                 encode_sector(

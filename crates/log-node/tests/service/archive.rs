@@ -59,10 +59,11 @@ async fn uncommitted_tail_is_neither_archived_nor_read() {
     cluster.stop_node(1).await;
     cluster.stop_node(2).await;
     log.append_frame(8000);
-    (cluster.wait_for_status(0, &log.spec, |status| {
-        (status.archived.lsn, status.end.lsn) == (commit_lsn, log.end_lsn)
-    }))
-    .await;
+    cluster
+        .wait_for_status(0, &log.spec, |status| {
+            (status.archived.lsn, status.end.lsn) == (commit_lsn, log.end_lsn)
+        })
+        .await;
     let request = ArchiveLog {
         key: log.spec.key,
         lsn: log.end_lsn,
@@ -95,7 +96,9 @@ async fn uncommitted_tail_is_neither_archived_nor_read() {
     cluster.start_outage(Some("log/".into())).await;
     log.commit_frames(20, 800).await;
     cluster.start_node(0).await;
-    (cluster.wait_for_status(0, &log.spec, |status| status.commit.lsn == log.end_lsn)).await;
+    cluster
+        .wait_for_status(0, &log.spec, |status| status.commit.lsn == log.end_lsn)
+        .await;
     cluster.restart_node(0).await;
     cluster.stop_node(1).await;
     cluster.stop_node(2).await;
@@ -113,7 +116,9 @@ async fn archived_position_waits_for_an_earlier_upload_that_fails() {
     let mut requests = Vec::new();
     for _ in 0..3 {
         log.commit_frames(1, 8000).await;
-        (cluster.wait_for_status(0, &log.spec, |status| status.commit.lsn == log.end_lsn)).await;
+        cluster
+            .wait_for_status(0, &log.spec, |status| status.commit.lsn == log.end_lsn)
+            .await;
         let (client, address) = (cluster.client.clone(), cluster.nodes[0].address.clone());
         let lsn = log.end_lsn;
         requests.push(tokio::spawn(async move {
@@ -211,7 +216,9 @@ async fn reader_reports_a_gap_and_continues_once_it_has_a_configuration() {
         error,
         log_reader::Error::Missing { lsn: START_LSN, .. }
     ));
-    (reader.get_control()).set_configuration(log.spec.configuration.clone());
+    reader
+        .get_control()
+        .set_configuration(log.spec.configuration.clone());
     while reader.read_chunk().await.is_err() {}
 }
 

@@ -110,8 +110,9 @@ impl LogCluster {
         let service = LogService::start(node.settings.clone(), client, self.objects.clone());
         let service = service.await.unwrap();
         let listener = tokio::net::TcpListener::from_std(node.listener.try_clone().unwrap());
-        let server =
-            (service.build_router()).serve_connections(listener.unwrap(), build_credentials());
+        let server = service
+            .build_router()
+            .serve_connections(listener.unwrap(), build_credentials());
         node.disk = service.get_disk();
         node.running = Some((service, tokio::spawn(server)));
     }
@@ -194,10 +195,9 @@ impl LogCluster {
         command: Command,
     ) -> rpc::Result<Reply> {
         let request = Request::new(spec, spec.configuration.members[index].disk, command);
-        (self
-            .client
-            .send_request(&self.nodes[index].address, &CallAcceptor(request)))
-        .await
+        self.client
+            .send_request(&self.nodes[index].address, &CallAcceptor(request))
+            .await
     }
 
     pub async fn get_status(&self, index: usize, spec: &LogSpec) -> Status {
@@ -244,7 +244,9 @@ impl LogCluster {
     pub fn get_journal_bytes(&self, index: usize) -> u64 {
         let files = fs::read_dir(self.get_journal_directory(index)).unwrap();
         // A segment can be renamed during the listing.
-        (files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len()))).sum()
+        files
+            .filter_map(|file| Some(file.ok()?.metadata().ok()?.len()))
+            .sum()
     }
 }
 

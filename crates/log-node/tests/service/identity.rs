@@ -28,7 +28,9 @@ async fn start_with_log() -> (LogCluster, TestLog) {
     .await;
     let mut log = TestLog::start(&cluster, 0).await;
     log.commit_frames(20, 8000).await;
-    (cluster.wait_for_status(0, &log.spec, |status| status.commit.lsn == log.end_lsn)).await;
+    cluster
+        .wait_for_status(0, &log.spec, |status| status.commit.lsn == log.end_lsn)
+        .await;
     (cluster, log)
 }
 
@@ -73,7 +75,9 @@ async fn roll_back_disk() -> (LogCluster, TestLog) {
     copy_directory(&journal_directory, &copy);
     cluster.stop_node(2).await;
     log.commit_frames(5, 800).await;
-    (cluster.wait_for_status(0, &log.spec, |status| status.end.lsn == log.end_lsn)).await;
+    cluster
+        .wait_for_status(0, &log.spec, |status| status.end.lsn == log.end_lsn)
+        .await;
     log.abandon_writer();
     cluster.stop_node(0).await;
     copy_directory(&copy, &journal_directory);
@@ -263,7 +267,9 @@ async fn longer_journal_of_another_run_starts_a_new_incarnation() {
     let [short_copy, long_copy] = ["short", "long"].map(|name| directory.with_extension(name));
     copy_directory(&directory, &short_copy);
     log.commit_frames(20, 8000).await;
-    (cluster.wait_for_status(0, &log.spec, |status| status.end.lsn == log.end_lsn)).await;
+    cluster
+        .wait_for_status(0, &log.spec, |status| status.end.lsn == log.end_lsn)
+        .await;
     log.abandon_writer();
     let mut incarnations = vec![cluster.get_status(0, &log.spec).await.epoch.incarnation];
     cluster.stop_node(0).await;

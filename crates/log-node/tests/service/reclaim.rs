@@ -19,7 +19,10 @@ fn assert_within_budget(cluster: &LogCluster) {
 
 /// Appends until a commit takes more than five seconds.
 async fn commit_until_stalled(log: &mut TestLog) {
-    while (timeout(Duration::from_secs(5), log.commit_frames(1, 1 << 20)).await).is_ok() {
+    while timeout(Duration::from_secs(5), log.commit_frames(1, 1 << 20))
+        .await
+        .is_ok()
+    {
         assert!(
             log.end_lsn < START_LSN + (64 << 20),
             "the budget must stop the writer"

@@ -50,7 +50,7 @@ impl TestLog {
         self.abandon_writer();
         let (acknowledged_lsn, observer) = (self.get_commit_lsn(), watch::Sender::new(START_LSN));
         self.commit = observer.subscribe();
-        let writer = (self.client).start_writer(
+        let writer = self.client.start_writer(
             self.spec.clone(),
             1,
             Arc::new(CommitObserver(observer.clone())),
@@ -88,7 +88,9 @@ impl TestLog {
     }
 
     pub async fn wait_for_confirmation(&self, cluster: &LogCluster, node_index: usize) {
-        (cluster.wait_for_status(node_index, &self.spec, |status| status.is_confirmed)).await;
+        cluster
+            .wait_for_status(node_index, &self.spec, |status| status.is_confirmed)
+            .await;
     }
 
     pub async fn wait_for_commit(&mut self) {
@@ -157,7 +159,8 @@ impl TestLog {
     }
 
     pub async fn check_log(&self, cluster: &LogCluster) {
-        (self.check_reader(&mut self.open_reader(cluster, true, START_LSN), START_LSN)).await;
+        self.check_reader(&mut self.open_reader(cluster, true, START_LSN), START_LSN)
+            .await;
     }
 
     /// Checks that the archive alone holds the whole log.
@@ -165,13 +168,15 @@ impl TestLog {
         let archive = cluster.open_archive(&self.spec);
         let report = archive.verify_range(START_LSN..self.end_lsn).await.unwrap();
         assert_eq!(report.problems, [""; 0]);
-        (self.check_reader(&mut self.open_reader(cluster, false, START_LSN), START_LSN)).await;
+        self.check_reader(&mut self.open_reader(cluster, false, START_LSN), START_LSN)
+            .await;
     }
 
     pub async fn wait_until_archived(&self, cluster: &LogCluster, node_index: usize) {
-        (cluster.wait_for_status(node_index, &self.spec, |status| {
-            status.archived.lsn >= self.end_lsn
-        }))
-        .await;
+        cluster
+            .wait_for_status(node_index, &self.spec, |status| {
+                status.archived.lsn >= self.end_lsn
+            })
+            .await;
     }
 }

@@ -146,7 +146,10 @@ fn summarize_poll(poll: &Poll) -> Completion {
     let statuses = poll.iter_statuses();
     let holders = statuses.filter(|(_, status)| status.commit == commit);
     Completion {
-        term: (poll.iter_statuses().map(|(_, status)| status.term).max())
+        term: poll
+            .iter_statuses()
+            .map(|(_, status)| status.term)
+            .max()
             .expect("a quorum must have answered"),
         commit,
         archived,

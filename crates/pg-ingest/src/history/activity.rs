@@ -67,7 +67,8 @@ impl BranchReader {
         let length_min = last
             .saturating_sub(first)
             .div_ceil(interval_count_max.max(1).into());
-        let interval_seconds = (INTERVAL_SECONDS.into_iter())
+        let interval_seconds = INTERVAL_SECONDS
+            .into_iter()
             .find(|length| *length >= length_min)
             .unwrap_or_else(|| length_min.div_ceil(3600).next_power_of_two() * 3600);
         let (series, _) = RESOLUTIONS[usize::from(interval_seconds >= 60)];
@@ -75,7 +76,8 @@ impl BranchReader {
         let keys = series.list_keys(first, last - last % interval_seconds + interval_seconds - 1);
         let values = self.read_values(&keys, lsn).await?;
         let sums = sum_entries(values.iter().map(|value| &value[..]), interval_seconds)?;
-        let intervals = (sums.into_iter())
+        let intervals = sums
+            .into_iter()
             .filter(|(start, _)| (first..=last).contains(start))
             .map(|(start, counts)| (get_second_start(start), counts));
         Ok(Activity {

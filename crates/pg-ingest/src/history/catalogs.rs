@@ -223,7 +223,8 @@ impl<'a> HeadCatalogs<'a> {
 
     /// Returns the version at each of the summary's positions, committed or not, if it is retained.
     pub async fn read_versions(&self, summary: &CommitSummary) -> Result<Vec<Option<CatalogRow>>> {
-        let reads = (summary.catalog_rows)
+        let reads = summary
+            .catalog_rows
             .chunk_by(|left, right| left.position.relation == right.position.relation)
             .map(async |rows| {
                 if let Some(lsn) = rows[0].file_end_lsn

@@ -99,7 +99,9 @@ impl<'a> Describer<'a> {
             let keys = changes
                 .keys()
                 .filter(|(catalog, ..)| *catalog == Catalog::Class);
-            (catalogs.lock_relations()).set_exact_changes(summary, keys.map(|(_, oid, _)| *oid));
+            catalogs
+                .lock_relations()
+                .set_exact_changes(summary, keys.map(|(_, oid, _)| *oid));
         }
         let creates_or_drops_table = changes.iter().any(|((catalog, ..), change)| {
             let sole_version = change.old.as_ref().xor(change.new.as_ref());
@@ -261,9 +263,10 @@ impl<'a> Describer<'a> {
             (Some(old), Some(new))
                 if has_rows && old.get_file_number() != new.get_file_number() =>
             {
-                match self.summary.rewritten_relations.contains(&oid) {
-                    true => ("rewrite_table".into(), None),
-                    false => ("truncate".into(), None),
+                if self.summary.rewritten_relations.contains(&oid) {
+                    ("rewrite_table".into(), None)
+                } else {
+                    ("truncate".into(), None)
                 }
             }
             _ => return Ok(None),
@@ -277,7 +280,9 @@ impl<'a> Describer<'a> {
         if object_type == "sequence" && self.creates_or_drops_table {
             return Ok(None);
         }
-        let row_count = (change.old.as_ref())
+        let row_count = change
+            .old
+            .as_ref()
             .filter(|_| has_rows)
             .and_then(|old| old.get_estimated_row_count());
         Ok(Some(Finding {

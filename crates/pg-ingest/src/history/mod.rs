@@ -49,7 +49,8 @@ impl Series {
     }
 
     fn build_key(self, second: u64) -> Key {
-        (self.kind).build_key(u128::from(self.id) << 64 | u128::from(second / self.seconds_per_key))
+        self.kind
+            .build_key(u128::from(self.id) << 64 | u128::from(second / self.seconds_per_key))
     }
 
     /// Returns the keys that cover the seconds from `first` through `last`.

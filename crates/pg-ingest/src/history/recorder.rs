@@ -339,7 +339,9 @@ impl Recorder {
             return;
         }
         changes.temporary_relations.sort_unstable();
-        summary.altered_relations = (end.invalidations.iter())
+        summary.altered_relations = end
+            .invalidations
+            .iter()
             .filter(|message| message[0] == INVALIDATES_RELATION)
             .map(|message| u32::from_le_bytes([message[8], message[9], message[10], message[11]]))
             .filter(|oid| *oid >= FIRST_USER_OID || *oid == ALL_RELATIONS)

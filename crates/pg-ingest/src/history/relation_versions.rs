@@ -52,7 +52,9 @@ impl RelationVersions {
 
     /// Returns the row at `lsn`, if it is known. Its statistics may be newer.
     pub fn find_row(&self, database: u32, key: RowKey, lsn: Lsn) -> Option<Arc<CatalogRow>> {
-        let mut later_rows = (self.rows).range((database, key, lsn)..=(database, key, Lsn::MAX));
+        let mut later_rows = self
+            .rows
+            .range((database, key, lsn)..=(database, key, Lsn::MAX));
         let (&(.., known_lsn), row) = later_rows.next()?;
         let is_unchanged = |oid| {
             self.changes

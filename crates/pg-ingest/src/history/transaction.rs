@@ -121,13 +121,15 @@ impl TransactionChanges {
 impl CatalogChanges {
     /// Adds all of `rows` or none, because half of an update would read as a drop.
     pub fn add_rows(&mut self, rows: Vec<CatalogRowChange>) {
-        let row_count_max = match rows.iter().any(|row| row.catalog == Catalog::Class) {
-            true => CLASS_ROW_COUNT_MAX,
-            false => OTHER_ROW_COUNT_MAX,
+        let row_count_max = if rows.iter().any(|row| row.catalog == Catalog::Class) {
+            CLASS_ROW_COUNT_MAX
+        } else {
+            OTHER_ROW_COUNT_MAX
         };
-        match self.rows.len() < row_count_max {
-            true => self.rows.extend(rows),
-            false => self.is_incomplete = true,
+        if self.rows.len() < row_count_max {
+            self.rows.extend(rows)
+        } else {
+            self.is_incomplete = true
         }
     }
 

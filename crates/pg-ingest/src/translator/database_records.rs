@@ -32,7 +32,8 @@ impl Translator {
             CREATE_BY_WAL | CREATE_BY_FILE_COPY => {
                 let database = read_database(&mut fields)?;
                 self.remove_database(database, batch);
-                (self.databases).defer_effect(record.xid, Effect::CreateDatabase(database));
+                self.databases
+                    .defer_effect(record.xid, Effect::CreateDatabase(database));
                 if record.info == CREATE_BY_FILE_COPY {
                     let source = read_database(&mut fields)?;
                     self.copy_database(source, database, batch)?;
@@ -43,7 +44,8 @@ impl Translator {
                 for _ in 0..fields.read_u32()? {
                     check_tablespace(fields.read_u32()?, database)?;
                 }
-                (self.databases).defer_effect(record.xid, Effect::DropDatabase(database));
+                self.databases
+                    .defer_effect(record.xid, Effect::DropDatabase(database));
             }
             _ => bail!("the record type is unknown"),
         }
@@ -59,7 +61,11 @@ impl Translator {
         target_database: u32,
         batch: &mut Batch,
     ) -> Result<()> {
-        let map = (self.databases.maps.get(&source).cloned())
+        let map = self
+            .databases
+            .maps
+            .get(&source)
+            .cloned()
             .with_context(|| format!("source database {source} does not exist"))?;
         self.databases.maps.insert(target_database, map);
         let mut targets = Vec::new();
@@ -88,7 +94,8 @@ impl Translator {
 
     fn remove_database(&mut self, database: u32, batch: &mut Batch) {
         self.databases.maps.remove(&database);
-        (self.directory).remove_database(database, self.cursor.point.lsn, batch);
+        self.directory
+            .remove_database(database, self.cursor.point.lsn, batch);
     }
 
     pub(super) fn translate_relation_map(
@@ -125,7 +132,8 @@ impl Translator {
         match record.info & heap::OPERATION_MASK {
             heap::IN_PLACE_UPDATE => {
                 if let Some(mark) = parse_invalid_mark(block, fields.read_u16()?)? {
-                    (self.databases).defer_effect(record.xid, Effect::MarkInvalid(mark));
+                    self.databases
+                        .defer_effect(record.xid, Effect::MarkInvalid(mark));
                     self.store_databases(batch);
                     return Ok(true);
                 }
@@ -221,7 +229,8 @@ fn parse_invalid_mark(block: &BlockReference, item_number: u16) -> Result<Option
     let tuple_data = match block.image {
         Some(image) if block.data.is_empty() => {
             image.copy_to_page(&mut page);
-            (heap::find_tuple(&page, item_number).and_then(heap::get_tuple_data))
+            heap::find_tuple(&page, item_number)
+                .and_then(heap::get_tuple_data)
                 .with_context(|| format!("the page image has no item {item_number}"))?
         }
         _ => block.data,

@@ -85,7 +85,8 @@ impl Translator {
                     .map_err(|error| describe_failure(record, error))?;
                 Ok(true)
             };
-            let is_translated = (decoder.visit_next(translate))
+            let is_translated = decoder
+                .visit_next(translate)
                 .map_err(|error| reject(error.cause.to_string()))?
                 .ok_or_else(|| reject("the log ends inside the record".into()))?
                 .map_err(reject)?;
@@ -189,7 +190,8 @@ impl Translator {
                 let relation = read_relation(&mut fields)?;
                 let flags = fields.read_u32()?;
                 if flags & TRUNCATES_HEAP != 0 {
-                    (self.directory).truncate_fork((relation, Fork::Main), block_count, lsn, batch);
+                    self.directory
+                        .truncate_fork((relation, Fork::Main), block_count, lsn, batch);
                 }
                 if flags & TRUNCATES_VISIBILITY_MAP != 0 {
                     self.truncate_visibility_map(relation, block_count, lsn, batch);
@@ -212,7 +214,8 @@ impl Translator {
         if self.directory.get_block_count(fork).unwrap_or(0) < plan.block_count {
             return;
         }
-        (self.directory).truncate_fork(fork, plan.block_count, lsn, batch);
+        self.directory
+            .truncate_fork(fork, plan.block_count, lsn, batch);
         let Some(bytes) = &plan.last_block_delta else {
             return;
         };
@@ -278,9 +281,10 @@ fn push_delta(
     let (fork, block) = ((delta.relation, delta.fork), delta.block_number);
     let file = FileId::Relation(delta.relation, delta.fork);
     if include_block(directory, fork, block, lsn, batch) && owns_block(shard, fork, block) {
-        let kind = match delta.initializes {
-            true => VersionKind::Initializer,
-            false => VersionKind::Delta,
+        let kind = if delta.initializes {
+            VersionKind::Initializer
+        } else {
+            VersionKind::Delta
         };
         batch.push_version(key::build_page_key(file, block), lsn, kind, delta.bytes);
     }

@@ -63,7 +63,8 @@ impl Translator {
             history.end_transaction(&end, self.cursor.point, &self.directory, batch);
         }
         for relation in end.iter_dropped_relations() {
-            (self.directory).remove_relation(relation?, record.end_lsn, batch);
+            self.directory
+                .remove_relation(relation?, record.end_lsn, batch);
         }
         if !self.databases.pending.is_empty() {
             self.apply_effects(&end, batch)?;

@@ -45,7 +45,9 @@ impl History {
     }
 
     fn find_cut(&self, time: Timestamp, through_lsn: Lsn) -> LogPoint {
-        let included = (self.commits.iter())
+        let included = self
+            .commits
+            .iter()
             .take_while(|(commit_time, point)| *commit_time <= time && point.lsn <= through_lsn);
         included.last().map_or(self.start, |(_, point)| *point)
     }
@@ -135,7 +137,9 @@ async fn finds_the_cut_after_a_previous_owner_has_published_late() {
     let remaining_wal = log.take_wal();
 
     let mut successor = storage.open_root(start, 1);
-    (successor.ingest_wal([&late_wal[..], &remaining_wal].concat().into())).await;
+    successor
+        .ingest_wal([&late_wal[..], &remaining_wal].concat().into())
+        .await;
     previous_owner.ingest_wal(late_wal).await;
     previous_owner.flush_layers().await;
     if let Err(error) = successor.shards[0].0.flush_memtables().await {
@@ -158,9 +162,9 @@ async fn gap_in_the_record_index_is_an_error() {
     let (storage, start) = (Storage::new(&template), template.read_log_end());
     let (branch, lsn) = (storage.open_root(start, 1), start.lsn + 64);
     let (layers, reader) = &branch.shards[0];
-    (layers
+    layers
         .append_batch(&layers::Batch::default(), lsn, bytes::Bytes::new())
-        .await)
+        .await
         .unwrap();
     for result in [
         reader.find_cut(Timestamp::MAX, lsn).await,
@@ -185,6 +189,8 @@ async fn finds_the_cut_among_hundreds_of_small_chunks() {
         branch.ingest_wal(log.take_wal()).await;
     }
     // An estimate is this far off if a repair has split the chunk that its entry describes.
-    let cut = (branch.get_reader()).refine_cut(first.max_commit_time, log.point.lsn);
+    let cut = branch
+        .get_reader()
+        .refine_cut(first.max_commit_time, log.point.lsn);
     assert_eq!(cut.await.unwrap(), first);
 }

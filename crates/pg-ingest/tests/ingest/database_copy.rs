@@ -44,5 +44,10 @@ async fn copy_completes_while_its_source_exceeds_the_write_buffer() {
     let copy = branch.ingest_wal(recording.get_wal(source_lsn..end_lsn));
     tokio::time::timeout(DEADLOCK_TIMEOUT, copy).await.unwrap();
     let state = branch.get_reader().read_boot_state(end_lsn).await.unwrap();
-    assert!((state.databases.iter()).any(|files| files.database == COPY_DATABASE));
+    assert!(
+        state
+            .databases
+            .iter()
+            .any(|files| files.database == COPY_DATABASE)
+    );
 }

@@ -11,7 +11,9 @@ type Files = BTreeMap<String, Bytes>;
 
 pub async fn check_against_recovery(recording: &Recording, branch: &TestBranch, point: LogPoint) {
     let lsn = point.lsn;
-    let recovered = (recording.template).recover_copy(&recording.get_wal(recording.start.lsn..lsn));
+    let recovered = recording
+        .template
+        .recover_copy(&recording.get_wal(recording.start.lsn..lsn));
     let mut files = Files::from_iter(recovered.read_data_files());
     let state = branch.get_reader().read_boot_state(lsn).await.unwrap();
     assert_eq!(state.last_record_lsn, point.last_record_lsn);

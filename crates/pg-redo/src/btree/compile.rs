@@ -191,13 +191,14 @@ fn read_left_half<'a>(record: &Record, block: &BlockReference<'a>) -> Result<Ope
     let is_new_item_left = record.info == SPLIT_NEW_ITEM_LEFT;
     let posting_index = read_u16(record.main_data, 8)?;
     let mut fields = FieldReader::new(block.data);
-    let new_item = match is_new_item_left || posting_index != 0 {
-        true => Some(NewItem {
+    let new_item = if is_new_item_left || posting_index != 0 {
+        Some(NewItem {
             offset: read_u16(record.main_data, 6)?,
             posting_index,
             tuple: read_index_tuple(&mut fields)?,
-        }),
-        false => None,
+        })
+    } else {
+        None
     };
     Ok(Operation::KeepLeftHalf {
         first_right_offset: read_u16(record.main_data, 4)?,

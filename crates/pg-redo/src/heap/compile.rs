@@ -125,7 +125,9 @@ pub fn compile_visibility_map_changes(
         .blocks
         .first()
         .filter(|_| is_update && flags & UPDATE_NEW_MAP_CLEARED != 0);
-    let mut changes = (old_block.into_iter().chain(new_block))
+    let mut changes = old_block
+        .into_iter()
+        .chain(new_block)
         .map(|block| {
             (
                 block.relation,
@@ -205,9 +207,10 @@ fn compile_multi_insert(
     let mut tuples = FieldReader::new(block.data);
     initialize_if_flagged(record, delta);
     for index in 1..=header.read_u16()? {
-        let offset = match delta.initializes_page() {
-            true => index,
-            false => header.read_u16()?,
+        let offset = if delta.initializes_page() {
+            index
+        } else {
+            header.read_u16()?
         };
         tuples.skip_bytes((block.data.len() - tuples.get_remaining().len()) % 2)?;
         let length = apply::BODY_HEADER_BYTES + usize::from(tuples.read_u16()?);

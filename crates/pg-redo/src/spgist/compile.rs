@@ -92,9 +92,10 @@ fn read_inner_tuple<'a>(fields: &mut FieldReader<'a>) -> Result<&'a [u8]> {
 /// flag for an index build, which has no concurrent scan to redirect.
 fn read_move_tombstone(header: &[u8], position: u16, target: Tid) -> Result<Tombstone> {
     let xid = read_u32(header, position)?;
-    Ok(match read_flag(header, position + 4)? {
-        true => Tombstone::Placeholder,
-        false => Tombstone::Redirect { target, xid },
+    Ok(if read_flag(header, position + 4)? {
+        Tombstone::Placeholder
+    } else {
+        Tombstone::Redirect { target, xid }
     })
 }
 
@@ -287,9 +288,10 @@ fn compile_split_chain(record: &Record, block: &BlockReference, delta: &mut Delt
         2 => {
             initialize_if_new(delta, read_flag(header, 10)?, INNER, stores_nulls);
             store_tuple(delta, inner_offset, inner_tuple);
-            match read_flag(header, 12)? {
-                true => link_parent(delta, header, 14, inner),
-                false => Ok(()),
+            if read_flag(header, 12)? {
+                link_parent(delta, header, 14, inner)
+            } else {
+                Ok(())
             }
         }
         3 => link_parent(delta, header, 14, inner),

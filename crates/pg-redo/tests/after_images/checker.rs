@@ -59,7 +59,9 @@ impl Checker {
                     file_number,
                 };
                 for (block_number, page) in (0..).zip(fs::read(path).unwrap().as_chunks().0) {
-                    (checker.pages).insert((relation, Fork::Main, block_number), Box::new(*page));
+                    checker
+                        .pages
+                        .insert((relation, Fork::Main, block_number), Box::new(*page));
                 }
             }
         }
@@ -80,9 +82,10 @@ impl Checker {
         let mut retained_lsn = Lsn(self.boundary.0 - self.boundary.0 % layout::SEGMENT_BYTES);
         loop {
             let read_lsn = self.get_read_lsn();
-            match is_segment_complete(read_lsn + BACKLOG_BYTES_MAX) {
-                true => backlog_lock.lock().unwrap(),
-                false => backlog_lock.unlock().unwrap(),
+            if is_segment_complete(read_lsn + BACKLOG_BYTES_MAX) {
+                backlog_lock.lock().unwrap()
+            } else {
+                backlog_lock.unlock().unwrap()
             }
             if is_segment_complete(read_lsn) {
                 let segment = fs::read(server.get_segment_path(read_lsn)).unwrap();
@@ -160,7 +163,10 @@ impl Checker {
     fn check_record(&mut self, record: &Record) {
         let result = pg_redo::for_each_delta(record, &mut self.buffer, |delta| {
             let address = (delta.relation, delta.fork, delta.block_number);
-            let page = (self.pages.entry(address)).or_insert_with(|| Box::new([0; PAGE_BYTES]));
+            let page = self
+                .pages
+                .entry(address)
+                .or_insert_with(|| Box::new([0; PAGE_BYTES]));
             if delta.initializes {
                 page.fill(0xA5);
             }
@@ -182,7 +188,10 @@ impl Checker {
         for block in &record.blocks {
             compared_page_count += u64::from(self.compare_block(record, block));
         }
-        let counts = (self.coverage.entry((record.resource_manager, record.info))).or_default();
+        let counts = self
+            .coverage
+            .entry((record.resource_manager, record.info))
+            .or_default();
         counts.record_count += 1;
         counts.compared_page_count += compared_page_count;
     }

@@ -57,7 +57,10 @@ fn report_coverage(coverages: &[Coverage]) -> Vec<(String, Counts)> {
     for &manager in ResourceManager::ALL {
         for record_type in pg_redo::get_record_types(manager) {
             let mut total = Counts::default();
-            for counts in (coverages.iter()).filter_map(|it| it.get(&(manager, record_type.info))) {
+            for counts in coverages
+                .iter()
+                .filter_map(|it| it.get(&(manager, record_type.info)))
+            {
                 total.record_count += counts.record_count;
                 total.compared_page_count += counts.compared_page_count;
             }
@@ -111,12 +114,13 @@ fn reproduces_the_after_images_of_every_record_type() {
             check_workload(settings, |server| drop(server.run_sql(script)))
         }));
     let mut uncovered = report_coverage(&coverages);
-    uncovered.retain(
-        |(name, counts)| match TYPES_WITHOUT_COMPARISON.contains(&&**name) {
-            true => counts.record_count == 0,
-            false => counts.compared_page_count == 0,
-        },
-    );
+    uncovered.retain(|(name, counts)| {
+        if TYPES_WITHOUT_COMPARISON.contains(&&**name) {
+            counts.record_count == 0
+        } else {
+            counts.compared_page_count == 0
+        }
+    });
     let names = Vec::from_iter(uncovered.into_iter().map(|(name, _)| name));
     assert_eq!(names, [""; 0], "record types without coverage");
 }

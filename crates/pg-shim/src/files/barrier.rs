@@ -159,9 +159,10 @@ unsafe extern "C" fn run_barrier_worker(_argument: usize) {
                 }
             }
             free_space.log_pages_if_due();
-            let timeout = match pending.iter().any(Option::is_some) {
-                true => POLL_INTERVAL_MILLISECONDS,
-                false => LOGGING_INTERVAL.as_millis() as c_long,
+            let timeout = if pending.iter().any(Option::is_some) {
+                POLL_INTERVAL_MILLISECONDS
+            } else {
+                LOGGING_INTERVAL.as_millis() as c_long
             };
             let socket = backend.socket.as_raw_fd();
             WaitLatchOrSocket(

@@ -40,7 +40,9 @@ static TABLE: [Entry; DESCRIPTOR_COUNT_MAX] = [const {
 }; DESCRIPTOR_COUNT_MAX];
 
 fn get_tracked_entry(number: c_int) -> Option<&'static Entry> {
-    (TABLE.get(number as usize)).filter(|entry| entry.is_tracked.get())
+    TABLE
+        .get(number as usize)
+        .filter(|entry| entry.is_tracked.get())
 }
 
 pub fn get_descriptor(number: c_int) -> Option<Descriptor> {

@@ -47,7 +47,9 @@ unsafe extern "C" fn opendir(path: *const c_char) -> *mut DIR {
 
 fn take_virtual_entry(stream: *mut DIR) -> Option<*mut dirent> {
     let mut listings = lock_listings();
-    let listing = (listings.iter_mut()).find(|listing| listing.stream_address == stream.addr())?;
+    let listing = listings
+        .iter_mut()
+        .find(|listing| listing.stream_address == stream.addr())?;
     let name = format!("{}\0", listing.remaining_names.pop()?);
     for (character, byte) in listing.entry.d_name.iter_mut().zip(name.bytes()) {
         *character = byte as c_char;

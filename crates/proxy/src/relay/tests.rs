@@ -53,7 +53,9 @@ async fn connect_peer(protocol: Protocol) -> (rpc::Stream, rpc::Stream) {
     let config = builder.with_root_certificates(roots).with_no_client_auth();
     let connect = TlsConnector::from(Arc::new(config)).connect("proxy".try_into().unwrap(), peer);
     let builder = ServerConfig::builder_with_provider(provider).with_protocol_versions(&[version]);
-    let config = (builder.unwrap().with_no_client_auth())
+    let config = builder
+        .unwrap()
+        .with_no_client_auth()
         .with_single_cert(vec![certificate.clone()], certified.signing_key.into());
     let accept = TlsAcceptor::from(Arc::new(config.unwrap())).accept(socket);
     let (peer, stream) = tokio::try_join!(connect, accept).unwrap();

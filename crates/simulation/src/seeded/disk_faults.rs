@@ -27,7 +27,11 @@ pub fn roll_back_disk(world: &Rc<World>, end: Duration) {
 }
 
 fn choose_faulty_host(world: &World) -> Option<usize> {
-    if (world.log_nodes.iter()).any(|node| node.borrow().disk.0 >= LOG_NODE_COUNT as u64) {
+    if world
+        .log_nodes
+        .iter()
+        .any(|node| node.borrow().disk.0 >= LOG_NODE_COUNT as u64)
+    {
         return None;
     }
     let unrepaired_host = world

@@ -91,9 +91,10 @@ fn fill_disk(world: &Rc<World>, host: usize, end: Duration) {
 }
 
 fn step_clock(world: &Rc<World>, end: Duration) {
-    let host = match world.profile.has_log_node_clock_jumps {
-        true => 0,
-        false => world.draw_index(LOG_NODE_COUNT..HOST_COUNT),
+    let host = if world.profile.has_log_node_clock_jumps {
+        0
+    } else {
+        world.draw_index(LOG_NODE_COUNT..HOST_COUNT)
     };
     let jump =
         world.draw_choice(&[EIGHT_DAYS_MICROSECONDS, 3_000_000]) * world.draw_choice(&[1, -1]);

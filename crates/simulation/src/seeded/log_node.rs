@@ -104,9 +104,10 @@ impl LogNode {
 
     /// Unique among all nodes, except for the first.
     pub fn get_incarnation(&self) -> Incarnation {
-        match self.resumed_incarnation == self.first_incarnation {
-            true => Incarnation::FIRST,
-            false => Incarnation(self.resumed_incarnation << 32 | self.disk.0),
+        if self.resumed_incarnation == self.first_incarnation {
+            Incarnation::FIRST
+        } else {
+            Incarnation(self.resumed_incarnation << 32 | self.disk.0)
         }
     }
 

@@ -166,7 +166,8 @@ impl Session {
         }
         let time = (world.get_time() + world.draw_latency(2)).max(connection.last_request_time);
         connection.last_request_time = time;
-        let duplicate_time = (world.draw_fault(world.profile.reorder_rate))
+        let duplicate_time = world
+            .draw_fault(world.profile.reorder_rate)
             .then(|| time + world.draw_duration(0..2000));
         for time in duplicate_time.into_iter().chain([time]) {
             let route = Route {

@@ -72,9 +72,10 @@ impl StoreClient {
         let mut delay = Some(world.draw_store_latency());
         let stop_round = world.draw_choice(&[0, 0, 0, 1, 2, 3, 5]);
         let fault_round = world.draw_choice(&[0, 0, 1, 2, 4]);
-        let fault = match world.draw_fault(world.profile.store_error_rate) {
-            true => world.draw_choice(&[WriteOutcome::Error, WriteOutcome::LostResponse]),
-            false => WriteOutcome::Success,
+        let fault = if world.draw_fault(world.profile.store_error_rate) {
+            world.draw_choice(&[WriteOutcome::Error, WriteOutcome::LostResponse])
+        } else {
+            WriteOutcome::Success
         };
         let mut operation = pin!(operation);
         let mut write_round = 0;

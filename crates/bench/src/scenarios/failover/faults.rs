@@ -65,7 +65,9 @@ impl<'a> Trial<'a> {
     ) -> anyhow::Result<Self> {
         let offered_rate = options.ledger.rate.context("--rate is required")?.into();
         let client = crate::connect_client(&database.url).await?;
-        (client.batch_execute("CREATE TABLE probes (id integer)")).await?;
+        client
+            .batch_execute("CREATE TABLE probes (id integer)")
+            .await?;
         for index in 0..COLD_TABLE_COUNT {
             let sql = format!(
                 "CREATE TABLE cold_{index} WITH (autovacuum_enabled = false) AS SELECT {index} id"
@@ -73,7 +75,9 @@ impl<'a> Trial<'a> {
             client.batch_execute(&sql).await?;
         }
         let (tenant, branch) = (&database.source, &database.name);
-        (bunting.run_command(&["compute", "restart", tenant, branch, "--kill"])).await?;
+        bunting
+            .run_command(&["compute", "restart", tenant, branch, "--kill"])
+            .await?;
         let client = crate::connect_client(&database.url).await?;
         ledger.check_and_reconcile(&client).await?;
         Ok(Self {
@@ -184,7 +188,9 @@ impl<'a> Trial<'a> {
         if signal == Signal::KILL {
             kill_processes(&std::mem::take(&mut processes))?;
         }
-        (processes.iter()).try_for_each(|process| process.send_signal(signal))?;
+        processes
+            .iter()
+            .try_for_each(|process| process.send_signal(signal))?;
         Ok(Outage {
             name,
             paused_processes: processes,
@@ -301,7 +307,9 @@ impl<'a> Trial<'a> {
 
     async fn measure_postgres_loss(&self, compute: &Value) -> anyhow::Result<Results> {
         let pid = compute["pid"].as_i64().and_then(|pid| pid.try_into().ok());
-        let postmaster = (pid.and_then(ProcessId::find)).context("the compute is not running")?;
+        let postmaster = pid
+            .and_then(ProcessId::find)
+            .context("the compute is not running")?;
         let started_at = Instant::now();
         postmaster.send_signal(Signal::KILL)?;
         Ok(self
@@ -311,7 +319,9 @@ impl<'a> Trial<'a> {
 
     async fn measure_host_outage(&self, name: String, signal: Signal) -> anyhow::Result<Results> {
         let outage = self.start_outage(name, signal)?;
-        let results = (self.measure_next_commit(&self.database.url, outage.started_at)).await;
+        let results = self
+            .measure_next_commit(&self.database.url, outage.started_at)
+            .await;
         self.end_outage(outage).await?;
         Ok(results)
     }
@@ -351,10 +361,10 @@ impl<'a> Trial<'a> {
     /// Times an API request and a wake, which are the two kinds of request that need a controller.
     /// Each controller fails in turn, because clients prefer one of them.
     async fn measure_controller_outage(&self, signal: Signal) -> anyhow::Result<Results> {
-        let idle = (self
+        let idle = self
             .bunting
-            .create_tenant(&format!("idle{}", rand::random::<u32>())))
-        .await?;
+            .create_tenant(&format!("idle{}", rand::random::<u32>()))
+            .await?;
         let (mut request_time, mut wake_time) = (Duration::ZERO, Duration::ZERO);
         for name in ["controller-1", "controller-2"] {
             crate::connect_client(&idle.url).await?;

@@ -66,10 +66,11 @@ pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::
     let bunting = system.get_bunting()?;
     let (database, ledger) = options.ledger.create_ledger(system).await?;
     let mut trial = Trial::prepare(bunting, database, ledger, options).await?;
-    (system.finish_loading()).await?;
-    let faults = match options.injected_faults.is_empty() {
-        true => Fault::value_variants(),
-        false => &options.injected_faults,
+    system.finish_loading().await?;
+    let faults = if options.injected_faults.is_empty() {
+        Fault::value_variants()
+    } else {
+        &options.injected_faults
     };
     let mut figures = Figures::default();
     for &fault in faults {
