@@ -13,7 +13,8 @@ use tokio::io::AsyncWrite;
 const READ_BUFFER_BYTES: usize = 64 << 10;
 /// An output buffer that grew past this size is freed once it is empty.
 const IDLE_OUTPUT_BYTES_MAX: usize = 4 << 20;
-/// A stream that owes a reply and moves no bytes for this long is closed, which frees its buffers.
+/// A stream that owes a reply and makes no progress for this long is closed. That frees its buffers,
+/// and a new stream does not inherit the retransmission backoff of a partition.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Link {
@@ -33,7 +34,10 @@ pub(crate) struct Connection {
     waker: Waker,
     failure: Option<io::Error>,
     is_reply_expected: bool,
-    /// Set by a health check, and cleared by progress.
+    /// Whether the socket's send buffer was full at the last write.
+    is_write_blocked: bool,
+    /// Set by a health check, and cleared by a reply or when a blocked write continues. Any other write
+    /// only fills the send buffer, as lease renewals do throughout a partition.
     unresponsive_since: Option<Duration>,
 }
 
@@ -47,6 +51,7 @@ impl Connection {
             waker: Waker::noop().clone(),
             failure: None,
             is_reply_expected: false,
+            is_write_blocked: false,
             unresponsive_since: None,
         }
     }
@@ -69,11 +74,15 @@ impl Connection {
     fn poll_write(&mut self) -> Poll<io::Result<()>> {
         let context = &mut Context::from_waker(&self.waker);
         while !self.output.is_empty() {
-            match ready!(Pin::new(&mut self.stream).poll_write(context, &self.output))? {
+            let result = Pin::new(&mut self.stream).poll_write(context, &self.output);
+            let was_blocked = std::mem::replace(&mut self.is_write_blocked, result.is_pending());
+            match ready!(result)? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                 byte_count => self.output.advance(byte_count),
             }
-            self.unresponsive_since = None;
+            if was_blocked {
+                self.unresponsive_since = None;
+            }
         }
         ready!(Pin::new(&mut self.stream).poll_flush(context))?;
         if self.output.try_reclaim(IDLE_OUTPUT_BYTES_MAX) {
@@ -127,5 +136,58 @@ impl Connection {
     fn record_failure(&mut self, error: io::Error) {
         self.failure = Some(error);
         self.waker.wake_by_ref();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::{
+        io::AsyncReadExt,
+        net::{TcpListener, TcpStream},
+    };
+
+    async fn open_connection() -> (Connection, TcpStream) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await;
+        let connection = Connection::new(rpc::Stream::Left(socket.unwrap()));
+        (connection, listener.accept().await.unwrap().0)
+    }
+
+    fn send_bytes(connection: &mut Connection, byte_count: usize) {
+        connection.output.extend_from_slice(&vec![0; byte_count]);
+        (connection.needs_flush, connection.is_reply_expected) = (true, true);
+        connection.flush_output();
+    }
+
+    #[tokio::test]
+    async fn writes_to_the_send_buffer_do_not_extend_the_response_timeout() {
+        let (mut connection, _peer) = open_connection().await;
+        for now in [Duration::ZERO, RESPONSE_TIMEOUT / 2, RESPONSE_TIMEOUT] {
+            assert!(connection.failure.is_none());
+            send_bytes(&mut connection, 64);
+            assert!(connection.output.is_empty());
+            connection.check_health(now);
+        }
+        assert!(connection.failure.is_some());
+    }
+
+    #[tokio::test]
+    async fn a_peer_that_reads_a_large_request_extends_the_response_timeout() {
+        let (mut connection, mut peer) = open_connection().await;
+        send_bytes(&mut connection, 64 << 20);
+        connection.check_health(Duration::ZERO);
+        let unsent_byte_count = connection.output.len();
+        assert!(unsent_byte_count > 0);
+        let mut buffer = vec![0; READ_BUFFER_BYTES];
+        while connection.output.len() == unsent_byte_count {
+            tokio::select! {
+                result = peer.read(&mut buffer) => assert!(result.unwrap() > 0),
+                () = tokio::task::yield_now() => {}
+            }
+            connection.flush_output();
+        }
+        connection.check_health(RESPONSE_TIMEOUT);
+        assert!(connection.failure.is_none());
     }
 }
