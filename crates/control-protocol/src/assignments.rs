@@ -63,10 +63,14 @@ pub async fn fail_over(
     branch: Option<BranchId>,
 ) -> Result<Arc<TenantRecord>> {
     let topology = environment.get_topology();
+    let branch = branch.map(|id| tenant.get_branch(id)).transpose()?;
+    // No compute can start on this side, and a move would end the one on the other side.
+    if branch.is_some_and(|branch| topology.may_be_minority_side(&branch.log_configuration.members))
+    {
+        return Ok(tenant);
+    }
     let shards = shards::plan_takeovers(&topology, &tenant);
     let compute = branch
-        .map(|id| tenant.get_branch(id))
-        .transpose()?
         .filter(|branch| topology.is_down(&branch.compute_host))
         .and_then(|branch| plan_compute_move(&topology, branch));
     apply_moves(environment, tenant, shards, Vec::from_iter(compute)).await

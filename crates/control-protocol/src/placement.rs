@@ -24,6 +24,8 @@ pub struct NodeView {
     /// Down for longer than the log repair delay.
     pub is_lost: bool,
     pub is_answering: bool,
+    /// The latest ping got no response.
+    pub has_missed_ping: bool,
     pub is_draining: bool,
     /// Present on a log node that has answered a ping.
     pub incarnation: Option<Incarnation>,
@@ -86,6 +88,19 @@ impl Topology {
             Some(node) => node.is_down || node.record.node != *address,
             None => !self.nodes.is_empty(),
         }
+    }
+
+    /// Returns whether a majority of `members` and another controller fail their pings, as on the
+    /// minority side of a partition. Ping timeouts differ, so they need not count as down yet.
+    pub fn may_be_minority_side(&self, members: &[LogMember]) -> bool {
+        let silent_members = members.iter().filter(|member| {
+            self.find_node(&member.node.name)
+                .is_some_and(|node| node.has_missed_ping)
+        });
+        2 * silent_members.count() > members.len()
+            && self
+                .iter_role(Role::Controller)
+                .any(|node| node.has_missed_ping)
     }
 
     pub fn is_draining(&self, address: &NodeAddress) -> bool {
@@ -376,6 +391,7 @@ pub(crate) mod tests {
             down_time: Duration::ZERO,
             is_lost: false,
             is_answering: true,
+            has_missed_ping: false,
             is_draining: false,
             incarnation: None,
             load: 0,
@@ -482,6 +498,24 @@ pub(crate) mod tests {
         for branch in (0..100).map(BranchId) {
             let configuration = topology.choose_log_configuration(branch).unwrap();
             assert_eq!(get_disks(&configuration.members), [3, 4, 5]);
+        }
+    }
+
+    #[test]
+    fn the_minority_side_lacks_both_a_log_quorum_and_a_controller() {
+        for (silent_indexes, expected) in
+            [(&[0, 1, 3][..], true), (&[0, 1], false), (&[0, 3], false)]
+        {
+            let mut topology = create_topology(&["a", "b", "c", "a", "c"]);
+            for node in &mut topology.nodes[3..] {
+                node.record.role = Role::Controller;
+            }
+            let configuration = topology.choose_log_configuration(BranchId(1)).unwrap();
+            for index in silent_indexes {
+                topology.nodes[*index].has_missed_ping = true;
+            }
+            let actual = topology.may_be_minority_side(&configuration.members);
+            assert_eq!(actual, expected, "{silent_indexes:?}");
         }
     }
 

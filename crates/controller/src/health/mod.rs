@@ -72,6 +72,7 @@ impl ClusterView for Controller {
                 down_time,
                 is_lost: node.is_down() && down_time > self.options.log_repair_delay,
                 is_answering: is_serving && !node.is_down(),
+                has_missed_ping: node.unanswered_ping_count > 0,
                 incarnation: node
                     .status
                     .as_ref()

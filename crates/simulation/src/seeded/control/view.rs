@@ -45,6 +45,7 @@ impl View {
             down_time: Duration::ZERO,
             is_lost: false,
             is_answering: true,
+            has_missed_ping: false,
             is_draining: false,
             incarnation: None,
             load: 0,
