@@ -91,3 +91,21 @@ Restores seemed to have lost 5–10 ms by 51c63ad. Each binary ran
 | Commit p99 | 3.9, 4.1, 4.2 | 3.8, 4.2, 4.2 |
 
 All ranges overlap, so these runs show no regression.
+
+## The same benchmark while the read path changed
+
+Each row is one run at 20 GB on an idle machine. The machines differed, and so did their wake-up times, so differences
+of a fifth prove nothing. The middle two builds had no link-time optimization, and their load was unthrottled.
+
+| Commit | Commits a second | Page node's CPU for each | What the run showed |
+|---|---|---|---|
+| d53be16 | 8,186 | 490 µs | Slower than 0.1.0, with only 14 cores busy. An undo of 10,000 rows took 102 s |
+| 3a49c75 | 11,600 | 497 µs | Exactly 8 to 9 requests were in flight, which was the compute host's limit |
+| cb83b7e | 11,601 | 411 µs | Removing that limit gained nothing, so it was a wrong guess ([commit-ceiling.md](commit-ceiling.md)). The undo took 14 s |
+| bb757c1 | 13,800 | 427 µs | The published run |
+
+Single pages at 256 in flight gave 92,000, 41,000 and 112,500 a second in the first, third and fourth run. The 41,000 came
+directly after a promotion, and is not explained.
+
+The benchmark's first version checked a sample of each cold copy while the source still committed. With 0.1.0's five
+pages a second, a run at 1 GB took eight minutes. The load now stops at the query's result.
