@@ -294,8 +294,8 @@ impl Backend {
     ) -> Result<()> {
         let (block, slot, is_new) = self.lock_or_insert(key, is_cancelled)?;
         let header = self.cache.get_header();
-        // The page was changed before the epoch is read, so that epoch's barrier covers the change.
-        let mut pin = Pin::for_write(name, page, kind, header.epoch.load(SeqCst));
+        // The page was changed before the period is read, so that period's barrier covers the change.
+        let mut pin = Pin::for_write(name, page, kind, header.period.load(SeqCst));
         // Keeping the pin when only hints changed lets a long scan of old data evict as it goes.
         if matches!(pin, Pin::Until { barrier, .. } if barrier == Barrier::Transactions)
             && slot.has_flag(VALID)
@@ -359,10 +359,10 @@ impl Backend {
         drop(block);
         log_page(&page);
         if let Some((block, slot)) = self.retry_on_timeout(|| self.cache.lock_unchanged(snapshot)) {
-            let epoch = self.cache.get_header().epoch.load(SeqCst);
+            let period = self.cache.get_header().period.load(SeqCst);
             let barrier = Barrier::Transactions;
             let flags = slot.flags.load(Relaxed) & (WRITTEN | ZEROS);
-            block.mark_valid(slot, &page, Pin::Until { barrier, epoch }, flags);
+            block.mark_valid(slot, &page, Pin::Until { barrier, period }, flags);
         }
     }
 

@@ -200,8 +200,8 @@ impl BlockCache {
         wake_waiters(&header.reclaim_count);
     }
 
-    /// Starts a new epoch, and returns the one that ended.
-    pub fn advance_epoch(&self) -> u32 {
-        self.get_header().epoch.fetch_add(1, SeqCst)
+    /// Starts a new period, and returns the one that ended.
+    pub fn advance_period(&self) -> u32 {
+        self.get_header().period.fetch_add(1, SeqCst)
     }
 }

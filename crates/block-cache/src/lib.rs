@@ -39,7 +39,7 @@ pub use message::{
     create_socket_pair, encode_message,
 };
 pub use misses::Wait;
-pub use name::{Directory, FileName};
+pub use name::{FileDirectory, FileName};
 pub use page::{Barrier, Page, Pin, WriteKind, mark_page_unlogged};
 pub use patch::PagePatch;
 pub use preload::PageDigest;

@@ -29,7 +29,7 @@ pub(crate) struct Header {
     slot_count: AtomicU32,
     file_bucket_count: AtomicU32,
     /// Stamped on each write. Only the host increments it.
-    pub epoch: AtomicU32,
+    pub period: AtomicU32,
     /// Nonzero from the `Reclaim` message until the host has made room.
     pub is_reclaim_requested: AtomicU32,
     /// Every transaction that logged a change at or below this LSN has ended.
@@ -83,7 +83,7 @@ pub(crate) struct Slot {
     pub flags: AtomicU32,
     /// A futex that increases whenever the slot is filled, written or freed.
     pub sequence: AtomicU32,
-    pub epoch: AtomicU32,
+    pub period: AtomicU32,
     pub checksum: AtomicU32,
     /// The reads since the replacement policy's last visit.
     pub read_count: AtomicU8,
@@ -151,7 +151,7 @@ impl BlockCache {
             .file_bucket_count
             .store(geometry.file_bucket_count, SeqCst);
         header.slot_limit.store(geometry.slot_count, SeqCst);
-        header.epoch.store(1, SeqCst);
+        header.period.store(1, SeqCst);
         Ok((cache, memory.into()))
     }
 

@@ -24,25 +24,25 @@ const LOGGED_SLRUS: [Slru; 3] = [
 ];
 
 /// The last three start empty, and one idle transaction can make each grow to gigabytes.
-const SLRU_DIRECTORIES: [(Directory, &str); 6] = [
-    (Directory::Slru(LOGGED_SLRUS[0]), "pg_xact"),
-    (Directory::Slru(LOGGED_SLRUS[1]), "pg_multixact/offsets"),
-    (Directory::Slru(LOGGED_SLRUS[2]), "pg_multixact/members"),
-    (Directory::TransientSlru(0), "pg_notify"),
-    (Directory::TransientSlru(1), "pg_serial"),
-    (Directory::TransientSlru(2), "pg_subtrans"),
+const SLRU_DIRECTORIES: [(FileDirectory, &str); 6] = [
+    (FileDirectory::Slru(LOGGED_SLRUS[0]), "pg_xact"),
+    (FileDirectory::Slru(LOGGED_SLRUS[1]), "pg_multixact/offsets"),
+    (FileDirectory::Slru(LOGGED_SLRUS[2]), "pg_multixact/members"),
+    (FileDirectory::TransientSlru(0), "pg_notify"),
+    (FileDirectory::TransientSlru(1), "pg_serial"),
+    (FileDirectory::TransientSlru(2), "pg_subtrans"),
 ];
 
 /// A directory that holds segment files. Database 0 is `global`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Directory {
+pub enum FileDirectory {
     Database(u32),
     Slru(Slru),
     /// Holds the `FileName::transient_id` of its segments.
     TransientSlru(u32),
 }
 
-impl Directory {
+impl FileDirectory {
     /// `path` is relative to the data directory.
     pub fn parse(path: &str) -> Option<Self> {
         let path = path.trim_start_matches("./");
@@ -95,22 +95,22 @@ impl FileName {
             .wrapping_mul(Self::get_segment_block_count(self.file))
     }
 
-    pub fn get_directory(self) -> Directory {
+    pub fn get_directory(self) -> FileDirectory {
         match self.file {
-            FileId::Relation(relation, _) => Directory::Database(relation.database),
+            FileId::Relation(relation, _) => FileDirectory::Database(relation.database),
             FileId::Slru(slru) => self
                 .transient_id
-                .map_or(Directory::Slru(slru), Directory::TransientSlru),
+                .map_or(FileDirectory::Slru(slru), FileDirectory::TransientSlru),
         }
     }
 
     /// Returns `None` unless `path`, relative to the data directory, names a segment file.
     pub fn parse(path: &str) -> Option<Self> {
         let (directory, name) = path.rsplit_once('/')?;
-        let (slru, transient_id) = match Directory::parse(directory)? {
-            Directory::Database(database) => return Self::parse_relation(database, name),
-            Directory::Slru(slru) => (slru, None),
-            Directory::TransientSlru(id) => (Slru::TransactionStatus, Some(id)),
+        let (slru, transient_id) = match FileDirectory::parse(directory)? {
+            FileDirectory::Database(database) => return Self::parse_relation(database, name),
+            FileDirectory::Slru(slru) => (slru, None),
+            FileDirectory::TransientSlru(id) => (Slru::TransactionStatus, Some(id)),
         };
         Some(Self {
             file: FileId::Slru(slru),
@@ -217,7 +217,7 @@ mod tests {
         ] {
             let name = FileName::parse(path).expect(path);
             let (directory, file_name) = path.rsplit_once('/').unwrap();
-            assert_eq!(Some(name.get_directory()), Directory::parse(directory));
+            assert_eq!(Some(name.get_directory()), FileDirectory::parse(directory));
             assert_eq!(name.to_string(), file_name);
             assert_eq!(FileName::decode(name.encode()), Some(name));
         }

@@ -44,8 +44,8 @@ pub enum WriteKind {
 /// How long a written page stays pinned, unless its relation turns out to be unlogged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pin {
-    /// Until the barrier has passed for `epoch`, and the page service has ingested the log.
-    Until { barrier: Barrier, epoch: u32 },
+    /// Until the barrier has passed for `period`, and the page service has ingested the log.
+    Until { barrier: Barrier, period: u32 },
     /// The page service never has this version.
     Permanent,
 }
@@ -54,10 +54,10 @@ impl Pin {
     /// The pin of a page that the page service can replace at once.
     pub const NONE: Self = Self::Until {
         barrier: Barrier::Transactions,
-        epoch: 0,
+        period: 0,
     };
 
-    pub(crate) fn for_write(name: FileName, page: &Page, kind: WriteKind, epoch: u32) -> Self {
+    pub(crate) fn for_write(name: FileName, page: &Page, kind: WriteKind, period: u32) -> Self {
         let is_logged_fork = matches!(name.file, FileId::Relation(_, Fork::Main));
         let special_bytes = get_special_bytes(page);
         let is_sequence = special_bytes == 8 && read_u16(page, PAGE_BYTES - 8) == SEQUENCE_MAGIC;
@@ -72,7 +72,7 @@ impl Pin {
         } else {
             Barrier::Transactions
         };
-        Self::Until { barrier, epoch }
+        Self::Until { barrier, period }
     }
 }
 

@@ -66,7 +66,7 @@ impl BlockCache {
         };
         slot.checksum.store(digest.checksum, Relaxed);
         slot.logged_version.store(digest.logged_version, Relaxed);
-        slot.epoch.store(0, Relaxed);
+        slot.period.store(0, Relaxed);
         slot.change_state(VALID);
         slot.record_reads(frequency);
         Ok(true)

@@ -66,11 +66,11 @@ impl Slot {
         } else {
             Barrier::Transactions
         };
-        let epoch = self.epoch.load(Relaxed);
+        let period = self.period.load(Relaxed);
         if self.has_flag(PIN_PERMANENT) {
             Pin::Permanent
         } else {
-            Pin::Until { barrier, epoch }
+            Pin::Until { barrier, period }
         }
     }
 
@@ -166,11 +166,11 @@ impl<'a> LockedBlock<'a> {
         if flags & ZEROS == 0 {
             slot.checksum.store(crc_fast::crc32_iscsi(page), Relaxed);
         }
-        let (pin_flag, epoch) = match pin {
+        let (pin_flag, period) = match pin {
             Pin::Permanent => (PIN_PERMANENT, 0),
-            Pin::Until { barrier, epoch } => (barrier as u32 * PIN_VIRTUAL, epoch),
+            Pin::Until { barrier, period } => (barrier as u32 * PIN_VIRTUAL, period),
         };
-        slot.epoch.store(epoch, Relaxed);
+        slot.period.store(period, Relaxed);
         slot.logged_version.store(get_logged_version(page), Relaxed);
         slot.change_state(VALID | REFERENCED | pin_flag | flags);
     }

@@ -189,19 +189,19 @@ fn adjacent_slots_are_filled_together_unless_one_was_written() {
 fn only_a_logged_change_renews_the_pin_of_a_settled_page() {
     let Fixture { host, backend, .. } = &create_fixture(64);
     let key = BlockKey::new(create_file(backend, 1), 0);
-    let write_in_new_epoch = |page: Page| {
-        host.advance_epoch();
+    let write_in_new_period = |page: Page| {
+        host.advance_period();
         write_page(backend, key, &page);
         match host.inspect_slot(1).unwrap().unwrap().1 {
-            SlotStatus::Written(Pin::Until { epoch, .. }) => epoch,
+            SlotStatus::Written(Pin::Until { period, .. }) => period,
             status => panic!("{status:?}"),
         }
     };
-    assert_eq!(write_in_new_epoch(build_page(2000, 1)), 2);
-    assert_eq!(write_in_new_epoch(build_page(2000, 2)), 3);
+    assert_eq!(write_in_new_period(build_page(2000, 1)), 2);
+    assert_eq!(write_in_new_period(build_page(2000, 2)), 3);
     host.set_settled_lsn(types::Lsn(2000));
-    assert_eq!(write_in_new_epoch(build_page(2000, 3)), 3);
-    assert_eq!(write_in_new_epoch(build_page(3000, 3)), 5);
+    assert_eq!(write_in_new_period(build_page(2000, 3)), 3);
+    assert_eq!(write_in_new_period(build_page(3000, 3)), 5);
 }
 
 #[test]

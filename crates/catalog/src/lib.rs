@@ -19,5 +19,5 @@ pub use changes::{NewBranch, Refusal};
 pub use cluster::ClusterRecord;
 pub use record::{BranchRecord, BranchState, Horizon, LineageSegment, OperationId, TenantRecord};
 pub use retention::RetentionRecord;
-pub use schedule::Visit;
+pub use schedule::MaintenanceJob;
 pub use store::{Catalog, DeletedTenant, Error};

@@ -5,15 +5,15 @@ use crate::{Catalog, Error};
 use types::Timestamp;
 
 const PREFIX: &str = "catalog/due/";
-const LISTED_VISITS_MAX: usize = 1000;
+const LISTED_JOBS_MAX: usize = 1000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Visit {
+pub struct MaintenanceJob {
     pub due_at: Timestamp,
     pub tenant_name: String,
 }
 
-impl Visit {
+impl MaintenanceJob {
     fn get_key(&self) -> String {
         format!("{PREFIX}{:019}-{}", self.due_at.0, self.tenant_name)
     }
@@ -28,27 +28,27 @@ impl Visit {
 }
 
 impl Catalog {
-    /// `visit.due_at` must be in the future. Only past visits are removed, so no key is reused.
-    pub async fn schedule_visit(&self, visit: &Visit) -> Result<(), Error> {
+    /// `job.due_at` must be in the future. Only past jobs are removed, so no key is reused.
+    pub async fn schedule_maintenance(&self, job: &MaintenanceJob) -> Result<(), Error> {
         Ok(self
             .objects
-            .put_object(&visit.get_key(), Default::default())
+            .put_object(&job.get_key(), Default::default())
             .await?)
     }
 
-    /// Returns the earliest visits that are due at `now`.
-    pub async fn list_due_visits(&self, now: Timestamp) -> Result<Vec<Visit>, Error> {
+    /// Returns the earliest jobs that are due at `now`.
+    pub async fn list_due_jobs(&self, now: Timestamp) -> Result<Vec<MaintenanceJob>, Error> {
         let objects = self
             .objects
-            .list_page(PREFIX, None, LISTED_VISITS_MAX)
+            .list_page(PREFIX, None, LISTED_JOBS_MAX)
             .await?;
-        let visits = objects
+        let jobs = objects
             .iter()
-            .filter_map(|object| Visit::parse_key(&object.key));
-        Ok(visits.take_while(|visit| visit.due_at <= now).collect())
+            .filter_map(|object| MaintenanceJob::parse_key(&object.key));
+        Ok(jobs.take_while(|job| job.due_at <= now).collect())
     }
 
-    pub async fn remove_visit(&self, visit: &Visit) -> Result<(), Error> {
-        Ok(self.objects.delete_object(&visit.get_key()).await?)
+    pub async fn remove_job(&self, job: &MaintenanceJob) -> Result<(), Error> {
+        Ok(self.objects.delete_object(&job.get_key()).await?)
     }
 }

@@ -29,7 +29,7 @@ use types::ComputeSpec;
 /// Exceeds the time in which a host that is cut off from the log nodes loses its branches.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub struct Compute {
+pub struct HostedCompute {
     /// The spec with the highest catalog version seen.
     spec: watch::Sender<Arc<ComputeSpec>>,
     verifier_source: VerifierSource,
@@ -97,7 +97,7 @@ impl Endpoint {
     }
 
     /// Makes the owner's password match the compute's latest spec.
-    async fn apply_owner_verifier(&self, compute: &Compute) -> rpc::Result<()> {
+    async fn apply_owner_verifier(&self, compute: &HostedCompute) -> rpc::Result<()> {
         let mut written_verifier = self.owner_verifier.lock().await;
         let verifier = compute.get_owner_verifier().await;
         if written_verifier.as_ref() != Some(&verifier) {
@@ -113,7 +113,7 @@ impl Endpoint {
     }
 }
 
-impl Compute {
+impl HostedCompute {
     pub fn new(spec: ComputeSpec, stored_verifier: Option<OwnerVerifier>) -> Self {
         Self {
             verifier_source: VerifierSource::new(stored_verifier),
@@ -376,7 +376,7 @@ impl Compute {
 
 /// Keeps a compute from being suspended for idleness.
 pub struct ComputeGuard {
-    compute: Arc<Compute>,
+    compute: Arc<HostedCompute>,
     endpoint: Arc<Endpoint>,
 }
 

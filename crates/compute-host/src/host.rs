@@ -1,7 +1,7 @@
 //! The computes of one machine, and what they share.
 
 use crate::{
-    compute::{Compute, ComputeGuard},
+    compute::{ComputeGuard, HostedCompute},
     copy_starts::CopyStarts,
     lifecycle,
     log::{LogThreads, start_log_threads},
@@ -47,13 +47,13 @@ pub struct Host {
     /// The parent of every data directory. Only the host's user can enter it.
     pub computes_directory: PathBuf,
     capacity_millicores: u32,
-    registry: Mutex<Registry>,
+    registry: Mutex<ComputeRegistry>,
 }
 
 #[derive(Default)]
-struct Registry {
+struct ComputeRegistry {
     /// A compute leaves this map once it has released the log, so at most one writes per branch.
-    computes: HashMap<BranchKey, Arc<Compute>>,
+    computes: HashMap<BranchKey, Arc<HostedCompute>>,
     /// The highest value seen in any spec.
     writer_generations: HashMap<BranchKey, u32>,
     usage: UsageTable,
@@ -136,7 +136,7 @@ impl Host {
         let status = fs::read_to_string(format!("/proc/{backend_pid}/status")).ok()?;
         let parent_pid = status.lines().find_map(|line| line.strip_prefix("PPid:"))?;
         let parent_pid: u32 = parent_pid.trim().parse().ok()?;
-        let is_parent = |compute: &Arc<Compute>| {
+        let is_parent = |compute: &Arc<HostedCompute>| {
             compute
                 .get_status()
                 .is_some_and(|status| status.pid == parent_pid)
@@ -167,11 +167,11 @@ impl Host {
         let _ = self.accept_spec(&mut self.registry.lock(), spec);
     }
 
-    pub fn get_compute(&self, key: BranchKey) -> Option<Arc<Compute>> {
+    pub fn get_compute(&self, key: BranchKey) -> Option<Arc<HostedCompute>> {
         self.registry.lock().computes.get(&key).cloned()
     }
 
-    pub fn list_computes(&self) -> Vec<Arc<Compute>> {
+    pub fn list_computes(&self) -> Vec<Arc<HostedCompute>> {
         self.registry.lock().computes.values().cloned().collect()
     }
 
@@ -180,7 +180,7 @@ impl Host {
         self: &Arc<Self>,
         spec: &ComputeSpec,
         crash_count: u32,
-    ) -> rpc::Result<Arc<Compute>> {
+    ) -> rpc::Result<Arc<HostedCompute>> {
         let mut registry = self.registry.lock();
         if let Some(compute) = self.accept_spec(&mut registry, spec)? {
             return Ok(compute);
@@ -197,7 +197,7 @@ impl Host {
             );
         }
         let stored_verifier = self.verifiers.read_verifier(spec.branch.log.key);
-        let compute = Arc::new(Compute::new(spec.clone(), stored_verifier));
+        let compute = Arc::new(HostedCompute::new(spec.clone(), stored_verifier));
         registry
             .computes
             .insert(spec.branch.log.key, compute.clone());
@@ -254,9 +254,9 @@ impl Host {
     /// Checks that `spec` assigns its branch to this host, and passes it to the branch's compute.
     fn accept_spec(
         &self,
-        registry: &mut Registry,
+        registry: &mut ComputeRegistry,
         spec: &ComputeSpec,
-    ) -> rpc::Result<Option<Arc<Compute>>> {
+    ) -> rpc::Result<Option<Arc<HostedCompute>>> {
         let (key, generation) = (spec.branch.log.key, spec.writer_generation);
         let highest_generation = registry.record_writer_generation(spec);
         let compute = registry.computes.get(&key).cloned();
@@ -273,7 +273,7 @@ impl Host {
         Ok(compute)
     }
 
-    fn report_load(&self, registry: &Registry) {
+    fn report_load(&self, registry: &ComputeRegistry) {
         self.node.set_load(registry.computes.len() as u64);
         let cpu_percent = registry.usage.get_cpu_percent(self.capacity_millicores);
         self.node
@@ -320,7 +320,7 @@ impl Drop for StartHold<'_> {
     }
 }
 
-impl Registry {
+impl ComputeRegistry {
     /// Returns the highest writer generation seen for the branch.
     fn record_writer_generation(&mut self, spec: &ComputeSpec) -> u32 {
         let highest = self

@@ -1,7 +1,7 @@
 //! The task that owns one compute, from its election to the exit of its last process.
 
 use crate::{
-    compute::Compute,
+    compute::HostedCompute,
     host::Host,
     log::LogSender,
     server::Server,
@@ -47,7 +47,7 @@ enum Outcome {
 }
 
 #[tracing::instrument(name = "compute", skip_all, fields(branch = %compute.get_spec().branch.log.key))]
-pub async fn run_compute(host: Arc<Host>, compute: Arc<Compute>, crash_count: u32) {
+pub async fn run_compute(host: Arc<Host>, compute: Arc<HostedCompute>, crash_count: u32) {
     let start_time = Instant::now();
     let initial_spec = compute.get_spec();
     let result = match LogSender::start(&host.log_threads, &initial_spec) {
@@ -100,7 +100,7 @@ pub async fn run_compute(host: Arc<Host>, compute: Arc<Compute>, crash_count: u3
 
 struct Run<'a> {
     host: &'a Host,
-    compute: &'a Compute,
+    compute: &'a HostedCompute,
     log: LogSender,
 }
 

@@ -1,7 +1,7 @@
 //! Starting and stopping the processes of one compute.
 
 use crate::{
-    compute::{Compute, Endpoint},
+    compute::{Endpoint, HostedCompute},
     host::Host,
     log::LogSender,
     postgres::{
@@ -38,7 +38,7 @@ pub struct Server {
 impl Server {
     /// Lays out a directory at the end of the log once `log` is elected, and returns when clients
     /// can log in.
-    pub async fn start(host: &Host, compute: &Compute, log: &LogSender) -> rpc::Result<Self> {
+    pub async fn start(host: &Host, compute: &HostedCompute, log: &LogSender) -> rpc::Result<Self> {
         let internal = |error: anyhow::Error| ErrorKind::Internal.with_message(error);
         let unavailable = |error: anyhow::Error| ErrorKind::Unavailable.with_message(error);
         let start_time = Instant::now();

@@ -1,7 +1,7 @@
 //! The stops that a controller requests, and the host's own. Each completes only once another host
 //! could start from the saved state.
 
-use crate::{compute::Compute, host::Host};
+use crate::{compute::HostedCompute, host::Host};
 use rpc::{
     ErrorKind,
     compute::{HandOverCompute, StopMode},
@@ -60,7 +60,7 @@ impl Host {
         }
         if compute
             .as_deref()
-            .is_some_and(Compute::has_lost_unlogged_data)
+            .is_some_and(HostedCompute::has_lost_unlogged_data)
         {
             // Not `Unavailable`, because a retry would succeed and hide the loss.
             return Err(ErrorKind::Internal.with_message(

@@ -1,9 +1,9 @@
-//! Epochs, and the barriers that release the pages written in them.
+//! Periods, and the barriers that release the pages written in them.
 //!
-//! To pass a barrier: end the epoch, let the worker in PostgreSQL wait for the transactions that are
+//! To pass a barrier: end the period, let the worker in PostgreSQL wait for the transactions that are
 //! running, wait until every shard has ingested the log up to then, and raise the read LSN.
 
-use crate::compute::Compute;
+use crate::compute::ComputeFiles;
 use block_cache::{Barrier, Pin, RunningTransactions, ToWorker};
 use parking_lot::Mutex;
 use std::{
@@ -21,8 +21,8 @@ type Reply = (Lsn, Lsn, RunningTransactions);
 
 #[derive(Default)]
 struct BarrierState {
-    passed_epoch: u32,
-    /// The transactions that were running when `passed_epoch` had ended.
+    passed_period: u32,
+    /// The transactions that were running when `passed_period` had ended.
     running: RunningTransactions,
     started_at: Option<Instant>,
     reply: Option<oneshot::Sender<Reply>>,
@@ -50,7 +50,7 @@ pub enum PinStatus {
 
 /// The barriers at one moment.
 pub struct BarrierSnapshot {
-    /// Each barrier's last passed epoch, and whether it is stalled.
+    /// Each barrier's last passed period, and whether it is stalled.
     progress: [(u32, bool); 3],
     /// The transactions that `Barrier::Log` did not wait for.
     pub running: RunningTransactions,
@@ -58,23 +58,23 @@ pub struct BarrierSnapshot {
 
 impl BarrierSnapshot {
     pub fn get_pin_status(&self, pin: Pin) -> PinStatus {
-        let Pin::Until { barrier, epoch } = pin else {
+        let Pin::Until { barrier, period } = pin else {
             return PinStatus::Held;
         };
-        let status = self.get_barrier_status(barrier, epoch);
+        let status = self.get_barrier_status(barrier, period);
         if status == PinStatus::Released || barrier != Barrier::Transactions {
             return status;
         }
         let is_stalled = status == PinStatus::Held;
-        match self.get_barrier_status(Barrier::Log, epoch) {
+        match self.get_barrier_status(Barrier::Log, period) {
             PinStatus::Released => PinStatus::Ingested { is_stalled },
             log_status => log_status,
         }
     }
 
-    fn get_barrier_status(&self, barrier: Barrier, epoch: u32) -> PinStatus {
+    fn get_barrier_status(&self, barrier: Barrier, period: u32) -> PinStatus {
         match self.progress[barrier as usize] {
-            (passed_epoch, _) if epoch <= passed_epoch => PinStatus::Released,
+            (passed_period, _) if period <= passed_period => PinStatus::Released,
             (_, false) => PinStatus::ReleasedSoon,
             (_, true) => PinStatus::Held,
         }
@@ -82,7 +82,7 @@ impl BarrierSnapshot {
 }
 
 impl Barriers {
-    /// Makes every barrier pass the current epoch as soon as it can, and returns their state now.
+    /// Makes every barrier pass the current period as soon as it can, and returns their state now.
     pub fn request_progress(&self) -> BarrierSnapshot {
         self.requests.iter().for_each(Notify::notify_one);
         let states = self.states.lock();
@@ -90,7 +90,7 @@ impl Barriers {
             let is_stalled = state
                 .started_at
                 .is_some_and(|start| start.elapsed() > STALL_TIMEOUT);
-            (state.passed_epoch, is_stalled)
+            (state.passed_period, is_stalled)
         });
         let running = states[Barrier::Log as usize].running;
         BarrierSnapshot { progress, running }
@@ -103,7 +103,7 @@ impl Barriers {
     }
 }
 
-pub async fn run_barrier(compute: Arc<Compute>, barrier: Barrier) {
+pub async fn run_barrier(compute: Arc<ComputeFiles>, barrier: Barrier) {
     let (barriers, index) = (&compute.barriers, barrier as usize);
     loop {
         barriers.requests[index].notified().await;
@@ -112,7 +112,7 @@ pub async fn run_barrier(compute: Arc<Compute>, barrier: Barrier) {
             let state = &mut barriers.states.lock()[index];
             (state.started_at, state.reply) = (Some(Instant::now()), Some(sender));
         }
-        let epoch = compute.cache.advance_epoch();
+        let period = compute.cache.advance_period();
         let Ok(()) = compute
             .send_to_worker(ToWorker::AwaitBarrier(barrier))
             .await
@@ -129,7 +129,7 @@ pub async fn run_barrier(compute: Arc<Compute>, barrier: Barrier) {
             compute.cache.set_settled_lsn(start_lsn);
         }
         barriers.states.lock()[index] = BarrierState {
-            passed_epoch: epoch,
+            passed_period: period,
             running,
             ..BarrierState::default()
         };

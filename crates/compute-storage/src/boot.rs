@@ -2,7 +2,7 @@
 
 use crate::{
     ComputeStorage, HostState, Prepared,
-    compute::Compute,
+    compute::ComputeFiles,
     fetch::create_fetch_permits,
     overlay::{Overlay, PageObjects, SpillFile},
     page_client::PageClient,
@@ -186,7 +186,7 @@ impl BootRequest {
         pages: PageClient,
         files: &HashMap<FileName, u32>,
         cache_files: CacheFiles,
-    ) -> anyhow::Result<(Arc<Compute>, Descriptors)> {
+    ) -> anyhow::Result<(Arc<ComputeFiles>, Descriptors)> {
         let options = &self.host.options;
         let geometry = Geometry::new(self.host.count_slots(&self.spec), files.len());
         let (cache, memory) = BlockCache::create(geometry, cache_files)?;
@@ -199,7 +199,7 @@ impl BootRequest {
         }
         let (host_socket, postgres_socket) = block_cache::create_socket_pair()?;
         rustix::io::ioctl_fionbio(&host_socket, true)?;
-        let compute = Compute {
+        let compute = ComputeFiles {
             host: self.host.clone(),
             data_directory: self.data_directory.clone(),
             cache,

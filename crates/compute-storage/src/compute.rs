@@ -18,7 +18,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(5);
 
-pub struct Compute {
+pub struct ComputeFiles {
     pub host: Arc<HostState>,
     pub data_directory: PathBuf,
     pub cache: BlockCache,
@@ -48,7 +48,7 @@ pub async fn retry_on_timeout<T>(mut operation: impl FnMut() -> Result<T, LockTi
     }
 }
 
-impl Compute {
+impl ComputeFiles {
     /// Runs `task` until it ends or the compute stops. A panic stops PostgreSQL, whose processes
     /// would otherwise wait for the task without a timeout.
     pub fn spawn_task<F>(self: &Arc<Self>, task: impl FnOnce(Arc<Self>) -> F)

@@ -1,6 +1,6 @@
 //! Keeps all computes together from filling the host's disk, which their budgets may overcommit.
 
-use crate::compute::Compute;
+use crate::compute::ComputeFiles;
 use std::{path::PathBuf, sync::Arc, time::Duration};
 use tokio::sync::watch;
 
@@ -27,7 +27,7 @@ pub async fn monitor_disk(directory: PathBuf, reserve_bytes: u64, is_low: watch:
 }
 
 /// While the disk is low, the compute evicts instead of growing.
-pub async fn apply_disk_limits(compute: Arc<Compute>) {
+pub async fn apply_disk_limits(compute: Arc<ComputeFiles>) {
     let mut is_low = compute.host.is_disk_low.subscribe();
     let temporary_bytes_max = compute.host.options.temporary_file_budget.as_u64();
     loop {

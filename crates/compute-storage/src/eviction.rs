@@ -3,7 +3,7 @@
 
 use crate::{
     barrier::PinStatus,
-    compute::Compute,
+    compute::ComputeFiles,
     pins::PinChecker,
     spill::{HeldSlot, SpillTarget, Spiller},
 };
@@ -30,7 +30,7 @@ struct Sweep<'a> {
 }
 
 impl<'a> Sweep<'a> {
-    fn new(compute: &'a Compute, spill_target: Option<SpillTarget>) -> Self {
+    fn new(compute: &'a ComputeFiles, spill_target: Option<SpillTarget>) -> Self {
         Self {
             checker: PinChecker::new(compute),
             dropped_count: 0,
@@ -105,7 +105,7 @@ impl<'a> Sweep<'a> {
     }
 
     async fn advance_hand(&mut self, reserve: usize) {
-        let Compute {
+        let ComputeFiles {
             cache, replacement, ..
         } = self.checker.compute;
         for step in 1..=ReplacementPolicy::count_rotation_steps(cache) {
@@ -127,7 +127,7 @@ impl<'a> Sweep<'a> {
     }
 }
 
-pub async fn run_eviction(compute: Arc<Compute>) {
+pub async fn run_eviction(compute: Arc<ComputeFiles>) {
     let (cache, mut spiller) = (&compute.cache, Spiller::new(compute.clone()));
     loop {
         if compute.host.options.continuous_eviction {

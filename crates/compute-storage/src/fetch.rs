@@ -1,7 +1,7 @@
 //! Fills the slots that PostgreSQL has requested.
 
 use crate::{
-    compute::{Compute, retry_on_timeout},
+    compute::{ComputeFiles, retry_on_timeout},
     overlay::OverlayBlock,
     page_client::SMALL_READ_BLOCKS_MAX,
 };
@@ -35,13 +35,13 @@ pub fn create_fetch_permits() -> [Semaphore; 2] {
 
 /// Groups the prefetches that arrive together into batches.
 pub struct FetchQueue<'a> {
-    compute: &'a Arc<Compute>,
+    compute: &'a Arc<ComputeFiles>,
     prefetches: Vec<Claim>,
     request_count: usize,
 }
 
 impl<'a> FetchQueue<'a> {
-    pub fn new(compute: &'a Arc<Compute>) -> Self {
+    pub fn new(compute: &'a Arc<ComputeFiles>) -> Self {
         Self {
             compute,
             prefetches: Vec::new(),
@@ -127,7 +127,7 @@ fn mark_pages_unlogged(pages: Bytes) -> Bytes {
     pages.into()
 }
 
-impl Compute {
+impl ComputeFiles {
     /// Claims those of `blocks` that are requested and, with `is_speculative`, those that are absent.
     pub async fn claim_blocks(
         &self,

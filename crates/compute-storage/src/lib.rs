@@ -25,7 +25,7 @@ mod working_set;
 
 use bytes::Bytes;
 use bytesize::ByteSize;
-use compute::Compute;
+use compute::ComputeFiles;
 use object_client::ObjectClient;
 use pg_boot::Owner;
 use rpc::compute::ComputeWorkingSet;
@@ -258,7 +258,7 @@ impl StorageHost {
 
 /// Serves one compute until it is dropped.
 pub struct ComputeStorage {
-    compute: Arc<Compute>,
+    compute: Arc<ComputeFiles>,
 }
 
 impl ComputeStorage {

@@ -3,14 +3,14 @@
 //! A request costs the host and the page node more CPU time than a page does. No miss waits for
 //! another: a request takes those that arrived while this task waited for a CPU (journal/page-miss.md).
 
-use crate::compute::Compute;
+use crate::compute::ComputeFiles;
 use block_cache::Wait;
 use std::sync::Arc;
 
 /// A page node reads a request's pages one after another, and every process waits for all of them.
 const SHARED_REQUEST_MISS_COUNT_MAX: usize = 4;
 
-pub async fn serve_misses(compute: Arc<Compute>) {
+pub async fn serve_misses(compute: Arc<ComputeFiles>) {
     let miss_counter = metrics::counter!("bunting_compute_page_misses_total");
     let wait_counters = [
         (Wait::Page, "bunting_compute_page_wait_microseconds_total"),

@@ -2,20 +2,20 @@
 
 use crate::{
     barrier::{BarrierSnapshot, PinStatus},
-    compute::Compute,
+    compute::ComputeFiles,
 };
-use block_cache::{BlockKey, Directory, FileHandle, LockTimeout, Pin};
+use block_cache::{BlockKey, FileDirectory, FileHandle, LockTimeout, Pin};
 use std::collections::HashMap;
 
 /// Answers as of the moment of its creation.
 pub struct PinChecker<'a> {
-    pub compute: &'a Compute,
+    pub compute: &'a ComputeFiles,
     pub barriers: BarrierSnapshot,
     is_unlogged_by_file: HashMap<FileHandle, bool>,
 }
 
 impl<'a> PinChecker<'a> {
-    pub fn new(compute: &'a Compute) -> Self {
+    pub fn new(compute: &'a ComputeFiles) -> Self {
         Self {
             compute,
             barriers: compute.barriers.request_progress(),
@@ -33,7 +33,7 @@ impl<'a> PinChecker<'a> {
             return Ok(status);
         }
         // Page nodes apply DROP DATABASE's mark in `pg_database` only when its transaction ends.
-        if status != PinStatus::Released && name.get_directory() == Directory::Database(0) {
+        if status != PinStatus::Released && name.get_directory() == FileDirectory::Database(0) {
             return Ok(PinStatus::Held);
         }
         let is_unlogged = match self.is_unlogged_by_file.get(&file) {

@@ -2,7 +2,7 @@
 //! cumulative statistics, and the last changes of free-space maps.
 
 use crate::{
-    compute::{Compute, retry_on_timeout},
+    compute::{ComputeFiles, retry_on_timeout},
     overlay::{Location, OverlayBlock},
     staging::StateWriter,
 };
@@ -68,7 +68,7 @@ impl SavedState {
     /// The cache must have the files of `iter_file_sizes`, and no block yet.
     pub async fn restore_files(
         self,
-        compute: &Compute,
+        compute: &ComputeFiles,
         directory: &DataDirectory<'_>,
     ) -> anyhow::Result<()> {
         for (path, bytes) in &self.data_files {
@@ -126,14 +126,14 @@ enum LocalPage {
 }
 
 struct StateBuilder<'a> {
-    compute: &'a Compute,
+    compute: &'a ComputeFiles,
     files: HashMap<FileHandle, (FileName, Content)>,
     pages: BTreeMap<BlockKey, SavedPage>,
     object_indexes: HashMap<String, u32>,
 }
 
 impl<'a> StateBuilder<'a> {
-    async fn new(compute: &'a Compute) -> Self {
+    async fn new(compute: &'a ComputeFiles) -> Self {
         let mut files = HashMap::new();
         for (file, name) in compute.cache.iter_files() {
             let (FileId::Relation(_, fork), None) = (name.file, name.transient_id) else {
@@ -240,7 +240,7 @@ impl<'a> StateBuilder<'a> {
 }
 
 async fn read_local_pages(
-    compute: &Compute,
+    compute: &ComputeFiles,
     pages: &[(BlockKey, LocalPage)],
 ) -> anyhow::Result<Bytes> {
     let mut bytes = Vec::with_capacity(pages.len() * PAGE_BYTES);
@@ -267,7 +267,7 @@ async fn read_local_pages(
 
 /// Without a `writer`, the pages are recomputable, and a failed upload returns no blocks.
 async fn store_pages(
-    compute: &Compute,
+    compute: &ComputeFiles,
     pages: &[(BlockKey, LocalPage)],
     writer: Option<&StateWriter>,
 ) -> anyhow::Result<Vec<(BlockKey, OverlayBlock)>> {
@@ -286,7 +286,7 @@ async fn store_pages(
 }
 
 /// Takes no lock, so it also works while PostgreSQL is paused.
-pub fn has_unlogged_relations(compute: &Compute) -> bool {
+pub fn has_unlogged_relations(compute: &ComputeFiles) -> bool {
     let mut files = compute.cache.iter_files();
     files.any(|(_, name)| matches!(name.file, FileId::Relation(_, Fork::Init)))
 }
@@ -308,7 +308,7 @@ fn read_data_file(data_directory: &Path, relative_path: &str) -> anyhow::Result<
     Ok(bytes.into())
 }
 
-pub async fn save_state(compute: Arc<Compute>) -> anyhow::Result<()> {
+pub async fn save_state(compute: Arc<ComputeFiles>) -> anyhow::Result<()> {
     // With no process and no task left, every slot snapshot stays valid.
     compute.stop_tasks().await;
     let directory = &compute.data_directory;

@@ -3,7 +3,7 @@
 
 use crate::{
     barrier::PinStatus,
-    compute::{Compute, retry_on_timeout},
+    compute::{ComputeFiles, retry_on_timeout},
     overlay::{Location, OverlayBlock},
     pins::PinChecker,
 };
@@ -37,7 +37,7 @@ pub enum SpillTarget {
 
 /// Uploads run in the background, so that eviction goes on in an outage of the object store.
 pub struct Spiller {
-    compute: Arc<Compute>,
+    compute: Arc<ComputeFiles>,
     /// Locked while an upload runs.
     has_upload_failed: Arc<Mutex<bool>>,
     upload_wait_deadline: Instant,
@@ -45,7 +45,7 @@ pub struct Spiller {
 }
 
 impl Spiller {
-    pub fn new(compute: Arc<Compute>) -> Self {
+    pub fn new(compute: Arc<ComputeFiles>) -> Self {
         Self {
             compute,
             has_upload_failed: Arc::default(),
@@ -57,7 +57,7 @@ impl Spiller {
     /// Returns `None` if nothing can be spilled now. A sweep would then drop pages in use, so this
     /// waits for a running upload while enough slots are free, and briefly if the last one succeeded.
     pub async fn choose_target(&self) -> Option<SpillTarget> {
-        let Compute { cache, overlay, .. } = &*self.compute;
+        let ComputeFiles { cache, overlay, .. } = &*self.compute;
         loop {
             if overlay.file.has_space() && Instant::now() >= self.disk_retry_time {
                 return Some(SpillTarget::Disk);
@@ -111,7 +111,11 @@ impl Spiller {
 }
 
 /// Returns the number of slots freed, or `None` after it has logged an error.
-async fn spill_batch(compute: &Compute, slots: &[HeldSlot], target: SpillTarget) -> Option<usize> {
+async fn spill_batch(
+    compute: &ComputeFiles,
+    slots: &[HeldSlot],
+    target: SpillTarget,
+) -> Option<usize> {
     let overlay = &compute.overlay;
     let store_pages = async {
         let (pages, copied) = compute.copy_slots(slots.iter().copied()).await?;
@@ -140,7 +144,7 @@ async fn spill_batch(compute: &Compute, slots: &[HeldSlot], target: SpillTarget)
     Some(spilled_count)
 }
 
-impl Compute {
+impl ComputeFiles {
     /// Returns the concatenated pages of the slots that are unchanged, and those slots.
     pub async fn copy_slots<T>(
         &self,
@@ -179,7 +183,7 @@ impl Compute {
 
 /// Forgets spilled pages once the page service has them or their file is gone, and patches once
 /// their transactions have ended.
-pub async fn run_expiry(compute: Arc<Compute>) {
+pub async fn run_expiry(compute: Arc<ComputeFiles>) {
     loop {
         compute.spill_notice.notified().await;
         let (mut has_entries, mut interval) = (true, EXPIRY_INTERVAL_MIN);
@@ -193,7 +197,7 @@ pub async fn run_expiry(compute: Arc<Compute>) {
 }
 
 /// Returns whether an entry remains whose expiry would free memory or space.
-async fn expire_entries(compute: &Compute) -> bool {
+async fn expire_entries(compute: &ComputeFiles) -> bool {
     let (overlay, mut checker) = (&compute.overlay, PinChecker::new(compute));
     block_in_place(|| overlay.patches.remove_obsolete(&checker.barriers.running));
     let (mut start, mut has_blocks) = (Bound::Unbounded, false);

@@ -3,7 +3,7 @@
 //! The lists come from a trace of those reads. A catalog that was rewritten has another file
 //! number, and is then read on demand.
 
-use crate::compute::{Compute, retry_on_timeout};
+use crate::compute::{ComputeFiles, retry_on_timeout};
 use block_cache::{FileName, Priority};
 use pg_wal::CheckPoint;
 use std::sync::Arc;
@@ -28,7 +28,7 @@ const CATALOG_BLOCK_COUNT: u32 = 5;
 const LARGE_CATALOGS: [(u32, u32); 3] = [(1259, 16), (1249, 66), (2659, 12)];
 
 pub async fn prefetch_startup_blocks(
-    compute: &Arc<Compute>,
+    compute: &Arc<ComputeFiles>,
     state: &BootState,
     checkpoint: &CheckPoint,
 ) {

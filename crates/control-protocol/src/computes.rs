@@ -176,7 +176,7 @@ async fn store_rotation_marks(environment: &impl Environment, name: &str) -> Res
         branch.state == BranchState::Live && !logs::is_quorum_destroyed(environment, branch)
     });
     try_for_each_branch(branches, |branch| {
-        logs::reach_head(environment, &tenant, branch)
+        logs::resolve_head(environment, &tenant, branch)
     })
     .await
 }

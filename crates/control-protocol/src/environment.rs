@@ -68,8 +68,8 @@ pub trait Storage {
     ) -> StdResult<Arc<TenantRecord>, catalog::Error>;
     /// Returns a record that was current during the call.
     async fn read_retention(&self) -> Result<RetentionRecord>;
-    /// Stores a maintenance visit of tenant `name` that is due after at least `delay`.
-    async fn schedule_visit_after(&self, name: &str, delay: Duration) -> Result<()>;
+    /// Stores a maintenance job of tenant `name` that is due after at least `delay`.
+    async fn schedule_maintenance_after(&self, name: &str, delay: Duration) -> Result<()>;
     /// Returns the end of the archive that is contiguous from `start_lsn`.
     async fn find_archive_end(&self, key: BranchKey, start_lsn: Lsn) -> Result<Lsn>;
     /// Returns the number of deleted objects.
@@ -83,7 +83,7 @@ pub trait Storage {
 /// The operations of `LogClient`. Those that need a quorum have no timeout.
 pub trait LogNodes {
     async fn get_archived(&self, spec: &LogSpec) -> rpc::Result<LogPosition>;
-    async fn reach_head(&self, log: &CatalogLog) -> StdResult<Head, MaintenanceError>;
+    async fn resolve_head(&self, log: &CatalogLog) -> StdResult<Head, MaintenanceError>;
     async fn archive_head(&self, head: &Head) -> rpc::Result<LogPosition>;
     async fn fence_writers(&self, log: &CatalogLog) -> StdResult<(), MaintenanceError>;
     async fn synchronize_members(&self, log: &CatalogLog) -> StdResult<(), MaintenanceError>;

@@ -2,7 +2,7 @@
 //!
 //! A successor fences the previous writer only if a client starts it. Until then, cached routes
 //! reach the previous one. A fence therefore stays pending in the record until it has
-//! succeeded, and a visit completes those that no request has.
+//! succeeded, and a maintenance job completes those that no request has.
 
 use crate::{
     Environment, RecordChange, computes,
@@ -16,12 +16,12 @@ use std::{sync::Arc, time::Duration};
 use types::BranchId;
 
 /// Exceeds the time of a catalog write, and that in which a successor normally wins its election.
-const FENCE_VISIT_DELAY: Duration = Duration::from_secs(10);
+const FENCE_MAINTENANCE_DELAY: Duration = Duration::from_secs(10);
 
 /// Must precede the catalog write that moves, promotes or deletes a branch of tenant `name`.
 pub async fn schedule_fences(environment: &impl Environment, name: &str) -> Result<()> {
     environment
-        .schedule_visit_after(name, FENCE_VISIT_DELAY)
+        .schedule_maintenance_after(name, FENCE_MAINTENANCE_DELAY)
         .await
 }
 
@@ -95,7 +95,7 @@ pub async fn complete_fence(
     if needs_fence(environment, branch) {
         logs::fence_log(environment, tenant, branch).await?;
         let fenced = vec![(branch.id, branch.writer_generation)];
-        // If the write fails, a visit repeats the fence.
+        // If the write fails, a maintenance job repeats the fence.
         environment.update_tenant_in_background(tenant, build_fence_change(fenced));
     }
     Ok(())

@@ -58,7 +58,7 @@ impl<E: Into<Error>> From<E> for Failure {
 }
 
 /// The branch whose own log holds the cut, and how far to search it.
-pub struct Reach<'a> {
+pub struct SearchRange<'a> {
     pub branch: &'a BranchRecord,
     pub through_lsn: Lsn,
     /// Present if `through_lsn` may not be archived yet.
@@ -137,26 +137,26 @@ async fn try_fork(
         tenant.check_name_is_free(name)?;
     }
     let source = tenant.find_live_branch(&request.source)?;
-    let reach = reach_target(environment, &tenant, source, request).await?;
+    let range = get_target_range(environment, &tenant, source, request).await?;
     let archive = async {
-        let Some(head) = &reach.head else {
+        let Some(head) = &range.head else {
             return Ok(());
         };
         let Err(cause) = logs::archive_head(environment, head).await else {
             return Ok(());
         };
-        reach_archive(environment, &tenant, source, request, &cause).await?;
+        get_archived_range(environment, &tenant, source, request, &cause).await?;
         // The archive has passed the target meanwhile, so the next attempt needs no upload.
         Err(Failure::Transient(cause))
     };
     let mut early_start = None;
     let prepare = async {
-        let cut = find_start(environment, &tenant, &reach, request.target, deadline).await;
+        let cut = find_start(environment, &tenant, &range, request.target, deadline).await;
         let cut = cut.map_err(|error| match error.0.code {
             ErrorCode::Unavailable => Failure::Transient(error),
             _ => Failure::Refused(error),
         })?;
-        let new = plan_branch(environment, request, source.id, reach.branch.id, cut)?;
+        let new = plan_branch(environment, request, source.id, range.branch.id, cut)?;
         if let Target::Time(_) = request.target {
             early_start = Some(environment.start_early(build_draft(&tenant, &new)?, new.id));
         }
@@ -172,22 +172,22 @@ async fn try_fork(
     outcome
 }
 
-async fn reach_target<'a>(
+async fn get_target_range<'a>(
     environment: &impl Environment,
     tenant: &'a TenantRecord,
     source: &'a BranchRecord,
     request: &ForkRequest,
-) -> std::result::Result<Reach<'a>, Failure> {
-    let reach_head = async || match logs::reach_head(environment, tenant, source).await {
-        Ok(head) => Ok(Reach {
+) -> std::result::Result<SearchRange<'a>, Failure> {
+    let get_head_range = async || match logs::resolve_head(environment, tenant, source).await {
+        Ok(head) => Ok(SearchRange {
             branch: source,
             through_lsn: head.position.lsn,
             head: Some(head),
         }),
-        Err(cause) => reach_archive(environment, tenant, source, request, &cause).await,
+        Err(cause) => get_archived_range(environment, tenant, source, request, &cause).await,
     };
     let Target::Time(time) = request.target else {
-        return reach_head().await;
+        return get_head_range().await;
     };
     let is_early = || {
         time < environment
@@ -214,26 +214,26 @@ async fn reach_target<'a>(
         let archive = async {
             logs::archive_head(
                 environment,
-                &logs::reach_head(environment, tenant, source).await?,
+                &logs::resolve_head(environment, tenant, source).await?,
             )
             .await
         };
         return match archive.await {
             Ok(()) => Err(refuse_time(time, "is in the future", request.clock.received_at).into()),
-            Err(cause) => reach_archive(environment, tenant, source, request, &cause).await,
+            Err(cause) => get_archived_range(environment, tenant, source, request, &cause).await,
         };
     }
     let segment = tenant.find_segment(source, time);
     let through_lsn = match segment.end {
         Some(end) => end,
-        None => match logs::get_archived_reach(environment, tenant, source).await {
+        None => match logs::get_archived_end(environment, tenant, source).await {
             // Only an archived commit after `time` proves that the archive holds the cut.
-            Ok((_, latest)) if latest == source.created_at => return reach_head().await,
+            Ok((_, latest)) if latest == source.created_at => return get_head_range().await,
             Ok((archived_lsn, latest)) if time <= latest => archived_lsn,
-            _ => return reach_head().await,
+            _ => return get_head_range().await,
         },
     };
-    Ok(Reach {
+    Ok(SearchRange {
         branch: segment.branch,
         through_lsn,
         head: None,
@@ -241,13 +241,13 @@ async fn reach_target<'a>(
 }
 
 /// Reaches the target through the archive alone, after `cause` has kept the head from it.
-async fn reach_archive<'a>(
+async fn get_archived_range<'a>(
     environment: &impl Environment,
     tenant: &TenantRecord,
     source: &'a BranchRecord,
     request: &ForkRequest,
     cause: &Error,
-) -> std::result::Result<Reach<'a>, Failure> {
+) -> std::result::Result<SearchRange<'a>, Failure> {
     let name = &source.name;
     let unavailable =
         Error::new_unavailable(format!("cannot archive the head of {name:?}: {cause}"));
@@ -255,11 +255,11 @@ async fn reach_archive<'a>(
         return Err(unavailable.into());
     };
     // An archive that cannot be read may hold `time`.
-    let reach = logs::get_archived_reach(environment, tenant, source).await;
-    let (through_lsn, latest) = reach.map_err(|_| Failure::Transient(unavailable.clone()))?;
+    let range = logs::get_archived_end(environment, tenant, source).await;
+    let (through_lsn, latest) = range.map_err(|_| Failure::Transient(unavailable.clone()))?;
     let latest = latest.min(request.clock.received_at);
     if time <= latest {
-        return Ok(Reach {
+        return Ok(SearchRange {
             branch: source,
             through_lsn,
             head: None,
@@ -276,11 +276,11 @@ async fn reach_archive<'a>(
 async fn find_start(
     environment: &impl Environment,
     tenant: &TenantRecord,
-    reach: &Reach<'_>,
+    range: &SearchRange<'_>,
     target: Target,
     deadline: Duration,
 ) -> Result<LogPoint> {
-    let (branch, through_lsn) = (reach.branch, reach.through_lsn);
+    let (branch, through_lsn) = (range.branch, range.through_lsn);
     let timeout = deadline.saturating_sub(environment.get_monotonic_time());
     match target {
         Target::Head => {

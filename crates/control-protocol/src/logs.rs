@@ -101,7 +101,7 @@ async fn maintain_log<T, F: Future<Output = std::result::Result<T, MaintenanceEr
 }
 
 /// Returns a committed position at or above every commit acknowledged before the call.
-pub async fn reach_head(
+pub async fn resolve_head(
     environment: &impl Environment,
     tenant: &TenantRecord,
     branch: &BranchRecord,
@@ -113,7 +113,7 @@ pub async fn reach_head(
         )));
     }
     let head = maintain_log(environment, tenant, branch, |log| async move {
-        environment.reach_head(&log).await
+        environment.resolve_head(&log).await
     });
     run_with_timeout(environment, QUORUM_TIMEOUT, NO_QUORUM, head).await
 }
@@ -190,7 +190,7 @@ async fn read_archive_end(
 
 /// Returns an archived LSN, and the latest instant whose cut is certain to lie at or below it.
 /// Without a log quorum, the archive itself answers.
-pub async fn get_archived_reach(
+pub async fn get_archived_end(
     environment: &impl Environment,
     tenant: &TenantRecord,
     branch: &BranchRecord,

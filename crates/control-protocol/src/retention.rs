@@ -18,10 +18,10 @@ use std::{sync::Arc, time::Duration};
 use types::{BranchId, Lsn, Timestamp};
 
 const PAGE_NODE_TIMEOUT: Duration = Duration::from_secs(600);
-/// A tenant with less unexpired log than this is visited only a few times per window.
+/// A tenant with less unexpired log than this is maintained only a few times per window.
 const BUSY_LOG_BYTES_MIN: u64 = 64 << 20;
 
-/// What one visit found out about a branch.
+/// What one maintenance job found out about a branch.
 pub struct Progress {
     branch: BranchId,
     horizon: Option<Horizon>,

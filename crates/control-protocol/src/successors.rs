@@ -128,7 +128,7 @@ pub async fn record_takeover(
         if branch.successors.is_empty() || logs::is_quorum_destroyed(environment, branch) {
             return Ok(tenant);
         }
-        let head = logs::reach_head(environment, &tenant, branch).await?;
+        let head = logs::resolve_head(environment, &tenant, branch).await?;
         if head.term.get_writer_generation() <= branch.writer_generation {
             return Ok(tenant);
         }

@@ -103,7 +103,7 @@ pub async fn show_branch(
         let branch = tenant.find_managed_branch(branch_name, authority)?;
         let mut is_outdated = false;
         let find_latest = async {
-            let head = logs::reach_head(controller, &tenant, branch).await?;
+            let head = logs::resolve_head(controller, &tenant, branch).await?;
             is_outdated = head.term.get_writer_generation() > branch.get_reserved_generation();
             logs::archive_head(controller, &head).await
         };
@@ -124,7 +124,7 @@ pub async fn show_branch(
     };
     let latest = match archived {
         Ok(Ok(())) => now,
-        _ => match logs::get_archived_reach(controller, &tenant, branch).await {
+        _ => match logs::get_archived_end(controller, &tenant, branch).await {
             Ok((_, latest)) => latest,
             Err(_) => get_latest_instant(branch, branch.horizon.cut.max_commit_time),
         },
@@ -151,7 +151,7 @@ pub async fn show_branch(
     })
 }
 
-/// Returns once the branch is unreachable. A visit completes a fence that fails.
+/// Returns once the branch is unreachable. A maintenance job completes a fence that fails.
 pub async fn delete_branch(
     controller: &Controller,
     name: &str,
@@ -164,7 +164,8 @@ pub async fn delete_branch(
     let now = controller.start_request_clock().await.received_at;
     tokio::try_join!(
         fences::schedule_fences(controller, &tenant.name),
-        controller.schedule_visit_after(&tenant.name, controller.get_retention().get_cleanup_age()),
+        controller
+            .schedule_maintenance_after(&tenant.name, controller.get_retention().get_cleanup_age()),
     )?;
     let update = controller.update_once(&tenant, operation, Some(id), move |record| {
         record.check_authority(id, authority)?;
@@ -248,12 +249,12 @@ pub async fn promote_branch(
             tenant.find_managed_branch(&replaced_name, authority)?,
         );
         tokio::try_join!(
-            logs::reach_head(controller, &tenant, promoted),
+            logs::resolve_head(controller, &tenant, promoted),
             async {
                 if logs::is_quorum_destroyed(controller, replaced) {
                     Ok(())
                 } else {
-                    logs::reach_head(controller, &tenant, replaced)
+                    logs::resolve_head(controller, &tenant, replaced)
                         .await
                         .map(drop)
                 }

@@ -33,7 +33,7 @@ impl Controller {
         }
         let request = ResolveChanges {
             spec: tenant.build_branch_spec(branch),
-            through_lsn: logs::reach_head(self, tenant, branch).await?.position.lsn,
+            through_lsn: logs::resolve_head(self, tenant, branch).await?.position.lsn,
             query,
         };
         let node = &tenant.page_shards[0].node;
@@ -59,7 +59,7 @@ impl Controller {
         };
         let (count, mut calls) = (tenant.page_shards.len() as u8, Vec::new());
         for branch in branches {
-            let through_lsn = logs::reach_head(self, tenant, branch).await?.position.lsn;
+            let through_lsn = logs::resolve_head(self, tenant, branch).await?.position.lsn;
             for (index, shard) in (0..count).zip(&tenant.page_shards) {
                 let request = ListChangedBlocks {
                     spec: tenant.build_branch_spec(branch),

@@ -64,7 +64,8 @@ impl Branches for ComparedBranches {
 
     async fn open_scratch_session(&self) -> pg_diff::Result<Session> {
         let open = async {
-            let head = logs::reach_head(self.controller.as_ref(), &self.tenant, &self.new).await?;
+            let head =
+                logs::resolve_head(self.controller.as_ref(), &self.tenant, &self.new).await?;
             self.open_snapshot_session(head.position.lsn).await
         };
         open.await.map_err(|error| error.0)

@@ -85,11 +85,11 @@ impl Storage for Controller {
         Ok(self.cluster.lock().retention)
     }
 
-    async fn schedule_visit_after(&self, name: &str, delay: Duration) -> Result<()> {
-        maintenance::schedule_visit(
+    async fn schedule_maintenance_after(&self, name: &str, delay: Duration) -> Result<()> {
+        maintenance::schedule_maintenance(
             self,
             name,
-            maintenance::choose_visit_time(self, name, delay),
+            maintenance::choose_maintenance_time(self, name, delay),
         )
         .await
     }
@@ -110,8 +110,8 @@ impl LogNodes for Controller {
         self.logs.get_archived(spec).await
     }
 
-    async fn reach_head(&self, log: &CatalogLog) -> StdResult<Head, MaintenanceError> {
-        self.logs.reach_head(log).await
+    async fn resolve_head(&self, log: &CatalogLog) -> StdResult<Head, MaintenanceError> {
+        self.logs.resolve_head(log).await
     }
 
     async fn archive_head(&self, head: &Head) -> rpc::Result<LogPosition> {

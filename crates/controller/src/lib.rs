@@ -15,6 +15,7 @@ mod environment;
 mod health;
 mod http;
 mod maintenance;
+mod maintenance_job;
 mod nodes;
 mod promotion;
 mod purge;
@@ -28,7 +29,6 @@ mod tenants;
 mod tokens;
 mod undo;
 mod verify;
-mod visit;
 
 use catalog::{Catalog, ClusterRecord};
 use control_protocol::window::{self, Retention};
@@ -100,9 +100,9 @@ struct Controller {
     rate_limits: http::RateLimits,
     /// The last cluster record that was read.
     cluster: Mutex<ClusterRecord>,
-    /// By tenant name, the due time of a maintenance visit that is known to be scheduled.
-    scheduled_visits: Cache<String, Timestamp>,
-    collections: visit::Collections,
+    /// By tenant name, the due time of a maintenance job that is known to be scheduled.
+    scheduled_jobs: Cache<String, Timestamp>,
+    collections: maintenance_job::Collections,
     purges: purge::Purges,
     promotion_locks: promotion::PromotionLocks,
 }
@@ -125,7 +125,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         health: Health::default(),
         rate_limits: http::RateLimits::default(),
         cluster: Mutex::default(),
-        scheduled_visits: Cache::new(SCHEDULED_TENANTS_CACHED_MAX),
+        scheduled_jobs: Cache::new(SCHEDULED_TENANTS_CACHED_MAX),
         collections: Default::default(),
         purges: Default::default(),
         promotion_locks: Default::default(),

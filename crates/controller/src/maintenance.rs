@@ -1,8 +1,8 @@
 //! Runs each tenant's background work when the catalog's schedule says that it is due.
 
-use crate::{Controller, purge::record_purge_failure, tenants, visit};
+use crate::{Controller, maintenance_job, purge::record_purge_failure, tenants};
 use api::ErrorCode;
-use catalog::Visit;
+use catalog::MaintenanceJob;
 use control_protocol::{ClusterView, Storage, computes, error::Result, placement::compute_hash};
 use futures::StreamExt;
 use parking_lot::Mutex;
@@ -15,7 +15,7 @@ use types::Timestamp;
 
 const POLL_INTERVAL_MAX: Duration = Duration::from_secs(2);
 const ACTIVITY_POLL_INTERVAL_MAX: Duration = Duration::from_secs(30);
-const CONCURRENT_VISITS_MAX: usize = 32;
+const CONCURRENT_JOBS_MAX: usize = 32;
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(60);
 
 pub async fn run_maintenance(controller: Arc<Controller>) {
@@ -27,28 +27,28 @@ pub async fn run_maintenance(controller: Arc<Controller>) {
         "the purge loop",
         crate::purge::purge_deleted_tenants(controller.clone()),
     );
-    let visited_tenants = Arc::new(Mutex::new(BTreeSet::new()));
+    let running_tenants = Arc::new(Mutex::new(BTreeSet::new()));
     loop {
         let interval = controller.get_retention().get_cleanup_interval();
         tokio::time::sleep(interval.min(POLL_INTERVAL_MAX)).await;
-        for (name, visits) in find_due_visits(&controller).await {
-            let mut running = visited_tenants.lock();
-            if running.len() < CONCURRENT_VISITS_MAX && running.insert(name.clone()) {
-                let (controller, visited_tenants) = (controller.clone(), visited_tenants.clone());
+        for (name, jobs) in find_due_jobs(&controller).await {
+            let mut running = running_tenants.lock();
+            if running.len() < CONCURRENT_JOBS_MAX && running.insert(name.clone()) {
+                let (controller, running_tenants) = (controller.clone(), running_tenants.clone());
                 tokio::spawn(async move {
-                    // After a panic, too, the tenant must leave `visited_tenants`.
-                    let visit = complete_visits(&controller, &name, &visits);
-                    if let Ok(Err(error)) = tasks::catch_panic("a visit", visit).await {
+                    // After a panic, too, the tenant must leave `running_tenants`.
+                    let job = complete_jobs(&controller, &name, &jobs);
+                    if let Ok(Err(error)) = tasks::catch_panic("a maintenance job", job).await {
                         tracing::warn!(tenant = name, %error, "cannot reschedule maintenance");
                     }
-                    visited_tenants.lock().remove(&name);
+                    running_tenants.lock().remove(&name);
                 });
             }
         }
     }
 }
 
-/// A running compute can write at any time, so its tenant always has a visit scheduled.
+/// A running compute can write at any time, so its tenant always has a maintenance job scheduled.
 async fn schedule_active_tenants(controller: Arc<Controller>) {
     loop {
         let interval = controller.get_retention().get_cleanup_interval();
@@ -64,27 +64,27 @@ async fn schedule_active_tenants(controller: Arc<Controller>) {
             .collect();
         let schedule = async |name: String| schedule_cleanup(&controller, &name).await;
         futures::stream::iter(names)
-            .for_each_concurrent(CONCURRENT_VISITS_MAX, schedule)
+            .for_each_concurrent(CONCURRENT_JOBS_MAX, schedule)
             .await;
     }
 }
 
-/// Makes sure that a visit follows once what the tenant writes now has left the window.
+/// Makes sure that a maintenance job follows once what the tenant writes now has left the window.
 pub async fn schedule_cleanup(controller: &Controller, name: &str) {
     let (retention, now) = (controller.get_retention(), get_schedule_time(controller));
     let delay = retention.get_cleanup_age();
-    // The visit for a distant expiry comes too late to serve for cleanup.
+    // The job for a distant expiry comes too late to serve for cleanup.
     let latest = now + delay + retention.get_cleanup_interval();
-    let scheduled = controller.scheduled_visits.get(name);
+    let scheduled = controller.scheduled_jobs.get(name);
     if scheduled.is_some_and(|due_at| now < due_at && due_at <= latest) {
         return;
     }
-    if let Err(error) = controller.schedule_visit_after(name, delay).await {
+    if let Err(error) = controller.schedule_maintenance_after(name, delay).await {
         tracing::debug!(tenant = name, %error, "cannot schedule cleanup yet");
     }
 }
 
-/// Visits fall due by the cleanup clock, so a wall clock that is ahead must not schedule them.
+/// Maintenance jobs fall due by the cleanup clock, so a wall clock that is ahead must not schedule them.
 fn get_schedule_time(controller: &Controller) -> Timestamp {
     controller
         .health
@@ -92,8 +92,8 @@ fn get_schedule_time(controller: &Controller) -> Timestamp {
         .unwrap_or_else(Timestamp::now)
 }
 
-/// Rounds up to a grid that depends on the tenant, so that visits for several reasons merge.
-pub fn choose_visit_time(controller: &Controller, name: &str, delay: Duration) -> Timestamp {
+/// Rounds up to a grid that depends on the tenant, so that jobs for several reasons merge.
+pub fn choose_maintenance_time(controller: &Controller, name: &str, delay: Duration) -> Timestamp {
     let step = controller
         .get_retention()
         .get_cleanup_interval()
@@ -105,7 +105,7 @@ pub fn choose_visit_time(controller: &Controller, name: &str, delay: Duration) -
     Timestamp(earliest + (phase - earliest).rem_euclid(step))
 }
 
-/// Runs `change`, which gives a branch the expiry `expires_at`, and schedules a visit for it.
+/// Runs `change`, which gives a branch the expiry `expires_at`, and schedules a maintenance job for it.
 pub async fn change_expiry<T>(
     controller: &Controller,
     name: &str,
@@ -115,70 +115,74 @@ pub async fn change_expiry<T>(
     let Some(expires_at) = expires_at else {
         return change.await;
     };
-    schedule_visit(controller, name, expires_at).await?;
+    schedule_maintenance(controller, name, expires_at).await?;
     let value = change.await?;
-    // That visit may already have read the record without the expiry.
+    // That job may already have read the record without the expiry.
     if expires_at <= get_schedule_time(controller) + POLL_INTERVAL_MAX {
         controller
-            .schedule_visit_after(name, POLL_INTERVAL_MAX)
+            .schedule_maintenance_after(name, POLL_INTERVAL_MAX)
             .await?;
     }
     Ok(value)
 }
 
-pub async fn schedule_visit(controller: &Controller, name: &str, due_at: Timestamp) -> Result<()> {
-    if controller.scheduled_visits.get(name) != Some(due_at) {
+pub async fn schedule_maintenance(
+    controller: &Controller,
+    name: &str,
+    due_at: Timestamp,
+) -> Result<()> {
+    if controller.scheduled_jobs.get(name) != Some(due_at) {
         let tenant_name = name.to_owned();
         controller
             .catalog
-            .schedule_visit(&Visit {
+            .schedule_maintenance(&MaintenanceJob {
                 due_at,
                 tenant_name,
             })
             .await?;
-        controller.scheduled_visits.insert(name.to_owned(), due_at);
+        controller.scheduled_jobs.insert(name.to_owned(), due_at);
     }
     Ok(())
 }
 
-async fn find_due_visits(controller: &Controller) -> BTreeMap<String, Vec<Visit>> {
-    let mut by_tenant = BTreeMap::<String, Vec<Visit>>::new();
+async fn find_due_jobs(controller: &Controller) -> BTreeMap<String, Vec<MaintenanceJob>> {
+    let mut by_tenant = BTreeMap::<String, Vec<MaintenanceJob>>::new();
     let Some(now) = controller.health.get_trusted_time() else {
         return by_tenant;
     };
-    let visits = controller
+    let jobs = controller
         .catalog
-        .list_due_visits(now)
+        .list_due_jobs(now)
         .await
         .unwrap_or_else(|error| {
             tracing::debug!(%error, "cannot list due maintenance");
             Vec::new()
         });
     let topology = controller.get_topology();
-    for visit in visits {
+    for job in jobs {
         if topology.is_responsible(
             &controller.node.address.name,
-            compute_hash(0, &visit.tenant_name),
+            compute_hash(0, &job.tenant_name),
         ) {
             by_tenant
-                .entry(visit.tenant_name.clone())
+                .entry(job.tenant_name.clone())
                 .or_default()
-                .push(visit);
+                .push(job);
         }
     }
     by_tenant
 }
 
-/// The next visit is stored before the due ones are removed, so a crash loses none.
-async fn complete_visits(controller: &Controller, name: &str, visits: &[Visit]) -> Result<()> {
+/// The next job is stored before the due ones are removed, so a crash loses none.
+async fn complete_jobs(controller: &Controller, name: &str, jobs: &[MaintenanceJob]) -> Result<()> {
     let retry_delay = controller
         .get_retention()
         .get_cleanup_interval()
         .min(RETRY_DELAY_MAX);
     let result = match controller.get_current_tenant(name).await {
-        Ok(tenant) => visit::apply_retention(controller, tenant).await,
+        Ok(tenant) => maintenance_job::apply_retention(controller, tenant).await,
         Err(error) if error.0.code == ErrorCode::NotFound => {
-            // The due visits remain after a failure, so the next poll repeats the deletion.
+            // The due jobs remain after a failure, so the next poll repeats the deletion.
             tenants::finish_deletion(controller, name)
                 .await
                 .inspect_err(|error| record_purge_failure(name, error))?;
@@ -193,10 +197,10 @@ async fn complete_visits(controller: &Controller, name: &str, visits: &[Visit]) 
         Some(retry_delay)
     });
     if let Some(delay) = next_delay {
-        controller.schedule_visit_after(name, delay).await?;
+        controller.schedule_maintenance_after(name, delay).await?;
     }
-    for visit in visits {
-        controller.catalog.remove_visit(visit).await?;
+    for job in jobs {
+        controller.catalog.remove_job(job).await?;
     }
     Ok(())
 }

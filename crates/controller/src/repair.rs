@@ -47,7 +47,7 @@ pub async fn watch_topology(controller: Arc<Controller>) {
         poll_cluster_record(controller.clone()),
     );
     loop {
-        let hash = get_repair_duty(&controller);
+        let hash = get_hash_to_repair(&controller);
         let repair = async {
             match hash {
                 Some(hash) => keep_repaired(&controller, hash).await,
@@ -55,7 +55,7 @@ pub async fn watch_topology(controller: Arc<Controller>) {
             }
         };
         let wait_for_change = async {
-            while get_repair_duty(&controller) == hash {
+            while get_hash_to_repair(&controller) == hash {
                 sleep(TOPOLOGY_POLL_INTERVAL).await;
             }
         };
@@ -103,7 +103,7 @@ pub fn is_repaired(controller: &Controller, topology_hash: u64) -> bool {
 }
 
 /// Returns the topology's hash if this controller is the one that runs passes.
-fn get_repair_duty(controller: &Controller) -> Option<u64> {
+fn get_hash_to_repair(controller: &Controller) -> Option<u64> {
     let topology = controller.get_topology();
     topology
         .is_responsible(&controller.node.address.name, 0)

@@ -104,9 +104,13 @@ pub async fn delete_tenant(
 
 async fn mark_deleted(controller: &Controller, name: &str, operation: OperationId) -> Result<()> {
     let tenant = controller.get_current_tenant(name).await?;
-    // The visit finishes the deletion if this controller stops after the next step.
+    // The job finishes the deletion if this controller stops after the next step.
     tokio::try_join!(
-        maintenance::schedule_visit(controller, name, Timestamp::now() + Duration::from_secs(30)),
+        maintenance::schedule_maintenance(
+            controller,
+            name,
+            Timestamp::now() + Duration::from_secs(30)
+        ),
         async { Ok(controller.catalog.announce_deletion(&tenant).await?) }
     )?;
     let update = controller.update_once(&tenant, operation, None, |record| {

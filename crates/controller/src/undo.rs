@@ -195,7 +195,7 @@ impl Undo {
                     .await?,
             );
         }
-        let head = logs::reach_head(
+        let head = logs::resolve_head(
             controller.as_ref(),
             tenant,
             tenant.get_live_branch(self.branch)?,

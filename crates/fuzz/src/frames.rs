@@ -32,7 +32,7 @@ pub fn check_frames(input: &[u8]) {
     let mut input = input.to_vec();
     let frame_length = read_length(&input, 4).map(|length| FRAME_HEADER_BYTES + length);
     if let Some(checked) = frame_length.and_then(|length| input.get(4..length)) {
-        let checksum = crc32c::crc32c(checked);
+        let checksum = crc_fast::crc32_iscsi(checked);
         input[..4].copy_from_slice(&checksum.to_le_bytes());
     }
     let mut remaining = Bytes::copy_from_slice(&input);
@@ -55,7 +55,7 @@ pub fn check_archived_object(input: &[u8]) {
     let mut input = input.to_vec();
     let header = read_length(&input, 0).and_then(|length| input.get_mut(4..4 + length));
     if let Some((content, checksum)) = header.and_then(<[u8]>::split_last_chunk_mut) {
-        *checksum = crc32c::crc32c(content).to_le_bytes();
+        *checksum = crc_fast::crc32_iscsi(content).to_le_bytes();
     }
     if let Ok(chunks) = decode_object(KEY, OBJECT, &input) {
         let end_lsn = chunks.iter().fold(OBJECT.start_lsn, |lsn, chunk| {

@@ -111,7 +111,7 @@ impl Storage {
     }
 
     fn get_stripe_index(key: &str) -> usize {
-        crc32c::crc32c(key.as_bytes()) as usize % LOCK_STRIPE_COUNT
+        crc_fast::crc32_iscsi(key.as_bytes()) as usize % LOCK_STRIPE_COUNT
     }
 
     pub fn open_object(&self, key: &str) -> io::Result<Option<OpenObject>> {

@@ -76,8 +76,8 @@ fn encode_block(frames: &[Frame]) -> (BlockHeader, Vec<u8>) {
     let header = BlockHeader {
         wal_length: wal.len() as u32,
         compressed_length: body.len() as u32,
-        wal_checksum: crc32c::crc32c(&wal),
-        compressed_checksum: crc32c::crc32c(&body),
+        wal_checksum: crc_fast::crc32_iscsi(&wal),
+        compressed_checksum: crc_fast::crc32_iscsi(&body),
         max_commit_time: frames[frames.len() - 1].max_commit_time,
     };
     (header, body)
@@ -136,10 +136,11 @@ fn decode_blocks(
 }
 
 fn decode_block(header: &BlockHeader, body: &[u8]) -> Option<Bytes> {
-    if crc32c::crc32c(body) != header.compressed_checksum {
+    if crc_fast::crc32_iscsi(body) != header.compressed_checksum {
         return None;
     }
     let wal_length = header.wal_length as usize;
     let wal = zstd::bulk::decompress(body, wal_length).ok()?;
-    (wal.len() == wal_length && crc32c::crc32c(&wal) == header.wal_checksum).then(|| wal.into())
+    (wal.len() == wal_length && crc_fast::crc32_iscsi(&wal) == header.wal_checksum)
+        .then(|| wal.into())
 }

@@ -20,7 +20,7 @@ pub struct VerifyReport {
 impl Archive {
     /// Reads and checks every object that overlaps `range`. `Err` means that the store failed.
     pub async fn verify_range(&self, range: Range<Lsn>) -> Result<VerifyReport> {
-        let is_within_reach =
+        let is_within_range =
             |object: &ArchivedObject| object.end_lsn.bytes_since(range.end) <= OBJECT_WAL_BYTES_MAX;
         let read_object = |object| async move {
             let result = self.read_object(object).await.map(drop);
@@ -28,7 +28,7 @@ impl Archive {
         };
         let mut results = pin!(
             self.list_objects(range.start)
-                .try_take_while(|object| ready(Ok(is_within_reach(object))))
+                .try_take_while(|object| ready(Ok(is_within_range(object))))
                 .try_filter(|object| ready(object.start_lsn.max(range.start) < range.end))
                 .map_ok(read_object)
                 .try_buffered(PARALLEL_READS_MAX)

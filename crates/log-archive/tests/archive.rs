@@ -173,7 +173,7 @@ proptest! {
         for (index, value) in mutations {
             encoded[index.index(checksum_offset + 16)] = value;
         }
-        let checksum = crc32c::crc32c(&encoded[4..checksum_offset]);
+        let checksum = crc_fast::crc32_iscsi(&encoded[4..checksum_offset]);
         encoded[checksum_offset..][..4].copy_from_slice(&checksum.to_le_bytes());
         if let Ok(chunks) = decode_object(KEY, FIXTURE_OBJECT, &encoded) {
             prop_assert_eq!(&chunks[0].wal, &build_wal(1000..1300));

@@ -24,7 +24,7 @@ const ARCHIVE_RETRY_DELAY: Duration = Duration::from_millis(50);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A committed position at or above every commit acknowledged before `reach_head` was called.
+/// A committed position at or above every commit acknowledged before `resolve_head` was called.
 #[derive(Clone, Debug)]
 pub struct Head {
     /// The highest term that a quorum of the members reported.
@@ -112,7 +112,7 @@ impl LogClient {
     }
 
     /// Commits the log's head if it is undecided.
-    pub async fn reach_head(&self, log: &CatalogLog) -> Result<Head, MaintenanceError> {
+    pub async fn resolve_head(&self, log: &CatalogLog) -> Result<Head, MaintenanceError> {
         let goal = Goal::ReachHead {
             writer_generation: log.writer_generation,
         };

@@ -167,7 +167,7 @@ async fn keeps_a_deleted_log_deleted() {
     assert_eq!(observed.stop_reason, Some(StopReason::Deleted));
     let error = cluster
         .client
-        .reach_head(&CatalogLog::new(spec, 1))
+        .resolve_head(&CatalogLog::new(spec, 1))
         .await
         .unwrap_err();
     assert_eq!(rpc::Error::from(error).kind, ErrorKind::NotFound);

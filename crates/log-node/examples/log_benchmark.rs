@@ -140,7 +140,7 @@ async fn measure_requested_archiving(cluster: &LogCluster) {
         while samples.len() < 60 {
             tokio::time::sleep(Duration::from_millis(rand::random_range(400..800))).await;
             let head = client
-                .reach_head(&log_client::CatalogLog::new(spec.clone(), 1))
+                .resolve_head(&log_client::CatalogLog::new(spec.clone(), 1))
                 .await
                 .unwrap();
             let start = Instant::now();
@@ -186,7 +186,7 @@ async fn measure_reads(cluster: &LogCluster) {
             log.client
                 .archive_head(
                     &log.client
-                        .reach_head(&log_client::CatalogLog::new(log.spec.clone(), 1))
+                        .resolve_head(&log_client::CatalogLog::new(log.spec.clone(), 1))
                         .await
                         .unwrap(),
                 )

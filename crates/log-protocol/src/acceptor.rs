@@ -116,7 +116,7 @@ impl Acceptor {
         let state = &self.state;
         Status {
             generation: state.spec.configuration.generation,
-            epoch: self.confirmation.epoch,
+            version: self.confirmation.version,
             is_confirmed: self.confirmation.is_confirmed(),
             term: state.term,
             is_synchronized: state.is_synchronized(),

@@ -12,7 +12,7 @@ use types::{Incarnation, LogConfiguration};
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize_tuple, Deserialize_tuple,
 )]
-pub struct Epoch {
+pub struct StatusVersion {
     pub incarnation: Incarnation,
     /// Counts the inquiries and the confirmation within `incarnation`.
     pub(crate) number: u32,
@@ -20,7 +20,7 @@ pub struct Epoch {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Confirmation {
-    pub(crate) epoch: Epoch,
+    pub(crate) version: StatusVersion,
     is_confirmed: bool,
     /// The member becomes confirmed when its log reaches this rank.
     required_rank: Option<Rank>,
@@ -30,7 +30,7 @@ impl Confirmation {
     /// Returns the state of every log at the start of `incarnation`.
     pub fn new(incarnation: Incarnation) -> Self {
         Self {
-            epoch: Epoch {
+            version: StatusVersion {
                 incarnation,
                 number: 0,
             },
@@ -56,14 +56,14 @@ impl Confirmation {
     pub(crate) fn confirm_if_initial(&mut self, configuration: &LogConfiguration) {
         if configuration
             .initial_incarnations
-            .contains(&self.epoch.incarnation)
+            .contains(&self.version.incarnation)
         {
             self.set_confirmed();
         }
     }
 
     pub(crate) fn record_inquiry(&mut self, subject: Incarnation) {
-        self.epoch.number += u32::from(subject != self.epoch.incarnation);
+        self.version.number += u32::from(subject != self.version.incarnation);
     }
 
     /// Each inquiry's `rank` is sufficient by itself, so the lowest one counts.
@@ -78,7 +78,7 @@ impl Confirmation {
     }
 
     fn set_confirmed(&mut self) {
-        self.epoch.number += u32::from(!self.is_confirmed);
+        self.version.number += u32::from(!self.is_confirmed);
         self.is_confirmed = true;
         self.required_rank = None;
     }

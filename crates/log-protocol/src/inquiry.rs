@@ -100,7 +100,7 @@ impl Inquiries {
 
     /// Starts or ends the inquiry about `subject`. `status` must belong to the current round.
     pub fn record_status(&mut self, subject: DiskId, status: &Status, outbox: &mut Outbox) {
-        let incarnation = status.epoch.incarnation;
+        let incarnation = status.version.incarnation;
         if status.is_confirmed {
             self.0.remove(&subject);
             outbox.trust.unconfirmed_disks.remove(&subject);

@@ -19,7 +19,7 @@ mod replicator;
 mod state;
 
 pub use acceptor::{Acceptor, Context, Outcome};
-pub use confirmation::{Confirmation, Epoch};
+pub use confirmation::{Confirmation, StatusVersion};
 pub use designation::Designations;
 pub use history::{LogPosition, TermHistory};
 pub use inquiry::MissingConfirmation;

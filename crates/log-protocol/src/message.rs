@@ -2,7 +2,7 @@
 //!
 //! Names are part of the encoding, so those in every append and acknowledgement have one letter.
 
-use crate::{Epoch, LogPosition, TermHistory};
+use crate::{LogPosition, StatusVersion, TermHistory};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use types::{
@@ -76,7 +76,7 @@ pub enum Command {
     ReleaseLease { term: Term },
     /// Asks whether any writer may hold a lease.
     InspectLease,
-    /// Returns the status on behalf of a restarted member. Any other member changes its epoch.
+    /// Returns the status on behalf of a restarted member. Any other member changes its status version.
     Inquire { incarnation: Incarnation },
     /// No vote or acknowledgement from before `incarnation` counts above `term` and `rank`.
     Confirm {
@@ -119,7 +119,7 @@ pub struct Status {
     #[serde(rename = "g")]
     pub generation: u32,
     #[serde(rename = "p")]
-    pub epoch: Epoch,
+    pub version: StatusVersion,
     /// False if the acceptor may have forgotten a vote or a frame.
     #[serde(rename = "f")]
     pub is_confirmed: bool,

@@ -28,7 +28,7 @@ const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Cheap to clone. Keeps its last listing while the object store is unavailable.
 #[derive(Clone)]
-pub struct Directory {
+pub struct NodeDirectory {
     objects: ObjectClient,
     client: rpc::Client,
     state: Arc<Mutex<State>>,
@@ -43,7 +43,7 @@ struct State {
     preferred_controller: Option<String>,
 }
 
-impl Directory {
+impl NodeDirectory {
     pub fn new(objects: ObjectClient, client: rpc::Client) -> Self {
         Self {
             objects: objects.with_timeout(STORE_TIMEOUT),

@@ -11,7 +11,7 @@ mod telemetry;
 mod threads;
 mod tls;
 
-pub use directory::Directory;
+pub use directory::NodeDirectory;
 pub use memory::release_freed_memory;
 pub use options::{NodeOptions, Secret, parse_name};
 pub use reachability::watch_reachability;
@@ -57,7 +57,7 @@ pub struct Node {
     pub client: rpc::Client,
     pub credentials: rpc::Credentials,
     pub objects: ObjectClient,
-    pub directory: Directory,
+    pub directory: NodeDirectory,
     /// Cancelled on SIGTERM or SIGINT.
     pub shutdown: CancellationToken,
     store_id: tokio::sync::watch::Receiver<Option<StoreId>>,
@@ -94,7 +94,7 @@ impl Node {
             },
             zone: options.zone,
             data_directory,
-            directory: Directory::new(objects.clone(), client.clone()),
+            directory: NodeDirectory::new(objects.clone(), client.clone()),
             client,
             credentials,
             objects,

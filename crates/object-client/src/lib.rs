@@ -170,10 +170,9 @@ impl ObjectClient {
 
     fn get_partition_index(&self, path: &Path) -> usize {
         let segments = path.parts().take(PARTITION_SEGMENT_COUNT);
-        let hash = segments.fold(0, |hash, segment| {
-            crc32c::crc32c_append(hash, segment.as_ref().as_bytes())
-        });
-        hash as usize % self.shared.partitions.len()
+        let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
+        segments.for_each(|segment| digest.update(segment.as_ref().as_bytes()));
+        digest.finalize() as usize % self.shared.partitions.len()
     }
 
     fn get_partition(&self, path: &Path) -> &dyn ObjectStore {

@@ -2,7 +2,7 @@
 
 use crate::error::convert_error;
 use crate::hint_bits::StatusLoads;
-use crate::registry::Registry;
+use crate::registry::BranchRegistry;
 use parking_lot::Mutex;
 use pg_ingest::{BranchReader, PostgresMaterializer, TemplateState};
 use rpc::ErrorKind;
@@ -40,7 +40,7 @@ struct Activity {
 
 pub(crate) struct Branch {
     pub identity: BranchIdentity,
-    pub registry: Arc<Registry>,
+    pub registry: Arc<BranchRegistry>,
     pub parent: Option<Arc<Branch>>,
     pub layers: layers::Branch,
     pub reader: Arc<BranchReader>,
@@ -74,7 +74,7 @@ impl Drop for BranchLease {
 
 impl Branch {
     pub fn open(
-        registry: Arc<Registry>,
+        registry: Arc<BranchRegistry>,
         identity: BranchIdentity,
         template: Arc<TemplateState>,
         parent: Option<Arc<Self>>,

@@ -3,7 +3,7 @@
 use crate::branch::Branch;
 use crate::history::open_first_shard;
 use crate::ingest::open_log;
-use crate::registry::Registry;
+use crate::registry::BranchRegistry;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
 use pg_ingest::LogSource;
@@ -14,7 +14,7 @@ use types::changes::ChangeSet;
 use types::{LogPoint, Lsn};
 
 pub(crate) async fn resolve_changes(
-    registry: Arc<Registry>,
+    registry: Arc<BranchRegistry>,
     request: ResolveChanges,
 ) -> rpc::Result<ChangeSet> {
     let (query, lsn) = (&request.query, request.through_lsn);
@@ -26,7 +26,7 @@ pub(crate) async fn resolve_changes(
 }
 
 pub(crate) async fn list_changed_blocks(
-    registry: Arc<Registry>,
+    registry: Arc<BranchRegistry>,
     request: ListChangedBlocks,
 ) -> rpc::Result<Vec<Range<u32>>> {
     let (relation, after, lsn) = (request.relation, request.after, request.through_lsn);
@@ -39,7 +39,7 @@ pub(crate) async fn list_changed_blocks(
 }
 
 pub(crate) async fn find_unchanged_pages(
-    registry: Arc<Registry>,
+    registry: Arc<BranchRegistry>,
     request: FindUnchangedPages,
 ) -> rpc::Result<Vec<bool>> {
     let (ranges, after, lsn) = (&request.ranges, request.after, request.lsn);

@@ -1,6 +1,6 @@
 //! Keeps active tenants on disk, and reports how well they fit.
 
-use crate::registry::Registry;
+use crate::registry::BranchRegistry;
 use layers::WarmingOutcome;
 use rpc::page::GetCacheUsage;
 use std::{sync::Arc, time::Duration};
@@ -10,12 +10,12 @@ use types::coverage::{CacheUsage, ShardUsage};
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 const WARMING_RETRY_DELAY: Duration = Duration::from_secs(5);
 
-pub(crate) fn start_coverage(registry: &Arc<Registry>) {
+pub(crate) fn start_coverage(registry: &Arc<BranchRegistry>) {
     tasks::spawn_critical_loop("cache coverage", update_coverage(registry.clone()));
     tasks::spawn_critical_loop("cache warming", warm_cache(registry.clone()));
 }
 
-async fn update_coverage(registry: Arc<Registry>) {
+async fn update_coverage(registry: Arc<BranchRegistry>) {
     loop {
         let store = registry.store.clone();
         let usage = tokio::task::spawn_blocking(move || store.update_coverage()).await;
@@ -31,7 +31,7 @@ async fn update_coverage(registry: Arc<Registry>) {
     }
 }
 
-async fn warm_cache(registry: Arc<Registry>) {
+async fn warm_cache(registry: Arc<BranchRegistry>) {
     let mut updates = registry.cache_usage.subscribe();
     loop {
         match registry.store.warm_covered_runs().await {
@@ -69,7 +69,7 @@ fn publish_metrics(usage: &CacheUsage) {
 }
 
 pub(crate) async fn get_cache_usage(
-    registry: Arc<Registry>,
+    registry: Arc<BranchRegistry>,
     _: GetCacheUsage,
 ) -> rpc::Result<CacheUsage> {
     Ok(registry.cache_usage.borrow().clone())

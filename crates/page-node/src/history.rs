@@ -2,7 +2,7 @@
 
 use crate::branch::{Branch, BranchLease};
 use crate::changes::LineageLog;
-use crate::registry::Registry;
+use crate::registry::BranchRegistry;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, try_join_all};
 use pg_ingest::PageSource;
@@ -13,7 +13,7 @@ use types::history::{Activity, EventPage};
 use types::{BlockRange, BranchSpec, FileId, Lsn, PAGE_BYTES, ShardId};
 
 pub(crate) async fn list_events(
-    registry: Arc<Registry>,
+    registry: Arc<BranchRegistry>,
     request: ListEvents,
 ) -> rpc::Result<EventPage> {
     let ListEvents {
@@ -49,7 +49,7 @@ pub(crate) async fn list_events(
 }
 
 pub(crate) async fn get_activity(
-    registry: Arc<Registry>,
+    registry: Arc<BranchRegistry>,
     request: GetActivity,
 ) -> rpc::Result<Activity> {
     let GetActivity {
@@ -70,7 +70,7 @@ pub(crate) async fn get_activity(
 }
 
 pub(crate) async fn open_first_shard(
-    registry: &Arc<Registry>,
+    registry: &Arc<BranchRegistry>,
     spec: &BranchSpec,
     lsn: Lsn,
 ) -> rpc::Result<BranchLease> {

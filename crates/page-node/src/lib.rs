@@ -22,7 +22,7 @@ mod templates;
 
 use anyhow::Context;
 use node::{Node, NodeOptions, Role};
-use registry::Registry;
+use registry::BranchRegistry;
 use std::time::Duration;
 
 /// A flush at shutdown only shortens the next start, because the archive holds the log.
@@ -70,7 +70,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         "the sweep of purged files",
         purged_files::sweep_purged_files(store.clone(), node.objects.clone()),
     );
-    let registry = Registry::new(node.clone(), store, options.branches, &plan);
+    let registry = BranchRegistry::new(node.clone(), store, options.branches, &plan);
     coverage::start_coverage(&registry);
     let preloading_registry = registry.clone();
     tokio::spawn(async move { preloading_registry.templates.preload_templates().await });

@@ -26,7 +26,7 @@ const TOMBSTONES_MAX: usize = 100_000;
 /// For this long, a fenced shard is not opened again under the same assignment.
 pub(crate) const FENCED_RETENTION: Duration = Duration::from_secs(2);
 
-pub(crate) struct Registry {
+pub(crate) struct BranchRegistry {
     pub node: Node,
     pub store: layers::Store,
     pub timeouts: BranchTimeouts,
@@ -70,7 +70,7 @@ impl TenantShard {
     }
 }
 
-impl Registry {
+impl BranchRegistry {
     pub fn new(
         node: Node,
         store: layers::Store,

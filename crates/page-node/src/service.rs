@@ -3,7 +3,7 @@
 use crate::branch::Branch;
 use crate::error::convert_error;
 use crate::hint_bits::HintWriter;
-use crate::registry::Registry;
+use crate::registry::BranchRegistry;
 use bytes::Bytes;
 use layers::MissPolicy;
 use rpc::page::{
@@ -20,7 +20,7 @@ const INGEST_POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A busy compute polls all the time. Hurrying ingest for each poll would shrink every batch.
 const INGEST_POLL_BATCHING_DELAY: Duration = Duration::from_millis(50);
 
-pub(crate) fn build_router(registry: &Arc<Registry>) -> Router {
+pub(crate) fn build_router(registry: &Arc<BranchRegistry>) -> Router {
     Router::new()
         .add_route(registry.clone(), open_branch)
         .add_route(registry.clone(), get_boot_state)
@@ -53,7 +53,7 @@ fn get_ingest_status(branch: &Branch) -> IngestStatus {
     }
 }
 
-async fn open_branch(registry: Arc<Registry>, request: OpenBranch) -> Result<()> {
+async fn open_branch(registry: Arc<BranchRegistry>, request: OpenBranch) -> Result<()> {
     let branch = registry.open_replica(&request.spec, request.shard).await?;
     if branch.is_standby() {
         // A compute repeats this request, and may send a standby no other.
@@ -62,7 +62,7 @@ async fn open_branch(registry: Arc<Registry>, request: OpenBranch) -> Result<()>
     Ok(())
 }
 
-async fn get_boot_state(registry: Arc<Registry>, request: GetBootState) -> Result<BootState> {
+async fn get_boot_state(registry: Arc<BranchRegistry>, request: GetBootState) -> Result<BootState> {
     let GetBootState { spec, lsn } = request;
     let branch = registry.open_replica(&spec, get_first_shard(&spec)).await?;
     branch.wait_until_readable(lsn).await?;
@@ -72,7 +72,7 @@ async fn get_boot_state(registry: Arc<Registry>, request: GetBootState) -> Resul
         .await
 }
 
-async fn get_pages(registry: Arc<Registry>, request: GetPages) -> Result<Bytes> {
+async fn get_pages(registry: Arc<BranchRegistry>, request: GetPages) -> Result<Bytes> {
     let GetPages {
         key,
         shard,
@@ -138,7 +138,10 @@ async fn get_pages(registry: Arc<Registry>, request: GetPages) -> Result<Bytes> 
     Ok(pages)
 }
 
-async fn wait_for_ingest(registry: Arc<Registry>, request: WaitForIngest) -> Result<IngestStatus> {
+async fn wait_for_ingest(
+    registry: Arc<BranchRegistry>,
+    request: WaitForIngest,
+) -> Result<IngestStatus> {
     let branch = registry.get_branch(request.key, request.shard)?;
     branch.layers.record_request(0);
     let wait = async {
@@ -156,7 +159,7 @@ async fn wait_for_ingest(registry: Arc<Registry>, request: WaitForIngest) -> Res
     Ok(get_ingest_status(&branch))
 }
 
-async fn find_cut(registry: Arc<Registry>, request: FindCut) -> Result<LogPoint> {
+async fn find_cut(registry: Arc<BranchRegistry>, request: FindCut) -> Result<LogPoint> {
     let FindCut {
         spec,
         time,
@@ -197,7 +200,7 @@ async fn find_cut(registry: Arc<Registry>, request: FindCut) -> Result<LogPoint>
         .await
 }
 
-async fn resolve_lsn(registry: Arc<Registry>, request: ResolveLsn) -> Result<LogPoint> {
+async fn resolve_lsn(registry: Arc<BranchRegistry>, request: ResolveLsn) -> Result<LogPoint> {
     let ResolveLsn { spec, lsn } = request;
     let (key, start_lsn) = (spec.log.key, spec.log.start.lsn);
     if lsn < start_lsn {
@@ -211,7 +214,7 @@ async fn resolve_lsn(registry: Arc<Registry>, request: ResolveLsn) -> Result<Log
         .await
 }
 
-async fn flush_branch(registry: Arc<Registry>, request: FlushBranch) -> Result<IngestStatus> {
+async fn flush_branch(registry: Arc<BranchRegistry>, request: FlushBranch) -> Result<IngestStatus> {
     let branch = registry.open_branch(&request.spec, request.shard).await?;
     branch.wait_until_readable(request.lsn).await?;
     if branch.layers.get_durable_lsn() < request.lsn {
@@ -224,7 +227,7 @@ async fn flush_branch(registry: Arc<Registry>, request: FlushBranch) -> Result<I
     Ok(get_ingest_status(&branch))
 }
 
-async fn collect_garbage(registry: Arc<Registry>, request: CollectGarbage) -> Result<()> {
+async fn collect_garbage(registry: Arc<BranchRegistry>, request: CollectGarbage) -> Result<()> {
     let branch = registry.open_branch(&request.spec, request.shard).await?;
     branch.wait_until_readable(request.horizon.lsn).await?;
     let horizon_time = Some(request.horizon_time);
@@ -241,7 +244,10 @@ async fn collect_garbage(registry: Arc<Registry>, request: CollectGarbage) -> Re
 }
 
 /// Damage that this finds is reported, and then repaired while the archive still covers it.
-async fn verify_branch(registry: Arc<Registry>, request: VerifyBranch) -> Result<VerifyReport> {
+async fn verify_branch(
+    registry: Arc<BranchRegistry>,
+    request: VerifyBranch,
+) -> Result<VerifyReport> {
     let branch = registry.open_branch(&request.spec, request.shard).await?;
     let report = branch
         .layers
@@ -262,7 +268,7 @@ async fn verify_branch(registry: Arc<Registry>, request: VerifyBranch) -> Result
     })
 }
 
-async fn close_branches(registry: Arc<Registry>, request: CloseBranches) -> Result<()> {
+async fn close_branches(registry: Arc<BranchRegistry>, request: CloseBranches) -> Result<()> {
     registry.close_deleted(request.tenant, request.branch).await;
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use crate::branch::Branch;
 use crate::error::convert_error;
-use crate::registry::Registry;
+use crate::registry::BranchRegistry;
 use layers::JoinOutcome;
 use rpc::page::{StandbyStatus, WarmStandby};
 use std::{future::pending, sync::Arc, time::Duration};
@@ -62,7 +62,7 @@ pub(crate) async fn close_when_replaced(branch: &Branch) {
 }
 
 pub(crate) async fn warm_standby(
-    registry: Arc<Registry>,
+    registry: Arc<BranchRegistry>,
     request: WarmStandby,
 ) -> rpc::Result<StandbyStatus> {
     let branch = registry.open_replica(&request.spec, request.shard).await?;

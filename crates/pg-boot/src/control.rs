@@ -35,14 +35,14 @@ impl ControlFile {
             "pg_control has version {version}, expected {FORMAT_VERSION}"
         );
         ensure!(
-            rest.starts_with(&crc32c::crc32c(content).to_le_bytes()),
+            rest.starts_with(&crc_fast::crc32_iscsi(content).to_le_bytes()),
             "pg_control has a checksum mismatch"
         );
         Ok(file)
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = [&self.0[..], &crc32c::crc32c(&self.0).to_le_bytes()].concat();
+        let mut bytes = [&self.0[..], &crc_fast::crc32_iscsi(&self.0).to_le_bytes()].concat();
         bytes.resize(FILE_BYTES, 0);
         bytes
     }

@@ -52,7 +52,7 @@ impl RelationMap {
             file.put_u32_le(*file_number);
         }
         file.resize(MAP_CHECKSUM_OFFSET, 0);
-        file.put_u32_le(crc32c::crc32c(&file));
+        file.put_u32_le(crc_fast::crc32_iscsi(&file));
         file.resize(MAP_FILE_BYTES, 0);
         file
     }

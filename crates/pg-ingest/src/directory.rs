@@ -99,11 +99,11 @@ pub(crate) fn apply_deltas<'a>(
 }
 
 /// The directory at the ingest position. Each change also adds its versions to a batch.
-pub(crate) struct Directory {
+pub(crate) struct RelationDirectory {
     block_counts: FxHashMap<ForkId, u32>,
 }
 
-impl Directory {
+impl RelationDirectory {
     pub fn new(forks: Vec<(ForkId, u32)>) -> Self {
         let block_counts = forks.into_iter().collect();
         Self { block_counts }

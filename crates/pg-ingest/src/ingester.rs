@@ -1,7 +1,7 @@
 //! Appends translated WAL to the layers of one shard of one branch.
 
 use crate::cursor::Cursor;
-use crate::directory::Directory;
+use crate::directory::RelationDirectory;
 use crate::history::{self, OpenTransactions, RecorderState};
 use crate::translator::Translator;
 use crate::{BranchReader, Error, Result, changes, commit_index};
@@ -90,7 +90,7 @@ impl Ingester {
             reader.read_databases(point.lsn),
             reader.read_directory(point.lsn)
         )?;
-        let directory = Directory::new(forks);
+        let directory = RelationDirectory::new(forks);
         let cursor = Cursor { point, ..cursor };
         Ok(Self {
             translator: Box::new(Translator::new(

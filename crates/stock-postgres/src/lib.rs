@@ -233,7 +233,7 @@ impl StockPostgres {
         }
         let mut control_file = fs::read(copy.get_control_path()).unwrap();
         control_file[CONTROL_STATE_OFFSET] = STATE_IN_PRODUCTION;
-        let checksum = crc32c::crc32c(&control_file[..CONTROL_CHECKSUM_OFFSET]);
+        let checksum = crc_fast::crc32_iscsi(&control_file[..CONTROL_CHECKSUM_OFFSET]);
         control_file[CONTROL_CHECKSUM_OFFSET..][..4].copy_from_slice(&checksum.to_le_bytes());
         fs::write(copy.get_control_path(), control_file).unwrap();
         copy.start();

@@ -25,7 +25,7 @@ impl Format {
     pub fn encode(&self, value: &impl Serialize) -> Vec<u8> {
         let header = [&self.magic[..], &self.version.to_le_bytes()].concat();
         let mut output = postcard::to_extend(value, header).expect("stored types must serialize");
-        output.extend(crc32c::crc32c(&output).to_le_bytes());
+        output.extend(crc_fast::crc32_iscsi(&output).to_le_bytes());
         output
     }
 
@@ -54,7 +54,7 @@ impl Format {
         let (content, checksum) = input
             .split_last_chunk()
             .ok_or_else(|| corrupt("truncated"))?;
-        if crc32c::crc32c(content) != u32::from_le_bytes(*checksum) {
+        if crc_fast::crc32_iscsi(content) != u32::from_le_bytes(*checksum) {
             return Err(corrupt("checksum mismatch"));
         }
         let (version, body) = content

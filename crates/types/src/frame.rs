@@ -50,8 +50,10 @@ impl Frame {
         fields.put_u64_le(self.term.0);
         fields.put_u64_le(self.start_lsn.0);
         fields.put_i64_le(self.max_commit_time.0);
-        let checksum = crc32c::crc32c_append(crc32c::crc32c(&header[4..]), &self.payload);
-        header[..4].copy_from_slice(&checksum.to_le_bytes());
+        let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
+        digest.update(&header[4..]);
+        digest.update(&self.payload);
+        header[..4].copy_from_slice(&(digest.finalize() as u32).to_le_bytes());
         header
     }
 
@@ -82,7 +84,7 @@ impl Frame {
         if length > FRAME_PAYLOAD_BYTES_MAX || start_lsn.0.checked_add(length as u64).is_none() {
             return Err(FrameError::InvalidLength { length, start_lsn });
         }
-        let actual = crc32c::crc32c(&input[4..require(FRAME_HEADER_BYTES + length)?]);
+        let actual = crc_fast::crc32_iscsi(&input[4..require(FRAME_HEADER_BYTES + length)?]);
         if actual != expected {
             return Err(FrameError::ChecksumMismatch { actual, expected });
         }

@@ -47,7 +47,7 @@ async fn interrupt_move() -> InterruptedMove {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn previous_writer_is_shown_until_a_visit_fences_it() {
+async fn previous_writer_is_shown_until_a_job_fences_it() {
     let InterruptedMove {
         cluster,
         main,

@@ -422,7 +422,7 @@ async fn an_expired_branch_is_deleted_and_can_be_recovered() {
 async fn an_expiry_that_passes_before_its_catalog_write_takes_effect() {
     let cluster = TestCluster::start().await;
     cluster.create_tenant("shop").await;
-    // The branch is published only after the visit for its expiry has run.
+    // The branch is published only after the job for its expiry has run.
     cluster
         .inject_faults(&[
             "--prefix",

@@ -1,7 +1,7 @@
 //! A writer's side of succession: it requests a successor, answers its polls, and asks for attestations.
 
 use super::detector::UNHEALTHY_TIMEOUT;
-use crate::{compute::Compute, host::Host, log::Lease};
+use crate::{compute::HostedCompute, host::Host, log::Lease};
 use futures::future::join_all;
 use rpc::{
     ErrorKind,
@@ -42,7 +42,7 @@ pub fn answer_poll(host: &Host, request: PollWriter) -> WriterReport {
 }
 
 /// Keeps a successor designated while the compute is busy or large.
-pub async fn maintain_successor(host: &Host, compute: &Compute, lease: Lease) -> Infallible {
+pub async fn maintain_successor(host: &Host, compute: &HostedCompute, lease: Lease) -> Infallible {
     let renew_lease = async {
         loop {
             // A successor that is cut off from this host takes an expired lease for a failure.
@@ -57,7 +57,7 @@ pub async fn maintain_successor(host: &Host, compute: &Compute, lease: Lease) ->
     }
 }
 
-async fn request_successors(host: &Host, compute: &Compute) -> Infallible {
+async fn request_successors(host: &Host, compute: &HostedCompute) -> Infallible {
     let mut delay = DESIGNATION_DELAY_MIN;
     loop {
         sleep(delay).await;

@@ -63,7 +63,7 @@ impl OverlayBlock {
     fn new(location: Location, page: &Page) -> Self {
         Self {
             location,
-            checksum: crc32c::crc32c(page),
+            checksum: crc_fast::crc32_iscsi(page),
             pin: Pin::Permanent,
         }
     }
@@ -97,7 +97,7 @@ impl OverlayBlock {
 }
 
 fn verify_pages(blocks: &[&OverlayBlock], pages: Bytes) -> anyhow::Result<Bytes> {
-    let checksums = pages.chunks(PAGE_BYTES).map(crc32c::crc32c);
+    let checksums = pages.chunks(PAGE_BYTES).map(crc_fast::crc32_iscsi);
     let is_intact = checksums.eq(blocks.iter().map(|block| block.checksum));
     ensure!(is_intact, "a page has a checksum mismatch");
     Ok(pages)

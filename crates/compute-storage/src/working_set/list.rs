@@ -1,6 +1,6 @@
 //! The list of a compute's most frequently read blocks (docs/formats/saved-state.md).
 
-use crate::compute::Compute;
+use crate::compute::ComputeFiles;
 use block_cache::{BlockKey, FREQUENCY_MAX};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -41,7 +41,7 @@ pub struct WorkingSet(Vec<Group>);
 
 impl WorkingSet {
     /// Visits every slot, so it blocks for about 100 ns per cached page.
-    pub fn collect(compute: &Compute) -> Self {
+    pub fn collect(compute: &ComputeFiles) -> Self {
         let cache = &compute.cache;
         let mut keys_by_frequency = vec![Vec::new(); usize::from(FREQUENCY_MAX) + 1];
         for index in 1..=cache.get_last_slot_index() {

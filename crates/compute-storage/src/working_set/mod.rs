@@ -7,7 +7,7 @@ mod preload;
 
 pub use preload::{Preloads, Reservations, preload_branch};
 
-use crate::compute::{Compute, retry_on_timeout};
+use crate::compute::{ComputeFiles, retry_on_timeout};
 use block_cache::{BlockKey, FileName, Priority};
 use futures::{StreamExt, future::ready, stream};
 use list::{ListedBlock, WorkingSet};
@@ -50,7 +50,7 @@ struct InheritedList {
 
 impl InheritedList {
     /// The first call downloads the list. It is empty if that fails.
-    async fn get_list(&self, compute: &Compute) -> &WorkingSet {
+    async fn get_list(&self, compute: &ComputeFiles) -> &WorkingSet {
         let download = async || {
             download_list(compute).await.unwrap_or_else(|error| {
                 tracing::warn!(branch = %compute.pages.key, "cannot read the working set: {error:#}");
@@ -61,13 +61,13 @@ impl InheritedList {
     }
 
     /// A cold cache must not replace a warm one's list.
-    async fn may_replace_with(&self, compute: &Compute, list: &WorkingSet) -> bool {
+    async fn may_replace_with(&self, compute: &ComputeFiles, list: &WorkingSet) -> bool {
         self.is_loaded.load(Relaxed)
             || list.count_blocks() >= self.get_list(compute).await.count_blocks()
     }
 }
 
-pub async fn maintain_working_set(compute: Arc<Compute>, reservations: Option<Reservations>) {
+pub async fn maintain_working_set(compute: Arc<ComputeFiles>, reservations: Option<Reservations>) {
     let inherited = InheritedList::default();
     let load = async {
         if let Some(reservations) = reservations {
@@ -82,18 +82,18 @@ pub async fn maintain_working_set(compute: Arc<Compute>, reservations: Option<Re
     tokio::join!(load, save_periodically(&compute, &inherited));
 }
 
-fn has_large_database(compute: &Compute) -> bool {
+fn has_large_database(compute: &ComputeFiles) -> bool {
     let files = compute.cache.iter_files();
     let block_counts = files.map(|(file, _)| u64::from(compute.cache.get_block_count(file)));
     block_counts.sum::<u64>() >= DATABASE_BLOCK_COUNT_MIN
 }
 
-async fn consume_misses(compute: &Compute, miss_count: u32) {
+async fn consume_misses(compute: &ComputeFiles, miss_count: u32) {
     let permits = compute.miss_credits.acquire_many(miss_count).await;
     permits.expect("the semaphore is never closed").forget();
 }
 
-async fn download_list(compute: &Compute) -> anyhow::Result<WorkingSet> {
+async fn download_list(compute: &ComputeFiles) -> anyhow::Result<WorkingSet> {
     let key = format_working_set_key(compute.pages.key);
     let Some(object) = compute.host.objects.get_object(&key).await? else {
         return Ok(WorkingSet::default());
@@ -102,14 +102,14 @@ async fn download_list(compute: &Compute) -> anyhow::Result<WorkingSet> {
 }
 
 /// Returns `None` unless the block exists.
-async fn find_key(compute: &Compute, listed: &ListedBlock) -> Option<BlockKey> {
+async fn find_key(compute: &ComputeFiles, listed: &ListedBlock) -> Option<BlockKey> {
     let (name, block) = FileName::locate_block(listed.file, listed.block);
     let file = retry_on_timeout(|| compute.cache.find_file(name)).await?;
     (block < compute.cache.get_block_count(file)).then(|| BlockKey::new(file, block))
 }
 
 /// Fetches the blocks of `list` that are absent, until the cache is full.
-async fn load_blocks(compute: &Compute, list: &WorkingSet) {
+async fn load_blocks(compute: &ComputeFiles, list: &WorkingSet) {
     let blocks = Vec::from_iter(list.iter_blocks());
     let load_batch = |batch| async move {
         let mut claims = Vec::new();
@@ -139,13 +139,13 @@ async fn load_blocks(compute: &Compute, list: &WorkingSet) {
 }
 
 /// Returns `None` if the list is not worth loading.
-pub async fn collect_working_set(compute: Arc<Compute>) -> Option<WorkingSet> {
+pub async fn collect_working_set(compute: Arc<ComputeFiles>) -> Option<WorkingSet> {
     let collect = move || has_large_database(&compute).then(|| WorkingSet::collect(&compute));
     let list = spawn_blocking(collect).await.ok()?;
     list.filter(|list| list.count_blocks() >= LISTED_BLOCK_COUNT_MIN)
 }
 
-async fn save_periodically(compute: &Arc<Compute>, inherited: &InheritedList) {
+async fn save_periodically(compute: &Arc<ComputeFiles>, inherited: &InheritedList) {
     let key = format_working_set_key(compute.pages.key);
     let (mut interval, mut listed_allocation_count) = (SAVE_INTERVAL_MIN, 0);
     loop {

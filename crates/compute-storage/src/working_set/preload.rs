@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     HostState,
-    compute::{Compute, retry_on_timeout},
+    compute::{ComputeFiles, retry_on_timeout},
     page_client::PageClient,
 };
 use anyhow::{anyhow, ensure};
@@ -205,7 +205,7 @@ pub struct Reservations {
 
 impl PreloadedPages {
     /// Must precede every other use of the cache of `compute`, which starts at `boot_lsn`.
-    pub async fn reserve_slots(self, compute: &Compute, boot_lsn: Lsn) -> Reservations {
+    pub async fn reserve_slots(self, compute: &ComputeFiles, boot_lsn: Lsn) -> Reservations {
         let mut keys = Vec::with_capacity(self.pages.len());
         for page in &self.pages {
             keys.push(match page {
@@ -223,7 +223,7 @@ impl PreloadedPages {
 
 impl Reservations {
     /// Returns the whole working set, of which the other blocks must still be fetched.
-    pub(super) async fn confirm_unchanged_pages(self, compute: &Compute) -> WorkingSet {
+    pub(super) async fn confirm_unchanged_pages(self, compute: &ComputeFiles) -> WorkingSet {
         let start = Instant::now();
         match self.try_confirm(compute).await {
             Ok(count) => {
@@ -243,7 +243,7 @@ impl Reservations {
         self.preloaded.list
     }
 
-    async fn try_confirm(&self, compute: &Compute) -> anyhow::Result<u64> {
+    async fn try_confirm(&self, compute: &ComputeFiles) -> anyhow::Result<u64> {
         let search = self.preloaded.find_unchanged(&compute.pages, self.boot_lsn);
         let (cache, mut confirmed_count) = (&compute.cache, 0);
         for index in search.await? {

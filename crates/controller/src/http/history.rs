@@ -66,7 +66,10 @@ impl Controller {
         let until = until.unwrap_or(Timestamp::MAX).min(now + CLOCK_SKEW_MAX);
         Ok(Scope {
             spec: tenant.build_branch_spec(branch),
-            through_lsn: logs::reach_head(self, &tenant, branch).await?.position.lsn,
+            through_lsn: logs::resolve_head(self, &tenant, branch)
+                .await?
+                .position
+                .lsn,
             since: since.unwrap_or(start).max(start),
             until,
         })

@@ -85,7 +85,7 @@ pub(super) async fn open_server(
             .await?
             .lsn
     } else if branch.state != BranchState::Live {
-        logs::reach_head(controller, tenant, branch)
+        logs::resolve_head(controller, tenant, branch)
             .await?
             .position
             .lsn

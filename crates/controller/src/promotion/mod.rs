@@ -1,7 +1,7 @@
 //! The steps of a promotion that keep sequence values from repeating.
 //!
 //! The catalog write that exchanges the names also sets the promoted branch's `is_promotion_pending`.
-//! The request, a client's route lookup or a maintenance visit then fences both branches, advances the
+//! The request, a client's route lookup or a maintenance job then fences both branches, advances the
 //! sequences, and clears it.
 //!
 //! Invariant: no proxy gets a route to a branch whose promotion is pending.

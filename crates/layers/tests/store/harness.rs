@@ -28,11 +28,11 @@ pub const INVALID_DELTA: &[u8] = b"invalid";
 
 /// A value is a hash of its whole history, so a lost, repeated or reordered delta changes it.
 fn apply_delta(base: Option<&[u8]>, lsn: Lsn, delta: &[u8]) -> Bytes {
-    let mut state =
-        crc32c::crc32c(&[base.unwrap_or(b"none"), &lsn.0.to_le_bytes(), delta].concat());
+    let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
+    digest.update(&[base.unwrap_or(b"none"), &lsn.0.to_le_bytes(), delta].concat());
     let next_word = |_| {
-        state = crc32c::crc32c_append(state, b"next");
-        state.to_le_bytes()
+        digest.update(b"next");
+        (digest.finalize() as u32).to_le_bytes()
     };
     (0..VALUE_BYTES / 4).flat_map(next_word).collect()
 }

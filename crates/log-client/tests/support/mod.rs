@@ -143,7 +143,7 @@ impl TestCluster {
     pub async fn check_log(&self, spec: &LogSpec, end_lsn: Lsn) {
         let head = self
             .client
-            .reach_head(&CatalogLog::new(spec.clone(), 1))
+            .resolve_head(&CatalogLog::new(spec.clone(), 1))
             .await
             .unwrap();
         assert_eq!(head.position.lsn, end_lsn);

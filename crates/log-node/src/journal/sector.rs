@@ -37,7 +37,7 @@ pub fn encode_sector(sector: &mut [u8], payload: &[u8], number: u64, batch: &Ran
     output.put_u32_le(number as u32);
     output.put_u32_le((number - batch.start) as u32);
     output.put_u32_le((batch.end - batch.start) as u32);
-    let checksum = crc32c::crc32c(&sector[..CHECKSUM_OFFSET]);
+    let checksum = crc_fast::crc32_iscsi(&sector[..CHECKSUM_OFFSET]);
     sector[CHECKSUM_OFFSET..].copy_from_slice(&checksum.to_le_bytes());
 }
 
@@ -46,7 +46,7 @@ pub fn classify_sector(sector: &[u8], number: u64) -> SectorState {
     let stored_number = trailer.get_u32_le();
     let index = u64::from(trailer.get_u32_le());
     let sector_count = u64::from(trailer.get_u32_le());
-    if trailer.get_u32_le() != crc32c::crc32c(&sector[..CHECKSUM_OFFSET]) {
+    if trailer.get_u32_le() != crc_fast::crc32_iscsi(&sector[..CHECKSUM_OFFSET]) {
         return if sector == [0; SECTOR_BYTES] {
             SectorState::Stale
         } else {

@@ -26,7 +26,7 @@ async fn one_member_uploads_full_objects_and_a_request_archives_the_rest() {
     cluster.wait_for_status(1, &log.spec, is_two_objects).await;
     let head = log
         .client
-        .reach_head(&log_client::CatalogLog::new(log.spec.clone(), 1))
+        .resolve_head(&log_client::CatalogLog::new(log.spec.clone(), 1))
         .await
         .unwrap();
     assert!(head.archived.lsn < log.end_lsn);

@@ -145,7 +145,7 @@ async fn election_with_an_old_copy_waits_for_the_third_node() {
     // The first start must not leave a restart record that confirms the second.
     cluster.restart_node(0).await;
     let catalog_log = CatalogLog::new(log.spec.clone(), 1);
-    let error = rpc::Error::from(log.client.reach_head(&catalog_log).await.unwrap_err());
+    let error = rpc::Error::from(log.client.resolve_head(&catalog_log).await.unwrap_err());
     assert!(
         error
             .to_string()
@@ -243,9 +243,9 @@ async fn new_log_stays_confirmed_after_a_kill_during_its_first_journal_write() {
     let mut cluster = LogCluster::start(|_| {}).await;
     cluster.discard_restart_record(0);
     cluster.restart_node(0).await;
-    let epoch = cluster.get_status(0, &cluster.build_spec(0)).await.epoch;
+    let version = cluster.get_status(0, &cluster.build_spec(0)).await.version;
     let mut spec = cluster.build_spec(1);
-    spec.configuration.initial_incarnations = vec![epoch.incarnation];
+    spec.configuration.initial_incarnations = vec![version.incarnation];
     let user_id = cluster.get_journal_directory(0).metadata().unwrap().uid();
     let disk = cluster.nodes[0].disk;
     let record_path = format!("/dev/shm/bunting-log-{user_id}-{disk}/record-v1");
@@ -271,15 +271,15 @@ async fn longer_journal_of_another_run_starts_a_new_incarnation() {
         .wait_for_status(0, &log.spec, |status| status.end.lsn == log.end_lsn)
         .await;
     log.abandon_writer();
-    let mut incarnations = vec![cluster.get_status(0, &log.spec).await.epoch.incarnation];
+    let mut incarnations = vec![cluster.get_status(0, &log.spec).await.version.incarnation];
     cluster.stop_node(0).await;
     copy_directory(&directory, &long_copy);
     for copy in [short_copy, long_copy] {
         copy_directory(&copy, &directory);
         cluster.start_node(0).await;
         let status = cluster.get_status(0, &log.spec).await;
-        assert!(!status.is_confirmed && !incarnations.contains(&status.epoch.incarnation));
-        incarnations.push(status.epoch.incarnation);
+        assert!(!status.is_confirmed && !incarnations.contains(&status.version.incarnation));
+        incarnations.push(status.version.incarnation);
         cluster.stop_node(0).await;
     }
 }

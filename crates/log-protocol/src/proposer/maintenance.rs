@@ -96,7 +96,7 @@ impl Proposer {
         let is_committed = replicator.commit.lsn >= replicator.end.lsn;
         let is_complete = match self.goal {
             Goal::SynchronizeMembers { .. } => is_membership_synchronized(replicator, &self.outbox),
-            // A member that becomes confirmed changes its epoch, which repeats the query.
+            // A member that becomes confirmed changes its status version, which repeats the query.
             Goal::ConfirmMembers { .. } => false,
             _ => true,
         };

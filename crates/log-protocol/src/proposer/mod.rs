@@ -5,7 +5,8 @@ mod restarts;
 mod writer;
 
 use crate::{
-    Answer, Command, Epoch, LogPosition, Now, Output, Read, Rejection, Reply, Status, TermHistory,
+    Answer, Command, LogPosition, Now, Output, Read, Rejection, Reply, Status, StatusVersion,
+    TermHistory,
     inquiry::Inquiries,
     output::Outbox,
     poll::Poll,
@@ -117,7 +118,7 @@ pub struct Proposer {
     /// When to poll the unconfirmed members.
     inquiry_timer: Option<Duration>,
     /// Each was seen before the current round began.
-    known_epochs: BTreeSet<(DiskId, Epoch)>,
+    known_versions: BTreeSet<(DiskId, StatusVersion)>,
 }
 
 impl Proposer {
@@ -138,7 +139,7 @@ impl Proposer {
             unfinished_election: None,
             inquiries: Inquiries::default(),
             inquiry_timer: None,
-            known_epochs: BTreeSet::new(),
+            known_versions: BTreeSet::new(),
         };
         proposer.restart_poll();
         proposer

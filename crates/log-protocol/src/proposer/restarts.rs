@@ -2,7 +2,7 @@
 //!
 //! Confirmation restores only what the other members held when they were asked. A reply from before
 //! the restart must therefore never complete a quorum with a reply from after the inquiry. The
-//! latter has a new epoch, which starts a new round, and only replies of one round count together.
+//! latter has a new status version, which starts a new round, and only replies of one round count together.
 
 use super::Proposer;
 use crate::{Answer, MissingConfirmation, Now, Status};
@@ -71,8 +71,8 @@ impl Proposer {
     ) -> bool {
         self.inquiries
             .record_answer(disk, status, answer, &mut self.outbox);
-        let knows_of_restart = !status.is_confirmed || status.epoch.number > 0;
-        if knows_of_restart && self.known_epochs.insert((disk, status.epoch)) {
+        let knows_of_restart = !status.is_confirmed || status.version.number > 0;
+        if knows_of_restart && self.known_versions.insert((disk, status.version)) {
             self.start_round();
         }
         if round != self.outbox.round {

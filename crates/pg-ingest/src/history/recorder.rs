@@ -10,7 +10,7 @@ use super::thresholds::{LARGE_ROW_COUNT_MIN, Thresholds, iter_changes};
 use super::transaction::{CatalogChanges, OpenTransactions, read_inserted_row};
 use super::{SUMMARIES, SUMMARY_INDEX, encode_entry, get_second};
 use crate::databases::Databases;
-use crate::directory::Directory;
+use crate::directory::RelationDirectory;
 use crate::records::TransactionEnd;
 use crate::slru::TransactionStatus;
 use layers::{Batch, VersionKind};
@@ -212,7 +212,7 @@ impl Recorder {
         &mut self,
         end: &TransactionEnd,
         point: LogPoint,
-        directory: &Directory,
+        directory: &RelationDirectory,
         batch: &mut Batch,
     ) {
         let parts = end

@@ -2,7 +2,7 @@
 
 use super::bursts::{BurstDetector, CommitRun, Target};
 use super::summary::{LargeChange, RowOperation};
-use crate::directory::Directory;
+use crate::directory::RelationDirectory;
 use rustc_hash::FxHashMap;
 use types::history::WriteCounts;
 use types::{Fork, RelationId};
@@ -43,7 +43,7 @@ impl RoutineFilter {
     }
 }
 
-fn count_blocks(directory: &Directory, relation: RelationId) -> u64 {
+fn count_blocks(directory: &RelationDirectory, relation: RelationId) -> u64 {
     let block_count = directory.get_block_count((relation, Fork::Main));
     block_count.unwrap_or(0).into()
 }
@@ -87,7 +87,7 @@ impl Thresholds {
         &mut self,
         relations: &[(RelationId, WriteCounts)],
         second: u64,
-        directory: &Directory,
+        directory: &RelationDirectory,
     ) -> Vec<LargeChange> {
         let mut selected = Vec::new();
         for operation in RowOperation::ALL {
@@ -125,7 +125,7 @@ impl Thresholds {
         changes: impl Iterator<Item = LargeChange>,
         listed: &[LargeChange],
         commit: CommitRun,
-        directory: &Directory,
+        directory: &RelationDirectory,
     ) {
         for change in changes {
             let (relation, operation) = (change.relation, change.operation);

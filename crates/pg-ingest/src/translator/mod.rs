@@ -7,7 +7,7 @@ mod transaction_records;
 use crate::changes::SegmentWriter;
 use crate::cursor::Cursor;
 use crate::databases::Databases;
-use crate::directory::{Directory, ForkId};
+use crate::directory::{ForkId, RelationDirectory};
 use crate::history::{Recorder, RecorderState};
 use crate::record_index::ChunkWriter;
 use crate::records::{STORAGE_CREATE, check_consumed, check_tablespace, read_relation};
@@ -29,7 +29,7 @@ pub(crate) struct Translator {
     shard: ShardId,
     /// On other shards than shard 0, only the log position is meaningful.
     pub cursor: Cursor,
-    directory: Directory,
+    directory: RelationDirectory,
     databases: Databases,
     /// Present on shard 0.
     record_index: Option<ChunkWriter>,
@@ -44,7 +44,7 @@ impl Translator {
     pub fn new(
         shard: ShardId,
         cursor: Cursor,
-        directory: Directory,
+        directory: RelationDirectory,
         databases: Databases,
         history: RecorderState,
     ) -> Self {
@@ -257,7 +257,7 @@ fn describe_failure(record: &Record, error: anyhow::Error) -> String {
 /// free-space maps in the background, possibly just after the relation's removal.
 #[inline]
 fn include_block(
-    directory: &mut Directory,
+    directory: &mut RelationDirectory,
     fork: ForkId,
     block: u32,
     lsn: Lsn,
@@ -272,7 +272,7 @@ fn include_block(
 
 #[inline]
 fn push_delta(
-    directory: &mut Directory,
+    directory: &mut RelationDirectory,
     shard: ShardId,
     delta: PageDelta,
     lsn: Lsn,

@@ -2,7 +2,7 @@
 //! and for SLRU truncation. Each interposer has the safety contract of its libc function.
 
 use super::{get_backend, paths::borrow_path};
-use block_cache::{Directory, FileName};
+use block_cache::{FileDirectory, FileName};
 use libc::{DIR, dirent};
 use pg_abi::IsUnderPostmaster;
 use std::{
@@ -29,7 +29,7 @@ unsafe extern "C" fn opendir(path: *const c_char) -> *mut DIR {
         let stream = call_next!(opendir(path: *const c_char) -> *mut DIR);
         // The postmaster lists every database at start, for temporary relations that a new
         // directory cannot have. That would make start time grow with the number of relations.
-        if let Some(directory) = borrow_path(path).and_then(Directory::parse)
+        if let Some(directory) = borrow_path(path).and_then(FileDirectory::parse)
             && !stream.is_null()
             && IsUnderPostmaster
         {

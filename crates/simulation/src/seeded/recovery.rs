@@ -71,7 +71,7 @@ async fn check_archive(
 ) -> Result<(), Violation> {
     let spec = record.build_log_spec(branch);
     let head = repeat_until_success(controller, branch.id, async |record, branch| {
-        let head = logs::reach_head(controller, record, branch).await?;
+        let head = logs::resolve_head(controller, record, branch).await?;
         logs::archive_head(controller, &head).await?;
         Ok(head.position)
     })

@@ -21,7 +21,7 @@ use types::{CLOCK_SKEW_MAX, DiskId, LogSpec, Term};
 /// connection is replaced.
 #[derive(Default)]
 struct Connection {
-    epoch: u64,
+    serial_number: u64,
     is_broken: bool,
     /// The node's incarnation when the connection was made.
     incarnation: Option<u64>,
@@ -158,11 +158,11 @@ impl Session {
         let incarnation = world.log_nodes[node_host].borrow().incarnation;
         let mut connections = self.connections.borrow_mut();
         let connection = connections.entry(disk).or_default();
-        let epoch = connection.epoch;
+        let serial_number = connection.serial_number;
         let incarnation = *connection.incarnation.get_or_insert(incarnation);
         if connection.is_broken || self.is_lost(self.host, node_host) {
             drop(connections);
-            return self.break_connection(disk, epoch);
+            return self.break_connection(disk, serial_number);
         }
         let time = (world.get_time() + world.draw_latency(2)).max(connection.last_request_time);
         connection.last_request_time = time;
@@ -173,7 +173,7 @@ impl Session {
             let route = Route {
                 session: Rc::downgrade(self),
                 disk,
-                epoch,
+                serial_number,
             };
             let request = request.clone();
             world.schedule_on_host(node_host, time, move |world| {
@@ -189,16 +189,18 @@ impl Session {
     }
 
     /// The client notices after a delay, and connects again.
-    fn break_connection(self: &Rc<Self>, disk: DiskId, epoch: u64) {
+    fn break_connection(self: &Rc<Self>, disk: DiskId, serial_number: u64) {
         let mut connections = self.connections.borrow_mut();
         let connection = connections.entry(disk).or_default();
-        if connection.epoch != epoch || std::mem::replace(&mut connection.is_broken, true) {
+        if connection.serial_number != serial_number
+            || std::mem::replace(&mut connection.is_broken, true)
+        {
             return;
         }
         let time = self.world.get_time() + self.world.draw_duration(20..300);
         self.schedule_event(time, move |session| {
             let connection = Connection {
-                epoch: epoch + 1,
+                serial_number: serial_number + 1,
                 ..Connection::default()
             };
             session.connections.borrow_mut().insert(disk, connection);
@@ -272,15 +274,15 @@ pub fn break_connections(world: &World, node_host: usize) {
     let sessions = oracles.values().flat_map(|oracle| &oracle.sessions);
     for session in sessions.filter_map(Weak::upgrade) {
         let connections = session.connections.borrow();
-        let epochs = connections
+        let serial_numbers = connections
             .iter()
-            .map(|(disk, connection)| (*disk, connection.epoch));
-        let epochs: Vec<_> = epochs
+            .map(|(disk, connection)| (*disk, connection.serial_number));
+        let serial_numbers: Vec<_> = serial_numbers
             .filter(|(disk, _)| LogNode::get_host(*disk) == node_host)
             .collect();
         drop(connections);
-        for (disk, epoch) in epochs {
-            session.break_connection(disk, epoch);
+        for (disk, serial_number) in serial_numbers {
+            session.break_connection(disk, serial_number);
         }
     }
 }
@@ -289,7 +291,7 @@ pub fn break_connections(world: &World, node_host: usize) {
 struct Route {
     session: Weak<Session>,
     disk: DiskId,
-    epoch: u64,
+    serial_number: u64,
 }
 
 impl Route {
@@ -299,11 +301,11 @@ impl Route {
         };
         let world = &session.world;
         if session.is_lost(LogNode::get_host(self.disk), session.host) {
-            return session.break_connection(self.disk, self.epoch);
+            return session.break_connection(self.disk, self.serial_number);
         }
         let mut connections = session.connections.borrow_mut();
         let connection = connections.entry(self.disk).or_default();
-        if connection.epoch != self.epoch || connection.is_broken {
+        if connection.serial_number != self.serial_number || connection.is_broken {
             return;
         }
         let mut time = (world.get_time() + world.draw_latency(2)).max(connection.last_reply_time);

@@ -11,11 +11,11 @@ use std::sync::{
 
 const TRANSACTION_SLOT_COUNT: usize = 1024;
 const SUSPENSION_NANOSECONDS: u64 = 20_000_000;
-/// Bounds how long an earlier workload influences `Registry::wait_balance`.
+/// Bounds how long an earlier workload influences `PendingCommitRegistry::wait_balance`.
 const WAIT_BALANCE_MAX: i32 = 256;
 
 /// All zeros are a valid value.
-pub struct Registry {
+pub struct PendingCommitRegistry {
     /// The end of the latest commit that was released early.
     released_lsn: AtomicU64,
     /// No commit is released early before this instant, on `CLOCK_BOOTTIME`.
@@ -38,7 +38,7 @@ struct TransactionSlot {
     commit_lsn: AtomicU64,
 }
 
-static REGISTRY: OnceLock<&Registry> = OnceLock::new();
+static REGISTRY: OnceLock<&PendingCommitRegistry> = OnceLock::new();
 
 /// Must run in the postmaster, whose children inherit the mapping.
 pub fn create_registry() {
@@ -46,7 +46,7 @@ pub fn create_registry() {
     let flags = libc::MAP_SHARED | libc::MAP_ANONYMOUS;
     // SAFETY: the new mapping is zeroed, aliases nothing and is never unmapped.
     REGISTRY.get_or_init(|| unsafe {
-        let length = size_of::<Registry>();
+        let length = size_of::<PendingCommitRegistry>();
         let address = libc::mmap(std::ptr::null_mut(), length, protection, flags, -1, 0);
         assert_ne!(address, libc::MAP_FAILED, "cannot map {length} bytes");
         &*address.cast()
@@ -54,11 +54,11 @@ pub fn create_registry() {
 }
 
 /// Returns `None` if early release is off.
-pub fn get_registry() -> Option<&'static Registry> {
+pub fn get_registry() -> Option<&'static PendingCommitRegistry> {
     REGISTRY.get().copied()
 }
 
-impl Registry {
+impl PendingCommitRegistry {
     fn get_slot(&self, xid: u32) -> &TransactionSlot {
         &self.transactions[xid as usize % TRANSACTION_SLOT_COUNT]
     }

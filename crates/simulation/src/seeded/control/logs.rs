@@ -59,7 +59,7 @@ impl LogNodes for Controller {
         Ok(self.run_goal(spec, Goal::GetArchived).await?.archived)
     }
 
-    async fn reach_head(&self, log: &CatalogLog) -> Result<Head, MaintenanceError> {
+    async fn resolve_head(&self, log: &CatalogLog) -> Result<Head, MaintenanceError> {
         let (world, spec) = (&self.world, &log.spec);
         let acknowledged_lsn = world.update_oracle(spec, |oracle| oracle.log.acknowledged_lsn);
         let goal = Goal::ReachHead {
@@ -84,7 +84,7 @@ impl LogNodes for Controller {
         let (world, branch) = (&self.world, head.key.branch);
         let host: usize = head.addresses[0]
             .parse()
-            .expect("`reach_head` wrote an index");
+            .expect("`resolve_head` wrote an index");
         world.check_result(upload_committed(world, &self.store, host, branch).await);
         let archived = world.log_nodes[host].borrow().get_archived(branch);
         let archived = archived.filter(|archived| archived.lsn >= head.position.lsn);

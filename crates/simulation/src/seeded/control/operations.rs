@@ -59,7 +59,7 @@ pub async fn run_operations(world: Rc<World>) {
             }
             0..5 => drop(
                 controller
-                    .attempt_operation(logs::reach_head(&controller, &record, branch))
+                    .attempt_operation(logs::resolve_head(&controller, &record, branch))
                     .await,
             ),
             5 | 6 => drop(

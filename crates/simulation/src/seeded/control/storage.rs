@@ -85,8 +85,8 @@ impl Storage for Controller {
         Ok(self.inspect_cluster(|cluster| cluster.retention))
     }
 
-    async fn schedule_visit_after(&self, _: &str, _: Duration) -> Result<()> {
-        // Simulated visits happen at random.
+    async fn schedule_maintenance_after(&self, _: &str, _: Duration) -> Result<()> {
+        // Simulated jobs happen at random.
         Ok(())
     }
 

@@ -1,4 +1,4 @@
-//! One maintenance visit of a tenant: its unfinished work, and then its cleanup.
+//! One maintenance job of a tenant: its unfinished work, and then its cleanup.
 
 use crate::{Controller, promotion, purge};
 use catalog::{BranchRecord, TenantRecord};
@@ -37,7 +37,7 @@ impl Default for Collections {
     }
 }
 
-/// Returns the delay until the next visit, if one is needed.
+/// Returns the delay until the next job, if one is needed.
 pub async fn apply_retention(
     controller: &Controller,
     tenant: Arc<TenantRecord>,
