@@ -1,6 +1,6 @@
 //! Byte offsets in pages, tuples and `pg_control`, derived from the generated structures.
 
-use crate::{ControlFileData, HeapTupleHeaderData, PageHeaderData};
+use crate::{HeapTupleHeaderData, PageHeaderData};
 use std::mem::offset_of;
 
 /// The offset in a page of a field of the structure that ends the page.
@@ -40,12 +40,20 @@ pub const TUPLE_INFOMASK: usize = offset_of!(HeapTupleHeaderData, t_infomask);
 pub const TUPLE_DATA_POSITION: usize = offset_of!(HeapTupleHeaderData, t_hoff);
 pub const TUPLE_NULL_BITMAP: usize = offset_of!(HeapTupleHeaderData, t_bits);
 
-// `pg_control`.
-pub const CONTROL_SYSTEM_IDENTIFIER: usize = offset_of!(ControlFileData, system_identifier);
-pub const CONTROL_VERSION: usize = offset_of!(ControlFileData, pg_control_version);
-pub const CONTROL_STATE: usize = offset_of!(ControlFileData, state);
-pub const CONTROL_TIME: usize = offset_of!(ControlFileData, time);
-pub const CONTROL_CHECKPOINT_LSN: usize = offset_of!(ControlFileData, checkPoint);
-pub const CONTROL_CHECKPOINT: usize = offset_of!(ControlFileData, checkPointCopy);
-pub const CONTROL_UNLOGGED_LSN: usize = offset_of!(ControlFileData, unloggedLSN);
-pub const CONTROL_CHECKSUM: usize = offset_of!(ControlFileData, crc);
+/// The offset of a field of `pg_control`. Compiles only if it is equal in all major versions.
+macro_rules! control_offset_of {
+    ($field:ident) => {{
+        let offset = offset_of!(crate::v15::ControlFileData, $field);
+        assert!(offset == offset_of!(crate::v18::ControlFileData, $field));
+        offset
+    }};
+}
+
+pub const CONTROL_SYSTEM_IDENTIFIER: usize = control_offset_of!(system_identifier);
+pub const CONTROL_VERSION: usize = control_offset_of!(pg_control_version);
+pub const CONTROL_STATE: usize = control_offset_of!(state);
+pub const CONTROL_TIME: usize = control_offset_of!(time);
+pub const CONTROL_CHECKPOINT_LSN: usize = control_offset_of!(checkPoint);
+pub const CONTROL_CHECKPOINT: usize = control_offset_of!(checkPointCopy);
+pub const CONTROL_UNLOGGED_LSN: usize = control_offset_of!(unloggedLSN);
+pub const CONTROL_CHECKSUM: usize = offset_of!(crate::v15::ControlFileData, crc);

@@ -5,7 +5,7 @@ use pg_wal::CheckPoint;
 use types::Lsn;
 
 const FILE_BYTES: usize = pg_abi::PG_CONTROL_FILE_SIZE as usize;
-const FORMAT_VERSION: u32 = pg_abi::PG_CONTROL_VERSION;
+const FORMAT_VERSION: u32 = pg_abi::v15::PG_CONTROL_VERSION;
 const STATE_SHUT_DOWN: u32 = pg_abi::DB_SHUTDOWNED;
 
 const SYSTEM_IDENTIFIER_OFFSET: usize = pg_abi::offsets::CONTROL_SYSTEM_IDENTIFIER;

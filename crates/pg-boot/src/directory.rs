@@ -30,7 +30,7 @@ impl DataDirectory<'_> {
         {
             self.create_directory(directory)?;
         }
-        self.write_file("PG_VERSION", pg_abi::VERSION_FILE)
+        self.write_file("PG_VERSION", pg_abi::v15::VERSION_FILE)
     }
 
     pub fn write_databases(&self, databases: &[DatabaseFiles]) -> anyhow::Result<()> {
@@ -39,7 +39,10 @@ impl DataDirectory<'_> {
             if files.database != 0 {
                 directory = format!("base/{}", files.database);
                 self.create_directory(&directory)?;
-                self.write_file(&format!("{directory}/PG_VERSION"), pg_abi::VERSION_FILE)?;
+                self.write_file(
+                    &format!("{directory}/PG_VERSION"),
+                    pg_abi::v15::VERSION_FILE,
+                )?;
             }
             self.write_file(&format!("{directory}/pg_filenode.map"), &files.relation_map)?;
         }

@@ -159,7 +159,8 @@ fn is_needed_by_all_shards(record: &Record) -> bool {
 
 /// A commit that creates or drops a database, or changes a relation map, has invalidations.
 fn is_commit_without_catalog_changes(record: &Record) -> bool {
-    const CATALOG_FLAGS: u32 = pg_abi::XACT_XINFO_HAS_INVALS | pg_abi::XACT_XINFO_HAS_RELFILENODES;
+    const CATALOG_FLAGS: u32 =
+        pg_abi::XACT_XINFO_HAS_INVALS | pg_abi::v15::XACT_XINFO_HAS_RELFILENODES;
     let (info, mut fields) = (u32::from(record.info), FieldReader::new(record.main_data));
     let flags = fields.read_i64().and_then(|_| fields.read_u32());
     info & pg_abi::XLOG_XACT_OPMASK == pg_abi::XLOG_XACT_COMMIT
@@ -173,5 +174,5 @@ fn may_insert_into_pg_class(record: &Record) -> bool {
     let operation = u32::from(record.info) & pg_abi::XLOG_HEAP_OPMASK;
     (record.resource_manager, operation) == (ResourceManager::Heap, pg_abi::XLOG_HEAP_INSERT)
         && record.blocks.first().and_then(|block| block.data.first())
-            == Some(&(pg_abi::Natts_pg_class as u8))
+            == Some(&(pg_abi::v15::Natts_pg_class as u8))
 }

@@ -23,8 +23,8 @@ pub(crate) const GLOBAL_DATABASE: u32 = 0;
 const PG_DATABASE_OID: u32 = pg_abi::DatabaseRelationId;
 
 const MAP_FILE_MAGIC: u32 = pg_abi::RELMAPPER_FILEMAGIC;
-const MAP_FILE_BYTES: usize = pg_abi::RELATION_MAP_BYTES;
-const MAP_CHECKSUM_OFFSET: usize = pg_abi::RELATION_MAP_CHECKSUM_OFFSET;
+const MAP_FILE_BYTES: usize = pg_abi::v15::RELATION_MAP_BYTES;
+const MAP_CHECKSUM_OFFSET: usize = pg_abi::v15::RELATION_MAP_CHECKSUM_OFFSET;
 
 /// The contents of `pg_filenode.map`: pairs of a catalog's OID and its file number.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@
 //! private cached copy of the `pg_database` row. This module edits that copy. An invalidation before
 //! the check discards it, which only fails the login.
 
-use pg_abi::{
+use crate::abi::{
     DATABASEOID, Datum, FormData_pg_database, Oid, Port, ReleaseSysCache, SearchSysCache1,
 };
 use std::ffi::{CStr, c_int};

@@ -17,6 +17,7 @@
 #[macro_use]
 mod symbols;
 
+mod abi;
 mod client;
 mod closed_databases;
 mod commit;
@@ -33,7 +34,7 @@ mod service_role;
 mod settings;
 mod utility;
 
-use pg_abi::Pg_magic_struct;
+use crate::abi::Pg_magic_struct;
 use std::{ffi::c_int, sync::LazyLock};
 use symbols::pad_name;
 
@@ -66,12 +67,12 @@ extern "C" fn _PG_init() {
 extern "C" fn Pg_magic_func() -> &'static Pg_magic_struct {
     static MAGIC: LazyLock<Pg_magic_struct> = LazyLock::new(|| Pg_magic_struct {
         len: size_of::<Pg_magic_struct>() as c_int,
-        version: pg_abi::PG_MAJORVERSION_NUM as c_int * 100,
-        funcmaxargs: pg_abi::FUNC_MAX_ARGS as c_int,
-        indexmaxkeys: pg_abi::INDEX_MAX_KEYS as c_int,
-        namedatalen: pg_abi::NAMEDATALEN as c_int,
-        float8byval: pg_abi::FLOAT8PASSBYVAL as c_int,
-        abi_extra: pad_name(pg_abi::FMGR_ABI_EXTRA),
+        version: crate::abi::PG_MAJORVERSION_NUM as c_int * 100,
+        funcmaxargs: crate::abi::FUNC_MAX_ARGS as c_int,
+        indexmaxkeys: crate::abi::INDEX_MAX_KEYS as c_int,
+        namedatalen: crate::abi::NAMEDATALEN as c_int,
+        float8byval: crate::abi::FLOAT8PASSBYVAL as c_int,
+        abi_extra: pad_name(crate::abi::FMGR_ABI_EXTRA),
     });
     &MAGIC
 }

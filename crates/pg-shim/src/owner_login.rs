@@ -4,9 +4,9 @@
 //! copy a commit. `pg_hba.conf` therefore leaves this role to the shim, which runs PostgreSQL's own
 //! SCRAM exchange before the server reports success.
 
+use crate::abi::{CheckSASLAuth, Port, STATUS_EOF, STATUS_OK, pg_be_scram_mech, proc_exit};
 use crate::report::{Level, Report};
 use commit_channel::OWNER_VERIFIER_FILE;
-use pg_abi::{CheckSASLAuth, Port, STATUS_EOF, STATUS_OK, pg_be_scram_mech, proc_exit};
 use std::{
     ffi::{CString, c_char, c_int},
     ptr,

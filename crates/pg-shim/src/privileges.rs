@@ -4,13 +4,13 @@
 //! template marks the three server-access roles as superusers, so that it also refuses to grant
 //! those. This module adds what PostgreSQL has no rule for.
 
-use crate::report::{Level, Report};
-use commit_channel::OPERATOR_SOCKET_DIRECTORY;
-use pg_abi::{
+use crate::abi::{
     AuthIdRelationId, ClientAuthentication_hook, OAT_DROP, OAT_FUNCTION_EXECUTE, OAT_POST_ALTER,
     OAT_POST_CREATE, ObjectAccessType, Port, STATUS_OK, TableSpaceRelationId, get_role_oid,
     object_access_hook, superuser, superuser_arg,
 };
+use crate::report::{Level, Report};
+use commit_channel::OPERATOR_SOCKET_DIRECTORY;
 use std::{
     ffi::{CStr, c_int, c_void},
     mem::ManuallyDrop,
@@ -21,8 +21,8 @@ use std::{
 const OWNER_ROLE: &CStr = c"owner";
 /// The two overloads of `pg_logical_emit_message`, whose record can exceed the size of a frame.
 const EMIT_MESSAGE_OIDS: [u32; 2] = [
-    pg_abi::F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT,
-    pg_abi::F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA,
+    crate::abi::F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT,
+    crate::abi::F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA,
 ];
 
 const SUPERUSER_LOGIN: Report = Report {

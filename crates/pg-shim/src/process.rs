@@ -1,6 +1,6 @@
 //! Leaves no process and no kernel object behind when the postmaster is killed.
 
-use pg_abi::PostmasterPid;
+use crate::abi::PostmasterPid;
 use std::ffi::{c_int, c_ulong, c_void};
 
 /// The ID of the only System V segment that a postmaster creates.

@@ -1,14 +1,14 @@
 //! Raising PostgreSQL errors.
 
-use pg_abi::{errcode, errfinish, errhint, errmsg_internal, errstart};
+use crate::abi::{errcode, errfinish, errhint, errmsg_internal, errstart};
 use std::ffi::{CStr, c_int};
 
 #[derive(Clone, Copy)]
 pub enum Level {
     /// Aborts the transaction.
-    Error = pg_abi::ERROR as isize,
+    Error = crate::abi::ERROR as isize,
     /// Ends the session.
-    Fatal = pg_abi::FATAL as isize,
+    Fatal = crate::abi::FATAL as isize,
 }
 
 pub struct Report {

@@ -4,7 +4,7 @@
 //! a sequence to a new file logs its current value but keeps `log_cnt`, so that many values would be
 //! issued without a record, and again after a crash or in a branch.
 
-use pg_abi::{
+use crate::abi::{
     AT_SetLogged, AlterSeqStmt, AlterTableCmd, AlterTableStmt, CHECKPOINT_FORCE,
     CHECKPOINT_IMMEDIATE, CHECKPOINT_WAIT, DefElem, Node, RequestCheckpoint, T_AlterSeqStmt,
     T_AlterTableStmt, T_CreatedbStmt, iter_list,

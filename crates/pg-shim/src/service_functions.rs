@@ -5,8 +5,8 @@
 //! function that reaches other data than its arguments runs only in a statement that the controller
 //! has marked as free of such expressions.
 
+use crate::abi::{Datum, FmgrHookEventType, FmgrInfo, ObjectAccessType, Oid};
 use crate::report::{Level, Report};
-use pg_abi::{Datum, FmgrHookEventType, FmgrInfo, ObjectAccessType, Oid};
 use std::cell::Cell;
 use std::ffi::{CStr, c_int, c_void};
 use types::names::TRUSTED_STATEMENT_PREFIX;
@@ -61,7 +61,7 @@ struct CallerState {
 thread_local! {
     static CALL_DEPTH: Cell<usize> = const { Cell::new(0) };
     static CALLER_STATE: Cell<Option<CallerState>> = const { Cell::new(None) };
-    static NEXT_ACCESS_HOOK: Cell<pg_abi::object_access_hook_type> = const { Cell::new(None) };
+    static NEXT_ACCESS_HOOK: Cell<crate::abi::object_access_hook_type> = const { Cell::new(None) };
 }
 
 struct Function {
@@ -79,10 +79,10 @@ struct Function {
 pub unsafe fn install_hooks() {
     // SAFETY: a backend has one thread.
     unsafe {
-        pg_abi::needs_fmgr_hook = Some(is_tenant_function);
-        pg_abi::fmgr_hook = Some(switch_user);
-        NEXT_ACCESS_HOOK.set(pg_abi::object_access_hook);
-        pg_abi::object_access_hook = Some(check_function_call);
+        crate::abi::needs_fmgr_hook = Some(is_tenant_function);
+        crate::abi::fmgr_hook = Some(switch_user);
+        NEXT_ACCESS_HOOK.set(crate::abi::object_access_hook);
+        crate::abi::object_access_hook = Some(check_function_call);
     }
 }
 
@@ -90,25 +90,27 @@ pub unsafe fn install_hooks() {
 ///
 /// Must run inside a transaction. May raise a PostgreSQL error.
 unsafe fn find_function(oid: Oid) -> Option<Function> {
-    let cache = pg_abi::PROCOID as c_int;
+    let cache = crate::abi::PROCOID as c_int;
     // SAFETY: the tuple is valid until its release, and these columns are never NULL.
     unsafe {
-        let tuple = pg_abi::SearchSysCache1(cache, oid as Datum);
+        let tuple = crate::abi::SearchSysCache1(cache, oid as Datum);
         if tuple.is_null() {
             return None;
         }
-        let get_column = |number| pg_abi::SysCacheGetAttr(cache, tuple, number as i16, &mut false);
-        let name = CStr::from_ptr(get_column(pg_abi::Anum_pg_proc_proname) as *const _).to_bytes();
+        let get_column =
+            |number| crate::abi::SysCacheGetAttr(cache, tuple, number as i16, &mut false);
+        let name =
+            CStr::from_ptr(get_column(crate::abi::Anum_pg_proc_proname) as *const _).to_bytes();
         let has_restricted_name = RESTRICTED_NAME_PREFIXES
             .iter()
             .any(|prefix| name.starts_with(prefix.as_bytes()));
         let accesses_sequence = SEQUENCE_FUNCTION_NAMES.contains(&name);
-        let owner = get_column(pg_abi::Anum_pg_proc_proowner) as Oid;
-        let is_security_definer = get_column(pg_abi::Anum_pg_proc_prosecdef) != 0;
-        pg_abi::ReleaseSysCache(tuple);
+        let owner = get_column(crate::abi::Anum_pg_proc_proowner) as Oid;
+        let is_security_definer = get_column(crate::abi::Anum_pg_proc_prosecdef) != 0;
+        crate::abi::ReleaseSysCache(tuple);
         Some(Function {
             owner,
-            is_tenant_defined: !pg_abi::superuser_arg(owner),
+            is_tenant_defined: !crate::abi::superuser_arg(owner),
             is_security_definer,
             has_restricted_name,
             accesses_sequence,
@@ -123,7 +125,7 @@ unsafe extern "C" fn is_tenant_function(oid: Oid) -> bool {
 }
 
 unsafe extern "C" fn switch_user(event: FmgrHookEventType, info: *mut FmgrInfo, _: *mut Datum) {
-    let (depth, is_start) = (CALL_DEPTH.get(), event == pg_abi::FHET_START);
+    let (depth, is_start) = (CALL_DEPTH.get(), event == crate::abi::FHET_START);
     // SAFETY: PostgreSQL passes the called function, and follows each start with an end or an abort.
     unsafe {
         if is_start && depth == 0 {
@@ -132,15 +134,15 @@ unsafe extern "C" fn switch_user(event: FmgrHookEventType, info: *mut FmgrInfo, 
             && depth == 1
             && let Some(state) = CALLER_STATE.take()
         {
-            pg_abi::XactReadOnly = state.is_read_only;
+            crate::abi::XactReadOnly = state.is_read_only;
             if let Some((user, context)) = state.user_and_context {
                 // Without a context, `user` may come from the function's `SET role` clause, which has ended.
                 let user = if context == 0 {
-                    pg_abi::GetOuterUserId()
+                    crate::abi::GetOuterUserId()
                 } else {
                     user
                 };
-                pg_abi::SetUserIdAndSecContext(user, context);
+                crate::abi::SetUserIdAndSecContext(user, context);
             }
         }
     }
@@ -157,16 +159,16 @@ unsafe fn enter_function(oid: Oid) {
             return RESTRICTED_FUNCTION.raise_error();
         };
         let (mut user, mut context) = (0, 0);
-        pg_abi::GetUserIdAndSecContext(&mut user, &mut context);
+        crate::abi::GetUserIdAndSecContext(&mut user, &mut context);
         CALLER_STATE.set(Some(CallerState {
             user_and_context: (!function.is_security_definer).then_some((user, context)),
-            is_read_only: pg_abi::XactReadOnly,
+            is_read_only: crate::abi::XactReadOnly,
         }));
         // The service's own function locks the rows of large objects.
-        pg_abi::XactReadOnly |= function.is_tenant_defined || !function.is_security_definer;
-        pg_abi::SetUserIdAndSecContext(
+        crate::abi::XactReadOnly |= function.is_tenant_defined || !function.is_security_definer;
+        crate::abi::SetUserIdAndSecContext(
             function.owner,
-            context | pg_abi::SECURITY_RESTRICTED_OPERATION as c_int,
+            context | crate::abi::SECURITY_RESTRICTED_OPERATION as c_int,
         );
     }
 }
@@ -184,20 +186,20 @@ unsafe extern "C" fn check_function_call(
             next_hook(access, class, oid, sub_id, argument);
         }
         let (mut user, mut context) = (0, 0);
-        pg_abi::GetUserIdAndSecContext(&mut user, &mut context);
-        let is_service_role = user == pg_abi::GetSessionUserId();
+        crate::abi::GetUserIdAndSecContext(&mut user, &mut context);
+        let is_service_role = user == crate::abi::GetSessionUserId();
         let is_restricted = |function: Function| {
             (function.has_restricted_name || function.accesses_sequence && is_service_role)
                 && !function.is_tenant_defined
         };
         // A trusted extension's script runs as a superuser.
-        if access != pg_abi::OAT_FUNCTION_EXECUTE
+        if access != crate::abi::OAT_FUNCTION_EXECUTE
             || !find_function(oid).is_some_and(is_restricted)
-            || pg_abi::superuser()
+            || crate::abi::superuser()
         {
             return;
         }
-        let text = pg_abi::debug_query_string;
+        let text = crate::abi::debug_query_string;
         let statement = if text.is_null() {
             &[]
         } else {

@@ -5,12 +5,12 @@
 //! **Invariant:** the role has no member, and tenant-defined code in its sessions runs no command
 //! that grants a privilege or creates an object.
 
-use crate::report::{Level, Report};
-use pg_abi::{
+use crate::abi::{
     CreateCommandTag, GetCommandTagName, Node, PROCESS_UTILITY_SUBCOMMAND,
     PROCESS_UTILITY_TOPLEVEL, ProcessUtilityContext, SPI_connect, SPI_execute, SPI_finish,
     SPI_processed,
 };
+use crate::report::{Level, Report};
 use std::{
     ffi::CStr,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
@@ -67,7 +67,7 @@ pub unsafe fn check_command(statement: *mut Node, context: ProcessUtilityContext
         if is_nested
             && IS_SERVICE_SESSION.load(Relaxed)
             && !NESTED_COMMANDS.contains(&command)
-            && !pg_abi::superuser()
+            && !crate::abi::superuser()
         {
             NESTED_COMMAND.raise_error();
         }

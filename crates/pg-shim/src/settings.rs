@@ -1,6 +1,6 @@
 //! Settings that no role can change, because the page service could not ingest the resulting WAL.
 
-use pg_abi::{
+use crate::abi::{
     DEBUG5, GUC_ACTION_SET, GetConfigOption, GetNumConfigOptions, PGC_INTERNAL, PGC_S_CLIENT,
     PGC_SUSET, config_generic, get_guc_variables, set_config_option,
 };

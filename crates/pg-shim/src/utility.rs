@@ -1,10 +1,10 @@
 //! The hook around utility commands, and around the subcommands that they generate.
 
-use crate::{self_test, sequences, service_role};
-use pg_abi::{
+use crate::abi::{
     DestReceiver, ParamListInfo, PlannedStmt, ProcessUtility_hook, ProcessUtilityContext,
     QueryCompletion, QueryEnvironment, standard_ProcessUtility,
 };
+use crate::{self_test, sequences, service_role};
 use std::ffi::c_char;
 
 /// The shim is the first preloaded library, so there is no earlier hook to call.

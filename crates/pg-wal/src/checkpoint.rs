@@ -4,7 +4,7 @@ use crate::{FieldReader, Truncated};
 use bytes::BufMut;
 use types::Lsn;
 
-pub const CHECKPOINT_BYTES: usize = size_of::<pg_abi::CheckPoint>();
+pub const CHECKPOINT_BYTES: usize = size_of::<pg_abi::v15::CheckPoint>();
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CheckPoint {

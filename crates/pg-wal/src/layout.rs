@@ -11,7 +11,7 @@ pub const LONG_PAGE_HEADER_BYTES: usize = size_of::<pg_abi::XLogLongPageHeaderDa
 /// Branches never switch timelines.
 pub const TIMELINE: u32 = 1;
 
-const PAGE_MAGIC: u16 = pg_abi::XLOG_PAGE_MAGIC as u16;
+const PAGE_MAGIC: u16 = pg_abi::v15::XLOG_PAGE_MAGIC as u16;
 const FLAG_CONTINUES_RECORD: u16 = pg_abi::XLP_FIRST_IS_CONTRECORD as u16;
 const FLAG_LONG_HEADER: u16 = pg_abi::XLP_LONG_HEADER as u16;
 

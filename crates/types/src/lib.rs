@@ -32,6 +32,6 @@ pub use successor::{Attestation, DesignationId, Successor};
 pub use time::{CLOCK_SKEW_MAX, Clock, SystemClock, Timestamp};
 pub use transactions::EndedTransactions;
 
-pub const POSTGRES_MAJOR_VERSION: u32 = pg_abi::PG_MAJORVERSION_NUM;
+pub const POSTGRES_MAJOR_VERSION: u32 = pg_abi::v15::PG_MAJORVERSION_NUM;
 /// Lower transaction IDs are reserved, and skipped at wraparound.
 pub const FIRST_NORMAL_XID: u32 = pg_abi::FirstNormalTransactionId;

@@ -1,6 +1,6 @@
 //! The fixed-width columns of the system catalogs that the history reads, in PostgreSQL 15.
 
-use pg_abi::{FormData_pg_attribute, FormData_pg_class, FormData_pg_index};
+use pg_abi::v15::{FormData_pg_attribute, FormData_pg_class, FormData_pg_index};
 use serde::{Deserialize, Serialize};
 use std::mem::offset_of;
 

@@ -27,9 +27,9 @@ const TEMPORARY_ROW_COUNT_MAX: usize = 1 << 20;
 /// The first byte of an invalidation message: a relation, or the ID of a catalog cache.
 const INVALIDATES_RELATION: u8 = pg_abi::SHAREDINVALRELCACHE_ID as u8;
 const ENUM_CACHE: u8 = pg_abi::ENUMOID as u8;
-const NAMESPACE_CACHE: u8 = pg_abi::NAMESPACEOID as u8;
-const STATISTICS_CACHE: u8 = pg_abi::STATRELATTINH as u8;
-const TYPE_CACHE: u8 = pg_abi::TYPEOID as u8;
+const NAMESPACE_CACHE: u8 = pg_abi::v15::NAMESPACEOID as u8;
+const STATISTICS_CACHE: u8 = pg_abi::v15::STATRELATTINH as u8;
+const TYPE_CACHE: u8 = pg_abi::v15::TYPEOID as u8;
 
 /// What the ingest checkpoint keeps of a [`Recorder`].
 #[derive(Default, Serialize, Deserialize)]

@@ -16,7 +16,7 @@ const DROP: u8 = pg_abi::XLOG_DBASE_DROP as u8;
 
 /// Where `datconnlimit` is in a row of `pg_database`, and the value that marks it invalid.
 const CONNECTION_LIMIT_OFFSET: usize =
-    std::mem::offset_of!(pg_abi::FormData_pg_database, datconnlimit);
+    std::mem::offset_of!(pg_abi::v15::FormData_pg_database, datconnlimit);
 const INVALID_CONNECTION_LIMIT: i32 = pg_abi::DATCONNLIMIT_INVALID_DB;
 
 #[inline]

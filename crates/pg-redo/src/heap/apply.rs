@@ -52,7 +52,7 @@ const OTHER_PARTITION_OFFSET: u16 = pg_abi::MovedPartitionsOffsetNumber as u16;
 const FROZEN_XID: u32 = pg_abi::FrozenTransactionId;
 
 /// `xmax` (4), offset (2), `t_infomask2` (2), `t_infomask` (2), flags (1), padding (1).
-pub const FREEZE_PLAN_BYTES: usize = size_of::<pg_abi::xl_heap_freeze_tuple>();
+pub const FREEZE_PLAN_BYTES: usize = size_of::<pg_abi::v15::xl_heap_freeze_tuple>();
 const FREEZE_XVAC: u8 = pg_abi::XLH_FREEZE_XVAC as u8;
 const INVALIDATE_XVAC: u8 = pg_abi::XLH_INVALID_XVAC as u8;
 

@@ -68,15 +68,20 @@ pub const HEAP_RECORD_TYPES: &[RecordType] = &[
 ];
 
 pub const HEAP2_RECORD_TYPES: &[RecordType] = &[
-    RecordType::new(pg_abi::XLOG_HEAP2_PRUNE as u8, "PRUNE", &[0], compile_prune),
     RecordType::new(
-        pg_abi::XLOG_HEAP2_VACUUM as u8,
+        pg_abi::v15::XLOG_HEAP2_PRUNE as u8,
+        "PRUNE",
+        &[0],
+        compile_prune,
+    ),
+    RecordType::new(
+        pg_abi::v15::XLOG_HEAP2_VACUUM as u8,
         "VACUUM",
         &[0],
         compile_vacuum,
     ),
     RecordType::new(
-        pg_abi::XLOG_HEAP2_FREEZE_PAGE as u8,
+        pg_abi::v15::XLOG_HEAP2_FREEZE_PAGE as u8,
         "FREEZE_PAGE",
         &[0],
         compile_freeze,

@@ -1,8 +1,8 @@
 //! The byte stream to the client: the socket that the postmaster accepted, or the one that the
 //! proxy sent through it.
 
+use crate::abi::{Port, SockAddr};
 use client_handoff::{Handoff, TlsSession};
-use pg_abi::{Port, SockAddr};
 use rustix::{
     event::{PollFd, PollFlags, Timespec},
     net::{RecvFlags, SendFlags, addr::SocketAddrArg},

@@ -3,9 +3,9 @@
 
 mod connection;
 
+use crate::abi::MyProcPort;
 use crate::commit;
 use connection::Connection;
-use pg_abi::MyProcPort;
 use std::{
     ffi::{c_int, c_void},
     io, slice,

@@ -1,8 +1,8 @@
 //! Counts the processes that keep the compute from suspending.
 
 use super::get_channel;
+use crate::abi::{IsAutoVacuumWorkerProcess, RegisterXactCallback, XactEvent};
 use commit_channel::ProcessKind;
-use pg_abi::{IsAutoVacuumWorkerProcess, RegisterXactCallback, XactEvent};
 use std::{ffi::c_void, sync::OnceLock};
 
 static PROCESS_KIND: OnceLock<ProcessKind> = OnceLock::new();

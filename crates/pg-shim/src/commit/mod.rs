@@ -8,8 +8,8 @@ mod pacing;
 mod wait;
 pub mod wal;
 
+use crate::abi::MyBackendId;
 use commit_channel::{MEMORY_VARIABLE, PostgresEnd, WAKEUP_VARIABLE};
-use pg_abi::MyBackendId;
 use std::sync::OnceLock;
 
 pub use activity::register_client;

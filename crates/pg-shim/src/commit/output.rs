@@ -4,7 +4,7 @@
 //! then. The same check on input keeps a superseded writer from starting any work.
 
 use super::{early_release, get_channel};
-use pg_abi::ProcDiePending;
+use crate::abi::ProcDiePending;
 use std::{ffi::c_int, time::Duration};
 
 const DISCONNECT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
@@ -29,7 +29,7 @@ pub fn wait_for_lease(socket: c_int) -> bool {
 pub fn end_session_if_draining(socket: c_int) {
     if get_channel().is_some_and(|channel| channel.is_draining())
         // SAFETY: reads a variable of this process.
-        && !unsafe { pg_abi::IsTransactionOrTransactionBlock() }
+        && !unsafe { crate::abi::IsTransactionOrTransactionBlock() }
         && !crate::privileges::is_operator_socket(socket)
     {
         // SAFETY: `raise` has no preconditions.

@@ -3,13 +3,13 @@
 //! A full ring stops a writer inside `WALWriteLock`, and with it every commit.
 
 use super::{get_channel, get_waiter_index, wal};
+use crate::abi::{
+    CritSectionCount, InterruptHoldoffCount, InterruptPending, MyBackendId, XLogFlush,
+    XactLastRecEnd, pgWalUsage,
+};
 use commit_channel::{
     PostgresEnd, get_boot_time_nanoseconds,
     pacing::{BulkPacer, LogStatus, PAUSE_DURATION, STEP_BYTES},
-};
-use pg_abi::{
-    CritSectionCount, InterruptHoldoffCount, InterruptPending, MyBackendId, XLogFlush,
-    XactLastRecEnd, pgWalUsage,
 };
 use std::{
     cell::Cell,

@@ -19,7 +19,7 @@ use super::{
     early_release::{self, RowLock},
     get_channel, get_waiter_index, pacing, wal,
 };
-use pg_abi::{
+use crate::abi::{
     ErrorData, GetTopTransactionIdIfAny, LOCKTAG_TRANSACTION, LOCKTAG_TUPLE, MyLatch, MyProc,
     MyProcPort, RESOURCE_RELEASE_AFTER_LOCKS, RegisterResourceReleaseCallback,
     RegisterXactCallback, ResourceReleasePhase, SYNC_REP_WAIT_COMPLETE, SYNC_REP_WAITING,
@@ -33,7 +33,7 @@ use std::{
     sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::Relaxed},
 };
 
-const SYNCHRONOUS_COMMIT_ON: c_int = pg_abi::SYNCHRONOUS_COMMIT_REMOTE_FLUSH as c_int;
+const SYNCHRONOUS_COMMIT_ON: c_int = crate::abi::SYNCHRONOUS_COMMIT_REMOTE_FLUSH as c_int;
 
 /// The session's own `synchronous_commit` while it is overridden.
 static SESSION_COMMIT_LEVEL: AtomicI32 = AtomicI32::new(SYNCHRONOUS_COMMIT_ON);

@@ -4,7 +4,7 @@
 //! the flush position, which a process publishes when it next waits or exits.
 
 use super::get_channel;
-use pg_abi::GetFlushRecPtr;
+use crate::abi::GetFlushRecPtr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 static HAS_UNPUBLISHED_WRITES: AtomicBool = AtomicBool::new(false);

@@ -7,15 +7,15 @@ use super::{
     running::TransactionSampler,
     terminate_process,
 };
-use crate::symbols::pad_name;
-use block_cache::{Barrier, MESSAGE_BYTES_MAX, ToHost, ToWorker};
-use pg_abi::{
+use crate::abi::{
     BackendId, BackgroundWorker, BackgroundWorkerUnblockSignals, GetCurrentVirtualXIDs,
     GetOldestActiveTransactionId, GetXLogInsertRecPtr, LocalTransactionId, MyLatch,
     PG_WAIT_EXTENSION, ReadNextFullTransactionId, RegisterBackgroundWorker, ResetLatch,
     ShutdownRequestPending, SignalHandlerForShutdownRequest, WL_EXIT_ON_PM_DEATH, WL_LATCH_SET,
     WL_SOCKET_READABLE, WL_TIMEOUT, WaitLatchOrSocket, XLogFlush, pfree, pqsignal,
 };
+use crate::symbols::pad_name;
+use block_cache::{Barrier, MESSAGE_BYTES_MAX, ToHost, ToWorker};
 use rustix::{io::Errno, net::RecvFlags};
 use std::{
     ffi::{CStr, c_char, c_int, c_long, c_void},
@@ -35,8 +35,8 @@ pub fn register_worker() {
     let mut worker = BackgroundWorker {
         bgw_name: name,
         bgw_type: name,
-        bgw_flags: pg_abi::BGWORKER_SHMEM_ACCESS as c_int,
-        bgw_start_time: pg_abi::BgWorkerStart_ConsistentState,
+        bgw_flags: crate::abi::BGWORKER_SHMEM_ACCESS as c_int,
+        bgw_start_time: crate::abi::BgWorkerStart_ConsistentState,
         bgw_restart_time: WORKER_RESTART_SECONDS,
         bgw_library_name: pad_name(get_library_path()),
         bgw_function_name: pad_name(c"run_barrier_worker"),

@@ -2,9 +2,9 @@
 //! and for SLRU truncation. Each interposer has the safety contract of its libc function.
 
 use super::{get_backend, paths::borrow_path};
+use crate::abi::IsUnderPostmaster;
 use block_cache::{FileDirectory, FileName};
 use libc::{DIR, dirent};
-use pg_abi::IsUnderPostmaster;
 use std::{
     ffi::{c_char, c_int},
     sync::{Mutex, MutexGuard},

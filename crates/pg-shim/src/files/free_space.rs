@@ -4,12 +4,12 @@
 //! the images, every crash and every branch would leak its tables' free space for good.
 
 use super::{barrier::get_insert_boundary, get_backend};
-use block_cache::{FileName, Page};
-use pg_abi::{
+use crate::abi::{
     BM_DIRTY, BUFFER_LOCK_SHARE, BufferDescriptors, CreateAuxProcessResourceOwner, FlushOneBuffer,
     LockBuffer, NBuffers, ReadRecentBuffer, RelFileNode, UnlockReleaseBuffer, XLogFlush,
     log_newpage, offsets::PAGE_LINE_POINTERS, smgrcloseall,
 };
+use block_cache::{FileName, Page};
 use std::{
     ffi::c_int,
     time::{Duration, Instant},

@@ -6,13 +6,13 @@ use super::{
     descriptors::{Descriptor, Segment, get_descriptor, get_segment, set_descriptor},
     get_backend,
 };
-use crate::{commit::wal, prefetch};
-use block_cache::{BlockKey, FileName, Page, WriteKind};
-use libc::{off_t, size_t, ssize_t};
-use pg_abi::{
+use crate::abi::{
     CritSectionCount, InterruptHoldoffCount, ProcDiePending, ProcessInterrupts,
     QueryCancelHoldoffCount, QueryCancelPending,
 };
+use crate::{commit::wal, prefetch};
+use block_cache::{BlockKey, FileName, Page, WriteKind};
+use libc::{off_t, size_t, ssize_t};
 use rustix::io::Errno;
 use std::{
     ffi::{c_int, c_uint, c_void},
@@ -37,8 +37,8 @@ fn is_statement_cancelled() -> bool {
 fn get_page_write_kind() -> WriteKind {
     // SAFETY: the variables are PostgreSQL's, and a signal handler writes the second.
     let is_shutdown = unsafe {
-        pg_abi::MyBackendType == pg_abi::B_CHECKPOINTER
-            && (&raw const pg_abi::ShutdownRequestPending).read_volatile() != 0
+        crate::abi::MyBackendType == crate::abi::B_CHECKPOINTER
+            && (&raw const crate::abi::ShutdownRequestPending).read_volatile() != 0
     };
     if is_shutdown {
         WriteKind::Shutdown

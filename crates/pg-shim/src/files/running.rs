@@ -3,10 +3,10 @@
 //! Shared memory holds only 64 subtransactions of each transaction. Past that, they are found in
 //! `pg_xact`, where a subtransaction is in progress until it aborts or its transaction ends.
 
-use block_cache::RunningTransactions;
-use pg_abi::{
+use crate::abi::{
     GetRunningTransactionData, LWLockReleaseAll, ReadNextFullTransactionId, TransactionIdGetStatus,
 };
+use block_cache::RunningTransactions;
 use types::FIRST_NORMAL_XID;
 
 /// These two bound the time of one sample. IDs that are not yet scanned count as running.
@@ -26,7 +26,7 @@ fn is_in_progress(full_xid: u64) -> bool {
     // SAFETY: the worker is attached to shared memory, and `pg_xact` covers the ID.
     let get_status = || unsafe { TransactionIdGetStatus(full_xid as u32, &mut 0) };
     full_xid as u32 >= FIRST_NORMAL_XID
-        && get_status() as u32 == pg_abi::TRANSACTION_STATUS_IN_PROGRESS
+        && get_status() as u32 == crate::abi::TRANSACTION_STATUS_IN_PROGRESS
 }
 
 impl TransactionSampler {
@@ -42,7 +42,7 @@ impl TransactionSampler {
         let add_epoch =
             |xid| latest_full_xid - u64::from((latest_full_xid as u32).wrapping_sub(xid));
         let next_full_xid = add_epoch(data.nextXid);
-        let is_overflowed = data.subxid_status != pg_abi::SUBXIDS_IN_ARRAY;
+        let is_overflowed = data.subxid_status != crate::abi::SUBXIDS_IN_ARRAY;
         let mut unscanned = None;
         if is_overflowed {
             self.scan_statuses(add_epoch(data.oldestRunningXid), next_full_xid);

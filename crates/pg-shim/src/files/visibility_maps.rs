@@ -4,7 +4,7 @@
 //! a visibility map that is the whole body, so the next compute would find the maps cleared.
 
 use super::get_backend;
-use pg_abi::*;
+use crate::abi::*;
 use std::ptr;
 
 /// # Safety

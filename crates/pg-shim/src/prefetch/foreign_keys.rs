@@ -10,8 +10,8 @@ use super::{
     relations::{convert_tid, describe_table, get_row_tid},
     state::update_state,
 };
+use crate::abi::*;
 use lookahead::{Lookup, Output, Task, Tid};
-use pg_abi::*;
 use std::{mem, ptr::null_mut};
 
 /// The record takes at most 12 MiB.

@@ -11,9 +11,9 @@ use super::{
     sources::{is_active, predict_reads, reads_file},
     state::{SourceId, has_state, reset_state, update_state},
 };
+use crate::abi::*;
 use crate::{commit::find_unique_scan, files::get_backend};
 use lookahead::PageId;
-use pg_abi::*;
 use std::{ffi::c_void, ptr};
 
 // A PostgreSQL process has one thread, and no reference to these variables is ever taken. An error

@@ -8,8 +8,8 @@ use super::{
         list_attributes,
     },
 };
+use crate::abi::*;
 use lookahead::{Condition, Field, IndexScan, Lookup, Operand, Output, Pages, Presence, Task};
-use pg_abi::*;
 use std::{cmp::Ordering, ptr, rc::Rc};
 use types::PAGE_BYTES;
 
@@ -54,7 +54,7 @@ impl BtreeScan<'_> {
             let scan = match (*node).type_ {
                 T_IndexScanState => describe!(IndexScanState: iss_RelationDesc,
                     iss_ScanKeys[iss_NumScanKeys], iss_RuntimeKeys[iss_NumRuntimeKeys],
-                    iss_RuntimeKeysReady, iss_ScanDesc, (*plan.cast::<pg_abi::IndexScan>()).indexorderdir),
+                    iss_RuntimeKeysReady, iss_ScanDesc, (*plan.cast::<crate::abi::IndexScan>()).indexorderdir),
                 T_IndexOnlyScanState => describe!(IndexOnlyScanState: ioss_RelationDesc,
                     ioss_ScanKeys[ioss_NumScanKeys], ioss_RuntimeKeys[ioss_NumRuntimeKeys],
                     ioss_RuntimeKeysReady, ioss_ScanDesc, (*plan.cast::<IndexOnlyScan>()).indexorderdir),

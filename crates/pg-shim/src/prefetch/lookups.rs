@@ -9,8 +9,8 @@ use super::{
     },
     state::update_state,
 };
+use crate::abi::*;
 use lookahead::{Condition, Lookup, Operand, Output};
-use pg_abi::*;
 use std::{cmp::Ordering, collections::BTreeMap, rc::Rc};
 
 const JOIN_DEPTH_MAX: usize = 4;

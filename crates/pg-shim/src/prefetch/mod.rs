@@ -58,7 +58,7 @@ pub struct Read {
 impl Read {
     pub fn begin(name: FileName, block: u32) -> Self {
         // SAFETY: reads a variable of this process.
-        let is_critical = unsafe { pg_abi::CritSectionCount > 0 };
+        let is_critical = unsafe { crate::abi::CritSectionCount > 0 };
         let page = match name.file {
             FileId::Relation(relation, fork @ Fork::Main) if !is_critical => {
                 let is_temporary = name.transient_id.is_some();
@@ -88,7 +88,7 @@ impl Read {
         // SAFETY: the call has no preconditions. The state is reset when a transaction ends.
         let page = self
             .page
-            .filter(|_| unsafe { pg_abi::IsTransactionState() })?;
+            .filter(|_| unsafe { crate::abi::IsTransactionState() })?;
         if self.wait_start.is_some() {
             update_state(|state| state.refill_waiting_streams());
         } else {

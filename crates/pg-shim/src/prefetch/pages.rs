@@ -1,10 +1,10 @@
 //! Pages in PostgreSQL's buffers and in the block cache, without pins and without waits.
 
 use super::is_forced;
+use crate::abi::*;
 use crate::files::get_backend;
 use block_cache::{BlockKey, BlockStatus, FileHandle, FileName, HintBatch};
 use lookahead::{Page, PageId, Pages, Presence};
-use pg_abi::*;
 use std::ops::RangeInclusive;
 use types::FileId;
 

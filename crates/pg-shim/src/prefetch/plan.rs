@@ -1,7 +1,7 @@
 //! The nodes of a running plan, and the flow of columns between them.
 
 use super::relations::{get_row_tid, list_attributes};
-use pg_abi::*;
+use crate::abi::*;
 use std::{cell::Cell, ffi::c_void, mem};
 
 /// The default has no nodes, so no lookups are found in it and no catalog is read.

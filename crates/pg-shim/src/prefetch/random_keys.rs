@@ -9,8 +9,8 @@ use super::{
     plan::{cast_expression, get_row_value, run_node},
     state::update_state,
 };
+use crate::abi::*;
 use lookahead::{Field, Lookup, Task};
-use pg_abi::*;
 use std::collections::VecDeque;
 
 const DRAWN_COUNT_MIN: usize = 16;

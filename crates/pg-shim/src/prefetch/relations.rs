@@ -1,11 +1,11 @@
 //! Describes open relations and PostgreSQL's values to `lookahead`.
 
+use crate::abi::*;
 use lookahead::{
     Column, Field, File, IndexScan, KeyColumn, Lookup, Output, Table, Tid,
     compare::{self, Comparator},
     read_variable_field,
 };
-use pg_abi::*;
 use std::{cmp::Ordering, ffi::CStr, rc::Rc, slice};
 use types::{Fork, RelationId};
 

@@ -8,8 +8,8 @@ use super::{
     relations::{convert_tid, describe_file, describe_table, get_row_tid},
     stored_rows::{has_stored_rows, visit_stored_rows},
 };
+use crate::abi::*;
 use lookahead::{File, Lookup, Table, Task, Tid};
-use pg_abi::*;
 use std::rc::Rc;
 
 /// Sequential readahead continues from there.

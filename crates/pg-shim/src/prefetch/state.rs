@@ -1,10 +1,10 @@
 //! What one transaction knows about its misses, and its streams.
 
 use super::{is_forced, pages::CachedPages, random_keys::RandomKeys};
+use crate::abi::FirstNormalObjectId;
 use crate::files::get_backend;
 use block_cache::{BlockKey, FileHandle, HintBatch, WindowShare};
 use lookahead::{File, PageId, Stream, Task, Tid};
-use pg_abi::FirstNormalObjectId;
 use std::{cell::RefCell, collections::BTreeMap, ops::Range};
 use types::{FileId, Fork};
 

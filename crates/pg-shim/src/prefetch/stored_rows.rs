@@ -6,8 +6,8 @@ use super::{
     plan::{borrow_array, cast_expression},
     relations::{borrow_datum, get_row_tid, list_attributes},
 };
+use crate::abi::*;
 use lookahead::Field;
-use pg_abi::*;
 
 pub unsafe fn has_stored_rows(node: *mut PlanState) -> bool {
     // SAFETY: a node's tag determines its type.

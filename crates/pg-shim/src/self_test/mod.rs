@@ -19,8 +19,8 @@ mod process;
 mod shared_memory;
 mod statements;
 
+use crate::abi::{PGC_S_SESSION, PGC_SUSET, PlannedStmt, SetConfigOption, superuser};
 use commit_channel::{SELF_TEST_PASSED, SELF_TEST_SCRIPT};
-use pg_abi::{PGC_S_SESSION, PGC_SUSET, PlannedStmt, SetConfigOption, superuser};
 use std::ffi::{CStr, CString, c_char};
 
 /// Runs the checks if `statement` is the `SHOW` of the host's script, and sets the value it shows.
@@ -31,7 +31,7 @@ use std::ffi::{CStr, CString, c_char};
 pub unsafe fn run_if_requested(statement: *const PlannedStmt, text: *const c_char) {
     // SAFETY: as for this function.
     unsafe {
-        if (*(*statement).utilityStmt).type_ == pg_abi::T_VariableShowStmt
+        if (*(*statement).utilityStmt).type_ == crate::abi::T_VariableShowStmt
             && CStr::from_ptr(text).to_bytes() == SELF_TEST_SCRIPT.as_bytes()
             && superuser()
         {

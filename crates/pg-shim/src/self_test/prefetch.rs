@@ -1,12 +1,12 @@
 //! Checks that prefetch finds, in a scan that has returned one row, the row that it returns next.
 
 use super::{Outcome, statements::inspect_query};
+use crate::abi::*;
 use crate::prefetch::{
     CachedPages, Plan, convert_tid, get_row_value, is_active, predict_reads, run_node,
     visit_stored_rows,
 };
 use lookahead::{Field, Page, PageId, Pages, Presence, Stream};
-use pg_abi::*;
 use std::{ffi::CStr, ops::RangeInclusive};
 
 /// Lets one refill pass the dead versions of a row.

@@ -1,7 +1,7 @@
 //! Checks of the structures in a backend's private memory.
 
 use super::Outcome;
-use pg_abi::*;
+use crate::abi::*;
 use std::{
     ffi::{CStr, c_char, c_int},
     mem::offset_of,

@@ -1,7 +1,7 @@
 //! Checks of the structures that the server's processes share.
 
 use super::Outcome;
-use pg_abi::*;
+use crate::abi::*;
 use std::{ffi::CStr, mem, slice};
 
 /// The fields of a lock wait and of a commit wait lie between `roleId` and `fpLocalTransactionId`.

@@ -1,8 +1,8 @@
 //! Checks of parse trees and executor states.
 
 use super::Outcome;
+use crate::abi::*;
 use crate::commit::find_unique_scan;
-use pg_abi::*;
 use std::{
     ffi::CStr,
     ptr::null_mut,

@@ -10,8 +10,8 @@
 //! transaction: PostgreSQL reports a call when a portal is bound, and a later request can execute it.
 
 use super::registry::get_registry;
+use crate::abi::*;
 use crate::commit::get_channel;
-use pg_abi::*;
 use std::{
     ffi::{c_char, c_int},
     ptr, slice,

@@ -5,8 +5,8 @@
 //! output, by any route. docs/internals/compute.md lists and proves the exemptions.
 
 use super::{key_lookup, registry::get_registry};
+use crate::abi::{GetTopTransactionIdIfAny, IsTransactionOrTransactionBlock, PQ_SEND_BUFFER_SIZE};
 use crate::commit::{get_channel, get_waiter_index, output::wait_while_connected};
-use pg_abi::{GetTopTransactionIdIfAny, IsTransactionOrTransactionBlock, PQ_SEND_BUFFER_SIZE};
 use std::{
     ffi::c_int,
     sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},

@@ -1,6 +1,6 @@
-//! PostgreSQL's `List`, whose accessors are inline functions.
+//! The declarations of the major version that this build is for.
 
-use crate::List;
+pub use pg_abi::{offsets, v15::*};
 
 /// Iterates over a list of pointers. A null `list` is empty.
 ///
