@@ -100,7 +100,7 @@ impl BootRequest {
                 .spawn_task(|compute| maintain_working_set(compute, reservations));
         }
         tokio::task::block_in_place(|| {
-            directory.write_databases(&state.databases)?;
+            directory.write_databases(checkpoint.control_file.get_version(), &state.databases)?;
             directory.write_checkpoint(&checkpoint)
         })?;
         Ok(Prepared {

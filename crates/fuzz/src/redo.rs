@@ -1,7 +1,7 @@
 //! The compilation of records to deltas, and the application of deltas to pages.
 
 use pg_redo::{Page, apply_delta, for_each_delta};
-use pg_wal::{BlockReference, Decoder, Encoder, NewRecord, Record, layout};
+use pg_wal::{BlockReference, Decoder, Encoder, MajorVersion, NewRecord, Record, layout};
 use std::collections::HashMap;
 use stock_postgres::{StockPostgres, workloads};
 use types::{Fork, Lsn, PAGE_BYTES, RelationId};
@@ -36,7 +36,13 @@ pub fn check_records(mut input: &[u8]) {
     let Some(Ok(record)) = record else {
         return;
     };
-    _ = for_each_delta(&record, &mut Vec::new(), |delta| {
+    for version in MajorVersion::ALL {
+        check_record(version, &record, input);
+    }
+}
+
+fn check_record(version: MajorVersion, record: &Record, mut input: &[u8]) {
+    _ = for_each_delta(version, record, &mut Vec::new(), |delta| {
         let apply_to = |mut page: Page| {
             apply_delta(&mut page, delta.block_number, END_LSN, delta.bytes).map(|()| page)
         };
@@ -75,6 +81,7 @@ pub fn build_delta_seeds() -> Vec<Vec<u8>> {
 /// Returns the record without page headers.
 fn encode_record(record: &Record) -> Vec<u8> {
     let mut encoder = Encoder {
+        version: stock_postgres::get_version(),
         system_identifier: 1,
         boundary: Lsn(layout::WAL_PAGE_BYTES),
         last_record_lsn: Lsn::ZERO,
@@ -123,16 +130,21 @@ fn visit_sample_records(mut visit: impl FnMut(&Record, &[(Vec<u8>, Page)])) {
         // Later samples find fuller pages.
         let is_sample = count.is_power_of_two() && count.ilog2().is_multiple_of(3);
         let mut changes = Vec::new();
-        let result = for_each_delta(&record, &mut buffer, |delta| {
-            let address = (delta.relation, delta.fork, delta.block_number);
-            let page = pages
-                .entry(address)
-                .or_insert_with(|| Box::new([0; PAGE_BYTES]));
-            if is_sample {
-                changes.push((delta.bytes.to_vec(), **page));
-            }
-            apply_delta(page, delta.block_number, record.end_lsn, delta.bytes).unwrap();
-        });
+        let result = for_each_delta(
+            stock_postgres::get_version(),
+            &record,
+            &mut buffer,
+            |delta| {
+                let address = (delta.relation, delta.fork, delta.block_number);
+                let page = pages
+                    .entry(address)
+                    .or_insert_with(|| Box::new([0; PAGE_BYTES]));
+                if is_sample {
+                    changes.push((delta.bytes.to_vec(), **page));
+                }
+                apply_delta(page, delta.block_number, record.end_lsn, delta.bytes).unwrap();
+            },
+        );
         result.unwrap();
         if (1..=SAMPLE_PAGES_MAX).contains(&changes.len()) {
             visit(&record, &changes);

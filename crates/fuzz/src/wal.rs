@@ -78,6 +78,7 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
     for page_start in [layout::SEGMENT_BYTES, 3 * layout::WAL_PAGE_BYTES] {
         for distance in (0..4 * RECORD_HEADER_BYTES as u64).step_by(8) {
             let mut encoder = Encoder {
+                version: stock_postgres::get_version(),
                 system_identifier: 1,
                 boundary: Lsn(page_start - distance),
                 last_record_lsn: Lsn(64),

@@ -904,6 +904,7 @@ pub use crate::v15::{
     SharedInvalSnapshotMsg,
     SharedJitInstrumentation,
     Size,
+    SizeOfHashVacuumOnePage,
     SizeOfHeapHeader,
     SnapshotType,
     SockAddr,

@@ -56,4 +56,3 @@ pub const CONTROL_TIME: usize = control_offset_of!(time);
 pub const CONTROL_CHECKPOINT_LSN: usize = control_offset_of!(checkPoint);
 pub const CONTROL_CHECKPOINT: usize = control_offset_of!(checkPointCopy);
 pub const CONTROL_UNLOGGED_LSN: usize = control_offset_of!(unloggedLSN);
-pub const CONTROL_CHECKSUM: usize = offset_of!(crate::v15::ControlFileData, crc);

@@ -35,6 +35,7 @@ impl BootCheckpoint {
         };
         control_file.set_shutdown_checkpoint(&checkpoint);
         let mut encoder = Encoder {
+            version: control_file.get_version(),
             system_identifier: control_file.get_system_identifier(),
             boundary: end_lsn,
             last_record_lsn: state.last_record_lsn,
@@ -61,11 +62,12 @@ impl BootCheckpoint {
             layout::get_segment_start(self.start_lsn),
             layout::get_page_start(self.start_lsn),
         ];
+        let version = self.control_file.get_version();
         let mut parts = Vec::new();
         for position in header_positions {
             let mut header = Vec::new();
             let system_identifier = self.control_file.get_system_identifier();
-            layout::encode_page_header(position, 0, system_identifier, &mut header);
+            layout::encode_page_header(version, position, 0, system_identifier, &mut header);
             parts.push((position, header.into()));
         }
         let first_length = layout::get_page_remainder(self.start_lsn).min(self.wal.len());

@@ -1,11 +1,12 @@
 //! `global/pg_control`.
 
 use anyhow::{Context, ensure};
+use pg_abi::{MajorVersion, with_version};
 use pg_wal::CheckPoint;
+use std::mem::offset_of;
 use types::Lsn;
 
 const FILE_BYTES: usize = pg_abi::PG_CONTROL_FILE_SIZE as usize;
-const FORMAT_VERSION: u32 = pg_abi::v15::PG_CONTROL_VERSION;
 const STATE_SHUT_DOWN: u32 = pg_abi::DB_SHUTDOWNED;
 
 const SYSTEM_IDENTIFIER_OFFSET: usize = pg_abi::offsets::CONTROL_SYSTEM_IDENTIFIER;
@@ -15,44 +16,65 @@ const TIME_OFFSET: usize = pg_abi::offsets::CONTROL_TIME;
 const CHECKPOINT_LSN_OFFSET: usize = pg_abi::offsets::CONTROL_CHECKPOINT_LSN;
 const CHECKPOINT_OFFSET: usize = pg_abi::offsets::CONTROL_CHECKPOINT;
 const UNLOGGED_LSN_OFFSET: usize = pg_abi::offsets::CONTROL_UNLOGGED_LSN;
-const CHECKSUM_OFFSET: usize = pg_abi::offsets::CONTROL_CHECKSUM;
 
-/// A control file with a valid checksum and PostgreSQL 15's layout.
+/// A control file of a supported version, with a valid checksum.
 #[derive(Clone, Debug)]
-pub struct ControlFile([u8; CHECKSUM_OFFSET]);
+pub struct ControlFile {
+    version: MajorVersion,
+    /// The bytes before the checksum.
+    content: Vec<u8>,
+}
 
 impl ControlFile {
     pub const PATH: &str = "global/pg_control";
 
     pub fn decode(bytes: &[u8]) -> anyhow::Result<Self> {
+        let field = bytes.get(VERSION_OFFSET..).and_then(<[u8]>::first_chunk);
+        let format = u32::from_le_bytes(*field.context("pg_control is truncated")?);
+        let version = MajorVersion::ALL
+            .into_iter()
+            .find(|version| with_version!(version, abi => abi::PG_CONTROL_VERSION) == format)
+            .with_context(|| format!("pg_control has the unsupported version {format}"))?;
         let (content, rest) = bytes
-            .split_first_chunk()
+            .split_at_checked(with_version!(version, abi => offset_of!(abi::ControlFileData, crc)))
             .context("pg_control is truncated")?;
-        let file = Self(*content);
-        let version = u32::from_le_bytes(file.read_field(VERSION_OFFSET));
-        ensure!(
-            version == FORMAT_VERSION,
-            "pg_control has version {version}, expected {FORMAT_VERSION}"
-        );
         ensure!(
             rest.starts_with(&crc_fast::crc32_iscsi(content).to_le_bytes()),
             "pg_control has a checksum mismatch"
         );
-        Ok(file)
+        let content = content.to_vec();
+        Ok(Self { version, content })
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = [&self.0[..], &crc_fast::crc32_iscsi(&self.0).to_le_bytes()].concat();
+        let mut bytes = self.content.clone();
+        bytes.extend(crc_fast::crc32_iscsi(&self.content).to_le_bytes());
         bytes.resize(FILE_BYTES, 0);
         bytes
     }
 
+    pub fn get_version(&self) -> MajorVersion {
+        self.version
+    }
+
+    pub fn has_data_checksums(&self) -> bool {
+        let offset = with_version!(self.version, abi => {
+            offset_of!(abi::ControlFileData, data_checksum_version)
+        });
+        self.read_field(offset) != [0; 4]
+    }
+
+    /// Makes the next start run crash recovery.
+    pub fn set_in_production(&mut self) {
+        self.write_field(STATE_OFFSET, &pg_abi::DB_IN_PRODUCTION.to_le_bytes());
+    }
+
     fn read_field<const LENGTH: usize>(&self, offset: usize) -> [u8; LENGTH] {
-        std::array::from_fn(|index| self.0[offset + index])
+        std::array::from_fn(|index| self.content[offset + index])
     }
 
     fn write_field(&mut self, offset: usize, value: &[u8]) {
-        self.0[offset..][..value.len()].copy_from_slice(value);
+        self.content[offset..][..value.len()].copy_from_slice(value);
     }
 
     pub fn get_system_identifier(&self) -> u64 {
@@ -66,7 +88,8 @@ impl ControlFile {
     }
 
     pub fn get_checkpoint(&self) -> CheckPoint {
-        CheckPoint::decode(&self.0[CHECKPOINT_OFFSET..]).expect("the file holds a whole checkpoint")
+        CheckPoint::decode(&self.content[CHECKPOINT_OFFSET..])
+            .expect("the file holds a whole checkpoint")
     }
 
     /// The counter from which unlogged GiST indexes take their page LSNs.

@@ -2,6 +2,7 @@
 
 use crate::{BootCheckpoint, ControlFile};
 use anyhow::Context;
+use pg_abi::{MajorVersion, with_version};
 use pg_wal::layout::{self, SEGMENT_BYTES};
 use std::{
     fs::{DirBuilder, File},
@@ -26,23 +27,26 @@ impl DataDirectory<'_> {
     pub fn create_skeleton(&self) -> anyhow::Result<()> {
         for directory in pg_abi::DATA_SUBDIRECTORIES
             .into_iter()
-            .chain(["pg_wal/archive_status"])
+            .chain(["pg_wal/archive_status", "pg_wal/summaries"])
         {
             self.create_directory(directory)?;
         }
-        self.write_file("PG_VERSION", pg_abi::v15::VERSION_FILE)
+        Ok(())
     }
 
-    pub fn write_databases(&self, databases: &[DatabaseFiles]) -> anyhow::Result<()> {
+    pub fn write_databases(
+        &self,
+        version: MajorVersion,
+        databases: &[DatabaseFiles],
+    ) -> anyhow::Result<()> {
+        let version_file = with_version!(version, abi => abi::VERSION_FILE);
+        self.write_file("PG_VERSION", version_file)?;
         for files in databases {
             let mut directory = "global".to_owned();
             if files.database != 0 {
                 directory = format!("base/{}", files.database);
                 self.create_directory(&directory)?;
-                self.write_file(
-                    &format!("{directory}/PG_VERSION"),
-                    pg_abi::v15::VERSION_FILE,
-                )?;
+                self.write_file(&format!("{directory}/PG_VERSION"), version_file)?;
             }
             self.write_file(&format!("{directory}/pg_filenode.map"), &files.relation_map)?;
         }

@@ -1,4 +1,4 @@
-//! Builds the data directory of a PostgreSQL 15 server that was shut down cleanly at a given LSN,
+//! Builds the data directory of a PostgreSQL server that was shut down cleanly at a given LSN,
 //! so that it starts without recovery. Relation and SLRU segments are listed, not written.
 
 mod checkpoint;

@@ -1,7 +1,9 @@
-//! Decides which shards need each record. It keeps no state from one batch to the next.
+//! Decides which shards need each record. It keeps no state from one batch to the next,
+//! and does not depend on the major version of the log.
 
 use crate::batch::{BatchEncoder, RecordBatch};
 use anyhow::{Context, Result};
+use pg_abi::{MajorVersion, with_version};
 use pg_wal::{Decoder, FieldReader, GLOBAL_TABLESPACE, Record, ResourceManager};
 use rustc_hash::FxHashMap;
 use types::changes::Change;
@@ -121,7 +123,7 @@ impl Splitter {
             add_block(block.relation, block.fork, block.block_number);
         }
         // Finds the visibility-map pages that the record changes without naming them.
-        pg_redo::for_each_delta_except(record, u64::MAX, &mut Vec::new(), |delta| {
+        pg_redo::for_each_implied_delta(record, &mut Vec::new(), |delta| {
             add_block(delta.relation, delta.fork, delta.block_number);
         })?;
         if recipient_mask & 1 == 0 {
@@ -160,7 +162,7 @@ fn is_needed_by_all_shards(record: &Record) -> bool {
 /// A commit that creates or drops a database, or changes a relation map, has invalidations.
 fn is_commit_without_catalog_changes(record: &Record) -> bool {
     const CATALOG_FLAGS: u32 =
-        pg_abi::XACT_XINFO_HAS_INVALS | pg_abi::v15::XACT_XINFO_HAS_RELFILENODES;
+        pg_abi::XACT_XINFO_HAS_INVALS | pg_abi::v18::XACT_XINFO_HAS_RELFILELOCATORS;
     let (info, mut fields) = (u32::from(record.info), FieldReader::new(record.main_data));
     let flags = fields.read_i64().and_then(|_| fields.read_u32());
     info & pg_abi::XLOG_XACT_OPMASK == pg_abi::XLOG_XACT_COMMIT
@@ -171,8 +173,13 @@ fn is_commit_without_catalog_changes(record: &Record) -> bool {
 /// History reads the new rows of `pg_class`. Its file number can change, but not its column count.
 #[inline]
 fn may_insert_into_pg_class(record: &Record) -> bool {
+    let column_counts =
+        MajorVersion::ALL.map(|version| with_version!(version, abi => abi::Natts_pg_class as u8));
     let operation = u32::from(record.info) & pg_abi::XLOG_HEAP_OPMASK;
     (record.resource_manager, operation) == (ResourceManager::Heap, pg_abi::XLOG_HEAP_INSERT)
-        && record.blocks.first().and_then(|block| block.data.first())
-            == Some(&(pg_abi::v15::Natts_pg_class as u8))
+        && record
+            .blocks
+            .first()
+            .and_then(|block| block.data.first())
+            .is_some_and(|count| column_counts.contains(count))
 }

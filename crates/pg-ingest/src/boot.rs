@@ -24,7 +24,7 @@ impl BranchReader {
         for (database, map) in databases.iter_committed() {
             let files = DatabaseFiles {
                 database,
-                relation_map: map.encode_file().into(),
+                relation_map: map.encode_file(self.template.version).into(),
                 forks: Vec::new(),
             };
             files_by_database.insert(database, files);

@@ -13,6 +13,7 @@
 use crate::{Error, Result};
 use anyhow::ensure;
 use bytes::BufMut;
+use pg_abi::{MajorVersion, with_version};
 use pg_wal::FieldReader;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -23,16 +24,19 @@ pub(crate) const GLOBAL_DATABASE: u32 = 0;
 const PG_DATABASE_OID: u32 = pg_abi::DatabaseRelationId;
 
 const MAP_FILE_MAGIC: u32 = pg_abi::RELMAPPER_FILEMAGIC;
-const MAP_FILE_BYTES: usize = pg_abi::v15::RELATION_MAP_BYTES;
-const MAP_CHECKSUM_OFFSET: usize = pg_abi::v15::RELATION_MAP_CHECKSUM_OFFSET;
+
+fn get_map_checksum_offset(version: MajorVersion) -> usize {
+    with_version!(version, abi => abi::RELATION_MAP_CHECKSUM_OFFSET)
+}
 
 /// The contents of `pg_filenode.map`: pairs of a catalog's OID and its file number.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RelationMap(Vec<(u32, u32)>);
 
 impl RelationMap {
-    pub fn parse_file(file: &[u8]) -> anyhow::Result<Self> {
-        let mut fields = FieldReader::new(FieldReader::new(file).read_bytes(MAP_CHECKSUM_OFFSET)?);
+    pub fn parse_file(version: MajorVersion, file: &[u8]) -> anyhow::Result<Self> {
+        let mut fields =
+            FieldReader::new(FieldReader::new(file).read_bytes(get_map_checksum_offset(version))?);
         let magic = fields.read_u32()?;
         ensure!(
             magic == MAP_FILE_MAGIC,
@@ -43,17 +47,18 @@ impl RelationMap {
         mappings.collect::<anyhow::Result<_>>().map(Self)
     }
 
-    pub fn encode_file(&self) -> Vec<u8> {
-        let mut file = Vec::with_capacity(MAP_FILE_BYTES);
+    pub fn encode_file(&self, version: MajorVersion) -> Vec<u8> {
+        let file_bytes = with_version!(version, abi => abi::RELATION_MAP_BYTES);
+        let mut file = Vec::with_capacity(file_bytes);
         file.put_u32_le(MAP_FILE_MAGIC);
         file.put_u32_le(self.0.len() as u32);
         for (oid, file_number) in &self.0 {
             file.put_u32_le(*oid);
             file.put_u32_le(*file_number);
         }
-        file.resize(MAP_CHECKSUM_OFFSET, 0);
+        file.resize(get_map_checksum_offset(version), 0);
         file.put_u32_le(crc_fast::crc32_iscsi(&file));
-        file.resize(MAP_FILE_BYTES, 0);
+        file.resize(file_bytes, 0);
         file
     }
 

@@ -94,6 +94,7 @@ impl Ingester {
         let cursor = Cursor { point, ..cursor };
         Ok(Self {
             translator: Box::new(Translator::new(
+                reader.template.version,
                 reader.shard,
                 cursor,
                 directory,

@@ -1,7 +1,8 @@
 //! The main data of the WAL records that change something other than relation pages.
 
 use crate::slru::TransactionStatus;
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use pg_abi::{MajorVersion, with_version};
 use pg_wal::{DEFAULT_TABLESPACE, FieldReader, GLOBAL_TABLESPACE, Record};
 use std::ops::Range;
 use types::{RelationId, Timestamp};
@@ -11,7 +12,8 @@ pub(crate) const STORAGE_CREATE: u8 = pg_abi::XLOG_SMGR_CREATE as u8;
 const HAS_SECTION_FLAGS: u8 = pg_abi::XLOG_XACT_HAS_INFO as u8;
 const HAS_DATABASE: u32 = pg_abi::XACT_XINFO_HAS_DBINFO;
 const HAS_SUBTRANSACTIONS: u32 = pg_abi::XACT_XINFO_HAS_SUBXACTS;
-const HAS_DROPPED_RELATIONS: u32 = pg_abi::v15::XACT_XINFO_HAS_RELFILENODES;
+const HAS_DROPPED_RELATIONS: u32 = pg_abi::v18::XACT_XINFO_HAS_RELFILELOCATORS;
+const _: () = assert!(HAS_DROPPED_RELATIONS == pg_abi::v15::XACT_XINFO_HAS_RELFILENODES);
 const HAS_INVALIDATIONS: u32 = pg_abi::XACT_XINFO_HAS_INVALS;
 const HAS_ORIGIN: u32 = pg_abi::XACT_XINFO_HAS_ORIGIN;
 const HAS_DROPPED_STATISTICS: u32 = pg_abi::XACT_XINFO_HAS_DROPPED_STATS;
@@ -47,6 +49,19 @@ pub(crate) fn read_database(fields: &mut FieldReader) -> Result<u32> {
     Ok(database)
 }
 
+/// The stored SLRUs have 32-bit entry numbers, so a page number fits even where WAL has 64 bits.
+pub(crate) fn read_slru_page_number(
+    version: MajorVersion,
+    fields: &mut FieldReader,
+) -> Result<u32> {
+    match version {
+        MajorVersion::V15 => Ok(fields.read_u32()?),
+        MajorVersion::V18 => {
+            u32::try_from(fields.read_u64()?).context("the SLRU page number exceeds 32 bits")
+        }
+    }
+}
+
 /// Reads an element count and that many elements.
 fn read_array<'a, const LENGTH: usize>(fields: &mut FieldReader<'a>) -> Result<&'a [[u8; LENGTH]]> {
     let element_count = fields.read_u32()? as usize;
@@ -77,7 +92,7 @@ pub(crate) struct TransactionEnd<'a> {
 impl<'a> TransactionEnd<'a> {
     /// Returns `None` for the transaction records that change no stored state.
     #[inline]
-    pub fn parse(record: &Record<'a>) -> Result<Option<Self>> {
+    pub fn parse(version: MajorVersion, record: &Record<'a>) -> Result<Option<Self>> {
         let status = match u32::from(record.info) & pg_abi::XLOG_XACT_OPMASK {
             pg_abi::XLOG_XACT_COMMIT => TransactionStatus::Committed,
             pg_abi::XLOG_XACT_ABORT => TransactionStatus::Aborted,
@@ -112,7 +127,9 @@ impl<'a> TransactionEnd<'a> {
             end.dropped_relations = read_array(fields)?;
         }
         if flags & HAS_DROPPED_STATISTICS != 0 {
-            read_array::<12>(fields)?;
+            let item_bytes = with_version!(version, abi => size_of::<abi::xl_xact_stats_item>());
+            let item_count = fields.read_u32()? as usize;
+            fields.skip_bytes(item_count * item_bytes)?;
         }
         if flags & HAS_INVALIDATIONS != 0 {
             end.invalidations = read_array(fields)?;

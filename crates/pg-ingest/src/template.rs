@@ -6,17 +6,19 @@ use crate::directory::{self, BUCKET_COUNT, ForkId};
 use crate::{key, record_index};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use pg_abi::MajorVersion;
+use pg_boot::ControlFile;
 use pg_wal::{CheckPoint, FieldReader};
 use std::{collections::BTreeMap, ops::RangeInclusive};
 use types::template::Template;
-use types::{FileId, Fork, Key, PAGE_BYTES, POSTGRES_MAJOR_VERSION, RelationId, Slru};
+use types::{FileId, Fork, Key, PAGE_BYTES, RelationId, Slru};
 
-const CONTROL_FILE_CHECKPOINT_OFFSET: usize = pg_abi::offsets::CONTROL_CHECKPOINT;
 const BLOCKS_PER_RELATION_SEGMENT: u32 = pg_abi::RELSEG_SIZE;
 
 /// A template, indexed by key. One instance serves all of its tenants.
 pub struct TemplateState {
     values: BTreeMap<Key, Bytes>,
+    pub(crate) version: MajorVersion,
     pub(crate) control_file: Bytes,
     pub(crate) checkpoint: CheckPoint,
     pub(crate) cursor: Cursor,
@@ -24,24 +26,26 @@ pub struct TemplateState {
 
 impl TemplateState {
     pub fn new(template: Template) -> Result<Self> {
-        let version = template.info.postgres_major_version;
+        let control_file = template
+            .files
+            .iter()
+            .find(|(path, _)| path == ControlFile::PATH);
+        let control_file = control_file
+            .context("the template has no pg_control")?
+            .1
+            .clone();
+        let control = ControlFile::decode(&control_file)?;
         ensure!(
-            version == POSTGRES_MAJOR_VERSION,
-            "the template is of PostgreSQL {version}, expected {POSTGRES_MAJOR_VERSION}"
+            !control.has_data_checksums(),
+            "the template has data checksums, which redo does not compute"
         );
+        let (version, checkpoint) = (control.get_version(), control.get_checkpoint());
         let mut contents = Contents::default();
         for (path, file) in template.files {
             contents
-                .add_file(&path, file)
+                .add_file(version, &path, file)
                 .with_context(|| format!("template file {path}"))?;
         }
-        let control_file = contents
-            .control_file
-            .take()
-            .context("the template has no pg_control")?;
-        let mut fields = FieldReader::new(&control_file);
-        fields.skip_bytes(CONTROL_FILE_CHECKPOINT_OFFSET)?;
-        let checkpoint = CheckPoint::decode(fields.get_remaining())?;
         let mut counters = Counters::default();
         counters.apply_shutdown_checkpoint(&checkpoint);
         counters.oldest_member_offset = contents.find_oldest_member_offset(&counters)?;
@@ -52,6 +56,7 @@ impl TemplateState {
         };
         Ok(Self {
             values: contents.into_values(&cursor),
+            version,
             control_file,
             checkpoint,
             cursor,
@@ -69,25 +74,24 @@ impl TemplateState {
 
 #[derive(Default)]
 struct Contents {
-    control_file: Option<Bytes>,
     databases: Databases,
     block_counts: BTreeMap<ForkId, u32>,
     values: BTreeMap<Key, Bytes>,
 }
 
 impl Contents {
-    fn add_file(&mut self, path: &str, file: Bytes) -> Result<()> {
+    fn add_file(&mut self, version: MajorVersion, path: &str, file: Bytes) -> Result<()> {
         let (directory, name) = path.rsplit_once('/').unwrap_or(("", path));
         let slru = match directory {
             "pg_xact" => Slru::TransactionStatus,
             "pg_multixact/offsets" => Slru::MultixactOffsets,
             "pg_multixact/members" => Slru::MultixactMembers,
-            "global" => return self.add_database_file(GLOBAL_DATABASE, name, file),
+            "global" => return self.add_database_file(version, GLOBAL_DATABASE, name, file),
             _ => {
                 let database = directory
                     .strip_prefix("base/")
                     .context("unknown directory")?;
-                return self.add_database_file(database.parse()?, name, file);
+                return self.add_database_file(version, database.parse()?, name, file);
             }
         };
         let first_page = u32::from_str_radix(name, 16)?.checked_mul(Slru::PAGES_PER_SEGMENT);
@@ -95,14 +99,19 @@ impl Contents {
             .map(drop)
     }
 
-    /// Skips the files that a start does not need: free-space maps, caches and `PG_VERSION`.
-    fn add_database_file(&mut self, database: u32, name: &str, file: Bytes) -> Result<()> {
+    /// Skips the files that have no keys: free-space maps, caches, `pg_control` and `PG_VERSION`.
+    fn add_database_file(
+        &mut self,
+        version: MajorVersion,
+        database: u32,
+        name: &str,
+        file: Bytes,
+    ) -> Result<()> {
         match (name, parse_relation_file_name(name)) {
-            ("pg_control", _) => self.control_file = Some(file),
             ("pg_filenode.map", _) => {
                 self.databases
                     .maps
-                    .insert(database, RelationMap::parse_file(&file)?);
+                    .insert(database, RelationMap::parse_file(version, &file)?);
             }
             (_, Some((file_number, fork, segment_number))) => {
                 let relation = RelationId {

@@ -29,7 +29,7 @@ pub const RECORD_TYPES: &[RecordType] = &[
         pg_abi::XLOG_GIST_DELETE as u8,
         "DELETE",
         &[0],
-        compile_delete,
+        compile_delete::<{ pg_abi::v15::SizeOfGistxlogDelete as usize }>,
     ),
     RecordType::without_blocks(pg_abi::XLOG_GIST_PAGE_REUSE as u8, "PAGE_REUSE"),
     RecordType::new(PAGE_SPLIT, "PAGE_SPLIT", &[1, 2], compile_split),
@@ -41,6 +41,13 @@ pub const RECORD_TYPES: &[RecordType] = &[
     ),
     RecordType::without_blocks(pg_abi::XLOG_GIST_ASSIGN_LSN as u8, "ASSIGN_LSN"),
 ];
+
+pub const V18_RECORD_TYPES: &[RecordType] = &[RecordType::new(
+    pg_abi::XLOG_GIST_DELETE as u8,
+    "DELETE",
+    &[0],
+    compile_delete::<{ pg_abi::v18::SizeOfGistxlogDelete as usize }>,
+)];
 
 /// Completes the split of the child whose downlink `record` inserts. The primary does this after it
 /// has written the record, so the child's image lacks the change too.
@@ -79,11 +86,14 @@ fn compile_update(record: &Record, block: &BlockReference, delta: &mut DeltaWrit
     Ok(())
 }
 
-fn compile_delete(record: &Record, block: &BlockReference, delta: &mut DeltaWriter) -> Result {
+fn compile_delete<const HEADER_BYTES: usize>(
+    record: &Record,
+    block: &BlockReference,
+    delta: &mut DeltaWriter,
+) -> Result {
     check_condition(block.id == 0, UNEXPECTED_BLOCK.0)?;
     let mut fields = FieldReader::new(record.main_data);
-    fields.skip_bytes(4)?;
-    let count = fields.read_u16()?;
+    let count = read_u16(fields.read_bytes(HEADER_BYTES)?, 4)?;
     delta.delete_items(OffsetList::read(&mut fields, count)?);
     delta.clear_bits(FLAGS, HAS_DEAD_TUPLES);
     Ok(())

@@ -131,6 +131,14 @@ pub const RECORD_TYPES: &[RecordType] = &[
     ),
 ];
 
+/// The record omits its target page if that does not change.
+pub const V18_RECORD_TYPES: &[RecordType] = &[RecordType::new(
+    pg_abi::XLOG_HASH_SQUEEZE_PAGE as u8,
+    "SQUEEZE_PAGE",
+    &[2, 5],
+    compile_free_overflow,
+)];
+
 /// Operations on the metapage.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Operation {
@@ -425,15 +433,18 @@ fn compile_tuple_count(record: &Record, block: &BlockReference, delta: &mut Delt
 
 fn compile_vacuum_page(record: &Record, block: &BlockReference, delta: &mut DeltaWriter) -> Result {
     let mut fields = FieldReader::new(record.main_data);
-    fields.skip_bytes(4)?;
-    let count = fields.read_u32()?;
-    let offsets = OffsetList::read(&mut fields, count as usize)?;
+    // The header ends with the count's upper half in version 15, and a standby's flag in 18.
+    let count = read_u16(
+        fields.read_bytes(pg_abi::SizeOfHashVacuumOnePage as usize)?,
+        4,
+    )?;
+    let offsets = OffsetList::read(&mut fields, count)?;
     match block.id {
         0 => {
             delta.delete_items(offsets);
             delta.clear_bits(FLAGS, HAS_DEAD_TUPLES);
         }
-        1 => delta.push_operation(Hash(Operation::AddToTupleCount(-count.cast_signed()))),
+        1 => delta.push_operation(Hash(Operation::AddToTupleCount(-i32::from(count)))),
         _ => return Err(UNEXPECTED_BLOCK),
     }
     Ok(())

@@ -1,9 +1,9 @@
-//! Redo of relation pages for PostgreSQL 15, one page at a time. No I/O.
+//! Redo of relation pages for every supported major version, one page at a time. No I/O.
 //!
 //! At ingest, [`for_each_delta`] compiles a record into one *delta* per changed page: a short
 //! program of page operations that needs nothing else from the record. At read time,
 //! [`apply_delta`] runs a page's deltas in LSN order, starting from an initializing delta, a stored
-//! page, or zeros if the page has no earlier version.
+//! page, or zeros if the page has no earlier version. Only compilation depends on the major version.
 //!
 //! Pages carry no checksum and hint bits are not logged: `data_checksums` and `wal_log_hints` must
 //! be off. No input causes a panic, or an allocation beyond a small multiple of its own size.
@@ -25,12 +25,13 @@ mod visibility_map;
 mod whole_page;
 
 pub use error::RedoError;
-pub use record_type::{RecordType, get_record_types};
+pub use record_type::{RecordType, iter_record_types};
 pub use row_changes::visit_row_changes;
 pub use visibility_map::{VisibilityMapTruncation, plan_visibility_map_truncation};
 
 use error::{Problem, check_condition};
 use operation::{DeltaWriter, Operation};
+use pg_abi::MajorVersion;
 use pg_wal::{BlockReference, Record, ResourceManager};
 use types::{Fork, Lsn, PAGE_BYTES, RelationId};
 
@@ -53,22 +54,34 @@ pub struct PageDelta<'a> {
 /// Accepts records of every resource manager, and emits nothing for those that change no relation
 /// page. Fails for an unknown or malformed record, possibly after some calls of `emit`.
 pub fn for_each_delta(
+    version: MajorVersion,
     record: &Record,
     buffer: &mut Vec<u8>,
     emit: impl FnMut(PageDelta),
 ) -> Result<(), RedoError> {
-    for_each_delta_except(record, 0, buffer, emit)
+    for_each_delta_except(version, record, 0, buffer, emit)
+}
+
+/// Emits only the visibility-map changes, for a record of any major version.
+pub fn for_each_implied_delta(
+    record: &Record,
+    buffer: &mut Vec<u8>,
+    emit: impl FnMut(PageDelta),
+) -> Result<(), RedoError> {
+    // This version has every record type, and requires no block that another version omits.
+    for_each_delta_except(MajorVersion::V18, record, u64::MAX, buffer, emit)
 }
 
 /// Like [`for_each_delta`], but neither validates nor compiles the data of a block whose ID is the
 /// index of a set bit in `skipped_block_mask`. Visibility-map changes are always emitted.
 pub fn for_each_delta_except(
+    version: MajorVersion,
     record: &Record,
     skipped_block_mask: u64,
     buffer: &mut Vec<u8>,
     mut emit: impl FnMut(PageDelta),
 ) -> Result<(), RedoError> {
-    let Some(record_type) = record_type::find_record_type(record)? else {
+    let Some(record_type) = record_type::find_record_type(version, record)? else {
         return Ok(());
     };
     compile_record(record, record_type, skipped_block_mask, buffer, &mut emit).map_err(
@@ -126,6 +139,7 @@ fn compile_block(
             before_hole: image.before_hole,
             after_hole: image.after_hole,
         }),
+        None if heap::is_cleared_map_block(record, block) => {}
         None => (record_type.compile)(record, block, delta)?,
     }
     if record.resource_manager == ResourceManager::Gist {

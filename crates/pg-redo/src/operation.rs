@@ -232,6 +232,11 @@ impl<'a> DeltaWriter<'a> {
         self.push_operation(Operation::WriteBytes { position, bytes });
     }
 
+    /// Makes the delta set `pd_lsn`, even if its other operations do not.
+    pub fn advance_page_lsn(&mut self) {
+        self.write_bytes(0, &[]);
+    }
+
     pub fn write_u16(&mut self, position: u16, value: u16) {
         self.write_bytes(position, &value.to_le_bytes());
     }

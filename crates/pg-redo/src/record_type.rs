@@ -3,6 +3,7 @@
 use crate::error::{Problem, Result, UNEXPECTED_BLOCK, check_condition};
 use crate::operation::DeltaWriter;
 use crate::{RedoError, brin, btree, gin, gist, hash, heap, spgist, whole_page};
+use pg_abi::MajorVersion;
 use pg_wal::{BlockReference, Record, ResourceManager};
 
 /// Appends the operations for one block that has no image to restore.
@@ -49,8 +50,41 @@ impl RecordType {
     }
 }
 
-/// Returns the types that redo handles. Of `Xlog`, these are only the page images.
-pub fn get_record_types(resource_manager: ResourceManager) -> &'static [RecordType] {
+/// Iterates over the types that redo handles. Of `Xlog`, these are only the page images.
+pub fn iter_record_types(
+    version: MajorVersion,
+    resource_manager: ResourceManager,
+) -> impl Iterator<Item = &'static RecordType> {
+    let types = get_base_types(resource_manager).iter();
+    types.map(move |base| resolve_type(version, resource_manager, base))
+}
+
+/// Returns the type that has the `info` of `base` in `version`.
+#[inline]
+fn resolve_type(
+    version: MajorVersion,
+    resource_manager: ResourceManager,
+    base: &'static RecordType,
+) -> &'static RecordType {
+    let overrides = match version {
+        MajorVersion::V15 => return base,
+        MajorVersion::V18 => match resource_manager {
+            ResourceManager::Heap2 => heap::V18_RECORD_TYPES,
+            ResourceManager::Btree => btree::V18_RECORD_TYPES,
+            ResourceManager::Hash => hash::V18_RECORD_TYPES,
+            ResourceManager::Gist => gist::V18_RECORD_TYPES,
+            ResourceManager::SpGist => spgist::V18_RECORD_TYPES,
+            _ => return base,
+        },
+    };
+    overrides
+        .iter()
+        .find(|it| it.info == base.info)
+        .unwrap_or(base)
+}
+
+/// Returns the types of the oldest supported version.
+fn get_base_types(resource_manager: ResourceManager) -> &'static [RecordType] {
     match resource_manager {
         ResourceManager::Xlog => whole_page::IMAGE_RECORD_TYPES,
         ResourceManager::Heap => heap::HEAP_RECORD_TYPES,
@@ -68,8 +102,11 @@ pub fn get_record_types(resource_manager: ResourceManager) -> &'static [RecordTy
 }
 
 /// Returns `None` for a record without blocks whose type is outside the scope of page redo.
-pub(crate) fn find_record_type(record: &Record) -> Result<Option<&'static RecordType>, RedoError> {
-    let types = get_record_types(record.resource_manager);
+pub(crate) fn find_record_type(
+    version: MajorVersion,
+    record: &Record,
+) -> Result<Option<&'static RecordType>, RedoError> {
+    let types = get_base_types(record.resource_manager);
     let record_type = types.iter().find(|known| known.info == record.info);
     let is_complete_table = !types.is_empty() && record.resource_manager != ResourceManager::Xlog;
     if record_type.is_none() && (is_complete_table || !record.blocks.is_empty()) {
@@ -79,7 +116,7 @@ pub(crate) fn find_record_type(record: &Record) -> Result<Option<&'static Record
             info: record.info,
         });
     }
-    Ok(record_type)
+    Ok(record_type.map(|base| resolve_type(version, record.resource_manager, base)))
 }
 
 pub(crate) fn get_block_number(record: &Record, id: u8) -> Result<u32> {

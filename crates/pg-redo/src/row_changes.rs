@@ -1,5 +1,6 @@
 //! The rows that a heap record changes.
 
+use crate::heap::find_old_block;
 use pg_wal::{FieldReader, Record, ResourceManager};
 use types::changes::{Change, Operation, Position};
 
@@ -22,8 +23,7 @@ fn read_fields_at(bytes: &[u8], offset: usize) -> Option<FieldReader<'_>> {
 /// Calls `visit` with the rows that `record` inserts, updates or deletes.
 #[inline]
 pub fn visit_row_changes(record: &Record, mut visit: impl FnMut(Change)) {
-    // An update's first block receives the new version, and its last block holds the old one.
-    let (Some(new_block), Some(block)) = (record.blocks.first(), record.blocks.last()) else {
+    let (Some(new_block), Some(block)) = (record.blocks.first(), find_old_block(record)) else {
         return;
     };
     // Page redo rejects a record that is too short.

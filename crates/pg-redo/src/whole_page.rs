@@ -9,6 +9,7 @@ use types::PAGE_BYTES;
 const SEQUENCE_MAGIC: u32 = pg_abi::SEQ_MAGIC;
 /// A sequence record starts with the relation's identity, which its block reference repeats.
 const SEQUENCE_PREFIX_BYTES: usize = size_of::<pg_abi::v15::xl_seq_rec>();
+const _: () = assert!(SEQUENCE_PREFIX_BYTES == size_of::<pg_abi::v18::xl_seq_rec>());
 
 pub const IMAGE_RECORD_TYPES: &[RecordType] = &[
     RecordType::new(xlog_info::PAGE_IMAGE, "FPI", &[0], require_image),

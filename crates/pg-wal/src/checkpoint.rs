@@ -4,7 +4,8 @@ use crate::{FieldReader, Truncated};
 use bytes::BufMut;
 use types::Lsn;
 
-pub const CHECKPOINT_BYTES: usize = size_of::<pg_abi::v15::CheckPoint>();
+pub const CHECKPOINT_BYTES: usize = size_of::<pg_abi::v18::CheckPoint>();
+const _: () = assert!(CHECKPOINT_BYTES == size_of::<pg_abi::v15::CheckPoint>());
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CheckPoint {
@@ -12,6 +13,8 @@ pub struct CheckPoint {
     pub timeline: u32,
     pub previous_timeline: u32,
     pub full_page_writes: bool,
+    /// Padding, and so zero, in PostgreSQL 15.
+    pub wal_level: u32,
     /// The epoch is in the upper 32 bits.
     pub next_full_xid: u64,
     pub next_oid: u32,
@@ -37,7 +40,8 @@ impl CheckPoint {
             redo_lsn: Lsn(fields.read_u64()?),
             timeline: fields.read_u32()?,
             previous_timeline: fields.read_u32()?,
-            full_page_writes: fields.read_array::<8>()?[0] != 0,
+            full_page_writes: fields.read_array::<4>()?[0] != 0,
+            wal_level: fields.read_u32()?,
             next_full_xid: fields.read_u64()?,
             next_oid: fields.read_u32()?,
             next_multixact: fields.read_u32()?,
@@ -60,7 +64,8 @@ impl CheckPoint {
         fields.put_u64_le(self.redo_lsn.0);
         fields.put_u32_le(self.timeline);
         fields.put_u32_le(self.previous_timeline);
-        fields.put_u64_le(self.full_page_writes.into());
+        fields.put_u32_le(self.full_page_writes.into());
+        fields.put_u32_le(self.wal_level);
         fields.put_u64_le(self.next_full_xid);
         fields.put_u32_le(self.next_oid);
         fields.put_u32_le(self.next_multixact);

@@ -4,6 +4,7 @@ use crate::layout::{self, SEGMENT_BYTES, WAL_PAGE_BYTES};
 use crate::record::{self, CHECKSUM_OFFSET, RECORD_HEADER_BYTES};
 use crate::{BlockReference, ResourceManager};
 use bytes::BufMut;
+use pg_abi::MajorVersion;
 use types::Lsn;
 
 /// The fields of a [`crate::Record`] that do not depend on its position.
@@ -19,6 +20,7 @@ pub struct NewRecord<'a> {
 /// Continues a WAL stream at a record boundary.
 #[derive(Clone, Copy, Debug)]
 pub struct Encoder {
+    pub version: MajorVersion,
     /// Stored in the first page of each segment.
     pub system_identifier: u64,
     pub boundary: Lsn,
@@ -36,7 +38,13 @@ impl Encoder {
             if position.0.is_multiple_of(WAL_PAGE_BYTES) {
                 let is_continuation = remaining.len() < bytes.len();
                 let length = u32::from(is_continuation) * remaining.len() as u32;
-                layout::encode_page_header(position, length, self.system_identifier, output);
+                layout::encode_page_header(
+                    self.version,
+                    position,
+                    length,
+                    self.system_identifier,
+                    output,
+                );
                 position = layout::get_record_start(position);
             }
             let length = remaining.len().min(layout::get_page_remainder(position));

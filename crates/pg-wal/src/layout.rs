@@ -1,6 +1,7 @@
 //! Arithmetic on WAL pages and segments, and their headers.
 
 use bytes::BufMut;
+use pg_abi::{MajorVersion, with_version};
 use types::Lsn;
 
 pub const WAL_PAGE_BYTES: u64 = pg_abi::XLOG_BLCKSZ as u64;
@@ -11,7 +12,6 @@ pub const LONG_PAGE_HEADER_BYTES: usize = size_of::<pg_abi::XLogLongPageHeaderDa
 /// Branches never switch timelines.
 pub const TIMELINE: u32 = 1;
 
-const PAGE_MAGIC: u16 = pg_abi::v15::XLOG_PAGE_MAGIC as u16;
 const FLAG_CONTINUES_RECORD: u16 = pg_abi::XLP_FIRST_IS_CONTRECORD as u16;
 const FLAG_LONG_HEADER: u16 = pg_abi::XLP_LONG_HEADER as u16;
 
@@ -87,6 +87,10 @@ pub fn parse_segment_name(name: &str) -> Option<Lsn> {
     Some(Lsn(u64::from(high) << 32 | u64::from(offset)))
 }
 
+fn get_page_magic(version: MajorVersion) -> [u8; 2] {
+    with_version!(version, abi => abi::XLOG_PAGE_MAGIC as u16).to_le_bytes()
+}
+
 fn get_page_flags(page_start: Lsn, continuation_length: u32) -> u16 {
     let is_long = get_page_header_length(page_start) == LONG_PAGE_HEADER_BYTES;
     (u16::from(is_long) * FLAG_LONG_HEADER)
@@ -96,13 +100,14 @@ fn get_page_flags(page_start: Lsn, continuation_length: u32) -> u16 {
 /// Appends the header of the page at `page_start`. `continuation_length` counts the bytes that
 /// remain of a record begun on an earlier page, without alignment padding.
 pub fn encode_page_header(
+    version: MajorVersion,
     page_start: Lsn,
     continuation_length: u32,
     system_identifier: u64,
     output: &mut impl BufMut,
 ) {
     let flags = get_page_flags(page_start, continuation_length);
-    output.put_u16_le(PAGE_MAGIC);
+    output.put_slice(&get_page_magic(version));
     output.put_u16_le(flags);
     output.put_u32_le(TIMELINE);
     output.put_u64_le(page_start.0);
@@ -121,7 +126,9 @@ pub(crate) fn is_valid_page_header(page: &[u8], page_start: Lsn, continuation_le
         return false;
     };
     let flags = u16::from_le_bytes([header[2], header[3]]);
-    header[..2] == PAGE_MAGIC.to_le_bytes()
+    MajorVersion::ALL
+        .map(get_page_magic)
+        .contains(&[header[0], header[1]])
         && flags & (FLAG_LONG_HEADER | FLAG_CONTINUES_RECORD)
             == get_page_flags(page_start, continuation_length)
         && header[8..16] == page_start.0.to_le_bytes()

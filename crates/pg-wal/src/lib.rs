@@ -1,4 +1,5 @@
-//! The WAL format of PostgreSQL 15 on little-endian 64-bit machines. No I/O.
+//! The WAL format of PostgreSQL on little-endian 64-bit machines. No I/O. The supported major
+//! versions frame records alike, so only writing needs a version.
 //!
 //! A *record boundary* is the 8-byte-aligned end of a record or, after `XLOG_SWITCH`, the end of
 //! its segment. A boundary can lie on a page boundary; the next record then starts after that
@@ -19,6 +20,7 @@ pub use decoder::Decoder;
 pub use encoder::{Encoder, NewRecord};
 pub use error::{DecodeError, WalError};
 pub use fields::{FieldReader, Truncated};
+pub use pg_abi::MajorVersion;
 pub use record::{
     BlockReference, DEFAULT_TABLESPACE, GLOBAL_TABLESPACE, PageImage, RECORD_HEADER_BYTES, Record,
     ResourceManager, xlog_info,

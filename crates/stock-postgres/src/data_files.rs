@@ -81,8 +81,9 @@ impl StockPostgres {
 
     /// The checkpoint record must not span two segments.
     fn write_checkpoint_segment(&self, path: &Path) {
-        let control_file = fs::read(self.get_control_path()).unwrap();
-        let system_identifier = u64::from_le_bytes(*control_file.first_chunk().unwrap());
+        let control_file = self.read_control_file();
+        let version = control_file.get_version();
+        let system_identifier = control_file.get_system_identifier();
         let checkpoint = self.read_checkpoint();
         let boundary = layout::get_boundary_before(checkpoint.redo_lsn);
         let segment = fs::File::create(path).unwrap();
@@ -96,10 +97,11 @@ impl StockPostgres {
             [layout::get_segment_start, layout::get_page_start].map(|get| get(boundary))
         {
             let mut header = Vec::new();
-            layout::encode_page_header(page_start, 0, system_identifier, &mut header);
+            layout::encode_page_header(version, page_start, 0, system_identifier, &mut header);
             write_at(page_start, &header);
         }
         let mut encoder = Encoder {
+            version,
             system_identifier,
             boundary,
             last_record_lsn: Lsn::ZERO,

@@ -8,7 +8,8 @@ pub mod workloads;
 pub use data_files::mask_obsolete_gist_flag;
 pub use suites::{InstalledSuite, Suite, compile_library, prepare_test_sources};
 
-use pg_wal::{CheckPoint, layout};
+use pg_boot::ControlFile;
+use pg_wal::{CheckPoint, MajorVersion, layout};
 use std::fs;
 use std::io::Write;
 use std::ops::Range;
@@ -22,10 +23,6 @@ use types::{LogPoint, Lsn, Timestamp};
 /// PostgreSQL refuses to run as root, so a test that does runs it as `nobody`.
 const UNPRIVILEGED_ID: u32 = 65_534;
 
-const CONTROL_STATE_OFFSET: usize = pg_abi::offsets::CONTROL_STATE;
-const CONTROL_CHECKPOINT_OFFSET: usize = pg_abi::offsets::CONTROL_CHECKPOINT;
-const CONTROL_CHECKSUM_OFFSET: usize = pg_abi::offsets::CONTROL_CHECKSUM;
-const STATE_IN_PRODUCTION: u8 = pg_abi::DB_IN_PRODUCTION as u8;
 const CHECKPOINT_RECORD_BYTES: u32 = 114;
 
 /// No background process changes data, and no WAL segment is removed.
@@ -44,6 +41,15 @@ static PROGRAM_DIRECTORY: LazyLock<PathBuf> = LazyLock::new(|| query_pg_config("
 fn query_pg_config(option: &str) -> PathBuf {
     let pg_config = std::env::var_os("BUNTING_PG_CONFIG").unwrap_or("pg_config".into());
     run_command(Command::new(pg_config).arg(option)).into()
+}
+
+/// Returns the major version of every server in this process.
+pub fn get_version() -> MajorVersion {
+    static VERSION: LazyLock<MajorVersion> = LazyLock::new(|| {
+        let text = query_pg_config("--version").display().to_string();
+        text.split([' ', '.']).nth(1).unwrap().parse().unwrap()
+    });
+    *VERSION
 }
 
 /// Returns the trimmed standard output of a command that must succeed.
@@ -87,7 +93,13 @@ impl StockPostgres {
             "--locale=C",
             "-EUTF8",
         ];
-        run_command(server.build_command("initdb").args(arguments));
+        let checksum_option = (get_version() >= MajorVersion::V18).then_some("--no-data-checksums");
+        run_command(
+            server
+                .build_command("initdb")
+                .args(arguments)
+                .args(checksum_option),
+        );
         server.add_settings(&format!("{BASE_SETTINGS}{settings}"));
         server
     }
@@ -182,9 +194,12 @@ impl StockPostgres {
         self.get_data_directory().join("global/pg_control")
     }
 
+    fn read_control_file(&self) -> ControlFile {
+        ControlFile::decode(&fs::read(self.get_control_path()).unwrap()).unwrap()
+    }
+
     pub fn read_checkpoint(&self) -> CheckPoint {
-        let control_file = fs::read(self.get_control_path()).unwrap();
-        CheckPoint::decode(&control_file[CONTROL_CHECKPOINT_OFFSET..]).unwrap()
+        self.read_control_file().get_checkpoint()
     }
 
     /// Returns the end of the shutdown checkpoint of a stopped server.
@@ -231,11 +246,9 @@ impl StockPostgres {
             file.set_len(layout::SEGMENT_BYTES).unwrap();
             std::os::unix::fs::chown(path, self.user_id, self.user_id).unwrap();
         }
-        let mut control_file = fs::read(copy.get_control_path()).unwrap();
-        control_file[CONTROL_STATE_OFFSET] = STATE_IN_PRODUCTION;
-        let checksum = crc_fast::crc32_iscsi(&control_file[..CONTROL_CHECKSUM_OFFSET]);
-        control_file[CONTROL_CHECKSUM_OFFSET..][..4].copy_from_slice(&checksum.to_le_bytes());
-        fs::write(copy.get_control_path(), control_file).unwrap();
+        let mut control_file = copy.read_control_file();
+        control_file.set_in_production();
+        fs::write(copy.get_control_path(), control_file.encode()).unwrap();
         copy.start();
         copy.stop();
         copy

@@ -12,6 +12,19 @@ pub const ACCESS_METHODS: [&str; 8] = [
     include_str!("../workloads/generic.sql"),
 ];
 
+/// Returns a script for the index types of each of pgvector and PostGIS that is installed.
+pub fn list_extension_scripts() -> Vec<&'static str> {
+    let directory = crate::query_pg_config("--sharedir").join("extension");
+    let scripts = [
+        ("vector.control", include_str!("../workloads/pgvector.sql")),
+        ("postgis.control", include_str!("../workloads/postgis.sql")),
+    ];
+    let installed = scripts
+        .into_iter()
+        .filter(|(name, _)| directory.join(name).exists());
+    installed.map(|(_, script)| script).collect()
+}
+
 /// `CALL create_multixacts(N)` uses three transaction IDs and about two multixacts for each of N.
 pub const CREATE_MULTIXACT_PROCEDURE: &str = "
     CREATE TABLE t AS SELECT i AS id, 0 AS value FROM generate_series(0, 9) i;

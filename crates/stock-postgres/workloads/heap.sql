@@ -5,6 +5,14 @@ UPDATE rows SET body = repeat('x', 1000) WHERE id % 10 = 0;
 VACUUM FREEZE rows;
 SELECT FROM rows WHERE id % 100 = 0 FOR SHARE;
 
+-- Each of these clears visibility-map bits. The last VACUUM prunes and freezes rows with two headers.
+INSERT INTO rows (id) VALUES (5001);
+VACUUM FREEZE rows;
+COPY rows (value) FROM PROGRAM 'seq 10';
+DELETE FROM rows WHERE id = 501;
+UPDATE rows SET value = NULL WHERE id % 7 = 0;
+VACUUM FREEZE rows;
+
 -- A second session's key-share lock follows the update chain of an open transaction.
 BEGIN;
 UPDATE rows SET value = 0 WHERE id = 2;

@@ -93,6 +93,7 @@ impl SyntheticLog {
             committed_lsn,
             ingested_lsn: end.lsn,
             encoder: Encoder {
+                version: pg_wal::MajorVersion::V15,
                 system_identifier,
                 boundary: end.lsn,
                 last_record_lsn: end.last_record_lsn,

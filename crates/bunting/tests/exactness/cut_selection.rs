@@ -89,7 +89,9 @@ pub fn select_slru_cuts(log: &StockLog) -> Vec<Cut> {
     let (mut decoder, mut lsns) = (Decoder::new(log.start_lsn, &log.wal), BTreeMap::new());
     while let Some(record) = decoder.decode_next().unwrap() {
         let (name, is_truncation) = match (record.resource_manager, record.info) {
-            (ResourceManager::Clog, 0x00) if record.main_data == [0; 4] => ("wraparound", false),
+            (ResourceManager::Clog, 0x00) if record.main_data[..4] == [0; 4] => {
+                ("wraparound", false)
+            }
             (ResourceManager::Clog, 0x00) => ("a new pg_xact page", false),
             (ResourceManager::Clog, 0x10) => ("a pg_xact truncation", true),
             (ResourceManager::Multixact, 0x00) => ("a new multixact offset page", false),
@@ -133,8 +135,9 @@ fn classify_position(record: &Record) -> Option<&'static str> {
 
 /// Each of these records leaves an index in a state that a later record completes.
 fn classify_split(record: &Record) -> Option<&'static str> {
-    let record_types = pg_redo::get_record_types(record.resource_manager);
-    let record_type = record_types.iter().find(|it| it.info == record.info)?;
+    let mut record_types =
+        pg_redo::iter_record_types(stock_postgres::get_version(), record.resource_manager);
+    let record_type = record_types.find(|it| it.info == record.info)?;
     Some(match (record.resource_manager, record_type.name) {
         (ResourceManager::Btree, "SPLIT_L" | "SPLIT_R") => "inside a B-tree split",
         (ResourceManager::Btree, "MARK_PAGE_HALFDEAD") => "inside a B-tree page deletion",

@@ -659,6 +659,7 @@ pub const XLOG_GIST_PAGE_REUSE: u32 = 32;
 pub const XLOG_GIST_PAGE_SPLIT: u32 = 48;
 pub const XLOG_GIST_PAGE_DELETE: u32 = 96;
 pub const XLOG_GIST_ASSIGN_LSN: u32 = 112;
+pub const SizeOfGistxlogDelete: u32 = 6;
 pub const BTREE_AM_OID: u32 = 403;
 pub const BUFFER_LOCK_SHARE: u32 = 1;
 pub const BUFFER_LOCK_EXCLUSIVE: u32 = 2;
@@ -693,6 +694,7 @@ pub const XLOG_HASH_UPDATE_META_PAGE: u32 = 176;
 pub const XLOG_HASH_VACUUM_ONE_PAGE: u32 = 192;
 pub const XLH_SPLIT_META_UPDATE_MASKS: u32 = 1;
 pub const XLH_SPLIT_META_UPDATE_SPLITPOINT: u32 = 2;
+pub const SizeOfHashVacuumOnePage: u32 = 8;
 pub const INNER_VAR: i32 = -1;
 pub const OUTER_VAR: i32 = -2;
 pub const HEAP_HASNULL: u32 = 1;
@@ -867,6 +869,7 @@ pub const XLOG_SPGIST_PICKSPLIT: u32 = 80;
 pub const XLOG_SPGIST_VACUUM_LEAF: u32 = 96;
 pub const XLOG_SPGIST_VACUUM_ROOT: u32 = 112;
 pub const XLOG_SPGIST_VACUUM_REDIRECT: u32 = 128;
+pub const SizeOfSpgxlogVacuumRedirect: u32 = 8;
 pub const VISIBILITYMAP_ALL_VISIBLE: u32 = 1;
 pub const VISIBILITYMAP_ALL_FROZEN: u32 = 2;
 pub const VISIBILITYMAP_VALID_BITS: u32 = 3;
@@ -2803,6 +2806,13 @@ pub type SubXactCallback = ::std::option::Option<
         arg: *mut ffi::c_void,
     ),
 >;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct xl_xact_stats_item {
+    pub kind: ffi::c_int,
+    pub dboid: Oid,
+    pub objoid: Oid,
+}
 pub const LCS_NONE: LockClauseStrength = 0;
 pub const LCS_FORKEYSHARE: LockClauseStrength = 1;
 pub const LCS_FORSHARE: LockClauseStrength = 2;
@@ -4144,6 +4154,13 @@ pub struct xl_heap_multi_insert {
     pub flags: uint8,
     pub ntuples: uint16,
     pub offsets: __IncompleteArrayField<OffsetNumber>,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct xl_heap_prune {
+    pub latestRemovedXid: TransactionId,
+    pub nredirected: uint16,
+    pub ndead: uint16,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]

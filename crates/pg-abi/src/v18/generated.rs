@@ -678,6 +678,7 @@ pub const XLOG_GIST_PAGE_REUSE: u32 = 32;
 pub const XLOG_GIST_PAGE_SPLIT: u32 = 48;
 pub const XLOG_GIST_PAGE_DELETE: u32 = 96;
 pub const XLOG_GIST_ASSIGN_LSN: u32 = 112;
+pub const SizeOfGistxlogDelete: u32 = 8;
 pub const BTREE_AM_OID: u32 = 403;
 pub const BUFFER_LOCK_SHARE: u32 = 1;
 pub const BUFFER_LOCK_EXCLUSIVE: u32 = 2;
@@ -712,6 +713,7 @@ pub const XLOG_HASH_UPDATE_META_PAGE: u32 = 176;
 pub const XLOG_HASH_VACUUM_ONE_PAGE: u32 = 192;
 pub const XLH_SPLIT_META_UPDATE_MASKS: u32 = 1;
 pub const XLH_SPLIT_META_UPDATE_SPLITPOINT: u32 = 2;
+pub const SizeOfHashVacuumOnePage: u32 = 8;
 pub const SHAREDINVALRELCACHE_ID: i32 = -2;
 pub const XLOG_HEAP_INSERT: u32 = 0;
 pub const XLOG_HEAP_DELETE: u32 = 16;
@@ -754,6 +756,13 @@ pub const XLH_DELETE_CONTAINS_OLD: u32 = 6;
 pub const XLH_TRUNCATE_CASCADE: u32 = 1;
 pub const XLH_TRUNCATE_RESTART_SEQS: u32 = 2;
 pub const SizeOfHeapHeader: u32 = 5;
+pub const XLHP_IS_CATALOG_REL: u32 = 2;
+pub const XLHP_CLEANUP_LOCK: u32 = 4;
+pub const XLHP_HAS_CONFLICT_HORIZON: u32 = 8;
+pub const XLHP_HAS_FREEZE_PLANS: u32 = 16;
+pub const XLHP_HAS_REDIRECTIONS: u32 = 32;
+pub const XLHP_HAS_DEAD_ITEMS: u32 = 64;
+pub const XLHP_HAS_NOW_UNUSED_ITEMS: u32 = 128;
 pub const XLH_FREEZE_XVAC: u32 = 2;
 pub const XLH_INVALID_XVAC: u32 = 4;
 pub const XLHL_XMAX_IS_MULTI: u32 = 1;
@@ -868,6 +877,7 @@ pub const XLOG_SPGIST_PICKSPLIT: u32 = 80;
 pub const XLOG_SPGIST_VACUUM_LEAF: u32 = 96;
 pub const XLOG_SPGIST_VACUUM_ROOT: u32 = 112;
 pub const XLOG_SPGIST_VACUUM_REDIRECT: u32 = 128;
+pub const SizeOfSpgxlogVacuumRedirect: u32 = 10;
 pub const VISIBILITYMAP_ALL_VISIBLE: u32 = 1;
 pub const VISIBILITYMAP_ALL_FROZEN: u32 = 2;
 pub const VISIBILITYMAP_VALID_BITS: u32 = 3;
@@ -2876,6 +2886,26 @@ pub struct xl_heap_multi_insert {
     pub ntuples: uint16,
     pub offsets: __IncompleteArrayField<OffsetNumber>,
 }
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct xl_heap_prune {
+    pub reason: uint8,
+    pub flags: uint8,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct xlhp_freeze_plan {
+    pub xmax: TransactionId,
+    pub t_infomask2: uint16,
+    pub t_infomask: uint16,
+    pub frzflags: uint8,
+    pub ntuples: uint16,
+}
+#[repr(C)]
+pub struct xlhp_freeze_plans {
+    pub nplans: uint16,
+    pub plans: __IncompleteArrayField<xlhp_freeze_plan>,
+}
 pub type slock_t = ffi::c_uchar;
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -2983,6 +3013,14 @@ pub type SubXactCallback = ::std::option::Option<
         arg: *mut ffi::c_void,
     ),
 >;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct xl_xact_stats_item {
+    pub kind: ffi::c_int,
+    pub dboid: Oid,
+    pub objid_lo: uint32,
+    pub objid_hi: uint32,
+}
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct TupleTableSlot {

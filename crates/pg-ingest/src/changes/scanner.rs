@@ -127,9 +127,9 @@ impl<'a> Scanner<'a> {
             result => result?,
         };
         let wal = self.log.read_log(start.point.lsn..range.end).await?;
-        let part = self.part;
+        let (version, part) = (self.reader.template.version, self.part);
         let encode = move || {
-            let mut writer = SegmentWriter::new(&start);
+            let mut writer = SegmentWriter::new(version, &start);
             let mut decoder = pg_wal::Decoder::new(start.point.lsn, &wal);
             while let Some(result) = decoder.visit_next(|record| writer.add_record(record))? {
                 result?;

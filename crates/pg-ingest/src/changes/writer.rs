@@ -7,12 +7,14 @@ use crate::records::{STORAGE_CREATE, TransactionEnd, read_relation};
 use crate::slru::TransactionStatus;
 use anyhow::Result;
 use layers::{Batch, VersionKind};
+use pg_abi::MajorVersion;
 use pg_wal::{FieldReader, Record, ResourceManager};
 use rustc_hash::FxHashMap;
 use types::changes::Change;
 use types::{Lsn, RelationId, encoding::append_value};
 
 pub(crate) struct SegmentWriter {
+    version: MajorVersion,
     header: Header,
     last_commit_lsn: Lsn,
     /// The effects in this segment of each open transaction and subtransaction.
@@ -68,8 +70,9 @@ fn build_header(start: &Cursor) -> Header {
 }
 
 impl SegmentWriter {
-    pub fn new(start: &Cursor) -> Self {
+    pub fn new(version: MajorVersion, start: &Cursor) -> Self {
         Self {
+            version,
             header: build_header(start),
             last_commit_lsn: start.last_commit.lsn,
             open: FxHashMap::default(),
@@ -98,7 +101,7 @@ impl SegmentWriter {
                 pg_redo::visit_row_changes(record, |change| self.add_change(record.xid, change));
             }
             ResourceManager::Transaction => {
-                if let Some(end) = TransactionEnd::parse(record)? {
+                if let Some(end) = TransactionEnd::parse(self.version, record)? {
                     self.end_transaction(record, &end)?;
                 }
             }

@@ -1,6 +1,6 @@
-//! The fixed-width columns of the system catalogs that the history reads, in PostgreSQL 15.
+//! The fixed-width columns of the system catalogs that the history reads.
 
-use pg_abi::v15::{FormData_pg_attribute, FormData_pg_class, FormData_pg_index};
+use pg_abi::{MajorVersion, with_version};
 use serde::{Deserialize, Serialize};
 use std::mem::offset_of;
 
@@ -48,13 +48,28 @@ impl Catalog {
     }
 }
 
+/// The offset of a column in the major version of `$row`.
+macro_rules! locate_column {
+    ($row:ident, $catalog:ident, $column:ident) => {
+        with_version!($row.version, abi => offset_of!(abi::$catalog, $column))
+    };
+}
+
 /// A row's column values. A column past the end of the row reads as zeros.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct CatalogRow(pub Vec<u8>);
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct CatalogRow {
+    version: MajorVersion,
+    data: Vec<u8>,
+}
 
 impl CatalogRow {
+    pub fn new(version: MajorVersion, data: &[u8]) -> Self {
+        let data = data.to_vec();
+        Self { version, data }
+    }
+
     fn read_array<const LENGTH: usize>(&self, offset: usize) -> [u8; LENGTH] {
-        let bytes = self.0.get(offset..).and_then(<[u8]>::first_chunk);
+        let bytes = self.data.get(offset..).and_then(<[u8]>::first_chunk);
         bytes.copied().unwrap_or([0; LENGTH])
     }
 
@@ -64,12 +79,12 @@ impl CatalogRow {
 
     /// `oid`, `attrelid`, `indexrelid`, `inhrelid` or `setdatabase`.
     pub fn get_oid(&self) -> u32 {
-        self.read_u32(offset_of!(FormData_pg_class, oid))
+        self.read_u32(locate_column!(self, FormData_pg_class, oid))
     }
 
     /// The second column, in a catalog of named objects.
     pub fn get_name(&self) -> String {
-        let bytes = self.read_array::<NAME_BYTES>(offset_of!(FormData_pg_class, relname));
+        let bytes = self.read_array::<NAME_BYTES>(locate_column!(self, FormData_pg_class, relname));
         let length = bytes
             .iter()
             .position(|byte| *byte == 0)
@@ -79,32 +94,32 @@ impl CatalogRow {
 
     /// `relnamespace` or `pronamespace`.
     pub fn get_namespace(&self) -> u32 {
-        self.read_u32(offset_of!(FormData_pg_class, relnamespace))
+        self.read_u32(locate_column!(self, FormData_pg_class, relnamespace))
     }
 
     /// `indrelid` or `inhparent`.
     pub fn get_parent_oid(&self) -> u32 {
-        self.read_u32(offset_of!(FormData_pg_index, indrelid))
+        self.read_u32(locate_column!(self, FormData_pg_index, indrelid))
     }
 
     pub fn get_file_number(&self) -> u32 {
-        self.read_u32(offset_of!(FormData_pg_class, relfilenode))
+        self.read_u32(locate_column!(self, FormData_pg_class, relfilenode))
     }
 
     /// `reltuples`, which is negative before the first VACUUM or ANALYZE.
     pub fn get_estimated_row_count(&self) -> Option<u64> {
         let estimate =
-            f32::from_le_bytes(self.read_array(offset_of!(FormData_pg_class, reltuples)));
+            f32::from_le_bytes(self.read_array(locate_column!(self, FormData_pg_class, reltuples)));
         (estimate > 0.0).then_some(estimate as u64)
     }
 
     pub fn is_temporary(&self) -> bool {
-        self.read_array(offset_of!(FormData_pg_class, relpersistence)) == *b"t"
+        self.read_array(locate_column!(self, FormData_pg_class, relpersistence)) == *b"t"
     }
 
     /// From `relkind`. Returns `None` for TOAST tables and composite types.
     pub fn get_relation_type(&self) -> Option<&'static str> {
-        match self.read_array(offset_of!(FormData_pg_class, relkind)) {
+        match self.read_array(locate_column!(self, FormData_pg_class, relkind)) {
             [b'r' | b'p' | b'f'] => Some("table"),
             [b'i' | b'I'] => Some("index"),
             [b'v' | b'm'] => Some("view"),
@@ -115,29 +130,30 @@ impl CatalogRow {
 
     /// `relispartition`.
     pub fn is_partition(&self) -> bool {
-        self.read_array(offset_of!(FormData_pg_class, relispartition)) != [0]
+        self.read_array(locate_column!(self, FormData_pg_class, relispartition)) != [0]
     }
 
     /// `relrewrite`: the relation that this one is about to replace.
     pub fn get_rewritten_relation(&self) -> Option<u32> {
-        Some(self.read_u32(offset_of!(FormData_pg_class, relrewrite))).filter(|oid| *oid != 0)
+        Some(self.read_u32(locate_column!(self, FormData_pg_class, relrewrite)))
+            .filter(|oid| *oid != 0)
     }
 
     pub fn get_column_number(&self) -> i16 {
-        i16::from_le_bytes(self.read_array(offset_of!(FormData_pg_attribute, attnum)))
+        i16::from_le_bytes(self.read_array(locate_column!(self, FormData_pg_attribute, attnum)))
     }
 
     /// `atttypid`, `atttypmod`, `attnotnull`, `atthasdef`, `attidentity` and `attgenerated`.
     pub fn get_column_definition(&self) -> (u32, u32, [u8; 2], [u8; 2]) {
         (
-            self.read_u32(offset_of!(FormData_pg_attribute, atttypid)),
-            self.read_u32(offset_of!(FormData_pg_attribute, atttypmod)),
-            self.read_array(offset_of!(FormData_pg_attribute, attnotnull)),
-            self.read_array(offset_of!(FormData_pg_attribute, attidentity)),
+            self.read_u32(locate_column!(self, FormData_pg_attribute, atttypid)),
+            self.read_u32(locate_column!(self, FormData_pg_attribute, atttypmod)),
+            self.read_array(locate_column!(self, FormData_pg_attribute, attnotnull)),
+            self.read_array(locate_column!(self, FormData_pg_attribute, attidentity)),
         )
     }
 
     pub fn is_dropped_column(&self) -> bool {
-        self.read_array(offset_of!(FormData_pg_attribute, attisdropped)) != [0]
+        self.read_array(locate_column!(self, FormData_pg_attribute, attisdropped)) != [0]
     }
 }

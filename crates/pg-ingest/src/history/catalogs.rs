@@ -243,7 +243,7 @@ impl<'a> HeadCatalogs<'a> {
                 let read_version = |position: RowPosition| {
                     let page = &pages[blocks.binary_search(&position.block_number).ok()?];
                     let data = heap::get_tuple_data(heap::find_tuple(page, position.item_number)?)?;
-                    Some(CatalogRow(data.to_vec()))
+                    Some(CatalogRow::new(self.reader.template.version, data))
                 };
                 Result::Ok(rows.iter().map(|row| read_version(row.position)).collect())
             });
@@ -348,7 +348,7 @@ impl<'a> HeadCatalogs<'a> {
                 if let Some(data) = heap::get_tuple_data(tuple)
                     && self.is_visible(snapshot, tuple).await?
                 {
-                    let row = Arc::new(CatalogRow(data.to_vec()));
+                    let row = Arc::new(CatalogRow::new(self.reader.template.version, data));
                     if catalog == Catalog::Class {
                         rows.insert(
                             RowKey::FileNumber(row.get_file_number()),

@@ -14,6 +14,7 @@ use crate::directory::RelationDirectory;
 use crate::records::TransactionEnd;
 use crate::slru::TransactionStatus;
 use layers::{Batch, VersionKind};
+use pg_abi::{MajorVersion, with_version};
 use pg_wal::{Record, layout};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
@@ -26,10 +27,6 @@ const TEMPORARY_ROW_COUNT_MAX: usize = 1 << 20;
 
 /// The first byte of an invalidation message: a relation, or the ID of a catalog cache.
 const INVALIDATES_RELATION: u8 = pg_abi::SHAREDINVALRELCACHE_ID as u8;
-const ENUM_CACHE: u8 = pg_abi::ENUMOID as u8;
-const NAMESPACE_CACHE: u8 = pg_abi::v15::NAMESPACEOID as u8;
-const STATISTICS_CACHE: u8 = pg_abi::v15::STATRELATTINH as u8;
-const TYPE_CACHE: u8 = pg_abi::v15::TYPEOID as u8;
 
 /// What the ingest checkpoint keeps of a [`Recorder`].
 #[derive(Default, Serialize, Deserialize)]
@@ -46,8 +43,8 @@ impl From<OpenTransactions> for RecorderState {
 }
 
 /// Only `state` must survive a restart. Without the other fields, more summaries are stored.
-#[derive(Default)]
 pub(crate) struct Recorder {
+    version: MajorVersion,
     pub state: RecorderState,
     /// The tracked catalogs' files, according to the relation maps.
     catalog_files: FxHashMap<RelationId, Catalog>,
@@ -63,10 +60,18 @@ pub(crate) struct Recorder {
 }
 
 impl Recorder {
-    pub fn new(state: RecorderState, databases: &Databases) -> Self {
+    pub fn new(version: MajorVersion, state: RecorderState, databases: &Databases) -> Self {
         let mut recorder = Self {
+            version,
             state,
-            ..Self::default()
+            catalog_files: FxHashMap::default(),
+            temporary_rows: FxHashMap::default(),
+            temporary_relations: FxHashSet::default(),
+            thresholds: Thresholds::default(),
+            counts: WriteCounts::default(),
+            second: 0,
+            commit_lsn: Lsn::ZERO,
+            indexed_second: 0,
         };
         recorder.update_catalog_files(databases);
         recorder
@@ -149,7 +154,7 @@ impl Recorder {
             catalog == Catalog::Attribute && matches!(change.operation, Operation::Update(_));
         if catalog == Catalog::Class {
             let inserted = (change.operation == Operation::Insert)
-                .then(|| read_inserted_row(record?))
+                .then(|| read_inserted_row(self.version, record?))
                 .flatten();
             let temporary_oid = match &inserted {
                 Some(row) => row.is_temporary().then(|| row.get_oid()),
@@ -326,7 +331,14 @@ impl Recorder {
         mut changes: CatalogChanges,
         end: &TransactionEnd,
     ) {
-        let invalidates_cache = |cache| end.invalidations.iter().any(|message| message[0] == cache);
+        let invalidates_cache = |cache: u32| {
+            end.invalidations
+                .iter()
+                .any(|message| message[0] == cache as u8)
+        };
+        let (statistics_cache, type_caches) = with_version!(self.version, abi => {
+            (abi::STATRELATTINH, [abi::ENUMOID, abi::NAMESPACEOID, abi::TYPEOID])
+        });
         let is_only_temporary = !changes.temporary_relations.is_empty()
             && !changes.has_column_updates
             && changes
@@ -334,7 +346,7 @@ impl Recorder {
                 .iter()
                 .all(|row| row.catalog == Catalog::Attribute);
         // ANALYZE invalidates a table without changing its definition.
-        let is_analysis = invalidates_cache(STATISTICS_CACHE) && changes.rows.is_empty();
+        let is_analysis = invalidates_cache(statistics_cache) && changes.rows.is_empty();
         if is_only_temporary || is_analysis {
             return;
         }
@@ -351,9 +363,7 @@ impl Recorder {
         summary.altered_relations.sort_unstable();
         summary.altered_relations.dedup();
         changes.remove_transient_rows();
-        let changes_types = [ENUM_CACHE, NAMESPACE_CACHE, TYPE_CACHE]
-            .into_iter()
-            .any(invalidates_cache);
+        let changes_types = type_caches.into_iter().any(invalidates_cache);
         summary.has_other_changes =
             changes.is_incomplete || (changes_types && changes.rows.is_empty());
         summary.catalog_rows = changes.rows;

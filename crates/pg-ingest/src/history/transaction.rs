@@ -2,6 +2,7 @@
 
 use super::catalog_rows::{Catalog, CatalogRow};
 use super::summary::CatalogRowChange;
+use pg_abi::MajorVersion;
 use pg_wal::Record;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -43,14 +44,14 @@ pub(super) struct CatalogChanges {
 }
 
 /// Returns the row of an insert record.
-pub(super) fn read_inserted_row(record: &Record) -> Option<CatalogRow> {
+pub(super) fn read_inserted_row(version: MajorVersion, record: &Record) -> Option<CatalogRow> {
     let (header, body) = record
         .blocks
         .first()?
         .data
         .split_first_chunk::<LOGGED_HEADER_BYTES>()?;
     let data_offset = usize::from(header[4]).checked_sub(TUPLE_HEADER_BYTES)?;
-    Some(CatalogRow(body.get(data_offset..)?.to_vec()))
+    Some(CatalogRow::new(version, body.get(data_offset..)?))
 }
 
 impl OpenTransactions {

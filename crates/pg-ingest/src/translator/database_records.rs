@@ -7,16 +7,16 @@ use crate::slru::TransactionStatus;
 use crate::{heap, key};
 use anyhow::{Context, Result, bail, ensure};
 use layers::{Batch, VersionKind};
+use pg_abi::{MajorVersion, with_version};
 use pg_wal::{BlockReference, FieldReader, GLOBAL_TABLESPACE, Record, ResourceManager};
+use std::mem::offset_of;
 use types::{FileId, Fork, Lsn, PAGE_BYTES, RelationId, STRIPE_BLOCK_COUNT};
 
 const CREATE_BY_FILE_COPY: u8 = pg_abi::XLOG_DBASE_CREATE_FILE_COPY as u8;
 const CREATE_BY_WAL: u8 = pg_abi::XLOG_DBASE_CREATE_WAL_LOG as u8;
 const DROP: u8 = pg_abi::XLOG_DBASE_DROP as u8;
 
-/// Where `datconnlimit` is in a row of `pg_database`, and the value that marks it invalid.
-const CONNECTION_LIMIT_OFFSET: usize =
-    std::mem::offset_of!(pg_abi::v15::FormData_pg_database, datconnlimit);
+/// The value of `datconnlimit` that marks a row of `pg_database` invalid.
 const INVALID_CONNECTION_LIMIT: i32 = pg_abi::DATCONNLIMIT_INVALID_DB;
 
 #[inline]
@@ -108,7 +108,7 @@ impl Translator {
         let mut fields = FieldReader::new(record.main_data);
         let database = read_database(&mut fields)?;
         let file_length = fields.read_u32()? as usize;
-        let map = RelationMap::parse_file(fields.read_bytes(file_length)?)?;
+        let map = RelationMap::parse_file(self.version, fields.read_bytes(file_length)?)?;
         self.databases.update_map(record.xid, database, map);
         self.store_databases(batch);
         check_consumed(fields)
@@ -131,7 +131,7 @@ impl Translator {
         let mut fields = FieldReader::new(record.main_data);
         match record.info & heap::OPERATION_MASK {
             heap::IN_PLACE_UPDATE => {
-                if let Some(mark) = parse_invalid_mark(block, fields.read_u16()?)? {
+                if let Some(mark) = parse_invalid_mark(self.version, block, fields.read_u16()?)? {
                     self.databases
                         .defer_effect(record.xid, Effect::MarkInvalid(mark));
                     self.store_databases(batch);
@@ -224,7 +224,11 @@ impl Translator {
 }
 
 /// Returns `None` for any other in-place update of `pg_database`.
-fn parse_invalid_mark(block: &BlockReference, item_number: u16) -> Result<Option<InvalidMark>> {
+fn parse_invalid_mark(
+    version: MajorVersion,
+    block: &BlockReference,
+    item_number: u16,
+) -> Result<Option<InvalidMark>> {
     let mut page = [0; PAGE_BYTES];
     let tuple_data = match block.image {
         Some(image) if block.data.is_empty() => {
@@ -235,8 +239,9 @@ fn parse_invalid_mark(block: &BlockReference, item_number: u16) -> Result<Option
         }
         _ => block.data,
     };
-    let is_mark = tuple_data.get(CONNECTION_LIMIT_OFFSET..CONNECTION_LIMIT_OFFSET + 4)
-        == Some(&INVALID_CONNECTION_LIMIT.to_le_bytes());
+    let offset = with_version!(version, abi => offset_of!(abi::FormData_pg_database, datconnlimit));
+    let is_mark =
+        tuple_data.get(offset..offset + 4) == Some(&INVALID_CONNECTION_LIMIT.to_le_bytes());
     Ok(is_mark.then(|| InvalidMark {
         relation: block.relation,
         block_number: block.block_number,

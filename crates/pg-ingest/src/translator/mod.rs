@@ -15,6 +15,7 @@ use crate::slru::SlruWriter;
 use crate::{Error, key};
 use anyhow::{Context, Result, bail};
 use layers::{Batch, VersionKind};
+use pg_abi::MajorVersion;
 use pg_redo::PageDelta;
 use pg_wal::{BlockReference, Decoder, FieldReader, Record, ResourceManager};
 use types::{FileId, Fork, Lsn, RelationId, ShardId};
@@ -26,6 +27,7 @@ const TRUNCATES_VISIBILITY_MAP: u32 = pg_abi::SMGR_TRUNCATE_VM;
 /// The state of one shard at its ingest position. After an error it must be discarded, together
 /// with the batch.
 pub(crate) struct Translator {
+    version: MajorVersion,
     shard: ShardId,
     /// On other shards than shard 0, only the log position is meaningful.
     pub cursor: Cursor,
@@ -42,6 +44,7 @@ pub(crate) struct Translator {
 
 impl Translator {
     pub fn new(
+        version: MajorVersion,
         shard: ShardId,
         cursor: Cursor,
         directory: RelationDirectory,
@@ -49,13 +52,14 @@ impl Translator {
         history: RecorderState,
     ) -> Self {
         Self {
-            history: (shard.index == 0).then(|| Recorder::new(history, &databases)),
+            history: (shard.index == 0).then(|| Recorder::new(version, history, &databases)),
+            version,
             shard,
             cursor,
             directory,
             databases,
             record_index: (shard.index == 0).then(|| ChunkWriter::new(cursor)),
-            change_index: (shard.index == 0).then(|| SegmentWriter::new(&cursor)),
+            change_index: (shard.index == 0).then(|| SegmentWriter::new(version, &cursor)),
             buffer: Vec::new(),
         }
     }
@@ -153,6 +157,7 @@ impl Translator {
             skipped_block_mask |= u64::from(self.can_skip_block(block)) << block.id;
         }
         Ok(pg_redo::for_each_delta_except(
+            self.version,
             record,
             skipped_block_mask,
             &mut self.buffer,

@@ -1,7 +1,9 @@
 //! Records about transactions: their ends, their status, multixacts, and checkpoints.
 
 use super::Translator;
-use crate::records::{MultixactCreation, MultixactTruncation, TransactionEnd, check_consumed};
+use crate::records::{
+    MultixactCreation, MultixactTruncation, TransactionEnd, check_consumed, read_slru_page_number,
+};
 use crate::slru::TransactionStatus;
 use anyhow::{Result, bail};
 use layers::Batch;
@@ -47,7 +49,7 @@ impl Translator {
         record: &Record,
         batch: &mut Batch,
     ) -> Result<()> {
-        let Some(end) = TransactionEnd::parse(record)? else {
+        let Some(end) = TransactionEnd::parse(self.version, record)? else {
             if let Some(history) = &mut self.history {
                 history.add_assignment_record(record);
             }
@@ -84,7 +86,7 @@ impl Translator {
     ) -> Result<()> {
         let slru = Slru::TransactionStatus;
         let mut fields = FieldReader::new(record.main_data);
-        let page_number = fields.read_u32()?;
+        let page_number = read_slru_page_number(self.version, &mut fields)?;
         match record.info {
             STATUS_ZERO_PAGE => {
                 self.write_slru(batch, |writer| writer.zero_page(slru, page_number))
@@ -112,7 +114,7 @@ impl Translator {
                     MULTIXACT_ZERO_OFFSET_PAGE => Slru::MultixactOffsets,
                     _ => Slru::MultixactMembers,
                 };
-                let page_number = fields.read_u32()?;
+                let page_number = read_slru_page_number(self.version, &mut fields)?;
                 self.write_slru(batch, |writer| writer.zero_page(slru, page_number));
             }
             MULTIXACT_CREATE => {

@@ -82,6 +82,7 @@ pub struct SyntheticLog {
 impl SyntheticLog {
     pub fn new(start: LogPoint) -> Self {
         let encoder = Encoder {
+            version: stock_postgres::get_version(),
             system_identifier: 1,
             boundary: start.lsn,
             last_record_lsn: start.last_record_lsn,

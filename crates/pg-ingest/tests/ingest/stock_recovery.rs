@@ -71,7 +71,11 @@ async fn follows_extension_truncation_and_drops() {
 /// Unlike an after-image, stock recovery also fixes page LSNs, GiST split state and page flags.
 #[tokio::test(flavor = "multi_thread")]
 async fn follows_every_access_method() {
-    let scripts = workloads::ACCESS_METHODS;
+    let scripts = [
+        &workloads::ACCESS_METHODS[..],
+        &workloads::list_extension_scripts(),
+    ]
+    .concat();
     check_scripts(StockPostgres::initialize(""), &scripts, 8, 1).await;
 }
 

@@ -25,6 +25,7 @@ const HAS_DEAD_ITEMS: u8 = pg_abi::BTP_HAS_GARBAGE as u8;
 const INCOMPLETE_SPLIT: u8 = pg_abi::BTP_INCOMPLETE_SPLIT as u8;
 const HAS_FULL_XID: u16 = pg_abi::BTP_HAS_FULLXID as u16;
 
+const VACUUM_CYCLE: u16 = pg_abi::special_offset_of!(BTPageOpaqueData, btpo_cycleid) as u16;
 const META_MAGIC: u32 = pg_abi::BTREE_MAGIC;
 
 pub const RECORD_TYPES: &[RecordType] = &[
@@ -99,6 +100,15 @@ pub const RECORD_TYPES: &[RecordType] = &[
         |_, block, delta| rebuild_metapage(block, delta),
     ),
 ];
+
+pub const V18_RECORD_TYPES: &[RecordType] = &[RecordType::new(
+    pg_abi::XLOG_BTREE_VACUUM as u8,
+    "VACUUM",
+    &[0],
+    |record, block, delta| {
+        compile_delete(record, block, delta).map(|()| delta.write_u16(VACUUM_CYCLE, 0))
+    },
+)];
 
 fn get_leaf_flag(level: u32) -> u16 {
     u16::from(level == 0) * LEAF

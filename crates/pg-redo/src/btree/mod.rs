@@ -4,7 +4,7 @@ mod apply;
 mod compile;
 
 pub(crate) use apply::Operation;
-pub(crate) use compile::RECORD_TYPES;
+pub(crate) use compile::{RECORD_TYPES, V18_RECORD_TYPES};
 
 // Positions of the special space's fields. The level lies between the siblings and the flags.
 const LEFT_SIBLING: u16 = pg_abi::special_offset_of!(BTPageOpaqueData, btpo_prev) as u16;

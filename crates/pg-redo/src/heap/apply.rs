@@ -106,6 +106,20 @@ pub enum Operation<'a> {
     /// Frees dead line pointers.
     Vacuum(#[serde(borrow)] OffsetList<'a>),
     MarkAllVisible,
+    /// Like `Freeze`, for tuples that share one plan.
+    FreezeGroup {
+        plan: FreezePlan,
+        #[serde(borrow)]
+        offsets: OffsetList<'a>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FreezePlan {
+    pub xmax: u32,
+    /// `t_infomask2` and `t_infomask`.
+    pub infomasks: [u8; 4],
+    pub flags: u8,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -194,11 +208,23 @@ impl Operation<'_> {
                 check_condition(has_same_length, "an in-place update changes the length")?;
                 page::write_bytes(tuple, position.into(), data)
             }
-            Self::Freeze(plans) => plans
-                .as_chunks()
-                .0
+            Self::Freeze(plans) => {
+                plans
+                    .as_chunks()
+                    .0
+                    .iter()
+                    .try_for_each(|bytes: &[u8; FREEZE_PLAN_BYTES]| {
+                        let plan = FreezePlan {
+                            xmax: page::read_u32(bytes, 0)?,
+                            infomasks: page::read_array(bytes, 6)?,
+                            flags: bytes[10],
+                        };
+                        freeze_tuple(page, page::read_u16(bytes, 4)?, plan)
+                    })
+            }
+            Self::FreezeGroup { plan, offsets } => offsets
                 .iter()
-                .try_for_each(|plan| freeze_tuple(page, plan)),
+                .try_for_each(|offset| freeze_tuple(page, offset, plan)),
             Self::Prune {
                 redirected,
                 dead,
@@ -373,11 +399,11 @@ fn derive_tuple<'a>(
     Ok(&mut page.bytes[tuple])
 }
 
-fn freeze_tuple(page: &mut SlottedPage, plan: &[u8; FREEZE_PLAN_BYTES]) -> Result {
-    let tuple = get_tuple(page, page::read_u16(plan, 4)?)?;
-    page::write_bytes(tuple, XMAX, &plan[..4])?;
-    page::write_bytes(tuple, INFOMASK2, &plan[6..10])?;
-    match plan[10] {
+fn freeze_tuple(page: &mut SlottedPage, offset: u16, plan: FreezePlan) -> Result {
+    let tuple = get_tuple(page, offset)?;
+    page::write_u32(tuple, XMAX, plan.xmax)?;
+    page::write_bytes(tuple, INFOMASK2, &plan.infomasks)?;
+    match plan.flags {
         flags if flags & INVALIDATE_XVAC != 0 => page::write_u32(tuple, COMMAND_ID, 0),
         flags if flags & FREEZE_XVAC != 0 => page::write_u32(tuple, COMMAND_ID, FROZEN_XID),
         _ => Ok(()),

@@ -104,28 +104,50 @@ pub const HEAP2_RECORD_TYPES: &[RecordType] = &[
     RecordType::without_blocks(pg_abi::XLOG_HEAP2_NEW_CID as u8, "NEW_CID"),
 ];
 
-/// Emits one delta for each map page in which `record` clears bits.
+/// Returns the block of the existing tuple. An update's first block receives the new tuple.
+#[inline]
+pub fn find_old_block<'a>(record: &'a Record) -> Option<&'a BlockReference<'a>> {
+    record
+        .blocks
+        .iter()
+        .rfind(|block| block.fork != Fork::VisibilityMap)
+}
+
+/// Returns the position of the flags, and the map bits that a record of this type can clear.
+#[inline]
+fn locate_map_flags(record: &Record) -> Option<(u16, u8)> {
+    use ResourceManager::{Heap, Heap2};
+    match (record.resource_manager, record.info & !INITIALIZES_PAGE) {
+        (Heap, INSERT) => Some((INSERT_FLAGS, BOTH_BITS)),
+        (Heap2, MULTI_INSERT) => Some((MULTI_INSERT_FLAGS, BOTH_BITS)),
+        (Heap, DELETE | UPDATE | HOT_UPDATE) => Some((TARGET_FLAGS, BOTH_BITS)),
+        (Heap, LOCK) | (Heap2, LOCK_UPDATED) => Some((TARGET_FLAGS, ALL_FROZEN)),
+        _ => None,
+    }
+}
+
+/// Later minor versions of PostgreSQL 18 also name the map pages in which a record clears bits.
+#[inline]
+pub fn is_cleared_map_block(record: &Record, block: &BlockReference) -> bool {
+    block.fork == Fork::VisibilityMap && locate_map_flags(record).is_some()
+}
+
+/// Emits one delta for each map page in which `record` clears bits, unless it restores that page.
 pub fn compile_visibility_map_changes(
     record: &Record,
     buffer: &mut Vec<u8>,
     emit: &mut dyn FnMut(PageDelta),
 ) -> Result {
-    use ResourceManager::{Heap, Heap2};
-    let kind = (record.resource_manager, record.info & !INITIALIZES_PAGE);
-    let (flags_position, bits) = match kind {
-        (Heap, INSERT) => (INSERT_FLAGS, BOTH_BITS),
-        (Heap2, MULTI_INSERT) => (MULTI_INSERT_FLAGS, BOTH_BITS),
-        (Heap, DELETE | UPDATE | HOT_UPDATE) => (TARGET_FLAGS, BOTH_BITS),
-        (Heap, LOCK) | (Heap2, LOCK_UPDATED) => (TARGET_FLAGS, ALL_FROZEN),
-        _ => return Ok(()),
+    let Some((flags_position, bits)) = locate_map_flags(record) else {
+        return Ok(());
     };
     let flags = read_u8(record.main_data, flags_position)?;
-    let is_update = matches!(kind, (Heap, UPDATE | HOT_UPDATE));
-    // An update's first block receives the new tuple, and its last block holds the old one.
-    let old_block = record
-        .blocks
-        .last()
-        .filter(|_| flags & FLAG_MAP_CLEARED != 0);
+    if flags & (FLAG_MAP_CLEARED | UPDATE_NEW_MAP_CLEARED) == 0 {
+        return Ok(());
+    }
+    let kind = (record.resource_manager, record.info & !INITIALIZES_PAGE);
+    let is_update = matches!(kind, (ResourceManager::Heap, UPDATE | HOT_UPDATE));
+    let old_block = find_old_block(record).filter(|_| flags & FLAG_MAP_CLEARED != 0);
     let new_block = record
         .blocks
         .first()
@@ -144,6 +166,16 @@ pub fn compile_visibility_map_changes(
         let mut delta = DeltaWriter::new(buffer);
         while let Some((_, (_, entry))) = changes.next_if(|(_, (block, _))| *block == map_block) {
             visibility_map::Operation::Clear { entry, bits }.push_to(&mut delta);
+        }
+        let address = (Fork::VisibilityMap, map_block);
+        match record
+            .blocks
+            .iter()
+            .find(|it| (it.fork, it.block_number) == address)
+        {
+            Some(block) if block.image.is_some_and(|image| image.replaces_redo) => continue,
+            Some(_) => delta.advance_page_lsn(),
+            None => {}
         }
         delta.emit_delta(relation, Fork::VisibilityMap, map_block, emit);
     }
@@ -250,8 +282,8 @@ fn compile_update(record: &Record, block: &BlockReference, delta: &mut DeltaWrit
     let flags = read_u8(record.main_data, TARGET_FLAGS)?;
     let new_xmax = read_u32(record.main_data, 8)?;
     let offset = read_u16(record.main_data, 12)?;
-    let operation = match (block.id, record.blocks.len()) {
-        (0, 1) => {
+    let operation = match (block.id, record.get_block(1)) {
+        (0, None) => {
             let mut fields = FieldReader::new(block.data);
             let mut read_length = |flag: u8| match flags & flag {
                 0 => Ok(0),

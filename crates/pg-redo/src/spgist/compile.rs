@@ -60,9 +60,16 @@ pub const RECORD_TYPES: &[RecordType] = &[
         pg_abi::XLOG_SPGIST_VACUUM_REDIRECT as u8,
         "VACUUM_REDIRECT",
         &[0],
-        compile_vacuum_redirects,
+        compile_vacuum_redirects::<{ pg_abi::v15::SizeOfSpgxlogVacuumRedirect as usize }>,
     ),
 ];
+
+pub const V18_RECORD_TYPES: &[RecordType] = &[RecordType::new(
+    pg_abi::XLOG_SPGIST_VACUUM_REDIRECT as u8,
+    "VACUUM_REDIRECT",
+    &[0],
+    compile_vacuum_redirects::<{ pg_abi::v18::SizeOfSpgxlogVacuumRedirect as usize }>,
+)];
 
 /// Splits the main data into its fixed-size header and the rest.
 fn split_main_data<'a>(
@@ -344,13 +351,13 @@ fn compile_vacuum_root(record: &Record, block: &BlockReference, delta: &mut Delt
     ensure_consumed(fields)
 }
 
-fn compile_vacuum_redirects(
+fn compile_vacuum_redirects<const HEADER_BYTES: usize>(
     record: &Record,
     block: &BlockReference,
     delta: &mut DeltaWriter,
 ) -> Result {
     check_condition(block.id == 0, UNEXPECTED_BLOCK.0)?;
-    let (header, mut fields) = split_main_data(record, 8)?;
+    let (header, mut fields) = split_main_data(record, HEADER_BYTES)?;
     let expired = OffsetList::read(&mut fields, read_u16(header, 0)?)?;
     delta.push_operation(SpGist(Operation::ExpireRedirects(expired)));
     let first_offset = read_u16(header, 2)?;

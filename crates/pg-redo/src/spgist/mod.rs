@@ -4,4 +4,4 @@ mod apply;
 mod compile;
 
 pub(crate) use apply::Operation;
-pub(crate) use compile::RECORD_TYPES;
+pub(crate) use compile::{RECORD_TYPES, V18_RECORD_TYPES};

@@ -51,7 +51,11 @@ impl Checker {
         for (database, directory) in [(0, "global"), (1, "base/1"), (4, "base/4"), (5, "base/5")] {
             for entry in fs::read_dir(root.join(directory)).unwrap() {
                 let path = entry.unwrap().path();
-                let Ok(file_number) = path.file_name().unwrap().to_str().unwrap().parse() else {
+                let name = path.file_name().unwrap().to_str().unwrap();
+                let (stem, fork) = name
+                    .strip_suffix("_vm")
+                    .map_or((name, Fork::Main), |stem| (stem, Fork::VisibilityMap));
+                let Ok(file_number) = stem.parse() else {
                     continue;
                 };
                 let relation = RelationId {
@@ -61,7 +65,7 @@ impl Checker {
                 for (block_number, page) in (0..).zip(fs::read(path).unwrap().as_chunks().0) {
                     checker
                         .pages
-                        .insert((relation, Fork::Main, block_number), Box::new(*page));
+                        .insert((relation, fork, block_number), Box::new(*page));
                 }
             }
         }
@@ -161,18 +165,23 @@ impl Checker {
     }
 
     fn check_record(&mut self, record: &Record) {
-        let result = pg_redo::for_each_delta(record, &mut self.buffer, |delta| {
-            let address = (delta.relation, delta.fork, delta.block_number);
-            let page = self
-                .pages
-                .entry(address)
-                .or_insert_with(|| Box::new([0; PAGE_BYTES]));
-            if delta.initializes {
-                page.fill(0xA5);
-            }
-            pg_redo::apply_delta(page, delta.block_number, record.end_lsn, delta.bytes)
-                .unwrap_or_else(|error| panic!("{}: {error}", describe_record(record)));
-        });
+        let result = pg_redo::for_each_delta(
+            stock_postgres::get_version(),
+            record,
+            &mut self.buffer,
+            |delta| {
+                let address = (delta.relation, delta.fork, delta.block_number);
+                let page = self
+                    .pages
+                    .entry(address)
+                    .or_insert_with(|| Box::new([0; PAGE_BYTES]));
+                if delta.initializes {
+                    page.fill(0xA5);
+                }
+                pg_redo::apply_delta(page, delta.block_number, record.end_lsn, delta.bytes)
+                    .unwrap_or_else(|error| panic!("{}: {error}", describe_record(record)));
+            },
+        );
         result.unwrap();
         if (record.resource_manager, record.info) == (ResourceManager::Storage, STORAGE_TRUNCATE) {
             self.truncate_visibility_map(record);
@@ -208,7 +217,7 @@ impl Checker {
         image.copy_to_page(&mut expected);
         for page in [&mut actual, &mut expected] {
             match block.fork {
-                Fork::VisibilityMap => mask_other_map_entries(page, record.blocks[1].block_number),
+                Fork::VisibilityMap => mask_other_map_entries(page, record),
                 _ => mask_page(page, record.resource_manager, block.block_number),
             }
         }
@@ -250,12 +259,13 @@ fn is_unlocked(record: &Record, block: &BlockReference) -> bool {
     matches!(kind, (ResourceManager::Hash, 0x70 | 0x80 | 0x90, 0))
 }
 
-/// The primary clears other entries before it logs that, so only the record's own entry is exact.
-fn mask_other_map_entries(page: &mut Page, heap_block: u32) {
-    let entry = heap_block as usize % ((PAGE_BYTES - 24) * 4);
-    let bits = page[24 + entry / 4] & 3 << (entry % 4 * 2);
-    page.fill(0);
-    page[24 + entry / 4] = bits;
+/// The primary clears other entries before it logs that, so only the record's own entries are exact.
+fn mask_other_map_entries(page: &mut Page, record: &Record) {
+    let original = std::mem::replace(page, [0; PAGE_BYTES]);
+    for block in record.blocks.iter().filter(|it| it.fork == Fork::Main) {
+        let entry = block.block_number as usize % ((PAGE_BYTES - 24) * 4);
+        page[24 + entry / 4] |= original[24 + entry / 4] & 3 << (entry % 4 * 2);
+    }
 }
 
 fn describe_record(record: &Record) -> String {

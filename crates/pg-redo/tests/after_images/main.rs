@@ -8,7 +8,10 @@ use checker::{Checker, Counts, Coverage, format_launcher_option};
 use pg_wal::ResourceManager;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
-use stock_postgres::{StockPostgres, Suite, run_command, workloads::ACCESS_METHODS};
+use stock_postgres::{
+    StockPostgres, Suite, run_command,
+    workloads::{ACCESS_METHODS, list_extension_scripts},
+};
 
 /// With an empty `archive_command`, the server marks each completed segment and keeps it.
 const SETTINGS: &str = "
@@ -55,7 +58,7 @@ fn report_coverage(coverages: &[Coverage]) -> Vec<(String, Counts)> {
     println!("{:<32}{:>10}{:>16}", "type", "records", "pages compared");
     let mut rows = Vec::new();
     for &manager in ResourceManager::ALL {
-        for record_type in pg_redo::get_record_types(manager) {
+        for record_type in pg_redo::iter_record_types(stock_postgres::get_version(), manager) {
             let mut total = Counts::default();
             for counts in coverages
                 .iter()
@@ -103,8 +106,9 @@ fn reproduces_the_after_images_of_every_record_type() {
     let logical = "wal_level = logical\nwal_log_hints = on\nfull_page_writes = on";
     let minimal = "wal_level = minimal\nmax_wal_senders = 0\narchive_mode = off";
     let scripts = ACCESS_METHODS
-        .map(|script| ("", script))
         .into_iter()
+        .chain(list_extension_scripts())
+        .map(|script| ("", script))
         .chain([
             (logical, include_str!("workloads/logical.sql")),
             (minimal, include_str!("workloads/minimal.sql")),
