@@ -11,6 +11,8 @@ pub struct Branch {
     /// The log position at which the branch starts.
     pub lsn: String,
     pub url: String,
+    #[serde(default)]
+    pub postgres_major_version: u32,
     /// The time of the last commit that the branch inherited.
     pub last_inherited_commit: Option<String>,
     pub created_at: String,

@@ -14,6 +14,8 @@ pub struct Node {
     pub load: u64,
     /// On a compute host, the share of its cores that PostgreSQL has used in the last seconds.
     pub compute_cpu_percent: Option<u32>,
+    /// On a compute host that has answered, its major versions of PostgreSQL.
+    pub postgres_versions: Option<Vec<u32>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -104,6 +104,10 @@ struct Setup {
     /// Measure this bunting binary, such as an earlier release [default: this one]
     #[arg(long, value_name = "PATH")]
     binary: Option<PathBuf>,
+    /// The major version of PostgreSQL for every system, 15 or 18 [default: the oldest installed,
+    /// or the newest of a running cluster]
+    #[arg(long, value_name = "VERSION")]
+    postgres_version: Option<types::MajorVersion>,
     /// PostgreSQL's shared buffers, the same for every system
     #[arg(long, env = "BUNTING_SHARED_BUFFERS", default_value = "256MiB")]
     shared_buffers: ByteSize,
@@ -133,6 +137,16 @@ struct Setup {
         next_help_heading = "Object store faults, after the data is loaded"
     )]
     faults: FaultRule,
+}
+
+impl Setup {
+    fn find_installation(&self) -> anyhow::Result<pg_installation::Installation> {
+        let pg_configs = &self.cluster.pg_config;
+        let oldest = pg_installation::open_installations(pg_configs, Ok)?
+            .into_keys()
+            .next();
+        pg_installation::find_installation(pg_configs, self.postgres_version.or(oldest))
+    }
 }
 
 pub async fn run_benchmark(mut options: Options) -> anyhow::Result<Report> {

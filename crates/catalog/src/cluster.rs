@@ -7,7 +7,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     time::Instant,
 };
-use types::{DiskId, Incarnation, TemplateInfo, Timestamp, envelope::Format};
+use types::{DiskId, Incarnation, MajorVersion, TemplateInfo, Timestamp, envelope::Format};
 
 const KEY: &str = "catalog/cluster";
 const FORMAT: Format = Format {
@@ -20,7 +20,7 @@ const FORMAT: Format = Format {
 pub struct ClusterRecord {
     pub version: u64,
     /// What new tenants start from.
-    pub template: Option<TemplateInfo>,
+    pub templates: BTreeMap<MajorVersion, TemplateInfo>,
     pub draining_nodes: BTreeSet<String>,
     /// A hash of the nodes' states for which a repair of every tenant has completed.
     pub repaired_topology: u64,

@@ -8,8 +8,8 @@ use std::{
 };
 use types::{
     Ancestor, BranchId, BranchKey, BranchSpec, ComputeSettings, ComputeSpec, LogConfiguration,
-    LogPoint, LogSpec, Lsn, NodeAddress, PageShard, Password, Successor, TemplateId, TenantId,
-    Timestamp,
+    LogPoint, LogSpec, Lsn, MajorVersion, NodeAddress, PageShard, Password, Successor, TemplateId,
+    TenantId, Timestamp,
 };
 
 /// Everything known about one tenant. It is replaced as a whole by compare-and-swap.
@@ -27,7 +27,7 @@ pub struct TenantRecord {
     /// Once set, only `Catalog::update_logs` changes the record.
     pub is_deleted: bool,
     pub template: TemplateId,
-    pub postgres_major_version: u32,
+    pub postgres_major_version: MajorVersion,
     /// The secret from which each branch's owner password is derived.
     pub password_key: Password,
     /// The API tokens that reach only this tenant.
@@ -299,6 +299,7 @@ impl TenantRecord {
         ComputeSpec {
             branch: self.build_branch_spec(branch),
             tenant_name: self.name.clone(),
+            postgres_version: self.postgres_major_version,
             host: branch.compute_host.clone(),
             writer_generation: branch.writer_generation,
             owner_password: self.derive_password(branch),

@@ -11,8 +11,8 @@ use std::{
     time::Duration,
 };
 use types::{
-    BranchId, DiskId, Incarnation, LogConfiguration, LogPoint, NodeAddress, Password, TemplateId,
-    TemplateInfo, TenantId, Timestamp,
+    BranchId, DiskId, Incarnation, LogConfiguration, LogPoint, MajorVersion, NodeAddress, Password,
+    TemplateId, TemplateInfo, TenantId, Timestamp,
 };
 
 #[derive(Deserialize)]
@@ -44,7 +44,7 @@ struct TenantRecord {
     created_at: Timestamp,
     is_deleted: bool,
     template: TemplateId,
-    postgres_major_version: u32,
+    postgres_major_version: MajorVersion,
     owner: OwnerCredentials,
     token_hashes: Vec<TokenHash>,
     token_generation: u32,
@@ -217,7 +217,9 @@ impl From<ClusterRecord> for crate::ClusterRecord {
     fn from(old: ClusterRecord) -> Self {
         Self {
             version: old.version,
-            template: old.template,
+            templates: BTreeMap::from_iter(
+                old.template.map(|info| (info.postgres_major_version, info)),
+            ),
             draining_nodes: old.draining_nodes,
             repaired_topology: old.repaired_topology,
             confirmed_incarnations: old.confirmed_incarnations,

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use rpc::{ErrorKind, compute::ReleaseCompute};
 use rustix::fs::{MemfdFlags, SealFlags};
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     fs::{self, File},
     io::{self, Write},
     os::unix::fs::DirBuilderExt,
@@ -28,12 +28,12 @@ use std::{
     sync::Arc,
     time::Instant,
 };
-use types::{BranchKey, ComputeSpec, TenantId};
+use types::{BranchKey, ComputeSpec, MajorVersion, TenantId};
 
 pub struct Host {
     pub node: Node,
     pub options: ComputeOptions,
-    pub installation: Installation,
+    installations: BTreeMap<MajorVersion, Installation>,
     pub accounts: Accounts,
     pub launcher: Launcher,
     pub copy_starts: CopyStarts,
@@ -66,13 +66,16 @@ impl Host {
         options: ComputeOptions,
         storage: StorageOptions,
     ) -> anyhow::Result<Arc<Self>> {
-        let installation = Installation::find(options.pg_config.as_deref())?;
+        let installations =
+            pg_installation::open_installations(&options.pg_config, Installation::open)?;
+        let versions = installations.keys().copied().map(u32::from).collect();
+        node.update_condition(|condition| condition.postgres_versions = versions);
         let computes_directory = node.data_directory.join("computes");
         reset_directory(&computes_directory)
             .with_context(|| format!("cannot reset {}", computes_directory.display()))?;
         let core_count = std::thread::available_parallelism()?.get() as u32;
         Ok(Arc::new(Self {
-            installation,
+            installations,
             accounts: Accounts::detect(options.first_user_id, &computes_directory)?,
             launcher: Launcher::start()?,
             copy_starts: CopyStarts::new(options.concurrent_copy_starts),
@@ -282,9 +285,22 @@ impl Host {
         metrics::gauge!("bunting_compute_active").set(registry.computes.len() as f64);
     }
 
+    pub fn get_installation(&self, version: MajorVersion) -> io::Result<&Installation> {
+        self.installations.get(&version).ok_or_else(|| {
+            let name = &self.node.address.name;
+            io::Error::other(format!("compute host {name} lacks PostgreSQL {version}"))
+        })
+    }
+
     /// Returns a command for one of PostgreSQL's programs that works on `directory`.
-    pub fn create_command(&self, directory: &DataDirectory, program: &str) -> io::Result<Command> {
-        let mut command = directory.create_command(self.installation.get_program(program))?;
+    pub fn create_command(
+        &self,
+        directory: &DataDirectory,
+        version: MajorVersion,
+        program: &str,
+    ) -> io::Result<Command> {
+        let mut command =
+            directory.create_command(self.get_installation(version)?.get_program(program))?;
         for name in &self.options.postgres_variables {
             if let Some(value) = std::env::var_os(name) {
                 command.set_variable(name, value);

@@ -18,9 +18,9 @@ pub struct Options {
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ComputeOptions {
-    /// The pg_config of the PostgreSQL installation [default: the one in PATH]
-    #[arg(long, env = "BUNTING_PG_CONFIG")]
-    pub pg_config: Option<PathBuf>,
+    /// The pg_config of a PostgreSQL installation; repeat for each major version [default: all found]
+    #[arg(long, env = pg_installation::PG_CONFIG_VARIABLE)]
+    pub pg_config: Vec<PathBuf>,
     /// NAME=VALUE for every compute's postgresql.conf; repeat the flag or separate with ';'
     #[arg(
         long = "postgres-setting",

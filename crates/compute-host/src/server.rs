@@ -42,7 +42,9 @@ impl Server {
         let internal = |error: anyhow::Error| ErrorKind::Internal.with_message(error);
         let unavailable = |error: anyhow::Error| ErrorKind::Unavailable.with_message(error);
         let start_time = Instant::now();
-        let build = host.installation.check_build().map_err(internal)?;
+        let installation = host.get_installation(compute.get_spec().postgres_version);
+        let installation = installation.map_err(|error| unavailable(error.into()))?;
+        let build = installation.check_build().map_err(internal)?;
         let directory = create_directory(host, &compute.get_spec()).map_err(internal)?;
         let start = log.wait_until_elected().await?;
         let election_time = start_time.elapsed();
@@ -123,7 +125,7 @@ impl Server {
             log.get_lease(),
             Arc::downgrade(&storage),
         ));
-        host.installation.record_self_test(build);
+        installation.record_self_test(build);
         let total_time = start_time.elapsed();
         tracing::info!(pid, %term, ?election_time, ?preparation_time, ?ready_time, ?total_time, "started");
         Ok(Self {
@@ -191,7 +193,7 @@ pub fn create_command(
     channel: &HostEnd,
     storage_descriptors: &[(&str, OwnedFd)],
 ) -> io::Result<Command> {
-    let mut command = host.create_command(directory, "postgres")?;
+    let mut command = host.create_command(directory, spec.postgres_version, "postgres")?;
     let channel_descriptors = [
         (MEMORY_VARIABLE, channel.get_memory_descriptor()),
         (WAKEUP_VARIABLE, channel.get_wakeup_descriptor()),

@@ -76,8 +76,8 @@ pub fn create_router(host: &Arc<Host>) -> Router {
                 .and_then(|()| block_in_place(|| host.verifiers.remove_verifiers(is_purged)))
                 .map_err(|error| ErrorKind::Internal.with_message(error))
         })
-        .add_route(host.clone(), |host, _: BuildTemplate| async move {
-            build_template(&host)
+        .add_route(host.clone(), |host, request: BuildTemplate| async move {
+            build_template(&host, request.postgres_version)
                 .await
                 .map_err(|error| ErrorKind::Internal.with_message(error))
         })

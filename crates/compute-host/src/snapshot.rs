@@ -88,7 +88,9 @@ impl SnapshotServer {
         snapshot: SnapshotSpec,
     ) -> anyhow::Result<Self> {
         let start_time = std::time::Instant::now();
-        let build = host.installation.check_build()?;
+        let build = host
+            .get_installation(spec.postgres_version)?
+            .check_build()?;
         let directory = Arc::new(create_directory(host, spec)?);
         let owner = directory.get_owner_id().map(|id| (id, id));
         let _permit = host.copy_starts.acquire_permit().await;

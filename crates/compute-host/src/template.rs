@@ -15,7 +15,7 @@ use std::{
 use tokio::io::AsyncReadExt;
 use types::names::{DEFAULT_DATABASE, OWNER_ROLE};
 use types::template::{TEMPLATE_FORMAT, Template};
-use types::{LogPoint, POSTGRES_MAJOR_VERSION, TemplateId, TemplateInfo, Timestamp};
+use types::{LogPoint, MajorVersion, TemplateId, TemplateInfo, Timestamp};
 
 const STORED_DIRECTORIES: [&str; 4] = ["global", "base", "pg_xact", "pg_multixact"];
 
@@ -41,15 +41,19 @@ fn format_setup_script() -> String {
     )
 }
 
-pub async fn build_template(host: &Host) -> anyhow::Result<TemplateInfo> {
-    host.installation.check_build()?;
+pub async fn build_template(host: &Host, version: MajorVersion) -> anyhow::Result<TemplateInfo> {
+    host.get_installation(version)?.check_build()?;
     let account = host.accounts.get_named_account();
     let directory = DataDirectory::create(&host.computes_directory, "template", account)?;
 
-    let mut initialize = host.create_command(&directory, "initdb")?;
+    let mut initialize = host.create_command(&directory, version, "initdb")?;
     // C.UTF-8 orders by code point, so an index is valid on every host and glibc version.
     initialize.add_arguments(["--encoding=UTF8", "--locale=C.UTF-8", "--lc-messages=C"]);
     initialize.add_arguments(["--auth=reject", "--no-sync", "--username", ADMIN_ROLE]);
+    if version >= MajorVersion::V18 {
+        // Redo computes no page checksums. Layers and frames have their own.
+        initialize.add_arguments(["--no-data-checksums"]);
+    }
     run_to_completion(host, initialize)
         .await
         .context("initdb failed")?;
@@ -57,14 +61,14 @@ pub async fn build_template(host: &Host) -> anyhow::Result<TemplateInfo> {
     let mut script = tempfile::tempfile_in(&host.computes_directory)?;
     script.write_all(format_setup_script().as_bytes())?;
     script.rewind()?;
-    let mut set_up = host.create_command(&directory, "postgres")?;
+    let mut set_up = host.create_command(&directory, version, "postgres")?;
     set_up.add_arguments(["--single", "-F", "-c", "exit_on_error=on", "template1"]);
     set_up.set_input(script);
     run_to_completion(host, set_up)
         .await
         .context("the template's set-up script failed")?;
 
-    let encode = move || encode_template(directory.get_path());
+    let encode = move || encode_template(directory.get_path(), version);
     let (info, object) = tokio::task::spawn_blocking(encode).await??;
     host.node
         .objects
@@ -87,7 +91,10 @@ async fn run_to_completion(host: &Host, command: Command) -> anyhow::Result<()> 
     Ok(())
 }
 
-fn encode_template(directory: &Path) -> anyhow::Result<(TemplateInfo, Bytes)> {
+fn encode_template(
+    directory: &Path,
+    version: MajorVersion,
+) -> anyhow::Result<(TemplateInfo, Bytes)> {
     let control_file = fs::read(directory.join("global/pg_control"))?;
     let checkpoint = control_file
         .get(CONTROL_CHECKPOINT_OFFSET..)
@@ -96,7 +103,7 @@ fn encode_template(directory: &Path) -> anyhow::Result<(TemplateInfo, Bytes)> {
     let last_record_lsn = CheckPoint::decode(checkpoint)?.redo_lsn;
     let info = TemplateInfo {
         id: TemplateId::generate(),
-        postgres_major_version: POSTGRES_MAJOR_VERSION,
+        postgres_major_version: version,
         end: LogPoint {
             lsn: layout::get_record_end(last_record_lsn, CHECKPOINT_RECORD_BYTES),
             last_record_lsn,

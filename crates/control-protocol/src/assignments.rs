@@ -62,7 +62,9 @@ pub async fn fail_over(
     tenant: Arc<TenantRecord>,
     branch: Option<BranchId>,
 ) -> Result<Arc<TenantRecord>> {
-    let topology = environment.get_topology();
+    let topology = environment
+        .get_topology()
+        .restrict_to_version(tenant.postgres_major_version);
     let branch = branch.map(|id| tenant.get_branch(id)).transpose()?;
     // No compute can start on this side, and a move would end the one on the other side.
     if branch.is_some_and(|branch| topology.may_be_minority_side(&branch.log_configuration.members))
@@ -83,7 +85,9 @@ pub async fn leave_overloaded_host(
     tenant: Arc<TenantRecord>,
     id: BranchId,
 ) -> Arc<TenantRecord> {
-    let topology = environment.get_topology();
+    let topology = environment
+        .get_topology()
+        .restrict_to_version(tenant.postgres_major_version);
     let should_leave = |host: &NodeAddress| {
         topology.is_overloaded(host)
             || topology
@@ -152,6 +156,9 @@ pub async fn plan_hand_over(
     tenant: &TenantRecord,
     rebalances: bool,
 ) -> Option<HandOverPlan> {
+    let topology = &topology
+        .clone()
+        .restrict_to_version(tenant.postgres_major_version);
     let should_leave = |node: &NodeAddress| rebalances || topology.is_draining(node);
     let shards = shards::plan_moves(topology, tenant, rebalances);
     let mut computes = Vec::new();

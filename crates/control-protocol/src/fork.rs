@@ -156,7 +156,14 @@ async fn try_fork(
             ErrorCode::Unavailable => Failure::Transient(error),
             _ => Failure::Refused(error),
         })?;
-        let new = plan_branch(environment, request, source.id, range.branch.id, cut)?;
+        let new = plan_branch(
+            environment,
+            &tenant,
+            request,
+            source.id,
+            range.branch.id,
+            cut,
+        )?;
         if let Target::Time(_) = request.target {
             early_start = Some(environment.start_early(build_draft(&tenant, &new)?, new.id));
         }
@@ -365,12 +372,15 @@ async fn query_cut(
 /// Each attempt takes a new ID, because an earlier one may have used its ID with another start.
 fn plan_branch(
     environment: &impl Environment,
+    tenant: &TenantRecord,
     request: &ForkRequest,
     source: BranchId,
     parent: BranchId,
     start: LogPoint,
 ) -> Result<NewBranch> {
-    let topology = environment.get_topology();
+    let topology = environment
+        .get_topology()
+        .require_version(tenant.postgres_major_version)?;
     let (id, password_seed) = environment.generate_branch_identity();
     let default_name = || {
         let time = match request.target {

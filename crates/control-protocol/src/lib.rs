@@ -22,6 +22,7 @@ pub mod records;
 pub mod retention;
 pub mod shards;
 pub mod successors;
+mod versions;
 pub mod window;
 
 pub use environment::{

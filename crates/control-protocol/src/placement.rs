@@ -31,6 +31,8 @@ pub struct NodeView {
     pub incarnation: Option<Incarnation>,
     pub load: u64,
     pub compute_cpu_percent: u32,
+    /// Present on a compute host that has answered a ping.
+    pub postgres_versions: Option<Vec<u32>>,
 }
 
 impl NodeView {
@@ -396,6 +398,7 @@ pub(crate) mod tests {
             incarnation: None,
             load: 0,
             compute_cpu_percent: 0,
+            postgres_versions: None,
         });
         Topology {
             nodes: nodes.collect(),

@@ -35,7 +35,10 @@ pub async fn designate_successor(
     let writer_generation = tenant.get_live_branch(id)?.writer_generation;
     let tenant = resolve_successors(environment, tenant, id, false).await?;
     let branch = tenant.get_live_branch(id)?;
-    let host = choose_successor_host(&environment.get_topology(), branch);
+    let topology = environment
+        .get_topology()
+        .restrict_to_version(tenant.postgres_major_version);
+    let host = choose_successor_host(&topology, branch);
     let Some(host) = host.filter(|_| branch.writer_generation == writer_generation) else {
         return Ok(tenant);
     };

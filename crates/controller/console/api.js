@@ -5,6 +5,7 @@
  * @property {string} branch
  * @property {string | null} parent
  * @property {string} url
+ * @property {number} postgres_major_version
  * @property {string} created_at
  * @property {string | null} expires_at
  * @property {string | null} last_inherited_commit

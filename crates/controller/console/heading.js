@@ -53,7 +53,8 @@ export function showHeading(context) {
 
 /** @param {Branch} branch */
 function describeOrigin(branch) {
-  const parts = [`Created ${formatTime(branch.created_at)}`];
+  const parts = [`PostgreSQL ${branch.postgres_major_version}. `];
+  parts.push(`Created ${formatTime(branch.created_at)}`);
   if (branch.parent) parts.push(` from ${branch.parent}`);
   if (branch.last_inherited_commit) {
     parts.push(`, with its commits up to ${formatTime(branch.last_inherited_commit)}`);

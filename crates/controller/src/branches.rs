@@ -40,6 +40,7 @@ pub fn describe_branch(
         parent: source.map(|source| source.name.clone()),
         lsn: branch.start.lsn.to_string(),
         url: build_url(controller, tenant, branch),
+        postgres_major_version: tenant.postgres_major_version.into(),
         last_inherited_commit: last_commit.map(|time| time.to_string()),
         created_at: branch.created_at.to_string(),
         expires_at: branch.expires_at.map(|time| time.to_string()),

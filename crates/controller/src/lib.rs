@@ -25,6 +25,7 @@ mod routes;
 mod service_sessions;
 mod shared_state;
 mod stored_window;
+mod templates;
 mod tenants;
 mod tokens;
 mod undo;
@@ -146,9 +147,9 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
             .await
             .transpose()?;
         tasks::spawn_critical_loop("node discovery", health::watch_nodes(controller.clone()));
-        tasks::spawn_critical_task(
-            "the template build",
-            tenants::ensure_template(controller.clone()),
+        tasks::spawn_critical_loop(
+            "the template builder",
+            templates::build_missing_templates(controller.clone()),
         );
         tasks::spawn_critical_loop(
             "balancing",

@@ -25,15 +25,23 @@ fn check_remaining_nodes(topology: &Topology, node: &NodeView) -> Result<()> {
     } else {
         1
     };
-    let others = topology
+    let others: Vec<_> = topology
         .iter_role(role)
-        .filter(|other| other.record.node.name != *name);
-    match others.filter(|other| other.accepts_work()).count() {
-        count if count >= minimum => Ok(()),
-        count => Err(Error::new_invalid_value(format!(
-            "without {name}, {count} nodes of role {} accept work, and {minimum} are needed; add one first",
+        .filter(|other| other.record.node.name != *name && other.accepts_work())
+        .collect();
+    if others.len() < minimum {
+        return Err(Error::new_invalid_value(format!(
+            "without {name}, {} nodes of role {} accept work, and {minimum} are needed; add one first",
+            others.len(),
             role.get_name()
+        )));
+    }
+    let is_lost = |version: &_| others.iter().all(|other| other.lacks_version(*version));
+    match node.iter_versions().find(is_lost) {
+        Some(version) => Err(Error::new_invalid_value(format!(
+            "without {name}, no compute host with PostgreSQL {version} accepts work; add one first"
         ))),
+        None => Ok(()),
     }
 }
 
@@ -62,6 +70,7 @@ fn describe_node(controller: &Controller, topology: &Topology, node: &NodeView) 
         load: node.load,
         compute_cpu_percent: (node.record.role == Role::ComputeHost)
             .then_some(node.compute_cpu_percent),
+        postgres_versions: node.postgres_versions.clone(),
     }
 }
 
@@ -92,10 +101,19 @@ pub async fn set_draining(
 /// Returns the compute host `name`, or else the best host other than that of `branch`.
 pub async fn choose_move_target(
     controller: &Controller,
+    version: types::MajorVersion,
     branch: &catalog::BranchRecord,
     name: Option<&str>,
 ) -> Result<types::NodeAddress> {
     let choose = |mut candidates: Topology| {
+        let named = name.and_then(|name| candidates.find_node(name));
+        if let Some(host) = named.filter(|host| host.lacks_version(version)) {
+            return Err(Error::new_invalid_value(format!(
+                "cannot move the compute to {}, which lacks PostgreSQL {version}",
+                host.record.node.name
+            )));
+        }
+        candidates = candidates.restrict_to_version(version);
         candidates.nodes.retain(|view| {
             let node = &view.record.node;
             name.map_or(*node != branch.compute_host, |name| name == node.name)
@@ -110,16 +128,16 @@ pub async fn choose_move_target(
                 ErrorCode::NotFound,
                 format!("compute host {name:?} does not exist"),
             )),
-            (Err(_), None) => Err(Error::new_invalid_value(
-                "the cluster has no other compute host",
-            )),
+            (Err(_), None) => Err(Error::new_invalid_value(format!(
+                "the cluster has no other compute host with PostgreSQL {version}"
+            ))),
         }
     };
     check_topology(controller, choose).await
 }
 
 /// Repeats a failed `check` once, because a node that it needs may have started a moment ago.
-async fn check_topology<T>(
+pub async fn check_topology<T>(
     controller: &Controller,
     check: impl Fn(Topology) -> Result<T>,
 ) -> Result<T> {

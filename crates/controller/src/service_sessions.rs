@@ -57,7 +57,9 @@ impl Controller {
             let mut lineage = tenant.iter_lineage(branch);
             let segment = lineage.find(|segment| segment.start.lsn <= lsn);
             let mut spec = tenant.build_compute_spec(segment.ok_or(Refusal::BelowHorizon)?);
-            let topology = self.get_topology();
+            let topology = self
+                .get_topology()
+                .require_version(tenant.postgres_major_version)?;
             spec.host = topology
                 .choose_compute_host(BranchId::generate())?
                 .record

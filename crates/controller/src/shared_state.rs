@@ -8,7 +8,7 @@ use control_protocol::{
 };
 use node::Role;
 use std::sync::Arc;
-use types::{BranchId, TemplateInfo};
+use types::BranchId;
 
 impl Controller {
     /// Applies a client's request to the record, unless an earlier attempt of `operation` has.
@@ -26,7 +26,7 @@ impl Controller {
     }
 
     /// Fails with the reason why no tenant can be created yet.
-    pub fn check_readiness(&self) -> Result<TemplateInfo> {
+    pub fn check_readiness(&self) -> Result<()> {
         let topology = self.get_topology();
         for (role, minimum) in [
             (Role::LogNode, 2),
@@ -44,12 +44,12 @@ impl Controller {
             }
         }
         topology.choose_log_configuration(BranchId(0))?;
-        self.get_template()
-    }
-
-    pub fn get_template(&self) -> Result<TemplateInfo> {
-        let template = self.cluster.lock().template;
-        template.ok_or_else(|| Error::new_unavailable("the database template is not built yet"))
+        if self.cluster.lock().templates.is_empty() {
+            return Err(Error::new_unavailable(
+                "the database template is not built yet",
+            ));
+        }
+        Ok(())
     }
 
     /// Keeps `cluster` unless a newer record is known.

@@ -1,6 +1,6 @@
 //! Creating, configuring and deleting tenants.
 
-use crate::{Controller, maintenance, purge};
+use crate::{Controller, maintenance, purge, templates};
 use api::ErrorCode;
 use catalog::{Authority, NewBranch, OperationId, PasswordSeed, Refusal, TenantRecord};
 use control_protocol::{
@@ -10,25 +10,11 @@ use control_protocol::{
     records::{RECORD_AGE_MAX, try_for_each_branch},
     shards::{self, SHARD_COUNT_MAX},
 };
-use node::Role;
 use rand::distr::{Alphanumeric, SampleString};
-use rpc::compute::BuildTemplate;
 use std::{sync::Arc, time::Duration};
 use types::{BranchId, ComputeSettings, PageShard, Password, TenantId, Timestamp};
 
 const SECRET_CHARACTER_COUNT: usize = 28;
-const TEMPLATE_BUILD_TIMEOUT: Duration = Duration::from_secs(120);
-const TEMPLATE_RETRY_DELAY: Duration = Duration::from_millis(200);
-
-/// Makes sure that the cluster record names a template.
-pub async fn ensure_template(controller: Arc<Controller>) {
-    while controller.cluster.lock().template.is_none() {
-        if let Err(error) = build_template(&controller).await {
-            tracing::warn!(%error, "cannot build the template yet");
-        }
-        tokio::time::sleep(TEMPLATE_RETRY_DELAY).await;
-    }
-}
 
 fn generate_password_key() -> Password {
     Password(Alphanumeric.sample_string(&mut rand::rng(), SECRET_CHARACTER_COUNT))
@@ -37,10 +23,13 @@ fn generate_password_key() -> Password {
 pub async fn create_tenant(
     controller: &Controller,
     name: &str,
+    postgres_version: Option<u32>,
     operation: OperationId,
 ) -> Result<Arc<TenantRecord>> {
-    let template = controller.get_template()?;
-    let topology = controller.get_topology();
+    let template = templates::choose_template(controller, postgres_version).await?;
+    let topology = controller
+        .get_topology()
+        .require_version(template.postgres_major_version)?;
     let (id, branch_id) = (TenantId::generate(), BranchId::generate());
     let mut record = TenantRecord {
         id,
@@ -213,29 +202,6 @@ pub async fn rotate_password(
             ))
         })?;
     Ok(tenant)
-}
-
-async fn build_template(controller: &Controller) -> Result<()> {
-    let mut cluster = controller.catalog.get_cluster().await?;
-    let topology = controller.get_topology();
-    let host = topology
-        .iter_role(Role::ComputeHost)
-        .find(|host| host.is_answering);
-    if let (None, Some(host)) = (cluster.template, host)
-        && topology.is_responsible(&controller.node.address.name, 0)
-    {
-        let address = &host.record.node.address;
-        let client = &controller.node.client;
-        let built = client
-            .call_with_timeout(address, &BuildTemplate, TEMPLATE_BUILD_TIMEOUT)
-            .await?;
-        let update = controller.catalog.update_cluster(|cluster| {
-            cluster.template.get_or_insert(built);
-        });
-        cluster = update.await?;
-    }
-    controller.remember_cluster(cluster);
-    Ok(())
 }
 
 /// Doubles the shard count until it reaches `shard_count`, while the tenant keeps running.

@@ -46,6 +46,9 @@ pub struct Options {
     /// Number of tenants under load
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u16).range(1..=500))]
     tenants: u16,
+    /// The tenants' major version, 15 or 18 [default: the newest that the cluster has]
+    #[arg(long, value_name = "VERSION")]
+    postgres_version: Option<pg_installation::MajorVersion>,
     /// The most commits per second, over all tenants
     #[arg(long, value_name = "N", default_value_t = 500, value_parser = value_parser!(u32).range(1..))]
     rate: u32,
@@ -97,7 +100,13 @@ async fn start_workload(
         clock_tolerance: convert_to_microseconds(options.clock_tolerance),
     };
     let context = Context::new(service, Recorder::create(record_path)?, settings);
-    let workload = Workload::start(context, options.tenants.into(), options.rate.into()).await?;
+    let workload = Workload::start(
+        context,
+        options.tenants.into(),
+        options.rate.into(),
+        options.postgres_version,
+    )
+    .await?;
     tokio::time::sleep(INITIAL_DURATION).await;
     Ok(workload)
 }

@@ -48,13 +48,30 @@ pub struct ClusterOptions {
     /// Number of failure zones, to which each role's nodes are assigned in turn [default: 1]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=NODE_COUNT_MAX))]
     pub zones: Option<u16>,
-    /// The pg_config of the PostgreSQL installation to run [default: found on PATH]
-    #[arg(long, value_name = "PATH", value_parser = |text: &str| std::path::absolute(text))]
-    pub pg_config: Option<PathBuf>,
+    /// The pg_config of a PostgreSQL installation; repeat for each major version [default: all found]
+    #[arg(long, value_name = "PATH", value_delimiter = ',', value_parser = |text: &str| std::path::absolute(text.trim()))]
+    #[serde(with = "path_list")]
+    pub pg_config: Vec<PathBuf>,
     /// Use this S3 service instead of a local object store. Reads BUNTING_S3_ACCESS_KEY_ID and
     /// BUNTING_S3_SECRET_ACCESS_KEY, and optionally BUNTING_S3_BUCKET and BUNTING_S3_REGION
     #[arg(long, value_name = "URL", conflicts_with = "object_stores")]
     pub s3_endpoint: Option<String>,
+}
+
+/// Stores paths as one string, which may be null.
+mod path_list {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+    use std::path::PathBuf;
+
+    pub fn serialize<S: Serializer>(paths: &[PathBuf], serializer: S) -> Result<S::Ok, S::Error> {
+        let text = (!paths.is_empty()).then(|| pg_installation::format_path_list(paths));
+        text.serialize(serializer)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Vec<PathBuf>, D::Error> {
+        let text = Option::<String>::deserialize(deserializer)?;
+        Ok(pg_installation::parse_path_list(&text.unwrap_or_default()))
+    }
 }
 
 fn parse_retention(text: &str) -> Result<Duration, String> {

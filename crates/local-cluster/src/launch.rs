@@ -283,8 +283,9 @@ fn add_role_arguments(
         }
         Role::ObjectStore | Role::LogNode | Role::PageNode | Role::ComputeHost => {}
     }
-    if let Some(path) = &configuration.options.pg_config {
-        command.env("BUNTING_PG_CONFIG", path);
+    if !configuration.options.pg_config.is_empty() {
+        let paths = pg_installation::format_path_list(&configuration.options.pg_config);
+        command.env(pg_installation::PG_CONFIG_VARIABLE, paths);
     }
 }
 

@@ -65,4 +65,7 @@ pub struct Condition {
     pub unreachable_nodes: Vec<String>,
     /// The share of this compute host's cores that PostgreSQL has used in the last seconds.
     pub compute_cpu_percent: u32,
+    /// This compute host's major versions, as numbers, because a later release may have others.
+    #[serde(default)]
+    pub postgres_versions: Vec<u32>,
 }

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use types::{
-    BranchId, BranchKey, ComputeSpec, EndedTransactions, Lsn, TemplateInfo, TenantId, Term,
+    BranchId, BranchKey, ComputeSpec, EndedTransactions, Lsn, MajorVersion, TemplateInfo, TenantId,
+    Term,
 };
 
 crate::define_requests! {
@@ -123,4 +124,6 @@ pub struct ComputeStatus {
 
 /// Initializes a data directory and uploads it as a template under a new ID.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct BuildTemplate;
+pub struct BuildTemplate {
+    pub postgres_version: MajorVersion,
+}

@@ -87,7 +87,7 @@ pub fn build_tenant() -> TenantRecord {
         created_at: Timestamp::ZERO,
         is_deleted: false,
         template: TemplateId(1),
-        postgres_major_version: 15,
+        postgres_major_version: types::MajorVersion::V15,
         password_key: types::Password(String::new()),
         tokens: Default::default(),
         token_generation: 0,

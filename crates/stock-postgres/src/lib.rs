@@ -6,6 +6,7 @@ mod suites;
 pub mod workloads;
 
 pub use data_files::mask_obsolete_gist_flag;
+pub use pg_installation::get_test_version as get_version;
 pub use suites::{InstalledSuite, Suite, compile_library, prepare_test_sources};
 
 use pg_boot::ControlFile;
@@ -38,18 +39,12 @@ wal_init_zero = off
 
 static PROGRAM_DIRECTORY: LazyLock<PathBuf> = LazyLock::new(|| query_pg_config("--bindir"));
 
-fn query_pg_config(option: &str) -> PathBuf {
-    let pg_config = std::env::var_os("BUNTING_PG_CONFIG").unwrap_or("pg_config".into());
-    run_command(Command::new(pg_config).arg(option)).into()
+fn find_test_installation() -> pg_installation::Installation {
+    pg_installation::find_installation(&[], Some(get_version())).unwrap()
 }
 
-/// Returns the major version of every server in this process.
-pub fn get_version() -> MajorVersion {
-    static VERSION: LazyLock<MajorVersion> = LazyLock::new(|| {
-        let text = query_pg_config("--version").display().to_string();
-        text.split([' ', '.']).nth(1).unwrap().parse().unwrap()
-    });
-    *VERSION
+fn query_pg_config(option: &str) -> PathBuf {
+    find_test_installation().query_directory(option).unwrap()
 }
 
 /// Returns the trimmed standard output of a command that must succeed.

@@ -13,7 +13,7 @@ const FETCH_SCRIPT: &str = concat!(
 
 /// Returns the directory of the suites and the server's headers. Downloads them on first use.
 pub fn prepare_test_sources() -> PathBuf {
-    run_command(&mut Command::new(FETCH_SCRIPT)).into()
+    run_command(Command::new(FETCH_SCRIPT).arg(crate::find_test_installation().pg_config)).into()
 }
 
 /// Compiles a library for the server. `arguments` are the C source and further compiler options.

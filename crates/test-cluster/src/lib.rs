@@ -29,11 +29,13 @@ use std::time::{Duration, Instant};
 
 use local_cluster::{LocalCluster, PortBlock, TemporaryDirectory};
 use object_client::ObjectClient;
+use pg_installation::{PG_CONFIG_VARIABLE, find_installation, format_path_list};
 
 pub use clock::TestClock;
 pub use commands::{Branch, CommandFailure};
 pub use local_cluster::{NodeState, NodeStatus, ProcessId, Signal};
 pub use local_s3::{FaultRule, Method, Statistics};
+pub use pg_installation::{MajorVersion, get_test_version};
 pub use seaweedfs::SeaweedFs;
 pub use sql::{
     connect_client, get_postgres_program, query_i64, query_rows, query_text, try_connect,
@@ -66,8 +68,16 @@ impl Builder {
         self
     }
 
+    /// Gives the cluster these versions, instead of only that of [`get_test_version`].
+    pub fn with_postgres_versions(self, versions: &[MajorVersion]) -> Self {
+        self.with_environment(PG_CONFIG_VARIABLE, format_pg_configs(versions))
+    }
+
     /// Reserves ports and a directory, and starts nothing.
-    pub fn prepare(self) -> TestCluster {
+    pub fn prepare(mut self) -> TestCluster {
+        if !self.environment.contains_key(PG_CONFIG_VARIABLE) {
+            self = self.with_postgres_versions(&[get_test_version()]);
+        }
         let binary = get_binary_path();
         TestCluster {
             directory: TemporaryDirectory::create(&binary, &std::env::temp_dir()).unwrap(),
@@ -191,6 +201,12 @@ pub fn get_binary_path() -> PathBuf {
     let path = names.into_iter().find_map(std::env::var_os);
     path.expect("run this test through Cargo, or set BUNTING_TEST_BINARY")
         .into()
+}
+
+/// Returns the value of `BUNTING_PG_CONFIG` that selects `versions`.
+pub fn format_pg_configs(versions: &[MajorVersion]) -> String {
+    let find_path = |&version| find_installation(&[], Some(version)).unwrap().pg_config;
+    format_path_list(&versions.iter().map(find_path).collect::<Vec<_>>())
 }
 
 fn build_http_client() -> reqwest::Client {

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use pg_installation::{find_installation, get_test_version};
 use tokio_postgres::{Client, Error, NoTls, SimpleQueryMessage};
 
 pub async fn try_connect(url: &str) -> Result<Client, Error> {
@@ -45,5 +46,6 @@ pub async fn query_i64(client: &Client, sql: &str) -> i64 {
 
 /// Returns the path of a PostgreSQL program, such as `pgbench`.
 pub fn get_postgres_program(name: &str) -> PathBuf {
-    local_cluster::find_postgres_program(None, name).unwrap()
+    let installation = find_installation(&[], Some(get_test_version()));
+    installation.unwrap().get_program(name)
 }

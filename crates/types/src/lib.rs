@@ -25,6 +25,7 @@ pub use log::{LogConfiguration, LogMember, LogPoint, LogSpec, Lsn, Term};
 pub use page::{
     BlockRange, FileId, Fork, Key, PAGE_BYTES, RelationId, STRIPE_BLOCK_COUNT, ShardId, Slru,
 };
+pub use pg_abi::MajorVersion;
 pub use spec::{
     Ancestor, BranchSpec, ComputeSettings, ComputeSpec, PageShard, Password, Replica, TemplateInfo,
 };

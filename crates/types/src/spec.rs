@@ -1,7 +1,9 @@
 //! What the controller derives from the catalog and hands to other nodes, which therefore serve an
 //! open branch without reading the catalog.
 
-use crate::{BranchId, LogPoint, LogSpec, NodeAddress, Successor, TemplateId, Timestamp};
+use crate::{
+    BranchId, LogPoint, LogSpec, MajorVersion, NodeAddress, Successor, TemplateId, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -54,7 +56,7 @@ impl PageShard {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TemplateInfo {
     pub id: TemplateId,
-    pub postgres_major_version: u32,
+    pub postgres_major_version: MajorVersion,
     /// The end of the template's shutdown checkpoint record.
     pub end: LogPoint,
 }
@@ -102,6 +104,7 @@ impl std::fmt::Debug for Password {
 pub struct ComputeSpec {
     pub branch: BranchSpec,
     pub tenant_name: String,
+    pub postgres_version: MajorVersion,
     pub host: NodeAddress,
     /// Increases when the branch moves to another host or its routes are revoked. See `Term`.
     pub writer_generation: u32,

@@ -70,6 +70,7 @@ impl Fleet {
     async fn create_tenant(&self, name: &str) -> anyhow::Result<Branch> {
         let body = api::CreateTenant {
             name: name.to_owned(),
+            postgres_version: None,
         };
         Ok(self
             .service

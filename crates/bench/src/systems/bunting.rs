@@ -44,6 +44,7 @@ impl Bunting {
         let ports = PortBlock::reserve()?;
         let options = ClusterOptions {
             base_port: setup.cluster.base_port.or(Some(ports.base_port)),
+            pg_config: vec![setup.find_installation()?.pg_config],
             ..setup.cluster.clone()
         };
         let mut launcher = Launcher::from_current_process()?;
@@ -96,7 +97,7 @@ impl Bunting {
     }
 
     pub async fn create_tenant(&self, name: &str) -> anyhow::Result<Database> {
-        service::open_tenant(&self.service, name).await
+        service::open_tenant(&self.service, name, None).await
     }
 
     pub async fn restore_database(

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::bail;
 use api_client::{Method, Service};
 use jiff::Timestamp;
-use local_cluster::{ProcessId, TemporaryDirectory, find_postgres_program};
+use local_cluster::{ProcessId, TemporaryDirectory};
 
 use crate::Setup;
 pub(crate) use bunting::Bunting;
@@ -23,8 +23,9 @@ const KEY_FILE: &str = "key.pem";
 
 pub(crate) struct System {
     kind: Kind,
-    /// The directory of PostgreSQL's programs.
-    program_directory: PathBuf,
+    installation: pg_installation::Installation,
+    /// The version of new tenants on a running cluster. A temporary cluster has only one.
+    requested_version: Option<u32>,
     directory: TemporaryDirectory,
     /// Dropped after `directory`, whose removal stops the object store.
     _object_store_directory: Option<TemporaryDirectory>,
@@ -52,7 +53,7 @@ impl System {
         setup: &Setup,
         running: Option<&api_client::ServiceOptions>,
     ) -> anyhow::Result<Self> {
-        let program_directory = find_postgres_program(setup.cluster.pg_config.as_deref(), "")?;
+        let installation = setup.find_installation()?;
         let directory = TemporaryDirectory::create(&std::env::current_exe()?, &setup.directory)?;
         if setup.tls {
             write_certificate(directory.get_path())?;
@@ -87,13 +88,14 @@ impl System {
             (Some(peer), _) => Kind::Postgres(Box::new(Postgres::new(
                 peer,
                 directory.get_path(),
-                &program_directory,
+                &installation.program_directory,
                 setup,
             )?)),
         };
         Ok(Self {
             kind,
-            program_directory,
+            requested_version: running.and(setup.postgres_version).map(u32::from),
+            installation,
             directory,
             _object_store_directory: object_store_directory,
         })
@@ -104,7 +106,7 @@ impl System {
     }
 
     pub fn get_program(&self, name: &str) -> PathBuf {
-        self.program_directory.join(name)
+        self.installation.get_program(name)
     }
 
     pub fn is_peer(&self) -> bool {
@@ -138,9 +140,10 @@ impl System {
     }
 
     pub async fn create_database(&self, name: &str) -> anyhow::Result<Database> {
+        let version = self.requested_version;
         match &self.kind {
-            Kind::Bunting(bunting) => bunting.create_tenant(name).await,
-            Kind::Remote(service) => service::open_tenant(service, name).await,
+            Kind::Bunting(bunting) => service::open_tenant(&bunting.service, name, version).await,
+            Kind::Remote(service) => service::open_tenant(service, name, version).await,
             Kind::Postgres(postgres) => postgres.create_primary(name).await,
         }
     }

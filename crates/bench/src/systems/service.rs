@@ -16,8 +16,15 @@ impl From<api::Branch> for Database {
 }
 
 /// Returns the branch `main` of the tenant `name`, which is created unless an earlier run has left it.
-pub(super) async fn open_tenant(service: &Service, name: &str) -> anyhow::Result<Database> {
-    let body = serde_json::json!({ "name": name });
+pub(super) async fn open_tenant(
+    service: &Service,
+    name: &str,
+    postgres_version: Option<u32>,
+) -> anyhow::Result<Database> {
+    let body = api::CreateTenant {
+        name: name.to_owned(),
+        postgres_version,
+    };
     let branch: api::Branch = match service
         .call_endpoint(Method::POST, &["tenants"], &body)
         .await

@@ -313,6 +313,10 @@ fn list_fields(branch: &api::Branch) -> Vec<(&'static str, Option<String>)> {
         ("Tenant", Some(branch.tenant.clone())),
         ("Branch", Some(branch.branch.clone())),
         ("Parent", branch.parent.clone()),
+        (
+            "PostgreSQL",
+            Some(branch.postgres_major_version.to_string()),
+        ),
         ("LSN", Some(branch.lsn.clone())),
         (
             "Last inherited commit",

@@ -104,6 +104,7 @@ fn print_node(node: api::Node, output: Output) -> anyhow::Result<()> {
 fn format_nodes(nodes: &[api::Node]) -> String {
     let rows = nodes.iter().map(|node| {
         let state = format!("{:?}", node.state).to_lowercase();
+        let versions = node.postgres_versions.iter().flatten();
         [
             &node.name,
             &node.role,
@@ -113,12 +114,22 @@ fn format_nodes(nodes: &[api::Node]) -> String {
             &node
                 .compute_cpu_percent
                 .map_or(String::new(), |percent| format!("{percent}%")),
+            &versions.map(u32::to_string).collect::<Vec<_>>().join(","),
             &node.address,
         ]
         .map(String::clone)
     });
     format_table(
-        ["NAME", "ROLE", "ZONE", "STATE", "ACTIVE", "CPU", "ADDRESS"],
+        [
+            "NAME",
+            "ROLE",
+            "ZONE",
+            "STATE",
+            "ACTIVE",
+            "CPU",
+            "POSTGRESQL",
+            "ADDRESS",
+        ],
         rows,
     )
 }

@@ -6,6 +6,7 @@ use std::process::Command;
 
 use anyhow::Context;
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
+use pg_installation::{MajorVersion, find_installation};
 use reqwest::Url;
 use types::names::{DEFAULT_DATABASE, OWNER_ROLE, ROUTE_PARAMETER};
 
@@ -62,7 +63,7 @@ fn build_psql_command(branch: &api::Branch, arguments: PsqlArguments) -> anyhow:
     let route = format!("{}.{}", branch.tenant, branch.branch);
     let role = arguments.user.as_deref().unwrap_or(OWNER_ROLE);
     let role = role.strip_suffix(&format!(".{route}")).unwrap_or(role);
-    let mut command = create_command("psql");
+    let mut command = create_command("psql", branch.postgres_major_version.try_into().ok());
     command
         // These two take precedence over PGHOST.
         .env_remove("PGHOSTADDR")
@@ -103,14 +104,15 @@ pub fn override_environment(url: &str) -> anyhow::Result<String> {
     Ok(Url::parse_with_params(url, [("hostaddr", ""), ("options", "")])?.into())
 }
 
-fn create_command(program: &str) -> Command {
-    let path = local_cluster::find_postgres_program(None, program);
-    Command::new(path.unwrap_or_else(|_| program.into()))
+/// Prefers the program of `version`, then of the newest installation, then the one in `PATH`.
+fn create_command(program: &str, version: Option<MajorVersion>) -> Command {
+    let installation = find_installation(&[], version).or_else(|_| find_installation(&[], None));
+    Command::new(installation.map_or(program.into(), |found| found.get_program(program)))
 }
 
 /// Returns a command that runs one of PostgreSQL's client programs on the database at `url`.
 pub fn build_client_command(program: &str, url: &str) -> Command {
-    let mut command = create_command(program);
+    let mut command = create_command(program, None);
     // Other users can read a command line, but not the environment.
     let mut url = url.to_owned();
     if let Ok(mut parsed) = Url::parse(&url)

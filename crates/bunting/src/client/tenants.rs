@@ -12,7 +12,12 @@ use crate::output::{Output, format_fields, format_table};
 #[derive(clap::Subcommand)]
 pub enum TenantCommand {
     /// Create a tenant with the branch main
-    Create { name: String },
+    Create {
+        name: String,
+        /// The major version, 15 or 18 [default: the newest that the cluster has]
+        #[arg(long, value_name = "VERSION")]
+        postgres_version: Option<types::MajorVersion>,
+    },
     /// Create a tenant from an existing database. Runs pg_dump and pg_restore on this machine
     Import(ImportOptions),
     /// List the tenants
@@ -111,9 +116,19 @@ pub async fn run_tenant_command(
     output: Output,
 ) -> anyhow::Result<()> {
     match group.command {
-        TenantCommand::Create { name } => print_branch(
+        TenantCommand::Create {
+            name,
+            postgres_version,
+        } => print_branch(
             &service
-                .call_endpoint(Method::POST, &["tenants"], &api::CreateTenant { name })
+                .call_endpoint(
+                    Method::POST,
+                    &["tenants"],
+                    &api::CreateTenant {
+                        name,
+                        postgres_version: postgres_version.map(u32::from),
+                    },
+                )
                 .await?,
             output,
         ),

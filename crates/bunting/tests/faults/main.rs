@@ -8,6 +8,10 @@ use serde_json::Value;
 fn run_fault_test(arguments: &[&str]) -> Value {
     let output = Command::new(test_cluster::get_binary_path())
         .args(["--json", "fault-test", "--tenants=2", "--rate=200"])
+        .arg(format!(
+            "--postgres-version={}",
+            test_cluster::get_test_version()
+        ))
         .args(arguments)
         .stderr(Stdio::inherit())
         .output()

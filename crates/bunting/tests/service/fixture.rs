@@ -105,7 +105,9 @@ async fn write_fixture(path: &Path) {
 }
 
 async fn check_fixture(path: &Path) {
-    let cluster = TestCluster::builder().prepare();
+    let cluster = TestCluster::builder()
+        .with_postgres_versions(&[test_cluster::MajorVersion::V15])
+        .prepare();
     let directory = cluster.get_data_directory();
     tar::Archive::new(zstd::Decoder::new(File::open(path).unwrap()).unwrap())
         .unpack(&directory)

@@ -14,11 +14,15 @@ const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/
 fn build_cluster() -> ClusterRecord {
     ClusterRecord {
         version: 1,
-        template: Some(TemplateInfo {
-            id: TemplateId(24),
-            postgres_major_version: 15,
-            end: build_point(800),
-        }),
+        templates: [(
+            types::MajorVersion::V15,
+            TemplateInfo {
+                id: TemplateId(24),
+                postgres_major_version: types::MajorVersion::V15,
+                end: build_point(800),
+            },
+        )]
+        .into(),
         draining_nodes: ["log-1".to_owned()].into(),
         repaired_topology: 39,
         confirmed_incarnations: [Incarnation(40)].into(),

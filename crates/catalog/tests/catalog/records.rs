@@ -68,7 +68,7 @@ pub fn build_tenant(name: &str, is_deleted: bool) -> TenantRecord {
         created_at: Timestamp(23),
         is_deleted,
         template: TemplateId(24),
-        postgres_major_version: 15,
+        postgres_major_version: types::MajorVersion::V15,
         password_key: Password("password".into()),
         tokens: [([25; 32], TokenScope::Tenant)].into(),
         token_generation: 26,

@@ -144,10 +144,11 @@ pub fn check_symbols(binary: &[u8]) -> anyhow::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::postgres::Installation;
+    use pg_installation::{find_installation, get_test_version};
 
     fn read_program(name: &str) -> Vec<u8> {
-        std::fs::read(Installation::find(None).unwrap().get_program(name)).unwrap()
+        let installation = find_installation(&[], Some(get_test_version())).unwrap();
+        std::fs::read(installation.get_program(name)).unwrap()
     }
 
     #[test]

@@ -1,12 +1,12 @@
 //! Finding a PostgreSQL installation, and checking that the preload library can control it.
 
 use super::imports::check_symbols;
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
+use pg_installation::read_output;
 use std::{
     fs,
     os::unix::fs::MetadataExt,
-    path::{Path, PathBuf},
-    process::Command,
+    path::PathBuf,
     sync::atomic::{AtomicI64, Ordering},
 };
 use types::POSTGRES_MAJOR_VERSION;
@@ -16,7 +16,7 @@ use types::POSTGRES_MAJOR_VERSION;
 const MINOR_VERSION_MIN: u32 = 13;
 
 pub struct Installation {
-    binary_directory: PathBuf,
+    pub location: pg_installation::Installation,
     /// The change time of the `postgres` binary that passed `check_build`.
     checked_change_time: AtomicI64,
     /// The change time of the `postgres` binary that passed the self-test.
@@ -31,26 +31,9 @@ pub struct Build {
 }
 
 impl Installation {
-    /// Uses `pg_config` if given. Otherwise tries the one in `PATH`, and then the versioned
-    /// directory of Debian's packages, where several major versions can coexist.
-    pub fn find(pg_config: Option<&Path>) -> anyhow::Result<Self> {
-        if let Some(pg_config) = pg_config {
-            return Self::open(pg_config);
-        }
-        let debian_pg_config =
-            format!("/usr/lib/postgresql/{POSTGRES_MAJOR_VERSION}/bin/pg_config");
-        Self::open(Path::new("pg_config"))
-            .or_else(|error| Self::open(Path::new(&debian_pg_config)).map_err(|_| error))
-            .with_context(|| {
-                format!(
-                    "PostgreSQL {POSTGRES_MAJOR_VERSION} not found: install it or pass --pg-config"
-                )
-            })
-    }
-
-    fn open(pg_config: &Path) -> anyhow::Result<Self> {
+    pub fn open(location: pg_installation::Installation) -> anyhow::Result<Self> {
         let installation = Self {
-            binary_directory: read_output(pg_config, "--bindir")?.into(),
+            location,
             checked_change_time: AtomicI64::new(i64::MIN),
             tested_change_time: AtomicI64::new(i64::MIN),
         };
@@ -59,7 +42,7 @@ impl Installation {
     }
 
     pub fn get_program(&self, name: &str) -> PathBuf {
-        self.binary_directory.join(name)
+        self.location.get_program(name)
     }
 
     /// Checks the `postgres` binary unless it is unchanged since the last check.
@@ -86,18 +69,6 @@ impl Installation {
         self.tested_change_time
             .store(build.change_time, Ordering::Relaxed);
     }
-}
-
-fn read_output(program: &Path, argument: &str) -> anyhow::Result<String> {
-    let description = format!("{} {argument}", program.display());
-    let output = Command::new(program).arg(argument).output();
-    let output = output.with_context(|| format!("cannot run {description}"))?;
-    ensure!(
-        output.status.success(),
-        "{description} failed: {}",
-        output.status
-    );
-    Ok(String::from_utf8(output.stdout)?.trim().to_owned())
 }
 
 /// `text` reads like `postgres (PostgreSQL) 15.20 (Debian 15.20-0+deb12u1)`.
@@ -131,13 +102,5 @@ mod tests {
             let result = check_version(&format!("postgres (PostgreSQL) {version}"));
             assert_eq!(result.is_ok(), is_supported, "{version}");
         }
-    }
-
-    #[test]
-    fn names_a_missing_pg_config() {
-        let error = Installation::find(Some(Path::new("/missing/pg_config")))
-            .err()
-            .unwrap();
-        assert!(error.to_string().contains("/missing/pg_config"), "{error}");
     }
 }

@@ -83,6 +83,11 @@ impl ClusterView for Controller {
                     .status
                     .as_ref()
                     .map_or(0, |status| status.condition.compute_cpu_percent),
+                postgres_versions: node
+                    .status
+                    .as_ref()
+                    .filter(|_| node.record.role == node::Role::ComputeHost)
+                    .map(|status| status.condition.postgres_versions.clone()),
             }
         });
         Topology {

@@ -296,7 +296,13 @@ async fn move_compute(
 ) -> Result<Json<api::ComputeState>> {
     let record = controller.get_current_tenant(&tenant).await?;
     let moved = record.find_live_branch(&branch)?;
-    let target = crate::nodes::choose_move_target(&controller, moved, body.to.as_deref()).await?;
+    let target = crate::nodes::choose_move_target(
+        &controller,
+        record.postgres_major_version,
+        moved,
+        body.to.as_deref(),
+    )
+    .await?;
     Ok(Json(api::ComputeState {
         compute: computes::move_compute(controller.as_ref(), record.clone(), moved.id, target)
             .await?,

@@ -37,7 +37,7 @@ fn describe_tenant(tenant: &TenantRecord) -> Json<api::Tenant> {
         tenant: tenant.name.clone(),
         tenant_id: tenant.id.to_string(),
         created_at: tenant.created_at.to_string(),
-        postgres_major_version: tenant.postgres_major_version,
+        postgres_major_version: tenant.postgres_major_version.into(),
         branch_count: tenant
             .iter_branches()
             .filter(|branch| branch.state == BranchState::Live)
@@ -67,7 +67,13 @@ async fn create_tenant(
     Body(body): Body<api::CreateTenant>,
 ) -> Result<Json<api::Branch>> {
     let operation = idempotency.derive_operation(&body);
-    let tenant = tenants::create_tenant(&controller, &check_name(&body.name)?, operation).await?;
+    let tenant = tenants::create_tenant(
+        &controller,
+        &check_name(&body.name)?,
+        body.postgres_version,
+        operation,
+    )
+    .await?;
     let branch = tenant
         .find_created_branch(operation)
         .ok_or(Refusal::Outdated)?;

@@ -15,6 +15,7 @@ use std::time::Duration;
 use anyhow::{Context as _, ensure};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
+use pg_installation::MajorVersion;
 use serde_json::Value;
 use tokio::sync::{broadcast, watch};
 use tokio::task::JoinHandle;
@@ -260,9 +261,10 @@ impl Workload {
         context: Arc<Context>,
         tenant_count: usize,
         commit_rate: f64,
+        version: Option<MajorVersion>,
     ) -> anyhow::Result<Self> {
         let prefix = format!("fault-test-{:06x}", rand::random_range(0..1 << 24));
-        let creations = (0..tenant_count + 2).map(|_| create_tenant(&context, &prefix));
+        let creations = (0..tenant_count + 2).map(|_| create_tenant(&context, &prefix, version));
         let mut loaded_branches = try_join_all(creations).await?;
         let idle_branch = loaded_branches.remove(tenant_count);
         let (stop_clients, stop_copiers) = (CancellationToken::new(), CancellationToken::new());
@@ -331,12 +333,16 @@ impl Workload {
     }
 }
 
-async fn create_tenant(context: &Arc<Context>, prefix: &str) -> anyhow::Result<Arc<Branch>> {
+async fn create_tenant(
+    context: &Arc<Context>,
+    prefix: &str,
+    version: Option<MajorVersion>,
+) -> anyhow::Result<Arc<Branch>> {
     let (start, name) = (get_time(), context.generate_name(prefix));
-    let json = context
-        .service
-        .run_command(&["tenant", "create", &name])
-        .await?;
+    let option = version.map(|version| format!("--postgres-version={version}"));
+    let mut arguments = vec!["tenant", "create", &name];
+    arguments.extend(option.as_deref());
+    let json = context.service.run_command(&arguments).await?;
     let branch = Arc::new(Branch::from_json(context, &json)?);
     let attempt = || async {
         let session = Session::connect(branch.clone()).await?;

@@ -20,7 +20,7 @@ pub fn load_template(server: &StockPostgres) -> Arc<TemplateState> {
     let template = Template {
         info: TemplateInfo {
             id: TemplateId(1),
-            postgres_major_version: 15,
+            postgres_major_version: stock_postgres::get_version(),
             end: server.read_log_end(),
         },
         files: server.read_data_files(),

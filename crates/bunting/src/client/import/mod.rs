@@ -97,7 +97,10 @@ pub async fn import_tenant(
         signal(SignalKind::interrupt())?,
         signal(SignalKind::terminate())?,
     );
-    let request = api::CreateTenant { name: name.clone() };
+    let request = api::CreateTenant {
+        name: name.clone(),
+        postgres_version: None,
+    };
     let branch: api::Branch = service
         .call_endpoint(Method::POST, &["tenants"], &request)
         .await?;

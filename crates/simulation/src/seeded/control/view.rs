@@ -50,6 +50,7 @@ impl View {
             incarnation: None,
             load: 0,
             compute_cpu_percent: 0,
+            postgres_versions: None,
         });
         let mut cluster = ClusterRecord::default();
         cluster
