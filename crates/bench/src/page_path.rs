@@ -15,17 +15,21 @@ const REPORTED_WAIT_PERCENT_MIN: f64 = 0.5;
 type Counter = (&'static str, &'static str, &'static str);
 
 const MISSES: Counter = ("compute", "compute_page_misses_total", "");
+const PAGE_READS: Counter = ("page", "page_reads_total", "");
 const MISS_REQUESTS: Counter = ("compute", "compute_page_miss_seconds_count", "");
 
 /// A figure's name, counter, divisor (by default the transactions) and factor.
 #[rustfmt::skip]
-const FIGURES: [(&str, Counter, Option<Counter>, f64); 9] = [
+const FIGURES: [(&str, Counter, Option<Counter>, f64); 12] = [
     ("per_txn.misses", MISSES, None, 1.0),
     ("per_txn.miss_requests", MISS_REQUESTS, None, 1.0),
     ("per_txn.fetched_pages", ("compute", "compute_pages_fetched_total", ""), None, 1.0),
     ("per_txn.spilled_pages", ("compute", "compute_pages_spilled_total", ""), None, 1.0),
     ("per_txn.slot_wait_us", ("compute", "compute_slot_wait_microseconds_total", ""), None, 1.0),
     ("per_1000_txn.page_node_gets", ("page", "object_store_requests_total", "\"get\""), None, 1e3),
+    ("per_page.materialized_writes", ("page", "page_materialized_writes_total", ""), Some(PAGE_READS), 1.0),
+    ("per_page.blocks", ("page", "page_read_blocks_total", ""), Some(PAGE_READS), 1.0),
+    ("per_page.index_nodes", ("page", "page_read_index_nodes_total", ""), Some(PAGE_READS), 1.0),
     ("miss_us.backend", ("compute", "compute_page_wait_microseconds_total", ""), Some(MISSES), 1.0),
     ("miss_us.host", ("compute", "compute_page_miss_seconds_sum", ""), Some(MISS_REQUESTS), 1e6),
     ("miss_us.page_node", ("page", "rpc_duration_seconds_sum", "getpages"),

@@ -11,6 +11,7 @@ use tokio_postgres::{Client, Row};
 use super::{INITIAL_WRITER, Ledger, Schema};
 
 const RANDOM_SAMPLE_SIZE: usize = 20;
+const COMMITS_PER_LOCK: usize = 1024;
 const ACCOUNT_COLUMNS: &str = "a.id, a.writer, a.sequence, a.balance, a.payload";
 
 /// How much of a copy is read.
@@ -146,8 +147,10 @@ impl Ledger {
         mut visit: impl FnMut(i32, i64, i32),
     ) {
         for ((writer, commits), length) in (0..).zip(self.commits.iter()).zip(prefixes) {
-            // A copy, so that a running writer does not wait for the lock.
-            let commits = commits.lock()[..*length].to_vec();
+            // Short copies, so that a running writer does not wait for the lock.
+            let copy_chunk =
+                |start| commits.lock()[start..(*length).min(start + COMMITS_PER_LOCK)].to_vec();
+            let commits = (0..*length).step_by(COMMITS_PER_LOCK).flat_map(copy_chunk);
             for (sequence, commit) in (0..).zip(commits) {
                 visit(writer, sequence, commit.account);
             }

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 use jiff::Timestamp;
 use local_cluster::{Role, Signal};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
+use super::wraparound_vacuum::force_vacuum;
 use super::{LedgerOptions, OpenCopy, add_restore_figures, choose_early_instant};
 use crate::ledger::{Commit, Depth, Ledger};
 use crate::page_path::{PagePath, sample_wait_events};
@@ -37,6 +38,9 @@ pub(crate) struct Options {
     /// Choose instants from this first part of the restorable history, in percent
     #[arg(long, value_name = "P", default_value_t = 100, value_parser = clap::value_parser!(u8).range(0..=100))]
     oldest_percent: u8,
+    /// This long after the warm-up, make an anti-wraparound vacuum of the busy tables due
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    wraparound_vacuum_after: Option<Duration>,
 }
 
 impl Options {
@@ -71,6 +75,13 @@ pub(crate) async fn measure_commits(
 ) -> anyhow::Result<Figures> {
     let (restore_count, burst_size) = options.count_restores(system);
     let duration = options.ledger.duration;
+    let is_dense = options.ledger.dense_size.is_some();
+    anyhow::ensure!(
+        options
+            .wraparound_vacuum_after
+            .is_none_or(|delay| is_dense && delay < duration),
+        "--wraparound-vacuum-after needs --size, and must be less than --duration ({duration:?})"
+    );
     let clients = [crate::connect_client(&source.url).await?];
     eprintln!(
         "committing for {duration:?}, with {} restores",
@@ -85,7 +96,8 @@ pub(crate) async fn measure_commits(
     let measure_load = async {
         let earlier_path = PagePath::sample(system).await;
         let (before, start) = (Usage::sample(system, &clients).await?, Timestamp::now());
-        let (lags, mut waits) = tokio::try_join!(
+        let (worst_p99, lags, mut waits) = tokio::try_join!(
+            async { Ok(report_periods(ledger, duration).await) },
             sample_ingest_lag(system, source, &clients[0], duration),
             sample_wait_events(&clients[0], duration)
         )?;
@@ -97,7 +109,7 @@ pub(crate) async fn measure_commits(
             ledger.find_commits(start, end).len() as f64,
             &mut waits,
         );
-        anyhow::Ok((start, end, before, after, lags, waits))
+        anyhow::Ok((start, end, before, after, worst_p99, lags, waits))
     };
     let cold_lock = &tokio::sync::Mutex::new(());
     let run_burst = |index| async move {
@@ -124,8 +136,13 @@ pub(crate) async fn measure_commits(
         anyhow::Ok((restores, start..end))
     };
     let run_bursts = try_join_all((0..restore_count).map(run_burst));
-    let ((start, end, before, after, lags, waits), bursts) =
-        tokio::try_join!(measure_load, run_bursts)?;
+    let deadline = Instant::now() + duration;
+    let vacuum = OptionFuture::from(options.wraparound_vacuum_after.map(|delay| async move {
+        sleep(delay).await;
+        force_vacuum(&source.url, deadline).await
+    }));
+    let ((start, end, before, after, worst_p99, lags, waits), bursts, vacuum) =
+        tokio::try_join!(measure_load, run_bursts, async { vacuum.await.transpose() })?;
 
     let mut figures = Figures::default();
     let commits = ledger.find_commits(start, end);
@@ -134,8 +151,11 @@ pub(crate) async fn measure_commits(
         commits.len() as f64 / end.duration_since(start).as_secs_f64(),
     );
     figures.add_latencies("commit", commits.iter().map(get_latency).collect());
-    if let Some(latency) = find_worst_p99(ledger, start, end) {
+    if let Some(latency) = worst_p99 {
         figures.add_figure("commit_worst_10s_p99_ms", latency.as_secs_f64() * 1e3);
+    }
+    if let Some(vacuum) = vacuum {
+        vacuum.add_figures(ledger, &mut figures);
     }
     let (restores, periods): (Vec<_>, Vec<_>) = bursts.into_iter().unzip();
     add_restore_figures(&mut figures, "restore", &restores.concat());
@@ -171,18 +191,23 @@ pub(crate) async fn measure_commits(
     Ok(figures)
 }
 
-/// Returns the highest 99th percentile of the commit latency in any `LATENCY_PERIOD`.
-fn find_worst_p99(ledger: &Ledger, start: Timestamp, end: Timestamp) -> Option<Duration> {
-    let starts = std::iter::successors(Some(start), |start| Some(*start + LATENCY_PERIOD));
-    let percentiles = starts
-        .take_while(|start| *start + LATENCY_PERIOD <= end)
-        .map(|start| {
-            let commits = ledger.find_commits(start, start + LATENCY_PERIOD);
-            let mut latencies: Vec<Duration> = commits.iter().map(get_latency).collect();
-            latencies.sort_unstable();
-            find_percentile(&latencies, 99).unwrap_or(LATENCY_PERIOD)
-        });
-    percentiles.max()
+/// Prints the commits of each `LATENCY_PERIOD` in `duration`, and returns the highest 99th percentile
+/// of their latency.
+async fn report_periods(ledger: &Ledger, duration: Duration) -> Option<Duration> {
+    let (start, started_at, mut worst_p99) = (Timestamp::now(), Instant::now(), None);
+    let ends = (1..).map(|period_count| LATENCY_PERIOD * period_count);
+    for end in ends.take_while(|end| *end <= duration) {
+        sleep_until(started_at + end).await;
+        let commits = ledger.find_commits(start + (end - LATENCY_PERIOD), start + end);
+        let mut latencies: Vec<Duration> = commits.iter().map(get_latency).collect();
+        latencies.sort_unstable();
+        let [p50, p99, max] = [50, 99, 100]
+            .map(|percent| find_percentile(&latencies, percent).unwrap_or(LATENCY_PERIOD));
+        let rate = commits.len() as u64 / LATENCY_PERIOD.as_secs();
+        eprintln!("{end:?}: {rate} tps, p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}");
+        worst_p99 = worst_p99.max(Some(p99));
+    }
+    worst_p99
 }
 
 /// Returns after `duration`, with samples of how many bytes the first page shard was behind.

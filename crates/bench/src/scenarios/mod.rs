@@ -10,6 +10,7 @@ pub(crate) mod migrations;
 pub(crate) mod pgbench;
 pub(crate) mod shards;
 pub(crate) mod wake;
+mod wraparound_vacuum;
 
 use std::ops::Range;
 use std::time::{Duration, Instant};
