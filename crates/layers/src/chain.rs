@@ -93,6 +93,29 @@ pub(crate) fn decode_version<'a>(input: &mut &'a [u8]) -> Option<(u64, &'a [u8])
     ))
 }
 
+/// Yields the versions of the chain in `input`, whose first version has the LSN and kind of `start`.
+pub(crate) fn decode_chain(
+    mut input: &[u8],
+    start: (Lsn, VersionKind),
+) -> impl Iterator<Item = Result<Version<'_>, &'static str>> {
+    let mut previous_lsn: Option<Lsn> = None;
+    std::iter::from_fn(move || {
+        (!input.is_empty()).then(|| {
+            let (increment, value) = decode_version(&mut input).ok_or("a chain is truncated")?;
+            let (mut lsn, mut kind) = start;
+            if let Some(previous) = previous_lsn {
+                lsn = Lsn(previous
+                    .0
+                    .checked_add(increment)
+                    .ok_or("an LSN overflows")?);
+                kind = VersionKind::Delta;
+            }
+            previous_lsn = Some(lsn);
+            Ok(Version { lsn, kind, value })
+        })
+    })
+}
+
 impl Chain {
     /// Validates the encoding and keeps the versions in `lsns`, without copying. Every chain that
     /// was read from a run passes through here before [`Self::iter_versions`].
@@ -127,20 +150,8 @@ impl Chain {
     }
 
     pub fn iter_versions(&self) -> impl Iterator<Item = Version<'_>> {
-        let mut input = &self.bytes[..];
-        let mut previous_lsn = None;
-        std::iter::from_fn(move || {
-            if input.is_empty() {
-                return None;
-            }
-            let (increment, value) = decode_version(&mut input).expect("a chain must be validated");
-            let (lsn, kind) = match previous_lsn {
-                None => (self.first_lsn, self.kind),
-                Some(lsn) => (lsn + increment, VersionKind::Delta),
-            };
-            previous_lsn = Some(lsn);
-            Some(Version { lsn, kind, value })
-        })
+        let versions = decode_chain(&self.bytes, (self.first_lsn, self.kind));
+        versions.map(|version| version.expect("a chain must be validated"))
     }
 
     pub fn compute_digest(&self) -> u64 {

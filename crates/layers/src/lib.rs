@@ -27,6 +27,7 @@ mod materializer;
 mod memtable;
 mod options;
 mod padding;
+mod point_read;
 mod readahead;
 mod run;
 mod store;

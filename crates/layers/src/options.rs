@@ -124,10 +124,14 @@ impl Geometry {
         segment_run_count: 10,
     };
 
-    /// Returns the assumed stored size of an image that no run holds yet. `chain_bytes_max` is the
-    /// size of eight images, and they compress 2:1.
+    /// Returns the size of a typical image. `chain_bytes_max` is the size of eight.
+    pub(crate) fn get_image_bytes(&self) -> u32 {
+        (self.chain_bytes_max / 8) as u32
+    }
+
+    /// Returns the assumed stored size of an image that no run holds yet. Images compress 2:1.
     pub(crate) fn estimate_image_bytes(&self) -> u32 {
-        (self.chain_bytes_max / 16) as u32
+        self.get_image_bytes() / 2
     }
 }
 

@@ -148,14 +148,19 @@ impl Store {
         self.shared
             .write_buffer_bytes
             .store(write_bytes, Ordering::Relaxed);
-        self.shared.cache.memory.set_capacity(cache_bytes);
+        let cache = &self.shared.cache;
+        cache
+            .memory
+            .set_capacity(cache_bytes, cache.values.get_memory_bytes());
     }
 
-    /// Removes the items of tenants without an open branch from the memory cache.
+    /// Removes the items of tenants without an open branch from the memory cache, and the
+    /// materialized values of closed branches. Blocks on the disk.
     pub fn evict_idle_tenants(&self) {
         let branches = self.shared.list_branches();
         let tenants = branches.iter().map(|branch| branch.key.tenant);
         self.shared.cache.memory.retain_tenants(&tenants.collect());
+        self.shared.erase_values(|_| false);
     }
 
     /// Decides which runs the disk cache keeps whole, until the next call. Blocks on the disk.
@@ -185,10 +190,11 @@ impl Store {
     pub async fn erase_cached_runs(&self, tenant: TenantId, branch: Option<BranchId>) {
         let is_deleted =
             move |key: BranchKey| key.tenant == tenant && branch.is_none_or(|id| id == key.branch);
-        let (cache, pool) = (self.shared.cache.clone(), self.shared.cache.pool);
+        let (store, pool) = (self.shared.clone(), self.shared.cache.pool);
         let manifest_directory = self.shared.get_manifest_directory(tenant, branch);
         let erase = move || {
-            cache.disk.remove_branches(is_deleted);
+            store.cache.disk.remove_branches(is_deleted);
+            store.erase_values(is_deleted);
             std::fs::remove_dir_all(manifest_directory)
         };
         let _ = pool.spawn_task(erase).await;
@@ -210,6 +216,14 @@ impl StoreCore {
             .join(tenant.to_string());
         directory.extend(branch.map(|branch| branch.to_string()));
         directory
+    }
+
+    /// Erases the materialized values of closed and of deleted branches. Blocks on the disk.
+    fn erase_values(&self, is_deleted: impl Fn(BranchKey) -> bool) {
+        let branches = self.list_branches().into_iter();
+        let kept = branches.filter(|branch| !branch.is_closed() && !is_deleted(branch.key));
+        let writer_ids = kept.map(|branch| branch.writer_id).collect();
+        self.cache.values.retain_writers(&writer_ids);
     }
 
     pub fn list_branches(&self) -> Vec<Arc<BranchCore>> {

@@ -61,13 +61,22 @@ impl TombstoneSet {
 
     /// Narrows `lsns` to the versions of `key` that no tombstone in `lsns` hides.
     pub fn find_visible_lsns(&self, key: Key, lsns: LsnRange) -> LsnRange {
-        let mut visible = lsns;
+        let deletion_lsn = self.find_last_deletion(key, lsns);
+        LsnRange::new(
+            deletion_lsn.map_or(lsns.floor, |lsn| Lsn(lsn.0 - 1)),
+            lsns.ceiling,
+        )
+    }
+
+    /// Returns the LSN of the last tombstone for `key` in `lsns`.
+    pub fn find_last_deletion(&self, key: Key, lsns: LsnRange) -> Option<Lsn> {
+        let mut last_lsn = None;
         self.visit_overlapping(key.into(), |tombstone| {
             if lsns.contains_lsn(tombstone.lsn) {
-                visible.floor = visible.floor.max(Lsn(tombstone.lsn.0 - 1));
+                last_lsn = last_lsn.max(Some(tombstone.lsn));
             }
         });
-        visible
+        last_lsn
     }
 
     fn build_index(&mut self) {

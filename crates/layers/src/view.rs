@@ -9,7 +9,6 @@ use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesOrdered;
 use types::{Key, Lsn};
 
-use crate::cache::{CachedValue, ValueScope};
 use crate::chain::{Chain, LsnRange, Version};
 use crate::key_ranges::{KeyRange, KeySet};
 use crate::manifest::Manifest;
@@ -40,15 +39,15 @@ pub(crate) struct View {
     pub branch_floors: Vec<Lsn>,
     /// No run of a manifest is deleted while the manifest is referenced.
     pub manifests: Vec<Arc<Manifest>>,
-    pub cached_values: Option<ValueScope>,
     pub metrics: Arc<ReadMetrics>,
 }
 
 /// Registered once, because a lookup by name costs more than a sample.
 pub(crate) struct ReadMetrics {
     pub branch_counts: metrics::Histogram,
-    layer_counts: metrics::Histogram,
-    version_counts: metrics::Histogram,
+    pub layer_counts: metrics::Histogram,
+    pub version_counts: metrics::Histogram,
+    pub block_count: metrics::Counter,
 }
 
 impl Default for ReadMetrics {
@@ -57,6 +56,7 @@ impl Default for ReadMetrics {
             branch_counts: metrics::histogram!("bunting_page_read_branches"),
             layer_counts: metrics::histogram!("bunting_page_read_layers"),
             version_counts: metrics::histogram!("bunting_page_read_versions"),
+            block_count: metrics::counter!("bunting_page_read_blocks_total"),
         }
     }
 }
@@ -67,14 +67,6 @@ struct Lookup {
     chains: Vec<Chain>,
     locations: Vec<ChainLocation>,
     tombstones: Option<Arc<TombstoneSet>>,
-}
-
-/// A cached value from which the read of `key` may start.
-struct CachedBase {
-    key: Key,
-    value: CachedValue,
-    /// A lookup has found that the key's current value derives from `value`.
-    is_confirmed: bool,
 }
 
 impl Source {
@@ -150,11 +142,6 @@ impl Source {
     }
 }
 
-fn find_confirmed(bases: &[CachedBase], key: Key) -> Option<&CachedValue> {
-    let base = &bases[bases.binary_search_by_key(&key, |base| base.key).ok()?];
-    base.is_confirmed.then_some(&base.value)
-}
-
 impl Lookup {
     fn is_empty(&self) -> bool {
         self.chains.is_empty() && self.locations.is_empty()
@@ -167,8 +154,8 @@ impl Lookup {
     }
 
     /// Drops what newer sources have superseded, and removes from `pending` the keys that need no
-    /// older source. `bases` ascend by key.
-    fn resolve_keys(&mut self, pending: &mut KeySet, lsns: LsnRange, bases: &mut [CachedBase]) {
+    /// older source.
+    fn resolve_keys(&mut self, pending: &mut KeySet, lsns: LsnRange) {
         self.locations
             .retain(|location| pending.contains_key(location.key));
         self.chains.retain(|chain| pending.contains_key(chain.key));
@@ -179,19 +166,10 @@ impl Lookup {
             .iter()
             .map(|it| (it.key, it.first_lsn, it.kind));
         for (key, first_lsn, kind) in chains.chain(locations) {
-            if let Ok(index) = bases.binary_search_by_key(&key, |base| base.key)
-                && first_lsn <= bases[index].value.last_lsn
-                && self.find_visible_lsns(key, lsns).contains_lsn(first_lsn)
-            {
-                bases[index].is_confirmed = true;
-                resolved.push(key.into());
-            } else if kind.is_base() && lsns.contains_lsn(first_lsn) {
+            if kind.is_base() && lsns.contains_lsn(first_lsn) {
                 resolved.push(key.into());
             }
         }
-        self.locations.retain(|location| {
-            find_confirmed(bases, location.key).is_none_or(|base| base.last_lsn < lsns.ceiling)
-        });
         if let Some(tombstones) = &self.tombstones {
             for &range in pending.get_ranges() {
                 tombstones.visit_overlapping(range, |tombstone| {
@@ -221,12 +199,7 @@ impl View {
     ///
     /// While indexes are cached, sources are searched in order until every key has a base. At the
     /// first miss all remaining sources are searched at once, so depth adds no round trip.
-    async fn look_up(
-        &self,
-        keys: &KeySet,
-        bases: &mut [CachedBase],
-        access: Access,
-    ) -> Result<(Vec<Lookup>, KeySet)> {
+    async fn look_up(&self, keys: &KeySet, access: Access) -> Result<(Vec<Lookup>, KeySet)> {
         let mut pending = keys.clone();
         let mut lookups = Vec::with_capacity(self.sources.len());
         for source in &self.sources {
@@ -234,7 +207,7 @@ impl View {
                 break;
             };
             let mut lookup = lookup?;
-            lookup.resolve_keys(&mut pending, source.lsns, bases);
+            lookup.resolve_keys(&mut pending, source.lsns);
             lookups.push(lookup);
             if pending.is_empty() {
                 return Ok((lookups, pending));
@@ -249,7 +222,7 @@ impl View {
             && let Some(lookup) = results.next().await
         {
             let mut lookup = lookup?;
-            lookup.resolve_keys(&mut pending, self.sources[lookups.len()].lsns, bases);
+            lookup.resolve_keys(&mut pending, self.sources[lookups.len()].lsns);
             lookups.push(lookup);
         }
         Ok((lookups, pending))
@@ -262,17 +235,7 @@ impl View {
         keys: &KeySet,
         access: Access,
     ) -> Result<(Vec<Chain>, KeySet)> {
-        self.collect_above_bases(keys, &mut [], access).await
-    }
-
-    /// Omits the chains that a confirmed one of `bases` replaces as a whole.
-    async fn collect_above_bases(
-        &self,
-        keys: &KeySet,
-        bases: &mut [CachedBase],
-        access: Access,
-    ) -> Result<(Vec<Chain>, KeySet)> {
-        let (lookups, unresolved) = self.look_up(keys, bases, access).await?;
+        let (lookups, unresolved) = self.look_up(keys, access).await?;
         if access.is_foreground() {
             self.metrics.layer_counts.record(lookups.len() as f64);
         }
@@ -299,48 +262,21 @@ impl View {
         access: Access,
     ) -> Result<Vec<Result<Option<Bytes>>>> {
         let key_set: KeySet = keys.iter().copied().collect();
-        let find_base = |key| {
-            let value = self.cached_values.as_ref()?.get_value(key)?;
-            Some(CachedBase {
-                key,
-                value,
-                is_confirmed: false,
-            })
-        };
-        let mut bases: Vec<_> = key_set.iter_keys().filter_map(find_base).collect();
-        let (chains, unresolved) = self
-            .collect_above_bases(&key_set, &mut bases, access)
-            .await?;
+        let (chains, unresolved) = self.collect_chains(&key_set, access).await?;
         let mut versions = Vec::new();
         let mut version_count_max = 0;
         let read_key = |&key: &Key| {
             let rest = &chains[chains.partition_point(|chain| chain.key < key)..];
             let chains = &rest[..rest.partition_point(|chain| chain.key == key)];
             versions.clear();
-            let cached = find_confirmed(&bases, key);
-            versions.extend(cached.map(|cached| Version {
-                lsn: cached.first_lsn,
-                kind: VersionKind::Image,
-                value: &cached.bytes,
-            }));
-            let is_newer =
-                |version: &Version<'_>| cached.is_none_or(|it| version.lsn > it.last_lsn);
-            versions.extend(
-                chains
-                    .iter()
-                    .flat_map(Chain::iter_versions)
-                    .filter(is_newer),
-            );
+            versions.extend(chains.iter().flat_map(Chain::iter_versions));
             version_count_max = version_count_max.max(versions.len());
             let base = unresolved
                 .contains_key(key)
                 .then(|| self.materializer.read_template(key));
-            let value = match (&versions[..], cached) {
-                ([], _) => return Ok(base.flatten()),
-                ([_], Some(cached)) => cached.bytes.clone(),
-                ([only], None) if only.kind == VersionKind::Image => {
-                    chains[0].bytes.slice_ref(only.value)
-                }
+            let value = match &versions[..] {
+                [] => return Ok(base.flatten()),
+                [only] if only.kind == VersionKind::Image => chains[0].bytes.slice_ref(only.value),
                 _ => materialize_versions(
                     &*self.materializer,
                     key,
@@ -348,12 +284,6 @@ impl View {
                     &versions,
                 )?,
             };
-            if let Some(scope) = &self.cached_values
-                && chains.len() + usize::from(cached.is_some()) > 1
-                && self.materializer.is_cacheable(key)
-            {
-                scope.insert_value(key, versions[versions.len() - 1].lsn, value.clone());
-            }
             Ok(Some(value))
         };
         let values = keys.iter().map(read_key).collect();
@@ -366,7 +296,7 @@ impl View {
     /// Brings the blocks that hold `keys` into the disk cache. Errors are left to later reads.
     pub async fn prefetch_keys(mut self, keys: KeySet) {
         self.sources.retain(|source| source.get_reader().is_some());
-        if let Ok((lookups, _)) = self.look_up(&keys, &mut [], Access::Foreground).await {
+        if let Ok((lookups, _)) = self.look_up(&keys, Access::Foreground).await {
             let mut downloads = Vec::new();
             for (reader, lookup) in self.iter_readers().zip(&lookups) {
                 downloads.push(reader.prefetch_chains(&lookup.locations));

@@ -84,7 +84,7 @@ pub(crate) struct BranchCore {
     parent: Option<Branch>,
     assignment_generation: u32,
     is_standby: bool,
-    writer_id: u64,
+    pub writer_id: u64,
     /// The manifest of a branch that rebuilds a run exists only in memory.
     is_temporary: bool,
     /// Set when the manifest has been loaded.

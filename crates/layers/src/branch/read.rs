@@ -14,6 +14,7 @@ use crate::chain::LsnRange;
 use crate::compaction::plan::LINEAGE_BRANCHES_MIN;
 use crate::key_ranges::KeySet;
 use crate::manifest::{Epoch, Manifest};
+use crate::point_read::PointReader;
 use crate::run::{Access, Run, RunReader};
 use crate::view::{Layer, Source, View};
 use crate::{Error, Result};
@@ -65,26 +66,25 @@ impl Branch {
         let is_consecutive = |run: &[Key]| {
             run[SCAN_KEYS_MIN - 1].0.wrapping_sub(run[0].0) == SCAN_KEYS_MIN as u128 - 1
         };
-        if !keys.windows(SCAN_KEYS_MIN).any(is_consecutive) {
-            view.cached_values = Some(self.core.create_value_scope(lsn));
-        } else if policy == MissPolicy::Download {
+        if policy == MissPolicy::Download && keys.windows(SCAN_KEYS_MIN).any(is_consecutive) {
             access = Access::Scan;
         }
+        let scope = self.core.create_value_scope(lsn);
+        let reader = PointReader { view, scope };
         if keys.len() <= KEYS_PER_TASK {
-            return view.read_values(keys, access).await?.into_iter().collect();
+            return reader.read_values(keys, access).await;
         }
-        let view = Arc::new(view);
+        let reader = Arc::new(reader);
         let groups: Vec<Vec<Key>> = keys.chunks(KEYS_PER_TASK).map(<[Key]>::to_vec).collect();
         let spawn_read = move |keys: Vec<Key>| {
-            let view = view.clone();
-            let read = async move { view.read_values(&keys, access).await };
+            let reader = reader.clone();
+            let read = async move { reader.read_values(&keys, access).await };
             AbortOnDropHandle::new(tokio::spawn(read))
         };
         let results = stream::iter(groups)
             .map(spawn_read)
             .buffered(TASKS_PER_READ_MAX);
-        let values: Vec<_> = results.map(|result| result?).boxed().try_concat().await?;
-        values.into_iter().collect()
+        results.map(|result| result?).boxed().try_concat().await
     }
 
     /// Downloads what a read of `ranges` at `lsn` needs. Errors are left to that read.
@@ -128,7 +128,6 @@ impl BranchCore {
         let parent = self.parent.as_ref();
         ValueScope {
             cache: self.store.cache.clone(),
-            tenant: self.key.tenant,
             branch: (self.writer_id, lsn),
             parent: parent.map(|parent| (parent.core.writer_id, lsn.min(self.start_lsn))),
         }
@@ -140,7 +139,6 @@ impl BranchCore {
             sources: Vec::with_capacity(TYPICAL_SOURCE_COUNT),
             branch_floors: Vec::new(),
             manifests: Vec::new(),
-            cached_values: None,
             metrics: self.store.read_metrics.clone(),
         }
     }

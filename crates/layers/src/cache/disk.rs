@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 use std::fs::{DirBuilder, File};
-use std::io::{self, IoSliceMut};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::PathBuf;
@@ -14,10 +14,10 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, statvfs};
-use rustix::io::{ReadWriteFlags, preadv2};
 use rustix::process::{Resource, getrlimit};
 use types::{BranchKey, TenantId};
 
+use super::local_read::{Miss, ReadMode, read_file};
 use super::replacement::{Protection, Replacement};
 use super::run_file::{RunFile, list_stored_ranges};
 use super::sectors::{CHUNK_BYTES, merge_ranges};
@@ -25,6 +25,10 @@ use crate::workers::BlockingPool;
 
 /// Without a configured size, the cache takes this share of the space that no other file uses.
 const DEFAULT_CAPACITY_PERCENT: u64 = 80;
+/// Materialized values get this share of the capacity, as far as they and the protected runs stay
+/// within the second share.
+const VALUE_PERCENT_MAX: u64 = 15;
+const VALUE_AND_PROTECTED_PERCENT_MAX: u64 = 85;
 /// The cache takes one in this many of the process's file descriptors.
 const DESCRIPTOR_LIMIT_DIVISOR: u64 = 4;
 const DESCRIPTOR_COUNT_MAX: u64 = 16_384;
@@ -34,6 +38,8 @@ pub(crate) struct DiskCache {
     pool: BlockingPool,
     configured_bytes: Option<u64>,
     capacity_bytes: AtomicU64,
+    /// The part of the capacity that materialized values use.
+    value_bytes: AtomicU64,
     /// By the run's nonce.
     files: RwLock<HashMap<u64, Arc<RunFile>>>,
     replacement: Mutex<Replacement>,
@@ -66,6 +72,7 @@ impl DiskCache {
             pool,
             configured_bytes,
             capacity_bytes: AtomicU64::new(configured_bytes.unwrap_or(0)),
+            value_bytes: AtomicU64::new(0),
             files: RwLock::default(),
             replacement: Mutex::default(),
             open_files: Mutex::default(),
@@ -84,7 +91,7 @@ impl DiskCache {
                 }
             }
         }
-        cache.update_capacity();
+        cache.update_capacity(0);
         Ok(cache)
     }
 
@@ -96,12 +103,22 @@ impl DiskCache {
         self.replacement.lock().get_byte_count()
     }
 
+    pub fn compute_value_capacity(&self) -> u64 {
+        let percent_bytes = self.get_capacity() / 100;
+        let protected_bytes = self.replacement.lock().get_protected_bytes();
+        (percent_bytes * VALUE_AND_PROTECTED_PERCENT_MAX)
+            .saturating_sub(protected_bytes)
+            .min(percent_bytes * VALUE_PERCENT_MAX)
+    }
+
     /// Follows the file system's free space, unless a size is configured. Blocks on the disk.
-    pub fn update_capacity(&self) {
+    pub fn update_capacity(&self, value_bytes: u64) {
+        self.value_bytes.store(value_bytes, Ordering::Relaxed);
         if self.configured_bytes.is_none()
             && let Ok(status) = statvfs(&self.directory)
         {
-            let usable_bytes = status.f_bavail * status.f_frsize + self.get_byte_count();
+            let usable_bytes =
+                status.f_bavail * status.f_frsize + self.get_byte_count() + value_bytes;
             self.capacity_bytes.store(
                 usable_bytes / 100 * DEFAULT_CAPACITY_PERCENT,
                 Ordering::Relaxed,
@@ -163,6 +180,25 @@ impl DiskCache {
         ranges.iter().map(slice_range).collect()
     }
 
+    /// Fills `buffer` with the bytes from `offset` of a run, which counts as a use of them.
+    pub fn read_into(
+        &self,
+        nonce: u64,
+        offset: u64,
+        buffer: &mut [u8],
+        mode: ReadMode,
+    ) -> Result<(), Miss> {
+        let range = offset..offset + buffer.len() as u64;
+        let find_descriptor = |file: &Arc<RunFile>| {
+            let state = file.state.read();
+            state
+                .contains_range(&range, true)
+                .then(|| state.descriptor.clone())?
+        };
+        let descriptor = self.files.read().get(&nonce).and_then(find_descriptor);
+        read_file(&*descriptor.ok_or(Miss::Unavailable)?, offset, buffer, mode)
+    }
+
     /// Returns ascending offsets, each with the bytes from there.
     async fn read_spans(
         &self,
@@ -183,15 +219,10 @@ impl DiskCache {
         let descriptor = descriptor.map_or_else(|| self.open_descriptor(file, false), Ok)?;
         let read_from_memory = |range: Range<u64>| {
             let (offset, mut buffer) = (range.start, vec![0; (range.end - range.start) as usize]);
-            let result = preadv2(
-                &descriptor,
-                &mut [IoSliceMut::new(&mut buffer)],
-                offset,
-                ReadWriteFlags::NOWAIT,
-            );
+            let result = read_file(&descriptor, offset, &mut buffer, ReadMode::NonBlocking);
             Span {
                 offset,
-                is_complete: result == Ok(buffer.len()),
+                is_complete: result.is_ok(),
                 buffer,
             }
         };
@@ -246,7 +277,8 @@ impl DiskCache {
             } else {
                 metrics::counter!("bunting_page_disk_cache_write_errors_total").increment(1);
                 // On a full disk, the next insertion needs this much space.
-                capacity_bytes = self.get_byte_count().saturating_sub(byte_count);
+                let used_bytes = self.get_byte_count() + self.value_bytes.load(Ordering::Relaxed);
+                capacity_bytes = used_bytes.saturating_sub(byte_count);
             }
         }
         if file.state.read().chunks.is_empty() {
@@ -257,6 +289,8 @@ impl DiskCache {
     }
 
     fn evict_chunks(&self, capacity_bytes: u64) {
+        let capacity_bytes =
+            capacity_bytes.saturating_sub(self.value_bytes.load(Ordering::Relaxed));
         let evicted = self.replacement.lock().evict_chunks(capacity_bytes);
         for (file, index) in evicted {
             let write_guard = file.write_lock.lock();

@@ -1,5 +1,5 @@
 //! Decoded items in memory. A read needs an index node of every run and a block of only a few, so
-//! blocks and values get only the memory that indexes leave.
+//! blocks get only the memory that indexes leave.
 
 use std::io;
 use std::sync::Arc;
@@ -10,7 +10,6 @@ use foldhash::HashSet;
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter, sync::DefaultLifecycle};
 use types::TenantId;
 
-use super::CachedValue;
 use crate::manifest::Segment;
 use crate::run::{KeyFilter, Node};
 use crate::tombstones::TombstoneSet;
@@ -18,10 +17,10 @@ use crate::tombstones::TombstoneSet;
 /// Few, because an item must fit in one shard.
 const SHARD_COUNT: usize = 16;
 const ITEM_OVERHEAD_BYTES: usize = 128;
-/// Blocks and values get at least one in this many bytes.
+/// Blocks and the index of materialized values get at least one in this many bytes.
 const BLOCK_CAPACITY_DIVISOR: u64 = 4;
 
-/// A tenant, a run's nonce, and an extent's offset and checksum; or a tenant, a writer ID and a key.
+/// A tenant, a run's nonce, and an extent's offset and checksum.
 pub(crate) type ItemKey = (TenantId, u64, u128);
 type ItemCache = quick_cache::sync::Cache<ItemKey, Item, ItemWeighter>;
 
@@ -34,7 +33,6 @@ pub(crate) struct MemoryCache {
 #[derive(Clone)]
 pub(crate) enum Item {
     Block(Bytes),
-    Value(CachedValue),
     Node(Arc<Node>),
     Filter(Arc<KeyFilter>),
     Tombstones(Arc<TombstoneSet>),
@@ -69,7 +67,6 @@ macro_rules! implement_cache_item {
 
 implement_cache_item!(
     Block(Bytes): false,
-    Value(CachedValue): false,
     Node(Arc<Node>): true,
     Filter(Arc<KeyFilter>): true,
     Tombstones(Arc<TombstoneSet>): true,
@@ -83,7 +80,6 @@ impl Weighter<ItemKey, Item> for ItemWeighter {
     fn weight(&self, _: &ItemKey, item: &Item) -> u64 {
         let byte_count = match item {
             Item::Block(block) => block.len(),
-            Item::Value(value) => value.bytes.len(),
             Item::Filter(filter) => filter.get_byte_count(),
             Item::Node(node) => node.get_byte_count(),
             Item::Tombstones(tombstones) => tombstones.get_byte_count(),
@@ -135,18 +131,18 @@ impl MemoryCache {
     }
 
     /// Evicts the items that exceed `byte_count`.
-    pub fn set_capacity(&self, byte_count: u64) {
+    pub fn set_capacity(&self, byte_count: u64, reserved_bytes: u64) {
         self.capacity_bytes.store(byte_count, Ordering::Relaxed);
         self.indexes
             .set_capacity(byte_count - byte_count / BLOCK_CAPACITY_DIVISOR);
-        self.rebalance_capacity();
+        self.rebalance_capacity(reserved_bytes);
     }
 
-    /// Gives blocks and values the memory that indexes do not use now.
-    pub fn rebalance_capacity(&self) {
+    /// Gives blocks the memory that indexes and `reserved_bytes` leave.
+    pub fn rebalance_capacity(&self, reserved_bytes: u64) {
         let byte_count = self.capacity_bytes.load(Ordering::Relaxed);
         self.blocks
-            .set_capacity(byte_count.saturating_sub(self.indexes.weight()));
+            .set_capacity(byte_count.saturating_sub(self.indexes.weight() + reserved_bytes));
     }
 
     pub fn retain_tenants(&self, tenants: &HashSet<TenantId>) {

@@ -65,6 +65,10 @@ impl Replacement {
         self.queues.iter().map(|queue| queue.byte_count).sum()
     }
 
+    pub fn get_protected_bytes(&self) -> u64 {
+        self.protection.byte_count + self.output_bytes
+    }
+
     pub fn set_protection(&mut self, protection: Protection) {
         self.outputs.retain(|nonce, output| {
             !protection.runs.contains(nonce) && output.written_at.elapsed() < OUTPUT_TIMEOUT
@@ -81,7 +85,7 @@ impl Replacement {
         byte_count: u64,
         capacity_bytes: u64,
     ) {
-        let protected_bytes = self.protection.byte_count + self.output_bytes + byte_count;
+        let protected_bytes = self.get_protected_bytes() + byte_count;
         if self.protection.covered_tenants.contains(&tenant)
             && protected_bytes <= capacity_bytes / 100 * PROTECTED_PERCENT_MAX
             && !self.outputs.contains_key(&nonce)
@@ -169,7 +173,7 @@ impl Replacement {
 
     /// Removes chunks until the rest fit `capacity_bytes`. The caller frees their disk space.
     pub fn evict_chunks(&mut self, capacity_bytes: u64) -> Vec<ChunkReference> {
-        let protected_bytes = self.protection.byte_count + self.output_bytes;
+        let protected_bytes = self.get_protected_bytes();
         let probation_bytes =
             (capacity_bytes.saturating_sub(protected_bytes) / 2).min(capacity_bytes / 4);
         let mut evicted = Vec::new();

@@ -80,8 +80,7 @@ impl StoreCore {
     /// leaves between the others. Blocks on the disk.
     pub fn update_coverage(&self) -> CacheUsage {
         let disk = &self.cache.disk;
-        disk.update_capacity();
-        self.cache.memory.rebalance_capacity();
+        self.cache.update_capacities();
         let mut tenants = BTreeMap::<TenantId, Vec<BranchDemand>>::new();
         for branch in self.list_branches() {
             if let Some(demand) = branch.take_demand() {

@@ -20,7 +20,7 @@ use fragments::{Fragment, FragmentList, concatenate_fragments, estimate_chain_by
 pub(crate) use copy::{DeferredCopy, KeyMapping};
 
 /// A writer yields the lock to readers after this many versions.
-const VERSIONS_PER_LOCK: usize = 256;
+const VERSIONS_PER_LOCK: usize = 32;
 
 pub(crate) struct Memtable {
     contents: RwLock<Contents>,

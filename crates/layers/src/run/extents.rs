@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use object_client::ObjectClient;
 
-use super::{Access, Extent, RunReader};
+use super::{Access, Extent, RunReader, StagedObjects};
 use crate::cache::{CacheItem, concatenate_parts};
 use crate::error::FormatError;
 use crate::{Error, Result};
@@ -114,6 +114,14 @@ impl RunReader {
             let result = self.download_range(&self.cache.objects, range).await;
             return result.map_err(|error| self.convert_error(&error));
         };
+        self.read_staged_range(staged, range)
+    }
+
+    pub(super) fn read_staged_range(
+        &self,
+        staged: &StagedObjects,
+        range: Range<u64>,
+    ) -> Result<Bytes> {
         let parts = self.run.layout.split_by_object(range);
         let parts = parts.map(|(object_index, within)| staged.read_range(object_index, within));
         Ok(concatenate_parts(parts.collect::<Result<_, _>>()?))

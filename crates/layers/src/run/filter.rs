@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 
+use types::Key;
+
 use super::{Access, Node, NodeReference, RunReader, Selection};
 use crate::Result;
 use crate::cache::ItemKey;
@@ -52,10 +54,13 @@ impl KeyFilter {
         let (first, last) = (reference.first.0, reference.last_key);
         let ranges = keys.find_overlapping((first, last).into()).iter();
         let keys = ranges.flat_map(|range| range.first.max(first).0..=range.last.min(last).0);
-        keys.enumerate().any(|(key_index, key)| {
-            let (index, mask) = self.locate_bits(hash_key(types::Key(key)));
-            key_index == TESTED_KEYS_MAX || self.words[index] & mask == mask
-        })
+        keys.enumerate()
+            .any(|(index, key)| index == TESTED_KEYS_MAX || self.may_contain(Key(key)))
+    }
+
+    pub fn may_contain(&self, key: Key) -> bool {
+        let (index, mask) = self.locate_bits(hash_key(key));
+        self.words[index] & mask == mask
     }
 }
 
@@ -122,7 +127,7 @@ impl RunReader {
 
 #[cfg(test)]
 mod tests {
-    use types::{Key, Lsn};
+    use types::Lsn;
 
     use super::*;
     use crate::key_ranges::KeySet;

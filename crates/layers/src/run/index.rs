@@ -9,6 +9,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use types::{Key, Lsn};
 use zstd::bulk::{Compressor, Decompressor};
+use zstd::zstd_safe::WriteBuf;
 
 use crate::VersionKind;
 use crate::chain::Position;
@@ -17,6 +18,8 @@ use crate::key_ranges::{KeyRange, KeySet};
 
 const COMPRESSION_LEVEL: i32 = 1;
 const SEARCH_FANOUT: usize = 8;
+/// Among 512 uniformly random keys, most are this close to their interpolated index.
+const INTERPOLATION_ERROR_MAX: usize = 16;
 /// Bounds the allocation that an extent can cause.
 const UNCOMPRESSED_BYTES_MAX: u32 = 1 << 30;
 
@@ -68,9 +71,18 @@ impl Extent {
         if self.uncompressed_length > UNCOMPRESSED_BYTES_MAX {
             return Err("an extent exceeds the size limit".into());
         }
-        let length = self.uncompressed_length as usize;
-        match DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(stored, length)) {
-            Ok(content) if content.len() == length => Ok(content),
+        let mut content = Vec::with_capacity(self.uncompressed_length as usize);
+        self.decompress_into(stored, &mut content)?;
+        Ok(content)
+    }
+
+    pub fn decompress_into(
+        &self,
+        stored: &[u8],
+        output: &mut (impl WriteBuf + ?Sized),
+    ) -> Result<(), FormatError> {
+        match DECOMPRESSOR.with_borrow_mut(|it| it.decompress_to_buffer(stored, output)) {
+            Ok(length) if length == self.uncompressed_length as usize => Ok(()),
             Ok(_) => Err("an extent has the wrong uncompressed length".into()),
             Err(error) => Err(FormatError(error.to_string())),
         }
@@ -222,6 +234,29 @@ impl Leaf {
         selection.visit_spans(&self.entries, |index| output.push(self.get_location(index)));
     }
 
+    /// Returns the key's last chain that starts at or below the LSN. `reference` is this leaf's, and
+    /// spans the key. Interpolation spares most of the search's misses of the CPU's cache.
+    pub fn locate_chain(
+        &self,
+        position: Position,
+        reference: &NodeReference,
+    ) -> Option<ChainLocation> {
+        let (entries, first_key) = (&self.entries[..], reference.first.0.0);
+        let fraction =
+            (position.0.0 - first_key) as f32 / (reference.last_key.0 - first_key) as f32;
+        let estimate = (fraction * entries.len() as f32) as usize;
+        let end = entries.len().min(estimate + INTERPOLATION_ERROR_MAX);
+        let start = end.saturating_sub(2 * INTERPOLATION_ERROR_MAX);
+        let is_leading = |entry: &LeafEntry| entry.get_first() <= position;
+        let count = match start + count_leading(&entries[start..end], is_leading) {
+            count if count == start => count_leading(&entries[..start], is_leading),
+            count if count == end => end + count_leading(&entries[end..], is_leading),
+            count => count,
+        };
+        let index = count.checked_sub(1)?;
+        (entries[index].key == position.0).then(|| self.get_location(index))
+    }
+
     pub fn iter_keys(&self) -> impl Iterator<Item = Key> {
         self.entries.iter().map(|entry| entry.key)
     }
@@ -269,7 +304,7 @@ pub(crate) enum Selection<'a> {
 
 /// Like `partition_point`. A node is rarely in the CPU's cache, and a binary search waits for each
 /// miss in turn, while the probes of one round here are independent.
-fn count_leading<T>(spans: &[T], is_leading: impl Fn(&T) -> bool) -> usize {
+pub(super) fn count_leading<T>(spans: &[T], is_leading: impl Fn(&T) -> bool) -> usize {
     let (mut start, mut end) = (0, spans.len());
     while start < end {
         let stride = (end - start).div_ceil(SEARCH_FANOUT);

@@ -2,6 +2,7 @@
 //! fixed size, so its descriptor has the same size whether it has one object or 100,000. Each
 //! reference carries the checksum of its target. See `docs/formats/layer.md`.
 
+mod cursor;
 mod encoder;
 mod extents;
 mod filter;
@@ -24,6 +25,7 @@ use types::{BranchKey, ShardId};
 use crate::Checkpoint;
 use crate::chain::LsnRange;
 
+pub(crate) use cursor::RunCursor;
 pub(crate) use encoder::{BatchEncoder, EncodedBatch};
 pub(crate) use filter::KeyFilter;
 pub(crate) use index::{ChainLocation, Extent, Node, NodeReference};

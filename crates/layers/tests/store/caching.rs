@@ -1,7 +1,6 @@
 //! What a miss downloads, and what the disk cache keeps through warming, compaction and restarts.
 
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::Ordering;
 
 use bytesize::ByteSize;
 use layers::{Branch, Geometry, MissPolicy, StoreOptions, VersionKind, WarmingOutcome};
@@ -147,50 +146,6 @@ async fn warming_skips_a_new_copy_and_a_tenant_that_does_not_fit() {
     assert!(is_cached(&copy, &log, 0..KEY_COUNT).await);
     node.store.erase_cached_runs(TenantId(1), None).await;
     assert!(node.list_cache_files().is_empty());
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn cached_value_spares_older_deltas_and_does_not_outlive_a_deletion() {
-    let (mut log, mut random) = (Log::default(), StdRng::seed_from_u64(1));
-    let options = StoreOptions {
-        memory_cache_size: ByteSize::mib(64),
-        ..create_small_options()
-    };
-    let node = Bucket::default().start_node(1, options);
-    let branch = node.open_root();
-    let count_applied = async |log: &Log, branch: &Branch, lsn| {
-        node.delta_count_max.store(0, Ordering::Relaxed);
-        log.check_read(branch, [100], lsn).await;
-        node.delta_count_max.load(Ordering::Relaxed)
-    };
-    let mut lsns = Vec::new();
-    for expected_count in [1, 2, 1, 1] {
-        log.push_deltas(&mut random, [100]);
-        log.ingest_records(&branch, 1).await.unwrap();
-        flush_and_compact(&branch).await;
-        lsns.push(log.get_end_lsn());
-        assert_eq!(
-            count_applied(&log, &branch, log.get_end_lsn()).await,
-            expected_count
-        );
-    }
-    for (id, lsn, expected_count) in [(1, lsns[2], 3), (2, lsns[3], 0)] {
-        let copy = node.open_child(id, lsn, &branch);
-        assert_eq!(count_applied(&log, &copy, lsn).await, expected_count);
-    }
-
-    // The summary keeps neither the key's versions nor its tombstone.
-    log.push_record(Record {
-        lsn: log.get_end_lsn() + 8,
-        deletion: Some(Key(100)..=Key(100)),
-        versions: Vec::new(),
-    });
-    while branch.get_statistics().summary_bytes == 0 {
-        (0..100).for_each(|_| log.push_deltas(&mut random, [200]));
-        log.ingest_records(&branch, 100).await.unwrap();
-        flush_and_compact(&branch).await;
-    }
-    log.check_read(&branch, [100], log.get_end_lsn()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -321,6 +321,17 @@ impl Node {
         entries.map(|entry| entry.unwrap().path()).collect()
     }
 
+    /// The file of materialized values has no name, so this finds the store's descriptor.
+    pub fn open_value_file(&self) -> std::fs::File {
+        let descriptors = std::fs::read_dir("/proc/self/fd").unwrap();
+        let is_value_file = |path: &std::path::PathBuf| {
+            std::fs::read_link(path).is_ok_and(|it| it.parent() == Some(self.directory.path()))
+        };
+        let path = descriptors.map(|it| it.unwrap().path()).find(is_value_file);
+        let mut options = std::fs::File::options();
+        options.read(true).write(true).open(path.unwrap()).unwrap()
+    }
+
     pub fn open_root(&self) -> Branch {
         self.open_shard(0, ShardId::UNSHARDED, START_LSN, None)
     }

@@ -9,3 +9,4 @@ mod fixture;
 mod harness;
 mod model;
 mod retention;
+mod values;

@@ -180,6 +180,10 @@ impl Model {
             let keys = keys.clone().filter(|&key| is_in_shard(Key(key), shard));
             let log = &self.branches[index].log;
             log.check_read(handle, keys.clone(), lsn).await;
+            // Scattered keys take another path, which stores and uses materialized values.
+            self.owner.node.store.update_coverage();
+            log.check_read(handle, keys.clone().filter(|key| key % 3 == 0), lsn)
+                .await;
             let after = Lsn(lsn.0 - (lsn.0 - START_LSN.0) / (1 + lsn.0 % 16));
             let changed = handle.list_changed_keys(Key(0)..=Key(1000), after, lsn);
             let changed = changed.await.unwrap();

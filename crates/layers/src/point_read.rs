@@ -1,0 +1,342 @@
+//! Reads of scattered keys from the local caches, as for a compute's misses.
+//!
+//! Such keys share no blocks, so each is decoded in buffers that the thread reuses. A key for which
+//! anything is absent or invalid is left to [`View::read_values`], which downloads and reports errors.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use types::{Key, Lsn};
+
+use crate::cache::{CachedValue, Miss, ReadMode, ValueScope};
+use crate::chain::{Chain, LsnRange, Version, decode_chain};
+use crate::key_ranges::KeySet;
+use crate::run::{Access, ChainLocation, RunCursor, RunReader};
+use crate::tombstones::TombstoneSet;
+use crate::view::{Layer, Source, View, materialize_versions};
+use crate::{Result, VersionKind};
+
+/// A value is cached if its read costs as much as this many blocks. Its write costs about one.
+const CACHED_BLOCK_COUNT_MIN: usize = 3;
+/// Applying this many deltas takes about as long as reading and decompressing one block.
+const DELTAS_PER_BLOCK: usize = 48;
+const BUFFER_BYTES_MAX: usize = 8 << 20;
+const RETAINED_BUFFER_BYTES_MAX: usize = 256 << 10;
+const TYPICAL_VERSION_COUNT: usize = 64;
+
+thread_local! {
+    static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
+
+type Outcome = Result<Option<Bytes>, Miss>;
+
+#[derive(Clone)]
+pub(crate) struct PointReader {
+    pub view: View,
+    pub scope: ValueScope,
+}
+
+enum ChainSource<'a> {
+    Memtable(Chain),
+    Run(&'a RunReader, ChainLocation),
+}
+
+/// What the sources that were searched so far hold for one key.
+struct KeySearch<'a> {
+    key: Key,
+    cached: Option<CachedValue>,
+    /// Newest first, each with the LSNs of the versions that the read needs.
+    chains: SmallVec<[(ChainSource<'a>, LsnRange); 4]>,
+    /// `None` while the search needs older sources.
+    origin: Option<Result<Origin, Miss>>,
+}
+
+/// What precedes a key's oldest needed version.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Origin {
+    /// The version is a base, or follows a tombstone.
+    Empty,
+    CachedValue,
+    Template,
+}
+
+impl<'a> KeySearch<'a> {
+    /// Yields the chains that are in runs, oldest first.
+    fn iter_blocks(&self) -> impl Iterator<Item = (&RunReader, &ChainLocation)> + Clone {
+        self.chains
+            .iter()
+            .rev()
+            .filter_map(|(chain, _)| match chain {
+                ChainSource::Memtable(_) => None,
+                ChainSource::Run(reader, location) => Some((*reader, location)),
+            })
+    }
+
+    /// `chain` is the key's last chain in the source that has `lsns` and `tombstones`.
+    fn add_source(
+        &mut self,
+        chain: Option<ChainSource<'a>>,
+        lsns: LsnRange,
+        tombstones: Option<&TombstoneSet>,
+    ) {
+        let mut visible = lsns;
+        if let Some(lsn) = tombstones.and_then(|set| set.find_last_deletion(self.key, lsns)) {
+            (self.origin, visible.floor) = (Some(Ok(Origin::Empty)), Lsn(lsn.0 - 1));
+        }
+        if let Some(chain) = chain {
+            let (first_lsn, kind) = chain.get_start();
+            if visible.contains_lsn(first_lsn) {
+                let cached_lsn = self.cached.as_ref().map(|it| it.validity.last_lsn);
+                if let Some(lsn) = cached_lsn.filter(|lsn| first_lsn <= *lsn) {
+                    (self.origin, visible.floor) = (Some(Ok(Origin::CachedValue)), lsn);
+                } else if kind.is_base() {
+                    self.origin = Some(Ok(Origin::Empty));
+                }
+            }
+            if !visible.is_empty() {
+                self.chains.push((chain, visible));
+            }
+        }
+    }
+}
+
+impl ChainSource<'_> {
+    fn get_start(&self) -> (Lsn, VersionKind) {
+        match self {
+            Self::Memtable(chain) => (chain.first_lsn, chain.kind),
+            Self::Run(_, location) => (location.first_lsn, location.kind),
+        }
+    }
+}
+
+/// Continues the unfinished ones of `searches` in `source`. `keys` are those of all `searches`.
+fn search_source<'a>(
+    source: &'a Source,
+    keys: &KeySet,
+    searches: &mut [KeySearch<'a>],
+    mode: ReadMode,
+) -> Result<(), Miss> {
+    let (pending, lsns) = (
+        searches.iter_mut().filter(|it| it.origin.is_none()),
+        source.lsns,
+    );
+    match &source.layer {
+        Layer::Memtable(memtable) if memtable.copy.get().is_some() => {
+            return Err(Miss::Unavailable);
+        }
+        Layer::Memtable(memtable) => {
+            let (chains, tombstones) = memtable.read_latest(keys, lsns);
+            for search in pending {
+                let index = chains.binary_search_by_key(&search.key, |chain| chain.key);
+                let chain = index.map(|index| ChainSource::Memtable(chains[index].clone()));
+                search.add_source(chain.ok(), lsns, Some(&tombstones));
+            }
+        }
+        Layer::Run(reader) => {
+            let get_cached = |extent| reader.get_cached_item(&extent).ok_or(Miss::Unavailable);
+            let tombstones: Option<Arc<TombstoneSet>> =
+                reader.run.layout.tombstones.map(get_cached).transpose()?;
+            let mut cursor = RunCursor::new(reader, mode);
+            for search in pending {
+                match cursor.locate_chain((search.key, lsns.ceiling)) {
+                    Ok(location) => {
+                        let chain = location.map(|location| ChainSource::Run(reader, location));
+                        search.add_source(chain, lsns, tombstones.as_deref());
+                    }
+                    Err(miss) => search.origin = Some(Err(miss)),
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns the indexes that `is_selected` accepts, and their keys.
+fn select_keys(keys: &[Key], is_selected: impl Fn(usize) -> bool) -> (Vec<usize>, Vec<Key>) {
+    let pairs = keys.iter().copied().enumerate();
+    pairs.filter(|(index, _)| is_selected(*index)).unzip()
+}
+
+fn store_outcomes(
+    outcomes: &mut [Outcome],
+    indexes: Vec<usize>,
+    new: impl IntoIterator<Item = Outcome>,
+) {
+    for (index, outcome) in indexes.into_iter().zip(new) {
+        outcomes[index] = outcome;
+    }
+}
+
+impl PointReader {
+    /// Returns the value of each of `keys`.
+    pub async fn read_values(&self, keys: &[Key], access: Access) -> Result<Vec<Option<Bytes>>> {
+        let mut outcomes = vec![Err(Miss::Unavailable); keys.len()];
+        let is_scattered = |index: usize| {
+            let neighbors = &keys[index.saturating_sub(1)..keys.len().min(index + 2)];
+            neighbors.iter().all(|it| it.0.abs_diff(keys[index].0) != 1)
+                && self.view.materializer.is_cacheable(keys[index])
+        };
+        let (indexes, selected) = select_keys(keys, is_scattered);
+        if !selected.is_empty() {
+            let values = self.read_local_values(&selected, ReadMode::NonBlocking);
+            store_outcomes(&mut outcomes, indexes, values);
+        }
+        let (indexes, selected) =
+            select_keys(keys, |index| outcomes[index] == Err(Miss::WouldBlock));
+        if !selected.is_empty() {
+            let reader = self.clone();
+            let read = move || reader.read_local_values(&selected, ReadMode::Blocking);
+            let values = self.scope.cache.pool.spawn_task(read).await?;
+            store_outcomes(&mut outcomes, indexes, values);
+        }
+        let (indexes, selected) = select_keys(keys, |index| outcomes[index].is_err());
+        if !selected.is_empty() {
+            // Boxed, so that the future of a cache hit stays small.
+            let values = Box::pin(self.view.read_values(&selected, access)).await?;
+            let values: Vec<_> = values.into_iter().collect::<Result<_>>()?;
+            store_outcomes(&mut outcomes, indexes, values.into_iter().map(Ok));
+        }
+        let get_value = |outcome: Outcome| outcome.expect("every key must have been read");
+        Ok(outcomes.into_iter().map(get_value).collect())
+    }
+
+    fn read_local_values(&self, keys: &[Key], mode: ReadMode) -> Vec<Outcome> {
+        let start_search = |&key| KeySearch {
+            key,
+            cached: self.scope.find_value(key),
+            chains: SmallVec::new(),
+            origin: None,
+        };
+        let mut searches = Vec::from_iter(keys.iter().map(start_search));
+        let (key_set, mut layer_count) = (keys.iter().copied().collect(), 0);
+        let mut last_origin = Ok(Origin::Template);
+        for source in &self.view.sources {
+            layer_count += 1;
+            last_origin = search_source(source, &key_set, &mut searches, mode).and(last_origin);
+            if last_origin.is_err() || searches.iter().all(|it| it.origin.is_some()) {
+                break;
+            }
+        }
+        let mut cost = ReadCost::default();
+        let outcomes = BUFFER.with_borrow_mut(|buffer| {
+            let read_key = |search: &KeySearch<'_>| {
+                let origin = search.origin.unwrap_or(last_origin)?;
+                self.read_key(search, origin, buffer, mode, &mut cost)
+            };
+            let outcomes = searches.iter().map(read_key).collect();
+            if buffer.len() > RETAINED_BUFFER_BYTES_MAX {
+                *buffer = Vec::new();
+            }
+            outcomes
+        });
+        let metrics = &self.view.metrics;
+        metrics.layer_counts.record(layer_count);
+        metrics.version_counts.record(cost.version_count_max as f64);
+        metrics.block_count.increment(cost.block_count as u64);
+        outcomes
+    }
+
+    fn read_key(
+        &self,
+        search: &KeySearch<'_>,
+        origin: Origin,
+        buffer: &mut Vec<u8>,
+        mode: ReadMode,
+        cost: &mut ReadCost,
+    ) -> Outcome {
+        let (key, materializer) = (search.key, &*self.view.materializer);
+        let cached = search
+            .cached
+            .as_ref()
+            .filter(|_| origin == Origin::CachedValue);
+        let versions = self.load_versions(search, cached, buffer, mode)?;
+        let template = (origin == Origin::Template).then(|| materializer.read_template(key));
+        let Some(last) = versions.last() else {
+            return Ok(template.flatten());
+        };
+        let value =
+            materialize_versions(materializer, key, template.flatten().as_deref(), &versions);
+        let value = value.map_err(|_| Miss::Unavailable)?;
+        let block_count = search.iter_blocks().count();
+        if block_count + versions.len() / DELTAS_PER_BLOCK >= CACHED_BLOCK_COUNT_MIN {
+            self.scope.insert_value(key, last.lsn, &value);
+        }
+        cost.block_count += block_count;
+        cost.version_count_max = cost.version_count_max.max(versions.len());
+        Ok(Some(value))
+    }
+
+    /// Returns `cached` and the versions of the search's chains, oldest first.
+    fn load_versions<'a>(
+        &self,
+        search: &'a KeySearch<'_>,
+        cached: Option<&CachedValue>,
+        buffer: &'a mut Vec<u8>,
+        mode: ReadMode,
+    ) -> Result<Vec<Version<'a>>, Miss> {
+        let extents = search.iter_blocks().map(|(_, location)| location.block);
+        let stored_length: usize = extents.clone().map(|it| it.length as usize).sum();
+        let content_length: usize = extents.map(|it| it.uncompressed_length as usize).sum();
+        let cached_length = cached.map_or(0, CachedValue::get_length);
+        let length = cached_length + stored_length + content_length;
+        if length > BUFFER_BYTES_MAX {
+            return Err(Miss::Unavailable);
+        }
+        buffer.resize(length.max(buffer.len()), 0);
+        let (cached_bytes, rest) = buffer.split_at_mut(cached_length);
+        let (mut stored_blocks, mut contents) = rest.split_at_mut(stored_length);
+
+        // Every read is tried, so that the disk serves those that would block in parallel.
+        let mut miss = cached.and_then(|it| self.scope.read_value(it, cached_bytes, mode).err());
+        let mut unread = &mut *stored_blocks;
+        for (reader, location) in search.iter_blocks() {
+            let stored = take_prefix(&mut unread, location.block.length);
+            miss = miss.max(
+                reader
+                    .read_local_extent(&location.block, stored, mode)
+                    .err(),
+            );
+        }
+        miss.map_or(Ok(()), Err)?;
+
+        let mut versions = Vec::with_capacity(TYPICAL_VERSION_COUNT);
+        versions.extend(cached.map(|cached| Version {
+            lsn: cached.validity.first_lsn,
+            kind: VersionKind::Image,
+            value: cached_bytes,
+        }));
+        for (chain, lsns) in search.chains.iter().rev() {
+            let bytes = match chain {
+                ChainSource::Memtable(chain) => &chain.bytes[..],
+                ChainSource::Run(_, ChainLocation { block, range, .. }) => {
+                    let stored = take_prefix(&mut stored_blocks, block.length);
+                    let content = take_prefix(&mut contents, block.uncompressed_length);
+                    block
+                        .decompress_into(stored, content)
+                        .map_err(|_| Miss::Unavailable)?;
+                    &content[range.start as usize..range.end as usize]
+                }
+            };
+            for version in decode_chain(bytes, chain.get_start()) {
+                let version = version.map_err(|_| Miss::Unavailable)?;
+                if lsns.contains_lsn(version.lsn) {
+                    versions.push(version);
+                }
+            }
+        }
+        Ok(versions)
+    }
+}
+
+#[derive(Default)]
+struct ReadCost {
+    block_count: usize,
+    version_count_max: usize,
+}
+
+fn take_prefix<'a>(buffer: &mut &'a mut [u8], length: u32) -> &'a mut [u8] {
+    let prefix = buffer.split_off_mut(..length as usize);
+    prefix.expect("the buffer must have the length of all blocks")
+}

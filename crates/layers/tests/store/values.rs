@@ -1,0 +1,126 @@
+//! Materialized values on disk: what they spare a read, and when they must not be used.
+
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::atomic::Ordering;
+
+use bytesize::ByteSize;
+use layers::{Branch, Geometry, StoreOptions};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use types::{Key, Lsn, TenantId};
+
+use crate::harness::*;
+
+const DISK_CACHE_SIZE: ByteSize = ByteSize::mib(1);
+
+struct Fixture {
+    node: Node,
+    branch: Branch,
+    log: Log,
+    random: StdRng,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let options = StoreOptions {
+            disk_cache_size: Some(DISK_CACHE_SIZE),
+            geometry: Geometry {
+                merge_fanout: 12,
+                ..Geometry::SMALL
+            },
+            ..create_small_options()
+        };
+        let node = Bucket::default().start_node(1, options);
+        node.store.update_coverage();
+        Self {
+            branch: node.open_root(),
+            node,
+            log: Log::default(),
+            random: StdRng::seed_from_u64(1),
+        }
+    }
+
+    /// Adds a run with one delta for each of `keys`, and returns their LSN.
+    async fn add_run(&mut self, keys: impl IntoIterator<Item = u128>) -> Lsn {
+        self.log.push_deltas(&mut self.random, keys);
+        self.log.ingest_records(&self.branch, 100).await.unwrap();
+        flush_and_compact(&self.branch).await;
+        self.log.get_end_lsn()
+    }
+
+    /// Checks the value of key 100, and returns the number of deltas that its read applied.
+    async fn count_applied(&self, branch: &Branch, lsn: Lsn) -> usize {
+        self.node.delta_count_max.store(0, Ordering::Relaxed);
+        self.log.check_read(branch, [100], lsn).await;
+        self.node.store.update_coverage();
+        self.node.delta_count_max.load(Ordering::Relaxed)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cached_value_spares_older_deltas_and_does_not_outlive_a_deletion() {
+    let (mut fixture, mut lsns) = (Fixture::new(), Vec::new());
+    let branch = fixture.branch.clone();
+    for expected_count in [1, 2, 3].repeat(3) {
+        let lsn = fixture.add_run([100]).await;
+        assert_eq!(fixture.count_applied(&branch, lsn).await, expected_count);
+        lsns.push(lsn);
+    }
+    assert_eq!(fixture.count_applied(&branch, lsns[4]).await, 5);
+    for (id, lsn, expected_count) in [(1, lsns[7], 8), (2, lsns[8], 0)] {
+        let copy = fixture.node.open_child(id, lsn, &branch);
+        assert_eq!(fixture.count_applied(&copy, lsn).await, expected_count);
+    }
+
+    // The summary keeps neither the key's versions nor its tombstone.
+    fixture.log.push_record(Record {
+        lsn: lsns[8] + 8,
+        deletion: Some(Key(100)..=Key(100)),
+        versions: Vec::new(),
+    });
+    while branch.get_statistics().summary_bytes == 0 {
+        let lsn = fixture.add_run([200; 50]).await;
+        assert_eq!(fixture.count_applied(&branch, lsn).await, 0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_write_of_a_cached_value_is_a_miss() {
+    let (mut fixture, mut lsn) = (Fixture::new(), Lsn::ZERO);
+    let (file, mut earlier_value) = (fixture.node.open_value_file(), [0; VALUE_BYTES]);
+    for run_count in 1..=9 {
+        lsn = fixture.add_run([100]).await;
+        fixture.count_applied(&fixture.branch, lsn).await;
+        if run_count == 3 {
+            file.read_exact_at(&mut earlier_value, 0).unwrap();
+        }
+    }
+    // The third value has reused the slot of the first.
+    file.write_all_at(&earlier_value, 0).unwrap();
+    for expected_count in [9, 9, 0] {
+        let delta_count = fixture.count_applied(&fixture.branch, lsn).await;
+        assert_eq!(delta_count, expected_count);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cached_values_stay_within_their_share_and_are_erased_with_their_tenant() {
+    let (mut fixture, keys) = (Fixture::new(), (100..1100).step_by(2));
+    for _ in 0..6 {
+        let lsn = fixture.add_run(keys.clone()).await;
+        for key in keys.clone() {
+            fixture.log.check_read(&fixture.branch, [key], lsn).await;
+            fixture.node.store.update_coverage();
+        }
+    }
+    let file = fixture.node.open_value_file();
+    let percent = file.metadata().unwrap().size() * 100 / DISK_CACHE_SIZE.as_u64();
+    assert!((10..=15).contains(&percent), "{percent}% of the disk cache");
+    fixture
+        .node
+        .store
+        .erase_cached_runs(TenantId(1), None)
+        .await;
+    let contents = std::io::read_to_string(file).unwrap();
+    assert!(contents.bytes().all(|byte| byte == 0));
+}
