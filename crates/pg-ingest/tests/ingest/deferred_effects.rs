@@ -144,7 +144,7 @@ async fn separates_concurrent_map_updates_and_keeps_an_aborted_one() {
     for (xid, offset) in [(900, 12), (901, 20)] {
         map[offset] = 77;
         let mut main_data = Vec::new();
-        [0, 1664, 512]
+        [0, 1664, map.len() as u32]
             .into_iter()
             .for_each(|field| main_data.put_u32_le(field));
         main_data.extend(&map);

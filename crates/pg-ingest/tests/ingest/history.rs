@@ -136,6 +136,8 @@ async fn names_schema_changes_as_of_their_commit() {
         ("ALTER TABLE orders ALTER total SET NOT NULL;", &["alter_column public.orders total"]),
         ("ALTER TABLE orders ALTER total TYPE bigint;", &["rewrite_table public.orders 500", "alter_column public.orders total"]),
         ("CREATE INDEX by_total ON orders (total);", &["create_index public.orders by_total"]),
+        // Without autovacuum, an index build of PostgreSQL 18 does not estimate the table's rows.
+        ("ANALYZE orders;", &[]),
         ("DROP INDEX by_total;", &["drop_index public.orders by_total"]),
         ("ALTER TABLE orders ADD CHECK (total > 0);", &["alter_table public.orders"]),
         ("BEGIN; DROP TABLE orders; ROLLBACK;", &[]),

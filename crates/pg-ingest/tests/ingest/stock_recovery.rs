@@ -94,6 +94,23 @@ async fn follows_visibility_map_changes() {
     check_scripts(StockPostgres::initialize(""), &scripts, 6, 1).await;
 }
 
+/// In PostgreSQL 18, the first record that clears a bit after a checkpoint has an image of the map.
+#[tokio::test(flavor = "multi_thread")]
+async fn follows_visibility_map_changes_with_page_images() {
+    let scripts = [
+        "CREATE TABLE t AS SELECT i AS id FROM generate_series(1, 5000) i; VACUUM FREEZE t; CHECKPOINT;
+         SELECT FROM t WHERE id IN (1, 500) FOR UPDATE; CHECKPOINT;
+         UPDATE t SET id = 0 WHERE id IN (1000, 1500); CHECKPOINT; DELETE FROM t WHERE id IN (2000, 2500)",
+    ];
+    check_scripts(
+        StockPostgres::initialize("full_page_writes = on"),
+        &scripts,
+        0,
+        2,
+    )
+    .await;
+}
+
 /// One page of a visibility map covers 32,672 blocks.
 #[tokio::test(flavor = "multi_thread")]
 async fn follows_a_visibility_map_across_its_page_boundary() {

@@ -3,7 +3,7 @@
 use crate::mask::mask_page;
 use pg_redo::Page;
 use pg_wal::{BlockReference, Decoder, FieldReader, Record, ResourceManager, layout};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fs, path::PathBuf, time::Duration};
 use stock_postgres::StockPostgres;
@@ -31,6 +31,8 @@ pub type Coverage = BTreeMap<(ResourceManager, u8), Counts>;
 #[derive(Default)]
 pub struct Checker {
     pages: HashMap<(RelationId, Fork, u32), Box<Page>>,
+    /// CREATE DATABASE logs a visibility map's entries as a hole, so any recovery lacks their bits.
+    relations_with_unlogged_bits: HashSet<RelationId>,
     buffer: Vec<u8>,
     boundary: Lsn,
     partial_record: Vec<u8>,
@@ -209,7 +211,13 @@ impl Checker {
     fn compare_block(&mut self, record: &Record, block: &BlockReference) -> bool {
         let image = match block.image {
             Some(image) if !image.replaces_redo && !is_unlocked(record, block) => image,
-            Some(_) => return false,
+            Some(image) => {
+                let has_hole = image.before_hole.len() + image.after_hole.len() < PAGE_BYTES;
+                if block.fork == Fork::VisibilityMap && has_hole {
+                    self.relations_with_unlogged_bits.insert(block.relation);
+                }
+                return false;
+            }
             None => panic!("{} has no after-image", describe_record(record)),
         };
         let mut actual = *self.pages[&(block.relation, block.fork, block.block_number)];
@@ -220,6 +228,11 @@ impl Checker {
                 Fork::VisibilityMap => mask_other_map_entries(page, record),
                 _ => mask_page(page, record.resource_manager, block.block_number),
             }
+        }
+        // Only a record that sets bits has the map as block 0. One that clears a bit leaves the other.
+        let clears_map_bits = block.fork == Fork::VisibilityMap && block.id > 0;
+        if clears_map_bits && self.relations_with_unlogged_bits.contains(&block.relation) {
+            expected = std::array::from_fn(|index| expected[index] & actual[index]);
         }
         if actual != expected && self.differences.len() < REPORTED_DIFFERENCES_MAX {
             let positions = (0..PAGE_BYTES).filter(|&index| actual[index] != expected[index]);
