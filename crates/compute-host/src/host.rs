@@ -42,8 +42,8 @@ pub struct Host {
     pub storage: StorageHost,
     pub succession: Succession,
     pub verifiers: VerifierStore,
-    /// The preload library. It is in memory, so no directory must be readable or executable for it.
-    pub shim_file: File,
+    /// The preload libraries. They are in memory, so no directory must be readable or executable for them.
+    pub shim_files: BTreeMap<MajorVersion, File>,
     /// The parent of every data directory. Only the host's user can enter it.
     pub computes_directory: PathBuf,
     capacity_millicores: u32,
@@ -70,6 +70,11 @@ impl Host {
             pg_installation::open_installations(&options.pg_config, Installation::open)?;
         let versions = installations.keys().copied().map(u32::from).collect();
         node.update_condition(|condition| condition.postgres_versions = versions);
+        let shim_files = installations
+            .keys()
+            .map(|&version| Ok((version, create_shim_file(version)?)))
+            .collect::<io::Result<_>>()
+            .context("cannot load the preload library")?;
         let computes_directory = node.data_directory.join("computes");
         reset_directory(&computes_directory)
             .with_context(|| format!("cannot reset {}", computes_directory.display()))?;
@@ -89,7 +94,7 @@ impl Host {
             )?,
             succession: Succession::new(&node.client),
             verifiers: VerifierStore::open(&node.data_directory)?,
-            shim_file: create_shim_file().context("cannot load the preload library")?,
+            shim_files,
             computes_directory,
             capacity_millicores: options
                 .cpu_capacity_millicores
@@ -357,10 +362,10 @@ fn reset_directory(path: &Path) -> io::Result<()> {
 }
 
 /// The seals keep one compute from changing the code that the others run.
-fn create_shim_file() -> io::Result<File> {
+fn create_shim_file(version: MajorVersion) -> io::Result<File> {
     let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
     let mut file = File::from(rustix::fs::memfd_create("libpg_shim.so", flags)?);
-    file.write_all(compute_storage::SHIM_LIBRARY)?;
+    file.write_all(compute_storage::get_shim_library(version))?;
     rustix::fs::fcntl_add_seals(
         &file,
         SealFlags::WRITE | SealFlags::GROW | SealFlags::SHRINK,

@@ -214,7 +214,7 @@ pub fn create_command(
     }
     let library_path = format!(
         "/proc/self/fd/{}",
-        command.inherit_descriptor(host.shim_file.as_fd())?
+        command.inherit_descriptor(host.shim_files[&spec.postgres_version].as_fd())?
     );
     let mut libraries = OsString::from(format!("{library_path} "));
     libraries.push(command.get_variable("LD_PRELOAD").unwrap_or_default());
@@ -223,6 +223,7 @@ pub fn create_command(
     command.set_variable("PGUSER", types::names::OWNER_ROLE);
 
     let configuration = Configuration {
+        version: spec.postgres_version,
         tenant_name: &spec.tenant_name,
         limits: host.options.get_limits(&spec.settings),
         operator_settings: &host.options.postgres_settings,

@@ -6,6 +6,7 @@ use crate::{
 };
 use anyhow::{Context, ensure};
 use bytes::Bytes;
+use pg_installation::get_profile;
 use pg_wal::{CHECKPOINT_BYTES, CheckPoint, RECORD_HEADER_BYTES, layout};
 use std::{
     fs,
@@ -29,12 +30,14 @@ const CHECKPOINT_RECORD_BYTES: u32 = (RECORD_HEADER_BYTES + 2 + CHECKPOINT_BYTES
 ///
 /// In PostgreSQL 15, CREATEROLE can grant any role that is not a superuser. The three roles that
 /// read files and run programs are equivalent to a superuser, and are marked as such.
-fn format_setup_script() -> String {
+fn format_setup_script(version: MajorVersion) -> String {
+    let role_statements = get_profile(version).role_statements;
     format!(
         "CREATE ROLE {OWNER_ROLE} LOGIN CREATEDB CREATEROLE\n\
          GRANT SET ON PARAMETER session_replication_role TO {OWNER_ROLE}\n\
          UPDATE pg_authid SET rolsuper = true WHERE rolname IN \
              ('pg_read_server_files', 'pg_write_server_files', 'pg_execute_server_program')\n\
+         {role_statements}\
          VACUUM FREEZE\n\
          CREATE DATABASE {DEFAULT_DATABASE} OWNER {OWNER_ROLE} STRATEGY file_copy\n\
          VACUUM FREEZE pg_database, pg_shdepend\n"
@@ -50,16 +53,13 @@ pub async fn build_template(host: &Host, version: MajorVersion) -> anyhow::Resul
     // C.UTF-8 orders by code point, so an index is valid on every host and glibc version.
     initialize.add_arguments(["--encoding=UTF8", "--locale=C.UTF-8", "--lc-messages=C"]);
     initialize.add_arguments(["--auth=reject", "--no-sync", "--username", ADMIN_ROLE]);
-    if version >= MajorVersion::V18 {
-        // Redo computes no page checksums. Layers and frames have their own.
-        initialize.add_arguments(["--no-data-checksums"]);
-    }
+    initialize.add_arguments(get_profile(version).initdb_arguments);
     run_to_completion(host, initialize)
         .await
         .context("initdb failed")?;
 
     let mut script = tempfile::tempfile_in(&host.computes_directory)?;
-    script.write_all(format_setup_script().as_bytes())?;
+    script.write_all(format_setup_script(version).as_bytes())?;
     script.rewind()?;
     let mut set_up = host.create_command(&directory, version, "postgres")?;
     set_up.add_arguments(["--single", "-F", "-c", "exit_on_error=on", "template1"]);

@@ -40,10 +40,15 @@ use tokio::{
     sync::watch,
 };
 use tokio_util::task::AbortOnDropHandle;
-use types::{BranchKey, ComputeSpec, Lsn};
+use types::{BranchKey, ComputeSpec, Lsn, MajorVersion};
 
-/// The preload library.
-pub const SHIM_LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libpg_shim.so"));
+/// Returns the preload library for `version`.
+pub fn get_shim_library(version: MajorVersion) -> &'static [u8] {
+    match version {
+        MajorVersion::V15 => include_bytes!(concat!(env!("OUT_DIR"), "/libpg_shim.so")),
+        MajorVersion::V18 => include_bytes!(concat!(env!("OUT_DIR"), "/libpg_shim_18.so")),
+    }
+}
 
 /// Settings on which the page path depends.
 pub const POSTGRES_SETTINGS: &[(&str, &str)] = &[

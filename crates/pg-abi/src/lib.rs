@@ -24,3 +24,11 @@ mod version;
 pub use common::*;
 pub use constants::*;
 pub use version::{MajorVersion, UnsupportedVersion};
+
+/// Database 0 holds the shared catalogs. No other tablespace than these two is supported.
+pub fn get_tablespace(database: Oid) -> Oid {
+    match database {
+        0 => GLOBALTABLESPACE_OID,
+        _ => DEFAULTTABLESPACE_OID,
+    }
+}

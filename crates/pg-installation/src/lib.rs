@@ -1,5 +1,9 @@
 //! Finds this machine's PostgreSQL installations through their `pg_config`.
 
+mod profile;
+
+pub use profile::{Profile, get_profile};
+
 use anyhow::{Context, bail, ensure};
 use std::{
     collections::BTreeMap,

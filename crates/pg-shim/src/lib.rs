@@ -1,4 +1,5 @@
-//! The library that turns unmodified PostgreSQL 15 into a Bunting compute.
+//! The library that turns unmodified PostgreSQL into a Bunting compute. This source is built once
+//! for each major version.
 //!
 //! It is named in both `LD_PRELOAD`, to interpose libc, and `shared_preload_libraries`, to install
 //! hooks. The dynamic linker loads it once, and child processes inherit its state through `fork`.
@@ -21,6 +22,7 @@ mod abi;
 mod client;
 mod closed_databases;
 mod commit;
+mod executor;
 mod files;
 mod owner_login;
 mod prefetch;
@@ -35,7 +37,6 @@ mod settings;
 mod utility;
 
 use crate::abi::Pg_magic_struct;
-use std::{ffi::c_int, sync::LazyLock};
 use symbols::pad_name;
 
 #[used]
@@ -56,6 +57,7 @@ extern "C" fn initialize_shim() {
 extern "C" fn _PG_init() {
     files::install_hooks();
     commit::install_hooks();
+    executor::install_hooks();
     prefetch::install_hooks();
     privileges::install_hooks();
     utility::install_hooks();
@@ -65,14 +67,7 @@ extern "C" fn _PG_init() {
 /// The server refuses a library whose values differ from its own.
 #[unsafe(no_mangle)]
 extern "C" fn Pg_magic_func() -> &'static Pg_magic_struct {
-    static MAGIC: LazyLock<Pg_magic_struct> = LazyLock::new(|| Pg_magic_struct {
-        len: size_of::<Pg_magic_struct>() as c_int,
-        version: crate::abi::PG_MAJORVERSION_NUM as c_int * 100,
-        funcmaxargs: crate::abi::FUNC_MAX_ARGS as c_int,
-        indexmaxkeys: crate::abi::INDEX_MAX_KEYS as c_int,
-        namedatalen: crate::abi::NAMEDATALEN as c_int,
-        float8byval: crate::abi::FLOAT8PASSBYVAL as c_int,
-        abi_extra: pad_name(crate::abi::FMGR_ABI_EXTRA),
-    });
-    &MAGIC
+    Box::leak(Box::new(abi::create_module_magic(pad_name(
+        abi::FMGR_ABI_EXTRA,
+    ))))
 }

@@ -5,9 +5,9 @@
 //! those. This module adds what PostgreSQL has no rule for.
 
 use crate::abi::{
-    AuthIdRelationId, ClientAuthentication_hook, OAT_DROP, OAT_FUNCTION_EXECUTE, OAT_POST_ALTER,
-    OAT_POST_CREATE, ObjectAccessType, Port, STATUS_OK, TableSpaceRelationId, get_role_oid,
-    object_access_hook, superuser, superuser_arg,
+    AuthIdRelationId, ClientAuthentication_hook, EMIT_MESSAGE_OIDS, OAT_DROP, OAT_FUNCTION_EXECUTE,
+    OAT_POST_ALTER, OAT_POST_CREATE, ObjectAccessType, Port, STATUS_OK, TableSpaceRelationId,
+    get_role_oid, object_access_hook, superuser, superuser_arg,
 };
 use crate::report::{Level, Report};
 use commit_channel::OPERATOR_SOCKET_DIRECTORY;
@@ -19,11 +19,6 @@ use std::{
 };
 
 const OWNER_ROLE: &CStr = c"owner";
-/// The two overloads of `pg_logical_emit_message`, whose record can exceed the size of a frame.
-const EMIT_MESSAGE_OIDS: [u32; 2] = [
-    crate::abi::F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT,
-    crate::abi::F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA,
-];
 
 const SUPERUSER_LOGIN: Report = Report {
     level: Level::Fatal,
@@ -113,6 +108,7 @@ unsafe extern "C" fn check_object_access(
             {
                 &OWNER_CHANGE
             }
+            // The record of such a message can exceed the size of a frame.
             (OAT_FUNCTION_EXECUTE, _) if EMIT_MESSAGE_OIDS.contains(&object) => &LOGICAL_MESSAGE,
             _ => return,
         };

@@ -1,27 +1,20 @@
-//! Settings that no role can change, because the page service could not ingest the resulting WAL.
+//! Settings that no role can change.
 
 use crate::abi::{
-    DEBUG5, GUC_ACTION_SET, GetConfigOption, GetNumConfigOptions, PGC_INTERNAL, PGC_S_CLIENT,
-    PGC_SUSET, config_generic, get_guc_variables, set_config_option,
+    DEBUG5, GUC_ACTION_SET, GetConfigOption, PGC_INTERNAL, PGC_S_CLIENT, PGC_SUSET, list_settings,
+    set_config_option,
 };
 use std::ffi::{CStr, c_int};
 
-const READ_ONLY_SETTING: &CStr = c"wal_compression";
-
-/// # Safety
-///
-/// The result is valid until a setting is added.
-pub unsafe fn list_settings() -> &'static [*mut config_generic] {
-    // SAFETY: the array has `GetNumConfigOptions` valid entries.
-    unsafe { std::slice::from_raw_parts(get_guc_variables(), GetNumConfigOptions() as usize) }
-}
+/// The page service cannot ingest compressed images, and the kernel cannot clone a virtual file.
+const READ_ONLY_SETTINGS: [&CStr; 2] = [c"wal_compression", c"file_copy_method"];
 
 /// In the context `PGC_INTERNAL`, `SET`, `ALTER SYSTEM` and every other source of a value are refused.
 pub fn lock_settings() {
     // SAFETY: the postmaster has one thread, and no setting is added here.
     unsafe {
         for &setting in list_settings() {
-            if CStr::from_ptr((*setting).name) == READ_ONLY_SETTING {
+            if READ_ONLY_SETTINGS.contains(&CStr::from_ptr((*setting).name)) {
                 (*setting).context = PGC_INTERNAL;
             }
         }

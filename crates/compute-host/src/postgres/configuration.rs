@@ -3,7 +3,9 @@
 use super::{ADMIN_ROLE, CLIENT_SOCKET_DIRECTORY, server_log};
 use crate::options::Limits;
 use commit_channel::{OPERATOR_SOCKET_DIRECTORY, WAITER_COUNT_MAX};
+use pg_installation::get_profile;
 use std::{fmt::Write, str::FromStr};
+use types::MajorVersion;
 use types::names::{OWNER_ROLE, SERVICE_ROLE};
 
 /// Connections beyond the tenant's limit, for the host and the operator.
@@ -80,10 +82,13 @@ const RESERVED_SETTING_NAMES: [&str; 6] = [
     "wal_compression",
 ];
 
-fn iter_fixed_settings() -> impl Iterator<Item = &'static (&'static str, &'static str)> {
+fn iter_fixed_settings(
+    version: MajorVersion,
+) -> impl Iterator<Item = &'static (&'static str, &'static str)> {
     FIXED_SETTINGS
         .iter()
         .chain(compute_storage::POSTGRES_SETTINGS)
+        .chain(get_profile(version).fixed_settings)
 }
 
 /// One of the operator's PostgreSQL settings.
@@ -104,7 +109,10 @@ impl FromStr for Setting {
             return Err(format!("{name:?} is not the name of a PostgreSQL setting"));
         }
         if RESERVED_SETTING_NAMES.contains(&name.as_str())
-            || iter_fixed_settings().any(|(fixed_name, _)| *fixed_name == name)
+            || MajorVersion::ALL
+                .into_iter()
+                .flat_map(iter_fixed_settings)
+                .any(|(fixed_name, _)| *fixed_name == name)
         {
             return Err(format!(
                 "the compute host controls {name}; --shared-buffers and --max-connections set a \
@@ -116,6 +124,7 @@ impl FromStr for Setting {
 }
 
 pub struct Configuration<'a> {
+    pub version: MajorVersion,
     pub tenant_name: &'a str,
     pub limits: Limits,
     pub operator_settings: &'a [Setting],
@@ -145,7 +154,7 @@ impl Configuration<'_> {
         self.operator_settings
             .iter()
             .for_each(|setting| set(&setting.name, &setting.value));
-        iter_fixed_settings().for_each(|(name, value)| set(name, value));
+        iter_fixed_settings(self.version).for_each(|(name, value)| set(name, value));
         let connection_count = self.limits.max_connections.clamp(1, CONNECTION_COUNT_MAX);
         set(
             "max_connections",
@@ -200,6 +209,7 @@ mod tests {
     #[test]
     fn values_stay_text() {
         let configuration = Configuration {
+            version: MajorVersion::V18,
             tenant_name: "shop",
             limits: Limits {
                 shared_buffers_bytes: 1 << 20,

@@ -5,6 +5,7 @@
 use anyhow::{Context, ensure};
 use elf::{ElfBytes, abi, endian::AnyEndian};
 use std::collections::BTreeSet;
+use types::MajorVersion;
 
 /// The shim must see these calls.
 const REQUIRED_IMPORTS: &str = "epoll_ctl epoll_wait ftruncate open prctl pread pwrite recv send";
@@ -12,8 +13,8 @@ const REQUIRED_IMPORTS: &str = "epoll_ctl epoll_wait ftruncate open prctl pread 
 /// The libc functions that the shim need not interpose. `*` stands for any suffix.
 const PASSED_FUNCTIONS: &[&str] = &[
     // Paths and descriptors that are never relation segments. On a segment these fail with ENOENT
-    // or EBADF. `pwritev` only zeroes new WAL segments, and `syncfs` only precedes recovery.
-    "chdir chmod chown dup dup2 fcntl getcwd link mkdir mmap munmap pipe posix_fallocate pwritev
+    // or EBADF. `syncfs` only precedes recovery.
+    "chdir chmod chown copy_file_range dup dup2 fcntl getcwd link mkdir mmap munmap pipe
      readlink realpath rename rmdir shm_open shm_unlink signalfd symlink syncfs umask utime",
     // Streams: configuration files, COPY, statistics and the server's log.
     "IO_getc IO_putc clearerr fclose feof ferror fflush fgetc fgets fileno fopen fprintf fputc fputs
@@ -27,7 +28,8 @@ const PASSED_FUNCTIONS: &[&str] = &[
     "abort assert_fail backtrace* clock_gettime cxa_* dlclose dlerror dlopen dlsym environ
      errno_location exit fork getauxval getegid getenv geteuid getgrnam getopt getpid getppid getpw*
      getrlimit getrusage gettimeofday getuid gnu_get_libc_version kill libc_start_main localtime*
-     longjmp optarg opterr optind raise sem_* setenv setitimer setsid sigaction sigaddset sigdelset
+     gmtime_r longjmp nanosleep sysconf
+     optarg opterr optind raise sem_* setenv setitimer setsid sigaction sigaddset sigdelset
      sigemptyset sigfillset siglongjmp sigprocmask sigsetjmp stack_chk_* system time unsetenv waitpid",
     // Memory, text, locales and numbers.
     "bcmp bind_textdomain_codeset bindtextdomain bsearch calloc ctype_* dcgettext
@@ -42,9 +44,10 @@ const PASSED_FUNCTIONS: &[&str] = &[
 
 const C_LIBRARIES: &str = "ld-linux* libc libdl libpthread librt";
 /// The libraries of PostgreSQL's build options, none of which reads or writes a data directory.
+/// The fixed `io_method` leaves liburing unused.
 const PASSED_LIBRARIES: &str = "libcom_err libcrypt libcrypto libedit libgcc_s libgssapi_krb5
-    libiconv libicu* libintl libkrb5 liblber* libldap* liblz4 libm libpam libreadline libselinux
-    libssl libsystemd libxml2 libxslt libz libzstd";
+    libiconv libicu* libintl libkrb5 liblber* libldap* liblz4 libm libnuma libpam libreadline libselinux
+    libssl libsystemd liburing libxml2 libxslt libz libzstd";
 
 fn matches_pattern(patterns: &str, name: &str) -> bool {
     patterns
@@ -111,9 +114,9 @@ impl<'a> DynamicSymbols<'a> {
     }
 }
 
-pub fn check_symbols(binary: &[u8]) -> anyhow::Result<()> {
+pub fn check_symbols(version: MajorVersion, binary: &[u8]) -> anyhow::Result<()> {
     let server = DynamicSymbols::parse(binary)?;
-    let shim = DynamicSymbols::parse(compute_storage::SHIM_LIBRARY)?;
+    let shim = DynamicSymbols::parse(compute_storage::get_shim_library(version))?;
     for name in REQUIRED_IMPORTS.split_whitespace() {
         ensure!(
             server.libc_imports.contains(name),
@@ -153,7 +156,7 @@ mod tests {
 
     #[test]
     fn refuses_another_program() {
-        let message = check_symbols(&read_program("initdb"))
+        let message = check_symbols(get_test_version(), &read_program("initdb"))
             .unwrap_err()
             .to_string();
         assert!(message.contains("does not import epoll_ctl"), "{message}");
@@ -162,7 +165,7 @@ mod tests {
     #[test]
     fn refuses_a_server_with_a_renamed_symbol() {
         let original = read_program("postgres");
-        check_symbols(&original).unwrap();
+        check_symbols(get_test_version(), &original).unwrap();
         for (old_name, new_name, expected) in [
             ("gnu_get_libc_version", "statx", "imports statx,"),
             ("gnu_get_libc_version", "__fxstatat", "imports __fxstatat,"),
@@ -170,11 +173,7 @@ mod tests {
             ("gnu_get_libc_version", "__recv_chk", "imports __recv_chk,"),
             ("gnu_get_libc_version", "sendmsg", "imports sendmsg,"),
             ("gnu_get_libc_version", "syscall", "imports syscall,"),
-            (
-                "libgssapi_krb5.so.2",
-                "liburing.so.2",
-                "links liburing.so.2,",
-            ),
+            ("libgssapi_krb5.so.2", "libaio.so.1", "links libaio.so.1,"),
             ("ReadRecentBuffer", "Other", "not export ReadRecentBuffer,"),
         ] {
             // The dynamic string table precedes every other section that has these names.
@@ -185,7 +184,9 @@ mod tests {
                 .unwrap();
             let mut binary = original.clone();
             binary[offset..][..new_name.len()].copy_from_slice(new_name.as_bytes());
-            let message = check_symbols(&binary).unwrap_err().to_string();
+            let message = check_symbols(get_test_version(), &binary)
+                .unwrap_err()
+                .to_string();
             assert!(message.contains(expected), "{message}");
         }
     }
@@ -193,7 +194,8 @@ mod tests {
     /// Otherwise its `_chk` variant would be accepted, and bypass the interposer.
     #[test]
     fn no_interposed_function_is_listed_as_passed() {
-        let shim = DynamicSymbols::parse(compute_storage::SHIM_LIBRARY).unwrap();
+        let shim =
+            DynamicSymbols::parse(compute_storage::get_shim_library(get_test_version())).unwrap();
         assert!(shim.exports.contains("__xstat"));
         assert_eq!(
             shim.exports.iter().find(|name| is_passed_function(name)),

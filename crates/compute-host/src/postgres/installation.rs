@@ -1,19 +1,15 @@
 //! Finding a PostgreSQL installation, and checking that the preload library can control it.
 
 use super::imports::check_symbols;
-use anyhow::{Context, bail};
-use pg_installation::read_output;
+use anyhow::{Context, ensure};
+use pg_installation::{get_profile, read_output};
 use std::{
     fs,
     os::unix::fs::MetadataExt,
     path::PathBuf,
     sync::atomic::{AtomicI64, Ordering},
 };
-use types::POSTGRES_MAJOR_VERSION;
-
-/// 15.9 stopped losing in-place catalog updates, on which the page service's redo relies. 15.13
-/// stopped bitmap scans from skipping table pages, which early lock release must see.
-const MINOR_VERSION_MIN: u32 = 13;
+use types::MajorVersion;
 
 pub struct Installation {
     pub location: pg_installation::Installation,
@@ -51,8 +47,8 @@ impl Installation {
         let check = || {
             let change_time = fs::metadata(&path)?.ctime();
             if self.checked_change_time.load(Ordering::Relaxed) != change_time {
-                check_version(&read_output(&path, "--version")?)?;
-                check_symbols(&fs::read(&path)?)?;
+                check_version(self.location.version, &read_output(&path, "--version")?)?;
+                check_symbols(self.location.version, &fs::read(&path)?)?;
                 self.checked_change_time
                     .store(change_time, Ordering::Relaxed);
             }
@@ -72,18 +68,17 @@ impl Installation {
 }
 
 /// `text` reads like `postgres (PostgreSQL) 15.20 (Debian 15.20-0+deb12u1)`.
-fn check_version(text: &str) -> anyhow::Result<()> {
+fn check_version(version: MajorVersion, text: &str) -> anyhow::Result<()> {
     let parse = || {
         let (major, minor) = text.split_whitespace().nth(2)?.split_once('.')?;
         Some((major.parse::<u32>().ok()?, minor.parse::<u32>().ok()?))
     };
-    match parse() {
-        Some((POSTGRES_MAJOR_VERSION, MINOR_VERSION_MIN..)) => Ok(()),
-        _ => bail!(
-            "the version is {text:?}, expected {POSTGRES_MAJOR_VERSION}.{MINOR_VERSION_MIN} or \
-             a later minor version of {POSTGRES_MAJOR_VERSION}"
-        ),
-    }
+    let minor_min = get_profile(version).minor_version_min;
+    ensure!(
+        parse().is_some_and(|(major, minor)| major == u32::from(version) && minor >= minor_min),
+        "the version is {text:?}, expected {version}.{minor_min} or a later minor version of {version}"
+    );
+    Ok(())
 }
 
 #[cfg(test)]
@@ -96,10 +91,13 @@ mod tests {
             ("15.20 (Debian 15.20-0+deb12u1)", true),
             ("15.13", true),
             ("15.12", false),
-            ("16.10", false),
+            ("18.13", false),
             ("15beta1", false),
         ] {
-            let result = check_version(&format!("postgres (PostgreSQL) {version}"));
+            let result = check_version(
+                MajorVersion::V15,
+                &format!("postgres (PostgreSQL) {version}"),
+            );
             assert_eq!(result.is_ok(), is_supported, "{version}");
         }
     }

@@ -25,7 +25,7 @@ pub async fn run_self_test(directory: &DataDirectory) -> rpc::Result<()> {
         Ok(result) if result == SELF_TEST_PASSED => Ok(()),
         Ok(condition) => Err(ErrorKind::Internal.with_message(format!(
             "this build of PostgreSQL is not supported: its structures differ from those of \
-             PostgreSQL 15's headers. The self-test expected {condition}"
+             its major version's headers. The self-test expected {condition}"
         ))),
         Err(error) => Err(ErrorKind::Unavailable.with_message(
             anyhow::Error::new(error).context("the self-test of PostgreSQL did not finish"),

@@ -1,30 +1,35 @@
-//! Accessors for the state of scans and buffers, whose layout differs between major versions.
+//! Accessors for the state of scans, whose layout differs between major versions.
 
 use super::generated::*;
-use std::{ffi::c_int, slice};
+use std::{
+    ffi::{c_int, c_void},
+    slice,
+};
 
-/// `FunctionScanPerFuncState`, which a `.c` file defines.
-#[repr(C)]
-pub struct FunctionResult {
-    expression: *mut Node,
-    pub descriptor: TupleDesc,
-    pub column_count: c_int,
-    /// Null before the scan's first row.
-    pub rows: *mut Tuplestorestate,
-    row_count: i64,
-    slot: *mut TupleTableSlot,
+/// # Safety
+///
+/// `descriptor` must be valid.
+#[inline]
+pub unsafe fn list_attributes<'a>(descriptor: TupleDesc) -> &'a [FormData_pg_attribute] {
+    // SAFETY: a descriptor has `natts` attributes.
+    unsafe { (*descriptor).attrs.as_slice((*descriptor).natts as usize) }
 }
 
-/// Returns the result of each function of a scan.
+/// Calls `visit` with each child and subplan of `node`, and `context`.
 ///
 /// # Safety
 ///
-/// `scan` must be initialized.
+/// `node` must be initialized. Raises a PostgreSQL error if the stack is too deep.
 #[inline]
-pub unsafe fn list_function_results<'a>(scan: *const FunctionScanState) -> &'a [FunctionResult] {
-    // SAFETY: a function scan has at least one function.
-    unsafe { slice::from_raw_parts((*scan).funcstates.cast(), (*scan).nfuncs as usize) }
+pub unsafe fn visit_children(node: *mut PlanState, visit: Visitor, context: *mut c_void) {
+    // SAFETY: the C declaration leaves the walker's parameters unspecified.
+    unsafe {
+        let walker = std::mem::transmute::<Visitor, unsafe extern "C" fn() -> bool>(visit);
+        planstate_tree_walker(node, Some(walker), context);
+    }
 }
+
+type Visitor = unsafe extern "C" fn(*mut PlanState, *mut c_void) -> bool;
 
 /// Doubles the distance at which a parallel bitmap scan advises blocks, up to `distance_max`.
 ///
@@ -50,31 +55,17 @@ pub unsafe fn extend_bitmap_advice(node: *mut PlanState, distance_max: u32) {
 ///
 /// # Safety
 ///
-/// `scan` must be valid. The elements are valid until the next rescan.
+/// `scan` must be null or valid. The elements are valid until the next rescan.
 #[inline]
-pub unsafe fn get_array_key<'a>(scan: BTScanOpaque) -> Option<(usize, &'a [Datum], usize)> {
+pub unsafe fn get_array_key<'a>(scan: IndexScanDesc) -> Option<(usize, &'a [Datum], usize)> {
     // SAFETY: `arrayKeys` has `numArrayKeys` entries.
     unsafe {
+        let scan: BTScanOpaque = scan.as_ref()?.opaque.cast();
         ((*scan).numArrayKeys == 1 && (*scan).arraysStarted).then(|| {
             let array = *(*scan).arrayKeys;
             let elements = slice::from_raw_parts(array.elem_values, array.num_elems as usize);
             (array.scan_key as usize, elements, array.cur_elem as usize)
         })
-    }
-}
-
-/// Whether an initplan has yet to set the executor's parameter `parameter_id`.
-///
-/// # Safety
-///
-/// The plan of `state` must have that parameter.
-#[inline]
-pub unsafe fn has_pending_initplan(state: *const EState, parameter_id: c_int) -> bool {
-    // SAFETY: the array has an element for each parameter.
-    unsafe {
-        !(*(*state).es_param_exec_vals.add(parameter_id as usize))
-            .execPlan
-            .is_null()
     }
 }
 
@@ -116,60 +107,16 @@ pub unsafe fn visit_bitmap(
     }
 }
 
-/// Whether the statement names column `number` of the scanned table. Number 0 is the whole row.
+/// Returns the columns of `table` that the statement of `state` names, if the plan records them.
 ///
 /// # Safety
 ///
-/// `scan` must be an initialized scan of a table.
+/// `table` must be in the range table of `state`.
 #[inline]
-pub unsafe fn is_column_selected(scan: *const PlanState, number: c_int) -> bool {
-    // SAFETY: `scanrelid` counts the range table's entries from 1.
-    unsafe {
-        let index = (*(*scan).plan.cast::<Scan>()).scanrelid as usize - 1;
-        let cell = (*(*(*scan).state).es_range_table).elements.add(index);
-        let columns = (*(*cell).ptr_value.cast::<RangeTblEntry>()).selectedCols;
-        bms_is_member(number - FirstLowInvalidHeapAttributeNumber, columns)
-    }
-}
-
-/// Returns a relation's database and file number.
-///
-/// # Safety
-///
-/// `relation` must be open.
-#[inline]
-pub unsafe fn get_relation_file(relation: Relation) -> (Oid, Oid) {
+pub unsafe fn get_selected_columns(
+    _state: *const EState,
+    table: *const RangeTblEntry,
+) -> Option<*mut Bitmapset> {
     // SAFETY: as for this function.
-    unsafe { ((*relation).rd_node.dbNode, (*relation).rd_node.relNode) }
-}
-
-/// Database 0 holds the shared catalogs.
-#[inline]
-pub fn create_buffer_tag(
-    database: Oid,
-    file_number: Oid,
-    fork: ForkNumber,
-    block: BlockNumber,
-) -> BufferTag {
-    let tablespace = if database == 0 {
-        GLOBALTABLESPACE_OID
-    } else {
-        DEFAULTTABLESPACE_OID
-    };
-    BufferTag {
-        rnode: RelFileNode {
-            spcNode: tablespace,
-            dbNode: database,
-            relNode: file_number,
-        },
-        forkNum: fork,
-        blockNum: block,
-    }
-}
-
-/// Compares two tags of one database.
-#[inline]
-pub fn is_same_block(left: &BufferTag, right: &BufferTag) -> bool {
-    let get_key = |tag: &BufferTag| (tag.blockNum, tag.rnode.relNode, tag.forkNum);
-    get_key(left) == get_key(right)
+    Some(unsafe { (*table).selectedCols })
 }

@@ -551,6 +551,7 @@ pub const WARNING: u32 = 19;
 pub const ERROR: u32 = 21;
 pub const FATAL: u32 = 22;
 pub const BTEqualStrategyNumber: u32 = 3;
+pub const SK_SEARCHARRAY: u32 = 32;
 pub const InvalidBlockNumber: u32 = 4294967295;
 pub const LP_UNUSED: u32 = 0;
 pub const LP_NORMAL: u32 = 1;
@@ -660,6 +661,7 @@ pub const XLOG_GIST_PAGE_SPLIT: u32 = 48;
 pub const XLOG_GIST_PAGE_DELETE: u32 = 96;
 pub const XLOG_GIST_ASSIGN_LSN: u32 = 112;
 pub const SizeOfGistxlogDelete: u32 = 6;
+pub const HEAP_TABLE_AM_OID: u32 = 2;
 pub const BTREE_AM_OID: u32 = 403;
 pub const BUFFER_LOCK_SHARE: u32 = 1;
 pub const BUFFER_LOCK_EXCLUSIVE: u32 = 2;
@@ -1021,6 +1023,13 @@ pub struct nameData {
 pub type NameData = nameData;
 pub type pgsocket = ffi::c_int;
 pub type pqsigfunc = ::std::option::Option<unsafe extern "C" fn(signo: ffi::c_int)>;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct ErrorContextCallback {
+    pub previous: *mut ErrorContextCallback,
+    pub callback: ::std::option::Option<unsafe extern "C" fn(arg: *mut ffi::c_void)>,
+    pub arg: *mut ffi::c_void,
+}
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct ErrorData {
@@ -2682,6 +2691,13 @@ pub struct ParallelTableScanDescData {
 pub type ParallelTableScanDesc = *mut ParallelTableScanDescData;
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct ParallelBlockTableScanWorkerData {
+    pub phsw_nallocated: uint64,
+    pub phsw_chunk_remaining: uint32,
+    pub phsw_chunk_size: uint32,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct IndexFetchTableData {
     pub rel: Relation,
 }
@@ -3624,16 +3640,6 @@ pub struct dlist_head {
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
-pub struct slist_node {
-    pub next: *mut slist_node,
-}
-#[repr(C)]
-#[derive(Copy, Clone)]
-pub struct slist_head {
-    pub head: slist_node,
-}
-#[repr(C)]
-#[derive(Copy, Clone)]
 pub struct SMgrRelationData {
     pub smgr_rnode: RelFileNodeBackend,
     pub smgr_owner: *mut *mut SMgrRelationData,
@@ -4129,6 +4135,23 @@ pub struct TableAmRoutine {
 pub struct SHM_QUEUE {
     pub prev: *mut SHM_QUEUE,
     pub next: *mut SHM_QUEUE,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct HeapScanDescData {
+    pub rs_base: TableScanDescData,
+    pub rs_nblocks: BlockNumber,
+    pub rs_startblock: BlockNumber,
+    pub rs_numblocks: BlockNumber,
+    pub rs_inited: bool,
+    pub rs_cblock: BlockNumber,
+    pub rs_cbuf: Buffer,
+    pub rs_strategy: BufferAccessStrategy,
+    pub rs_ctup: HeapTupleData,
+    pub rs_parallelworkerdata: *mut ParallelBlockTableScanWorkerData,
+    pub rs_cindex: ffi::c_int,
+    pub rs_ntuples: ffi::c_int,
+    pub rs_vistuples: [OffsetNumber; 291usize],
 }
 #[repr(C)]
 #[derive(Debug)]
@@ -6204,6 +6227,7 @@ pub struct pg_be_sasl_mech {
         ) -> ffi::c_int,
     >,
 }
+pub type pg_stack_base_t = *mut ffi::c_char;
 pub const B_INVALID: BackendType = 0;
 pub const B_AUTOVAC_LAUNCHER: BackendType = 1;
 pub const B_AUTOVAC_WORKER: BackendType = 2;
@@ -6218,18 +6242,6 @@ pub const B_WAL_WRITER: BackendType = 10;
 pub const B_ARCHIVER: BackendType = 11;
 pub const B_LOGGER: BackendType = 12;
 pub type BackendType = ffi::c_uint;
-#[repr(C)]
-#[derive(Copy, Clone)]
-pub struct RegisteredBgWorker {
-    pub rw_worker: BackgroundWorker,
-    pub rw_backend: *mut bkend,
-    pub rw_pid: pid_t,
-    pub rw_child_slot: ffi::c_int,
-    pub rw_crashed_at: TimestampTz,
-    pub rw_shmem_slot: ffi::c_int,
-    pub rw_terminate: bool,
-    pub rw_lnode: slist_node,
-}
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct buftag {
@@ -6539,11 +6551,6 @@ pub struct TsmRoutine {
 pub struct HashAggSpill {
     pub _address: u8,
 }
-#[repr(C)]
-#[derive(Copy, Clone)]
-pub struct bkend {
-    pub _address: u8,
-}
 unsafe extern "C" {
     pub fn pqsignal(signo: ffi::c_int, func: pqsigfunc) -> pqsigfunc;
     pub fn errstart(elevel: ffi::c_int, domain: *const ffi::c_char) -> bool;
@@ -6555,6 +6562,7 @@ unsafe extern "C" {
     pub fn errcode(sqlerrcode: ffi::c_int) -> ffi::c_int;
     pub fn errmsg_internal(fmt: *const ffi::c_char, ...) -> ffi::c_int;
     pub fn errhint(fmt: *const ffi::c_char, ...) -> ffi::c_int;
+    pub static mut error_context_stack: *mut ErrorContextCallback;
     pub static mut emit_log_hook: emit_log_hook_type;
     pub static mut CurrentMemoryContext: MemoryContext;
     pub fn pfree(pointer: *mut ffi::c_void);
@@ -6777,12 +6785,16 @@ unsafe extern "C" {
     pub fn ProcessInterrupts();
     pub static mut PostmasterPid: pid_t;
     pub static mut IsUnderPostmaster: bool;
+    pub static mut ExitOnAnyError: bool;
+    pub static mut max_worker_processes: ffi::c_int;
     pub static mut MyProcPid: ffi::c_int;
     pub static mut MyProcPort: *mut Port;
     pub static mut MyLatch: *mut Latch;
     pub static mut MyDatabaseId: Oid;
-    pub fn stack_is_too_deep() -> bool;
+    pub fn set_stack_base() -> pg_stack_base_t;
+    pub fn restore_stack_base(base: pg_stack_base_t);
     pub static mut MyBackendType: BackendType;
+    pub fn GetBackendTypeDesc(backendType: BackendType) -> *const ffi::c_char;
     pub fn GetOuterUserId() -> Oid;
     pub fn GetSessionUserId() -> Oid;
     pub fn GetUserIdAndSecContext(userid: *mut Oid, sec_context: *mut ffi::c_int);
@@ -6794,8 +6806,7 @@ unsafe extern "C" {
         walker: ::std::option::Option<unsafe extern "C" fn() -> bool>,
         context: *mut ffi::c_void,
     ) -> bool;
-    pub fn IsAutoVacuumWorkerProcess() -> bool;
-    pub static mut BackgroundWorkerList: slist_head;
+    pub fn BackgroundWorkerShmemSize() -> Size;
     pub fn RequestCheckpoint(flags: ffi::c_int);
     pub static mut ShutdownRequestPending: sig_atomic_t;
     pub fn SignalHandlerForShutdownRequest(postgres_signal_arg: ffi::c_int);

@@ -5,10 +5,12 @@
 mod generated;
 
 mod executor;
+mod server;
 
 pub use crate::constants::*;
 pub use executor::*;
 pub use generated::*;
+pub use server::*;
 
 // PostgreSQL defines the following in `.c` files, so they cannot be generated.
 

@@ -558,6 +558,7 @@ pub const LP_DEAD: u32 = 3;
 pub const SpecTokenOffsetNumber: u32 = 65534;
 pub const MovedPartitionsOffsetNumber: u32 = 65533;
 pub const BTEqualStrategyNumber: u32 = 3;
+pub const SK_SEARCHARRAY: u32 = 32;
 pub const FirstNormalUnloggedLSN: u32 = 1000;
 pub const FrozenTransactionId: u32 = 2;
 pub const FirstNormalTransactionId: u32 = 3;
@@ -601,6 +602,7 @@ pub const HEAP_XMAX_BITS: u32 = 7376;
 pub const HEAP_NATTS_MASK: u32 = 2047;
 pub const HEAP_KEYS_UPDATED: u32 = 8192;
 pub const HEAP_HOT_UPDATED: u32 = 16384;
+pub const TBM_MAX_TUPLES_PER_PAGE: u32 = 291;
 pub const AccessShareLock: u32 = 1;
 pub const RowExclusiveLock: u32 = 3;
 pub const ExclusiveLock: u32 = 7;
@@ -679,6 +681,7 @@ pub const XLOG_GIST_PAGE_SPLIT: u32 = 48;
 pub const XLOG_GIST_PAGE_DELETE: u32 = 96;
 pub const XLOG_GIST_ASSIGN_LSN: u32 = 112;
 pub const SizeOfGistxlogDelete: u32 = 8;
+pub const HEAP_TABLE_AM_OID: u32 = 2;
 pub const BTREE_AM_OID: u32 = 403;
 pub const BUFFER_LOCK_SHARE: u32 = 1;
 pub const BUFFER_LOCK_EXCLUSIVE: u32 = 2;
@@ -963,6 +966,7 @@ pub const XLOG_INVALIDATIONS: u32 = 32;
 pub const F_GEN_RANDOM_UUID: u32 = 3432;
 pub const F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT_BOOL: u32 = 3577;
 pub const F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA_BOOL: u32 = 3578;
+pub const F_UUIDV4: u32 = 6428;
 pub const XLOG_RELMAP_UPDATE: u32 = 0;
 pub type __pid_t = ffi::c_int;
 pub type __socklen_t = ffi::c_uint;
@@ -1023,6 +1027,7 @@ pub struct nameData {
 }
 pub type NameData = nameData;
 pub type pgsocket = ffi::c_int;
+pub type pqsigfunc = ::std::option::Option<unsafe extern "C" fn(postgres_signal_arg: ffi::c_int)>;
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct StringInfoData {
@@ -1032,6 +1037,13 @@ pub struct StringInfoData {
     pub cursor: ffi::c_int,
 }
 pub type StringInfo = *mut StringInfoData;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct ErrorContextCallback {
+    pub previous: *mut ErrorContextCallback,
+    pub callback: ::std::option::Option<unsafe extern "C" fn(arg: *mut ffi::c_void)>,
+    pub arg: *mut ffi::c_void,
+}
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct ErrorData {
@@ -1330,6 +1342,24 @@ pub type TimeLineID = uint32;
 #[derive(Copy, Clone)]
 pub struct FullTransactionId {
     pub value: uint64,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct TransamVariablesData {
+    pub nextOid: Oid,
+    pub oidCount: uint32,
+    pub nextXid: FullTransactionId,
+    pub oldestXid: TransactionId,
+    pub xidVacLimit: TransactionId,
+    pub xidWarnLimit: TransactionId,
+    pub xidStopLimit: TransactionId,
+    pub xidWrapLimit: TransactionId,
+    pub oldestXidDB: Oid,
+    pub oldestCommitTsXid: TransactionId,
+    pub newestCommitTsXid: TransactionId,
+    pub latestCompletedXid: FullTransactionId,
+    pub xactCompletionCount: uint64,
+    pub oldestClogXid: TransactionId,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -2492,7 +2522,6 @@ pub struct IndexTupleData {
 }
 pub type IndexTuple = *mut IndexTupleData;
 pub type pg_time_t = int64;
-pub type TimestampTz = int64;
 pub const OVERRIDING_NOT_SET: OverridingKind = 0;
 pub const OVERRIDING_USER_VALUE: OverridingKind = 1;
 pub const OVERRIDING_SYSTEM_VALUE: OverridingKind = 2;
@@ -2940,6 +2969,13 @@ pub struct ParallelTableScanDescData {
     pub phs_snapshot_off: Size,
 }
 pub type ParallelTableScanDesc = *mut ParallelTableScanDescData;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct ParallelBlockTableScanWorkerData {
+    pub phsw_nallocated: uint64,
+    pub phsw_chunk_remaining: uint32,
+    pub phsw_chunk_size: uint32,
+}
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct IndexFetchTableData {
@@ -4097,6 +4133,27 @@ pub struct TableAmRoutine {
             slot: *mut TupleTableSlot,
         ) -> bool,
     >,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct HeapScanDescData {
+    pub rs_base: TableScanDescData,
+    pub rs_nblocks: BlockNumber,
+    pub rs_startblock: BlockNumber,
+    pub rs_numblocks: BlockNumber,
+    pub rs_inited: bool,
+    pub rs_coffset: OffsetNumber,
+    pub rs_cblock: BlockNumber,
+    pub rs_cbuf: Buffer,
+    pub rs_strategy: BufferAccessStrategy,
+    pub rs_ctup: HeapTupleData,
+    pub rs_read_stream: *mut ReadStream,
+    pub rs_dir: ScanDirection,
+    pub rs_prefetch_block: BlockNumber,
+    pub rs_parallelworkerdata: *mut ParallelBlockTableScanWorkerData,
+    pub rs_cindex: uint32,
+    pub rs_ntuples: uint32,
+    pub rs_vistuples: [OffsetNumber; 291usize],
 }
 #[repr(C)]
 #[derive(Debug)]
@@ -6436,6 +6493,12 @@ pub struct Port {
     pub raw_buf_consumed: isize,
     pub raw_buf_remaining: isize,
 }
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct ClientSocket {
+    pub sock: pgsocket,
+    pub raddr: SockAddr,
+}
 pub type ClientAuthentication_hook_type =
     ::std::option::Option<unsafe extern "C" fn(arg1: *mut Port, arg2: ffi::c_int)>;
 #[repr(C)]
@@ -6476,6 +6539,7 @@ pub struct pg_be_sasl_mech {
     >,
     pub max_message_length: ffi::c_int,
 }
+pub type pg_stack_base_t = *mut ffi::c_char;
 pub const B_INVALID: BackendType = 0;
 pub const B_BACKEND: BackendType = 1;
 pub const B_DEAD_END_BACKEND: BackendType = 2;
@@ -6495,16 +6559,9 @@ pub const B_WAL_SUMMARIZER: BackendType = 15;
 pub const B_WAL_WRITER: BackendType = 16;
 pub const B_LOGGER: BackendType = 17;
 pub type BackendType = ffi::c_uint;
-#[repr(C)]
-#[derive(Copy, Clone)]
-pub struct RegisteredBgWorker {
-    pub rw_worker: BackgroundWorker,
-    pub rw_pid: pid_t,
-    pub rw_crashed_at: TimestampTz,
-    pub rw_shmem_slot: ffi::c_int,
-    pub rw_terminate: bool,
-    pub rw_lnode: dlist_node,
-}
+pub type planstate_tree_walker_callback = ::std::option::Option<
+    unsafe extern "C" fn(planstate: *mut PlanState, context: *mut ffi::c_void) -> bool,
+>;
 pub type PgStat_Counter = int64;
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -6867,6 +6924,7 @@ pub struct HashAggSpill {
     pub _address: u8,
 }
 unsafe extern "C" {
+    pub fn pqsignal_be(signo: ffi::c_int, func: pqsigfunc);
     pub fn errstart(elevel: ffi::c_int, domain: *const ffi::c_char) -> bool;
     pub fn errfinish(
         filename: *const ffi::c_char,
@@ -6876,14 +6934,27 @@ unsafe extern "C" {
     pub fn errcode(sqlerrcode: ffi::c_int) -> ffi::c_int;
     pub fn errmsg_internal(fmt: *const ffi::c_char, ...) -> ffi::c_int;
     pub fn errhint(fmt: *const ffi::c_char, ...) -> ffi::c_int;
+    pub static mut error_context_stack: *mut ErrorContextCallback;
     pub static mut emit_log_hook: emit_log_hook_type;
     pub static mut CurrentMemoryContext: MemoryContext;
     pub fn pfree(pointer: *mut ffi::c_void);
     pub fn OidFunctionCall0Coll(functionId: Oid, collation: Oid) -> Datum;
     pub static mut needs_fmgr_hook: needs_fmgr_hook_type;
     pub static mut fmgr_hook: fmgr_hook_type;
+    pub static mut TransamVariables: *mut TransamVariablesData;
     pub fn ReadNextFullTransactionId() -> FullTransactionId;
     pub fn list_free(list: *mut List);
+    pub fn tbm_extract_page_tuple(
+        iteritem: *mut TBMIterateResult,
+        offsets: *mut OffsetNumber,
+        max_offsets: uint32,
+    ) -> ffi::c_int;
+    pub fn tbm_begin_private_iterate(tbm: *mut TIDBitmap) -> *mut TBMPrivateIterator;
+    pub fn tbm_private_iterate(
+        iterator: *mut TBMPrivateIterator,
+        tbmres: *mut TBMIterateResult,
+    ) -> bool;
+    pub fn tbm_end_private_iterate(iterator: *mut TBMPrivateIterator);
     pub fn tbm_begin_iterate(
         tbm: *mut TIDBitmap,
         dsa: *mut dsa_area,
@@ -6895,6 +6966,7 @@ unsafe extern "C" {
     pub fn RelationIdGetRelation(relationId: Oid) -> Relation;
     pub fn RelationClose(relation: Relation);
     pub fn RelationGetIndexList(relation: Relation) -> *mut List;
+    pub static mut MyProcNumber: ProcNumber;
     pub fn TransactionIdGetStatus(xid: TransactionId, lsn: *mut XLogRecPtr) -> XidStatus;
     pub static mut XactLastRecEnd: XLogRecPtr;
     pub static mut XactLastCommitEnd: XLogRecPtr;
@@ -6971,6 +7043,7 @@ unsafe extern "C" {
         shouldFree: *mut bool,
     ) -> HeapTuple;
     pub fn slot_getsomeattrs_int(slot: *mut TupleTableSlot, attnum: ffi::c_int);
+    pub fn smgrdestroyall();
     pub fn RegisterBackgroundWorker(worker: *mut BackgroundWorker);
     pub fn BackgroundWorkerUnblockSignals();
     pub fn SetLatch(latch: *mut Latch);
@@ -7093,22 +7166,32 @@ unsafe extern "C" {
     pub fn ProcessInterrupts();
     pub static mut PostmasterPid: pid_t;
     pub static mut IsUnderPostmaster: bool;
+    pub static mut ExitOnAnyError: bool;
+    pub static mut max_worker_processes: ffi::c_int;
     pub static mut MyProcPid: ffi::c_int;
     pub static mut MyProcPort: *mut Port;
     pub static mut MyLatch: *mut Latch;
     pub static mut MyDatabaseId: Oid;
-    pub fn stack_is_too_deep() -> bool;
+    pub fn set_stack_base() -> pg_stack_base_t;
+    pub fn restore_stack_base(base: pg_stack_base_t);
     pub static mut MyBackendType: BackendType;
+    pub fn GetBackendTypeDesc(backendType: BackendType) -> *const ffi::c_char;
     pub fn GetOuterUserId() -> Oid;
     pub fn GetSessionUserId() -> Oid;
     pub fn GetUserIdAndSecContext(userid: *mut Oid, sec_context: *mut ffi::c_int);
     pub fn SetUserIdAndSecContext(userid: Oid, sec_context: ffi::c_int);
     pub fn superuser() -> bool;
     pub fn superuser_arg(roleid: Oid) -> bool;
-    pub static mut BackgroundWorkerList: dlist_head;
+    pub fn planstate_tree_walker_impl(
+        planstate: *mut PlanState,
+        walker: planstate_tree_walker_callback,
+        context: *mut ffi::c_void,
+    ) -> bool;
+    pub fn BackgroundWorkerShmemSize() -> Size;
     pub fn RequestCheckpoint(flags: ffi::c_int);
     pub static mut ShutdownRequestPending: sig_atomic_t;
     pub fn SignalHandlerForShutdownRequest(postgres_signal_arg: ffi::c_int);
+    pub static mut MyClientSocket: *mut ClientSocket;
     pub fn SyncRepCleanupAtProcExit();
     pub static mut BufferDescriptors: *mut BufferDescPadded;
     pub static mut LocalBufferDescriptors: *mut BufferDesc;
@@ -7152,6 +7235,7 @@ unsafe extern "C" {
         qc: *mut QueryCompletion,
     );
     pub fn CreateCommandTag(parsetree: *mut Node) -> CommandTag;
+    pub fn assign_synchronous_commit(newval: ffi::c_int, extra: *mut ffi::c_void);
     pub fn get_guc_variables(num_vars: *mut ffi::c_int) -> *mut *mut config_generic;
     pub fn func_volatile(funcid: Oid) -> ffi::c_char;
     pub fn get_relname_relid(relname: *const ffi::c_char, relnamespace: Oid) -> Oid;

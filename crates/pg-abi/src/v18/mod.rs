@@ -6,8 +6,13 @@
 #[rustfmt::skip]
 mod generated;
 
+mod executor;
+mod server;
+
 pub use crate::constants::*;
+pub use executor::*;
 pub use generated::*;
+pub use server::*;
 
 // PostgreSQL defines the following in `.c` files, so they cannot be generated.
 

@@ -1,16 +1,17 @@
 //! The byte stream to the client: the socket that the postmaster accepted, or the one that the
 //! proxy sent through it.
 
-use crate::abi::{Port, SockAddr};
+use crate::abi::{MyProcPort, SockAddr};
 use client_handoff::{Handoff, TlsSession};
 use rustix::{
     event::{PollFd, PollFlags, Timespec},
-    net::{RecvFlags, SendFlags, addr::SocketAddrArg},
+    net::{RecvFlags, SendFlags, SocketAddrAny, addr::SocketAddrArg},
 };
 use std::{
     collections::VecDeque,
-    ffi::c_int,
+    ffi::{CString, c_int},
     io::{self, Read, Write},
+    net::SocketAddr,
     os::fd::{AsRawFd, BorrowedFd},
 };
 
@@ -48,40 +49,67 @@ pub struct Connection {
     socket: Socket,
     initial_bytes: VecDeque<u8>,
     tls: Option<TlsSession>,
+    /// These two are `None` once the `Port` has them.
+    local_address: Option<SocketAddrAny>,
+    client_address: Option<SocketAddr>,
 }
 
 impl Connection {
     /// Waits for the first message. After a failure, PostgreSQL sees a closed connection.
-    pub fn accept(port: &mut Port) -> Self {
+    pub fn accept(socket: c_int) -> Self {
         let mut connection = Self {
             // SAFETY: a backend never closes its socket.
-            socket: Socket(unsafe { BorrowedFd::borrow_raw(port.sock) }),
+            socket: Socket(unsafe { BorrowedFd::borrow_raw(socket) }),
             initial_bytes: VecDeque::new(),
             tls: None,
+            local_address: None,
+            client_address: None,
         };
-        if connection.receive_handoff(port).is_err() {
+        if connection.receive_handoff().is_err() {
             let _ = rustix::net::shutdown(connection.socket.0, rustix::net::Shutdown::Both);
         }
         connection
     }
 
-    fn receive_handoff(&mut self, port: &mut Port) -> io::Result<()> {
+    fn receive_handoff(&mut self) -> io::Result<()> {
         let request = &mut [PollFd::new(&self.socket.0, PollFlags::IN)];
         rustix::io::retry_on_intr(|| rustix::event::poll(request, Some(&HANDOFF_TIMEOUT)))?;
         let (handoff, client) = Handoff::receive_socket(self.socket.0)?;
         if let Some(client) = client {
             // SAFETY: both descriptors are open. The proxy has made the client's non-blocking.
-            if unsafe { libc::dup2(client.as_raw_fd(), port.sock) } < 0 {
+            if unsafe {
+                libc::dup3(
+                    client.as_raw_fd(),
+                    self.socket.0.as_raw_fd(),
+                    libc::O_CLOEXEC,
+                )
+            } < 0
+            {
                 return Err(io::Error::last_os_error());
             }
-            set_address(&mut port.laddr, rustix::net::getsockname(client)?);
+            self.local_address = Some(rustix::net::getsockname(client)?);
         }
-        if let Some(address) = handoff.client_address {
-            set_address(&mut port.raddr, address);
-        }
+        self.client_address = handoff.client_address;
         self.initial_bytes = handoff.initial_bytes.into();
         self.tls = handoff.tls.map(TlsSession::new);
         Ok(())
+    }
+
+    /// Copies the handoff's addresses to the `Port`, which PostgreSQL 18 exposes only after the handoff.
+    pub fn publish_addresses(&mut self) {
+        // SAFETY: `MyProcPort` is null or this backend's.
+        let Some(port) = (unsafe { MyProcPort.as_mut() }) else {
+            return;
+        };
+        if let Some(address) = self.local_address.take() {
+            set_address(&mut port.laddr, address);
+        }
+        if let Some(address) = self.client_address.take() {
+            set_address(&mut port.raddr, address);
+            [port.remote_host, port.remote_port] =
+                [address.ip().to_string(), address.port().to_string()]
+                    .map(|text| CString::new(text).unwrap_or_default().into_raw());
+        }
     }
 
     pub fn has_socket(&self, socket: c_int) -> bool {

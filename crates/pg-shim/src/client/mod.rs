@@ -3,7 +3,7 @@
 
 mod connection;
 
-use crate::abi::MyProcPort;
+use crate::abi::get_client_socket;
 use crate::commit;
 use connection::Connection;
 use std::{
@@ -32,13 +32,12 @@ unsafe extern "C" fn epoll_ctl(
     target: c_int,
     event: *mut libc::epoll_event,
 ) -> c_int {
-    // SAFETY: `MyProcPort` is null or this backend's. The arguments are the caller's.
+    // SAFETY: the arguments are the caller's.
     unsafe {
-        if let Some(port) = MyProcPort.as_mut()
-            && port.sock == target
-            && get_connection().is_none()
-        {
-            *get_connection() = Some(Connection::accept(port));
+        if get_client_socket() == Some(target) && get_connection().is_none() {
+            get_connection()
+                .insert(Connection::accept(target))
+                .publish_addresses();
             libc::atexit(close_connection);
         }
         call_next!(epoll_ctl(descriptor: c_int, operation: c_int, target: c_int, event: *mut libc::epoll_event) -> c_int)
@@ -64,6 +63,7 @@ unsafe extern "C" fn recv(
         let Some(connection) = get_connection().as_mut().filter(|it| it.has_socket(socket)) else {
             return call_next!(recv(socket: c_int, buffer: *mut c_void, length: usize, flags: c_int) -> isize);
         };
+        connection.publish_addresses();
         commit::end_session_if_draining(socket);
         let result = connection.read_plaintext(slice::from_raw_parts_mut(buffer.cast(), length));
         if matches!(result, Ok(1..)) && !admit_transfer(|| commit::wait_for_lease(socket)) {

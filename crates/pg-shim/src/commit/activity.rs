@@ -1,7 +1,7 @@
 //! Counts the processes that keep the compute from suspending.
 
 use super::get_channel;
-use crate::abi::{IsAutoVacuumWorkerProcess, RegisterXactCallback, XactEvent};
+use crate::abi::{B_AUTOVAC_WORKER, MyBackendType, RegisterXactCallback, XactEvent};
 use commit_channel::ProcessKind;
 use std::{ffi::c_void, sync::OnceLock};
 
@@ -34,7 +34,7 @@ pub fn unregister_process() {
 /// No hook runs at the start of an autovacuum worker, but its initialization is a transaction.
 extern "C" fn handle_transaction_event(_event: XactEvent, _argument: *mut c_void) {
     // SAFETY: reads a flag of this process.
-    if PROCESS_KIND.get().is_none() && unsafe { IsAutoVacuumWorkerProcess() } {
+    if PROCESS_KIND.get().is_none() && unsafe { MyBackendType == B_AUTOVAC_WORKER } {
         register_process(ProcessKind::Autovacuum);
     }
 }

@@ -8,12 +8,14 @@ mod pacing;
 mod wait;
 pub mod wal;
 
-use crate::abi::MyBackendId;
+use crate::abi::get_backend_number;
 use commit_channel::{MEMORY_VARIABLE, PostgresEnd, WAKEUP_VARIABLE};
 use std::sync::OnceLock;
 
 pub use activity::register_client;
-pub use early_release::{find_unique_scan, record_function_call, record_utility_command};
+pub use early_release::{
+    find_unique_scan, record_function_call, record_plan, record_utility_command,
+};
 pub use output::{end_session_if_draining, hold_output, wait_for_lease};
 pub use pacing::pace_bulk_writer;
 
@@ -46,7 +48,7 @@ fn get_channel() -> Option<&'static PostgresEnd> {
 /// Only a backend that is connected to a database has one.
 fn get_waiter_index() -> usize {
     // SAFETY: reads a variable of this process.
-    unsafe { MyBackendId as usize }
+    unsafe { get_backend_number() as usize }
 }
 
 /// Runs in each process that exits in order. Any other exit stops the whole server.

@@ -3,10 +3,7 @@
 //! A full ring stops a writer inside `WALWriteLock`, and with it every commit.
 
 use super::{get_channel, get_waiter_index, wal};
-use crate::abi::{
-    CritSectionCount, InterruptHoldoffCount, InterruptPending, MyBackendId, XLogFlush,
-    XactLastRecEnd, pgWalUsage,
-};
+use crate::abi::{InterruptPending, MyDatabaseId, XLogFlush, XactLastRecEnd, pgWalUsage};
 use commit_channel::{
     PostgresEnd, get_boot_time_nanoseconds,
     pacing::{BulkPacer, LogStatus, PAUSE_DURATION, STEP_BYTES},
@@ -54,15 +51,14 @@ pub(super) fn end_transaction(has_commit_record: bool) {
     }
 }
 
-/// May flush the log and sleep. A pending interrupt ends the sleep.
+/// May flush the log and sleep, so the process must hold no lightweight lock.
+/// A pending interrupt ends the sleep.
 #[inline]
 pub fn pace_bulk_writer() {
-    // Each lightweight lock counts in `InterruptHoldoffCount`.
-    // SAFETY: reads variables of this process.
-    let may_sleep =
-        || unsafe { InterruptHoldoffCount == 0 && CritSectionCount == 0 && MyBackendId > 0 };
+    // SAFETY: reads a variable of this process.
+    let is_backend = || unsafe { MyDatabaseId != 0 };
     if count_own_bytes() >= NEXT_STEP_BYTES.load(Relaxed)
-        && may_sleep()
+        && is_backend()
         && let Some(channel) = get_channel()
     {
         NEXT_STEP_BYTES.store(count_own_bytes() + STEP_BYTES, Relaxed);

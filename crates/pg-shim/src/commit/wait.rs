@@ -82,7 +82,7 @@ fn wait_for_quorum(lsn: u64) {
     }
 }
 
-/// Every PostgreSQL process but the postmaster sleeps here.
+/// Every child of the postmaster sleeps here.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn epoll_wait(
     descriptor: c_int,

@@ -8,11 +8,12 @@ use super::{
     terminate_process,
 };
 use crate::abi::{
-    BackendId, BackgroundWorker, BackgroundWorkerUnblockSignals, GetCurrentVirtualXIDs,
+    BackgroundWorker, BackgroundWorkerUnblockSignals, GetCurrentVirtualXIDs,
     GetOldestActiveTransactionId, GetXLogInsertRecPtr, LocalTransactionId, MyLatch,
     PG_WAIT_EXTENSION, ReadNextFullTransactionId, RegisterBackgroundWorker, ResetLatch,
     ShutdownRequestPending, SignalHandlerForShutdownRequest, WL_EXIT_ON_PM_DEATH, WL_LATCH_SET,
     WL_SOCKET_READABLE, WL_TIMEOUT, WaitLatchOrSocket, XLogFlush, pfree, pqsignal,
+    split_virtual_transaction_id,
 };
 use crate::symbols::pad_name;
 use block_cache::{Barrier, MESSAGE_BYTES_MAX, ToHost, ToWorker};
@@ -28,7 +29,7 @@ const POLL_INTERVAL_MILLISECONDS: c_long = 5;
 const WORKER_RESTART_SECONDS: c_int = 1;
 const WAKE_EVENTS: u32 = WL_LATCH_SET | WL_SOCKET_READABLE | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH;
 
-type VirtualTransactionId = (BackendId, LocalTransactionId);
+type VirtualTransactionId = (u32, LocalTransactionId);
 
 pub fn register_worker() {
     let name = pad_name(c"bunting eviction barrier");
@@ -82,7 +83,7 @@ fn list_virtual_transactions() -> Vec<VirtualTransactionId> {
         let array = GetCurrentVirtualXIDs(0, false, true, 0, &mut count);
         let transactions = std::slice::from_raw_parts(array, count as usize)
             .iter()
-            .map(|id| (id.backendId, id.localTransactionId))
+            .map(split_virtual_transaction_id)
             .collect();
         pfree(array.cast());
         transactions

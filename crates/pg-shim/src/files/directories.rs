@@ -2,7 +2,7 @@
 //! and for SLRU truncation. Each interposer has the safety contract of its libc function.
 
 use super::{get_backend, paths::borrow_path};
-use crate::abi::IsUnderPostmaster;
+use crate::abi::{IsUnderPostmaster, NOTIFY_SEGMENT_NAME_LENGTH};
 use block_cache::{FileDirectory, FileName};
 use libc::{DIR, dirent};
 use std::{
@@ -50,7 +50,10 @@ fn take_virtual_entry(stream: *mut DIR) -> Option<*mut dirent> {
     let listing = listings
         .iter_mut()
         .find(|listing| listing.stream_address == stream.addr())?;
-    let name = format!("{}\0", listing.remaining_names.pop()?);
+    let name = listing.remaining_names.pop()?;
+    let is_notification = Some(name.get_directory()) == FileDirectory::parse("pg_notify");
+    let length_min = usize::from(is_notification) * NOTIFY_SEGMENT_NAME_LENGTH;
+    let name = format!("{:0>length_min$}\0", name.to_string());
     for (character, byte) in listing.entry.d_name.iter_mut().zip(name.bytes()) {
         *character = byte as c_char;
     }

@@ -6,8 +6,8 @@
 use super::{barrier::get_insert_boundary, get_backend};
 use crate::abi::{
     BM_DIRTY, BUFFER_LOCK_SHARE, BufferDescriptors, CreateAuxProcessResourceOwner, FlushOneBuffer,
-    LockBuffer, NBuffers, ReadRecentBuffer, RelFileNode, UnlockReleaseBuffer, XLogFlush,
-    log_newpage, offsets::PAGE_LINE_POINTERS, smgrcloseall,
+    LockBuffer, NBuffers, ReadRecentBuffer, UnlockReleaseBuffer, XLogFlush, get_buffer_file,
+    locate_file, log_newpage, offsets::PAGE_LINE_POINTERS, smgrdestroyall,
 };
 use block_cache::{FileName, Page};
 use std::{
@@ -67,9 +67,15 @@ fn flush_dirty_buffers() {
                 .read_volatile()
                 .bufferdesc;
             let (tag, buffer) = (descriptor.tag, index + 1);
+            let (database, file_number) = get_buffer_file(&tag);
             if tag.forkNum == fork
                 && descriptor.state.value & BM_DIRTY != 0
-                && ReadRecentBuffer(tag.rnode, fork, tag.blockNum, buffer)
+                && ReadRecentBuffer(
+                    locate_file(database, file_number),
+                    fork,
+                    tag.blockNum,
+                    buffer,
+                )
             {
                 LockBuffer(buffer, BUFFER_LOCK_SHARE as c_int);
                 FlushOneBuffer(buffer);
@@ -77,7 +83,7 @@ fn flush_dirty_buffers() {
             }
         }
         // The worker gets no message when a relation is dropped.
-        smgrcloseall();
+        smgrdestroyall();
     }
 }
 
@@ -85,15 +91,7 @@ fn log_page(name: FileName, block: u32, page: &Page) {
     let FileId::Relation(relation, fork) = name.file else {
         return;
     };
-    let tablespace = match relation.database {
-        0 => pg_wal::GLOBAL_TABLESPACE,
-        _ => pg_wal::DEFAULT_TABLESPACE,
-    };
-    let mut file = RelFileNode {
-        spcNode: tablespace,
-        dbNode: relation.database,
-        relNode: relation.file_number,
-    };
+    let mut file = locate_file(relation.database, relation.file_number);
     // The header declares the whole body as a hole, which is true only of an empty map.
     let has_hole = page[PAGE_LINE_POINTERS..].iter().all(|byte| *byte == 0);
     let (block, mut copy) = (name.get_first_block() + block, AlignedPage(*page));

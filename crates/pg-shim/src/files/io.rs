@@ -3,120 +3,20 @@
 
 use super::{
     BACKEND, convert_result,
-    descriptors::{Descriptor, Segment, get_descriptor, get_segment, set_descriptor},
+    descriptors::{Descriptor, get_descriptor, get_segment, set_descriptor},
     get_backend,
-};
-use crate::abi::{
-    CritSectionCount, InterruptHoldoffCount, ProcDiePending, ProcessInterrupts,
-    QueryCancelHoldoffCount, QueryCancelPending,
+    segments::{convert_to_block_count, get_page_write_kind, read_segment, write_segment},
 };
 use crate::{commit::wal, prefetch};
-use block_cache::{BlockKey, FileName, Page, WriteKind};
-use libc::{off_t, size_t, ssize_t};
+use block_cache::WriteKind;
+use libc::{iovec, off_t, size_t, ssize_t};
 use rustix::io::Errno;
 use std::{
     ffi::{c_int, c_uint, c_void},
     os::fd::BorrowedFd,
     slice,
 };
-use types::{FileId, PAGE_BYTES};
-
-/// Returns true if `ProcessInterrupts` would raise an error now.
-fn is_statement_cancelled() -> bool {
-    // SAFETY: the variables are PostgreSQL's, and its signal handlers write the first two.
-    unsafe {
-        let is_cancel_pending =
-            (&raw const QueryCancelPending).read_volatile() != 0 && QueryCancelHoldoffCount == 0;
-        (is_cancel_pending || (&raw const ProcDiePending).read_volatile() != 0)
-            && InterruptHoldoffCount == 0
-            && CritSectionCount == 0
-    }
-}
-
-/// The postmaster asks the checkpointer to shut down only after every backend and worker has exited.
-fn get_page_write_kind() -> WriteKind {
-    // SAFETY: the variables are PostgreSQL's, and a signal handler writes the second.
-    let is_shutdown = unsafe {
-        crate::abi::MyBackendType == crate::abi::B_CHECKPOINTER
-            && (&raw const crate::abi::ShutdownRequestPending).read_volatile() != 0
-    };
-    if is_shutdown {
-        WriteKind::Shutdown
-    } else {
-        WriteKind::Page
-    }
-}
-
-/// PostgreSQL recovers from an error raised inside relation I/O, but not inside SLRU I/O.
-fn get_cancellation_check(segment: &Segment) -> fn() -> bool {
-    match segment.name.file {
-        FileId::Relation(..) => is_statement_cancelled,
-        FileId::Slru(_) => || false,
-    }
-}
-
-/// Reports a cancelled wait as PostgreSQL's own cancellation error, by `longjmp`. The frames up
-/// to the interposer must hold nothing that has a destructor.
-fn finish_transfer(result: Result<usize, Errno>) -> ssize_t {
-    if result == Err(Errno::CANCELED) {
-        // SAFETY: the caller raises an error at the same point when its I/O fails.
-        unsafe { ProcessInterrupts() };
-    }
-    crate::commit::pace_bulk_writer();
-    convert_result(result.map(|byte_count| byte_count as ssize_t))
-}
-
-/// PostgreSQL reads, writes and truncates segments in whole blocks.
-pub(super) fn convert_to_block_count(byte_count: off_t) -> Result<u32, Errno> {
-    match byte_count % PAGE_BYTES as off_t {
-        0 => u32::try_from(byte_count / PAGE_BYTES as off_t).map_err(|_| Errno::INVAL),
-        _ => Err(Errno::INVAL),
-    }
-}
-
-fn read_segment(number: c_int, buffer: &mut [u8], offset: off_t) -> Result<usize, Errno> {
-    let mut segment = get_segment(number).ok_or(Errno::BADF)?;
-    convert_to_block_count(buffer.len() as off_t)?;
-    let backend = get_backend();
-    let blocks = convert_to_block_count(offset)?..backend.cache.get_block_count(segment.file);
-    let is_cancelled = get_cancellation_check(&segment);
-    let mut byte_count = 0;
-    for (block, page) in blocks.zip(buffer.as_chunks_mut().0) {
-        let key = BlockKey::new(segment.file, block);
-        let mut read = prefetch::Read::begin(segment.name, block);
-        backend.read_ahead(key, &mut segment.readahead, read.is_hinted());
-        backend.read_block(key, page, is_cancelled, |is_absent| {
-            read.handle_wait(is_absent)
-        })?;
-        read.finish();
-        byte_count += PAGE_BYTES;
-    }
-    set_descriptor(number, Descriptor::Segment(segment))?;
-    Ok(byte_count)
-}
-
-unsafe fn write_segment(
-    segment: &Segment,
-    buffer: *const c_void,
-    length: size_t,
-    offset: off_t,
-    kind: WriteKind,
-) -> Result<usize, Errno> {
-    let first_block = convert_to_block_count(offset)?;
-    let end_block = convert_to_block_count(offset + length as off_t)?;
-    if end_block > FileName::get_segment_block_count(segment.name.file) {
-        return Err(Errno::FBIG);
-    }
-    for (index, block) in (first_block..end_block).enumerate() {
-        // Other processes may set hint bits meanwhile, so the checksum needs a private copy.
-        // SAFETY: `buffer` holds `length` bytes.
-        let page = unsafe { buffer.cast::<Page>().add(index).read() };
-        let page = std::hint::black_box(&page);
-        let key = BlockKey::new(segment.file, block);
-        get_backend().write_block(key, page, kind, get_cancellation_check(segment))?;
-    }
-    Ok(length)
-}
+use types::PAGE_BYTES;
 
 /// Accounts for a temporary file whose size is about to become `get_new_size(size)`.
 fn resize_temporary_file(number: c_int, get_new_size: impl Fn(u64) -> u64) -> Result<(), Errno> {
@@ -144,11 +44,30 @@ unsafe extern "C" fn pread(
     offset: off_t,
 ) -> ssize_t {
     unsafe {
-        if get_segment(number).is_some() {
-            let buffer = slice::from_raw_parts_mut(buffer.cast(), length);
-            return finish_transfer(read_segment(number, buffer, offset));
+        if let Some(segment) = get_segment(number) {
+            let vector = iovec {
+                iov_base: buffer,
+                iov_len: length,
+            };
+            return read_segment(number, segment, &[vector], offset);
         }
         call_next!(pread(number: c_int, buffer: *mut c_void, length: size_t, offset: off_t) -> ssize_t)
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn preadv(
+    number: c_int,
+    vectors: *const iovec,
+    count: c_int,
+    offset: off_t,
+) -> ssize_t {
+    unsafe {
+        if let Some(segment) = get_segment(number) {
+            let vectors = slice::from_raw_parts(vectors, count as usize);
+            return read_segment(number, segment, vectors, offset);
+        }
+        call_next!(preadv(number: c_int, vectors: *const iovec, count: c_int, offset: off_t) -> ssize_t)
     }
 }
 
@@ -199,13 +118,7 @@ unsafe extern "C" fn pwrite(
     unsafe {
         match get_descriptor(number) {
             Some(Descriptor::Segment(segment)) => {
-                return finish_transfer(write_segment(
-                    &segment,
-                    buffer,
-                    length,
-                    offset,
-                    get_page_write_kind(),
-                ));
+                return write_segment(&segment, buffer, length, offset, get_page_write_kind());
             }
             Some(Descriptor::Wal { start_lsn }) => {
                 let bytes = slice::from_raw_parts(buffer.cast(), length);
@@ -225,13 +138,46 @@ unsafe extern "C" fn pwrite(
 }
 
 #[unsafe(no_mangle)]
+unsafe extern "C" fn pwritev(
+    number: c_int,
+    vectors: *const iovec,
+    count: c_int,
+    offset: off_t,
+) -> ssize_t {
+    unsafe {
+        if get_descriptor(number).is_none() {
+            return call_next!(pwritev(number: c_int, vectors: *const iovec, count: c_int, offset: off_t) -> ssize_t);
+        }
+        let mut byte_count = 0;
+        for vector in slice::from_raw_parts(vectors, count as usize) {
+            let position = offset + byte_count as off_t;
+            match pwrite(number, vector.iov_base, vector.iov_len, position) {
+                -1 => return -1,
+                length if length < vector.iov_len as ssize_t => return byte_count + length,
+                length => byte_count += length,
+            }
+        }
+        byte_count
+    }
+}
+
+/// After `EOPNOTSUPP`, PostgreSQL extends a relation by writing zeros.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn posix_fallocate(number: c_int, offset: off_t, length: off_t) -> c_int {
+    if get_segment(number).is_some() {
+        return libc::EOPNOTSUPP;
+    }
+    unsafe { call_next!(posix_fallocate(number: c_int, offset: off_t, length: off_t) -> c_int) }
+}
+
+#[unsafe(no_mangle)]
 unsafe extern "C" fn write(number: c_int, buffer: *const c_void, length: size_t) -> ssize_t {
     unsafe {
         match get_descriptor(number) {
             Some(Descriptor::Segment(segment)) => {
                 let (offset, kind) = (segment.position, WriteKind::FileCopy);
                 let result = write_segment(&segment, buffer, length, offset, kind);
-                return advance_position(number, finish_transfer(result));
+                return advance_position(number, result);
             }
             // PostgreSQL appends zeros to allocate dynamic shared memory.
             Some(Descriptor::Temporary) => {

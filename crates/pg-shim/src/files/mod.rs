@@ -9,9 +9,11 @@ mod barrier;
 mod descriptors;
 mod directories;
 mod free_space;
+mod interrupts;
 mod io;
 mod paths;
 mod running;
+mod segments;
 mod status;
 mod visibility_maps;
 

@@ -5,7 +5,7 @@ use super::{
     BACKEND, convert_result,
     descriptors::{self, Descriptor, Segment},
     get_backend,
-    io::convert_to_block_count,
+    segments::convert_to_block_count,
 };
 use block_cache::{FileHandle, FileName, Readahead};
 use libc::{mode_t, off_t};

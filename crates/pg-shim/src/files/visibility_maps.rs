@@ -20,13 +20,8 @@ pub unsafe fn log_copied_visibility_maps(statement: *const Node) {
         CommandCounterIncrement();
         let database = get_database_oid((*statement.cast::<CreatedbStmt>()).dbname, false);
         for (file_number, block) in get_backend().iter_visibility_map_blocks(database) {
-            let file = RelFileNode {
-                spcNode: DEFAULTTABLESPACE_OID,
-                dbNode: database,
-                relNode: file_number,
-            };
             let buffer = ReadBufferWithoutRelcache(
-                file,
+                locate_file(database, file_number),
                 VISIBILITYMAP_FORKNUM,
                 block,
                 RBM_NORMAL,

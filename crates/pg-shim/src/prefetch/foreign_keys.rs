@@ -195,7 +195,7 @@ unsafe fn inspect_locked_relation<T>(
             locktag_lockmethodid: DEFAULT_LOCKMETHOD as u8,
             ..mem::zeroed()
         };
-        (AccessShareLock..=RowExclusiveLock).find(|mode| LockHeldByMe(&tag, *mode as LOCKMODE))?;
+        (AccessShareLock..=RowExclusiveLock).find(|mode| holds_lock(&tag, *mode))?;
         let relation = Some(RelationIdGetRelation(oid)).filter(|it| !it.is_null())?;
         let result = inspect(relation);
         RelationClose(relation);

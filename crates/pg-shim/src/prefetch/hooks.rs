@@ -18,7 +18,6 @@ use std::{ffi::c_void, ptr};
 
 // A PostgreSQL process has one thread, and no reference to these variables is ever taken. An error
 // skips the code that restores the two queries, so every abort clears them.
-static mut NEXT_RUN_HOOK: ExecutorRun_hook_type = None;
 /// The innermost query in `ExecutorRun` or `ExecutorFinish`.
 static mut RUNNING_QUERY: *mut QueryDesc = ptr::null_mut();
 /// The innermost query that may be firing its `AFTER` triggers.
@@ -27,11 +26,9 @@ static mut IS_TRIGGER_RESTART_DUE: bool = false;
 /// The query that last missed while it evaluated an expression or sent a row.
 static mut DETOASTING_QUERY: *mut QueryDesc = ptr::null_mut();
 
-/// Must run after the commit path has installed its hook.
 pub fn install_hooks() {
     // SAFETY: the postmaster has one thread.
     unsafe {
-        NEXT_RUN_HOOK = ptr::replace(&raw mut ExecutorRun_hook, Some(run_executor));
         ExecutorFinish_hook = Some(finish_executor);
         RegisterXactCallback(Some(handle_transaction_event), ptr::null_mut());
         RegisterSubXactCallback(Some(handle_subtransaction_event), ptr::null_mut());
@@ -68,25 +65,18 @@ extern "C" fn handle_subtransaction_event(
     }
 }
 
-unsafe extern "C" fn run_executor(
-    query: *mut QueryDesc,
-    direction: ScanDirection,
-    row_count_max: u64,
-    executes_once: bool,
-) {
-    // SAFETY: the arguments are PostgreSQL's, and the executor has started.
+/// # Safety
+///
+/// `run` must run the started executor of `query`.
+pub unsafe fn track_query(query: *mut QueryDesc, run: impl FnOnce() + Copy) {
+    // SAFETY: as for this function.
     unsafe {
         if IS_TRIGGER_RESTART_DUE {
             restart_trigger_stream();
         }
         foreign_keys::record_deletions(query);
         let outer_query = ptr::replace(&raw mut RUNNING_QUERY, query);
-        NEXT_RUN_HOOK.unwrap_or(standard_ExecutorRun)(
-            query,
-            direction,
-            row_count_max,
-            executes_once,
-        );
+        run();
         RUNNING_QUERY = outer_query;
     }
 }

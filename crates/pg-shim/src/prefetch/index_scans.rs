@@ -5,7 +5,6 @@ use super::{
     plan::{borrow_array, cast_expression},
     relations::{
         borrow_datum, convert_tid, describe_file, describe_index, describe_table, is_btree,
-        list_attributes,
     },
 };
 use crate::abi::*;
@@ -100,7 +99,7 @@ impl BtreeScan<'_> {
                 }
             };
             position.currPage != InvalidBlockNumber && has_more_items()
-                || get_array_key(state).is_some()
+                || get_array_key(self.descriptor).is_some()
         })
     }
 
@@ -151,12 +150,7 @@ impl BtreeScan<'_> {
     /// The scan of a bitmap index never stops early.
     pub fn has_transient_array(&self) -> bool {
         // SAFETY: see `find`.
-        let (tag, array) = unsafe {
-            (
-                (*self.node).type_,
-                self.get_state().and_then(|state| get_array_key(state)),
-            )
-        };
+        let (tag, array) = unsafe { ((*self.node).type_, get_array_key(self.descriptor)) };
         let key = array.and_then(|(key_index, ..)| self.keys.get(key_index));
         tag != T_BitmapIndexScanState && key.is_some_and(|key| !self.is_key_readable(key))
     }
@@ -233,7 +227,7 @@ impl BtreeScan<'_> {
     pub fn predict_remainder(&self, output: Output) -> Option<Vec<Task>> {
         let state = self.get_state()?;
         // SAFETY: see `find`.
-        let (position, array) = unsafe { (&(*state).currPos, get_array_key(state)) };
+        let (position, array) = unsafe { (&(*state).currPos, get_array_key(self.descriptor)) };
         let items = position
             .items
             .get(position.firstItem as usize..position.lastItem.wrapping_add(1) as usize);
@@ -307,7 +301,7 @@ impl BtreeScan<'_> {
         index: usize,
     ) -> impl Iterator<Item = &'a T> {
         let step = if self.is_backward { -1 } else { 1 };
-        (1..).map_while(move |distance| elements.get(index.checked_add_signed(step * distance)?))
+        (1..).map_while(move |distance| elements.get(index.wrapping_add_signed(step * distance)))
     }
 }
 

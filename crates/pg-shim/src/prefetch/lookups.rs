@@ -4,8 +4,7 @@ use super::{
     index_scans::BtreeScan,
     plan::{Plan, borrow_array, trace_expression, trace_output},
     relations::{
-        describe_file, describe_index, describe_table, describe_toast_index, list_attributes,
-        list_key_columns,
+        describe_file, describe_index, describe_table, describe_toast_index, list_key_columns,
     },
     state::update_state,
 };

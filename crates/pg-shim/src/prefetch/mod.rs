@@ -22,7 +22,7 @@ mod sources;
 mod state;
 mod stored_rows;
 
-pub use hooks::install_hooks;
+pub use hooks::{install_hooks, track_query};
 // For the self-test.
 pub use {
     pages::CachedPages,
@@ -58,7 +58,8 @@ pub struct Read {
 impl Read {
     pub fn begin(name: FileName, block: u32) -> Self {
         // SAFETY: reads a variable of this process.
-        let is_critical = unsafe { crate::abi::CritSectionCount > 0 };
+        let is_critical =
+            unsafe { crate::abi::CritSectionCount > crate::abi::READ_CRITICAL_SECTION_COUNT };
         let page = match name.file {
             FileId::Relation(relation, fork @ Fork::Main) if !is_critical => {
                 let is_temporary = name.transient_id.is_some();

@@ -27,7 +27,7 @@ impl CachedPages {
         let (mut name, block) =
             FileName::locate_block(FileId::Relation(file.relation, file.fork), block);
         // SAFETY: reads a variable of this process.
-        name.transient_id = file.is_temporary.then_some(unsafe { MyBackendId } as u32);
+        name.transient_id = file.is_temporary.then_some(unsafe { get_backend_number() });
         if self
             .last_segment
             .is_none_or(|(last_name, _)| last_name != name)
@@ -54,7 +54,11 @@ impl CachedPages {
     fn find_page(&mut self, page: PageId, mut content: Option<&mut Page>) -> BlockStatus {
         let PageId { file, block } = page;
         let (database, file_number) = (file.relation.database, file.relation.file_number);
-        let tag = create_buffer_tag(database, file_number, file.fork as ForkNumber, block);
+        let tag = create_buffer_tag(
+            locate_file(database, file_number),
+            file.fork as ForkNumber,
+            block,
+        );
         let copy = |buffer: *const Page| {
             if let Some(content) = &mut content {
                 // SAFETY: a buffer holds a page. `lookahead` tolerates a concurrent change.
@@ -102,11 +106,12 @@ impl Pages for CachedPages {
 }
 
 fn find_local_buffer(tag: BufferTag) -> Option<*const Page> {
+    let get_key = |tag: &BufferTag| (tag.blockNum, get_buffer_file(tag), tag.forkNum);
     // SAFETY: both arrays have `NLocBuffer` entries, and belong to this process.
     unsafe {
         let index = (0..NLocBuffer as usize).find(|index| {
             let descriptor = &*LocalBufferDescriptors.add(*index);
-            is_same_block(&descriptor.tag, &tag) && descriptor.state.value & BM_VALID != 0
+            get_key(&descriptor.tag) == get_key(&tag) && descriptor.state.value & BM_VALID != 0
         })?;
         Some(LocalBufferBlockPointers.add(index).read().cast())
     }

@@ -1,8 +1,8 @@
 //! The nodes of a running plan, and the flow of columns between them.
 
-use super::relations::{get_row_tid, list_attributes};
+use super::relations::get_row_tid;
 use crate::abi::*;
-use std::{cell::Cell, ffi::c_void, mem};
+use std::{cell::Cell, ffi::c_void};
 
 /// The default has no nodes, so no lookups are found in it and no catalog is read.
 #[derive(Default)]
@@ -18,24 +18,21 @@ impl Plan {
     ///
     /// The query's executor must have started.
     pub unsafe fn collect_nodes(query: *const QueryDesc) -> Self {
-        type Walker = extern "C" fn(*mut PlanState, &mut Vec<*mut PlanState>) -> bool;
-        extern "C" fn add_node(node: *mut PlanState, nodes: &mut Vec<*mut PlanState>) -> bool {
-            nodes.push(node);
+        unsafe extern "C" fn add_node(node: *mut PlanState, nodes: *mut c_void) -> bool {
+            // SAFETY: the context is the vector below.
+            unsafe { (*nodes.cast::<Vec<*mut PlanState>>()).push(node) };
             false
         }
-        // SAFETY: the C declaration leaves the walker's parameters unspecified. The walk is not
-        // recursive, so it raises no error for the depth of the stack.
+        // SAFETY: the walk is not recursive. With a new base, it raises no error for the depth of the
+        // stack, which inside a read could stop the server.
         unsafe {
-            let walker = mem::transmute::<Walker, unsafe extern "C" fn() -> bool>(add_node);
+            let stack_base = set_stack_base();
             let (mut nodes, mut index) = (vec![(*query).planstate], 0);
-            while index < nodes.len() && !stack_is_too_deep() {
-                planstate_tree_walker(
-                    nodes[index],
-                    Some(walker),
-                    (&raw mut nodes).cast::<c_void>(),
-                );
+            while index < nodes.len() {
+                visit_children(nodes[index], add_node, (&raw mut nodes).cast());
                 index += 1;
             }
+            restore_stack_base(stack_base);
             Self {
                 nodes,
                 ..Self::default()

@@ -32,7 +32,7 @@ unsafe fn find_random_column(node: *const PlanState) -> Option<usize> {
     unsafe {
         iter_list::<TargetEntry>((*(*node).plan).targetlist).position(|entry| {
             cast_expression::<FuncExpr>((*entry).expr, T_FuncExpr)
-                .is_some_and(|call| call.funcid == F_GEN_RANDOM_UUID)
+                .is_some_and(|call| RANDOM_UUID_OIDS.contains(&call.funcid))
         })
     }
 }

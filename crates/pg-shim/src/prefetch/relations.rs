@@ -24,11 +24,6 @@ pub unsafe fn describe_file(relation: Relation) -> File {
     }
 }
 
-pub unsafe fn list_attributes<'a>(descriptor: TupleDesc) -> &'a [FormData_pg_attribute] {
-    // SAFETY: a descriptor has `natts` attributes.
-    unsafe { (*descriptor).attrs.as_slice((*descriptor).natts as usize) }
-}
-
 unsafe fn describe_columns(relation: Relation) -> Vec<Column> {
     let describe = |attribute: &FormData_pg_attribute| Column {
         length: attribute.attlen.try_into().ok(),

@@ -4,7 +4,7 @@
 use super::{
     index_scans::COPIED_ROW_COUNT_MAX,
     plan::{borrow_array, cast_expression},
-    relations::{borrow_datum, get_row_tid, list_attributes},
+    relations::{borrow_datum, get_row_tid},
 };
 use crate::abi::*;
 use lookahead::Field;

@@ -57,6 +57,7 @@ unsafe fn run_checks() -> Outcome {
         process::check_log_message()?;
         process::check_settings()?;
         process::check_background_worker()?;
+        process::check_process_types()?;
         shared_memory::check_process_entry()?;
         shared_memory::check_locks()?;
         shared_memory::check_running_transactions()?;

@@ -3,8 +3,7 @@
 use super::Outcome;
 use crate::abi::*;
 use std::{
-    ffi::{CStr, c_char, c_int},
-    mem::offset_of,
+    ffi::{CStr, c_char, c_int, c_void},
     ptr,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
@@ -16,6 +15,7 @@ pub unsafe fn check_port() -> Outcome {
     unsafe {
         let port = MyProcPort;
         check!(crate::privileges::is_operator_socket((*port).sock));
+        check!(get_client_socket() == Some((*port).sock));
         for address in [(*port).laddr, (*port).raddr] {
             check!(c_int::from(address.addr.ss_family) == libc::AF_UNIX);
             check!((2..=size_of::<libc::sockaddr_un>()).contains(&(address.salen as usize)));
@@ -58,14 +58,27 @@ pub unsafe fn check_log_message() -> Outcome {
             ((*message).output_to_server, (*message).output_to_client) = (false, false);
         }
     }
+    unsafe extern "C" fn set_flag(flag: *mut c_void) {
+        // SAFETY: the argument is `has_called_context`.
+        unsafe { *flag.cast() = true };
+    }
+    let mut has_called_context = false;
     // SAFETY: this is the call sequence of `ereport`, which returns after a warning.
     unsafe {
         let previous_hook = ptr::replace(&raw mut emit_log_hook, Some(discard_warning));
+        let mut context = ErrorContextCallback {
+            previous: error_context_stack,
+            callback: Some(set_flag),
+            arg: (&raw mut has_called_context).cast(),
+        };
+        error_context_stack = &raw mut context;
         if errstart(WARNING as c_int, ptr::null()) {
             errfinish(c"pg-shim".as_ptr(), 0, FUNCTION_NAME.as_ptr());
         }
         emit_log_hook = previous_hook;
+        error_context_stack = context.previous;
     }
+    check!(has_called_context);
     check!(HAS_MATCHED_ERROR_DATA.load(Relaxed));
     Ok(())
 }
@@ -73,7 +86,7 @@ pub unsafe fn check_log_message() -> Outcome {
 pub unsafe fn check_settings() -> Outcome {
     // SAFETY: each entry is valid, and no setting is added here.
     let get_context = |name| unsafe {
-        let setting = crate::settings::list_settings()
+        let setting = list_settings()
             .iter()
             .find(|setting| CStr::from_ptr((***setting).name) == name);
         setting.map(|setting| (**setting).context)
@@ -84,20 +97,19 @@ pub unsafe fn check_settings() -> Outcome {
     Ok(())
 }
 
-/// The list's link follows the server's copy of the definition, so its position gives their size.
+/// Shared memory has a header of 16 bytes, and a definition with another such header for each worker.
 pub unsafe fn check_background_worker() -> Outcome {
-    // SAFETY: a backend inherits the postmaster's list, which starts with the shim's worker.
-    unsafe {
-        let link = BackgroundWorkerList.head.next;
-        check!(!link.is_null());
-        let worker = link
-            .byte_sub(offset_of!(RegisteredBgWorker, rw_lnode))
-            .cast::<BackgroundWorker>();
-        check!(
-            CStr::from_ptr((*worker).bgw_name.as_ptr())
-                .to_bytes()
-                .starts_with(b"bunting ")
-        );
-    }
+    // SAFETY: both only read a setting.
+    let (byte_count, worker_count) =
+        unsafe { (BackgroundWorkerShmemSize(), max_worker_processes as usize) };
+    check!(byte_count == 16 + worker_count * (16 + size_of::<BackgroundWorker>()));
+    Ok(())
+}
+
+pub unsafe fn check_process_types() -> Outcome {
+    // SAFETY: a description is a static string.
+    let describe_type = |process_type| unsafe { CStr::from_ptr(GetBackendTypeDesc(process_type)) };
+    check!(describe_type(B_AUTOVAC_WORKER) == c"autovacuum worker");
+    check!(describe_type(B_CHECKPOINTER) == c"checkpointer");
     Ok(())
 }

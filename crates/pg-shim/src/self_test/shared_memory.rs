@@ -10,7 +10,8 @@ pub unsafe fn check_process_entry() -> Outcome {
     unsafe {
         check!((*MyProc).pid == MyProcPid);
         check!((*MyProc).roleId == GetSessionUserId());
-        check!((*MyProc).lxid != 0 && (*MyProc).fpLocalTransactionId == (*MyProc).lxid);
+        let local_id = get_local_transaction_id();
+        check!(local_id != 0 && (*MyProc).fpLocalTransactionId == local_id);
         check!((*MyLatch).owner_pid == MyProcPid);
         (&raw mut (*MyLatch).is_set).write_volatile(0);
         SetLatch(MyLatch);
@@ -29,7 +30,7 @@ pub unsafe fn check_locks() -> Outcome {
             locktag_lockmethodid: DEFAULT_LOCKMETHOD as u8,
             ..mem::zeroed()
         };
-        check!(LockHeldByMe(&tag, ExclusiveLock as LOCKMODE));
+        check!(holds_lock(&tag, ExclusiveLock));
         check!(CStr::from_ptr(GetLockNameFromTagType(LOCKTAG_TUPLE as u16)) == c"tuple");
     }
     Ok(())
@@ -41,7 +42,7 @@ pub unsafe fn check_running_transactions() -> Outcome {
     unsafe {
         let xid = GetTopTransactionId();
         let running = *GetRunningTransactionData();
-        let next_xid = (*ShmemVariableCache).nextXid.value as u32;
+        let next_xid = (*TransamVariables).nextXid.value as u32;
         LWLockReleaseAll();
         check!(running.nextXid == next_xid);
         check!(running.subxid_status == SUBXIDS_IN_ARRAY);
@@ -64,9 +65,12 @@ pub unsafe fn check_buffer_descriptors() -> Outcome {
         let relation = RelationIdGetRelation(AttributeRelationId);
         let buffer = ReadBuffer(relation, 2);
         let BufferDesc { tag, state, .. } = get_descriptor(buffer);
+        let file = get_relation_file(relation);
+        let attribute = list_attributes((*relation).rd_att)[1];
         ReleaseBuffer(buffer);
         RelationClose(relation);
-        check!(tag.rnode.spcNode == DEFAULTTABLESPACE_OID && tag.rnode.dbNode == MyDatabaseId);
+        check!(get_buffer_file(&tag) == file && file.0 == MyDatabaseId);
+        check!(attribute.attnum == 2 && attribute.attlen == NAMEDATALEN as i16);
         check!(tag.forkNum == MAIN_FORKNUM && tag.blockNum == 2);
         check!(state.value & BM_VALID != 0 && state.value & BM_TAG_VALID != 0);
     }

@@ -115,7 +115,13 @@ pub unsafe fn check_scan() -> Outcome {
         inspect_query(LOOKUP, |query| {
             if let Some(scan) = find_unique_scan(query) {
                 (*scan).ExecProcNode = Some(compare_xmin);
-                standard_ExecutorRun(query, ForwardScanDirection, 0, true);
+                standard_ExecutorRun(
+                    query,
+                    ForwardScanDirection,
+                    0,
+                    #[cfg(not(feature = "v18"))]
+                    true,
+                );
             }
         });
     }

@@ -53,11 +53,9 @@ fn set_state(state: RequestState) {
     unsafe { REQUEST_STATE = state };
 }
 
-/// The shim is the first preloaded library, so there is no earlier hook to call.
 pub fn install_hooks() {
     // SAFETY: the postmaster has one thread.
     unsafe {
-        ExecutorRun_hook = Some(run_executor);
         PqCommMethods = Box::leak(Box::new(PQcommMethods {
             putmessage: Some(put_message),
             ..*SOCKET_METHODS.get_or_init(|| *PqCommMethods)
@@ -117,13 +115,11 @@ unsafe extern "C" fn put_message(
     }
 }
 
-unsafe extern "C" fn run_executor(
-    query: *mut QueryDesc,
-    direction: ScanDirection,
-    row_count_max: u64,
-    executes_once: bool,
-) {
-    // SAFETY: the arguments are PostgreSQL's, and the executor has started.
+/// # Safety
+///
+/// The executor of `query` must be about to run.
+pub unsafe fn record_plan(query: *mut QueryDesc) {
+    // SAFETY: as for this function.
     unsafe {
         if get_state() == RequestState::Initial
             && !HAS_UNTRUSTED_FUNCTION.load(Relaxed)
@@ -134,8 +130,6 @@ unsafe extern "C" fn run_executor(
         } else {
             set_state(RequestState::NotExempt);
         }
-        crate::commit::pace_bulk_writer();
-        standard_ExecutorRun(query, direction, row_count_max, executes_once);
     }
 }
 
@@ -162,7 +156,9 @@ pub unsafe fn find_unique_scan(query: *const QueryDesc) -> Option<*mut PlanState
                     && u32::from(key.sk_strategy) == BTEqualStrategyNumber
             })
         };
-        let is_unique = (*index).indisunique && (*index).indimmediate;
+        // A temporal key is a unique GiST index, whose strategy numbers have other meanings.
+        let is_btree = (*(*(*scan).iss_RelationDesc).rd_rel).relam == BTREE_AM_OID;
+        let is_unique = is_btree && (*index).indisunique && (*index).indimmediate;
         (is_unique && (1..=(*index).indnkeyatts).all(has_equality_key)).then_some(node)
     }
 }

@@ -14,7 +14,7 @@ use commit_channel::{EARLY_RELEASE_VARIABLE, PostgresEnd};
 use registry::get_registry;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-pub use key_lookup::{find_unique_scan, record_function_call, record_utility_command};
+pub use key_lookup::{find_unique_scan, record_function_call, record_plan, record_utility_command};
 pub use replies::{end_transaction, wait_for_pending_commits};
 
 /// This backend's transaction while its commit is pending, or zero.

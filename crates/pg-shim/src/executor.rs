@@ -1,0 +1,33 @@
+//! The hook around each run of a plan.
+
+use crate::{abi::*, commit, prefetch};
+
+/// The shim is the first preloaded library, so there is no earlier hook to call.
+pub fn install_hooks() {
+    // SAFETY: the postmaster has one thread.
+    unsafe { ExecutorRun_hook = Some(run_executor) };
+}
+
+unsafe extern "C" fn run_executor(
+    query: *mut QueryDesc,
+    direction: ScanDirection,
+    row_count_max: u64,
+    #[cfg(not(feature = "v18"))] executes_once: bool,
+) {
+    // SAFETY: the arguments are PostgreSQL's, and the executor has started.
+    unsafe {
+        prefetch::track_query(query, || {
+            commit::record_plan(query);
+            if InterruptHoldoffCount == 0 {
+                commit::pace_bulk_writer();
+            }
+            standard_ExecutorRun(
+                query,
+                direction,
+                row_count_max,
+                #[cfg(not(feature = "v18"))]
+                executes_once,
+            );
+        });
+    }
+}

@@ -1,0 +1,89 @@
+//! What a transfer of blocks may do on behalf of its caller: sleep, or end with a cancellation.
+
+use super::convert_result;
+use crate::abi::*;
+use block_cache::FileName;
+use libc::ssize_t;
+use rustix::io::Errno;
+use std::{ffi::c_void, ptr};
+use types::FileId;
+
+#[derive(Clone, Copy)]
+pub enum Transfer {
+    RelationRead,
+    RelationWrite,
+    /// PostgreSQL does not recover from an error inside SLRU I/O.
+    Slru,
+}
+
+static mut CANCELLATION_CALLBACK: ErrorContextCallback = ErrorContextCallback {
+    previous: ptr::null_mut(),
+    callback: Some(raise_cancellation),
+    arg: ptr::null_mut(),
+};
+
+impl Transfer {
+    pub fn classify(name: FileName, is_read: bool) -> Self {
+        match name.file {
+            FileId::Relation(..) if is_read => Self::RelationRead,
+            FileId::Relation(..) => Self::RelationWrite,
+            FileId::Slru(_) => Self::Slru,
+        }
+    }
+
+    /// Whether the storage manager's caller holds no lightweight lock, and is in no critical section.
+    fn is_interruptible(self) -> bool {
+        // SAFETY: reads variables of this process.
+        unsafe {
+            match self {
+                Self::RelationRead => is_read_interruptible(),
+                Self::RelationWrite => is_write_interruptible(),
+                Self::Slru => false,
+            }
+        }
+    }
+
+    pub fn get_cancellation_check(self) -> fn() -> bool {
+        match self {
+            Self::RelationRead => || is_cancel_pending() && Self::RelationRead.is_interruptible(),
+            Self::RelationWrite => || is_cancel_pending() && Self::RelationWrite.is_interruptible(),
+            Self::Slru => || false,
+        }
+    }
+
+    /// Converts `result` to libc's convention. PostgreSQL reports `ECANCELED` as an I/O error, which
+    /// [`raise_cancellation`] then replaces.
+    pub fn report_result(self, result: Result<usize, Errno>) -> ssize_t {
+        if result == Err(Errno::CANCELED) {
+            // SAFETY: the process has one thread. The error that follows removes the callback.
+            unsafe {
+                CANCELLATION_CALLBACK.previous = error_context_stack;
+                error_context_stack = &raw mut CANCELLATION_CALLBACK;
+            }
+        } else if self.is_interruptible() {
+            crate::commit::pace_bulk_writer();
+        }
+        convert_result(result.map(|byte_count| byte_count as ssize_t))
+    }
+}
+
+fn is_cancel_pending() -> bool {
+    // SAFETY: the variables are PostgreSQL's, and its signal handlers write the two flags.
+    unsafe {
+        (&raw const QueryCancelPending).read_volatile() != 0 && QueryCancelHoldoffCount == 0
+            || (&raw const ProcDiePending).read_volatile() != 0
+    }
+}
+
+/// Runs for each message. PostgreSQL 18 first logs a failed read inside its critical section.
+unsafe extern "C" fn raise_cancellation(_: *mut c_void) {
+    // SAFETY: an error may be raised in a context callback. The error that is being reported would
+    // reset `InterruptHoldoffCount` as well.
+    unsafe {
+        if CritSectionCount == 0 {
+            error_context_stack = CANCELLATION_CALLBACK.previous;
+            InterruptHoldoffCount = 0;
+            ProcessInterrupts();
+        }
+    }
+}
