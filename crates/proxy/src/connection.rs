@@ -25,7 +25,7 @@ const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(60);
 
 pub struct Proxy {
     router: Router,
-    tls: Option<Arc<ServerConfig>>,
+    tls: Option<ServerConfig>,
     always_relay: bool,
     /// One permit per connection that has no data path yet.
     pending_permits: Semaphore,
@@ -33,6 +33,11 @@ pub struct Proxy {
 
 impl Proxy {
     pub fn new(router: Router, tls: Option<Arc<ServerConfig>>, always_relay: bool) -> Self {
+        let tls = tls.map(|config| {
+            let mut config = Arc::unwrap_or_clone(config);
+            config.alpn_protocols = vec![startup::ALPN_PROTOCOL.into()];
+            config
+        });
         Self {
             router,
             tls,
@@ -84,13 +89,19 @@ impl Proxy {
         socket.set_nodelay(true)?;
         let keepalive = socket2::TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME);
         socket2::SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
+        // With `sslnegotiation=direct`, a client starts the handshake without a request.
+        let mut first_byte = [0];
+        if let Some(config) = &self.tls
+            && socket.peek(&mut first_byte).await? == 1
+            && first_byte == [startup::TLS_HANDSHAKE_TYPE]
+        {
+            return accept_tls(config, socket).await;
+        }
         loop {
             match (startup::read_packet(&mut socket).await, &self.tls) {
                 (Ok(Packet::TlsRequest), Some(config)) => {
                     socket.write_all(b"S").await?;
-                    let mut client = TlsConnection::accept(config, socket).await?;
-                    let packet = startup::read_packet(&mut client.stream).await;
-                    return Ok((Connection::Tls(Box::new(client)), packet));
+                    return accept_tls(config, socket).await;
                 }
                 (Ok(Packet::TlsRequest | Packet::GssRequest), _) => socket.write_all(b"N").await?,
                 (packet, _) => return Ok((Connection::Cleartext(socket), packet)),
@@ -141,6 +152,15 @@ impl Proxy {
             admitted,
         }))
     }
+}
+
+async fn accept_tls(
+    config: &ServerConfig,
+    socket: TcpStream,
+) -> io::Result<(Connection, Result<Packet, Refusal>)> {
+    let mut client = TlsConnection::accept(config, socket).await?;
+    let packet = startup::read_packet(&mut client.stream).await;
+    Ok((Connection::Tls(Box::new(client)), packet))
 }
 
 /// Sends `message` and closes the connection.

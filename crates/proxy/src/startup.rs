@@ -3,11 +3,18 @@
 use crate::refusal::Refusal;
 use bytes::Bytes;
 use rpc::ingress::STARTUP_PACKET_BYTES_MAX;
+use std::ops::RangeInclusive;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 const CANCEL_CODE: u32 = 1234 << 16 | 5678;
 const TLS_CODE: u32 = 1234 << 16 | 5679;
 const GSS_CODE: u32 = 1234 << 16 | 5680;
+/// The key has 4 bytes in protocol 3.0, and up to 256 in 3.2.
+const CANCEL_PACKET_BYTES: RangeInclusive<u32> = 16..=12 + 256;
+
+/// The first byte of a TLS handshake. As that of a packet, it would give an invalid length.
+pub const TLS_HANDSHAKE_TYPE: u8 = 22;
+pub const ALPN_PROTOCOL: &[u8] = b"postgresql";
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Packet {
@@ -33,7 +40,7 @@ pub async fn read_packet(input: &mut (impl AsyncRead + Unpin)) -> Result<Packet,
     match get_word(1) {
         TLS_CODE => Ok(Packet::TlsRequest),
         GSS_CODE => Ok(Packet::GssRequest),
-        CANCEL_CODE if length == 16 => Ok(Packet::Cancel {
+        CANCEL_CODE if CANCEL_PACKET_BYTES.contains(&length) => Ok(Packet::Cancel {
             backend_pid: get_word(2),
             bytes,
         }),
