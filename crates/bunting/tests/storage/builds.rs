@@ -62,7 +62,7 @@ async fn server_with_another_layout_is_refused() {
         ("user_name", "user_name"),
         ("roleId", "roleId"),
         ("buf_id", "buf_id"),
-        ("bgw_name", "bgw_name"),
+        ("worker_size", "BackgroundWorker"),
         ("subplans", "is_lookup"),
     ] {
         fs::write(&field_name_path, field_name).unwrap();

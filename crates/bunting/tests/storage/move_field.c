@@ -12,7 +12,6 @@
 #include "libpq/libpq-be.h"
 #include "miscadmin.h"
 #include "optimizer/planner.h"
-#include "postmaster/bgworker_internals.h"
 #include "storage/buf_internals.h"
 #include "storage/proc.h"
 
@@ -41,8 +40,8 @@ _PG_init(void)
 		MyProc->roleId = MyProc->databaseId;
 	else if (strcmp(name, "buf_id") == 0)
 		GetBufferDescriptor(NBuffers - 1)->buf_id = 0;
-	else if (strcmp(name, "bgw_name") == 0)
-		BackgroundWorkerList.head.next++;
+	else if (strcmp(name, "worker_size") == 0)
+		max_worker_processes++;
 	else if (strcmp(name, "subplans") == 0)
 		planner_hook = plan_with_subplans;
 }

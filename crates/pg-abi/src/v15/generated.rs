@@ -6786,7 +6786,6 @@ unsafe extern "C" {
     pub static mut PostmasterPid: pid_t;
     pub static mut IsUnderPostmaster: bool;
     pub static mut ExitOnAnyError: bool;
-    pub static mut max_worker_processes: ffi::c_int;
     pub static mut MyProcPid: ffi::c_int;
     pub static mut MyProcPort: *mut Port;
     pub static mut MyLatch: *mut Latch;

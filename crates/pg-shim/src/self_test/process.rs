@@ -99,9 +99,12 @@ pub unsafe fn check_settings() -> Outcome {
 
 /// Shared memory has a header of 16 bytes, and a definition with another such header for each worker.
 pub unsafe fn check_background_worker() -> Outcome {
-    // SAFETY: both only read a setting.
-    let (byte_count, worker_count) =
-        unsafe { (BackgroundWorkerShmemSize(), max_worker_processes as usize) };
+    // SAFETY: both functions only read the setting.
+    let (byte_count, setting) = unsafe {
+        let setting = GetConfigOption(c"max_worker_processes".as_ptr(), false, false);
+        (BackgroundWorkerShmemSize(), CStr::from_ptr(setting))
+    };
+    let worker_count: usize = setting.to_string_lossy().parse().unwrap_or_default();
     check!(byte_count == 16 + worker_count * (16 + size_of::<BackgroundWorker>()));
     Ok(())
 }
