@@ -237,6 +237,7 @@ impl Launcher {
             .env_remove("BUNTING_ADVERTISE")
             .env_remove("BUNTING_API_TOKEN")
             .env_remove("BUNTING_S3_CREDENTIALS_COMMAND")
+            .env_remove("BUNTING_S3_SPREAD_LAYERS")
             .env_remove("BUNTING_S3_VIRTUAL_HOSTED")
             .envs(self.node_environments.get(&node.name).into_iter().flatten())
             .env("BUNTING_CLUSTER_SECRET", &configuration.cluster_secret)

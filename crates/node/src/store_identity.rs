@@ -56,9 +56,14 @@ pub fn connect_store(
 ) -> anyhow::Result<(ObjectClient, watch::Receiver<Option<StoreId>>)> {
     let objects = ObjectClient::new(options)?;
     let location = format!(
-        "bucket {:?} at {}",
+        "bucket {:?} at {}{}",
         options.bucket,
-        options.endpoints.join(",")
+        options.endpoints.join(","),
+        if options.spreads_layers {
+            " with spread layers"
+        } else {
+            ""
+        }
     );
     let path = data_directory.join(FILE_NAME);
     let stored: Option<VerifiedStore> = match std::fs::read(&path) {
@@ -155,7 +160,7 @@ async fn read_identity(
     }
     ensure!(
         unreachable.is_empty(),
-        "the number or the order of its endpoints has changed"
+        "the number or the order of its endpoints has changed, or --s3-spread-layers has"
     );
     let Some(key) = missing_keys.first() else {
         return Ok(id);

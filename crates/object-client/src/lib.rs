@@ -35,6 +35,7 @@ const WRITE_REQUESTS_MAX: usize = 256;
 const HEDGED_REQUESTS_MAX: usize = 32;
 /// Keys that share this many leading segments (`log/TENANT/BRANCH`) share a partition.
 const PARTITION_SEGMENT_COUNT: usize = 3;
+const LAYER_PREFIX: &str = "layers/";
 
 /// An object's ETag. It may be a hash of the content, so a record that is replaced by
 /// compare-and-swap must never repeat a body.
@@ -70,6 +71,7 @@ pub struct ObjectClient {
 #[derive(Debug)]
 struct Shared {
     partitions: Vec<Arc<dyn ObjectStore>>,
+    spreads_layers: bool,
     hedge_delay: Option<Duration>,
     retry_jitter: f64,
     // Separate limits, so that stalled uploads never block reads.
@@ -84,6 +86,7 @@ impl ObjectClient {
         let hedge_delay = Some(options.hedge_delay).filter(|delay| !delay.is_zero());
         Ok(Self::from_partitions(
             options.build_stores()?,
+            options.spreads_layers,
             hedge_delay,
             RETRY_JITTER,
         ))
@@ -96,16 +99,18 @@ impl ObjectClient {
 
     /// Wraps `store`, without hedging or random delays. It must not retry conditional writes itself.
     pub fn from_store(store: Arc<dyn ObjectStore>) -> Self {
-        Self::from_partitions(vec![store], None, 0.0)
+        Self::from_partitions(vec![store], false, None, 0.0)
     }
 
     fn from_partitions(
         partitions: Vec<Arc<dyn ObjectStore>>,
+        spreads_layers: bool,
         hedge_delay: Option<Duration>,
         retry_jitter: f64,
     ) -> Self {
         let shared = Shared {
             partitions,
+            spreads_layers,
             hedge_delay,
             retry_jitter,
             read_permits: Semaphore::new(READ_REQUESTS_MAX),
@@ -158,18 +163,32 @@ impl ObjectClient {
         (client, sender)
     }
 
-    /// Returns one key under `prefix` for each partition. The keys contain the partition count.
+    /// Returns one key under `prefix` for each partition. The keys name the partitioning scheme.
     pub fn choose_partition_keys(&self, prefix: &str) -> Vec<String> {
         let count = self.shared.partitions.len();
+        let scheme = if self.shared.spreads_layers {
+            "-spread"
+        } else {
+            ""
+        };
         let find_key = |index| {
-            let mut keys = (0..).map(|suffix| format!("{prefix}/{count}-{suffix}"));
+            let mut keys = (0..).map(|suffix| format!("{prefix}/{count}{scheme}-{suffix}"));
             keys.find(|key| self.get_partition_index(&Path::from(key.as_str())) == index)
         };
         (0..count).filter_map(find_key).collect()
     }
 
+    /// Returns how many leading segments of `path`, or of a key under it, select the partition.
+    fn count_partition_segments(&self, path: &Path) -> usize {
+        if self.shared.spreads_layers && path.as_ref().starts_with(LAYER_PREFIX) {
+            usize::MAX
+        } else {
+            PARTITION_SEGMENT_COUNT
+        }
+    }
+
     fn get_partition_index(&self, path: &Path) -> usize {
-        let segments = path.parts().take(PARTITION_SEGMENT_COUNT);
+        let segments = path.parts().take(self.count_partition_segments(path));
         let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
         segments.for_each(|segment| digest.update(segment.as_ref().as_bytes()));
         digest.finalize() as usize % self.shared.partitions.len()

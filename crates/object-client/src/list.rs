@@ -6,7 +6,7 @@ use object_store::ObjectStore;
 use object_store::path::Path;
 
 use crate::request::{Method, map_absence};
-use crate::{ObjectClient, ObjectInfo, PARTITION_SEGMENT_COUNT, Result, parse_key};
+use crate::{ObjectClient, ObjectInfo, Result, parse_key};
 
 /// The most keys that S3 lists or deletes in one request.
 const KEYS_PER_REQUEST: usize = 1000;
@@ -29,7 +29,7 @@ impl ObjectClient {
         let prefix = parse_key(prefix)?;
         let start_after = start_after.map(parse_key).transpose()?;
         let mut partitions = &self.shared.partitions[..];
-        if prefix.parts().count() >= PARTITION_SEGMENT_COUNT {
+        if prefix.parts().count() >= self.count_partition_segments(&prefix) {
             partitions = &partitions[self.get_partition_index(&prefix)..][..1];
         }
         let listings = partitions

@@ -27,6 +27,11 @@ pub struct ObjectStoreOptions {
         required = true
     )]
     pub endpoints: Vec<String>,
+    /// Spread each branch's layers over all of several endpoints, not only the branches. Never change this
+    // Off by default, because it moves existing keys. Turn it on in a new cluster with a branch that
+    // exceeds one endpoint's disk (journal/dense-at-size.md).
+    #[arg(long = "s3-spread-layers", env = "BUNTING_S3_SPREAD_LAYERS", value_parser = clap::builder::BoolishValueParser::new())]
+    pub spreads_layers: bool,
     /// Bucket that holds the cluster's objects
     #[arg(long = "s3-bucket", env = "BUNTING_S3_BUCKET", default_value = DEFAULT_BUCKET)]
     pub bucket: String,
@@ -79,6 +84,7 @@ impl ObjectStoreOptions {
     pub fn new(endpoints: Vec<String>, access_key_id: &str, secret_access_key: &str) -> Self {
         Self {
             endpoints,
+            spreads_layers: false,
             bucket: DEFAULT_BUCKET.to_owned(),
             region: DEFAULT_REGION.to_owned(),
             access_key_id: access_key_id.to_owned(),

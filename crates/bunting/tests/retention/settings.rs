@@ -204,6 +204,23 @@ async fn node_refuses_another_store_and_another_programs_directory() {
     for endpoints in [format!("{},{}", urls[1], urls[0]), urls[0].clone()] {
         expect_exit(&mut build_page_node(&endpoints), "order of its endpoints").await;
     }
+    let mut command = build_page_node(&urls.join(","));
+    expect_exit(command.arg("--s3-spread-layers"), "--s3-spread-layers has").await;
+    let mut options = local_cluster.get_object_store_options();
+    options.spreads_layers = true;
+    let spread = object_client::ObjectClient::new(&options).unwrap();
+    let keys = Vec::from_iter((10..30).map(|index| format!("layers/tenant/branch/{index}")));
+    let writes = keys.iter().map(|key| spread.put_object(key, "x".into()));
+    futures::future::try_join_all(writes).await.unwrap();
+    let one_partition = cluster
+        .connect_object_store()
+        .list_objects("layers/tenant/branch")
+        .await;
+    assert!((5..=15).contains(&one_partition.unwrap().len()));
+    assert_eq!(
+        spread.delete_prefix("layers/tenant/branch").await.unwrap(),
+        keys.len()
+    );
 
     // Under other URLs, the store without its identity stands for an empty bucket.
     let endpoints = urls.join(",").replace("127.0.0.1", "localhost");
