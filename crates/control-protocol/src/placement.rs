@@ -8,7 +8,9 @@
 use crate::error::{Error, Result};
 use node::{NodeRecord, Role};
 use std::{collections::BTreeMap, time::Duration};
-use types::{BranchId, Incarnation, LogConfiguration, LogMember, NodeAddress, PageShard, TenantId};
+use types::{
+    BranchId, Incarnation, LogConfiguration, LogMember, NodeAddress, PageShard, Replica, TenantId,
+};
 
 pub const LOG_MEMBER_COUNT: usize = 3;
 /// A host is overloaded once PostgreSQL uses this much more of its cores than on the median host.
@@ -223,17 +225,19 @@ impl Topology {
             .ok_or_else(|| Error::new_unavailable("no compute host is registered"))
     }
 
-    /// Prefers the node that holds the fewest of `other_shards`.
+    /// Prefers the node that owns the fewest of `other_shards`, and then stands by for the fewest.
     pub fn choose_page_node(
         &self,
         tenant: TenantId,
         other_shards: &[PageShard],
     ) -> Result<&NodeView> {
         let count_shards = |node: &NodeView| {
-            other_shards
-                .iter()
-                .filter(|shard| shard.node == node.record.node)
-                .count()
+            [Replica::Owner, Replica::Standby].map(|replica| {
+                let nodes = other_shards
+                    .iter()
+                    .filter_map(|shard| shard.get_node(replica));
+                nodes.filter(|other| **other == node.record.node).count()
+            })
         };
         self.rank_nodes(Role::PageNode, tenant.0)
             .into_iter()

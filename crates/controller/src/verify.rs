@@ -108,13 +108,16 @@ async fn verify_branch(
 ) -> Result<VerifyReport> {
     let mut report = verify_archive(controller, tenant, branch).await?;
     let spec = tenant.build_branch_spec(branch);
+    let mut calls = Vec::new();
     for (shard, node) in iter_shards(tenant) {
         let request = VerifyBranch {
             spec: spec.clone(),
             shard,
             horizon_lsn: branch.horizon.cut.lsn,
         };
-        let layers = call_while_up(controller, node, &request, VERIFY_TIMEOUT).await?;
+        calls.push(async move { call_while_up(controller, node, &request, VERIFY_TIMEOUT).await });
+    }
+    for layers in futures::future::try_join_all(calls).await? {
         report.object_count += layers.object_count;
         report.byte_count += layers.byte_count;
         report.problems.extend(layers.problems);

@@ -30,7 +30,7 @@ pub struct Policy {
     pub standby_idle_timeout: Duration,
     /// The pages per second at which a page node counts as fully used.
     pub node_read_rate: u64,
-    /// An imbalance must last this long before each split or move.
+    /// An imbalance must last this long before each split or set of moves.
     pub adjustment_delay: Duration,
 }
 
@@ -92,7 +92,7 @@ async fn collect_reports(environment: &impl Environment) -> Reports {
 }
 
 impl Balancer {
-    /// Adds every standby that is missing and fits, and makes at most one split or move.
+    /// Adds every standby that is missing and fits, or else makes one split or a set of moves.
     pub async fn run_round(
         &mut self,
         environment: &impl Environment,
@@ -129,41 +129,37 @@ impl Balancer {
             .map(|(id, record)| (*id, &record.page_shards[..]))
             .collect();
         let mut planner = Planner::new(&topology, &reports, &assignments, policy.node_read_rate);
+        let mut changes = planner.add_standbys();
+        metrics::gauge!("bunting_controller_shards_without_standby")
+            .set(planner.count_missing_standbys() as f64);
+        if updates.is_empty() && changes.is_empty() {
+            match self.delay_adjustment(planner.choose_adjustment(), now, policy) {
+                Some(Adjustment::Split(id)) => {
+                    let record = shards::split_shards(environment, &large[&id]).await?;
+                    tracing::info!(
+                        tenant = record.name,
+                        shard_count = record.page_shards.len(),
+                        "split"
+                    );
+                    return computes::update_running_computes(environment, &record).await;
+                }
+                Some(Adjustment::Moves(moves)) => changes = moves,
+                None => {}
+            }
+        }
         updates.extend(
-            planner
-                .add_standbys()
+            changes
                 .into_iter()
                 .map(|(id, changes)| (large[&id].clone(), changes)),
         );
-        metrics::gauge!("bunting_controller_shards_without_standby")
-            .set(planner.count_missing_standbys() as f64);
-        if !updates.is_empty() {
-            let mut results = Vec::new();
-            for (record, changes) in &updates {
-                results.push(shards::apply_changes(environment, record, changes.clone()));
-            }
-            return join_all(results)
-                .await
-                .into_iter()
-                .try_for_each(|result| result.map(drop));
+        let mut results = Vec::new();
+        for (record, changes) in &updates {
+            results.push(shards::apply_changes(environment, record, changes.clone()));
         }
-        match self.delay_adjustment(planner.choose_adjustment(), now, policy) {
-            Some(Adjustment::Split(id)) => {
-                let record = shards::split_shards(environment, &large[&id]).await?;
-                tracing::info!(
-                    tenant = record.name,
-                    shard_count = record.page_shards.len(),
-                    "split"
-                );
-                computes::update_running_computes(environment, &record).await
-            }
-            Some(Adjustment::Move(id, change)) => {
-                shards::apply_changes(environment, &large[&id], vec![*change])
-                    .await
-                    .map(drop)
-            }
-            None => Ok(()),
-        }
+        join_all(results)
+            .await
+            .into_iter()
+            .try_for_each(|result| result.map(drop))
     }
 
     fn delay_adjustment(

@@ -8,7 +8,7 @@ use crate::{
     placement::Topology,
     shards::{SHARD_COUNT_MAX, ShardChange},
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use types::{NodeAddress, PageShard, ShardId, TenantId, coverage::CacheUsage};
 
 /// A node has no cost below this use of its disk and its read rate, which leaves room for takeovers.
@@ -21,11 +21,12 @@ const SAME_ZONE_COST: f64 = 0.5;
 const GAIN_MIN: f64 = 0.03;
 
 pub type Reports = BTreeMap<NodeAddress, CacheUsage>;
+pub type Changes = BTreeMap<TenantId, Vec<ShardChange>>;
 
 #[derive(Debug, PartialEq)]
 pub enum Adjustment {
     Split(TenantId),
-    Move(TenantId, Box<ShardChange>),
+    Moves(Changes),
 }
 
 #[derive(Clone, Copy)]
@@ -121,6 +122,13 @@ impl<'a> Planner<'a> {
                 .is_some_and(|view| !view.is_lost && view.record.node == *node)
         };
         let mut shards = Vec::new();
+        let mut largest_shards = BTreeMap::<(TenantId, u8), u64>::new();
+        for usage in reports.values().flat_map(|report| &report.shards) {
+            let byte_count = largest_shards
+                .entry((usage.tenant, usage.shard.count))
+                .or_default();
+            *byte_count = usage.current_bytes.max(*byte_count);
+        }
         for (&tenant, assignments) in tenants {
             for (index, assignment) in (0..).zip(*assignments) {
                 let id = ShardId {
@@ -133,6 +141,8 @@ impl<'a> Planner<'a> {
                     |address: &NodeAddress| reports.get(address)?.find_shard(tenant, id);
                 let usages: Vec<_> = assignment.iter_nodes().filter_map(find_usage).collect();
                 let byte_count = usages.iter().map(|usage| usage.current_bytes).max();
+                // Shards have similar sizes, and the node of one that is still opening is not empty.
+                let byte_count = byte_count.or(largest_shards.get(&(tenant, id.count)).copied());
                 let (Some(owner), Some(byte_count)) = (find_index(&assignment.node), byte_count)
                 else {
                     continue;
@@ -218,32 +228,33 @@ impl<'a> Planner<'a> {
         (best, best_rank.0)
     }
 
-    fn build_change(&self, shard: &Shard, next: Placement) -> ShardChange {
+    /// Charges the nodes for the shard at `index` as of `next`, and adds that to `changes`.
+    fn place_shard(&mut self, index: usize, next: Placement, changes: &mut Changes) {
+        let shard = self.shards[index];
+        for node in BTreeSet::from_iter(shard.placement.iter_nodes().chain(next.iter_nodes())) {
+            self.nodes[node] = self.project_node(node, &shard, next);
+        }
+        self.shards[index].placement = next;
         let get_address = |index: usize| self.nodes[index].address;
-        ShardChange {
+        changes.entry(shard.tenant).or_default().push(ShardChange {
             index: shard.id.index.into(),
             previous: shard.assignment.clone(),
             next: shard
                 .assignment
                 .assign_nodes(get_address(next.owner), next.standby.map(get_address)),
-        }
+        });
     }
 
     /// Gives a standby to each shard that has none, or has lost its own, if a node has the space.
-    pub fn add_standbys(&mut self) -> BTreeMap<TenantId, Vec<ShardChange>> {
-        let mut changes = BTreeMap::<_, Vec<_>>::new();
+    pub fn add_standbys(&mut self) -> Changes {
+        let mut changes = Changes::new();
         for index in 0..self.shards.len() {
             let shard = self.shards[index];
             if shard.placement.standby.is_none()
                 && let (next, _) = self.choose_placement(&shard, shard.placement.owner)
-                && let Some(standby) = next.standby
+                && next.standby.is_some()
             {
-                self.nodes[standby] = self.project_node(standby, &shard, next);
-                self.shards[index].placement = next;
-                changes
-                    .entry(shard.tenant)
-                    .or_default()
-                    .push(self.build_change(&shard, next));
+                self.place_shard(index, next, &mut changes);
             }
         }
         changes
@@ -268,25 +279,38 @@ impl<'a> Planner<'a> {
     }
 
     /// Only a warm standby becomes an owner, so no move makes a read wait for the object store.
-    pub fn choose_adjustment(&self) -> Option<Adjustment> {
+    fn choose_move(&self, shard: &Shard) -> Option<(Placement, f64)> {
+        let standby = shard
+            .placement
+            .standby
+            .filter(|index| shard.is_standby_warm && self.nodes[*index].accepts_work);
+        let owners = standby.into_iter().chain([shard.placement.owner]);
+        owners
+            .map(|owner| self.choose_placement(shard, owner))
+            .filter(|(_, gain)| *gain > GAIN_MIN)
+            .max_by(|left, right| left.1.total_cmp(&right.1))
+    }
+
+    /// Returns one split, or the best moves that have no node in common.
+    pub fn choose_adjustment(mut self) -> Option<Adjustment> {
         if let Some(shard) = self.shards.iter().find(|shard| self.needs_split(shard)) {
             return Some(Adjustment::Split(shard.tenant));
         }
-        let (mut best, mut best_gain) = (None, GAIN_MIN);
-        for shard in &self.shards {
-            let standby = shard
-                .placement
-                .standby
-                .filter(|index| shard.is_standby_warm && self.nodes[*index].accepts_work);
-            for owner in std::iter::once(shard.placement.owner).chain(standby) {
-                let (next, gain) = self.choose_placement(shard, owner);
-                if gain > best_gain {
-                    (best, best_gain) = (Some((shard, next)), gain);
+        let find_gain = |index: usize| Some((index, self.choose_move(&self.shards[index])?.1));
+        let mut gains = Vec::from_iter((0..self.shards.len()).filter_map(find_gain));
+        gains.sort_by(|left, right| right.1.total_cmp(&left.1));
+        let (mut changes, mut busy_nodes) = (Changes::new(), BTreeSet::new());
+        for (index, _) in gains {
+            let shard = self.shards[index];
+            if let Some((next, _)) = self.choose_move(&shard) {
+                let mut nodes =
+                    BTreeSet::from_iter(shard.placement.iter_nodes().chain(next.iter_nodes()));
+                if nodes.is_disjoint(&busy_nodes) {
+                    busy_nodes.append(&mut nodes);
+                    self.place_shard(index, next, &mut changes);
                 }
             }
         }
-        best.map(|(shard, next)| {
-            Adjustment::Move(shard.tenant, self.build_change(shard, next).into())
-        })
+        (!changes.is_empty()).then_some(Adjustment::Moves(changes))
     }
 }

@@ -1,6 +1,6 @@
 use super::plan::{Adjustment, Planner, Reports};
 use crate::placement::{NodeView, Topology, compute_hash, tests::create_topology};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use types::{
     PageShard, ShardId, TenantId,
     coverage::{CacheUsage, ShardUsage},
@@ -89,7 +89,7 @@ impl Cluster {
         let mut changes = planner.add_standbys();
         match planner.choose_adjustment() {
             _ if !changes.is_empty() => {}
-            Some(Adjustment::Move(id, change)) => changes = BTreeMap::from([(id, vec![*change])]),
+            Some(Adjustment::Moves(moves)) => changes = moves,
             Some(Adjustment::Split(id)) => {
                 self.tenants[id.0 as usize].shards.extend_from_within(..)
             }
@@ -197,4 +197,42 @@ fn drops_standbys_before_an_owner_loses_its_coverage() {
         let shards = cluster.build_report(node, 0).shards;
         assert!(shards.iter().map(|usage| usage.current_bytes).sum::<u64>() <= CAPACITY);
     }
+}
+
+/// Returns a tenant whose 64 shards each fill most of a node, with owners on the first 64 of 129 nodes.
+fn create_large_cluster() -> Cluster {
+    let mut cluster = Cluster::new(&["a", "b", "c"].repeat(43), &[(64 * 8000, 0)]);
+    let first = cluster.tenants[0].shards[0].clone();
+    let owners = cluster.topology.nodes[..64].iter();
+    cluster.tenants[0].shards = owners
+        .map(|node| first.assign_nodes(&node.record.node, None))
+        .collect();
+    cluster
+}
+
+#[test]
+fn places_no_standby_beside_an_owner_that_has_not_reported_yet() {
+    let cluster = create_large_cluster();
+    let mut reports = Reports::new();
+    for (index, node) in cluster.topology.nodes.iter().enumerate() {
+        let mut report = cluster.build_report(node, 0);
+        report.shards.retain(|_| index < 10);
+        reports.insert(node.record.node.clone(), report);
+    }
+    let assignments = BTreeMap::from([(TenantId(0), &cluster.tenants[0].shards[..])]);
+    let changes = Planner::new(&cluster.topology, &reports, &assignments, CAPACITY).add_standbys();
+    let nodes = changes[&TenantId(0)]
+        .iter()
+        .flat_map(|change| change.next.iter_nodes());
+    assert_eq!(BTreeSet::from_iter(nodes).len(), 128);
+}
+
+#[test]
+fn relieves_many_full_nodes_in_a_few_rounds() {
+    let mut cluster = create_large_cluster();
+    for (index, shard) in cluster.tenants[0].shards.iter_mut().enumerate() {
+        shard.standby = Some(cluster.topology.nodes[index ^ 1].record.node.clone());
+    }
+    (0..2).for_each(|seed| assert!(cluster.run_round(seed)));
+    cluster.check_placement();
 }
