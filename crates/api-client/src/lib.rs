@@ -54,6 +54,15 @@ impl ServiceOptions {
         self.api_url.iter().any(|url| !url.trim().is_empty())
     }
 
+    /// Returns the variables that give a child process the same remote service.
+    pub fn list_variables(&self) -> impl Iterator<Item = (&str, std::ffi::OsString)> {
+        let authorities = self
+            .api_ca
+            .iter()
+            .map(|path| ("BUNTING_API_CA", path.into()));
+        authorities.chain([("BUNTING_API_URL", self.api_url.join(",").into())])
+    }
+
     pub fn connect_service(&self) -> anyhow::Result<Service> {
         let token = std::env::var("BUNTING_API_TOKEN")
             .ok()

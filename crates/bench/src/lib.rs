@@ -4,6 +4,7 @@
 //! `--peer`, it then runs the same way on stock PostgreSQL.
 
 mod fleet;
+mod generator;
 pub mod ledger;
 mod page_path;
 mod report;
@@ -42,6 +43,8 @@ pub struct Options {
 enum Scenario {
     /// Commits, restores and scattered reads on a large database with random keys and a small cache
     Dense(Box<DenseOptions>),
+    /// Write the database of `bench dense` directly into a running cluster's layers, shard by shard
+    Generate(Box<GenerateOptions>),
     /// Restore, scan and point reads with empty page node and compute caches
     Cold(WithSetup<scenarios::cold::Options>),
     /// Wake of a suspended branch, to the first query result
@@ -81,6 +84,15 @@ struct DenseOptions {
     /// Use the running cluster, which keeps the tenant dense for the next run
     #[arg(long = "running")]
     uses_running_cluster: bool,
+    #[command(flatten)]
+    service: api_client::ServiceOptions,
+}
+
+#[derive(clap::Args)]
+#[group(skip)]
+struct GenerateOptions {
+    #[command(flatten)]
+    options: WithSetup<generator::Options>,
     #[command(flatten)]
     service: api_client::ServiceOptions,
 }
@@ -161,6 +173,14 @@ pub async fn run_benchmark(mut options: Options) -> anyhow::Result<Report> {
             }
             let running = dense.uses_running_cluster.then_some(&dense.service);
             measure_systems_on(&dense.options, running, scenarios::dense::run_scenario).await
+        }
+        Some(Scenario::Generate(generate)) => {
+            measure_systems_on(
+                &generate.options,
+                Some(&generate.service),
+                generator::run_step,
+            )
+            .await
         }
         Some(Scenario::Cold(options)) => measure_systems(options, cold::run_scenario).await,
         Some(Scenario::Failover(options)) => {

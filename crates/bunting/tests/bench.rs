@@ -1,7 +1,7 @@
 //! Each scenario of `bunting bench` runs at a small size, and so does the demonstration.
 
 use serde_json::Value;
-use test_cluster::{TestCluster, get_binary_path};
+use test_cluster::{Branch, TestCluster, get_binary_path, query_i64};
 
 const SMALL_LEDGER: &str = "--accounts=2000 --clients=8 --rate=500 --duration=2s";
 
@@ -62,6 +62,90 @@ async fn dense_scenario_checks_every_plan() {
         "diff.full_ms",
     ];
     assert_positive(&report["bunting"], &names);
+}
+
+/// Returns the number of findings. A damaged index is an error.
+const CHECK_RELATIONS: &str = "
+    WITH relations AS (SELECT oid, relkind FROM pg_class WHERE oid >= 16384)
+    SELECT (SELECT count(*) - count(bt_index_parent_check(oid, true, true)) FROM relations WHERE relkind = 'i')
+        + (SELECT count(*) FROM relations, LATERAL (
+            SELECT FROM verify_heapam(oid, check_toast => true)
+            UNION ALL SELECT FROM pg_check_visible(oid)
+            UNION ALL SELECT FROM pg_check_frozen(oid)) findings WHERE relkind IN ('r', 't'))
+        + (SELECT count(*) FROM payments WHERE NOT EXISTS (
+            SELECT FROM invoices JOIN customers ON customers.id = customer_id
+            WHERE invoices.id = invoice_id AND number = invoice_number))";
+
+#[tokio::test]
+async fn generated_tenant_is_valid_and_is_measured_as_a_remote_one() {
+    let cluster = TestCluster::start().await;
+    let local_cluster = cluster.open_local_cluster();
+    let store = local_cluster.get_object_store_options();
+    let run_remotely = async |arguments: &str| {
+        let mut command = cluster.build_command();
+        command
+            .env("BUNTING_API_URL", local_cluster.get_api_urls().join(","))
+            .env("BUNTING_API_TOKEN", local_cluster.get_api_token())
+            .env("BUNTING_CLUSTER_SECRET", local_cluster.get_cluster_secret())
+            .env("BUNTING_S3_ENDPOINT", store.endpoints.join(","))
+            .env("BUNTING_S3_ACCESS_KEY_ID", &store.access_key_id)
+            .env("BUNTING_S3_SECRET_ACCESS_KEY", &store.secret_access_key)
+            .env_remove("BUNTING_DATA_DIR");
+        let output = command
+            .args(["--json", "bench"])
+            .args(arguments.split(' '))
+            .output()
+            .await
+            .unwrap();
+        if output.status.success() {
+            Ok(serde_json::from_slice::<Value>(&output.stdout).unwrap()["bunting"].take())
+        } else {
+            Err(String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+        }
+    };
+    // The payments' primary key has three levels, and the invoices have two stripes.
+    run_remotely("generate prepare --size=50MB --shards=4")
+        .await
+        .unwrap();
+    let shards =
+        [0, 1, 2].map(async |index| run_remotely(&format!("generate shard {index}")).await);
+    futures::future::try_join_all(shards).await.unwrap();
+    let error = run_remotely("generate finish").await.unwrap_err();
+    assert!(
+        error.contains("the shards [3] are not generated"),
+        "{error}"
+    );
+    for step in ["shard 3", "shard 3", "finish"] {
+        run_remotely(&format!("generate {step}")).await.unwrap();
+    }
+    let options = "--size=50MB --clients=8 --rate=500 --duration=1s --warm-up=1s --restores=1";
+    let arguments = format!("dense --running {options} --phase=commits,warm-reads,undo");
+    let figures = run_remotely(&arguments).await.unwrap();
+    assert_positive(
+        &figures,
+        &[
+            "tps",
+            "restore_p99_ms",
+            "toast.warm_ms",
+            "undo.scattered_ms",
+        ],
+    );
+    assert!(figures["database_mb"].as_f64().unwrap() > 50.0);
+
+    let main = Branch::from(
+        cluster
+            .run_command(&["branch", "show", "dense", "main"])
+            .await,
+    );
+    let operator = cluster.connect_as_operator(&main).await;
+    for sql in [
+        "CREATE EXTENSION amcheck; CREATE EXTENSION pg_visibility",
+        "VACUUM (DISABLE_PAGE_SKIPPING, INDEX_CLEANUP on)",
+    ] {
+        operator.batch_execute(sql).await.unwrap();
+        assert_eq!(query_i64(&operator, CHECK_RELATIONS).await, 0);
+    }
+    cluster.run_command(&["verify", "dense"]).await;
 }
 
 #[tokio::test]

@@ -4,13 +4,17 @@
 //! The ledger's accounts are its invoices, and its events are payments. A transaction updates an
 //! invoice and that invoice's customer, and inserts a payment.
 
+use std::ops::RangeInclusive;
+
 use tokio_postgres::Client;
 use uuid::Uuid;
 
+use super::permutation::{Permutation, mix_bits};
 use super::{Commit, INITIAL_WRITER, Ledger, Schema};
 
 /// An invoice with its share of the other tables and of all indexes, as loaded.
 pub(super) const BYTES_PER_INVOICE: u64 = 2480;
+pub(super) const INVOICES_PER_ORGANIZATION: i64 = 500;
 pub(super) const PAYLOAD_BYTES: usize = 930;
 pub(crate) const DOCUMENT_BYTES: usize = 16_000;
 /// The rows that a scattered read selects.
@@ -34,18 +38,12 @@ pub(crate) enum Field {
     InvoiceId,
     PaymentId,
     DocumentId,
+    Email,
     Customer,
     Invoice,
     Total,
     Tag,
     DueTime,
-}
-
-/// The finalizer of SplitMix64.
-fn mix_bits(value: u64) -> u64 {
-    let value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    let value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    value ^ value >> 31
 }
 
 impl Ledger {
@@ -58,7 +56,7 @@ impl Ledger {
     }
 
     pub(crate) fn count_organizations(&self) -> i64 {
-        self.count_invoices() / 500
+        self.count_invoices() / INVOICES_PER_ORGANIZATION
     }
 
     pub(crate) fn count_initial_payments(&self) -> i64 {
@@ -88,17 +86,91 @@ impl Ledger {
         (self.hash_field(field, number) % count as u64) as i64
     }
 
+    /// Returns a random order of the rows that have `field`.
+    fn get_permutation(&self, field: Field) -> Permutation {
+        use Field::*;
+        Permutation {
+            key: self.hash_field(field, -1),
+            length: match field {
+                OrganizationId => self.count_organizations(),
+                CustomerId | Email => self.count_customers(),
+                InvoiceId | Customer | Total | Tag | DueTime => self.count_invoices(),
+                PaymentId | Invoice => self.count_initial_payments(),
+                DocumentId => self.count_documents(),
+            },
+        }
+    }
+
+    /// Returns how many values `Field::Customer`, `Field::Tag` or `Field::Invoice` can have.
+    fn count_targets(&self, field: Field) -> i64 {
+        match field {
+            Field::Customer => self.count_customers(),
+            Field::Tag => self.count_tags(),
+            _ => self.count_invoices(),
+        }
+    }
+
+    /// Returns the customer or the tag of an invoice, or the invoice of a payment.
+    pub(crate) fn generate_reference(&self, field: Field, number: i64) -> i64 {
+        self.get_permutation(field).map_forward(number) % self.count_targets(field)
+    }
+
+    /// Iterates over the rows for which [`Self::generate_reference`] returns `target`.
+    pub(crate) fn iter_referring_rows(
+        &self,
+        field: Field,
+        target: i64,
+    ) -> impl Iterator<Item = i64> {
+        let permutation = self.get_permutation(field);
+        let ranks = (target..permutation.length).step_by(self.count_targets(field) as usize);
+        ranks.map(move |rank| permutation.map_backward(rank))
+    }
+
+    /// The upper halves of all IDs are divided into equal intervals, with one ID in each.
+    fn get_id_interval(&self, field: Field) -> u64 {
+        u64::MAX / self.get_permutation(field).length as u64
+    }
+
+    fn generate_id_at_rank(&self, field: Field, rank: i64) -> Uuid {
+        let (interval, bits) = (self.get_id_interval(field), self.hash_field(field, rank));
+        Uuid::from_u64_pair(rank as u64 * interval + bits % interval, mix_bits(bits))
+    }
+
     pub(crate) fn generate_id(&self, field: Field, number: i64) -> Uuid {
-        let high_bits = self.hash_field(field, number);
-        Uuid::from_u64_pair(high_bits, mix_bits(high_bits))
+        self.generate_id_at_rank(field, self.get_permutation(field).map_forward(number))
+    }
+
+    /// Returns the ID that has `rank` lower ones, and the number of its row.
+    pub(crate) fn find_id_by_rank(&self, field: Field, rank: i64) -> (Uuid, i64) {
+        (
+            self.generate_id_at_rank(field, rank),
+            self.get_permutation(field).map_backward(rank),
+        )
+    }
+
+    /// Iterates over the numbers of the rows whose ID is in `ids`.
+    pub(super) fn iter_rows_in_range(
+        &self,
+        field: Field,
+        ids: &RangeInclusive<Uuid>,
+    ) -> impl Iterator<Item = i64> {
+        let get_rank = |id: &Uuid| (id.as_u64_pair().0 / self.get_id_interval(field)) as i64;
+        let end = self
+            .get_permutation(field)
+            .length
+            .min(get_rank(ids.end()) + 1);
+        let rows = (get_rank(ids.start())..end).map(move |rank| self.find_id_by_rank(field, rank));
+        rows.filter_map(|(id, number)| ids.contains(&id).then_some(number))
     }
 
     pub(crate) fn generate_total(&self, number: i64) -> i64 {
         self.generate_value(Field::Total, number, 1_000_000)
     }
 
+    /// Returns the ID of the payment that a transaction inserts.
     pub(crate) fn generate_payment_id(&self, writer: i32, sequence: i64) -> Uuid {
-        self.generate_id(Field::PaymentId, i64::from(writer) << 40 ^ sequence)
+        let bits = self.hash_field(Field::PaymentId, i64::from(writer + 1) << 40 ^ sequence);
+        Uuid::from_u64_pair(bits, mix_bits(bits))
     }
 
     pub(crate) fn generate_document(&self, number: i64) -> Vec<u8> {
@@ -110,16 +182,31 @@ impl Ledger {
         self.generate_payload(writer, sequence ^ 1 << 39)
     }
 
-    /// Continues the history of a database that an earlier run has loaded, or returns `None`.
-    pub async fn open_dense(client: &Client, writer_count: usize) -> anyhow::Result<Option<Self>> {
-        let exists = client.query_one("SELECT to_regclass('benchmark') IS NOT NULL", &[]);
-        if !exists.await?.get::<_, bool>(0) {
-            return Ok(None);
+    pub(crate) fn get_seed(&self) -> u64 {
+        self.seed
+    }
+
+    /// `commits` has those of each writer.
+    pub(crate) fn new_dense(seed: u64, invoice_count: i32, commits: Vec<Vec<Commit>>) -> Self {
+        Self {
+            schema: Schema::Dense,
+            seed,
+            account_count: invoice_count,
+            clock_tolerance: 0,
+            commits: commits.into_iter().map(Into::into).collect(),
         }
+    }
+
+    /// With `has_commits`, continues the history that earlier runs have left in the database.
+    pub(super) async fn open_dense(
+        client: &Client,
+        writer_count: usize,
+        has_commits: bool,
+    ) -> anyhow::Result<Self> {
         let row = client.query_one("TABLE benchmark", &[]).await?;
-        let sql = "SELECT writer, array_agg(account ORDER BY sequence) FROM events GROUP BY writer";
+        let sql = "SELECT writer, array_agg(account ORDER BY sequence) FROM events WHERE $1 GROUP BY writer";
         let mut commits = vec![Vec::new(); writer_count];
-        for events in client.query(sql, &[]).await? {
+        for events in client.query(sql, &[&has_commits]).await? {
             let writer = usize::try_from(events.get::<_, i32>(0))?;
             commits.resize(commits.len().max(writer + 1), Vec::new());
             let accounts = events.get::<_, Vec<i32>>(1).into_iter();
@@ -130,12 +217,10 @@ impl Ledger {
                 acknowledged_at: 0,
             }));
         }
-        Ok(Some(Self {
-            schema: Schema::Dense,
-            seed: row.get::<_, i64>("seed") as u64,
-            account_count: row.get("invoice_count"),
-            clock_tolerance: 0,
-            commits: commits.into_iter().map(Into::into).collect(),
-        }))
+        Ok(Self::new_dense(
+            row.get::<_, i64>("seed") as u64,
+            row.get("invoice_count"),
+            commits,
+        ))
     }
 }

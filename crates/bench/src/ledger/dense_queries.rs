@@ -95,10 +95,7 @@ impl Ledger {
             _ => choose_id_range(SELECTED_ROW_COUNT, self.count_invoices()),
         };
         let filter = format!("id BETWEEN '{}' AND '{}'", ids.start(), ids.end());
-        let select_numbers = |field, count| -> Vec<i64> {
-            let is_selected = |number: &i64| ids.contains(&self.generate_id(field, *number));
-            (0..count).filter(is_selected).collect()
-        };
+        let select_numbers = |field| Vec::from_iter(self.iter_rows_in_range(field, &ids));
         let sum_invoices = |source: String, numbers: Vec<i64>| {
             let total = numbers
                 .iter()
@@ -110,7 +107,7 @@ impl Ledger {
         let scan_invoices = |order: &str| {
             sum_invoices(
                 format!("(SELECT total, balance FROM invoices WHERE {filter} {order}) selected"),
-                select_numbers(Field::InvoiceId, self.count_invoices()),
+                select_numbers(Field::InvoiceId),
             )
         };
         let (sql, initial_answer, invoices) = match plan {
@@ -125,29 +122,21 @@ impl Ledger {
                     "payments p LEFT JOIN invoices i ON i.id = invoice_id
                      WHERE p.writer = {INITIAL_WRITER} AND p.sequence >= {start} AND p.sequence < {end}"
                 );
-                let find_invoice =
-                    |number| self.generate_value(Field::Invoice, number, self.count_invoices());
+                let find_invoice = |number| self.generate_reference(Field::Invoice, number);
                 sum_invoices(source, (start..end).map(find_invoice).collect())
             }
             Plan::Gin => {
                 let tag = rand::random_range(0..self.count_tags());
-                let has_tag = |number: &i64| {
-                    self.generate_value(Field::Tag, *number, self.count_tags()) == tag
-                };
-                let numbers = (0..self.count_invoices()).filter(has_tag).collect();
+                let numbers = self.iter_referring_rows(Field::Tag, tag).collect();
                 sum_invoices(format!("invoices WHERE tags @> '{{{tag}}}'"), numbers)
             }
             Plan::IndexOnly => {
-                let is_selected =
-                    |number: &i64| ids.contains(&self.generate_payment_id(INITIAL_WRITER, *number));
-                let row_count = (0..self.count_initial_payments())
-                    .filter(is_selected)
-                    .count();
+                let row_count = self.iter_rows_in_range(Field::PaymentId, &ids).count();
                 let sql = format!("SELECT count(*), 0::bigint FROM payments WHERE {filter}");
                 (sql, (row_count as i64, 0), Vec::new())
             }
             Plan::Toast => {
-                let numbers = select_numbers(Field::DocumentId, self.count_documents());
+                let numbers = select_numbers(Field::DocumentId);
                 let get_byte =
                     |number: &i64| i64::from(self.generate_document(*number)[CHECKED_BYTE_INDEX]);
                 let sql = format!(

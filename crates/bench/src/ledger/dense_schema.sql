@@ -8,9 +8,8 @@ CREATE TABLE invoices (
     total bigint NOT NULL, tags bigint[] NOT NULL, number integer NOT NULL, revision integer NOT NULL,
     writer integer NOT NULL, sequence bigint NOT NULL, balance bigint NOT NULL, payload bytea NOT NULL
 ) WITH (fillfactor = 85);
--- This key is built row by row, so its leaves are in random physical order.
 CREATE TABLE payments (
-    id uuid PRIMARY KEY, invoice_id uuid NOT NULL, sequence bigint NOT NULL, amount bigint NOT NULL,
+    id uuid NOT NULL, invoice_id uuid NOT NULL, sequence bigint NOT NULL, amount bigint NOT NULL,
     writer integer NOT NULL, invoice_number integer NOT NULL
 );
 CREATE TABLE documents (id uuid NOT NULL, customer_id uuid NOT NULL, body bytea NOT NULL);
@@ -18,6 +17,9 @@ ALTER TABLE documents ALTER body SET STORAGE EXTERNAL;
 CREATE TABLE reminders (invoice_id uuid NOT NULL);
 -- Stands for a table between two vacuums, whose scan must check each row's transaction.
 CREATE TABLE usage_counters (id bigint NOT NULL, value bigint NOT NULL) WITH (fillfactor = 90, autovacuum_enabled = off);
+
+CREATE TABLE benchmark (seed bigint NOT NULL, invoice_count integer NOT NULL);
+CREATE TABLE benchmark_steps (name text PRIMARY KEY);
 
 CREATE VIEW accounts AS SELECT number AS id, writer, sequence, balance, payload FROM invoices;
 CREATE VIEW events AS SELECT writer, invoice_number AS account, sequence, amount FROM payments WHERE writer >= 0;

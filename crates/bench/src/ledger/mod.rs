@@ -9,7 +9,9 @@ mod check;
 mod dense;
 mod dense_loader;
 mod dense_queries;
+mod dense_rows;
 mod load;
+mod permutation;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -23,13 +25,16 @@ use tokio_postgres::binary_copy::BinaryCopyInWriter;
 use tokio_postgres::types::Type;
 
 pub use check::Depth;
-pub(crate) use dense::SELECTED_ROW_COUNT;
+pub(crate) use dense::{DOCUMENT_BYTES, Field, SELECTED_ROW_COUNT};
+pub(crate) use dense_loader::DenseLoader;
 pub(crate) use dense_queries::{Execution, Plan, Query};
+pub(crate) use dense_rows::{BIGINT_TYPE_OID, Table, Value};
 pub use load::{Load, LoadOptions};
+pub(crate) use permutation::Permutation;
 
 const PAYLOAD_BYTES: usize = 2208;
 /// The writer of an account's first version, whose sequence is the account's ID.
-const INITIAL_WRITER: i32 = -1;
+pub(crate) const INITIAL_WRITER: i32 = -1;
 const LOADER_COUNT: usize = 4;
 
 /// A fill factor of 65 leaves room for one more version on each page.
@@ -130,6 +135,11 @@ impl Ledger {
             clock_tolerance: tolerance.as_micros() as i64,
             ..self
         }
+    }
+
+    /// Returns the latest instant that no node's clock takes for the future.
+    pub(crate) fn get_latest_past_instant(&self) -> Timestamp {
+        Timestamp::now() - jiff::SignedDuration::from_micros(self.clock_tolerance)
     }
 
     /// Returns a copy of the history that holds each writer's first `prefixes[writer]`

@@ -44,7 +44,7 @@ pub(crate) struct Options {
 pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::Result<Figures> {
     let bunting = system.get_bunting()?;
     let (source, ledger) = options.ledger.create_ledger(system).await?;
-    options.shape.apply_to_database(bunting, &source).await?;
+    options.shape.apply_to_database(system, &source).await?;
     eprintln!("committing for {:?}", options.ledger.duration);
     let load = ledger
         .start_load(&source.url, options.ledger.get_load_options())

@@ -21,7 +21,7 @@ use clap::value_parser;
 use jiff::Timestamp;
 use tokio_postgres::Client;
 
-use crate::ledger::{Depth, Ledger, LoadOptions, choose_instant};
+use crate::ledger::{DenseLoader, Depth, Ledger, LoadOptions, choose_instant};
 use crate::systems::{Database, System};
 
 /// The ratio of the dense database's size to its compute's cache.
@@ -39,6 +39,9 @@ pub(crate) struct LedgerOptions {
     /// Instead of the accounts table, load the schema of `bench dense` at this size
     #[arg(long = "size", value_name = "SIZE")]
     dense_size: Option<ByteSize>,
+    /// The compute's cache once that schema is loaded [default: a twentieth of --size]
+    #[arg(long = "compute-cache", value_name = "SIZE")]
+    compute_cache_size: Option<ByteSize>,
     /// How long the load runs before it is measured
     #[arg(long, default_value = "3s", value_parser = humantime::parse_duration)]
     warm_up: Duration,
@@ -83,31 +86,28 @@ impl LedgerOptions {
         size_bytes: u64,
     ) -> anyhow::Result<(Database, Ledger)> {
         let database = system.create_database("dense").await?;
-        let (client, writer_count) = (
-            crate::connect_client(&database.url).await?,
-            self.client_count.into(),
-        );
-        let mut ledger = match Ledger::open_dense(&client, writer_count).await? {
-            Some(ledger) => ledger,
-            None => {
-                let ledger = Ledger::create_dense(&database.url, size_bytes, writer_count).await?;
-                if !system.is_peer() {
-                    let cache_bytes = (size_bytes / DENSE_CACHE_RATIO).max(CACHE_BYTES_MIN);
-                    let settings = serde_json::json!({
-                        "disk_budget_bytes": cache_bytes,
-                        "shared_buffers_bytes": (cache_bytes / 4).clamp(16 << 20, 4 << 30),
-                    });
-                    system
-                        .call_api(Method::PATCH, &["tenants", "dense", "settings"], &settings)
-                        .await?;
-                    let path = ["tenants", "dense", "branches", "main", "compute", "restart"];
-                    system
-                        .call_api(Method::POST, &path, &serde_json::json!({}))
-                        .await?;
-                }
-                ledger
+        let loader = DenseLoader::open(&database.url, size_bytes, self.client_count.into()).await?;
+        if !loader.is_finished() {
+            loader.load_database().await?;
+            if !system.is_peer() {
+                let default_bytes = (size_bytes / DENSE_CACHE_RATIO).max(CACHE_BYTES_MIN);
+                let cache_bytes = self
+                    .compute_cache_size
+                    .map_or(default_bytes, |size| size.as_u64());
+                let settings = serde_json::json!({
+                    "disk_budget_bytes": cache_bytes,
+                    "shared_buffers_bytes": (cache_bytes / 4).clamp(16 << 20, 4 << 30),
+                });
+                system
+                    .call_api(Method::PATCH, &["tenants", "dense", "settings"], &settings)
+                    .await?;
+                let path = ["tenants", "dense", "branches", "main", "compute", "restart"];
+                system
+                    .call_api(Method::POST, &path, &serde_json::json!({}))
+                    .await?;
             }
-        };
+        }
+        let mut ledger = loader.ledger;
         if system.is_remote() {
             ledger = ledger.with_clock_tolerance(REMOTE_CLOCK_TOLERANCE);
         }

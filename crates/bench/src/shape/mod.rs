@@ -8,8 +8,8 @@ use futures::future::try_join_all;
 use tokio_postgres::Client;
 use types::{PAGE_BYTES, RelationId};
 
-use crate::systems::{Bunting, Database};
-use synthetic_log::SyntheticLog;
+use crate::systems::{Database, System};
+pub(crate) use synthetic_log::SyntheticLog;
 
 const TABLE_CREATOR_COUNT: u32 = 8;
 const TABLES_PER_TRANSACTION: usize = 100;
@@ -41,7 +41,7 @@ impl Shape {
 
     pub async fn apply_to_database(
         &self,
-        bunting: &Bunting,
+        system: &System,
         database: &Database,
     ) -> anyhow::Result<()> {
         let creators = (0..TABLE_CREATOR_COUNT).map(|index| self.create_tables(database, index));
@@ -53,8 +53,7 @@ impl Shape {
         let client = crate::connect_client(&database.url).await?;
         let sql = "CREATE TABLE sparse (id bigint NOT NULL) WITH (autovacuum_enabled = off)";
         client.batch_execute(sql).await?;
-        let sql = "SELECT oid, pg_relation_filenode('sparse'), txid_current(),
-                          (SELECT system_identifier FROM pg_control_system())
+        let sql = "SELECT oid, pg_relation_filenode('sparse'), txid_current()
                    FROM pg_database WHERE datname = current_database()";
         let row = client.query_one(sql, &[]).await?;
         drop(client);
@@ -62,9 +61,9 @@ impl Shape {
             database: row.get(0),
             file_number: row.get(1),
         };
-        let (xid, system_identifier) = (row.get::<_, i64>(2) as u32, row.get::<_, i64>(3) as u64);
+        let xid = row.get::<_, i64>(2) as u32;
         eprintln!("generating WAL");
-        let mut log = SyntheticLog::open(bunting, database, system_identifier).await?;
+        let mut log = SyntheticLog::open(system, database).await?;
         log.fill_table(relation, page_count, xid).await?;
         log.advance_xid(xid, self.transaction_id).await?;
         log.close().await

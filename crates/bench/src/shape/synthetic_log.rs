@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use log_client::{LogClient, LogWriter, StopReason, WriterObserver};
-use pg_wal::{BlockReference, DEFAULT_TABLESPACE, Encoder, NewRecord, ResourceManager};
+use pg_wal::{BlockReference, DEFAULT_TABLESPACE, Encoder, NewRecord, PageImage, ResourceManager};
 use rpc::page::{FlushBranch, OpenBranch, ResolveLsn, WaitForIngest};
 use tokio::sync::watch;
 use types::{BranchSpec, Fork, Lsn, RelationId, ShardId, Timestamp};
 
-use crate::systems::{Bunting, Database};
+use crate::systems::{Database, System};
 
 const FRAME_BYTES: usize = 1 << 20;
 const INGEST_LAG_BYTES_MAX: u64 = 256 << 20;
@@ -46,7 +46,7 @@ impl WriterObserver for CommitObserver {
     fn on_stall(&self) {}
 }
 
-pub(super) struct SyntheticLog {
+pub(crate) struct SyntheticLog {
     client: rpc::Client,
     spec: BranchSpec,
     writer: LogWriter,
@@ -63,14 +63,18 @@ pub(super) fn choose_committed_xid(end_xid: u32) -> u32 {
 }
 
 impl SyntheticLog {
-    pub async fn open(
-        bunting: &Bunting,
-        database: &Database,
-        system_identifier: u64,
-    ) -> anyhow::Result<Self> {
-        let (client, compute) = (bunting.connect_nodes()?, bunting.get_spec(database).await?);
+    pub async fn open(system: &System, database: &Database) -> anyhow::Result<Self> {
+        let (client, compute) = (system.connect_nodes()?, system.get_spec(database).await?);
         let spec = compute.branch;
-        bunting.suspend_compute(database).await?;
+        let sql = "SELECT system_identifier FROM pg_control_system()";
+        let row = crate::connect_client(&database.url)
+            .await?
+            .query_one(sql, &[])
+            .await?;
+        let system_identifier = row.get::<_, i64>(0) as u64;
+        system
+            .run_command(&["compute", "suspend", &database.source, &database.name])
+            .await?;
         let (sender, committed_lsn) = watch::channel(Lsn::ZERO);
         let writer = LogClient::new(client.clone()).start_writer(
             spec.log.clone(),
@@ -163,19 +167,54 @@ impl SyntheticLog {
         Ok(())
     }
 
-    /// Returns once the layers hold everything.
+    pub async fn append_page_image(
+        &mut self,
+        relation: RelationId,
+        fork: Fork,
+        block_number: u32,
+        page: &[u8],
+    ) -> anyhow::Result<()> {
+        let block = BlockReference {
+            id: 0,
+            tablespace: DEFAULT_TABLESPACE,
+            relation,
+            fork,
+            block_number,
+            will_initialize: false,
+            image: Some(PageImage {
+                before_hole: page,
+                after_hole: &[],
+                replaces_redo: true,
+            }),
+            data: &[],
+        };
+        self.append_record(NewRecord {
+            resource_manager: ResourceManager::Xlog,
+            info: pg_abi::XLOG_FPI as u8,
+            blocks: &[block],
+            ..NewRecord::default()
+        })
+        .await
+    }
+
+    /// Returns once the first shard's layers hold everything.
     pub async fn close(mut self) -> anyhow::Result<()> {
         self.send_frame().await?;
         let lsn = self.encoder.boundary;
         let commit = self.committed_lsn.wait_for(|committed| *committed >= lsn);
         tokio::time::timeout(FLUSH_TIMEOUT, commit).await??;
         self.writer.close().await;
-        let (spec, shard) = (self.spec.clone(), ShardId::UNSHARDED);
+        let (spec, shard) = (self.spec.clone(), self.get_first_shard());
         let (address, request) = (self.get_page_address(), FlushBranch { spec, shard, lsn });
         self.client
             .call_with_timeout(address, &request, FLUSH_TIMEOUT)
             .await?;
         Ok(())
+    }
+
+    fn get_first_shard(&self) -> ShardId {
+        let count = self.spec.page_shards.len() as u8;
+        ShardId { index: 0, count }
     }
 
     fn get_page_address(&self) -> &str {
@@ -200,7 +239,7 @@ impl SyntheticLog {
         let end_lsn = self.writer.append_payload(payload, self.max_commit_time);
         anyhow::ensure!(end_lsn == self.encoder.boundary, "the log writer stopped");
         while end_lsn.bytes_since(self.ingested_lsn) > INGEST_LAG_BYTES_MAX {
-            let (spec, shard) = (self.spec.clone(), ShardId::UNSHARDED);
+            let (spec, shard) = (self.spec.clone(), self.get_first_shard());
             let (key, lsn) = (spec.log.key, Lsn(end_lsn.0 - INGEST_LAG_BYTES_MAX / 2));
             let address = self.get_page_address();
             self.client

@@ -3,7 +3,6 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
 use api_client::Service;
 use jiff::Timestamp;
 use local_cluster::{
@@ -12,12 +11,10 @@ use local_cluster::{
 };
 use local_s3::FaultRule;
 use object_client::ObjectClient;
-use rpc::controller::{BranchSelector, GetComputeSpec};
 use serde_json::Value;
-use tokio::process::Command;
 use types::ComputeSpec;
 
-use super::{CERTIFICATE_FILE, Database, KEY_FILE, delay, service};
+use super::{CERTIFICATE_FILE, Database, KEY_FILE, delay, nodes, service};
 use crate::Setup;
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -80,15 +77,13 @@ impl Bunting {
     }
 
     pub async fn run_command(&self, arguments: &[&str]) -> anyhow::Result<Value> {
-        let mut command = Command::new(&self.launcher.binary);
-        command
-            .env_remove("BUNTING_API_URL")
-            .env_remove("BUNTING_API_TOKEN")
-            .env("BUNTING_DATA_DIR", self.cluster.get_directory());
-        let output = crate::run_program(command.arg("--json").args(arguments)).await;
-        Ok(serde_json::from_str(
-            &output.with_context(|| arguments.join(" "))?,
-        )?)
+        nodes::run_json_command(&self.launcher.binary, arguments, |command| {
+            command
+                .env_remove("BUNTING_API_URL")
+                .env_remove("BUNTING_API_TOKEN")
+                .env("BUNTING_DATA_DIR", self.cluster.get_directory())
+        })
+        .await
     }
 
     async fn create_branch(&self, arguments: &[&str]) -> anyhow::Result<Database> {
@@ -206,11 +201,7 @@ impl Bunting {
 
     /// Wakes the branch, as a connection would.
     pub async fn get_spec(&self, database: &Database) -> anyhow::Result<ComputeSpec> {
-        let request = GetComputeSpec {
-            tenant_name: database.source.clone(),
-            branch: BranchSelector::Name(database.name.clone()),
-            failed_version: None,
-        };
+        let request = database.build_spec_request();
         let address = self.list_nodes(&[Role::Controller])[0].get_internal_address();
         let client = self.connect_nodes()?;
         let spec = client.send_request(&address.to_string(), &request).await?;

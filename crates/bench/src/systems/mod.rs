@@ -2,6 +2,7 @@
 
 mod bunting;
 mod delay;
+mod nodes;
 mod postgres;
 mod service;
 
@@ -33,8 +34,8 @@ pub(crate) struct System {
 
 enum Kind {
     Bunting(Box<Bunting>),
-    /// A running cluster, of which only the API and the branches' URLs are known.
-    Remote(Service),
+    /// A running cluster, whose processes cannot be observed or signalled.
+    Remote(Service, api_client::ServiceOptions),
     Postgres(Box<Postgres>),
 }
 
@@ -75,7 +76,7 @@ impl System {
                     .into(),
             ),
             (None, Some(options)) if options.has_api_url() => {
-                Kind::Remote(options.connect_service()?)
+                Kind::Remote(options.connect_service()?, options.clone())
             }
             (None, Some(options)) => {
                 let cluster = options.directory.open_cluster()?;
@@ -114,7 +115,7 @@ impl System {
     }
 
     pub fn is_remote(&self) -> bool {
-        matches!(self.kind, Kind::Remote(_))
+        matches!(self.kind, Kind::Remote(..))
     }
 
     pub async fn call_api(
@@ -124,7 +125,7 @@ impl System {
         body: &serde_json::Value,
     ) -> anyhow::Result<serde_json::Value> {
         let service = match &self.kind {
-            Kind::Remote(service) => service,
+            Kind::Remote(service, _) => service,
             _ => &self.get_bunting()?.service,
         };
         service.call_endpoint(method, path, body).await
@@ -134,7 +135,7 @@ impl System {
     pub fn get_bunting(&self) -> anyhow::Result<&Bunting> {
         match &self.kind {
             Kind::Bunting(bunting) => Ok(bunting),
-            Kind::Remote(_) => bail!("this scenario needs a local cluster"),
+            Kind::Remote(..) => bail!("this scenario needs a local cluster"),
             Kind::Postgres(_) => bail!("this scenario does not run on a peer"),
         }
     }
@@ -143,7 +144,7 @@ impl System {
         let version = self.requested_version;
         match &self.kind {
             Kind::Bunting(bunting) => service::open_tenant(&bunting.service, name, version).await,
-            Kind::Remote(service) => service::open_tenant(service, name, version).await,
+            Kind::Remote(service, _) => service::open_tenant(service, name, version).await,
             Kind::Postgres(postgres) => postgres.create_primary(name).await,
         }
     }
@@ -155,14 +156,14 @@ impl System {
         tokio::task::spawn_blocking(move || rustix::fs::syncfs(directory)).await??;
         match &self.kind {
             Kind::Bunting(bunting) => bunting.inject_faults().await,
-            Kind::Remote(_) | Kind::Postgres(_) => Ok(()),
+            Kind::Remote(..) | Kind::Postgres(_) => Ok(()),
         }
     }
 
     /// Makes every instant from now on restorable. A peer needs a base backup for that.
     pub async fn enable_restores(&self, database: &Database) -> anyhow::Result<()> {
         match &self.kind {
-            Kind::Bunting(_) | Kind::Remote(_) => Ok(()),
+            Kind::Bunting(_) | Kind::Remote(..) => Ok(()),
             Kind::Postgres(postgres) => postgres.take_base_backup(database).await,
         }
     }
@@ -185,7 +186,9 @@ impl System {
         let name = format!("copy{:08x}", rand::random::<u32>());
         match &self.kind {
             Kind::Bunting(bunting) => bunting.restore_database(source, &name, time).await,
-            Kind::Remote(service) => service::restore_database(service, source, &name, time).await,
+            Kind::Remote(service, _) => {
+                service::restore_database(service, source, &name, time).await
+            }
             Kind::Postgres(postgres) => postgres.restore_database(source, &name, time).await,
         }
     }
@@ -196,7 +199,7 @@ impl System {
                 .run_command(&["branch", "delete", &copy.source, &copy.name])
                 .await
                 .map(drop),
-            Kind::Remote(service) => {
+            Kind::Remote(service, _) => {
                 let path = ["tenants", &copy.source, "branches", &copy.name];
                 service
                     .call_without_body::<serde_json::Value>(Method::DELETE, &path)
@@ -211,7 +214,7 @@ impl System {
     pub fn list_processes(&self) -> Vec<(String, ProcessId)> {
         match &self.kind {
             Kind::Bunting(bunting) => bunting.list_processes(),
-            Kind::Remote(_) => Vec::new(),
+            Kind::Remote(..) => Vec::new(),
             Kind::Postgres(postgres) => postgres.list_processes(),
         }
     }

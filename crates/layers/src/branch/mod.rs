@@ -5,6 +5,7 @@
 //! Tasks exist only while there is work.
 
 mod activity;
+mod base_summary;
 mod changed_keys;
 mod cleanup;
 mod compact;

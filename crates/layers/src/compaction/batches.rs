@@ -78,7 +78,7 @@ pub(crate) fn check_digest(reader: &RunReader, digest: u64) -> Result<()> {
 }
 
 /// Runs `process(index)` for each batch on a thread of its own, off the threads that serve reads.
-pub(super) fn map_batches<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+pub(crate) fn map_batches<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
     indexes: Range<usize>,
     workers: Workers,
     process: impl Fn(usize) -> F,

@@ -96,6 +96,10 @@ pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::
         options,
     };
     for phase in list_selected(&options.phases) {
+        let empties_nodes = matches!(phase, Phase::ColdPages | Phase::ColdReads | Phase::ColdUndo);
+        if empties_nodes && system.is_remote() && options.phases.is_empty() {
+            continue;
+        }
         let phase_figures = match phase {
             Phase::Commits => {
                 main_job::measure_commits(system, &options.main_job, &tenant.source, &tenant.ledger)

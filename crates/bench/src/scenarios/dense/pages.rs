@@ -143,7 +143,6 @@ fn check_answers(actual: &[Answer], expected: Vec<Answer>) -> anyhow::Result<()>
 
 impl Tenant<'_> {
     async fn create_page_reader(&self) -> anyhow::Result<Arc<PageReader>> {
-        let bunting = self.system.get_bunting()?;
         let client = crate::connect_client(&self.source.url).await?;
         let (mut files, mut page_count) = (Vec::new(), 0);
         for row in client.query(LIST_RELATIONS, &[]).await? {
@@ -158,8 +157,8 @@ impl Tenant<'_> {
             .query_one("SELECT pg_current_wal_flush_lsn()::text", &[])
             .await?;
         let reader = PageReader {
-            client: bunting.connect_nodes()?,
-            spec: bunting.get_spec(&self.source).await?.branch,
+            client: self.system.connect_nodes()?,
+            spec: self.system.get_spec(&self.source).await?.branch,
             lsn: lsn.get::<_, &str>(0).parse().map_err(anyhow::Error::msg)?,
             files,
             page_count,
@@ -168,14 +167,15 @@ impl Tenant<'_> {
         Ok(Arc::new(reader))
     }
 
-    fn read_page_node_cpu_time(&self) -> anyhow::Result<Duration> {
-        let cluster = self.system.get_bunting()?.get_cluster();
+    /// Returns `None` for a remote cluster.
+    fn read_page_node_cpu_time(&self) -> Option<Duration> {
+        let cluster = self.system.get_bunting().ok()?.get_cluster();
         let nodes = cluster
             .get_nodes()
             .iter()
             .filter(|node| node.role == Role::PageNode);
         let times = nodes.filter_map(|node| cluster.find_process(&node.name)?.read_cpu_times());
-        Ok(times.map(|(own_time, _)| own_time).sum())
+        Some(times.map(|(own_time, _)| own_time).sum())
     }
 
     /// Every answer is compared with a later read in batches.
@@ -184,14 +184,11 @@ impl Tenant<'_> {
         let (mut figures, mut answers) = (Figures::default(), Vec::new());
         for request_count in REQUESTS_IN_FLIGHT {
             eprintln!("reading single pages, {request_count} at a time");
-            let (started_at, start_cpu_time) = (Instant::now(), self.read_page_node_cpu_time()?);
+            let (started_at, start_cpu_time) = (Instant::now(), self.read_page_node_cpu_time());
             let tasks =
                 (0..request_count).map(|_| tokio::spawn(reader.clone().read_single_pages()));
             let results = try_join_all(tasks).await?;
-            let (elapsed, cpu_time) = (
-                started_at.elapsed(),
-                self.read_page_node_cpu_time()? - start_cpu_time,
-            );
+            let (elapsed, end_cpu_time) = (started_at.elapsed(), self.read_page_node_cpu_time());
             let samples = results
                 .into_iter()
                 .collect::<anyhow::Result<Vec<_>>>()?
@@ -204,10 +201,12 @@ impl Tenant<'_> {
                 format!("{prefix}.per_second"),
                 page_count / elapsed.as_secs_f64(),
             );
-            figures.add_figure(
-                format!("{prefix}.cpu_us_per_page"),
-                cpu_time.as_secs_f64() * 1e6 / page_count,
-            );
+            if let Some((start, end)) = start_cpu_time.zip(end_cpu_time) {
+                figures.add_figure(
+                    format!("{prefix}.cpu_us_per_page"),
+                    (end - start).as_secs_f64() * 1e6 / page_count,
+                );
+            }
             figures.add_latencies(
                 &format!("{prefix}.latency"),
                 samples.iter().map(|sample| sample.1).collect(),

@@ -1,7 +1,6 @@
 //! Scattered reads of a new copy, while the source commits.
 
 use clap::ValueEnum;
-use jiff::Timestamp;
 use local_s3::Method;
 
 use super::{Tenant, list_selected};
@@ -51,11 +50,23 @@ pub(super) fn add_downloads(
 }
 
 impl Tenant<'_> {
+    /// A generated database has no GIN index.
+    async fn list_plans(&self) -> anyhow::Result<Vec<Plan>> {
+        let client = crate::connect_client(&self.source.url).await?;
+        let has_gin_index =
+            client.query_one("SELECT to_regclass('invoices_tags_idx') IS NOT NULL", &[]);
+        let has_gin_index: bool = has_gin_index.await?.get(0);
+        let plans = list_selected(&self.options.plans).iter().copied();
+        Ok(plans
+            .filter(|plan| has_gin_index || *plan != Plan::Gin)
+            .collect())
+    }
+
     pub(super) async fn measure_warm_reads(&self) -> anyhow::Result<Figures> {
         let load_options = self.options.main_job.ledger.get_load_options();
         let client = crate::connect_client(&self.source.url).await?;
         let mut figures = Figures::default();
-        for &plan in list_selected(&self.options.plans) {
+        for plan in self.list_plans().await? {
             let (name, query) = (format_plan_name(plan), self.ledger.choose_query(plan));
             self.measure_copy(&query, load_options, &format!("{name}.warm"), &mut figures)
                 .await?;
@@ -91,7 +102,7 @@ impl Tenant<'_> {
     pub(super) async fn measure_cold_reads(&self) -> anyhow::Result<Figures> {
         let load_options = self.get_cold_load_options();
         let mut figures = Figures::default();
-        for &plan in list_selected(&self.options.plans) {
+        for plan in self.list_plans().await? {
             let (name, query) = (format_plan_name(plan), self.ledger.choose_query(plan));
             self.empty_page_nodes().await?;
             self.measure_copy(&query, load_options, &format!("{name}.cold"), &mut figures)
@@ -112,8 +123,8 @@ impl Tenant<'_> {
             .ledger
             .start_load(&self.source.url, load_options)
             .await?;
-        let copy =
-            OpenCopy::restore(self.system, &self.source, &self.ledger, Timestamp::now()).await?;
+        let time = self.ledger.get_latest_past_instant();
+        let copy = OpenCopy::restore(self.system, &self.source, &self.ledger, time).await?;
         let (before, mut after) = (self.count_layer_reads().await?, None);
         let on_result = async {
             after = self.count_layer_reads().await?;

@@ -96,7 +96,7 @@ impl Tenant<'_> {
             condition,
             ..
         } = &mistake;
-        let (bunting, tenant) = (self.system.get_bunting()?, &*self.source.source);
+        let (system, tenant) = (self.system, &*self.source.source);
         let client = crate::connect_client(&self.source.url).await?;
         let read_digest = async || {
             let query =
@@ -115,7 +115,7 @@ impl Tenant<'_> {
             .await?;
         tokio::time::sleep(mistake.open_duration).await;
         client.batch_execute("COMMIT").await?;
-        let history = bunting
+        let history = system
             .run_command(&[
                 "history",
                 tenant,
@@ -141,7 +141,7 @@ impl Tenant<'_> {
         let baseline_duration = self.options.main_job.ledger.warm_up / 4;
         tokio::time::sleep(baseline_duration).await;
         let start = Timestamp::now();
-        bunting
+        system
             .run_command(&["undo", tenant, "--commit", lsn, "--apply"])
             .await?;
         let end = Timestamp::now();
@@ -205,7 +205,7 @@ impl Tenant<'_> {
         ] {
             client.batch_execute(statement).await?;
             let started_at = Instant::now();
-            let diff = self.system.get_bunting()?.run_command(&arguments).await?;
+            let diff = self.system.run_command(&arguments).await?;
             figures.add_figure(
                 format!("diff.{name}_ms"),
                 started_at.elapsed().as_secs_f64() * 1e3,

@@ -1,0 +1,99 @@
+//! Gives a shard initial values that no log holds, for benchmarks of sizes that take hours to load.
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use tokio::task::JoinSet;
+use types::{Key, Lsn};
+
+use super::{Branch, BranchCore};
+use crate::chain::{LsnRange, Version};
+use crate::compaction::map_batches;
+use crate::run::{BatchEncoder, Run, RunWriter};
+use crate::{Result, VersionKind};
+
+const PARALLEL_UPLOADS_MAX: usize = 4;
+
+impl Branch {
+    /// Adds a summary below all runs of the current epoch, unless an earlier call has. Its images are
+    /// those of `generate_batch(0..batch_count)`, and must ascend by key.
+    ///
+    /// This changes the values at past LSNs, so no other handle of the shard may be open. A damaged
+    /// summary of this kind cannot be rebuilt.
+    pub async fn add_base_summary(
+        &self,
+        batch_count: usize,
+        generate_batch: impl Fn(usize) -> Vec<(Key, Vec<u8>)> + Send + Sync + 'static,
+    ) -> Result<()> {
+        let core = self.core.clone();
+        let add_summary = async move {
+            core.clone().take_over().await?;
+            let is_base = |run: &Arc<Run>| run.lsns.floor < core.start_lsn;
+            if core.get_manifest().current.summaries.iter().any(is_base) {
+                return Ok(());
+            }
+            let run = core.write_base_run(batch_count, Arc::new(generate_batch));
+            let run = Arc::new(run.await?);
+            let publish = core.publish_edit(|manifest| {
+                manifest.current.summaries.insert(0, run.clone());
+                true
+            });
+            publish.await.map(drop)
+        };
+        self.core.run_detached(add_summary).await
+    }
+}
+
+type BatchGenerator = dyn Fn(usize) -> Vec<(Key, Vec<u8>)> + Send + Sync;
+
+impl BranchCore {
+    async fn write_base_run(
+        &self,
+        batch_count: usize,
+        generate_batch: Arc<BatchGenerator>,
+    ) -> Result<Run> {
+        let (id, geometry, lsn) = (self.generate_run_id(), *self.get_geometry(), self.start_lsn);
+        let encode_batch = move |index| {
+            let generate_batch = generate_batch.clone();
+            async move {
+                let (mut encoder, kind) = (BatchEncoder::new(geometry), VersionKind::Image);
+                for (key, value) in &generate_batch(index) {
+                    encoder.push_version(*key, Version { lsn, kind, value });
+                }
+                Ok(encoder.finish_batch())
+            }
+        };
+        let workers = self.store.compaction_workers.clone();
+        let mut batches = Box::pin(map_batches(0..batch_count, workers, encode_batch));
+        let (mut writer, mut uploads, mut object_count) =
+            (RunWriter::new(geometry), JoinSet::new(), 0);
+        loop {
+            let mut description = None;
+            match batches.try_next().await? {
+                Some(batch) => writer.append_batch(batch),
+                None => description = Some(writer.finish_run(&[])),
+            }
+            while let Some(bytes) = writer.take_object() {
+                let objects = self.store.cache.objects.clone();
+                let key = id.get_object_key(self.key, object_count);
+                object_count += 1;
+                uploads.spawn(async move { objects.put_immutable(&key, bytes).await });
+            }
+            while (description.is_some() || uploads.len() >= PARALLEL_UPLOADS_MAX)
+                && let Some(result) = uploads.join_next().await
+            {
+                result??;
+            }
+            if let Some((layout, sample)) = description {
+                return Ok(Run {
+                    id,
+                    lsns: LsnRange::new(Lsn(lsn.0 - 1), lsn),
+                    layout,
+                    rebuild_checkpoint: None,
+                    needs_rewrite: false,
+                    sample,
+                });
+            }
+        }
+    }
+}
