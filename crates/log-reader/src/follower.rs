@@ -16,6 +16,8 @@ use types::{BranchKey, LogConfiguration, Lsn, ShardId};
 
 /// The interval between two polls of a busy log for which no caller waits.
 const BATCH_INTERVAL: Duration = Duration::from_millis(10);
+/// With more shards the interval grows, so the log nodes get the same number of polls.
+const SHARDS_PER_INTERVAL: u8 = 16;
 /// Replaces `BATCH_INTERVAL` after a chunk below `BUSY_CHUNK_BYTES_MIN`. Thousands of slow logs would
 /// otherwise cost a round trip for each commit (journal/fleet-scale.md).
 const SLOW_BATCH_INTERVAL: Duration = Duration::from_millis(150);
@@ -135,7 +137,12 @@ impl Follower {
                     drop(reservation);
                     let interval = match self.lsn.bytes_since(start_lsn) as usize {
                         ..BUSY_CHUNK_BYTES_MIN if !had_backlog => SLOW_BATCH_INTERVAL,
-                        _ => BATCH_INTERVAL,
+                        _ => {
+                            BATCH_INTERVAL
+                                * self
+                                    .shard
+                                    .map_or(1, |it| it.count.div_ceil(SHARDS_PER_INTERVAL).into())
+                        }
                     };
                     if !has_more {
                         self.wait_for_request(poll_time + interval).await;

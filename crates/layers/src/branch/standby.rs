@@ -70,7 +70,10 @@ impl BranchCore {
     /// Until the owner of a new shard has published, its state is that of the shard that was split.
     async fn fetch_newer_manifest(&self) -> Result<Option<Manifest>> {
         let get_order = |manifest: &Manifest| (manifest.durable.lsn, manifest.version);
-        for shard in std::iter::once(self.shard).chain(list_parent_shards(self.shard)) {
+        // A handle that found no manifest at all, as that of a new copy, ingests the whole log itself.
+        let follows_parents = !self.generation.initialized() || self.get_manifest().version > 0;
+        let parents = list_parent_shards(self.shard).filter(move |_| follows_parents);
+        for shard in Vec::from_iter(std::iter::once(self.shard).chain(parents)) {
             let Some((stored, _)) = self.fetch_manifest(shard).await? else {
                 continue;
             };
