@@ -253,3 +253,11 @@ pub fn create_certificate(directory: &Path) -> [String; 2] {
     std::fs::write(&key, certified.signing_key.serialize_pem()).unwrap();
     [certificate, key]
 }
+
+/// Returns the `SET` after which a worker runs every query that is parallel safe.
+pub fn get_parallel_mode_statement() -> &'static str {
+    match get_test_version() {
+        pg_installation::MajorVersion::V15 => "SET force_parallel_mode = on",
+        pg_installation::MajorVersion::V18 => "SET debug_parallel_query = on",
+    }
+}

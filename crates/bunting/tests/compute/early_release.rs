@@ -103,7 +103,11 @@ async fn held_replies_arrive_once_the_commit_is_durable() {
             true,
         ),
         (
-            "SET force_parallel_mode = on; SELECT sum(value) FROM counters",
+            format!(
+                "{}; SELECT sum(value) FROM counters",
+                test_cluster::get_parallel_mode_statement()
+            )
+            .leak(),
             "5",
             true,
         ),

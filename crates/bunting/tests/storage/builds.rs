@@ -52,7 +52,14 @@ async fn server_with_another_layout_is_refused() {
         .await;
     let (main, client) = create_tenant(&cluster).await;
     load_table(&client, "", "items", 10).await;
-    execute_sql(&client, "ALTER DATABASE app SET force_parallel_mode = on; ALTER DATABASE app SET enable_indexscan = off").await;
+    execute_sql(
+        &client,
+        &format!(
+            "ALTER DATABASE app {}; ALTER DATABASE app SET enable_indexscan = off",
+            test_cluster::get_parallel_mode_statement()
+        ),
+    )
+    .await;
     // A host tests a binary once.
     cluster.suspend_compute(&main).await;
     cluster.kill_node("compute-1");

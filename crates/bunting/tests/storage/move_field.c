@@ -14,6 +14,7 @@
 #include "optimizer/planner.h"
 #include "storage/buf_internals.h"
 #include "storage/proc.h"
+#include "utils/guc_tables.h"
 
 PG_MODULE_MAGIC;
 
@@ -24,6 +25,22 @@ plan_with_subplans(Query *query, const char *text, int options, ParamListInfo pa
 
 	plan->subplans = lappend(plan->subplans, NULL);
 	return plan;
+}
+
+/* With fewer workers in the same memory, each one's definition appears larger. */
+static void
+misreport_worker_count(void)
+{
+	static int	worker_count = 1;
+#if PG_VERSION_NUM >= 160000
+	struct config_generic **setting = get_guc_variables(&(int) {0});
+#else
+	struct config_generic **setting = get_guc_variables();
+#endif
+
+	while (strcmp((*setting)->name, "max_worker_processes") != 0)
+		setting++;
+	((struct config_int *) *setting)->variable = &worker_count;
 }
 
 void
@@ -41,7 +58,7 @@ _PG_init(void)
 	else if (strcmp(name, "buf_id") == 0)
 		GetBufferDescriptor(NBuffers - 1)->buf_id = 0;
 	else if (strcmp(name, "worker_size") == 0)
-		max_worker_processes++;
+		misreport_worker_count();
 	else if (strcmp(name, "subplans") == 0)
 		planner_hook = plan_with_subplans;
 }
