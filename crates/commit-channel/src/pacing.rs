@@ -86,7 +86,7 @@ pub struct BulkPacer {
     active_start: LogStatus,
     contention_end_time: Duration,
     /// When the log so far is within the rate limit.
-    paid_until: Duration,
+    resume_time: Duration,
     /// How long the writer waited for its log before the last pause.
     drain_duration: Duration,
     durable_rate: Rate,
@@ -118,11 +118,11 @@ impl BulkPacer {
             .filter(|_| is_contended)
             .unwrap_or(u64::MAX);
         let cost = Duration::from_secs_f64(byte_count as f64 / (rate as f64 * RATE_LIMIT_SHARE));
-        self.paid_until = (self.paid_until.min(status.time) + cost)
+        self.resume_time = (self.resume_time.min(status.time) + cost)
             .max(status.time.saturating_sub(TIMER_DELAY_MAX));
         Delay {
             window_bytes: self.get_window_bytes(is_contended, status.bytes_per_second_max),
-            resume_time: self.paid_until,
+            resume_time: self.resume_time,
             is_pause_due: is_contended
                 && status.own_byte_count - self.active_start.own_byte_count >= ACTIVE_BYTES_MIN
                 && active_duration + self.drain_duration

@@ -1,12 +1,13 @@
 //! Spaces requests evenly. A scan requests its whole window at once, and every queue between the
 //! compute and the page node would otherwise hold that window ahead of other tenants' reads.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
+use types::RateSchedule;
 
 #[derive(Default)]
 pub struct Pacer {
     bytes_per_second: Option<u64>,
-    next_start_time: Option<Instant>,
+    schedule: Option<RateSchedule>,
 }
 
 impl Pacer {
@@ -20,16 +21,16 @@ impl Pacer {
 
     /// Returns when a request for `byte_count` bytes may start, or `None` if it may at `now`.
     pub fn schedule_request(&mut self, byte_count: usize, now: Instant) -> Option<Instant> {
-        let seconds = byte_count as f64 / self.bytes_per_second?.max(1) as f64;
-        let start_time = self.next_start_time.filter(|time| *time > now);
-        self.next_start_time = Some(start_time.unwrap_or(now) + Duration::from_secs_f64(seconds));
-        start_time
+        let rate = self.bytes_per_second?;
+        let schedule = self.schedule.get_or_insert(RateSchedule::new(now));
+        Some(schedule.reserve_units(byte_count as u64, rate, now)).filter(|time| *time > now)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::time::Duration;
 
     #[test]
     fn spaces_requests_and_allows_no_burst_after_a_pause() {

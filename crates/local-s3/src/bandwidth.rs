@@ -5,21 +5,22 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
+use types::RateSchedule;
 
 const REQUEST_BYTES_PER_SECOND: f64 = 100e6;
 
 /// A link that carries the transfers of all requests that match one rule, in order of arrival.
 #[derive(Debug)]
 pub(crate) struct SharedLink {
-    bytes_per_second: f64,
-    idle_at: Mutex<Instant>,
+    bytes_per_second: u64,
+    schedule: Mutex<RateSchedule>,
 }
 
 impl SharedLink {
     pub fn new(megabytes_per_second: u32) -> Self {
         Self {
-            bytes_per_second: f64::from(megabytes_per_second) * 1e6,
-            idle_at: Mutex::new(Instant::now()),
+            bytes_per_second: u64::from(megabytes_per_second) * 1_000_000,
+            schedule: Mutex::new(RateSchedule::new(Instant::now().into_std())),
         }
     }
 }
@@ -28,10 +29,9 @@ impl SharedLink {
 pub(crate) fn reserve_links(links: &[Arc<SharedLink>], byte_count: u64) -> Instant {
     let now = Instant::now();
     let ends = links.iter().map(|link| {
-        let mut idle_at = link.idle_at.lock();
-        *idle_at =
-            now.max(*idle_at) + Duration::from_secs_f64(byte_count as f64 / link.bytes_per_second);
-        *idle_at
+        let mut schedule = link.schedule.lock();
+        schedule.reserve_units(byte_count, link.bytes_per_second, now.into_std());
+        schedule.get_end_time().into()
     });
     ends.max().unwrap_or(now)
 }

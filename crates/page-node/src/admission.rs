@@ -14,7 +14,7 @@ use rpc::ErrorKind;
 use std::{collections::HashMap, sync::Arc, time::Duration};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
-use types::{PAGE_BYTES, TenantId};
+use types::{PAGE_BYTES, RateSchedule, TenantId};
 
 const SMALL_READ_PAGES_MAX: u64 = 16;
 /// Cache-only reads get one in this many bytes of the budget for oversized reads.
@@ -23,15 +23,15 @@ const CACHE_ONLY_BUDGET_DIVISOR: u64 = 8;
 const READ_BURST: Duration = Duration::from_secs(1);
 /// A read that would wait longer is refused at no charge, well before its caller's timeout.
 const READ_DELAY_MAX: Duration = Duration::from_secs(5);
-/// Past this many rate-limited tenants, those that owe nothing are forgotten.
+/// Past this many rate-limited tenants, those without a reservation are forgotten.
 const LIMITED_TENANTS_MAX: usize = 10_000;
 
 pub(crate) struct Admission {
     pages_in_flight_max: u32,
     small_reads: Queues,
     bulk_reads: Queues,
-    /// When each rate-limited tenant's reads so far are paid for.
-    payment_times: Mutex<HashMap<TenantId, Instant>>,
+    /// Holds only tenants with a rate limit.
+    schedules: Mutex<HashMap<TenantId, RateSchedule>>,
 }
 
 /// Holds a tenant only while one of its reads runs or waits.
@@ -74,7 +74,7 @@ impl Admission {
             pages_in_flight_max,
             small_reads: Queues::new(pages_in_flight_max),
             bulk_reads: Queues::new(pages_in_flight_max),
-            payment_times: Mutex::default(),
+            schedules: Mutex::default(),
         }
     }
 
@@ -85,20 +85,19 @@ impl Admission {
         page_count: u64,
         pages_per_second: u64,
     ) -> rpc::Result<Instant> {
-        let (mut times, now) = (self.payment_times.lock(), Instant::now());
-        if times.len() > LIMITED_TENANTS_MAX {
-            times.retain(|_, paid_at| *paid_at > now);
+        let (mut schedules, now) = (self.schedules.lock(), Instant::now().into_std());
+        if schedules.len() > LIMITED_TENANTS_MAX {
+            schedules.retain(|_, schedule| schedule.get_end_time() > now);
         }
-        let paid_at = times.entry(tenant).or_insert(now);
-        let delay = (*paid_at - now).saturating_sub(READ_BURST);
+        let schedule = schedules.entry(tenant).or_insert(RateSchedule::new(now));
+        let delay = (schedule.get_end_time() - now).saturating_sub(READ_BURST);
         if delay > READ_DELAY_MAX {
             let message =
                 format!("tenant {tenant} exceeds {pages_per_second} page reads per second");
             return Err(ErrorKind::LimitExceeded.with_message(message));
         }
-        let cost = Duration::from_secs_f64(page_count as f64 / pages_per_second.max(1) as f64);
-        *paid_at = now.max(*paid_at) + cost;
-        Ok(now + delay)
+        schedule.reserve_units(page_count, pages_per_second, now);
+        Ok((now + delay).into())
     }
 
     /// Waits until `tenant` may start a read of `page_count` pages, which must begin with

@@ -12,6 +12,7 @@ mod latency;
 mod log;
 pub mod names;
 mod page;
+mod rate;
 mod spec;
 mod successor;
 pub mod template;
@@ -26,6 +27,7 @@ pub use page::{
     BlockRange, FileId, Fork, Key, PAGE_BYTES, RelationId, STRIPE_BLOCK_COUNT, ShardId, Slru,
 };
 pub use pg_abi::MajorVersion;
+pub use rate::RateSchedule;
 pub use spec::{
     Ancestor, BranchSpec, ComputeSettings, ComputeSpec, PageShard, Password, Replica, TemplateInfo,
 };

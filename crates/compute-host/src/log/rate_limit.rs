@@ -1,6 +1,7 @@
 //! A token bucket for the log that one compute writes.
 
 use std::time::{Duration, Instant};
+use types::RateSchedule;
 
 /// The bucket's size. Other computes' commits queue behind a burst, in streams and in journals.
 const BURST_BYTES_MAX: u64 = 48 << 10;
@@ -13,8 +14,7 @@ const TIMER_DELAY_MAX: Duration = Duration::from_millis(2);
 
 pub struct RateLimiter {
     bytes_per_second: Option<u64>,
-    /// When the bytes recorded so far are paid for.
-    paid_until: Instant,
+    schedule: RateSchedule,
     /// Whether the last read took its whole allowance.
     has_backlog: bool,
 }
@@ -29,7 +29,7 @@ impl RateLimiter {
     pub fn new(now: Instant) -> Self {
         Self {
             bytes_per_second: None,
-            paid_until: now,
+            schedule: RateSchedule::new(now),
             has_backlog: false,
         }
     }
@@ -45,18 +45,18 @@ impl RateLimiter {
         };
         let burst_duration =
             Duration::from_secs_f64(BURST_BYTES_MAX as f64 / rate as f64).min(BURST_DURATION_MAX);
-        if self.paid_until <= now + burst_duration {
+        if self.schedule.get_end_time() <= now + burst_duration {
             Ok(get_read_size(rate))
         } else {
-            Err(self.paid_until - burst_duration)
+            Err(self.schedule.get_end_time() - burst_duration)
         }
     }
 
     pub fn record_bytes(&mut self, byte_count: usize, now: Instant) {
         if let Some(rate) = self.bytes_per_second {
-            let cost = Duration::from_secs_f64(byte_count as f64 / rate as f64);
             let credit = TIMER_DELAY_MAX * u32::from(self.has_backlog);
-            self.paid_until = self.paid_until.max(now - credit) + cost;
+            self.schedule
+                .reserve_units(byte_count as u64, rate, now - credit);
             self.has_backlog = byte_count >= get_read_size(rate);
         }
     }
