@@ -37,6 +37,12 @@ pub struct NodeList {
     pub is_repair_pending: bool,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct NodeMetrics {
+    /// In the Prometheus text format.
+    pub text: String,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Rebalancing {
     pub tenant_count: u64,

@@ -251,12 +251,12 @@ impl Run<'_> {
         let key = self.compute.get_spec().branch.log.key;
         let mut monitor = CpuMonitor::new(server);
         loop {
-            sleep(SAMPLE_INTERVAL).await;
+            tasks::sleep_aligned(SAMPLE_INTERVAL).await;
             let activity = self.log.get_channel().get_activity();
             let has_clients =
                 activity.client_count > 0 || activity.time_since_disconnect < SAMPLE_INTERVAL;
             let sample = Sample {
-                millicores: monitor.measure_millicores().await,
+                millicores: monitor.measure_millicores(),
                 has_clients,
             };
             self.host.record_usage(key, sample);

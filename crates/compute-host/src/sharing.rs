@@ -4,7 +4,7 @@
 //! one may use the whole machine. Beside one, its log and its readahead are paced, and while it is
 //! busy its processes have idle priority (journal/tenant-isolation.md).
 
-use crate::{postgres::read_cpu_time, server::Server};
+use crate::{postgres::ServerCpuClock, server::Server};
 use std::{
     collections::HashMap,
     sync::Once,
@@ -78,6 +78,8 @@ impl UsageTable {
 /// Measures the CPU use of one server, and sets its priority.
 pub struct CpuMonitor<'a> {
     server: &'a Server,
+    /// `None` if the postmaster had already exited.
+    clock: Option<ServerCpuClock>,
     cpu_time: Duration,
     sampled_at: Instant,
     has_idle_priority: bool,
@@ -87,6 +89,7 @@ impl<'a> CpuMonitor<'a> {
     pub fn new(server: &'a Server) -> Self {
         Self {
             server,
+            clock: ServerCpuClock::open(server.postmaster.get_id()).ok(),
             cpu_time: Duration::ZERO,
             sampled_at: Instant::now(),
             has_idle_priority: false,
@@ -94,12 +97,16 @@ impl<'a> CpuMonitor<'a> {
     }
 
     /// Returns the CPU use since the previous call.
-    pub async fn measure_millicores(&mut self) -> u32 {
-        let pid = self.server.postmaster.get_id();
-        let cpu_time = spawn_blocking(move || read_cpu_time(pid)).await;
+    pub fn measure_millicores(&mut self) -> u32 {
+        let cpu_time = self
+            .clock
+            .as_ref()
+            .and_then(|clock| clock.read_cpu_time().ok());
         let used_time = cpu_time.unwrap_or_default().saturating_sub(self.cpu_time);
         let previous_time = std::mem::replace(&mut self.sampled_at, Instant::now());
         self.cpu_time += used_time;
+        metrics::counter!("bunting_compute_cpu_microseconds_total")
+            .increment(used_time.as_micros() as u64);
         (used_time.div_duration_f64(self.sampled_at - previous_time) * 1000.0) as u32
     }
 

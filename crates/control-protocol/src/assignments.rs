@@ -15,7 +15,7 @@ use api::ErrorCode;
 use catalog::{BranchRecord, TenantRecord};
 use rpc::compute::{HandOverCompute, PreloadCompute, ReleaseCompute};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use types::{BranchId, NodeAddress};
+use types::{BranchId, NodeAddress, TenantId};
 
 /// Covers the pings that follow a refused connection until its node counts as down.
 const DETECTION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -38,15 +38,20 @@ pub struct HandOverPlan {
     computes: Vec<Move<BranchId>>,
 }
 
-fn plan_compute_move(topology: &Topology, branch: &BranchRecord) -> Option<Move<BranchId>> {
+fn plan_compute_move(
+    topology: &Topology,
+    tenant: TenantId,
+    branch: &BranchRecord,
+) -> Option<Move<BranchId>> {
     let must_leave =
         topology.is_down(&branch.compute_host) || topology.is_draining(&branch.compute_host);
+    let candidates = topology.restrict_to_home_zone(tenant);
     // A successor is warm, and may have taken over already.
     let successors = branch.successors.iter();
     let target = successors
         .filter_map(|successor| topology.find_node(&successor.host.name))
         .rfind(|host| must_leave && host.accepts_work())
-        .or_else(|| topology.choose_compute_host(branch.id).ok())?;
+        .or_else(|| candidates.choose_compute_host(branch.id).ok())?;
     let is_better = target.can_take_over_from(topology, &branch.compute_host)
         && target.record.node != branch.compute_host;
     is_better.then(|| Move {
@@ -74,7 +79,7 @@ pub async fn fail_over(
     let shards = shards::plan_takeovers(&topology, &tenant);
     let compute = branch
         .filter(|branch| topology.is_down(&branch.compute_host))
-        .and_then(|branch| plan_compute_move(&topology, branch));
+        .and_then(|branch| plan_compute_move(&topology, tenant.id, branch));
     apply_moves(environment, tenant, shards, Vec::from_iter(compute)).await
 }
 
@@ -99,7 +104,7 @@ pub async fn leave_overloaded_host(
             .get_live_branch(id)
             .ok()
             .filter(|branch| should_leave(&branch.compute_host))?;
-        let planned = plan_compute_move(&topology, branch)?;
+        let planned = plan_compute_move(&topology, tenant.id, branch)?;
         let request = ReleaseCompute {
             key: tenant.get_key(branch),
             writer_generation: branch.writer_generation,
@@ -164,7 +169,7 @@ pub async fn plan_hand_over(
     let mut computes = Vec::new();
     for branch in tenant.iter_branches() {
         if should_leave(&branch.compute_host)
-                && let Some(planned) = plan_compute_move(topology, branch)
+                && let Some(planned) = plan_compute_move(topology, tenant.id, branch)
                 // Rebalancing alone never closes a client's connection.
                 && (topology.is_draining(&branch.compute_host)
                     || computes::get_compute(environment, tenant, branch).await.is_none())

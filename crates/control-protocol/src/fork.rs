@@ -380,7 +380,8 @@ fn plan_branch(
 ) -> Result<NewBranch> {
     let topology = environment
         .get_topology()
-        .require_version(tenant.postgres_major_version)?;
+        .require_version(tenant.postgres_major_version)?
+        .restrict_to_home_zone(tenant.id);
     let (id, password_seed) = environment.generate_branch_identity();
     let default_name = || {
         let time = match request.target {

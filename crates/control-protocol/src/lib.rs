@@ -24,6 +24,7 @@ pub mod shards;
 pub mod successors;
 mod versions;
 pub mod window;
+mod zones;
 
 pub use environment::{
     BranchFactory, Clock, ClusterView, Environment, LogNodes, Network, RecordChange, Storage,

@@ -76,9 +76,13 @@ fn choose_owners(
         if !should_leave(shard) {
             return shard.node.clone();
         }
+        // The shards of a large tenant need the nodes of all zones.
+        let home_zone =
+            (tenant.page_shards.len() == 1).then(|| topology.restrict_to_home_zone(tenant.id));
+        let candidates = home_zone.as_ref().unwrap_or(topology);
         let target = find_standby(topology, shard)
             .into_iter()
-            .chain(topology.choose_page_node(tenant.id, &placed))
+            .chain(candidates.choose_page_node(tenant.id, &placed))
             .find(|node| node.can_take_over_from(topology, &shard.node));
         let owner = target.map_or(&shard.node, |node| &node.record.node);
         placed.push(shard.assign_nodes(owner, None));

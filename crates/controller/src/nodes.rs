@@ -74,6 +74,16 @@ fn describe_node(controller: &Controller, topology: &Topology, node: &NodeView) 
     }
 }
 
+pub async fn read_metrics(controller: &Controller, name: &str) -> Result<api::NodeMetrics> {
+    let topology = controller.get_topology();
+    let address = &find_node(&topology, name)?.record.node.address;
+    let call = controller
+        .node
+        .client
+        .send_request(address, &node::ReadMetrics);
+    Ok(api::NodeMetrics { text: call.await? })
+}
+
 /// Returns at once. The repair pass that follows moves the node's work.
 pub async fn set_draining(
     controller: &Controller,

@@ -31,6 +31,7 @@ pub async fn create_tenant(
         .get_topology()
         .require_version(template.postgres_major_version)?;
     let (id, branch_id) = (TenantId::generate(), BranchId::generate());
+    let topology = topology.restrict_to_home_zone(id);
     let mut record = TenantRecord {
         id,
         name: name.to_owned(),

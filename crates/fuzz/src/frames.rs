@@ -3,8 +3,13 @@
 use bytes::Bytes;
 use log_archive::{Archive, ArchivedObject, decode_object};
 use object_client::ObjectClient;
-use types::{BranchId, BranchKey, FRAME_HEADER_BYTES, Frame, Lsn, TenantId, Term, Timestamp};
+use types::{
+    BranchId, BranchKey, FRAME_HEADER_BYTES, Frame, Lsn, Payload, TenantId, Term, Timestamp,
+    decompress_frames,
+};
 
+/// Decompression allocates the length that a frame declares, so longer ones are only decoded.
+pub const DECOMPRESSED_BYTES_MAX: usize = 128 << 10;
 const KEY: BranchKey = BranchKey {
     tenant: TenantId(1),
     branch: BranchId(2),
@@ -14,12 +19,19 @@ const OBJECT: ArchivedObject = ArchivedObject {
     end_lsn: Lsn(4096 + 256),
 };
 
+/// Each word is a possible record length.
+fn build_wal() -> Bytes {
+    (0..64u32)
+        .flat_map(|index| (24 + index / 9).to_le_bytes())
+        .collect()
+}
+
 fn build_frame() -> Frame {
     Frame {
         term: Term(3),
         start_lsn: OBJECT.start_lsn,
         max_commit_time: Timestamp(5),
-        payload: Vec::from_iter((0..=255).map(|byte| byte / 9)).into(),
+        payload: Payload::compress_wal(OBJECT.start_lsn, build_wal()),
     }
 }
 
@@ -27,10 +39,12 @@ fn read_length(bytes: &[u8], offset: usize) -> Option<usize> {
     Some(u32::from_le_bytes(*bytes.get(offset..)?.first_chunk()?) as usize)
 }
 
-/// The input is one frame. A frame that decodes must encode to the same bytes.
+/// The input is one frame. A frame that decodes must encode to the same bytes, and if it
+/// decompresses, its WAL must have its length.
 pub fn check_frames(input: &[u8]) {
     let mut input = input.to_vec();
-    let frame_length = read_length(&input, 4).map(|length| FRAME_HEADER_BYTES + length);
+    // The highest bit of the length marks a compressed payload.
+    let frame_length = read_length(&input, 4).map(|length| FRAME_HEADER_BYTES + length % (1 << 31));
     if let Some(checked) = frame_length.and_then(|length| input.get(4..length)) {
         let checksum = crc_fast::crc32_iscsi(checked);
         input[..4].copy_from_slice(&checksum.to_le_bytes());
@@ -40,14 +54,23 @@ pub fn check_frames(input: &[u8]) {
     if let Ok(frame) = Frame::decode(&mut remaining) {
         assert!(frame.get_end_lsn() >= frame.start_lsn);
         frame.encode(&mut encoded);
+        let wal_length = frame.payload.get_wal_length();
+        if wal_length <= DECOMPRESSED_BYTES_MAX
+            && let Ok(wal) = decompress_frames(&[frame])
+        {
+            assert_eq!(wal.len(), wal_length);
+        }
     }
     assert_eq!([&encoded[..], &remaining].concat(), input);
 }
 
 pub fn build_frame_seeds() -> Vec<Vec<u8>> {
-    let mut seed = Vec::new();
-    build_frame().encode(&mut seed);
-    vec![seed]
+    let mut seeds = vec![Vec::new(); 2];
+    let mut frame = build_frame();
+    frame.encode(&mut seeds[0]);
+    frame.payload = Payload::from_uncompressed(build_wal());
+    frame.encode(&mut seeds[1]);
+    seeds
 }
 
 /// The input is one object. The chunks of an object that decodes must cover its range exactly.

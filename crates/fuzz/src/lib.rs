@@ -56,7 +56,7 @@ const TARGETS: [Target; 6] = [
     Target {
         name: "frame",
         check_properties: frames::check_frames,
-        fixed_allocation_bytes: 0,
+        fixed_allocation_bytes: frames::DECOMPRESSED_BYTES_MAX,
         build_seeds: frames::build_frame_seeds,
     },
     Target {

@@ -3,9 +3,9 @@
 
 use crate::{ArchivedObject, Error, OBJECT_WAL_BYTES_MAX, Result, WalChunk, run_blocking};
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use types::{BranchKey, Frame, Lsn, Timestamp, envelope::Format};
+use types::{BranchKey, Frame, FrameError, Lsn, Timestamp, decompress_frames, envelope::Format};
 
 const FORMAT: Format = Format {
     name: "log object header",
@@ -35,7 +35,10 @@ struct BlockHeader {
     max_commit_time: Timestamp,
 }
 
-pub(crate) async fn encode_object(key: BranchKey, frames: Vec<Frame>) -> (ArchivedObject, Bytes) {
+pub(crate) async fn encode_object(
+    key: BranchKey,
+    frames: Vec<Frame>,
+) -> Result<(ArchivedObject, Bytes)> {
     let start_lsn = frames.first().expect("frames must not be empty").start_lsn;
     let mut end_lsn = start_lsn;
     let mut groups: Vec<Vec<Frame>> = Vec::new();
@@ -58,7 +61,13 @@ pub(crate) async fn encode_object(key: BranchKey, frames: Vec<Frame>) -> (Archiv
     let compressions = groups
         .into_iter()
         .map(|group| run_blocking(move || encode_block(&group)));
-    let (blocks, bodies): (Vec<_>, Vec<_>) = join_all(compressions).await.into_iter().unzip();
+    let encoded = try_join_all(compressions)
+        .await
+        .map_err(|error| Error::Corrupt {
+            object_key: object.get_key(key),
+            reason: error.to_string(),
+        })?;
+    let (blocks, bodies): (Vec<_>, Vec<_>) = encoded.into_iter().unzip();
     let header = FORMAT.encode(&Header {
         key,
         start_lsn,
@@ -66,12 +75,11 @@ pub(crate) async fn encode_object(key: BranchKey, frames: Vec<Frame>) -> (Archiv
     });
     let header_length = (header.len() as u32).to_le_bytes().to_vec();
     let parts: Vec<_> = [header_length, header].into_iter().chain(bodies).collect();
-    (object, parts.concat().into())
+    Ok((object, parts.concat().into()))
 }
 
-fn encode_block(frames: &[Frame]) -> (BlockHeader, Vec<u8>) {
-    let payloads: Vec<&[u8]> = frames.iter().map(|frame| &frame.payload[..]).collect();
-    let wal = payloads.concat();
+fn encode_block(frames: &[Frame]) -> std::result::Result<(BlockHeader, Vec<u8>), FrameError> {
+    let wal = decompress_frames(frames)?;
     let body = zstd::bulk::compress(&wal, COMPRESSION_LEVEL).expect("compression must succeed");
     let header = BlockHeader {
         wal_length: wal.len() as u32,
@@ -80,7 +88,7 @@ fn encode_block(frames: &[Frame]) -> (BlockHeader, Vec<u8>) {
         compressed_checksum: crc_fast::crc32_iscsi(&body),
         max_commit_time: frames[frames.len() - 1].max_commit_time,
     };
-    (header, body)
+    Ok((header, body))
 }
 
 /// Checks that `encoded` is an intact copy of `object` of branch `key`, and returns its blocks.

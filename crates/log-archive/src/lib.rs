@@ -92,14 +92,14 @@ impl Archive {
     ///
     /// # Panics
     /// If `frames` hold no WAL or more than [`OBJECT_WAL_BYTES_MAX`], or are not contiguous.
-    pub async fn encode_frames(&self, frames: Vec<Frame>) -> EncodedObject {
-        let (object, encoded) = format::encode_object(self.key, frames).await;
-        EncodedObject { object, encoded }
+    pub async fn encode_frames(&self, frames: Vec<Frame>) -> Result<EncodedObject> {
+        let (object, encoded) = format::encode_object(self.key, frames).await?;
+        Ok(EncodedObject { object, encoded })
     }
 
     /// Stores `frames` as one object, with the result and the panics of the two steps.
     pub async fn upload_frames(&self, frames: Vec<Frame>) -> Result<ArchivedObject> {
-        self.upload_encoded(self.encode_frames(frames).await).await
+        self.upload_encoded(self.encode_frames(frames).await?).await
     }
 
     /// `Ok` means that the store holds the object's WAL.

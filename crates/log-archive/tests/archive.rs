@@ -27,7 +27,10 @@ async fn upload_range(archive: &Archive, range: Range<u64>) -> ArchivedObject {
         term: Term(1),
         start_lsn: Lsn(start),
         max_commit_time: Timestamp(start as i64),
-        payload: build_wal(start..range.end.min(start + 100_000)).into(),
+        payload: types::Payload::compress_wal(
+            Lsn(start),
+            build_wal(start..range.end.min(start + 100_000)).into(),
+        ),
     });
     archive.upload_frames(frames.collect()).await.unwrap()
 }

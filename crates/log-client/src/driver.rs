@@ -2,6 +2,7 @@
 //! current-thread runtime and is never held while an observer runs.
 
 use crate::{
+    deferral::{DEFERRAL_DURATION_MAX, Deferral},
     link::{Connection, Link},
     session::{CHANNEL_INDEX_BITS, Channel, Event, Events, Session},
     timer::{Timer, TimerQueue, get_monotonic_time, get_now},
@@ -37,6 +38,7 @@ struct State {
     links: Vec<Link>,
     timers: TimerQueue,
     health_check_deadline: Option<Duration>,
+    flush_deadline: Option<Duration>,
     events: Events,
 }
 
@@ -152,12 +154,22 @@ impl Driver {
         session_id: u64,
         update: impl FnOnce(&mut Session) -> T,
     ) -> Option<T> {
+        let (session_count, mut deferral) = (state.sessions.len(), None);
         let session = state.sessions.get_mut(&session_id)?;
         let result = update(session);
         while let Some(output) = session.proposer.take_output() {
             match output {
                 Output::Send(request) => {
-                    self.send_request(session_id, session, &mut state.links, request);
+                    let is_deferred = deferral
+                        .get_or_insert_with(|| Deferral::new(get_monotonic_time(), session_count))
+                        .can_defer(&request, session, &state.links);
+                    if is_deferred && state.flush_deadline.is_none() {
+                        let deadline = get_monotonic_time() + DEFERRAL_DURATION_MAX;
+                        state
+                            .timers
+                            .arm_timer(Timer::Flush, &mut state.flush_deadline, deadline);
+                    }
+                    self.send_request(session_id, session, &mut state.links, request, is_deferred);
                 }
                 Output::Read(read) => self.start_read(session_id, session, read),
             }
@@ -186,6 +198,7 @@ impl Driver {
         session: &mut Session,
         links: &mut Vec<Link>,
         request: Request,
+        is_deferred: bool,
     ) {
         let Some(channel_index) = get_channel_index(session, links, request.disk) else {
             return;
@@ -194,7 +207,7 @@ impl Driver {
         let link = &mut links[link_index];
         if let Some(connection) = &mut link.connection {
             let channel_id = session_id << CHANNEL_INDEX_BITS | channel_index as u64;
-            connection.queue_request(channel_id, request);
+            connection.queue_request(channel_id, request, is_deferred);
         } else if !link.has_task {
             link.has_task = true;
             self.spawn_task(self.clone().run_link(link_index, link.address.clone()));
@@ -231,8 +244,9 @@ impl Driver {
     async fn run_link(self: Arc<Self>, link_index: usize, address: String) {
         loop {
             if let Ok(stream) = self.client.open_stream(&address).await {
+                let connection = Connection::new(stream, self.client.get_peer_zone(&address));
                 self.update_state(|state| {
-                    state.links[link_index].connection = Some(Connection::new(stream));
+                    state.links[link_index].connection = Some(connection);
                     self.notify_sessions(state, link_index, Proposer::handle_connect);
                 });
                 let error = self.serve_connection(link_index).await;
@@ -332,6 +346,13 @@ impl Driver {
                     });
                 }
                 Timer::HealthCheck => check_health(state, now.monotonic),
+                Timer::Flush => {
+                    state.flush_deadline = None;
+                    let links = state.links.iter_mut();
+                    links
+                        .filter_map(|link| link.connection.as_mut())
+                        .for_each(Connection::release_deferred);
+                }
             }
         }
     }

@@ -4,6 +4,7 @@
 //! the caller's thread, and the task that reads an acknowledgement calls the observer, so a commit
 //! on a current-thread runtime involves no other thread.
 
+mod deferral;
 mod driver;
 mod link;
 mod maintenance;
@@ -16,7 +17,7 @@ pub use log_protocol::{
 };
 pub use maintenance::{CatalogLog, Head, MaintenanceError, MemberState};
 pub use timer::get_monotonic_time;
-pub use writer::{LogWriter, WriterObserver};
+pub use writer::{CompressedWal, LogWriter, WriterObserver};
 
 use driver::Driver;
 use std::sync::Arc;

@@ -1,7 +1,12 @@
 //! The stream to one log node. Nothing here blocks, so a paused node delays no other.
 
+use crate::{deferral::StreamLatency, timer::get_monotonic_time};
 use bytes::{Buf, BytesMut};
 use log_protocol::{Reply, Request};
+use rpc::{
+    log_stream::{StreamDecoder, StreamEncoder},
+    traffic::PeerZone,
+};
 use std::{
     io,
     pin::Pin,
@@ -11,6 +16,8 @@ use std::{
 use tokio::io::AsyncWrite;
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
+/// Larger batches of deferred requests would save nothing.
+const DEFERRED_BYTES_MAX: usize = 64 << 10;
 /// An output buffer that grew past this size is freed once it is empty.
 const IDLE_OUTPUT_BYTES_MAX: usize = 4 << 20;
 /// A stream that owes a reply and makes no progress for this long is closed. That frees its buffers,
@@ -26,9 +33,13 @@ pub(crate) struct Link {
 
 pub(crate) struct Connection {
     stream: rpc::Stream,
+    encoder: StreamEncoder,
+    decoder: StreamDecoder,
+    pub latency: StreamLatency,
     input: BytesMut,
     /// Bounded by the windows of the sessions.
     output: BytesMut,
+    /// False while `output` holds only deferred requests.
     needs_flush: bool,
     /// Wakes the link's task, which continues a partial write and reports `failure`.
     waker: Waker,
@@ -42,9 +53,12 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn new(stream: rpc::Stream) -> Self {
+    pub fn new(stream: rpc::Stream, zone: PeerZone) -> Self {
         Self {
             stream,
+            encoder: StreamEncoder::new(zone),
+            decoder: StreamDecoder::default(),
+            latency: StreamLatency::default(),
             input: BytesMut::new(),
             output: BytesMut::new(),
             needs_flush: false,
@@ -56,10 +70,22 @@ impl Connection {
         }
     }
 
-    pub fn queue_request(&mut self, channel_id: u64, request: Request) {
-        rpc::log::encode_request(channel_id, request, &mut self.output);
-        self.needs_flush = true;
-        self.is_reply_expected = true;
+    /// A deferred request is written with the next other one, or after `release_deferred`.
+    pub fn queue_request(&mut self, channel_id: u64, request: Request, is_deferred: bool) {
+        self.encoder
+            .encode_request(channel_id, request, &mut self.output);
+        self.latency.record_request();
+        if !is_deferred || self.output.len() >= DEFERRED_BYTES_MAX {
+            self.release_deferred();
+        }
+    }
+
+    /// Makes the next `flush_output` write all queued requests.
+    pub fn release_deferred(&mut self) {
+        if !self.output.is_empty() {
+            (self.needs_flush, self.is_reply_expected) = (true, true);
+            self.latency.record_write(get_monotonic_time());
+        }
     }
 
     /// Writes as much as the socket accepts.
@@ -92,7 +118,7 @@ impl Connection {
         Poll::Ready(Ok(()))
     }
 
-    /// Adds at least one reply to `replies`.
+    /// Adds at least one reply to `replies`, which must be empty.
     pub fn poll_replies(
         &mut self,
         context: &mut Context<'_>,
@@ -114,10 +140,12 @@ impl Connection {
             {
                 return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
             }
-            while let Some(reply) = rpc::log::decode_reply(&mut self.input)? {
+            while let Some(reply) = self.decoder.decode_reply(&mut self.input)? {
                 replies.push(reply);
             }
         }
+        self.latency
+            .record_replies(replies.len(), get_monotonic_time());
         self.is_reply_expected = self.needs_flush;
         self.unresponsive_since = None;
         Poll::Ready(Ok(()))
@@ -150,7 +178,7 @@ mod tests {
     async fn open_connection() -> (Connection, TcpStream) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let socket = TcpStream::connect(listener.local_addr().unwrap()).await;
-        let connection = Connection::new(rpc::Stream::Left(socket.unwrap()));
+        let connection = Connection::new(rpc::Stream::Left(socket.unwrap()), PeerZone::Same);
         (connection, listener.accept().await.unwrap().0)
     }
 

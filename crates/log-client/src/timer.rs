@@ -24,6 +24,8 @@ pub(crate) enum Timer {
     Session(u64),
     /// Looks for stalled writers and unresponsive log nodes.
     HealthCheck,
+    /// Writes the deferred requests.
+    Flush,
 }
 
 #[derive(Default)]

@@ -4,7 +4,7 @@ use crate::{LogClient, driver::SessionHandle, session::Session, timer::get_now};
 use bytes::Bytes;
 use log_protocol::{Goal, LEASE_DURATION, MissingConfirmation, Proposer, StopReason, WriterStart};
 use std::{sync::Arc, time::Duration};
-use types::{Attestation, LogSpec, Lsn, Timestamp};
+use types::{Attestation, LogSpec, Lsn, Payload, Timestamp};
 
 /// Called on the client's tasks, with no lock held; methods must not block. On a multi-threaded
 /// runtime calls can overlap and overtake each other, so keep the maximum of the reported values.
@@ -18,6 +18,19 @@ pub trait WriterObserver: Send + Sync {
     /// An election, a commit, a lease or an inquiry has made no progress for 0.5 s; repeats until
     /// it does. See [`LogWriter::update_spec`] and [`LogWriter::confirm_members`].
     fn on_stall(&self);
+}
+
+/// The payload of the frame that starts at one position.
+pub struct CompressedWal {
+    start_lsn: Lsn,
+    payload: Payload,
+}
+
+impl CompressedWal {
+    pub fn new(start_lsn: Lsn, wal: Bytes) -> Self {
+        let payload = Payload::compress_wal(start_lsn, wal);
+        Self { start_lsn, payload }
+    }
 }
 
 /// Dropping it without [`LogWriter::close`] makes the next writer wait for the lease to expire.
@@ -86,12 +99,23 @@ impl LogWriter {
     }
 
     /// Sends one frame, and returns its end LSN, or `Lsn::ZERO` if the writer is not running.
-    /// `payload` continues the log, ends on a record boundary, and has 1 to
-    /// `FRAME_PAYLOAD_BYTES_MAX` bytes.
-    pub fn append_payload(&self, payload: Bytes, max_commit_time: Timestamp) -> Lsn {
-        let end = self
-            .session
-            .update_session(|session| session.proposer.append_frame(payload, max_commit_time));
+    /// `wal` continues the log, ends on a record boundary, and has 1 to `FRAME_PAYLOAD_BYTES_MAX`
+    /// bytes. Appends must not overlap in time.
+    pub fn append_payload(&self, wal: Bytes, max_commit_time: Timestamp) -> Lsn {
+        let end = self.session.inspect_proposer(Proposer::get_end);
+        end.map_or(Lsn::ZERO, |end| {
+            self.append_compressed(CompressedWal::new(end.lsn, wal), max_commit_time)
+        })
+    }
+
+    /// Like [`Self::append_payload`], for a caller that chooses the thread which compresses.
+    pub fn append_compressed(&self, wal: CompressedWal, max_commit_time: Timestamp) -> Lsn {
+        let CompressedWal { start_lsn, payload } = wal;
+        let end = self.session.update_session(|session| {
+            let end_lsn = session.proposer.get_end()?.lsn;
+            assert_eq!(start_lsn, end_lsn, "wal must continue the log");
+            session.proposer.append_frame(payload, max_commit_time)
+        });
         end.map_or(Lsn::ZERO, |end| end.lsn)
     }
 

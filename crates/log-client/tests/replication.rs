@@ -41,6 +41,28 @@ async fn commits_past_a_paused_node_which_then_catches_up() {
     cluster.check_log(&spec, writer.end_lsn).await;
 }
 
+/// With this many writers, each defers its slowest member. Nothing but the timer sends those requests.
+#[tokio::test]
+async fn many_writers_commit_while_any_one_node_is_paused() {
+    let cluster = TestCluster::start(3).await;
+    let mut logs = Vec::new();
+    for branch_number in 1..=24 {
+        let mut spec = cluster.build_spec(1, &[0, 1, 2], None);
+        spec.key.branch = types::BranchId(branch_number);
+        logs.push((cluster.start_writer(&spec, 1).await, spec));
+    }
+    for node_index in [0, 1, 2, 1, 0] {
+        cluster.set_traffic(node_index, Traffic::Paused);
+        for (writer, _) in &mut logs {
+            writer.commit_frames(2, 400).await;
+        }
+        cluster.set_traffic(node_index, Traffic::Open);
+    }
+    for (writer, spec) in &logs {
+        cluster.check_log(spec, writer.end_lsn).await;
+    }
+}
+
 #[tokio::test]
 async fn stalls_without_a_quorum() {
     let cluster = TestCluster::start(3).await;

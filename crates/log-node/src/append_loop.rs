@@ -12,6 +12,10 @@ use crate::{
 use bytes::BytesMut;
 use log_protocol::{Answer, Rejection, Reply, Request};
 use metrics::{Counter, Histogram, counter, histogram};
+use rpc::{
+    log_stream::{StreamDecoder, StreamEncoder},
+    traffic::PeerZone,
+};
 use std::{
     future::poll_fn,
     io,
@@ -39,7 +43,7 @@ pub enum Task {
     /// Writes the open batch even if no reply depends on it.
     Flush(oneshot::Sender<()>),
     AcceptStream(rpc::IncomingStream),
-    AddStream(rpc::Stream),
+    AddStream(rpc::Stream, PeerZone),
     Stop,
 }
 
@@ -50,6 +54,8 @@ enum Origin {
 
 struct Connection {
     stream: rpc::Stream,
+    encoder: StreamEncoder,
+    decoder: StreamDecoder,
     input: BytesMut,
     output: BytesMut,
     is_closed: bool,
@@ -85,7 +91,7 @@ impl Connection {
                 Poll::Pending => break,
             }
         }
-        while let Some((session_id, request)) = rpc::log::decode_request(&mut self.input)? {
+        while let Some((session_id, request)) = self.decoder.decode_request(&mut self.input)? {
             add_request(session_id, request);
         }
         poll
@@ -233,14 +239,16 @@ impl AppendLoop {
             Task::AcceptStream(incoming) => {
                 let tasks = self.shared.tasks.clone();
                 tokio::spawn(async move {
-                    match incoming.authenticate_peer().await {
-                        Ok(stream) => drop(tasks.send(Task::AddStream(stream)).await),
+                    match incoming.complete_handshake().await {
+                        Ok((stream, zone)) => drop(tasks.send(Task::AddStream(stream, zone)).await),
                         Err(error) => tracing::debug!(%error, "log stream handshake failed"),
                     }
                 });
             }
-            Task::AddStream(stream) => self.connections.push(Connection {
+            Task::AddStream(stream, zone) => self.connections.push(Connection {
                 stream,
+                encoder: StreamEncoder::new(zone),
+                decoder: StreamDecoder::default(),
                 input: BytesMut::new(),
                 output: BytesMut::new(),
                 is_closed: false,
@@ -311,7 +319,10 @@ impl AppendLoop {
             }
             match origin {
                 Origin::Stream { index, session_id } => {
-                    rpc::log::encode_reply(session_id, &reply, &mut self.connections[index].output);
+                    let Connection {
+                        encoder, output, ..
+                    } = &mut self.connections[index];
+                    encoder.encode_reply(session_id, &reply, output);
                 }
                 // The caller may have been dropped since.
                 Origin::Call(sender) => drop(sender.send(reply)),

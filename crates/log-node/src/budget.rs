@@ -34,6 +34,7 @@ pub struct Budget {
 
 /// One log's use of the journal.
 pub struct LogUsage {
+    /// As stored, after compression.
     pub unarchived_bytes: u64,
     pub extent_count: usize,
 }

@@ -2,7 +2,7 @@
 
 use crate::journal::Location;
 use std::{collections::VecDeque, ops::Range};
-use types::Lsn;
+use types::{FRAME_HEADER_BYTES, Lsn};
 
 const CHUNK_EXTENTS_MAX: usize = 1024;
 
@@ -48,12 +48,27 @@ impl FrameIndex {
     }
 
     /// Estimates the journal bytes that hold `wal_bytes` of this log.
-    pub fn estimate_stored_bytes(&self, wal_bytes: u64) -> u64 {
+    fn estimate_stored_bytes(&self, wal_bytes: u64) -> u64 {
+        self.scale_total(self.stored_bytes, wal_bytes)
+    }
+
+    /// Estimates the number of frames in `wal_bytes` of this log. An extent has one frame, unless it
+    /// was copied. Frames that are small enough to matter then show by their headers.
+    pub fn estimate_frame_count(&self, wal_bytes: u64) -> u64 {
+        let header_bytes = self
+            .estimate_stored_bytes(wal_bytes)
+            .saturating_sub(wal_bytes);
+        let extent_count = self.scale_total(self.extent_count as u64, wal_bytes);
+        extent_count.max(header_bytes / FRAME_HEADER_BYTES as u64)
+    }
+
+    /// Returns the share of `total` that falls on `wal_bytes` of the indexed WAL.
+    fn scale_total(&self, total: u64, wal_bytes: u64) -> u64 {
         let Some(first) = self.chunks.front() else {
             return 0;
         };
         let fraction = wal_bytes as f64 / self.get_end_lsn().bytes_since(first[0].start_lsn) as f64;
-        (self.stored_bytes as f64 * fraction.min(1.0)) as u64
+        (total as f64 * fraction.min(1.0)) as u64
     }
 
     /// Returns the WAL length of the extents that overlap `range`.

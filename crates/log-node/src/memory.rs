@@ -1,7 +1,6 @@
 //! Divides the memory budget among the buffers that can grow.
 
 use log_archive::OBJECT_WAL_BYTES_TARGET;
-use types::FRAME_HEADER_BYTES;
 
 const BUDGET_BYTES_MIN: u64 = 256 << 20;
 /// More memory makes uploads, reads and streams no faster.
@@ -67,9 +66,8 @@ impl MemoryShares {
     }
 }
 
-/// Returns the peak memory of sending or uploading frames that take `stored_bytes` of the journal.
-pub(crate) fn estimate_transfer_bytes(wal_bytes: u64, stored_bytes: u64) -> u64 {
-    let frame_count = stored_bytes.saturating_sub(wal_bytes) / FRAME_HEADER_BYTES as u64;
+/// Returns the peak memory of sending or uploading `frame_count` frames.
+pub(crate) fn estimate_transfer_bytes(wal_bytes: u64, frame_count: u64) -> u64 {
     wal_bytes * TRANSFER_COPY_COUNT + frame_count * FRAME_MEMORY_BYTES
 }
 

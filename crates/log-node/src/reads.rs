@@ -5,13 +5,13 @@ use crate::{
     journal::{self, Location},
     memory::estimate_transfer_bytes,
     shared::{Failure, Shared, run_blocking},
-    waiters::Threshold,
+    waiters::{Progress, Threshold},
 };
 use bytes::Bytes;
-use log_reader::{READ_WAIT_MAX, ReadCommitted, ReadOutcome};
+use log_reader::{EncodedFrames, READ_WAIT_MAX, ReadCommitted, ReadOutcome, WaitForCommit};
 use rpc::{ErrorKind, log::ReadStoredFrames};
 use std::{ops::Range, sync::Arc};
-use types::{BranchKey, Frame, Lsn};
+use types::{BranchKey, Frame, Lsn, decompress_frames};
 
 /// Bounds how long one step of a read holds the store's lock.
 const EXTENTS_PER_STEP_MAX: usize = 256;
@@ -29,6 +29,21 @@ pub struct ExtentRead {
     pub body: Option<Bytes>,
 }
 
+/// Returns `None` if the log is not known to be committed past `lsn` within `READ_WAIT_MAX`.
+async fn wait_until_committed(shared: &Shared, key: BranchKey, lsn: Lsn) -> Option<Progress> {
+    let threshold = Threshold {
+        commit: Lsn(lsn.0.saturating_add(1)),
+        ..Threshold::NEVER
+    };
+    let wait = tokio::time::timeout(READ_WAIT_MAX, shared.wait_for_progress(key, threshold));
+    wait.await.ok()
+}
+
+pub async fn wait_for_commit(shared: Arc<Shared>, request: WaitForCommit) -> rpc::Result<bool> {
+    let progress = wait_until_committed(&shared, request.key, request.lsn).await;
+    Ok(progress.is_some())
+}
+
 pub async fn read_committed(
     shared: Arc<Shared>,
     request: ReadCommitted,
@@ -38,12 +53,7 @@ pub async fn read_committed(
         start_lsn,
         shard,
     } = request;
-    let threshold = Threshold {
-        commit: Lsn(start_lsn.0.saturating_add(1)),
-        ..Threshold::NEVER
-    };
-    let wait = tokio::time::timeout(READ_WAIT_MAX, shared.wait_for_progress(key, threshold));
-    let Ok(progress) = wait.await else {
+    let Some(progress) = wait_until_committed(&shared, key, start_lsn).await else {
         return Ok(ReadOutcome::Timeout);
     };
     let length_max = shared.settings.memory.get_read_wal_bytes();
@@ -52,14 +62,12 @@ pub async fn read_committed(
     if let Some(shard) = shard {
         // Shards at different positions meet at the next multiple, and then share each split.
         let aligned_end = Lsn((start_lsn.0 + 1).next_multiple_of(length_max));
-        let split = async {
-            let wal = read_wal(&shared, key, start_lsn..range.end.min(aligned_end)).await?;
-            let wal = wal.ok_or_else(|| ErrorKind::NotFound.with_message("the log is trimmed"))?;
-            let split = run_blocking(move || pg_filter::split_wal(start_lsn, &wal, shard.count));
-            split
-                .await
-                .map_err(|error| ErrorKind::Corrupt.with_message(error))
-        };
+        let split = split_frames(
+            &shared,
+            key,
+            start_lsn..range.end.min(aligned_end),
+            shard.count,
+        );
         // After a failure, the unfiltered response lets the reader find the cause.
         if let Ok(mut batches) = shared
             .splits
@@ -75,11 +83,12 @@ pub async fn read_committed(
             return Ok(ReadOutcome::Records { batches, has_more });
         }
     }
-    match read_wal(&shared, key, range).await? {
-        Some(wal) => {
-            let has_more = start_lsn + (wal.len() as u64) < progress.commit;
-            Ok(ReadOutcome::Wal { wal, has_more })
-        }
+    let frames = read_frames(&shared, key, range, Visibility::Committed).await?;
+    match frames.last() {
+        Some(last) => Ok(ReadOutcome::Frames {
+            frames: EncodedFrames::new(&frames),
+            has_more: last.get_end_lsn() < progress.commit,
+        }),
         None if shared.store.lock().get_progress(key).archived > start_lsn => {
             Ok(ReadOutcome::Trimmed)
         }
@@ -87,20 +96,30 @@ pub async fn read_committed(
     }
 }
 
-/// Returns the committed WAL from `range.start` to the first frame boundary at or after `range.end`.
-async fn read_wal(
+/// Splits the committed WAL from `range.start` to the first frame boundary at or after `range.end`.
+async fn split_frames(
     shared: &Shared,
     key: BranchKey,
     range: Range<Lsn>,
-) -> rpc::Result<Option<Bytes>> {
+    shard_count: u8,
+) -> rpc::Result<Vec<Vec<pg_filter::RecordBatch>>> {
     let start_lsn = range.start;
     let frames = read_frames(shared, key, range, Visibility::Committed).await?;
     let Some(first) = frames.first() else {
-        return Ok(None);
+        return Err(ErrorKind::NotFound.with_message("the log is trimmed"));
     };
-    let mut payloads: Vec<&[u8]> = frames.iter().map(|frame| &frame.payload[..]).collect();
-    payloads[0] = &payloads[0][start_lsn.bytes_since(first.start_lsn) as usize..];
-    Ok(Some(payloads.concat().into()))
+    let offset = start_lsn.bytes_since(first.start_lsn) as usize;
+    let split = run_blocking(move || {
+        let wal = decompress_frames(&frames)?;
+        anyhow::Ok(pg_filter::split_wal(
+            start_lsn,
+            &wal[offset..],
+            shard_count,
+        )?)
+    });
+    split
+        .await
+        .map_err(|error| ErrorKind::Corrupt.with_message(error))
 }
 
 pub async fn read_stored(
@@ -125,7 +144,7 @@ pub fn estimate_read_bytes(shared: &Shared, key: BranchKey, range: &Range<Lsn>) 
     let store = shared.store.lock();
     store.active.get(&key).map_or(0, |log| {
         let wal_bytes = log.index.count_overlapping_wal_bytes(range);
-        estimate_transfer_bytes(wal_bytes, log.index.estimate_stored_bytes(wal_bytes))
+        estimate_transfer_bytes(wal_bytes, log.index.estimate_frame_count(wal_bytes))
     })
 }
 

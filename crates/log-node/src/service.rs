@@ -144,6 +144,7 @@ impl LogService {
                     .await
             })
             .add_route(shared.clone(), reads::read_committed)
+            .add_route(shared.clone(), reads::wait_for_commit)
             .add_route(shared.clone(), read_archived_records)
             .add_route(shared.clone(), reads::read_stored)
             .add_route(shared.clone(), archive::archive_log)

@@ -156,7 +156,7 @@ impl Store {
         log.used_at = now.monotonic;
         let before = log.get_progress();
         let usage = LogUsage {
-            unarchived_bytes: before.end.bytes_since(before.archived),
+            unarchived_bytes: log.index.estimate_bytes_above(before.archived),
             extent_count: log.index.get_extent_count(),
         };
         let journal_bytes = self.appender.get_journal_bytes();

@@ -26,5 +26,5 @@ pub use inquiry::MissingConfirmation;
 pub use lease::{GRANTED_LEASE_DURATION, LEASE_DURATION, Now};
 pub use message::{Answer, Command, Rank, Rejection, Reply, Request, Status};
 pub use output::{Output, Read};
-pub use proposer::{Completion, Goal, Proposer, StopReason, WriterStart};
+pub use proposer::{Completion, Goal, Proposer, StopReason, Urgency, WriterStart};
 pub use state::{AcceptorState, Record};

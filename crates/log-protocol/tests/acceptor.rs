@@ -1,6 +1,5 @@
 //! Acceptor rules about faults that the model checks and the simulation do not inject.
 
-use bytes::Bytes;
 use log_protocol::{
     Acceptor, Answer, Command, Confirmation, Context, Goal, Now, Output, Proposer, Rejection,
     Reply, Request,
@@ -72,7 +71,7 @@ fn commit_one_frame() -> (Proposer, Acceptor) {
         },
     );
     exchange_messages(&mut writer, &mut acceptor);
-    let end = writer.append_frame(Bytes::from_static(b"record"), Timestamp::ZERO);
+    let end = writer.append_frame(types::Payload::from_uncompressed("record"), Timestamp::ZERO);
     exchange_messages(&mut writer, &mut acceptor);
     assert_eq!(writer.get_commit(), end);
     (writer, acceptor)
@@ -103,7 +102,7 @@ fn a_node_with_another_disk_does_not_vote() {
 #[test]
 fn a_full_disk_refuses_frames_but_learns_the_commit_position() {
     let (mut writer, mut acceptor) = commit_one_frame();
-    writer.append_frame(Bytes::from_static(b"record"), Timestamp::ZERO);
+    writer.append_frame(types::Payload::from_uncompressed("record"), Timestamp::ZERO);
     let context = Context {
         has_space: false,
         ..CONTEXT

@@ -1,11 +1,15 @@
 //! Follows the committed log of one branch, from its log nodes or from the archive.
 
 mod archived_records;
+mod batching;
 mod follower;
+mod members;
 mod messages;
 
 pub use log_archive::{Error, ReadBudget, ReadReservation, WalChunk};
-pub use messages::{READ_WAIT_MAX, ReadArchivedRecords, ReadCommitted, ReadOutcome};
+pub use messages::{
+    EncodedFrames, READ_WAIT_MAX, ReadArchivedRecords, ReadCommitted, ReadOutcome, WaitForCommit,
+};
 
 use follower::Follower;
 use log_archive::Archive;
@@ -65,8 +69,7 @@ impl LogReader {
             lsn: start_lsn,
             demand: demand_receiver,
             output,
-            // Spreads the branches over their members.
-            preferred_index: key.branch.0 as usize,
+            substitute: None,
             has_backlog: false,
         };
         Self {

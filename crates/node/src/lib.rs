@@ -15,7 +15,7 @@ pub use directory::NodeDirectory;
 pub use memory::release_freed_memory;
 pub use options::{NodeOptions, Secret, parse_name};
 pub use reachability::watch_reachability;
-pub use record::{Condition, NodeRecord, NodeStatus, Ping, Role};
+pub use record::{Condition, NodeRecord, NodeStatus, Ping, ReadMetrics, Role};
 pub use resident_memory::limit_resident_memory;
 pub use store_identity::{StoreId, create_store_identity};
 pub use telemetry::{LogFormat, init_logging};
@@ -73,7 +73,8 @@ impl Node {
     pub async fn start(role: Role, options: NodeOptions) -> anyhow::Result<Self> {
         init_logging(options.log_format);
         let credentials = rpc::Credentials::from_secret(options.cluster_secret.expose_value())?
-            .with_loopback_encryption(options.encrypt_loopback);
+            .with_loopback_encryption(options.encrypt_loopback)
+            .with_zone(&options.zone);
         let (data_directory, lock_file) = lock_data_directory(&options.data_directory)?;
         let listener = bind_listener(options.listen)?;
         let address = match options.advertise {
@@ -156,6 +157,10 @@ impl Node {
                 condition: node.condition.lock().clone(),
             })
         });
+        let router = router.add_route(
+            self.telemetry.clone(),
+            |telemetry, _: ReadMetrics| async move { Ok(telemetry.render_metrics()) },
+        );
         tasks::spawn_critical_loop(
             "the RPC listener",
             router.serve_connections(listener, self.credentials.clone()),

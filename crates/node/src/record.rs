@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use types::{DiskId, Incarnation, NodeAddress, Timestamp};
 
-rpc::define_requests! { Ping => NodeStatus }
+rpc::define_requests! { Ping => NodeStatus, ReadMetrics => String }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Role {
@@ -39,6 +39,10 @@ pub struct NodeRecord {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ping;
+
+/// Returns the text of the node's `/metrics`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadMetrics;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {

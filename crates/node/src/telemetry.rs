@@ -2,7 +2,7 @@
 
 use crate::Role;
 use axum::{http::StatusCode, routing::get};
-use metrics_exporter_prometheus::{Matcher, PrometheusBuilder};
+use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use std::{
     net::SocketAddr,
     sync::{
@@ -65,20 +65,16 @@ fn get_alert_counters(role: Role) -> &'static [&'static str] {
     }
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct Telemetry {
+    recorder: PrometheusHandle,
     is_healthy: Arc<AtomicBool>,
     pub(crate) transient_metrics: Arc<parking_lot::Mutex<String>>,
 }
 
 impl Telemetry {
-    /// Without an `address`, no metrics are recorded.
+    /// Without an `address`, only other nodes can read the metrics.
     pub(crate) fn start(role: Role, address: Option<SocketAddr>) -> anyhow::Result<Self> {
-        let telemetry = Self::default();
-        let Some(address) = address else {
-            return Ok(telemetry);
-        };
-        let listener = crate::bind_listener(address)?;
         let recorder = PrometheusBuilder::new()
             .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &DURATION_BUCKET_SECONDS)?
             .install_recorder()?;
@@ -92,6 +88,15 @@ impl Telemetry {
                 upkeep_recorder.run_upkeep();
             }
         });
+        let telemetry = Self {
+            recorder,
+            is_healthy: Arc::default(),
+            transient_metrics: Arc::default(),
+        };
+        let Some(address) = address else {
+            return Ok(telemetry);
+        };
+        let listener = crate::bind_listener(address)?;
         let is_healthy = telemetry.is_healthy.clone();
         let get_health = async move || {
             if is_healthy.load(Ordering::Relaxed) {
@@ -100,8 +105,8 @@ impl Telemetry {
                 (StatusCode::SERVICE_UNAVAILABLE, "starting or stopping\n")
             }
         };
-        let transient_metrics = telemetry.transient_metrics.clone();
-        let get_metrics = async move || recorder.render() + transient_metrics.lock().as_str();
+        let source = telemetry.clone();
+        let get_metrics = async move || source.render_metrics();
         let router = axum::Router::new()
             .route("/metrics", get(get_metrics))
             .route("/health", get(get_health));
@@ -110,6 +115,14 @@ impl Telemetry {
             axum::serve(listener, router).into_future(),
         );
         Ok(telemetry)
+    }
+
+    pub(crate) fn render_metrics(&self) -> String {
+        if let Ok(stat) = procfs::process::Process::myself().and_then(|process| process.stat()) {
+            let microseconds = (stat.utime + stat.stime) * 1_000_000 / procfs::ticks_per_second();
+            metrics::counter!("bunting_cpu_microseconds_total").absolute(microseconds);
+        }
+        self.recorder.render() + self.transient_metrics.lock().as_str()
     }
 
     pub(crate) fn set_healthy(&self, is_healthy: bool) {

@@ -175,13 +175,25 @@ impl Request<'_> {
     pub fn record_bytes(&self, byte_count: usize) {
         metrics::counter!("bunting_object_store_bytes_total", &self.get_labels())
             .increment(byte_count as u64);
+        if self.method == Method::Put {
+            let kind = match self.get_prefix() {
+                "log" => "archive",
+                "layers" | "manifests" => "layers",
+                _ => "control",
+            };
+            metrics::counter!("bunting_sent_bytes_total", "kind" => kind, "zone" => "store")
+                .increment(byte_count as u64);
+        }
+    }
+
+    fn get_prefix(&self) -> &str {
+        self.path.as_ref().split('/').next().unwrap_or_default()
     }
 
     fn get_labels(&self) -> [(&'static str, metrics::SharedString); 2] {
-        let prefix = self.path.as_ref().split('/').next().unwrap_or_default();
         [
             ("method", self.method.get_name().into()),
-            ("prefix", prefix.to_owned().into()),
+            ("prefix", self.get_prefix().to_owned().into()),
         ]
     }
 }

@@ -10,7 +10,10 @@ use crate::{
 };
 use bytes::Bytes;
 use client_handoff::Connection;
-use rpc::ingress;
+use rpc::{
+    ingress,
+    traffic::{TrafficCounters, TrafficKind},
+};
 use std::{io, net::SocketAddr};
 use tokio::{io::AsyncWriteExt, net::UnixStream};
 
@@ -43,19 +46,33 @@ impl Session {
         }
         metrics::counter!("bunting_proxy_relayed_sessions_total").increment(1);
         let (route, spec) = (self.route.clone(), self.admitted.spec.clone());
+        let traffic = TrafficCounters::new(router.get_peer_zone(&spec.host.address));
         tokio::select! {
-            result = self.relay_client(client, poller) => result,
+            result = self.relay_client(client, poller, traffic) => result,
             () = router.wait_until_abandoned(&route, &spec) => Ok(()),
         }
     }
 
-    async fn relay_client(mut self, client: Connection, poller: &BusyPoller) -> io::Result<()> {
+    async fn relay_client(
+        mut self,
+        client: Connection,
+        poller: &BusyPoller,
+        traffic: TrafficCounters,
+    ) -> io::Result<()> {
         let host = &mut self.admitted.host;
         ingress::start_relay(host, self.client_address)
             .await
             .map_err(io::Error::other)?;
         host.write_all(&self.startup).await?;
         host.flush().await?;
-        relay_session(client.into(), self.admitted.host.into(), poller).await
+        // A backend writes to its socket directly, so the proxy counts both directions.
+        let record_bytes = |byte_count| traffic.record_bytes(TrafficKind::Clients, byte_count);
+        relay_session(
+            client.into(),
+            self.admitted.host.into(),
+            poller,
+            record_bytes,
+        )
+        .await
     }
 }

@@ -59,6 +59,10 @@ impl Router {
         }
     }
 
+    pub fn get_peer_zone(&self, address: &str) -> rpc::traffic::PeerZone {
+        self.node.client.get_peer_zone(address)
+    }
+
     pub async fn admit_client(&self, route: &Route, peer: IpAddr) -> Result<Admitted, Refusal> {
         let Some(spec) = self.specs.get(route) else {
             return self.admit_by_route(route, peer).await;

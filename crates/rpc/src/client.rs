@@ -4,6 +4,7 @@ use crate::{
     Credentials, Error, ErrorKind, Request, Result, Stream, encoding,
     handshake::{self, ConnectionKind},
     ingress::get_socket,
+    traffic::PeerZone,
     wire::{self, IncomingMessage, OutgoingMessage},
 };
 use parking_lot::Mutex;
@@ -31,8 +32,26 @@ pub struct Client {
     inner: Arc<ClientState>,
 }
 
-struct ClientState {
+/// Opens connections, and remembers the zone of each address.
+struct Connector {
     credentials: Credentials,
+    peer_zones: Mutex<HashMap<String, PeerZone>>,
+}
+
+impl Connector {
+    async fn connect_stream(
+        &self,
+        address: &str,
+        kind: ConnectionKind,
+    ) -> io::Result<(Stream, PeerZone)> {
+        let (stream, zone) = handshake::connect_stream(address, kind, &self.credentials).await?;
+        self.peer_zones.lock().insert(address.to_owned(), zone);
+        Ok((stream, zone))
+    }
+}
+
+struct ClientState {
+    connector: Arc<Connector>,
     receive_window_bytes: Option<usize>,
     next_call_id: AtomicU64,
     pools: Mutex<HashMap<String, Vec<Arc<Connection>>>>,
@@ -68,13 +87,20 @@ impl Drop for PendingCall<'_> {
 
 impl Client {
     pub fn new(credentials: Credentials) -> Self {
-        Self::create_pool(credentials, None)
+        let peer_zones = Mutex::default();
+        Self::create_pool(
+            Arc::new(Connector {
+                credentials,
+                peer_zones,
+            }),
+            None,
+        )
     }
 
-    fn create_pool(credentials: Credentials, receive_window_bytes: Option<usize>) -> Self {
+    fn create_pool(connector: Arc<Connector>, receive_window_bytes: Option<usize>) -> Self {
         Self {
             inner: Arc::new(ClientState {
-                credentials,
+                connector,
                 receive_window_bytes,
                 next_call_id: AtomicU64::new(0),
                 pools: Mutex::default(),
@@ -85,7 +111,13 @@ impl Client {
     /// Returns a client with the same credentials that shares no connection with this one.
     /// With `receive_window_bytes`, no address has more than about that in the network toward it.
     pub fn create_separate_pool(&self, receive_window_bytes: Option<usize>) -> Self {
-        Self::create_pool(self.inner.credentials.clone(), receive_window_bytes)
+        Self::create_pool(self.inner.connector.clone(), receive_window_bytes)
+    }
+
+    /// An address to which none of the pools has connected yet counts as `PeerZone::Other`.
+    pub fn get_peer_zone(&self, address: &str) -> PeerZone {
+        let zones = self.inner.connector.peer_zones.lock();
+        zones.get(address).copied().unwrap_or(PeerZone::Other)
     }
 
     /// Sends `request` once and waits up to 10 s. Dropping the future is safe.
@@ -108,7 +140,7 @@ impl Client {
         let message = OutgoingMessage::new(call_id, R::METHOD, encoding::encode_value(request)?)?;
         let response = self
             .get_connection(address)
-            .exchange_messages(call_id, message, timeout)
+            .exchange_messages(call_id, message.attribute_to(R::METHOD), timeout)
             .await
             .map_err(|reason| build_unavailable_error(R::METHOD, address, &reason))?;
         if response.label == wire::ERROR_LABEL {
@@ -119,8 +151,11 @@ impl Client {
 
     /// Opens a connection of its own, on the current runtime, to the node's stream handler.
     pub async fn open_stream(&self, address: &str) -> Result<Stream> {
-        handshake::connect_stream(address, ConnectionKind::Stream, &self.inner.credentials)
+        self.inner
+            .connector
+            .connect_stream(address, ConnectionKind::Stream)
             .await
+            .map(|(stream, _)| stream)
             .map_err(|error| build_unavailable_error("stream", address, &error.to_string()))
     }
 
@@ -138,7 +173,7 @@ impl Client {
             Some((call_count, connection)) if call_count == 0 || is_full => connection.clone(),
             _ => {
                 let connection =
-                    Connection::open(address, self.inner.credentials.clone(), window_bytes);
+                    Connection::open(address, self.inner.connector.clone(), window_bytes);
                 pool.push(connection.clone());
                 connection
             }
@@ -151,13 +186,13 @@ fn build_unavailable_error(method: &str, address: &str, reason: &str) -> Error {
 }
 
 impl Connection {
-    fn open(address: &str, credentials: Credentials, window_bytes: Option<usize>) -> Arc<Self> {
+    fn open(address: &str, connector: Arc<Connector>, window_bytes: Option<usize>) -> Arc<Self> {
         let (queue, receiver) = mpsc::channel(wire::SEND_QUEUE_MESSAGES_MAX);
         let calls = Arc::new(Mutex::new(Calls::default()));
         let (address, task_calls) = (address.to_owned(), calls.clone());
         tokio::spawn(async move {
             let result =
-                run_connection(&address, &credentials, window_bytes, receiver, &task_calls).await;
+                run_connection(&address, &connector, window_bytes, receiver, &task_calls).await;
             let mut calls = task_calls.lock();
             calls.failure = Some(result.map_or_else(|error| error.to_string(), |()| String::new()));
             calls.pending.clear();
@@ -210,12 +245,14 @@ impl Connection {
 
 async fn run_connection(
     address: &str,
-    credentials: &Credentials,
+    connector: &Connector,
     window_bytes: Option<usize>,
     queue: mpsc::Receiver<OutgoingMessage>,
     calls: &Mutex<Calls>,
 ) -> io::Result<()> {
-    let stream = handshake::connect_stream(address, ConnectionKind::Calls, credentials).await?;
+    let (stream, zone) = connector
+        .connect_stream(address, ConnectionKind::Calls)
+        .await?;
     if let Some(byte_count) = window_bytes {
         // The kernel doubles the value.
         socket2::SockRef::from(get_socket(&stream)).set_recv_buffer_size(byte_count / 2)?;
@@ -235,6 +272,6 @@ async fn run_connection(
     };
     tokio::select! {
         result = read_responses => result,
-        result = wire::write_messages(output, queue) => result,
+        result = wire::write_messages(output, queue, zone) => result,
     }
 }

@@ -19,6 +19,8 @@ pub struct Credentials {
     pub(crate) connector: TlsConnector,
     pub(crate) acceptor: TlsAcceptor,
     pub(crate) encrypts_loopback: bool,
+    /// A hash of the zone's name.
+    pub(crate) zone_id: [u8; 8],
 }
 
 impl Credentials {
@@ -37,12 +39,19 @@ impl Credentials {
             connector,
             acceptor,
             encrypts_loopback: false,
+            zone_id: [0; 8],
         })
     }
 
     /// Also encrypts outgoing connections on the loopback interface.
     pub fn with_loopback_encryption(mut self, encrypts_loopback: bool) -> Self {
         self.encrypts_loopback = encrypts_loopback;
+        self
+    }
+
+    /// Lets both ends of each connection tell whether they share a zone.
+    pub fn with_zone(mut self, zone: &str) -> Self {
+        self.zone_id = blake3::hash(zone.as_bytes()).as_bytes().as_chunks().0[0];
         self
     }
 

@@ -1,6 +1,6 @@
 //! Connection set-up: a cleartext preamble, TLS unless on loopback, then a mutual challenge.
 
-use crate::Credentials;
+use crate::{Credentials, traffic::PeerZone};
 use std::{io, time::Duration};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -98,6 +98,11 @@ impl IncomingStream {
 
     /// Completes the handshake on the current runtime.
     pub async fn authenticate_peer(self) -> io::Result<Stream> {
+        Ok(self.complete_handshake().await?.0)
+    }
+
+    /// Like [`Self::authenticate_peer`], and also returns the peer's zone.
+    pub async fn complete_handshake(self) -> io::Result<(Stream, PeerZone)> {
         let handshake = async {
             let socket = TcpStream::from_std(self.socket)?;
             let mut stream = if self.uses_tls {
@@ -106,8 +111,9 @@ impl IncomingStream {
             } else {
                 Either::Left(socket)
             };
-            exchange_proofs(&mut stream, &self.credentials, b"server", b"client").await?;
-            Ok(stream)
+            let zone =
+                exchange_proofs(&mut stream, &self.credentials, b"server", b"client").await?;
+            Ok((stream, zone))
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
@@ -117,7 +123,7 @@ pub(crate) async fn connect_stream(
     address: &str,
     kind: ConnectionKind,
     credentials: &Credentials,
-) -> io::Result<Stream> {
+) -> io::Result<(Stream, PeerZone)> {
     let connect = |version| connect_with_version(address, version, kind, credentials);
     let result = connect(PROTOCOL_VERSION).await;
     // 0.1.0 closes the connection without a reason.
@@ -143,7 +149,7 @@ async fn connect_with_version(
     version: u8,
     kind: ConnectionKind,
     credentials: &Credentials,
-) -> io::Result<Stream> {
+) -> io::Result<(Stream, PeerZone)> {
     let handshake = async {
         let mut socket = TcpStream::connect(address).await?;
         configure_socket(&socket)?;
@@ -157,34 +163,38 @@ async fn connect_with_version(
         } else {
             Either::Left(socket)
         };
-        exchange_proofs(&mut stream, credentials, b"client", b"server").await?;
-        Ok(stream)
+        let zone = exchange_proofs(&mut stream, credentials, b"client", b"server").await?;
+        Ok((stream, zone))
     };
     timeout(HANDSHAKE_TIMEOUT, handshake).await?
 }
 
 /// Each side sends a nonce and then a MAC of its role and both nonces. The MAC also covers the
-/// TLS session's exported key material, so a proof cannot be relayed to another session.
+/// TLS session's exported key material, so a proof cannot be relayed to another session. A nonce
+/// starts with its sender's zone ID.
 async fn exchange_proofs(
     stream: &mut Stream,
     credentials: &Credentials,
     own_role: &[u8; 6],
     peer_role: &[u8; 6],
-) -> io::Result<()> {
+) -> io::Result<PeerZone> {
     let binding = export_channel_binding(stream).map_err(io::Error::other)?;
     let compute_proof = |role: &[u8], prover_nonce: &[u8], verifier_nonce: &[u8]| {
         let input = [role, prover_nonce, verifier_nonce, &binding].concat();
         blake3::keyed_hash(&credentials.challenge_key, &input)
     };
-    let own_nonce: [u8; 32] = rand::random();
+    let mut own_nonce: [u8; 32] = rand::random();
+    own_nonce[..credentials.zone_id.len()].copy_from_slice(&credentials.zone_id);
     let peer_nonce = exchange_values(stream, &own_nonce).await?;
     let own_proof = compute_proof(own_role, &own_nonce, &peer_nonce);
     let peer_proof = exchange_values(stream, own_proof.as_bytes()).await?;
     // `blake3::Hash` compares in constant time.
-    if compute_proof(peer_role, &peer_nonce, &own_nonce) == peer_proof {
-        Ok(())
-    } else {
+    if compute_proof(peer_role, &peer_nonce, &own_nonce) != peer_proof {
         Err(io::Error::other("the peer has a different cluster secret"))
+    } else if peer_nonce.starts_with(&credentials.zone_id) {
+        Ok(PeerZone::Same)
+    } else {
+        Ok(PeerZone::Other)
     }
 }
 

@@ -13,11 +13,13 @@ mod handshake;
 pub mod ingress;
 pub mod lineage;
 pub mod log;
+pub mod log_stream;
 pub mod page;
 mod request;
 mod response_memory;
 mod server;
 pub mod succession;
+pub mod traffic;
 mod wire;
 
 pub use client::Client;

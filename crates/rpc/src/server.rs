@@ -4,6 +4,7 @@ use crate::{
     Credentials, ErrorKind, IncomingStream, Request, Result, Stream, encoding,
     handshake::ConnectionKind,
     response_memory::ResponseMemory,
+    traffic::PeerZone,
     wire::{self, IncomingMessage, OutgoingMessage},
 };
 use bytes::Bytes;
@@ -62,7 +63,8 @@ impl Router {
                 let response = handler(state.clone(), request).await;
                 duration.record(start.elapsed());
                 errors.increment(response.is_err().into());
-                OutgoingMessage::new(call_id, "", R::encode_response(response?)?)
+                let message = OutgoingMessage::new(call_id, "", R::encode_response(response?)?)?;
+                Ok(message.attribute_to(R::METHOD))
             })
         });
         let previous = self.handlers.insert(R::METHOD, handler);
@@ -116,7 +118,8 @@ impl Router {
         let (kind, incoming) = IncomingStream::read_preamble(socket, credentials).await?;
         match (kind, &self.stream_handler) {
             (ConnectionKind::Calls, _) => {
-                self.serve_calls(incoming.authenticate_peer().await?).await
+                let (stream, zone) = incoming.complete_handshake().await?;
+                self.serve_calls(stream, zone).await
             }
             (ConnectionKind::Stream, Some(handler)) => {
                 handler(incoming);
@@ -126,7 +129,7 @@ impl Router {
         }
     }
 
-    async fn serve_calls(&self, stream: Stream) -> io::Result<()> {
+    async fn serve_calls(&self, stream: Stream, zone: PeerZone) -> io::Result<()> {
         let (input, output) = tokio::io::split(stream);
         let mut input = BufReader::with_capacity(wire::BUFFER_BYTES, input);
         let (responses, queue) = mpsc::channel(wire::SEND_QUEUE_MESSAGES_MAX);
@@ -152,7 +155,7 @@ impl Router {
         };
         tokio::select! {
             result = read_requests => result,
-            result = wire::write_messages(output, queue) => result,
+            result = wire::write_messages(output, queue, zone) => result,
         }
     }
 

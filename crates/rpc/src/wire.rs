@@ -3,7 +3,10 @@
 //!
 //! A request's label is its method name. A response has none, or `ERROR_LABEL` with an `Error`.
 
-use crate::{Error, ErrorKind, Result, encoding};
+use crate::{
+    Error, ErrorKind, Result, encoding,
+    traffic::{PeerZone, TrafficCounters, TrafficKind},
+};
 use bytes::{Buf, BufMut, Bytes};
 use std::{borrow::Borrow, io};
 use tokio::{
@@ -21,6 +24,7 @@ pub(crate) const SEND_QUEUE_MESSAGES_MAX: usize = 256;
 pub(crate) struct OutgoingMessage {
     header: Vec<u8>,
     pub body: Bytes,
+    kind: TrafficKind,
 }
 
 impl OutgoingMessage {
@@ -41,7 +45,17 @@ impl OutgoingMessage {
                 .expect("label must be below 256 bytes"),
         );
         header.put_slice(label.as_bytes());
-        Ok(Self { header, body })
+        Ok(Self {
+            header,
+            body,
+            kind: TrafficKind::Control,
+        })
+    }
+
+    /// Counts the message as traffic of `method`.
+    pub fn attribute_to(self, method: &str) -> Self {
+        let kind = TrafficKind::from_method(method);
+        Self { kind, ..self }
     }
 
     pub fn from_error(call_id: u64, error: &Error) -> Result<Self> {
@@ -95,10 +109,14 @@ pub(crate) async fn read_message(
 pub(crate) async fn write_messages(
     output: impl AsyncWrite + Unpin,
     mut queue: mpsc::Receiver<impl Borrow<OutgoingMessage>>,
+    zone: PeerZone,
 ) -> io::Result<()> {
+    let traffic = TrafficCounters::new(zone);
     let mut output = BufWriter::with_capacity(BUFFER_BYTES, output);
     while let Some(message) = queue.recv().await {
-        message.borrow().write_to(&mut output).await?;
+        let message: &OutgoingMessage = message.borrow();
+        message.write_to(&mut output).await?;
+        traffic.record_bytes(message.kind, message.header.len() + message.body.len());
         if queue.is_empty() {
             output.flush().await?;
         }

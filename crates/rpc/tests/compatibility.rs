@@ -2,9 +2,11 @@
 
 use bytes::BytesMut;
 use log_protocol::{Answer, Command, Reply};
-use log_reader::{ReadArchivedRecords, ReadCommitted, ReadOutcome};
-use node::{Ping, Role};
+use log_reader::{ReadArchivedRecords, ReadCommitted, ReadOutcome, WaitForCommit};
+use node::{Ping, ReadMetrics, Role};
 use rpc::encoding::{decode_value, encode_value};
+use rpc::log_stream::{StreamDecoder, StreamEncoder};
+use rpc::traffic::PeerZone;
 use rpc::{
     Error, Request, compute::*, controller::*, ingress::*, lineage::*, log::*, page::*,
     succession::*,
@@ -69,7 +71,7 @@ fn reads_and_writes_every_pinned_field() {
         StartCompute, UpdateCompute, StopCompute, ReleaseCompute, HandOverCompute, GetCompute,
         PurgeBranches, WarmStandby,
         PreloadCompute, GetWorkingSet, FindUnchangedPages,
-        ReadArchivedRecords,
+        ReadArchivedRecords, WaitForCommit, ReadMetrics,
         ListComputes, BuildTemplate, CancelQuery, GetComputeSpec, ReadCurrentLog, CallAcceptor,
         ReadStoredFrames, ArchiveLog, ExchangeArchived, ReadCommitted, Ping, OpenBranch,
         GetBootState, GetPages, WaitForIngest, FindCut, ResolveLsn, FlushBranch, CollectGarbage,
@@ -89,14 +91,19 @@ fn reads_and_writes_every_pinned_field() {
 
 #[test]
 fn log_stream_has_pinned_framing_and_skips_an_unknown_variant() {
-    const DELETED: &[u8] = b"\x08\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\xa7Deleted";
-    const UNKNOWN: &[u8] = b"\x08\0\0\0\x03\0\0\0\x01\0\0\0\0\0\0\0\xa7Unknownabc";
+    const UNKNOWN: &[u8] = b"\0\x10\0\x01\0\0\0\0\0\0\0\xa7Unknown";
+    const DELETED: &[u8] = b"\0\x10\0\x02\0\0\0\0\0\0\0\xa7Deleted";
+    const REPETITION: &[u8] = b"\x01\0\0";
+    const SESSION_PATCH: &[u8] = b"\x01\x02\0\x09\x01";
+    let (mut encoder, mut decoder) = (StreamEncoder::new(PeerZone::Same), StreamDecoder::default());
     let mut stream = BytesMut::from(UNKNOWN);
-    encode_reply(2, &Reply::Deleted, &mut stream);
-    assert_eq!(stream, [UNKNOWN, DELETED].concat());
-    assert_eq!(
-        decode_reply(&mut stream).unwrap(),
-        Some((2, Reply::Deleted))
-    );
+    encoder.encode_reply(2, &Reply::Deleted, &mut stream);
+    encoder.encode_reply(2, &Reply::Deleted, &mut stream);
+    assert_eq!(stream, [UNKNOWN, DELETED, REPETITION].concat());
+    stream.extend_from_slice(SESSION_PATCH);
+    for session_id in [2, 2, 0x102] {
+        let expected = Some((session_id, Reply::Deleted));
+        assert_eq!(decoder.decode_reply(&mut stream).unwrap(), expected);
+    }
     assert!(stream.is_empty());
 }

@@ -52,10 +52,9 @@ impl LogOracle {
     /// Returns the committed bytes in `lsns`, which are fewer if it ends above the commit position.
     pub fn read_committed(&self, lsns: Range<Lsn>) -> Vec<u8> {
         let frames: Vec<_> = self.iter_frames(self.committed).collect();
-        let bytes = frames
-            .iter()
-            .rev()
-            .flat_map(|frame| frame.payload.iter().copied());
+        let bytes = frames.iter().rev().flat_map(|frame| {
+            types::decompress_frames(std::slice::from_ref(frame)).expect("frames must be intact")
+        });
         let bytes = bytes.skip(lsns.start.bytes_since(self.start.lsn) as usize);
         bytes
             .take(lsns.end.bytes_since(lsns.start) as usize)

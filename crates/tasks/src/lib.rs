@@ -9,6 +9,10 @@
 //! | May finish or be cancelled | [`spawn_critical_task`] | The process exits |
 //! | Serves one request or tenant, and its caller cleans up | [`catch_panic`] | The caller gets an error |
 
+mod alignment;
+
+pub use alignment::{DEADLINE_ALIGNMENT, align_deadline, sleep_aligned};
+
 use futures::FutureExt;
 use std::{any::Any, fmt::Display, io, panic::AssertUnwindSafe, thread};
 use tokio::task::JoinHandle;

@@ -19,7 +19,9 @@ pub mod template;
 mod time;
 mod transactions;
 
-pub use frame::{FRAME_HEADER_BYTES, FRAME_PAYLOAD_BYTES_MAX, Frame, FrameError};
+pub use frame::{
+    FRAME_HEADER_BYTES, FRAME_PAYLOAD_BYTES_MAX, Frame, FrameError, Payload, decompress_frames,
+};
 pub use id::{BranchId, BranchKey, DiskId, Incarnation, NodeAddress, TemplateId, TenantId};
 pub use latency::PeakLatency;
 pub use log::{LogConfiguration, LogMember, LogPoint, LogSpec, Lsn, Term};

@@ -1,5 +1,6 @@
 //! Many tenants at once: on a temporary cluster, or on a running one that spans machines.
 
+mod costs;
 pub(crate) mod idle;
 pub(crate) mod neighbours;
 mod population;

@@ -11,6 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
 use tokio::time::sleep;
 
+use super::costs::Costs;
 use super::population::Population;
 use super::{Branch, Fleet};
 use crate::ledger::{Depth, Ledger, LoadOptions, choose_instant};
@@ -20,6 +21,8 @@ use crate::scenarios::main_job::get_latency;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// An operation that has not succeeded after this time fails the run.
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(180);
+/// Costs are counted from this time on, when the log of the set-up is archived.
+const SETTLING_DURATION_MAX: Duration = Duration::from_secs(10);
 const ACCOUNT_ZIPF_EXPONENT: f64 = 0.8;
 /// A tenant has as many connections as keep each below this many transactions per second.
 const WRITER_RATE_MAX: f64 = 50.0;
@@ -71,6 +74,9 @@ pub(crate) struct Options {
     /// Also report each of this many equal parts of the run
     #[arg(long = "parts", value_name = "N", default_value_t = 0)]
     part_count: u32,
+    /// The machines that run this load at once. Costs per commit assume that all commit equally
+    #[arg(long = "load-machines", value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    load_machine_count: u32,
     #[command(flatten)]
     service: api_client::ServiceOptions,
 }
@@ -323,8 +329,32 @@ pub(crate) async fn run_scenario(options: &Options) -> anyhow::Result<Figures> {
         is_stopping.store(true, Ordering::Relaxed);
         Ok(())
     };
-    let (interruptions, restarts, restores, wakes, ()) =
-        tokio::try_join!(writers, restarts, restores, wakes, stop)?;
+    let read_costs = async |delay| {
+        sleep(delay).await;
+        let read = async || Ok((Timestamp::now(), Costs::read_counters(fleet).await?));
+        Ok(retry_operation(read).await?.0)
+    };
+    let (first_costs, last_costs) = (
+        read_costs(SETTLING_DURATION_MAX.min(duration / 3)),
+        read_costs(duration),
+    );
+    let (
+        interruptions,
+        restarts,
+        restores,
+        wakes,
+        (),
+        (first_time, first_costs),
+        (last_time, last_costs),
+    ) = tokio::try_join!(
+        writers,
+        restarts,
+        restores,
+        wakes,
+        stop,
+        first_costs,
+        last_costs
+    )?;
     let samples = [
         ("interruption", interruptions[..active.len()].concat()),
         ("busy_interruption", interruptions[active.len()..].concat()),
@@ -364,6 +394,14 @@ pub(crate) async fn run_scenario(options: &Options) -> anyhow::Result<Figures> {
             figures.add_latencies(&format!("{label}{name}"), times);
         }
     }
+    let count_commits =
+        |tenant: &Arc<Tenant>| tenant.ledger.find_commits(first_time, last_time).len();
+    let commit_count = tenants.iter().map(count_commits).sum::<usize>() as f64;
+    last_costs.add_figures(
+        &first_costs,
+        commit_count * f64::from(options.load_machine_count),
+        &mut figures,
+    );
 
     eprintln!("checking every row of every active tenant, after a kill");
     let checks = tenants.chunks(population.concurrency.into());

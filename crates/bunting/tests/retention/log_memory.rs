@@ -183,7 +183,11 @@ async fn many_logs_slow_readers_and_backlogs_stay_within_the_budget() {
             .all(Result::is_err)
     );
     let outcome = client.send_request(address, &request).await.unwrap();
-    assert!(matches!(outcome, ReadOutcome::Wal { wal, .. } if logs[0].wal.starts_with(&wal)));
+    let ReadOutcome::Frames { frames, .. } = outcome else {
+        panic!("expected frames, got {outcome:?}");
+    };
+    let wal = frames.decompress_from(request.start_lsn).unwrap();
+    assert!(logs[0].wal.starts_with(&wal));
     check_peak_memory(&cluster, "slow readers");
 
     cluster.clear_faults().await;

@@ -80,10 +80,54 @@ async fn added_nodes_get_their_share_and_each_log_stays_in_three_zones() {
             3
         );
         used.extend(log_nodes);
-        used.extend(get_node_names(&cluster, main, "page_nodes").await);
-        used.insert(get_host_name(&cluster, main).await);
+        let page_node = get_node_names(&cluster, main, "page_nodes").await.remove(0);
+        let host = get_host_name(&cluster, main).await;
+        // The first tenant's compute was running, and so did not move.
+        assert!(
+            number == 0 || zones[&page_node] == zones[&host],
+            "{page_node} serves {host}"
+        );
+        used.extend([page_node, host]);
     }
     assert_eq!(used.len(), 10, "{used:?}");
+    check_traffic(&cluster, &tenants[1], zones.keys()).await;
+}
+
+async fn check_traffic(
+    cluster: &TestCluster,
+    main: &Branch,
+    names: impl Iterator<Item = &String> + Clone,
+) {
+    const SERIES: [&str; 5] = [
+        "bunting_compute_log_bytes_total",
+        "bunting_page_ingested_bytes_total",
+        r#"bunting_sent_bytes_total{kind="replication",zone="other"}"#,
+        r#"bunting_sent_bytes_total{kind="ingest",zone="same"}"#,
+        r#"bunting_sent_bytes_total{kind="ingest",zone="other"}"#,
+    ];
+    let read_increases = async |earlier: [f64; 5]| {
+        let mut sums = earlier.map(|value| -value);
+        for name in names.clone() {
+            for (sum, series) in sums.iter_mut().zip(SERIES) {
+                *sum += cluster.read_metric(name, series).await;
+            }
+        }
+        sums
+    };
+    let (client, earlier) = (main.connect_client().await, read_increases([0.0; 5]).await);
+    let sql =
+        "CREATE TABLE digests AS SELECT md5(number::text) FROM generate_series(1, 500000) number";
+    client.batch_execute(sql).await.unwrap();
+    let [log_bytes, ..] = read_increases(earlier).await;
+    wait_until("the log is ingested", async || {
+        read_increases(earlier).await[1] >= log_bytes
+    })
+    .await;
+    let [_, _, replicated, local_ingest, remote_ingest] =
+        read_increases(earlier).await.map(|sum| sum / log_bytes);
+    assert!((0.2..1.1).contains(&replicated), "{replicated}");
+    assert!((0.1..0.55).contains(&local_ingest), "{local_ingest}");
+    assert!(remote_ingest < local_ingest, "{remote_ingest}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

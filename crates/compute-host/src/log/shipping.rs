@@ -4,7 +4,7 @@ use super::{clock::StepDetector, framing::Framer, observer::Observer, rate_limit
 use crate::readiness::register_descriptor;
 use commit_channel::HostEnd;
 use compute_storage::ComputeStorage;
-use log_client::LogWriter;
+use log_client::{CompressedWal, LogWriter};
 use rpc::ErrorKind;
 use std::{
     convert::Infallible,
@@ -18,6 +18,8 @@ use types::Lsn;
 
 /// Keeps one compute's bulk load from delaying the commits of the others on its thread.
 const READ_BYTES_MAX: usize = 256 << 10;
+/// For the same reason, a larger frame is compressed on another thread.
+const INLINE_COMPRESSION_BYTES_MAX: usize = 64 << 10;
 
 /// The log rate at the lag limit, and the lowest to which lag can push it.
 const LAG_RATE_MAX: u64 = 512 << 20;
@@ -59,7 +61,7 @@ impl Shipper {
             }
             let pause = match self.get_allowance() {
                 Ok(byte_count_max) => {
-                    byte_counter.increment(self.ship_wal(byte_count_max)? as u64);
+                    byte_counter.increment(self.ship_wal(byte_count_max).await? as u64);
                     // Acknowledgements come first, and commits that arrive meanwhile share a frame.
                     tokio::task::yield_now().await;
                     continue;
@@ -96,7 +98,7 @@ impl Shipper {
             .min(READ_BYTES_MAX))
     }
 
-    fn ship_wal(&mut self, byte_count_max: usize) -> anyhow::Result<usize> {
+    async fn ship_wal(&mut self, byte_count_max: usize) -> anyhow::Result<usize> {
         let byte_count_max = byte_count_max.min(self.framer.get_free_byte_count());
         let byte_count = self
             .observer
@@ -105,10 +107,16 @@ impl Shipper {
         self.throttle
             .limiter
             .record_bytes(byte_count, Instant::now());
-        if let Some((payload, max_commit_time)) = self.framer.take_frame()? {
+        let start_lsn = self.framer.get_framed_lsn();
+        if let Some((wal, max_commit_time)) = self.framer.take_frame()? {
             // After the read, so that it covers every timestamp in the frame.
             self.step_detector.check_clock()?;
-            self.writer.append_payload(payload, max_commit_time);
+            let compressed = if wal.len() <= INLINE_COMPRESSION_BYTES_MAX {
+                CompressedWal::new(start_lsn, wal)
+            } else {
+                tokio::task::spawn_blocking(move || CompressedWal::new(start_lsn, wal)).await?
+            };
+            self.writer.append_compressed(compressed, max_commit_time);
         }
         Ok(byte_count)
     }

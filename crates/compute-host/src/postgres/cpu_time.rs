@@ -1,7 +1,17 @@
 //! The processes of one server and their CPU time, from `/proc`, which needs no privilege.
 
-use procfs::process::Process;
-use std::time::Duration;
+use nix::{time::clock_getcpuclockid, unistd::Pid};
+use procfs::{
+    FromRead,
+    process::{Process, Stat},
+};
+use std::{
+    fs::File,
+    io::{self, Read, Seek},
+    time::Duration,
+};
+
+const READ_BUFFER_BYTES: usize = 1024;
 
 /// Returns the IDs of the postmaster's children.
 pub fn list_children(postmaster_pid: u32) -> Vec<u32> {
@@ -9,13 +19,39 @@ pub fn list_children(postmaster_pid: u32) -> Vec<u32> {
     task.and_then(|task| task.children()).unwrap_or_default()
 }
 
-/// Includes the children that have exited. One that exits during the call is counted by the next.
-pub fn read_cpu_time(postmaster_pid: u32) -> Duration {
-    let read_ticks = |pid: u32| {
-        let stat = Process::new(pid as i32).ok()?.stat().ok()?;
-        Some(stat.utime + stat.stime + (stat.cutime + stat.cstime).unsigned_abs())
-    };
-    let pids = std::iter::once(postmaster_pid).chain(list_children(postmaster_pid));
-    let tick_count: u64 = pids.filter_map(read_ticks).sum();
-    Duration::from_millis(tick_count * 1000 / procfs::ticks_per_second())
+/// Keeps its files open, because opening one costs far more than reading it.
+pub struct ServerCpuClock {
+    stat: File,
+    children: File,
+}
+
+impl ServerCpuClock {
+    pub fn open(postmaster_pid: u32) -> io::Result<Self> {
+        Ok(Self {
+            stat: File::open(format!("/proc/{postmaster_pid}/stat"))?,
+            children: File::open(format!(
+                "/proc/{postmaster_pid}/task/{postmaster_pid}/children"
+            ))?,
+        })
+    }
+
+    /// Includes the children that have exited. One that exits during the call is counted by the next.
+    pub fn read_cpu_time(&self) -> anyhow::Result<Duration> {
+        let stat = Stat::from_read(reread_file(&self.stat)?.as_bytes())?;
+        let tick_count = stat.utime + stat.stime + (stat.cutime + stat.cstime).unsigned_abs();
+        let read_clock = |pid: &str| {
+            let clock = clock_getcpuclockid(Pid::from_raw(pid.parse().ok()?)).ok()?;
+            clock.now().ok().map(Duration::from)
+        };
+        let children = reread_file(&self.children)?;
+        let children_time: Duration = children.split_whitespace().filter_map(read_clock).sum();
+        Ok(Duration::from_millis(tick_count * 1000 / procfs::ticks_per_second()) + children_time)
+    }
+}
+
+fn reread_file(mut file: &File) -> io::Result<String> {
+    file.rewind()?;
+    let mut text = String::with_capacity(READ_BUFFER_BYTES);
+    file.read_to_string(&mut text)?;
+    Ok(text)
 }

@@ -18,7 +18,7 @@ pub use admin::{
 };
 pub use configuration::{Configuration, Setting};
 pub use control_group::ControlGroups;
-pub use cpu_time::read_cpu_time;
+pub use cpu_time::ServerCpuClock;
 pub use directory::DataDirectory;
 pub use installation::Installation;
 pub use process::{Command, Launcher, Process};

@@ -12,6 +12,7 @@ use utoipa_axum::routes;
 pub fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(list_nodes))
+        .routes(routes!(get_node_metrics))
         .routes(routes!(remove_node))
         .routes(routes!(drain_node, undrain_node))
         .routes(routes!(rebalance_nodes))
@@ -24,6 +25,12 @@ async fn list_nodes(controller: State, _: Operator) -> Json<api::NodeList> {
         nodes: nodes::list_nodes(&controller),
         is_repair_pending: repair::is_repair_pending(&controller),
     })
+}
+
+/// Read a node's metrics
+#[utoipa::path(get, path = "/v1/nodes/{node}/metrics", params(NodePath), responses((status = OK, body = api::NodeMetrics)))]
+async fn get_node_metrics(controller: State, path: NodePath) -> Result<Json<api::NodeMetrics>> {
+    nodes::read_metrics(&controller, &path.node).await.map(Json)
 }
 
 /// Start moving all work off a node

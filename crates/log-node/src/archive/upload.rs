@@ -115,7 +115,7 @@ impl Upload {
             anyhow::bail!("this node no longer has all frames from {start_lsn} to {end_lsn}");
         };
         let archive = Archive::new(self.shared.objects.with_timeout(ATTEMPT_TIMEOUT), key);
-        let encoded = archive.encode_frames(frames).await;
+        let encoded = archive.encode_frames(frames).await?;
         let retained_bytes = encoded.get_length().max(UPLOAD_BYTES_MIN);
         drop(permit.split(permit.num_permits().saturating_sub(retained_bytes)));
         let encoded = encoded.attach_guard(permit);

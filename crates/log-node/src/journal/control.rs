@@ -16,11 +16,11 @@ use types::{
     envelope::{EnvelopeError, Format},
 };
 
-/// Its version covers the segments too.
+/// Its version covers the segments too. Version 1 differs only in having no compressed frames.
 const FORMAT: Format = Format {
     name: "journal control file",
     magic: *b"BJRN",
-    version: 1,
+    version: 2,
 };
 const FILE_NAME: &str = "control";
 const COPY_BYTES: usize = 4096;
@@ -61,7 +61,7 @@ impl ControlFile {
             let encoded = copy
                 .split_first_chunk()
                 .and_then(|(length, rest)| rest.get(..u16::from_le_bytes(*length).into()));
-            match FORMAT.decode(encoded.unwrap_or_default()) {
+            match FORMAT.decode_or_migrate::<Control, _>(encoded.unwrap_or_default()) {
                 Ok(control) => return Ok(Self { file, control }),
                 Err(error @ EnvelopeError::Corrupt { .. }) => tracing::warn!(%error),
                 Err(error) => return Err(io::Error::other(error).into()),

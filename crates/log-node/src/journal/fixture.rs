@@ -1,5 +1,4 @@
-//! Checks the stored format against `tests/fixtures/journal-v1`. `BUNTING_WRITE_FIXTURES=1`
-//! rewrites the fixture after a change of the format version.
+//! Checks the stored format against `tests/fixtures/journal-v1`.
 
 use super::{Control, ControlFile, Segments, Tail, Writer};
 use crate::{
@@ -14,11 +13,12 @@ use std::{fs, path::Path, sync::Arc, time::Duration};
 use tempfile::TempDir;
 use types::{
     BranchId, BranchKey, DiskId, Frame, Incarnation, LogConfiguration, LogMember, LogPoint,
-    LogSpec, Lsn, NodeAddress, TenantId, Term, Timestamp,
+    LogSpec, Lsn, NodeAddress, Payload, TenantId, Term, Timestamp,
 };
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/journal-v1");
-const FILE_NAMES: [&str; 2] = ["control", "0000000000000000"];
+const SEGMENT_NAME: &str = "0000000000000000";
+const FILE_NAMES: [&str; 2] = ["control", SEGMENT_NAME];
 const SEGMENT_SECTORS: u64 = 16;
 const NODE_NAME: &str = "log-1";
 const DISK: DiskId = DiskId(3);
@@ -68,7 +68,7 @@ fn build_frame() -> Frame {
         term: TERM,
         start_lsn: Lsn(1000),
         max_commit_time: Timestamp(6),
-        payload: (0..=255).cycle().take(800).collect(),
+        payload: Payload::from_uncompressed(Vec::from_iter((0..=255).cycle().take(800))),
     }
 }
 
@@ -108,17 +108,12 @@ fn copy_files(source: &Path, target: &Path) {
 }
 
 #[test]
-fn writes_the_bytes_of_the_fixture() {
+fn writes_uncompressed_frames_as_version_1_did() {
     let directory = TempDir::new().unwrap();
     write_journal(directory.path());
-    if std::env::var_os("BUNTING_WRITE_FIXTURES").is_some() {
-        copy_files(directory.path(), FIXTURE_DIRECTORY.as_ref());
-    }
-    for name in FILE_NAMES {
-        let [actual, expected] = [directory.path(), FIXTURE_DIRECTORY.as_ref()]
-            .map(|directory| fs::read(directory.join(name)).unwrap());
-        assert!(actual == expected, "{name} differs from the fixture");
-    }
+    let [actual, expected] = [directory.path(), FIXTURE_DIRECTORY.as_ref()]
+        .map(|directory| fs::read(directory.join(SEGMENT_NAME)).unwrap());
+    assert!(actual == expected, "the segment differs from the fixture");
 }
 
 #[test]
@@ -138,6 +133,14 @@ fn recovers_the_fixture() {
     })
     .unwrap();
     assert_eq!(disk.control_file.get_control().disk, DISK);
+    let control = fs::read(directory.path().join("journal/control")).unwrap();
+    for copy in control.chunks(control.len() / 2) {
+        assert_eq!(
+            &copy[2..8],
+            b"BJRN\x02\0",
+            "0.1.0 must refuse the journal from now on"
+        );
+    }
 
     let log = &disk.store.active[&KEY];
     let end = LogPosition::from_frame_end(&build_frame());

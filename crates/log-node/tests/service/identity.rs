@@ -16,8 +16,9 @@ use std::{
     time::Duration,
 };
 use tokio::time::{sleep, timeout};
-use types::{LogSpec, Term};
+use types::{LogSpec, Payload, Term};
 
+const FRAME_WAL_BYTES: u64 = 8000;
 /// Exceeds the lease that a restarted node assumes, after which an election could complete.
 const STALL_DURATION: Duration = Duration::from_secs(2);
 
@@ -27,7 +28,7 @@ async fn start_with_log() -> (LogCluster, TestLog) {
     })
     .await;
     let mut log = TestLog::start(&cluster, 0).await;
-    log.commit_frames(20, 8000).await;
+    log.commit_frames(20, FRAME_WAL_BYTES).await;
     cluster
         .wait_for_status(0, &log.spec, |status| status.commit.lsn == log.end_lsn)
         .await;
@@ -40,14 +41,13 @@ fn get_first_segment(cluster: &LogCluster) -> PathBuf {
 
 /// Flips one bit of the frame that starts the log, in node 0's journal.
 fn damage_first_frame(cluster: &LogCluster, log: &TestLog) {
-    let (path, wal) = (
-        get_first_segment(cluster),
-        log.build_wal(START_LSN..START_LSN + 16),
-    );
+    let path = get_first_segment(cluster);
+    let wal = log.build_wal(START_LSN..START_LSN + FRAME_WAL_BYTES);
+    let (_, payload) = Payload::compress_wal(START_LSN, wal.into()).into();
     let content = fs::read(&path).unwrap();
     let offset = content
         .windows(16)
-        .position(|window| window == wal)
+        .position(|window| payload.starts_with(window))
         .unwrap();
     let file = fs::File::options().write(true).open(path).unwrap();
     file.write_all_at(&[content[offset] ^ 1], offset as u64)

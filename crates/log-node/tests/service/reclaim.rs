@@ -17,6 +17,13 @@ fn assert_within_budget(cluster: &LogCluster) {
     }
 }
 
+/// Its WAL compresses by only a sixteenth, so it fills the journal at about its own length.
+async fn start_random_log(cluster: &LogCluster, branch_number: u64) -> TestLog {
+    let mut log = TestLog::start(cluster, branch_number).await;
+    log.constant_lsn_bits = 0b1111 << 6;
+    log
+}
+
 /// Appends until a commit takes more than five seconds.
 async fn commit_until_stalled(log: &mut TestLog) {
     while timeout(Duration::from_secs(5), log.commit_frames(1, 1 << 20))
@@ -33,7 +40,7 @@ async fn commit_until_stalled(log: &mut TestLog) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn full_disk_stops_the_writer_and_loses_nothing() {
     let mut cluster = LogCluster::start(|_| {}).await;
-    let mut log = TestLog::start(&cluster, 0).await;
+    let mut log = start_random_log(&cluster, 0).await;
     cluster.start_outage(None).await;
     commit_until_stalled(&mut log).await;
     assert!(log.end_lsn > START_LSN + (32 << 20));
@@ -50,9 +57,9 @@ async fn full_disk_stops_the_writer_and_loses_nothing() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn log_that_cannot_be_archived_does_not_stop_the_others() {
     let mut cluster = LogCluster::start(|_| {}).await;
-    let mut blocked = TestLog::start(&cluster, 0).await;
-    let mut busy = TestLog::start(&cluster, 1).await;
-    let mut idle = TestLog::start(&cluster, 2).await;
+    let mut blocked = start_random_log(&cluster, 0).await;
+    let mut busy = start_random_log(&cluster, 1).await;
+    let mut idle = start_random_log(&cluster, 2).await;
     idle.commit_frames(1, 800).await;
     idle.close_writer().await;
     cluster
@@ -79,7 +86,7 @@ async fn log_that_cannot_be_archived_does_not_stop_the_others() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn frame_larger_than_a_segment_survives_a_restart() {
     let mut cluster = LogCluster::start(|settings| settings.disk_budget_bytes = 256 << 20).await;
-    let mut log = TestLog::start(&cluster, 0).await;
+    let mut log = start_random_log(&cluster, 0).await;
     cluster.start_outage(Some("log/".into())).await;
     for length in [8, 40 << 20, 8] {
         log.commit_frames(1, length).await;
@@ -100,7 +107,7 @@ async fn logs_stay_exact_through_random_restarts_elections_and_relocation() {
     let mut cluster = LogCluster::start(|settings| settings.disk_budget_bytes = 32 << 20).await;
     let mut logs = Vec::new();
     for branch_number in 0..4 {
-        logs.push(TestLog::start(&cluster, branch_number).await);
+        logs.push(start_random_log(&cluster, branch_number).await);
     }
     cluster
         .start_outage(Some(format!("log/{}", logs[0].spec.key)))
@@ -171,7 +178,7 @@ async fn votes_of_114_000_idle_logs_survive_reclaim_and_a_restart() {
     };
     assert_eq!(count_granted_votes(&cluster).await, LOG_COUNT);
     cluster.restart_node(0).await;
-    let mut log = TestLog::start(&cluster, 0).await;
+    let mut log = start_random_log(&cluster, 0).await;
     let segment_after_votes = cluster.get_journal_directory(0).join(format!("{:016x}", 5));
     log.commit_frames(60, 1 << 20).await;
     while segment_after_votes.exists() {

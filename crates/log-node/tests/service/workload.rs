@@ -25,6 +25,8 @@ pub struct TestLog {
     pub spec: LogSpec,
     pub end_lsn: Lsn,
     pub client: LogClient,
+    /// The WAL is constant at the positions that have all of these bits, and random elsewhere.
+    pub constant_lsn_bits: u64,
     /// Each term that wrote a surviving frame, with its first LSN.
     term_starts: Vec<(Lsn, Term)>,
     writer: Option<LogWriter>,
@@ -37,6 +39,7 @@ impl TestLog {
             spec: cluster.build_spec(branch_number),
             end_lsn: START_LSN,
             client: LogClient::new(cluster.client.clone()),
+            constant_lsn_bits: 1 << 6,
             term_starts: Vec::new(),
             writer: None,
             commit: watch::channel(START_LSN).1,
@@ -116,7 +119,8 @@ impl TestLog {
                 lsn ^ self.term_starts[term_count - 1].1.0 << 48 ^ self.spec.key.branch.0 << 40;
             let hash = (seed ^ seed >> 29).wrapping_mul(0x9e37_79b9_7f4a_7c15);
             let hash = (hash ^ hash >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93);
-            wal.extend(if lsn & 64 == 0 { hash ^ hash >> 32 } else { 7 }.to_le_bytes());
+            let is_constant = lsn & self.constant_lsn_bits == self.constant_lsn_bits;
+            wal.extend(if is_constant { 7 } else { hash ^ hash >> 32 }.to_le_bytes());
         }
         wal
     }

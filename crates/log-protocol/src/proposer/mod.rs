@@ -4,6 +4,8 @@ mod maintenance;
 mod restarts;
 mod writer;
 
+pub use writer::Urgency;
+
 use crate::{
     Answer, Command, LogPosition, Now, Output, Read, Rejection, Reply, Status, StatusVersion,
     TermHistory,

@@ -2,11 +2,23 @@
 
 use super::{Phase, Proposer, StopReason, WriterStart};
 use crate::{Command, LogPosition, Now, poll::Poll, replicator::Replicator};
-use bytes::Bytes;
 use std::time::Duration;
-use types::{FRAME_PAYLOAD_BYTES_MAX, Frame, Timestamp};
+use types::{DiskId, Frame, Payload, Timestamp};
 
 const UNCOMMITTED_BYTES_MAX: u64 = 64 << 20;
+/// The renewal of a lease that lasts at least this much longer can wait.
+const BACKGROUND_RENEWAL_REMAINDER_MIN: Duration = Duration::from_millis(60);
+
+/// Whether a driver may delay a request by a few milliseconds, to send it together with others.
+/// Safety never depends on it, because the network can delay any request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    Immediate,
+    /// A client waits for a quorum. See [`Proposer::has_quorum_without`].
+    Quorum,
+    /// No client waits for it.
+    Background,
+}
 
 impl Proposer {
     /// Returns the writer's term and starting point, once its recovered tail is committed.
@@ -17,6 +29,40 @@ impl Proposer {
     /// Returns the commit position of a running writer.
     pub fn get_commit(&self) -> Option<LogPosition> {
         self.get_running_writer().map(|writer| writer.commit)
+    }
+
+    /// Returns the end of a running writer's log.
+    pub fn get_end(&self) -> Option<LogPosition> {
+        self.get_running_writer().map(|writer| writer.end)
+    }
+
+    /// `command` must be that of an output which was just taken.
+    pub fn get_urgency(&self, command: &Command, monotonic_time: Duration) -> Urgency {
+        // Until the first lease, a compute's start waits for every member to learn the commit position.
+        let Some(expiry) = self.get_lease_expiry().filter(|expiry| !expiry.is_zero()) else {
+            return Urgency::Immediate;
+        };
+        match command {
+            Command::Append { frames, .. } if frames.is_empty() => Urgency::Background,
+            Command::RenewLease { .. }
+                if expiry >= monotonic_time + BACKGROUND_RENEWAL_REMAINDER_MIN =>
+            {
+                Urgency::Background
+            }
+            Command::Append { .. } | Command::RenewLease { .. } => Urgency::Quorum,
+            _ => Urgency::Immediate,
+        }
+    }
+
+    /// Returns whether `disk` is a member, and a quorum of the others has been sent the whole log.
+    pub fn has_quorum_without(&self, disk: DiskId) -> bool {
+        self.get_running_writer().is_some_and(|writer| {
+            writer.check_peer(disk, |_| true)
+                && self.outbox.has_trusted_quorum(|other| {
+                    other != disk
+                        && writer.check_peer(other, |peer| peer.is_streaming_at(writer.end.lsn))
+                })
+        })
     }
 
     /// Returns the monotonic time until which a running writer may serve reads.
@@ -46,14 +92,10 @@ impl Proposer {
     /// Appends one frame and returns its end, or `None` if the writer is not running.
     pub fn append_frame(
         &mut self,
-        payload: Bytes,
+        payload: Payload,
         max_commit_time: Timestamp,
     ) -> Option<LogPosition> {
-        assert!(
-            (1..=FRAME_PAYLOAD_BYTES_MAX).contains(&payload.len()),
-            "payload length {} must be in 1..={FRAME_PAYLOAD_BYTES_MAX}",
-            payload.len()
-        );
+        assert!(payload.get_wal_length() > 0, "payload must not be empty");
         let (Some(_), Phase::Replicating(writer)) = (self.writer_start, &mut self.phase) else {
             return None;
         };

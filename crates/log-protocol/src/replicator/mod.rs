@@ -12,8 +12,20 @@ use types::{DiskId, Frame, Lsn, Term};
 
 /// The delay before a refused or failed step is tried again.
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// How long a new commit position waits for an append to carry it.
-const COMMIT_NOTIFICATION_DELAY: Duration = Duration::from_millis(2);
+/// How long a new commit position waits at least for an append to carry it. The wait ends at a
+/// multiple of this, so that the quiet logs of one process share a wake-up and a packet.
+const COMMIT_NOTIFICATION_DELAY: Duration = Duration::from_millis(20);
+/// Applies after a commit of `BULK_COMMIT_BYTES_MIN`, whose compute may wait for ingest to evict pages.
+const BULK_NOTIFICATION_DELAY: Duration = Duration::from_millis(2);
+const BULK_COMMIT_BYTES_MIN: u64 = 32 << 10;
+
+fn get_notification_time(now: Duration, committed_bytes: u64) -> Duration {
+    if committed_bytes >= BULK_COMMIT_BYTES_MIN {
+        return now + BULK_NOTIFICATION_DELAY;
+    }
+    let earliest = (now + COMMIT_NOTIFICATION_DELAY).as_nanos();
+    Duration::from_nanos(earliest.next_multiple_of(COMMIT_NOTIFICATION_DELAY.as_nanos()) as u64)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum PeerPhase {
@@ -71,6 +83,15 @@ impl Peer {
 
     pub fn has_acknowledged(&self, lsn: Lsn) -> bool {
         self.has_recovered_tail && self.get_acknowledged_lsn() >= lsn
+    }
+
+    /// Returns whether it has been sent the log up to `lsn`, and is expected to accept it.
+    pub fn is_streaming_at(&self, lsn: Lsn) -> bool {
+        self.phase == PeerPhase::Streaming
+            && self.next_lsn >= lsn
+            && self.has_recovered_tail
+            && !self.is_probing
+            && !self.is_clock_skewed
     }
 
     fn get_acknowledged_lsn(&self) -> Lsn {
@@ -263,14 +284,15 @@ impl Replicator {
         let Some(position) = self.find_quorum_position(outbox) else {
             return;
         };
+        let committed_bytes = position.lsn.bytes_since(self.commit.lsn);
         let has_advanced = self.commit.advance_to(position);
         if !self.is_established {
             // The page service must learn of the recovered tail before a compute can start.
             self.is_established = true;
             self.send_commit(outbox);
         } else if has_advanced {
-            self.commit_timer
-                .get_or_insert(now.monotonic + COMMIT_NOTIFICATION_DELAY);
+            // An earlier position waits no longer than the appends that were in flight with it.
+            self.commit_timer = Some(get_notification_time(now.monotonic, committed_bytes));
         }
     }
 

@@ -68,20 +68,28 @@ impl Endpoint {
     }
 }
 
-/// Copies in both directions until both have ended or one has failed.
+/// Copies in both directions until both have ended or one has failed. Calls `record_bytes` with the
+/// length of each read.
 pub async fn relay_session(
     mut client: Endpoint,
     mut host: Endpoint,
     poller: &BusyPoller,
+    record_bytes: impl Fn(usize),
 ) -> io::Result<()> {
     let activity = SessionActivity::new(poller, Instant::now());
+    let record_read = |byte_count| {
+        record_bytes(byte_count);
+        if byte_count < BULK_BYTES_MIN {
+            activity.record_message(Instant::now());
+        }
+    };
     let (client_reader, client_writer) = client.socket.split();
     let (host_reader, host_writer) = host.socket.split();
     // Responses go first: a backend's last error message precedes the failure of a write to it.
     tokio::try_join!(
         biased;
-        copy_direction(host_reader, &host.codec, &client.codec, client_writer, &activity),
-        copy_direction(client_reader, &client.codec, &host.codec, host_writer, &activity),
+        copy_direction(host_reader, &host.codec, &client.codec, client_writer, record_read),
+        copy_direction(client_reader, &client.codec, &host.codec, host_writer, record_read),
     )?;
     Ok(())
 }
@@ -91,7 +99,7 @@ async fn copy_direction(
     decoder: &Codec,
     encoder: &Codec,
     mut writer: WriteHalf<'_>,
-    activity: &SessionActivity<'_>,
+    record_read: impl Fn(usize),
 ) -> io::Result<()> {
     // The first iteration has no input, and forwards what rustls has already buffered.
     let mut input = Chunk::default();
@@ -110,9 +118,7 @@ async fn copy_direction(
         let mut bytes = Vec::with_capacity(CHUNK_BYTES);
         // Unlike `try_read_buf`, this clears readiness after a short read, which saves a read.
         let is_last = reader.read_buf(&mut bytes).await? == 0;
-        if bytes.len() < BULK_BYTES_MIN {
-            activity.record_message(Instant::now());
-        }
+        record_read(bytes.len());
         input = Chunk { bytes, is_last };
     }
 }

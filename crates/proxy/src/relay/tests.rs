@@ -68,7 +68,7 @@ fn spawn_relay(client: rpc::Stream, host: rpc::Stream) -> JoinHandle<io::Result<
         static POLLER: Arc<BusyPoller> = BusyPoller::start(Duration::from_micros(300));
     }
     let poller = POLLER.with(Arc::clone);
-    tokio::spawn(async move { relay_session(client.into(), host.into(), &poller).await })
+    tokio::spawn(async move { relay_session(client.into(), host.into(), &poller, |_| {}).await })
 }
 
 /// Returns the client's stream, the host's, and the relay's task.

@@ -11,7 +11,6 @@ use crate::{
     replica::Replica,
     require,
 };
-use bytes::Bytes;
 use log_protocol::{
     Acceptor, Command, Confirmation, Context, GRANTED_LEASE_DURATION, Goal, LogPosition, Now,
     Output, Proposer, Read, Record, Reply, Request, StopReason,
@@ -445,7 +444,7 @@ impl LogState {
 
     fn append_frame(&mut self, actor: usize) {
         let process = self.get_process(actor);
-        let payload = Bytes::from_static(b"w");
+        let payload = types::Payload::from_uncompressed("w");
         let end = process
             .proposer
             .append_frame(payload.clone(), Timestamp::ZERO);

@@ -134,7 +134,8 @@ async fn run_writer(world: Rc<World>, session: Rc<Session>) {
 
 fn append_frame(world: &World, session: &Rc<Session>, previous: LogPosition) -> LogPosition {
     let records = (0..world.draw_number(1..4)).map(|_| world.draw_number(0..u64::MAX));
-    let payload: Bytes = records.flat_map(u64::to_le_bytes).collect();
+    let wal: Bytes = records.flat_map(u64::to_le_bytes).collect();
+    let payload = types::Payload::compress_wal(previous.lsn, wal);
     let time = world.read_clocks(session.host).wall;
     session.update_proposer(|writer| {
         let Some(end) = writer.append_frame(payload.clone(), time) else {

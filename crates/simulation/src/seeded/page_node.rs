@@ -248,10 +248,11 @@ impl PageNode {
         let archived_lsn = chunks.last().map_or(lsn, |chunk| chunk.get_end_lsn());
         let node = &self.world.log_nodes[self.world.draw_index(0..LOG_NODE_COUNT)];
         let frames = node.borrow().read_committed(branch.id, archived_lsn);
+        let unarchived_wal = types::decompress_frames(&frames).expect("frames must be intact");
         let payloads = chunks
             .iter()
             .map(|chunk| &chunk.wal)
-            .chain(frames.iter().map(|frame| &frame.payload));
+            .chain([&unarchived_wal]);
         let mut batch = Batch::default();
         for wal_record in payloads.flat_map(|payload| payload.chunks(RECORD_BYTES)) {
             lsn = lsn + RECORD_BYTES as u64;

@@ -1,0 +1,37 @@
+//! Keeps a tenant's computes and its page node in one zone, so that page reads stay inside it. Each
+//! of three zones has a member of every log, so ingest stays inside too.
+
+use crate::placement::{NodeView, Topology, compute_hash};
+use node::Role;
+use types::TenantId;
+
+impl Topology {
+    /// Returns the candidates for the tenant's next compute host or page node. The home zone is that
+    /// of a host which a hash selects, so zones get tenants in proportion to their hosts. A role is
+    /// not restricted if that zone has no node of it with spare capacity.
+    ///
+    /// The removed nodes count as down, so the result serves only for that choice.
+    pub fn restrict_to_home_zone(&self, tenant: TenantId) -> Self {
+        let mut candidates = self.clone();
+        let hosts = self.iter_role(Role::ComputeHost);
+        let Some(home) = hosts.min_by_key(|host| compute_hash(tenant.0, &host.record.node.name))
+        else {
+            return candidates;
+        };
+        let overload_percent = self.get_overload_percent();
+        let is_in_home_zone = |node: &NodeView| node.record.zone == home.record.zone;
+        let has_capacity =
+            |node: &NodeView| node.accepts_work() && node.compute_cpu_percent < overload_percent;
+        for role in [Role::ComputeHost, Role::PageNode] {
+            if self
+                .iter_role(role)
+                .any(|node| is_in_home_zone(node) && has_capacity(node))
+            {
+                candidates
+                    .nodes
+                    .retain(|node| node.record.role != role || is_in_home_zone(node));
+            }
+        }
+        candidates
+    }
+}
