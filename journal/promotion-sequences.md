@@ -35,10 +35,18 @@ The first version opened such a database with `ALTER DATABASE` for the login, an
 
 ## Dropped and restarted sequences
 
-The last value before a restart needs a snapshot before each commit that may have restarted one. Their number has no
-bound, clients would wait for all of them, and the history has no event for `ALTER SEQUENCE` or `setval`. The result
-names the sequences instead, by comparing a snapshot at the divergence with the replaced branch. The figures below
-are from before that comparison.
+| Option | Objection |
+|---|---|
+| Name such sequences in the result | The first version. The values still repeated |
+| A snapshot before each commit that may have restarted one | Their number has no bound, and the history has no event for `setval` |
+| Read each sequence's page just before its file is removed | Misses a `setval` backwards, which keeps the file |
+| Index the extremes during ingest | Every shard would need the previous value, and data from 0.1.0 would lack the index |
+| Replay the stored versions of `pg_class`, `pg_database` and each sequence's page | Chosen. It stores nothing, and reads about one version per 33 values issued |
+
+The plain maximum would be up to 32 values ahead for every sequence. Only a value from which a file moved back, or
+with which it ended, counts, so a sequence that was never reset continues without a gap. The replay runs once before
+the fence and once after it, on the remainder. Its time on a long history was not measured, and the figures below
+are from before it.
 
 ## Cost
 

@@ -119,7 +119,7 @@ pub struct Promotion {
     pub branch: Branch,
     /// The replaced branch, under its new name.
     pub previous: Branch,
-    /// The sequences that the replaced branch has dropped or restarted since the branches diverged.
+    /// The sequences that the replaced branch has dropped or restarted, and whose past values no history has.
     /// They can repeat the values that it issued before that. Null if they were not read.
     pub reset_sequences: Option<Vec<ResetSequence>>,
 }

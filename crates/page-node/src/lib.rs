@@ -16,6 +16,7 @@ mod prefetch;
 mod purged_files;
 mod registry;
 mod repair;
+mod sequences;
 mod service;
 mod standby;
 mod templates;

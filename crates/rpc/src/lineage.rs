@@ -4,11 +4,14 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use types::changes::{ChangeQuery, ChangeSet};
 use types::history::{Activity, EventFilter, EventPage};
+use types::sequences::{SequenceCatalog, SequenceExtrema};
 use types::{BranchSpec, Lsn, RelationId, ShardId, Timestamp};
 
 crate::define_requests! {
     ResolveChanges => ChangeSet,
     ListChangedBlocks => Vec<Range<u32>>,
+    ListPastSequences => SequenceCatalog,
+    GetSequenceExtrema => Vec<SequenceExtrema>,
     ListEvents => EventPage,
     GetActivity => Activity,
 }
@@ -30,6 +33,23 @@ pub struct ListChangedBlocks {
     pub relation: RelationId,
     pub after: Lsn,
     pub through_lsn: Lsn,
+}
+
+/// Sent to every shard. The union of the responses has each sequence that existed between the record
+/// boundary `after` and the committed position `through_lsn`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListPastSequences {
+    pub spec: BranchSpec,
+    pub shard: ShardId,
+    pub after: Lsn,
+    pub through_lsn: Lsn,
+}
+
+/// Returns the extrema of each of `files` within `range`, whose shard must own their first blocks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetSequenceExtrema {
+    pub range: ListPastSequences,
+    pub files: Vec<RelationId>,
 }
 
 /// Returns the newest events of the lineage up to the committed position `through_lsn`.

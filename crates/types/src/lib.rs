@@ -13,6 +13,7 @@ mod log;
 pub mod names;
 mod page;
 mod rate;
+pub mod sequences;
 mod spec;
 mod successor;
 pub mod template;

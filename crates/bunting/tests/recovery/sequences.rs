@@ -66,6 +66,65 @@ const CASES: [(&str, &str, &str, i64); 14] = [
     ),
 ];
 
+/// Like `CASES`, for sequences that `main` resets. `nextval` logs values 33 at a time, so 100 calls
+/// reach 132.
+const RESET_CASES: [(&str, &str, &str, i64); 9] = [
+    (
+        "CREATE SEQUENCE $sequence",
+        "DRAW(1, 100); ALTER SEQUENCE $sequence RESTART; DRAW(1, 5)",
+        "",
+        133,
+    ),
+    (
+        "CREATE TABLE emptied (id int GENERATED ALWAYS AS IDENTITY (SEQUENCE NAME $sequence))",
+        "DRAW(1, 5); TRUNCATE emptied RESTART IDENTITY; DRAW(1, 100); TRUNCATE emptied RESTART IDENTITY",
+        "",
+        133,
+    ),
+    (
+        "CREATE SEQUENCE $sequence",
+        "DRAW(1, 100); DROP SEQUENCE $sequence",
+        "",
+        133,
+    ),
+    (
+        "CREATE SEQUENCE $sequence",
+        "DRAW(1, 100); SELECT setval('$sequence', 7)",
+        "",
+        133,
+    ),
+    (
+        "CREATE SEQUENCE $sequence INCREMENT -1",
+        "DRAW(1, 100); SELECT setval('$sequence', -1, false)",
+        "",
+        -133,
+    ),
+    (
+        "CREATE SEQUENCE $sequence",
+        "DROP SEQUENCE $sequence; CREATE SEQUENCE $sequence; DRAW(1, 100); DROP SEQUENCE $sequence",
+        "",
+        133,
+    ),
+    (
+        "CREATE SEQUENCE original",
+        "SELECT setval('original', 100); DROP SEQUENCE original",
+        "ALTER SEQUENCE original RENAME TO $sequence",
+        101,
+    ),
+    (
+        "CREATE SEQUENCE $sequence; CREATE SCHEMA other; CREATE SEQUENCE other.$sequence",
+        "SELECT setval('other.$sequence', 100); DROP SCHEMA other CASCADE",
+        "",
+        1,
+    ),
+    (
+        "CREATE SEQUENCE $sequence",
+        "DRAW(1, 5); DROP SEQUENCE $sequence",
+        "DRAW(1, 100)",
+        101,
+    ),
+];
+
 fn expand_case(index: usize, sql: &str) -> String {
     sql.replace("DRAW", "SELECT nextval('$sequence') FROM generate_series")
         .replace("$sequence", &format!("\"Case; {index}\""))
@@ -93,13 +152,16 @@ async fn promotion_advances_every_kind_of_shared_sequence() {
         )
         .await;
     }
-    for (index, case) in CASES.iter().enumerate() {
+    for (index, case) in CASES.iter().chain(&RESET_CASES).enumerate() {
         run_sql(&main, &expand_case(index, case.0)).await;
     }
     run_sql(&main, "CREATE DATABASE dropped").await;
-    run_sql(&select_database(&main, "dropped"), "CREATE SEQUENCE ids").await;
-    let sql = "CREATE TABLE truncated (id serial); CREATE SEQUENCE lowered; SELECT setval('lowered', 500)";
-    run_sql(&main, sql).await;
+    run_sql(
+        &select_database(&main, "dropped"),
+        "CREATE SEQUENCE ids; CREATE SEQUENCE recreated",
+    )
+    .await;
+    run_sql(&main, "CREATE UNLOGGED TABLE truncated (id serial)").await;
     let copy = cluster.create_branch(&main, "copy").await;
     // After a crash, `main` continues from the same logged OID as the copy.
     cluster
@@ -111,7 +173,7 @@ async fn promotion_advances_every_kind_of_shared_sequence() {
         oids.push(query_text(&branch.wait_for_connection().await, &sql).await);
     }
     assert_eq!(oids[0], oids[1]);
-    for (index, case) in CASES.iter().enumerate() {
+    for (index, case) in CASES.iter().chain(&RESET_CASES).enumerate() {
         run_sql(&main, &expand_case(index, case.1)).await;
         run_sql(&copy, &expand_case(index, case.2)).await;
     }
@@ -130,12 +192,27 @@ async fn promotion_advances_every_kind_of_shared_sequence() {
     )
     .await;
     run_sql(&copy, "ALTER DATABASE closed ALLOW_CONNECTIONS false").await;
-    run_sql(&main, "DROP DATABASE dropped WITH (FORCE)").await;
-    run_sql(
-        &main,
-        "TRUNCATE truncated RESTART IDENTITY; SELECT setval('lowered', 7)",
-    )
-    .await;
+    let dropped = select_database(&main, "dropped");
+    for (branch, sql) in [
+        (&dropped, "SELECT setval('ids', 100)"),
+        (&main, "DROP DATABASE dropped WITH (FORCE)"),
+        (&main, "CREATE DATABASE dropped"),
+        (
+            &dropped,
+            "CREATE SEQUENCE recreated; SELECT setval('recreated', 200)",
+        ),
+        (&main, "DROP DATABASE dropped WITH (FORCE)"),
+        (&main, "TRUNCATE truncated RESTART IDENTITY"),
+        (&main, "VACUUM FULL pg_class"),
+    ] {
+        run_sql(branch, sql).await;
+    }
+    // The history is then in runs that both shards share.
+    cluster
+        .run_command(&["tenant", "split", "shop", "--shards=2"])
+        .await;
+    let sql = "SELECT setval('other_0', 300); SELECT setval('other_0', 1)";
+    run_sql(&select_database(&main, "renamed"), sql).await;
     let read_row_version = async |url: &str| {
         let sql = "SELECT xmin::text FROM pg_database WHERE datname = 'closed'";
         query_text(&connect_client(url).await, sql).await
@@ -155,15 +232,7 @@ async fn promotion_advances_every_kind_of_shared_sequence() {
         .map(|reset| ["database", "sequence", "change"].map(|name| reset[name].as_str().unwrap()))
         .collect();
     resets.sort_unstable();
-    let expected = [
-        ["app", "public.\"Case; 11\"", "dropped"],
-        ["app", "public.\"Case; 6\"", "restarted"],
-        ["app", "public.\"Case; 9\"", "dropped"],
-        ["app", "public.lowered", "restarted"],
-        ["app", "public.truncated_id_seq", "restarted"],
-        ["dropped", "public.ids", "dropped"],
-    ];
-    assert_eq!(resets, expected);
+    assert_eq!(resets, [["app", "public.truncated_id_seq", "restarted"]]);
     // Neither branch has written the row, so no interruption can leave the database open.
     let urls = [
         main.url.as_str(),
@@ -178,7 +247,7 @@ async fn promotion_advances_every_kind_of_shared_sequence() {
         );
     }
     let client = main.connect_client().await;
-    for (index, case) in CASES.iter().enumerate() {
+    for (index, case) in CASES.iter().chain(&RESET_CASES).enumerate() {
         let value = query_i64(&client, &expand_case(index, "DRAW(1, 1)")).await;
         assert_eq!(value, case.3, "{case:?}");
     }
@@ -186,9 +255,16 @@ async fn promotion_advances_every_kind_of_shared_sequence() {
     let sql = "SELECT datallowconn FROM pg_database WHERE datname = 'closed'";
     assert_eq!(query_text(&client, sql).await, "f");
     run_sql(&main, "ALTER DATABASE closed ALLOW_CONNECTIONS true").await;
-    for name in ["second", "closed"] {
-        let client = connect_client(&select_database(&main, name).url).await;
-        assert_eq!(query_i64(&client, "SELECT nextval('ids')").await, 101);
+    for (database, sequence, expected) in [
+        ("second", "ids", 101),
+        ("second", "other_0", 301),
+        ("closed", "ids", 101),
+        ("dropped", "ids", 101),
+        ("dropped", "recreated", 201),
+    ] {
+        let client = connect_client(&select_database(&main, database).url).await;
+        let value = query_i64(&client, &format!("SELECT nextval('{sequence}')")).await;
+        assert_eq!(value, expected, "{sequence} in {database}");
     }
 }
 

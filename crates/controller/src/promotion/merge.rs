@@ -5,6 +5,7 @@
 //! alone proves nothing. Databases match in the same way.
 
 use super::{
+    history::{History, PastSequence},
     sequence::{Sequence, State},
     server::{self, Server},
 };
@@ -71,6 +72,29 @@ impl Base<'_> {
         }
         Ok(self.states.get(&database_oid))
     }
+
+    /// Returns `None` if the sequence `oid` did not exist.
+    async fn find_state(&mut self, database_oid: Option<u32>, oid: u32) -> Result<Option<State>> {
+        let Some(database_oid) = database_oid else {
+            return Ok(None);
+        };
+        let states = self.read_states(database_oid).await?;
+        Ok(states.and_then(|states| states.get(&oid).copied()))
+    }
+}
+
+pub(super) async fn find_head(
+    controller: &Controller,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> Result<Lsn> {
+    if logs::is_quorum_destroyed(controller, branch) {
+        return Ok(logs::get_archived_position(controller, tenant, branch)
+            .await?
+            .lsn);
+    }
+    let head = logs::resolve_head(controller, tenant, branch).await?;
+    Ok(head.position.lsn)
 }
 
 /// Only a branch's own compute has its unlogged sequences, and the exact values of the others.
@@ -80,23 +104,11 @@ pub(super) async fn open_server(
     id: BranchId,
 ) -> Result<Server> {
     let (branch, setup) = (tenant.get_branch(id)?, build_setup());
-    let lsn = if logs::is_quorum_destroyed(controller, branch) {
-        logs::get_archived_position(controller, tenant, branch)
-            .await?
-            .lsn
-    } else if branch.state != BranchState::Live {
-        logs::resolve_head(controller, tenant, branch)
-            .await?
-            .position
-            .lsn
-    } else {
-        return Server::open(
-            controller
-                .open_live_database(tenant, id, Authority::Tenant, &setup)
-                .await?,
-        )
-        .await;
-    };
+    if branch.state == BranchState::Live && !logs::is_quorum_destroyed(controller, branch) {
+        let service = controller.open_live_database(tenant, id, Authority::Tenant, &setup);
+        return Server::open(service.await?).await;
+    }
+    let lsn = find_head(controller, tenant, branch).await?;
     Server::open(
         controller
             .open_snapshot_database(tenant, id, lsn, &setup)
@@ -110,10 +122,12 @@ pub(super) async fn merge_sequences(
     tenant: &Arc<TenantRecord>,
     promoted: BranchId,
     replaced: BranchId,
+    history: &mut History,
 ) -> Result<()> {
-    let (target, source) = tokio::try_join!(
+    let (target, source, ()) = tokio::try_join!(
         open_server(controller, tenant, promoted),
-        open_server(controller, tenant, replaced)
+        open_server(controller, tenant, replaced),
+        history.read_to_head(controller, tenant, [promoted, replaced])
     )?;
     let branches = [tenant.get_branch(promoted)?, tenant.get_branch(replaced)?];
     let mut base = Base {
@@ -124,59 +138,137 @@ pub(super) async fn merge_sequences(
         states: HashMap::new(),
     };
     for database in &target.databases {
+        let mut candidates = history.list_databases(&database.name);
         for other in &source.databases {
-            let shared_oid = Some(database.oid).filter(|oid| *oid == other.oid);
-            let is_match = database.name == other.name
-                || (shared_oid.is_some() && base.read_states(other.oid).await?.is_some());
+            *candidates.entry(other.oid).or_default() |= other.name == database.name;
+        }
+        for (oid, has_same_name) in candidates {
+            let shared_oid = Some(oid).filter(|oid| *oid == database.oid);
+            let is_match =
+                has_same_name || (shared_oid.is_some() && base.read_states(oid).await?.is_some());
             if !is_match {
                 continue;
             }
-            let (others, _) = source.read_sequences(other).await?;
-            if !others.is_empty() {
-                let (sequences, session) = target.read_sequences(database).await?;
-                let changes = plan_changes(sequences, &others, &mut base, shared_oid).await?;
-                server::write_states(&session, &changes).await?;
+            let (mut others, mut other_schemas) = Default::default();
+            if let Some(other) = source.databases.iter().find(|it| it.oid == oid) {
+                let (sequences, session) = source.read_sequences(other).await?;
+                (others, other_schemas) = (sequences, server::list_schemas(&session).await?);
             }
+            let past = history.list_sequences(oid, &others);
+            if others.is_empty() && past.is_empty() {
+                continue;
+            }
+            let (sequences, session) = target.read_sequences(database).await?;
+            let schemas = [&server::list_schemas(&session).await?, &other_schemas];
+            let mut advanced = sequences.clone();
+            skip_current_values(&mut advanced, &others, &mut base, shared_oid).await?;
+            skip_past_values(
+                &mut advanced,
+                &others,
+                &past,
+                schemas,
+                &mut base,
+                shared_oid,
+            )
+            .await?;
+            let states = advanced.into_iter().map(|sequence| sequence.state);
+            let mut changes = Vec::from_iter(sequences.into_iter().zip(states));
+            changes.retain(|(sequence, state)| sequence.state != *state);
+            server::write_states(&session, &changes).await?;
         }
     }
     Ok(())
 }
 
+/// A sequence's name has two parts and a column's three, so they cannot collide.
+struct NameIndex<'a>(HashMap<&'a str, Vec<&'a Sequence>>);
+
+impl<'a> NameIndex<'a> {
+    fn new(sequences: &'a [Sequence]) -> Self {
+        let mut index = Self(HashMap::new());
+        for sequence in sequences {
+            for name in sequence.column.iter().chain([&sequence.name]) {
+                index.0.entry(name).or_default().push(sequence);
+            }
+        }
+        index
+    }
+
+    /// Returns the sequences with the name or the column of `sequence`.
+    fn find_matches(&self, sequence: &Sequence) -> Vec<&'a Sequence> {
+        let names = sequence.column.iter().chain([&sequence.name]);
+        names
+            .filter_map(|name| self.0.get(name.as_str()))
+            .flatten()
+            .copied()
+            .collect()
+    }
+}
+
 /// `database_oid` is present if the two databases have the same OID.
-async fn plan_changes(
-    sequences: Vec<Sequence>,
+async fn skip_current_values(
+    sequences: &mut [Sequence],
     others: &[Sequence],
     base: &mut Base<'_>,
     database_oid: Option<u32>,
-) -> Result<Vec<(Sequence, State)>> {
+) -> Result<()> {
     let by_oid: HashMap<_, _> = others.iter().map(|other| (other.oid, other)).collect();
-    // A sequence's name has two parts and a column's three, so they cannot collide.
-    let mut by_name = HashMap::<&String, Vec<State>>::new();
-    for other in others {
-        for name in other.column.iter().chain([&other.name]) {
-            by_name.entry(name).or_default().push(other.state);
-        }
-    }
-    let mut changes = Vec::new();
+    let by_name = NameIndex::new(others);
     for sequence in sequences {
-        let (mut advanced, mut base_state) = (sequence.clone(), None);
-        if let (Some(database_oid), Some(other)) = (database_oid, by_oid.get(&sequence.oid))
+        let mut base_state = None;
+        if let Some(other) = by_oid.get(&sequence.oid)
             && other.state != sequence.state
             && (other.name != sequence.name || sequence.is_cycling)
-            && let Some(states) = base.read_states(database_oid).await?
-            && let Some(state) = states.get(&sequence.oid)
+            && let Some(state) = base.find_state(database_oid, sequence.oid).await?
         {
-            base_state = Some(*state);
-            advanced.state = advanced.choose_state(other.state, base_state);
+            base_state = Some(state);
+            sequence.state = sequence.choose_state(other.state, base_state);
         }
-        for name in sequence.column.iter().chain([&sequence.name]) {
-            for state in by_name.get(name).into_iter().flatten() {
-                advanced.state = advanced.choose_state(*state, base_state);
-            }
-        }
-        if advanced.state != sequence.state {
-            changes.push((sequence, advanced.state));
+        for other in by_name.find_matches(sequence) {
+            sequence.state = sequence.choose_state(other.state, base_state);
         }
     }
-    Ok(changes)
+    Ok(())
+}
+
+/// Also matches by past names. A schema that neither branch has any more matches every schema.
+async fn skip_past_values(
+    sequences: &mut [Sequence],
+    others: &[Sequence],
+    past: &HashMap<u32, PastSequence<'_>>,
+    [schemas, other_schemas]: [&HashMap<u32, String>; 2],
+    base: &mut Base<'_>,
+    database_oid: Option<u32>,
+) -> Result<()> {
+    let (by_name, mut by_past_name) = (NameIndex::new(others), HashMap::<_, Vec<_>>::new());
+    for other in past.values() {
+        for (schema_oid, name) in &other.names {
+            let shared_schema = database_oid.and(schemas.get(schema_oid));
+            let schema = other_schemas.get(schema_oid).or(shared_schema);
+            by_past_name.entry(*name).or_default().push((schema, other));
+        }
+    }
+    for sequence in sequences {
+        let current = by_name.find_matches(sequence).into_iter();
+        let mut matches = Vec::from_iter(current.filter_map(|other| past.get(&other.oid)));
+        for (schema, other) in by_past_name
+            .get(&*sequence.unqualified_name)
+            .into_iter()
+            .flatten()
+        {
+            if schema.is_none() || *schema == schemas.get(&sequence.schema_oid) {
+                matches.push(other);
+            }
+        }
+        for other in matches {
+            sequence.state = sequence.skip_extrema(other.extrema);
+        }
+        if let Some(other) = past.get(&sequence.oid)
+            && sequence.skip_extrema(other.extrema) != sequence.state
+            && base.find_state(database_oid, sequence.oid).await?.is_some()
+        {
+            sequence.state = sequence.skip_extrema(other.extrema);
+        }
+    }
+    Ok(())
 }

@@ -6,6 +6,7 @@
 //!
 //! Invariant: no proxy gets a route to a branch whose promotion is pending.
 
+mod history;
 mod merge;
 pub mod resets;
 mod sequence;
@@ -21,6 +22,7 @@ use control_protocol::{
     fences,
     records::is_purging,
 };
+use history::History;
 use quick_cache::sync::Cache;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::{sync::Mutex, time::sleep};
@@ -31,8 +33,23 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(600);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const TRACKED_PROMOTIONS_MAX: usize = 1000;
 
-/// Makes concurrent callers share one attempt. Safety does not depend on it.
-pub struct PromotionLocks(Cache<BranchId, Arc<Mutex<()>>>);
+/// Makes concurrent callers share one attempt, and keeps the history that has been read for it.
+/// Safety depends on neither.
+pub struct PromotionLocks(Cache<BranchId, Arc<PromotionLock>>);
+
+#[derive(Default)]
+struct PromotionLock {
+    attempt: Mutex<()>,
+    history: Mutex<History>,
+}
+
+impl PromotionLocks {
+    fn get_lock(&self, promoted: BranchId) -> Arc<PromotionLock> {
+        let create_lock = || Ok::<_, Infallible>(Arc::default());
+        let Ok(lock) = self.0.get_or_insert_with(&promoted, create_lock);
+        lock
+    }
+}
 
 impl Default for PromotionLocks {
     fn default() -> Self {
@@ -41,6 +58,7 @@ impl Default for PromotionLocks {
 }
 
 /// Fails unless both branches can be read, because a promotion admits no client until they are.
+/// `ids` are the promoted branch and the replaced one.
 pub async fn prepare_promotion(
     controller: &Controller,
     tenant: &Arc<TenantRecord>,
@@ -55,7 +73,9 @@ pub async fn prepare_promotion(
             for server in futures::future::try_join_all(servers).await? {
                 server.check_closed_databases().await?;
             }
-            Ok(())
+            let lock = controller.promotion_locks.get_lock(ids[0]);
+            let mut history = lock.history.lock().await;
+            history.read_to_head(controller, &tenant, ids).await
         };
         retry_on_computes(controller, tenant.clone(), ids, open).await
     };
@@ -102,12 +122,8 @@ pub async fn complete_promotion(
     if tenant.find_pending_promotion(id).is_none() {
         return Ok(tenant.clone());
     }
-    let create_lock = || Ok::<_, Infallible>(Arc::default());
-    let Ok(lock) = controller
-        .promotion_locks
-        .0
-        .get_or_insert_with(&id, create_lock);
-    let _guard = lock.lock().await;
+    let lock = &*controller.promotion_locks.get_lock(id);
+    let _guard = lock.attempt.lock().await;
     let tenant = controller.get_current_tenant(&tenant.name).await?;
     let Some(source @ (_, replaced)) = tenant.find_pending_promotion(id) else {
         return Ok(tenant);
@@ -123,7 +139,9 @@ pub async fn complete_promotion(
             if tenant.find_pending_promotion(id) != Some(source) {
                 return Ok(());
             }
-            merge::merge_sequences(controller, &tenant, id, replaced).await?;
+            let mut history = lock.history.lock().await;
+            merge::merge_sequences(controller, &tenant, id, replaced, &mut history).await?;
+            *history = History::default();
             finish_promotion(controller, &tenant, id).await
         };
         retry_on_computes(controller, fenced.await?, ids, merge).await?;

@@ -1,7 +1,7 @@
-//! Finds the sequences that the replaced branch has dropped or restarted since the branches diverged.
-//! Their current states do not tell which values they have issued, so a promotion reports them.
+//! Finds the dropped or restarted sequences of a replaced branch whose values no history has: unlogged
+//! ones, and all if the branches diverged before the retention window. A promotion reports them.
 
-use super::{merge, sequence::Sequence, server::Server};
+use super::{history, merge, sequence::Sequence, server::Server};
 use crate::Controller;
 use api::{ResetSequence, SequenceChange};
 use catalog::TenantRecord;
@@ -55,8 +55,10 @@ async fn read_base(
     if let Some((id, lsn)) = merge::find_divergence(tenant, branches) {
         let service = controller.open_snapshot_database(tenant, id, lsn, &setup);
         let server = Server::open(service.await?).await?;
+        let is_expired = lsn < history::find_retained_start(tenant, branches[1]);
         for database in &server.databases {
-            let (sequences, _) = server.read_sequences(database).await?;
+            let (mut sequences, _) = server.read_sequences(database).await?;
+            sequences.retain(|sequence| is_expired || sequence.is_unlogged);
             base.push(BaseDatabase {
                 oid: database.oid,
                 name: database.name.clone(),

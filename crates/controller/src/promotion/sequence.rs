@@ -1,6 +1,7 @@
 //! Chooses the state of a promoted branch's sequence. No I/O.
 
 use serde::Deserialize;
+use types::sequences::SequenceExtrema;
 
 /// `nextval` logs this many values in advance, and a copy starts after them.
 const LOGGED_VALUE_COUNT: i128 = 32;
@@ -10,6 +11,10 @@ pub struct Sequence {
     pub oid: u32,
     /// Qualified and quoted.
     pub name: String,
+    /// Not quoted.
+    pub unqualified_name: String,
+    pub schema_oid: u32,
+    pub is_unlogged: bool,
     /// A restart changes it, and so does a change of any parameter.
     pub file_number: u32,
     /// The qualified name of the serial or identity column.
@@ -42,6 +47,24 @@ impl Sequence {
         };
         let get_rank = |state| (self.measure_progress(base, state), state != base);
         std::cmp::max_by_key(other, self.state, |state| get_rank(*state))
+    }
+
+    /// Like [`Self::choose_state`] for the values that another sequence issued before it was reset. A
+    /// cycling sequence repeats values by definition, and ignores them.
+    pub fn skip_extrema(&self, extrema: SequenceExtrema) -> State {
+        let furthest = if self.increment > 0 {
+            extrema.maximum
+        } else {
+            extrema.minimum
+        };
+        furthest
+            .filter(|_| !self.is_cycling)
+            .map_or(self.state, |last_value| {
+                self.advance_past(State {
+                    last_value,
+                    is_called: true,
+                })
+            })
     }
 
     /// Returns whether `later`, a later version of this sequence, may have moved back in between.

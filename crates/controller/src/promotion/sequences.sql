@@ -1,4 +1,5 @@
 SELECT c.oid::int8, c.oid::regclass::text AS name, relfilenode::int8 AS file_number,
+    relname AS unqualified_name, relnamespace::int8 AS schema_oid, relpersistence = 'u' AS is_unlogged,
     (SELECT format('%s.%I', attrelid::regclass, attname)
      FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
      WHERE (classid, objid, refclassid) = ('pg_class'::regclass, c.oid, 'pg_class'::regclass)

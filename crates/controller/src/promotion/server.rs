@@ -7,6 +7,7 @@ use control_protocol::error::Result;
 use futures::{StreamExt, TryStreamExt};
 use pg_diff::Session;
 use serde::Deserialize;
+use std::collections::HashMap;
 use types::names::TRUSTED_STATEMENT_PREFIX;
 
 /// Bounds the locks of one transaction.
@@ -88,6 +89,18 @@ impl Server {
         results.try_collect::<()>().await?;
         Ok((sequences, session))
     }
+}
+
+/// Returns the name of each schema, by OID.
+pub async fn list_schemas(session: &Session) -> Result<HashMap<u32, String>> {
+    #[derive(Deserialize)]
+    struct Schema {
+        oid: u32,
+        name: String,
+    }
+    let query = "SELECT oid::int8, nspname AS name FROM pg_namespace";
+    let schemas: Vec<Schema> = session.query_records(query, &[]).await?;
+    Ok(schemas.into_iter().map(|it| (it.oid, it.name)).collect())
 }
 
 async fn read_states(session: &Session, sequences: &[Sequence]) -> Result<Vec<State>> {

@@ -61,7 +61,7 @@ impl Branch {
     }
 }
 
-fn is_history(source: &Source) -> bool {
+pub(super) fn is_history(source: &Source) -> bool {
     let reader = source.get_reader();
     reader.is_none_or(|reader| reader.run.rebuild_checkpoint.is_some())
 }

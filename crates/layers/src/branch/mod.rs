@@ -13,6 +13,7 @@ mod flush;
 mod ingest;
 mod local_manifest;
 mod orphans;
+mod past_values;
 mod publish;
 mod read;
 mod repair;

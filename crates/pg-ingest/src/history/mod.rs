@@ -16,6 +16,7 @@ mod names;
 mod recorder;
 mod relation_versions;
 mod row_events;
+mod sequences;
 mod summary;
 mod thresholds;
 mod transaction;

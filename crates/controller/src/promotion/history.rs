@@ -1,0 +1,147 @@
+//! The values that a replaced branch issued before it dropped, restarted or set back a sequence.
+//!
+//! The page nodes replay them from the versions of `pg_class` and of each sequence's page. A promotion
+//! reads most of the log before it fences the branch, so clients wait only for the rest.
+
+use super::sequence::Sequence;
+use crate::Controller;
+use catalog::{BranchRecord, TenantRecord};
+use control_protocol::{calls::call_while_up, error::Result};
+use futures::future::try_join_all;
+use rpc::lineage::{GetSequenceExtrema, ListPastSequences};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use types::sequences::{SequenceCatalog, SequenceExtrema};
+use types::{BranchId, FileId, Fork, Lsn, RelationId, ShardId};
+
+#[derive(Default)]
+pub struct History {
+    /// The replaced branch, and the position up to which its lineage has been read.
+    end: Option<(BranchId, Lsn)>,
+    catalog: SequenceCatalog,
+    extrema: HashMap<RelationId, SequenceExtrema>,
+}
+
+pub struct PastSequence<'a> {
+    /// Each schema OID and unqualified name that it has had.
+    pub names: BTreeSet<(u32, &'a str)>,
+    /// Of the issued values that its current state, if it has one, does not imply.
+    pub extrema: SequenceExtrema,
+}
+
+/// Returns the lowest position from which cleanup has kept the whole history of `branch`'s lineage.
+pub fn find_retained_start(tenant: &TenantRecord, branch: &BranchRecord) -> Lsn {
+    let mut start = Lsn::MAX;
+    for each in tenant.iter_lineage(branch) {
+        start = start.min(each.horizon.cut.lsn);
+        if start > each.start.lsn {
+            break;
+        }
+    }
+    start
+}
+
+impl History {
+    /// Adds the log of `replaced` from where it diverged from `promoted` up to its head.
+    pub async fn read_to_head(
+        &mut self,
+        controller: &Controller,
+        tenant: &TenantRecord,
+        [promoted, replaced]: [BranchId; 2],
+    ) -> Result<()> {
+        let branch = tenant.get_branch(replaced)?;
+        if self.end.is_some_and(|(id, _)| id != replaced) {
+            *self = Self::default();
+        }
+        let divergence =
+            super::merge::find_divergence(tenant, [tenant.get_branch(promoted)?, branch]);
+        let start = self.end.or(divergence).map_or(Lsn::ZERO, |(_, lsn)| lsn);
+        let after = start.max(find_retained_start(tenant, branch));
+        let through_lsn = super::merge::find_head(controller, tenant, branch).await?;
+        if through_lsn <= after {
+            return Ok(());
+        }
+        let count = tenant.page_shards.len() as u8;
+        let build_range = |index| ListPastSequences {
+            spec: tenant.build_branch_spec(branch),
+            shard: ShardId { index, count },
+            after,
+            through_lsn,
+        };
+        let list = |index| call_shard(controller, tenant, index, build_range(index));
+        for catalog in try_join_all((0..count).map(list)).await? {
+            self.catalog.databases.extend(catalog.databases);
+            self.catalog.sequences.extend(catalog.sequences);
+        }
+        let mut shard_files = vec![Vec::new(); count.into()];
+        for file in BTreeSet::from_iter(self.catalog.sequences.iter().map(|it| it.file)) {
+            let shard = ShardId::for_block(FileId::Relation(file, Fork::Main), 0, count);
+            shard_files[usize::from(shard.index)].push(file);
+        }
+        let read = |index| {
+            let (range, files) = (build_range(index), shard_files[usize::from(index)].clone());
+            call_shard(
+                controller,
+                tenant,
+                index,
+                GetSequenceExtrema { range, files },
+            )
+        };
+        let extrema = try_join_all((0..count).map(read)).await?;
+        for (file, later) in shard_files.concat().into_iter().zip(extrema.concat()) {
+            self.extrema.entry(file).or_default().add_extrema(later);
+        }
+        self.end = Some((replaced, through_lsn));
+        Ok(())
+    }
+
+    /// Returns the OID of each database, and whether it has ever had `name`.
+    pub fn list_databases(&self, name: &str) -> BTreeMap<u32, bool> {
+        let mut databases = BTreeMap::new();
+        for (oid, past_name) in &self.catalog.databases {
+            *databases.entry(*oid).or_default() |= past_name == name;
+        }
+        databases
+    }
+
+    /// Returns the sequences of `database` by OID. `current` are those that it still has.
+    pub fn list_sequences(
+        &self,
+        database: u32,
+        current: &[Sequence],
+    ) -> HashMap<u32, PastSequence<'_>> {
+        let current_files = BTreeSet::from_iter(current.iter().map(|it| it.file_number));
+        let mut sequences = HashMap::new();
+        for version in self
+            .catalog
+            .sequences
+            .iter()
+            .filter(|it| it.file.database == database)
+        {
+            let mut extrema = self.extrema.get(&version.file).copied().unwrap_or_default();
+            if !current_files.contains(&version.file.file_number) {
+                extrema.add_state(None);
+            }
+            let sequence = sequences
+                .entry(version.oid)
+                .or_insert_with(|| PastSequence {
+                    names: BTreeSet::new(),
+                    extrema,
+                });
+            sequence
+                .names
+                .insert((version.schema_oid, version.name.as_str()));
+            sequence.extrema.add_extrema(extrema);
+        }
+        sequences
+    }
+}
+
+async fn call_shard<R: rpc::Request>(
+    controller: &Controller,
+    tenant: &TenantRecord,
+    index: u8,
+    request: R,
+) -> rpc::Result<R::Response> {
+    let node = &tenant.page_shards[usize::from(index)].node;
+    call_while_up(controller, node, &request, super::ATTEMPT_TIMEOUT).await
+}

@@ -1,0 +1,54 @@
+//! What a range of the log says about sequences.
+
+use crate::RelationId;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// Row versions of the catalogs, including uncommitted and deleted ones.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SequenceCatalog {
+    /// The OID and a name of each database.
+    pub databases: BTreeSet<(u32, String)>,
+    pub sequences: BTreeSet<SequenceVersion>,
+}
+
+/// A version of a logged sequence's row in `pg_class`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SequenceVersion {
+    pub file: RelationId,
+    pub oid: u32,
+    pub schema_oid: u32,
+    /// Neither qualified nor quoted.
+    pub name: String,
+}
+
+/// The logged values of one sequence file that its later states do not imply.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SequenceExtrema {
+    /// The highest value from which the file moved down.
+    pub maximum: Option<i64>,
+    /// The lowest value from which the file moved up.
+    pub minimum: Option<i64>,
+    /// `None` if the last state is not `is_called`.
+    pub last: Option<i64>,
+}
+
+impl SequenceExtrema {
+    /// `value` is the `last_value` of the next state, if that `is_called`.
+    pub fn add_state(&mut self, value: Option<i64>) {
+        if let Some(last) = std::mem::replace(&mut self.last, value) {
+            self.add_extrema(Self {
+                maximum: value.is_none_or(|value| value < last).then_some(last),
+                minimum: value.is_none_or(|value| value > last).then_some(last),
+                last: None,
+            });
+        }
+    }
+
+    /// `later` covers the range of the log that follows that of `self`.
+    pub fn add_extrema(&mut self, later: Self) {
+        self.maximum = self.maximum.max(later.maximum);
+        self.minimum = self.minimum.into_iter().chain(later.minimum).min();
+        self.last = later.last.or(self.last);
+    }
+}
