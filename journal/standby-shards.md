@@ -21,6 +21,10 @@ Page versions depend only on the log, which every branch point already relies on
 `pages_and_boot_states_join_at_any_record_boundary` compares every page across 40 joins inside batches. The price
 is that restores, history and undo still wait for a takeover.
 
+A boot just above a join first failed with an error. The standby's chunk of the record index is stored at its start,
+below the join, where the view hid it, and the owner's chunk ends at the join. One memtable or staged run holds a whole
+append and stays until all of it is published, so that read now looks below the join. No stored byte changed.
+
 A standby downloads new runs before it installs their manifest. In the other order, an outage that began just
 after a flush would find it without the most recently changed pages.
 

@@ -117,8 +117,8 @@ impl BranchReader {
     }
 
     pub(crate) async fn read_cursor(&self, lsn: Lsn) -> Result<Cursor> {
-        let chunk = self.read_value(key::RECORD_INDEX, lsn).await?;
-        ChunkReader::new(&chunk)?.replay_through(lsn, Timestamp::MAX)
+        let chunk = self.layers.read_append_image(key::RECORD_INDEX, lsn);
+        ChunkReader::new(&chunk.await?.unwrap_or_default())?.replay_through(lsn, Timestamp::MAX)
     }
 
     /// A key without a value yields no bytes.

@@ -5,17 +5,19 @@
 //! Invariants:
 //! - It writes nothing to the object store, and never becomes an owner, so no join is ever stored.
 //! - The join is exact only for keys whose versions do not depend on where each append starts.
+//!   `read_append_image` is exact for one other kind of key.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
-use types::Lsn;
+use types::{Key, Lsn};
 
 use super::publish::list_parent_shards;
 use super::{Branch, BranchCore};
 use crate::coverage::{CurrentRun, WarmingOutcome};
 use crate::manifest::Manifest;
-use crate::run::{Generation, Run};
+use crate::run::{Access, Generation, Run};
 use crate::{Error, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -40,6 +42,24 @@ impl Branch {
         core.download_added_runs(&manifest).await?;
         core.schedule_eviction(&manifest);
         Ok(core.join_manifest(manifest))
+    }
+
+    /// Reads a key of which each append stores an image that describes that append. A join inside
+    /// an append would hide that image, although the owner's ends at the join.
+    pub async fn read_append_image(&self, key: Key, lsn: Lsn) -> Result<Option<Bytes>> {
+        let mut view = self.core.create_view();
+        self.core
+            .extend_view(&mut view, lsn, true, Access::Foreground)
+            .await?;
+        // One memtable or staged run holds a whole append, and stays until all of it is published.
+        if let Some(source) = view.sources.first_mut()
+            && source.get_reader().is_none_or(|run| run.staged.is_some())
+        {
+            source.lsns.floor = Lsn::ZERO;
+        }
+        view.read_values(&[key], Access::Foreground)
+            .await?
+            .remove(0)
     }
 
     /// Returns how much of this branch's own current runs is not in the disk cache.

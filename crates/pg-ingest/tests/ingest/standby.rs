@@ -23,8 +23,7 @@ const WORKLOAD: [&str; 9] = [
     "TRUNCATE items",
 ];
 
-/// Returns whether the standby has the boot state at `lsn`. It lacks one just above a join.
-async fn compare_replicas(owner: &BranchReader, standby: &BranchReader, lsn: Lsn) -> bool {
+async fn compare_replicas(owner: &BranchReader, standby: &BranchReader, lsn: Lsn) {
     let expected = owner.read_boot_state(lsn).await.unwrap();
     let forks = expected
         .databases
@@ -52,9 +51,7 @@ async fn compare_replicas(owner: &BranchReader, standby: &BranchReader, lsn: Lsn
     .unwrap();
     assert!(pages.0 == pages.1, "the pages differ at {lsn}");
     let boot_state = standby.read_boot_state(lsn).await;
-    boot_state
-        .inspect(|state| assert_eq!(*state, expected, "at {lsn}"))
-        .is_ok()
+    assert_eq!(boot_state.unwrap(), expected, "at {lsn}");
 }
 
 #[tokio::test]
@@ -74,8 +71,7 @@ async fn pages_and_boot_states_join_at_any_record_boundary() {
 
     let (layers, reader) = &standby.shards[0];
     let mut ingester = Ingester::open(reader.clone()).await.unwrap();
-    let (mut random, mut durable_lsn, mut boot_count) =
-        (StdRng::seed_from_u64(1), recording.start.lsn, 0);
+    let (mut random, mut durable_lsn) = (StdRng::seed_from_u64(1), recording.start.lsn);
     let points = recording.list_points();
     for points in points.chunks_exact(points.len() / 40) {
         let mut lsns = Vec::from_iter(
@@ -96,8 +92,7 @@ async fn pages_and_boot_states_join_at_any_record_boundary() {
         durable_lsn = lsns[0];
         assert_eq!(layers.follow_manifest().await, Ok(JoinOutcome::Joined));
         for lsn in lsns {
-            boot_count += usize::from(compare_replicas(reference.get_reader(), reader, lsn).await);
+            compare_replicas(reference.get_reader(), reader, lsn).await;
         }
     }
-    assert!(boot_count >= 80, "{boot_count}");
 }
