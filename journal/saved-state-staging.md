@@ -63,3 +63,14 @@ A damaged state first counted as a crash, with an alert, on the guess that a ref
 back. That was wrong: a damaged staged file made the host delete intact page files beside an intact local
 copy, and one garbled response emptied the tables for good. A start now tries every copy and otherwise
 fails. The logged data stays reachable through a copy of the branch.
+
+## Outdated copies
+
+The local copy replaced a damaged staged state even if it was from an earlier stop. The upload then deleted the newer
+page files as obsolete. The staged file's name now has the stop's LSN, which damage to its content leaves readable.
+The local copy was also written first, so a crash before the staged state left a copy whose page files the next
+process deleted. It is now written second.
+
+A host that dies before its upload has confirmed nothing: an idle suspension has no client, and a requested one fails
+until the upload ends. The branch then has empty unlogged tables, as if the host had died a moment earlier with
+PostgreSQL running. Waiting for that host instead would make logged data unavailable.

@@ -147,13 +147,18 @@ impl SavedStore {
     ) -> anyhow::Result<()> {
         let bytes = block_in_place(|| encode_state(&state))?;
         // A torn or missing local copy only costs a read from the object store.
-        if let Err(error) = block_in_place(|| fs::write(self.get_local_path(branch), &bytes)) {
-            tracing::warn!(%branch, %error, "cannot write the local copy of the saved state");
-        }
+        let write_local_copy = || {
+            if let Err(error) = block_in_place(|| fs::write(self.get_local_path(branch), &bytes)) {
+                tracing::warn!(%branch, %error, "cannot write the local copy of the saved state");
+            }
+        };
         if let Some(writer) = writer {
-            writer.finish_state(state, bytes).await;
+            // After a crash, a copy without a staged state would refer to page files that are deleted.
+            writer.finish_state(state, bytes.clone()).await;
+            write_local_copy();
             return Ok(());
         }
+        write_local_copy();
         let SavedState {
             stop_lsn,
             object_keys,

@@ -35,7 +35,7 @@ use tokio::{
 use types::{BranchKey, Lsn};
 
 const UPLOAD_COUNT_METRIC: &str = "bunting_compute_pending_state_uploads";
-const STATE_FILE_NAME: &str = "state";
+const STATE_FILE_SUFFIX: &str = "-state";
 /// For the whole host. It bounds the memory of uploads, and the share of a slow link that each gets.
 const CONCURRENT_UPLOADS_MAX: usize = 8;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -133,20 +133,44 @@ impl Staging {
     }
 
     /// Returns the staged state and its encoding. If the file is damaged, they come from the local
-    /// copy, which a stop writes first.
+    /// copy, provided that is of the stop that the file's name identifies.
     pub fn read_state(&self, branch: BranchKey) -> anyhow::Result<Option<(SavedState, Bytes)>> {
-        let path = self.get_directory(branch).join(STATE_FILE_NAME);
+        let Some(path) = self.find_state_path(branch)? else {
+            return Ok(None);
+        };
         let Some(mut bytes) = read_file(&path)? else {
             return Ok(None);
         };
+        let is_same_stop = |state: SavedState| self.get_state_path(branch, state.stop_lsn) == path;
         let state = decode_state(&bytes).or_else(|_| {
             let copy_path = self.copy_directory.join(format_file_name(branch));
-            if let Some(copy) = read_file(&copy_path)? {
+            if let Some(copy) = read_file(&copy_path)?
+                && decode_state(&copy).is_ok_and(is_same_stop)
+            {
                 bytes = copy;
             }
             decode_last_copy(&path.to_string_lossy(), &bytes)
         })?;
         Ok(Some((state, bytes)))
+    }
+
+    /// Returns the file of the latest staged stop. Names start with the LSN at a fixed width.
+    fn find_state_path(&self, branch: BranchKey) -> io::Result<Option<PathBuf>> {
+        let mut latest = None;
+        for entry in map_absence(fs::read_dir(self.get_directory(branch)))?
+            .into_iter()
+            .flatten()
+        {
+            let path = entry?.path();
+            if path.to_string_lossy().ends_with(STATE_FILE_SUFFIX) {
+                latest = latest.max(Some(path));
+            }
+        }
+        Ok(latest)
+    }
+
+    fn get_state_path(&self, branch: BranchKey, stop_lsn: Lsn) -> PathBuf {
+        self.get_object_path(branch, &format_state_key(branch, stop_lsn))
     }
 
     /// Returns `None` if the page object `key` is not staged.
@@ -181,14 +205,21 @@ impl Staging {
     }
 
     /// Without this, each stop during an outage would add a copy of the changed pages.
-    fn remove_obsolete_files(&self, branch: BranchKey, object_keys: &[String]) -> io::Result<()> {
+    fn remove_obsolete_files(
+        &self,
+        branch: BranchKey,
+        stop_lsn: Lsn,
+        object_keys: &[String],
+    ) -> io::Result<()> {
         let paths = object_keys
             .iter()
             .map(|key| self.get_object_path(branch, key));
-        let retained_paths: HashSet<_> = paths.collect();
+        let retained_paths: HashSet<_> = paths
+            .chain([self.get_state_path(branch, stop_lsn)])
+            .collect();
         for entry in fs::read_dir(self.get_directory(branch))? {
             let path = entry?.path();
-            if !path.ends_with(STATE_FILE_NAME) && !retained_paths.contains(&path) {
+            if !retained_paths.contains(&path) {
                 fs::remove_file(path)?;
             }
         }
@@ -228,7 +259,9 @@ impl Staging {
                 state.map(|state| (state.stop_lsn, state.object_keys))
             {
                 // After a failure, they are removed with their directory.
-                let _ = block_in_place(|| staging.remove_obsolete_files(branch, &object_keys));
+                let _ = block_in_place(|| {
+                    staging.remove_obsolete_files(branch, stop_lsn, &object_keys)
+                });
                 let read_state = || Ok(staging.read_state(branch)?.map(|(_, bytes)| bytes));
                 staging
                     .upload_state(branch, stop_lsn, object_keys, read_state, &errors)
@@ -326,7 +359,7 @@ impl StateWriter {
     /// `encoded` is the encoding of `state`.
     pub async fn finish_state(mut self, state: SavedState, encoded: Bytes) {
         let (staging, branch) = (&self.staging, self.branch);
-        let path = staging.get_directory(branch).join(STATE_FILE_NAME);
+        let path = staging.get_state_path(branch, state.stop_lsn);
         self.is_staged = self.try_write_file(&path, &encoded);
         if self.is_staged {
             return staging.start_upload(branch);

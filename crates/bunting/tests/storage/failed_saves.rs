@@ -262,16 +262,56 @@ fn list_host_files(cluster: &TestCluster, directory: &str) -> Vec<PathBuf> {
     entries.map(|entry| entry.unwrap().path()).collect()
 }
 
-/// Leaves the host stopped, and uploads denied.
-async fn damage_staged_state(cluster: &TestCluster) {
+/// Leaves the host stopped, and uploads denied. Returns the file's path and its intact content.
+async fn damage_staged_state(cluster: &TestCluster) -> (PathBuf, Vec<u8>) {
     cluster.inject_faults(DENY_UPLOADS).await;
     expect_failed_stop(cluster, "suspend", "AccessDenied").await;
     cluster.kill_node("compute-1");
-    std::fs::write(
-        list_host_files(cluster, "staging")[0].join("state"),
-        "damaged",
-    )
-    .unwrap();
+    let entries = std::fs::read_dir(&list_host_files(cluster, "staging")[0]).unwrap();
+    let mut paths = entries.map(|entry| entry.unwrap().path());
+    let path = paths
+        .find(|path| path.to_string_lossy().ends_with("-state"))
+        .unwrap();
+    let content = std::fs::read(&path).unwrap();
+    std::fs::write(&path, "damaged").unwrap();
+    (path, content)
+}
+
+/// PostgreSQL empties unlogged tables after a crash, and a stop whose upload is pending has not
+/// succeeded.
+#[tokio::test]
+async fn host_loss_before_the_upload_is_a_crash_and_serves_no_outdated_rows() {
+    let cluster = TestCluster::builder()
+        .with_arguments(["--compute-hosts=2"])
+        .start()
+        .await;
+    let main = create_unlogged_table(&cluster).await;
+    let host = get_compute_host(&cluster, &main).await;
+    cluster.suspend_compute(&main).await;
+    let sql = "DELETE FROM items WHERE id > 10; CREATE TABLE logged AS SELECT 7 AS value";
+    execute_sql(&main.connect_client().await, sql).await;
+    cluster.inject_faults(DENY_UPLOADS).await;
+    // The second request finds no compute, and must not confirm the stop either.
+    for _ in 0..2 {
+        expect_failed_stop(&cluster, "suspend", "AccessDenied").await;
+    }
+    cluster.kill_node(&host);
+    cluster.clear_faults().await;
+    let client = main.wait_for_connection().await;
+    assert_eq!(query_i64(&client, "SELECT count(*) FROM items").await, 0);
+    assert_eq!(query_i64(&client, "SELECT value FROM logged").await, 7);
+    execute_sql(&client, "INSERT INTO items VALUES (1, make_payload(1))").await;
+    cluster.suspend_compute(&main).await;
+
+    // The late upload neither replaces nor deletes the newer state.
+    cluster.start_node(&host).await;
+    wait_for_upload_count(&cluster, &host, 0.0).await;
+    cluster.kill_node(if host == "compute-1" {
+        "compute-2"
+    } else {
+        "compute-1"
+    });
+    check_table(&main.wait_for_connection().await, "items", 1).await;
 }
 
 #[tokio::test]
@@ -279,6 +319,8 @@ async fn damaged_state_is_replaced_by_its_copy_or_fails_the_start() {
     let cluster = TestCluster::start().await;
     let main = create_unlogged_table(&cluster).await;
     damage_staged_state(&cluster).await;
+    let copy_path = list_host_files(&cluster, "cache/saved").remove(0);
+    let outdated_copy = std::fs::read(&copy_path).unwrap();
     cluster.clear_faults().await;
     cluster.start_node("compute-1").await;
     wait_for_upload_count(&cluster, "compute-1", 0.0).await;
@@ -286,6 +328,18 @@ async fn damaged_state_is_replaced_by_its_copy_or_fails_the_start() {
     cluster.wipe_node("compute-1");
     cluster.start_node("compute-1").await;
     check_rows(&main).await;
+
+    // The copy of an earlier stop does not replace the state, so the staged pages outlast the repair.
+    let sql = "CREATE UNLOGGED TABLE later AS TABLE items";
+    execute_sql(&main.connect_client().await, sql).await;
+    let (state_path, intact_state) = damage_staged_state(&cluster).await;
+    std::fs::write(copy_path, outdated_copy).unwrap();
+    cluster.clear_faults().await;
+    cluster.start_node("compute-1").await;
+    expect_failed_stop(&cluster, "suspend", "cannot decode").await;
+    std::fs::write(state_path, intact_state).unwrap();
+    wait_for_upload_count(&cluster, "compute-1", 0.0).await;
+    check_table(&main.wait_for_connection().await, "later", ROW_COUNT).await;
 
     damage_staged_state(&cluster).await;
     std::fs::remove_dir_all(cluster.get_data_directory().join("compute-1/cache")).unwrap();
