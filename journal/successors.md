@@ -82,5 +82,10 @@ right. A restore at or before the creation time searched only the archive, so it
 an earlier stamp until that was archived. It now reaches the head, and the strict check passes the same
 seeds. Without a quorum it cannot, so a writer also waits until its clock has passed the creation time.
 
-One case remains: a restore to an instant that a lagging writer's clock has not reached. Closing it
-would delay every restore to the present by the permitted skew.
+Two restores to one instant could still differ, for two reasons.
+
+- A lagging writer's clock had not reached the instant. Waiting for the permitted skew would add 500 ms to every
+  restore to the present. The controller's pings already bound each host's clock, so it waits only for the measured lag.
+- A commit is stamped before it reaches the log, and no wait bounds that delay. The catalog therefore keeps each
+  copy's instant, and a later restore to it takes the same cut. A deleted copy's record lasts for a retention window,
+  and so for as long as the instant is restorable.

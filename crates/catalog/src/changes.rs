@@ -51,6 +51,8 @@ pub struct NewBranch {
     /// The branch in which `start` was found; `None` for a tenant's first branch.
     pub parent: Option<BranchId>,
     pub start: LogPoint,
+    /// For a restore: the instant of which `start` is the cut.
+    pub restored_time: Option<Timestamp>,
     pub log_configuration: LogConfiguration,
     pub compute_host: NodeAddress,
     pub password_seed: PasswordSeed,
@@ -110,6 +112,13 @@ impl TenantRecord {
         if let Some(source) = new.source {
             self.get_live_branch(source)?;
         }
+        if let Some((parent, time)) = new.parent.zip(new.restored_time)
+            && self
+                .find_restored_cut(parent, time)
+                .is_some_and(|lsn| lsn != new.start.lsn)
+        {
+            return Err(Refusal::Outdated);
+        }
         let parent = match new.parent {
             Some(parent) => self.check_branch_point(parent, new.start)?,
             None => None,
@@ -126,6 +135,7 @@ impl TenantRecord {
             source: new.source,
             parent,
             start: new.start,
+            restored_instant: new.parent.zip(new.restored_time),
             horizon: Horizon {
                 time: Timestamp::ZERO,
                 cut: new.start,
@@ -141,6 +151,14 @@ impl TenantRecord {
         };
         self.branches.insert(branch.id, Arc::new(branch));
         Ok(())
+    }
+
+    /// Returns the cut that the first restore to `time` found in the log of branch `id`. A commit
+    /// stamped before `time` can reach the log after that restore, so later ones keep this cut.
+    pub fn find_restored_cut(&self, id: BranchId, time: Timestamp) -> Option<types::Lsn> {
+        let mut copies = self.branches.values();
+        let copy = copies.find(|copy| copy.restored_instant == Some((id, time)))?;
+        Some(copy.start.lsn)
     }
 
     /// Returns the branch whose own log contains `point`, if cleanup still keeps that position.

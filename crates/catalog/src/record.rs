@@ -66,6 +66,8 @@ pub struct BranchRecord {
     /// The branch whose own log contains `start`; `None` if `start` is the template's end.
     pub parent: Option<BranchId>,
     pub start: LogPoint,
+    /// For a restore: the branch whose log was searched, and the instant of which `start` is the cut.
+    pub restored_instant: Option<(BranchId, Timestamp)>,
     pub horizon: Horizon,
     pub log_configuration: LogConfiguration,
     pub compute_host: NodeAddress,

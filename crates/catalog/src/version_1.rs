@@ -195,6 +195,7 @@ impl From<BranchRecord> for crate::BranchRecord {
             creation: old.creation,
             promotion: old.promotion,
             is_promotion_pending: false,
+            restored_instant: None,
             created_at: old.created_at,
             expires_at: old.expires_at,
             source: old.source,

@@ -302,16 +302,14 @@ async fn find_start(
             .await
         }
         Target::Time(time) => {
-            query_cut(
-                environment,
-                tenant,
-                branch,
+            let earlier_cut = tenant.find_restored_cut(branch.id, time);
+            let request = FindCut {
+                spec: tenant.build_branch_spec(branch),
                 time,
-                through_lsn,
-                timeout,
-                true,
-            )
-            .await
+                through_lsn: earlier_cut.unwrap_or(through_lsn),
+                expects_boot: true,
+            };
+            send_cut_request(environment, tenant, request, timeout).await
         }
         Target::Lsn(lsn) if (branch.start.lsn..=through_lsn).contains(&lsn) => {
             let request = ResolveLsn {
@@ -336,36 +334,24 @@ pub async fn find_cut(
     through_lsn: Lsn,
     timeout: Duration,
 ) -> Result<LogPoint> {
-    query_cut(
-        environment,
-        tenant,
-        branch,
-        time,
-        through_lsn,
-        timeout,
-        false,
-    )
-    .await
-}
-
-async fn query_cut(
-    environment: &impl Environment,
-    tenant: &TenantRecord,
-    branch: &BranchRecord,
-    time: Timestamp,
-    through_lsn: Lsn,
-    timeout: Duration,
-    expects_boot: bool,
-) -> Result<LogPoint> {
-    if through_lsn == branch.start.lsn {
-        return Ok(branch.start);
-    }
     let request = FindCut {
         spec: tenant.build_branch_spec(branch),
         time,
         through_lsn,
-        expects_boot,
+        expects_boot: false,
     };
+    send_cut_request(environment, tenant, request, timeout).await
+}
+
+async fn send_cut_request(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    request: FindCut,
+    timeout: Duration,
+) -> Result<LogPoint> {
+    if request.through_lsn == request.spec.log.start.lsn {
+        return Ok(request.spec.log.start);
+    }
     Ok(call_while_up(environment, &tenant.page_shards[0].node, &request, timeout).await?)
 }
 
@@ -401,6 +387,10 @@ fn plan_branch(
         password_seed,
         manager: request.authority,
         start,
+        restored_time: match request.target {
+            Target::Time(time) => Some(time),
+            _ => None,
+        },
         log_configuration: topology.choose_log_configuration(id)?,
         compute_host: topology.choose_compute_host(id)?.record.node.clone(),
     })

@@ -14,6 +14,16 @@ const WITNESS_COUNT: usize = 3;
 const PING_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Controller {
+    /// Waits until no compute host stamps a commit at or before the past instant `time`. A host that
+    /// lags by more than the wait's limit cannot commit.
+    pub async fn wait_for_host_clocks(&self, time: Timestamp) {
+        if let Some(host_time) = self.health.get_slowest_host_time()
+            && host_time < time
+        {
+            tokio::time::sleep(time.duration_since(host_time).min(2 * CLOCK_SKEW_MAX)).await;
+        }
+    }
+
     /// Uses this controller's clock once a log node agrees with it, and otherwise the lower median
     /// of all clocks.
     pub async fn start_request_clock(&self) -> RequestClock {

@@ -61,6 +61,7 @@ pub async fn create_tenant(
         expires_at: None,
         source: None,
         parent: None,
+        restored_time: None,
         start: template.end,
         password_seed: PasswordSeed::generate(),
         manager: Authority::Tenant,

@@ -63,6 +63,7 @@ pub fn build_new_branch(
     log_configuration: LogConfiguration,
 ) -> NewBranch {
     NewBranch {
+        restored_time: None,
         password_seed: PasswordSeed(0),
         manager: Authority::Tenant,
         id,

@@ -191,6 +191,27 @@ async fn child_restores_follow_its_own_lineage() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn restores_to_one_instant_are_equal() {
+    let clock = TestClock::create();
+    clock.set_offset(jiff::SignedDuration::from_millis(-450));
+    let cluster = TestCluster::start().await;
+    let main = create_source(&cluster).await;
+    cluster.kill_node("compute-1");
+    cluster
+        .start_node_with_environment("compute-1", &clock.get_environment())
+        .await;
+    let client = main.wait_for_connection().await;
+    client.batch_execute(INSERT).await.unwrap();
+    let (expected, time) = (read_xids(&main).await, get_time());
+    for _ in 0..2 {
+        let copy = cluster.restore_branch(&main, time).await;
+        client.batch_execute(INSERT).await.unwrap();
+        assert_eq!(read_xids(&copy).await, expected);
+    }
+    assert!(read_commits(&cluster, &main).await[1].time > time);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn lagging_writer_stamps_no_commit_before_the_creation_of_its_branch() {
     let clock = TestClock::create();
     clock.set_offset(jiff::SignedDuration::from_millis(-450));

@@ -3,4 +3,5 @@
 mod fixture;
 mod passwords;
 mod records;
+mod restores;
 mod updates;

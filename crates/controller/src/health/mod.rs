@@ -37,6 +37,19 @@ impl Health {
             .set(now.duration_since(time));
         Some(time)
     }
+
+    /// Returns a time that the clock of each compute host that is up has reached.
+    pub fn get_slowest_host_time(&self) -> Option<Timestamp> {
+        let nodes = self.nodes.lock();
+        let is_serving =
+            |node: &&Observation| node.record.role == node::Role::ComputeHost && !node.is_down();
+        let offsets = nodes
+            .0
+            .values()
+            .filter(is_serving)
+            .map(|node| node.clock_offset.0);
+        Some(Timestamp(Timestamp::now().0 + offsets.min()?))
+    }
 }
 
 impl ClusterView for Controller {

@@ -45,6 +45,11 @@ async fn run_fork(
     path: TenantPath,
     request: ForkRequest,
 ) -> Result<Json<api::Branch>> {
+    if let Target::Time(time) = request.target
+        && time <= request.clock.received_at
+    {
+        controller.wait_for_host_clocks(time).await;
+    }
     let fork = fork::fork_branch(controller.as_ref(), &path.tenant, &request);
     let tenant =
         maintenance::change_expiry(&controller, &path.tenant, request.expires_at, fork).await?;

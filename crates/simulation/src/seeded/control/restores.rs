@@ -53,8 +53,16 @@ impl Controller {
             .find_created_branch(request.operation)
             .ok_or("the copy is not in the returned record")?;
         world.record_event("branch", (source.id, time, copy.id, copy.start));
+        let repeated = published.branches.values().find(|other| {
+            other.id != copy.id
+                && copy
+                    .restored_instant
+                    .is_some_and(|it| other.restored_instant == Some(it))
+        });
         require!(
-            copy.start.lsn >= required_lsn && copy.start.max_commit_time <= time,
+            repeated.map_or(copy.start.lsn >= required_lsn, |other| other.start
+                == copy.start)
+                && copy.start.max_commit_time <= time,
             "wrong cut: a copy of {} as of {time} needs {required_lsn}, and starts at {:?}",
             source.id,
             copy.start
