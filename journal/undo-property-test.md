@@ -41,3 +41,19 @@ undo itself says which rows it skipped. The test needs its own verdict on each r
 | Count references from rows that the undo removes too | 21 |
 
 64 cases took 50 s on a shared machine with 32 cores and a load average near 40.
+
+## Review of the corrections
+
+A model that had not written the test compared each correction above with [the manual](../docs/undo.md).
+
+| Correction | Verdict |
+|---|---|
+| A parent's identity | Stricter than before |
+| A delete and an insert of one key are one update | Permits two outcomes for such a pair and its children. The twin still compares every value |
+| The later of two changes is reversed | The earlier one must be listed as a conflict, and the other commit's write must stay |
+| Equal values under `--merge-columns` | The flag is defined by values. Without it, the write is a conflict |
+| Letter case of a `citext` key | Permits a skip, and never a write |
+
+Seeds 7000 to 7119 then had one failure, 7011, a fault of the oracle. One transaction truncated a parent and inserted its
+key again, and a child of the new row returned as a child of the old one. The second correction exempted the children of
+a pair's deleted row only, and now exempts those of both. 110 of the 120 cases had exactly one permitted outcome.

@@ -81,10 +81,7 @@ impl Outcomes<'_> {
             }
             let first_change = list_mistakes(&child_id).next().unwrap();
             values.iter().all(lacks_key)
-                && !self
-                    .replacements
-                    .iter()
-                    .any(|[deleted_id, _]| deleted_id == id)
+                && !self.replacements.iter().any(|pair| pair.contains(id))
                 && first_change.old_parents.contains(&(*id, key.clone()))
         })
     }
