@@ -101,3 +101,9 @@ The target for the commit p99, 1.5x, is missed. The controller's memory peaked a
 | No changed block | 0.23 s |
 | 1,000 scattered rows deleted | 0.52 s |
 | The same after `VACUUM FULL`, which needs a full comparison | 8.1 s, or 5.6 times one scan |
+
+## References to recreated objects
+
+Reading such references by name covered only recreated columns, and a view or function does not exist yet when rows are
+loaded. All references are now restored as OIDs, so keys and foreign keys match, and one last `UPDATE` per table replaces
+the old OIDs. The ledger keeps the pairs for rows that a later undo restores.

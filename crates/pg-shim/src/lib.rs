@@ -22,6 +22,7 @@ mod abi;
 mod client;
 mod closed_databases;
 mod commit;
+mod confined_transactions;
 mod executor;
 mod files;
 mod owner_login;

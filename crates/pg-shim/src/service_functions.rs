@@ -1,11 +1,12 @@
-//! Confines the tenant-defined expressions that a service session evaluates: constraints, index
-//! expressions, defaults and casts.
+//! Confines the tenant-defined expressions that a service session or a confined transaction evaluates:
+//! constraints, index expressions, defaults and casts.
 //!
 //! **Invariant:** a tenant's function runs with its owner's privileges and cannot write. A built-in
 //! function that reaches other data than its arguments runs only in a statement that the controller
 //! has marked as free of such expressions.
 
 use crate::abi::{Datum, FmgrHookEventType, FmgrInfo, ObjectAccessType, Oid};
+use crate::confined_transactions::{Mode, get_mode, has_setting};
 use crate::report::{Level, Report};
 use std::cell::Cell;
 use std::ffi::{CStr, c_int, c_void};
@@ -45,8 +46,7 @@ const SEQUENCE_FUNCTION_NAMES: [&[u8]; 4] = [
 const RESTRICTED_FUNCTION: Report = Report {
     level: Level::Error,
     sqlstate: *b"42501",
-    message:
-        c"an expression cannot call this built-in function in a session of role pg_bunting_service",
+    message: c"an expression cannot call this built-in function during an undo",
     hint: c"Remove the call from constraints and defaults.",
 };
 
@@ -75,7 +75,7 @@ struct Function {
 
 /// # Safety
 ///
-/// Must run once, in the backend of a service session.
+/// Must run in a backend, outside any function.
 pub unsafe fn install_hooks() {
     // SAFETY: a backend has one thread.
     unsafe {
@@ -84,6 +84,22 @@ pub unsafe fn install_hooks() {
         NEXT_ACCESS_HOOK.set(crate::abi::object_access_hook);
         crate::abi::object_access_hook = Some(check_function_call);
     }
+}
+
+/// # Safety
+///
+/// Must follow `install_hooks`, outside any function.
+pub unsafe fn remove_hooks() {
+    // SAFETY: a backend has one thread.
+    unsafe {
+        crate::abi::needs_fmgr_hook = None;
+        crate::abi::fmgr_hook = None;
+        crate::abi::object_access_hook = NEXT_ACCESS_HOOK.take();
+    }
+}
+
+pub fn is_inside_function() -> bool {
+    CALL_DEPTH.get() > 0
 }
 
 /// # Safety
@@ -187,7 +203,9 @@ unsafe extern "C" fn check_function_call(
         }
         let (mut user, mut context) = (0, 0);
         crate::abi::GetUserIdAndSecContext(&mut user, &mut context);
-        let is_service_role = user == crate::abi::GetSessionUserId();
+        // `owner` stands for the service role until a script selects a table's owner, which may be itself.
+        let is_service_role = user == crate::abi::GetSessionUserId()
+            && (get_mode() == Mode::Off || !is_inside_function() && has_setting(c"role", c"none"));
         let is_restricted = |function: Function| {
             (function.has_restricted_name || function.accesses_sequence && is_service_role)
                 && !function.is_tenant_defined
@@ -206,7 +224,9 @@ unsafe extern "C" fn check_function_call(
             CStr::from_ptr(text).to_bytes()
         };
         let query = statement.strip_prefix(b"COPY (").unwrap_or(statement);
-        if CALL_DEPTH.get() > 0 || !query.starts_with(TRUSTED_STATEMENT_PREFIX.as_bytes()) {
+        let is_trusted =
+            get_mode() == Mode::Trusted || query.starts_with(TRUSTED_STATEMENT_PREFIX.as_bytes());
+        if is_inside_function() || !is_trusted {
             RESTRICTED_FUNCTION.raise_error();
         }
     }

@@ -28,7 +28,7 @@ const LIST_MEMBERS: &CStr = c"SELECT FROM pg_catalog.pg_auth_members WHERE rolei
 const NESTED_COMMAND: Report = Report {
     level: Level::Error,
     sqlstate: *b"42501",
-    message: c"a function cannot run this utility command in a session of role pg_bunting_service",
+    message: c"a function cannot run this utility command during an undo",
     hint: c"Remove the command from the functions that constraints, indexes and defaults call.",
 };
 const MEMBERSHIP: Report = Report {
@@ -52,7 +52,19 @@ pub unsafe fn begin_session() {
     }
 }
 
-/// Refuses `statement` if a function runs it in a service session. Returns whether
+/// # Safety
+///
+/// `statement` must be the parse tree of a utility command.
+pub unsafe fn get_command_name(statement: *mut Node) -> &'static CStr {
+    // SAFETY: a tag's name is a static string.
+    unsafe { CStr::from_ptr(GetCommandTagName(CreateCommandTag(statement))) }
+}
+
+pub fn is_service_session() -> bool {
+    IS_SERVICE_SESSION.load(Relaxed)
+}
+
+/// Refuses `statement` if a confined function runs it. Returns whether
 /// `check_members` must follow the statement.
 ///
 /// # Safety
@@ -60,12 +72,12 @@ pub unsafe fn begin_session() {
 /// `statement` must be the parse tree of a utility command. May raise a PostgreSQL error.
 pub unsafe fn check_command(statement: *mut Node, context: ProcessUtilityContext) -> bool {
     let is_nested = ![PROCESS_UTILITY_TOPLEVEL, PROCESS_UTILITY_SUBCOMMAND].contains(&context);
-    // SAFETY: a tag's name is a static string.
+    // SAFETY: as for this function.
     unsafe {
-        let command = CStr::from_ptr(GetCommandTagName(CreateCommandTag(statement)));
+        let command = get_command_name(statement);
         // A trusted extension's script runs as a superuser.
         if is_nested
-            && IS_SERVICE_SESSION.load(Relaxed)
+            && (is_service_session() || crate::service_functions::is_inside_function())
             && !NESTED_COMMANDS.contains(&command)
             && !crate::abi::superuser()
         {

@@ -4,13 +4,14 @@ use crate::abi::{
     DestReceiver, ParamListInfo, PlannedStmt, ProcessUtility_hook, ProcessUtilityContext,
     QueryCompletion, QueryEnvironment, standard_ProcessUtility,
 };
-use crate::{self_test, sequences, service_role};
+use crate::{confined_transactions, self_test, sequences, service_role};
 use std::ffi::c_char;
 
 /// The shim is the first preloaded library, so there is no earlier hook to call.
 pub fn install_hooks() {
     // SAFETY: the postmaster has one thread.
     unsafe { ProcessUtility_hook = Some(process_utility) };
+    confined_transactions::install_hooks();
 }
 
 unsafe extern "C" fn process_utility(
@@ -40,6 +41,12 @@ unsafe extern "C" fn process_utility(
             destination,
             completion,
         );
+        if context == crate::abi::PROCESS_UTILITY_TOPLEVEL
+            && !service_role::is_service_session()
+            && service_role::get_command_name((*statement).utilityStmt) == c"SET"
+        {
+            confined_transactions::update_mode();
+        }
         if adds_members {
             service_role::check_members();
         }

@@ -16,6 +16,10 @@ pub const CLOSED_DATABASE_OPTION: &str = " -c bunting.closed_database=";
 /// statement may call `setval`, `set_config` or the functions of large objects.
 pub const TRUSTED_STATEMENT_PREFIX: &str = "/* trusted */ ";
 
+/// `SET LOCAL` of this setting confines tenant-defined functions for the rest of a transaction, as in a
+/// service session. With the value `trusted`, statements count as having `TRUSTED_STATEMENT_PREFIX`.
+pub const CONFINEMENT_SETTING: &std::ffi::CStr = c"bunting.confinement";
+
 /// The key of the object that lists the blocks which the branch's compute reads most often.
 pub fn format_working_set_key(branch: crate::BranchKey) -> String {
     format!("compute/{branch}/working-set")

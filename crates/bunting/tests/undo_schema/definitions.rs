@@ -365,3 +365,24 @@ async fn selects_ddl_by_table_and_commit_and_writes_scripts() {
         .await;
     assert_dumps_equal(&dump_branch(&main).await, &after_mistake, "undo of an undo");
 }
+
+#[tokio::test]
+async fn a_restored_row_refers_to_the_table_that_earlier_undos_have_recreated() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    crate::run_transactions(
+        &main,
+        "CREATE TABLE a (); CREATE TABLE t AS SELECT 'a'::regclass AS relation",
+    )
+    .await;
+    let undo_delete = run_mistake(&main, "DELETE FROM t").await;
+    for _ in 0..2 {
+        let undo_drop = run_mistake(&main, "DROP TABLE a").await;
+        run_undo(&cluster, &undo_drop, &["--apply"]).await.unwrap();
+    }
+    run_undo(&cluster, &undo_delete, &["--apply"])
+        .await
+        .unwrap();
+    let client = main.connect_client().await;
+    assert_eq!(test_cluster::query_text(&client, "TABLE t").await, "a");
+}

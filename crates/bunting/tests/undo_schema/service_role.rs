@@ -153,7 +153,39 @@ async fn a_constraint_gets_no_privilege_of_the_service_role() {
             failure.get_message().contains(expected),
             "{expression}: {failure:?}"
         );
+
+        // The constraint is added after the script was printed, and `owner` runs that.
+        query_rows(&client, "ALTER TABLE t DROP CONSTRAINT t_check").await;
+        let script = run_undo(&cluster, &undo, &["--sql"]).await.unwrap();
+        query_rows(
+            &client,
+            &format!("ALTER TABLE t ADD CHECK ({expression} IS NOT NULL)"),
+        )
+        .await;
+        let owner = main.connect_client().await;
+        let result = owner.batch_execute(script["sql"].as_str().unwrap()).await;
+        assert!(
+            format!("{result:?}").contains(expected),
+            "{expression}: {result:?}"
+        );
+        query_rows(&owner, "ROLLBACK").await;
+        assert_eq!(query_text(&owner, "SELECT read_secrets()").await, "0");
     }
+
+    // Confinement runs a function as its owner, so no other role may request it.
+    query_rows(
+        &main.connect_client().await,
+        "CREATE ROLE guest LOGIN PASSWORD 'x'",
+    )
+    .await;
+    let guest = try_connect(&main.format_role_url("guest", "x"))
+        .await
+        .unwrap();
+    let result = guest.batch_execute("SET bunting.confinement = on").await;
+    assert!(
+        format!("{result:?}").contains("only a session of role"),
+        "{result:?}"
+    );
 
     // The default of a column that was added since reaches only the sequences of the table's owner.
     query_rows(&client, "INSERT INTO copies VALUES (1)").await;

@@ -1,5 +1,6 @@
 //! The statements that carry out a table's planned actions.
 
+use super::catalog::{ReplicaTrigger, Table};
 use super::constraints::{CONFLICTS, format_is_reversed};
 use super::plan::{ID, KEEPS, TID};
 use super::target::{Target, TargetColumn};
@@ -18,12 +19,6 @@ pub(super) fn apply_actions(target: &Target) -> Vec<String> {
     let writable = columns.filter(|column| column.definition.generation_expression.is_none());
     let is_awaited = format!("p.{ID} IN (SELECT required_id FROM {CONFLICTS} WHERE is_ordered)");
     let mut statements = Vec::new();
-    for trigger in &target.table.replica_triggers {
-        statements.push(format!(
-            "ALTER TABLE ONLY {table} DISABLE {}",
-            trigger.object
-        ));
-    }
     let delete = format!(
         "DELETE FROM ONLY {table} t USING {plan} p WHERE t.ctid = p.{TID} AND {is_reversed}"
     );
@@ -69,11 +64,15 @@ pub(super) fn apply_actions(target: &Target) -> Vec<String> {
              SELECT {names} FROM {plan} p WHERE {KEEPS} AND {TID} IS NULL AND {is_reversed}"
         ));
     }
-    for trigger in &target.table.replica_triggers {
-        statements.push(format!(
-            "ALTER TABLE ONLY {table} ENABLE {} {}",
-            trigger.mode, trigger.object
-        ));
+    disable_replica_triggers(&target.table, statements)
+}
+
+/// Returns `statements` between those that disable and enable the triggers that would fire in them.
+pub(super) fn disable_replica_triggers(table: &Table, mut statements: Vec<String>) -> Vec<String> {
+    let name = &table.name;
+    for ReplicaTrigger { object, mode } in &table.replica_triggers {
+        statements.insert(0, format!("ALTER TABLE ONLY {name} DISABLE {object}"));
+        statements.push(format!("ALTER TABLE ONLY {name} ENABLE {mode} {object}"));
     }
     statements
 }

@@ -33,7 +33,8 @@ impl Ledger {
 
     fn format_is_named(&self) -> String {
         let ids = join_list(self.named_entry_ids.iter().map(|id| format_literal(id)));
-        format!("entry.id = ANY (ARRAY[{ids}]::uuid[])")
+        // The entry of a recreated object has no commits, and outlasts the reversal of its undo.
+        format!("(entry.id = ANY (ARRAY[{ids}]::uuid[]) AND NOT isempty(entry.commits))")
     }
 
     /// The condition that an undo of the same commits has reversed the change `s` of `staging`.

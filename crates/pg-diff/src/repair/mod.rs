@@ -13,6 +13,7 @@ pub(crate) mod large_objects;
 pub(crate) mod ledger;
 mod plan;
 mod privileges;
+pub(crate) mod recreated_objects;
 pub(crate) mod report;
 mod selection;
 mod stage;
@@ -33,7 +34,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use target::Target;
 use transaction::Transaction;
-use types::names::TRUSTED_STATEMENT_PREFIX;
 
 /// A deadlock, or a unique value that no check has found, ends an attempt.
 const ATTEMPT_COUNT_MAX: usize = 6;
@@ -142,9 +142,9 @@ impl Repair {
         };
         let mut result = self.initial_result.clone();
         let begin = format!(
-            "{TRUSTED_STATEMENT_PREFIX}BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE;\nSET LOCAL ROLE NONE;\n{FORMAT_SETTINGS}{SESSION_SETTINGS}{TRANSACTION_SETTINGS}"
+            "BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE;\nSET LOCAL ROLE NONE;\n{FORMAT_SETTINGS}{SESSION_SETTINGS}{TRANSACTION_SETTINGS}"
         );
-        transaction.run_statement(begin).await?;
+        transaction.begin_confined(&begin).await?;
         if self.ledger.is_some() {
             transaction
                 .run_statement(format!("LOCK {LEDGER} IN EXCLUSIVE MODE"))
@@ -227,6 +227,12 @@ impl Repair {
         self.apply_actions(transaction, &targets, &sets).await?;
         transaction.add_to_script(bypass.end);
         schema.run_after_rows(transaction).await?;
+        if self.ledger.is_some() {
+            let restored_oids = Vec::from_iter(targets.iter().map(|target| target.table.oid));
+            let has_new_oids = reversals.iter().any(SchemaReversal::recreates_objects);
+            let table_oids = (!has_new_oids).then_some(restored_oids);
+            recreated_objects::update_references(transaction, table_oids).await?;
+        }
         Ok(result)
     }
 

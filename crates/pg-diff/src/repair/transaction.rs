@@ -9,6 +9,7 @@ use crate::sql::{decode_field, format_literal, join_list, join_with};
 use crate::{Output, Result, Session};
 use futures::SinkExt;
 use std::sync::Arc;
+use types::names::{CONFINEMENT_SETTING, TRUSTED_STATEMENT_PREFIX};
 
 pub(super) enum Statement {
     Text(String),
@@ -35,10 +36,31 @@ impl<'a> Transaction<'a> {
         }
     }
 
+    /// Runs the trusted `statements` that start the transaction, and confines tenant-defined functions
+    /// in the rest of it.
+    pub async fn begin_confined(&mut self, statements: &str) -> Result<()> {
+        let text = format!("{statements};\n{}", format_confinement("on"));
+        self.session
+            .run_statements(&format!("{TRUSTED_STATEMENT_PREFIX}{text}"))
+            .await?;
+        self.statements.push(Statement::Text(text));
+        Ok(())
+    }
+
     pub async fn run_statement(&mut self, statement: impl Into<String>) -> Result<()> {
         let statement = statement.into();
         self.session.run_statements(&statement).await?;
-        self.statements.push(Statement::Text(statement));
+        // The prefix marks a whole message, and a client may divide a script into messages in any way.
+        let text = match statement.strip_prefix(TRUSTED_STATEMENT_PREFIX) {
+            Some(text) => [
+                &format_confinement("trusted"),
+                text,
+                &format_confinement("on"),
+            ]
+            .join(";\n"),
+            None => statement,
+        };
+        self.statements.push(Statement::Text(text));
         Ok(())
     }
 
@@ -128,6 +150,13 @@ impl<'a> Transaction<'a> {
         }
         output.send_sql("COMMIT;\n").await
     }
+}
+
+fn format_confinement(mode: &str) -> String {
+    format!(
+        "SET LOCAL {} = '{mode}'",
+        CONFINEMENT_SETTING.to_string_lossy()
+    )
 }
 
 fn format_rows(lines: &str) -> String {

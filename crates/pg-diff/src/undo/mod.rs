@@ -6,7 +6,7 @@
 pub mod definitions;
 mod large_objects;
 mod net;
-mod references;
+pub(crate) mod references;
 mod refill;
 mod sessions;
 mod step;
@@ -92,7 +92,6 @@ impl Plan {
                 .and_then(|step| step.commits.last())
                 .map_or(Timestamp::ZERO, |commit| commit.time),
             step_count: steps.len(),
-            recreated_oids: Vec::new(),
             recreated_tables: HashMap::new(),
             recreated_columns: HashMap::new(),
         };

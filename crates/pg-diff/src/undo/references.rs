@@ -1,7 +1,7 @@
 //! Reads `regclass` and similar values as OIDs, so that they refer to the same object after a rename.
 
 use crate::repair::catalog::Column;
-use crate::sql::{join_list, join_with};
+use crate::sql::join_list;
 use crate::{Result, Session};
 use api::ErrorCode;
 use serde::Deserialize;
@@ -47,7 +47,7 @@ struct Type {
 }
 
 /// The types of a table's columns that may contain a reference, by OID.
-pub(super) struct ColumnTypes(HashMap<u32, Type>);
+pub(crate) struct ColumnTypes(HashMap<u32, Type>);
 
 impl ColumnTypes {
     pub async fn load_types(session: &Session, columns: &[Column]) -> Result<Self> {
@@ -62,11 +62,11 @@ impl ColumnTypes {
         Ok(Self(types.into_iter().map(|it| (it.oid, it)).collect()))
     }
 
-    /// Returns the expression that reads `column` of the row `t`. Only the objects `named_oids` are
-    /// read by name.
-    pub fn format_column(&self, column: &Column, named_oids: &[u32]) -> Result<String> {
+    /// Returns the expression that reads `column` of the row `t`. `new_oids` is an expression of
+    /// type `jsonb` that maps some OIDs to their replacements.
+    pub fn format_column(&self, column: &Column, new_oids: Option<&str>) -> Result<String> {
         let value = format!("t.{}", column.quoted_name);
-        self.format_value(&value, column.type_oid, named_oids)
+        self.format_value(&value, column.type_oid, new_oids)
             .ok_or_else(|| {
                 ErrorCode::Irreversible.with_message(format!(
                     "undo cannot restore column {}: its type {} contains a range of regclass or similar values",
@@ -83,21 +83,21 @@ impl ColumnTypes {
     }
 
     /// Returns `None` if a range contains a reference.
-    fn format_value(&self, value: &str, type_oid: u32, named_oids: &[u32]) -> Option<String> {
+    fn format_value(&self, value: &str, type_oid: u32, new_oids: Option<&str>) -> Option<String> {
         if !self.has_reference(type_oid) {
             return Some(value.to_owned());
         }
         let definition = &self.0[&type_oid];
         let format_part = |value: &str, index: usize| {
-            self.format_value(value, definition.part_oids[index], named_oids)
+            self.format_value(value, definition.part_oids[index], new_oids)
         };
         let text = match definition.kind {
             TypeKind::Scalar | TypeKind::Range => return None,
             TypeKind::Domain => return format_part(value, 0),
-            TypeKind::Reference => format!(
-                "CASE WHEN {value}::oid = ANY ('{{{}}}') THEN {value}::text ELSE {value}::oid::text END",
-                join_with(",", named_oids)
-            ),
+            TypeKind::Reference => match new_oids {
+                Some(map) => format!("coalesce({map} ->> {value}::oid::text, {value}::oid::text)"),
+                None => format!("{value}::oid::text"),
+            },
             TypeKind::Composite => {
                 let names = definition.field_names.iter().enumerate();
                 let fields =

@@ -106,7 +106,7 @@ impl<S: Snapshots> VersionReader<'_, S> {
         for chunk in updates.chunks(CHUNK_ROW_COUNT_MAX) {
             let columns = list_columns(&*head_pool.acquire_session().await?, table_oid).await?;
             let head =
-                Source::describe_table(&head_pool, &head_name, self.columns, &columns, &[]).await?;
+                Source::describe_table(&head_pool, &head_name, self.columns, &columns).await?;
             let (old_positions, head_positions) = chunk.iter().copied().unzip();
             let (mut old_stream, mut head_stream) = tokio::try_join!(
                 self.old.fetch_versions(old_positions),

@@ -48,8 +48,6 @@ pub(super) struct StepReader<'a> {
     pub step_count: usize,
     pub last_commit_time: Timestamp,
     pub head: Lsn,
-    /// The old OIDs of the objects that the steps read so far recreate.
-    pub recreated_oids: Vec<u32>,
     /// The names under which the steps read so far recreate a table or a column.
     pub recreated_tables: HashMap<u32, String>,
     pub recreated_columns: HashMap<(u32, i16), String>,
@@ -240,7 +238,6 @@ impl StepReader<'_> {
     }
 
     fn add_schema_reversal(&mut self, reversal: SchemaReversal) {
-        self.recreated_oids.extend(&reversal.recreated_oids);
         for table in &reversal.recreated_tables {
             self.recreated_tables.insert(table.oid, table.name.clone());
         }
@@ -347,13 +344,7 @@ impl StepReader<'_> {
         let columns = self.describe_columns(table.oid, first_columns);
         let describe_source = |side: usize, present_columns| {
             let name = &versions.tables[side].as_ref().unwrap_or(table).name;
-            Source::describe_table(
-                &versions.pools[side],
-                name,
-                &columns,
-                present_columns,
-                &self.recreated_oids,
-            )
+            Source::describe_table(&versions.pools[side], name, &columns, present_columns)
         };
         let reader = VersionReader {
             spool: &self.repair.spool,

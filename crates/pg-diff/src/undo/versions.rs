@@ -5,7 +5,7 @@ use super::net::NetChange;
 use super::references::ColumnTypes;
 use super::sessions::{PooledSession, SessionPool};
 use crate::repair::catalog::Column;
-use crate::repair::input::{ChangeWriter, Changes, Identity, SourceColumn};
+use crate::repair::input::{ChangeWriter, Changes, SourceColumn};
 use crate::spool::Spool;
 use crate::sql::join_with;
 use crate::{Output, Result};
@@ -38,13 +38,11 @@ pub(super) struct VersionStream<'a> {
 }
 
 impl<'a, S: Snapshots> Source<'a, S> {
-    /// A recreated column refers to the objects `recreated_oids` by name, because they get new OIDs.
     pub async fn describe_table(
         pool: &'a SessionPool<'a, S>,
         name: &'a str,
         columns: &[SourceColumn],
         present_columns: &[Column],
-        recreated_oids: &[u32],
     ) -> Result<Self> {
         let types =
             ColumnTypes::load_types(&*pool.acquire_session().await?, present_columns).await?;
@@ -52,13 +50,7 @@ impl<'a, S: Snapshots> Source<'a, S> {
             let present = present_columns
                 .iter()
                 .find(|it| it.number == column.definition.number);
-            let named_oids = match column.identity {
-                Identity::Number(_) => &[],
-                Identity::Name(_) => recreated_oids,
-            };
-            present
-                .map(|it| types.format_column(it, named_oids))
-                .transpose()
+            present.map(|it| types.format_column(it, None)).transpose()
         };
         Ok(Self {
             pool,

@@ -176,6 +176,18 @@ async fn restores_the_rows_of_any_table() {
             ..Case::default()
         },
         Case {
+            name: "surviving-references",
+            setup: "CREATE SCHEMA s; CREATE TABLE s.c (); CREATE VIEW s.v AS SELECT 1 AS one; CREATE FUNCTION s.f(s.c) RETURNS int RETURN 1;
+                CREATE TYPE link AS (namespace regnamespace, routine regprocedure);
+                CREATE TABLE t (relation regclass PRIMARY KEY, types regtype[], link link); CREATE TABLE child (relation regclass REFERENCES t);
+                INSERT INTO t VALUES ('s.c', '{s.c[],int}', '(s,\"s.f(s.c)\")'), ('s.v', '{s.c}', NULL), ('t', NULL, NULL);
+                INSERT INTO child VALUES ('s.c')",
+            mistake: "DELETE FROM t WHERE relation = 's.v'::regclass; DROP SCHEMA s CASCADE",
+            query: "SELECT * FROM t ORDER BY relation::text; TABLE child",
+            expected_result: "t+1~0-0",
+            ..Case::default()
+        },
+        Case {
             name: "recreated-serial",
             setup: "CREATE TABLE t (id int PRIMARY KEY, number serial); INSERT INTO t VALUES (1);
                 ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY visible ON t USING (true)",

@@ -104,6 +104,9 @@ impl<'a> SchemaExecution<'a> {
             let creation = &reversal.creation;
             run_creation(transaction, &creation.statements[creation.early_count..]).await?;
             reversal.verify_definitions(transaction).await?;
+            transaction
+                .run_statements(Vec::from_iter(reversal.oid_entries.clone()))
+                .await?;
         }
         self.set_names(transaction, &self.final_names.clone()).await
     }

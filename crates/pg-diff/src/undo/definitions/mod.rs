@@ -11,6 +11,7 @@ mod objects;
 
 pub(crate) use execution::SchemaExecution;
 
+use crate::repair::recreated_objects;
 use crate::{Result, Session};
 use api::{ApiError, ErrorCode};
 use changes::{Change, NOT_NULL_FIELD, describe_changes, extract_changes};
@@ -21,12 +22,6 @@ use std::collections::{HashMap, HashSet};
 
 const REFUSALS_LISTED_MAX: usize = 20;
 
-/// The objects $1, with their row types, array types and extension members.
-const LIST_IMPLIED_OBJECTS: &str = "
-WITH RECURSIVE objects (oid) AS (
-  SELECT unnest($1::oid[]) UNION SELECT objid FROM objects JOIN pg_depend ON refobjid = oid AND deptype IN ('i', 'e'))
-TABLE objects";
-
 /// The statements that surround the reversal of one step's rows.
 #[derive(Default)]
 pub struct SchemaReversal {
@@ -34,8 +29,10 @@ pub struct SchemaReversal {
     pub recreated_tables: Vec<RecreatedTable>,
     /// Added without a default before the rows. The row engine fills them.
     pub recreated_columns: Vec<RecreatedColumn>,
-    /// The old OIDs of all recreated objects.
-    pub recreated_oids: Vec<u32>,
+    /// The old OIDs of the recreated objects.
+    recreated_oids: Vec<u32>,
+    /// The statement that writes their new OIDs to the ledger.
+    oid_entries: Option<String>,
     /// The OIDs of the tables that the step created. They are dropped before the rows.
     pub dropped_tables: HashSet<u32>,
     pub descriptions: Vec<String>,
@@ -89,6 +86,8 @@ pub async fn plan_reversal(
     reversal.left_out = describe_changes(&left_out, false);
     let mut named = std::mem::take(&mut reversal.creation.referenced);
     named.extend(reversal.list_renamed());
+    reversal.oid_entries =
+        recreated_objects::plan_entries(before, &reversal.recreated_oids).await?;
     reversal.names = objects::list_names(before, &named).await?;
     Ok(reversal)
 }
@@ -179,6 +178,10 @@ async fn plan_changes(
 }
 
 impl SchemaReversal {
+    pub(crate) fn recreates_objects(&self) -> bool {
+        self.oid_entries.is_some()
+    }
+
     fn list_renamed(&self) -> Vec<Address> {
         let renames = self.changes.iter().filter(|change| change.is_rename());
         renames.map(Change::get_address).collect()
@@ -218,7 +221,7 @@ impl SchemaReversal {
                 });
             }
         }
-        self.recreated_oids = before.query_values(LIST_IMPLIED_OBJECTS, &[&oids]).await?;
+        self.recreated_oids = oids;
         Ok(())
     }
 }
