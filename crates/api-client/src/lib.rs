@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
 use api::{ErrorBody, ErrorCode};
-use local_cluster::DataDirectory;
 use reqwest::{Certificate, Url};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -24,7 +23,7 @@ const EARLY_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// Where the REST API is.
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Connection")]
-pub struct ServiceOptions {
+pub struct ApiOptions {
     /// The URLs of the controllers, separated by commas; the token is read from BUNTING_API_TOKEN
     /// [default: the local cluster]
     #[arg(
@@ -38,8 +37,6 @@ pub struct ServiceOptions {
     /// A PEM file of the certificate authorities to trust, instead of the system's
     #[arg(long, global = true, env = "BUNTING_API_CA", value_name = "FILE")]
     api_ca: Option<PathBuf>,
-    #[command(flatten)]
-    pub directory: DataDirectory,
 }
 
 pub struct Service {
@@ -48,10 +45,11 @@ pub struct Service {
     token: String,
 }
 
-impl ServiceOptions {
-    /// Returns false if the service is the local cluster.
-    pub fn has_api_url(&self) -> bool {
-        self.api_url.iter().any(|url| !url.trim().is_empty())
+impl ApiOptions {
+    /// Returns no URL if the service is the local cluster.
+    pub fn list_urls(&self) -> Vec<String> {
+        let urls = self.api_url.iter().filter(|url| !url.trim().is_empty());
+        urls.cloned().collect()
     }
 
     /// Returns the variables that give a child process the same remote service.
@@ -63,21 +61,20 @@ impl ServiceOptions {
         authorities.chain([("BUNTING_API_URL", self.api_url.join(",").into())])
     }
 
-    pub fn connect_service(&self) -> anyhow::Result<Service> {
+    /// `find_default` returns the URLs and the token to use if no URL is set.
+    pub fn connect_service(
+        &self,
+        find_default: impl FnOnce() -> anyhow::Result<(Vec<String>, String)>,
+    ) -> anyhow::Result<Service> {
         let token = std::env::var("BUNTING_API_TOKEN")
             .ok()
             .filter(|token| !token.trim().is_empty());
-        let mut urls: Vec<_> = self
-            .api_url
-            .iter()
-            .filter(|url| !url.trim().is_empty())
-            .cloned()
-            .collect();
+        let mut urls = self.list_urls();
         let token = match token {
             token if urls.is_empty() => {
-                let cluster = self.directory.open_cluster()?;
-                urls = cluster.get_api_urls();
-                token.unwrap_or_else(|| cluster.get_api_token().to_owned())
+                let default_token;
+                (urls, default_token) = find_default()?;
+                token.unwrap_or(default_token)
             }
             Some(token) => token,
             None => {

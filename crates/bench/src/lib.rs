@@ -85,7 +85,7 @@ struct DenseOptions {
     #[arg(long = "running")]
     uses_running_cluster: bool,
     #[command(flatten)]
-    service: api_client::ServiceOptions,
+    service: local_cluster::ServiceOptions,
 }
 
 #[derive(clap::Args)]
@@ -94,7 +94,7 @@ struct GenerateOptions {
     #[command(flatten)]
     options: WithSetup<generator::Options>,
     #[command(flatten)]
-    service: api_client::ServiceOptions,
+    service: local_cluster::ServiceOptions,
 }
 
 /// The systems to measure and their configuration.
@@ -226,7 +226,7 @@ async fn measure_systems<T: clap::Args>(
 /// `running`, Bunting is a temporary cluster.
 async fn measure_systems_on<T: clap::Args>(
     options: &WithSetup<T>,
-    running: Option<&api_client::ServiceOptions>,
+    running: Option<&local_cluster::ServiceOptions>,
     run_scenario: impl AsyncFn(&System, &T) -> anyhow::Result<report::Figures>,
 ) -> anyhow::Result<Report> {
     let setup = &options.setup;

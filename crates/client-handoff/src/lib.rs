@@ -13,6 +13,8 @@ mod tls;
 
 #[cfg(feature = "sender")]
 pub use sender::{Connection, SecretRecorder, TlsConnection};
+#[cfg(feature = "fuzzing")]
+pub use tls::fuzzing;
 pub use tls::{CipherSuite, TlsSecrets, TlsSession, TrafficSecret};
 
 use rustix::net::{

@@ -3,6 +3,9 @@
 //!
 //! No TLS library can import such a session, and kernel TLS is often unavailable.
 
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
+
 use ring::{aead, hkdf};
 use serde::{Deserialize, Serialize};
 use std::{

@@ -274,6 +274,7 @@ async fn apply_moves(
         return Ok(tenant);
     }
     let (shard_count, compute_count) = (shards.len(), computes.len());
+    let move_count = ShardChange::count_moves(&shards);
     if compute_count > 0 {
         fences::schedule_fences(environment, &tenant.name).await?;
     }
@@ -292,7 +293,7 @@ async fn apply_moves(
         compute_count,
         "reassigned"
     );
-    metrics::counter!("bunting_controller_shard_moves_total").increment(shard_count as u64);
+    metrics::counter!("bunting_controller_shard_moves_total").increment(move_count);
     metrics::counter!("bunting_controller_compute_moves_total").increment(compute_count as u64);
     Ok(tenant)
 }

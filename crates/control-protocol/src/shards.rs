@@ -31,6 +31,11 @@ pub struct ShardChange {
 }
 
 impl ShardChange {
+    /// A change of only the standby is no move.
+    pub(crate) fn count_moves(changes: &[Self]) -> u64 {
+        changes.iter().filter(|it| it.changes_owner()).count() as u64
+    }
+
     pub fn new(
         tenant: &TenantRecord,
         index: usize,
@@ -144,10 +149,7 @@ pub async fn apply_changes(
     changes: Vec<ShardChange>,
 ) -> Result<Arc<TenantRecord>> {
     let shard_count = changes.len();
-    let move_count = changes
-        .iter()
-        .filter(|change| change.changes_owner())
-        .count();
+    let move_count = ShardChange::count_moves(&changes);
     let update = environment.update_tenant(tenant, move |record| {
         changes.iter().for_each(|change| change.apply_to(record));
         Ok(())
@@ -159,7 +161,7 @@ pub async fn apply_changes(
         move_count,
         "changed page nodes"
     );
-    metrics::counter!("bunting_controller_shard_moves_total").increment(move_count as u64);
+    metrics::counter!("bunting_controller_shard_moves_total").increment(move_count);
     computes::update_running_computes(environment, &tenant).await?;
     Ok(tenant)
 }

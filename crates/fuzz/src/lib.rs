@@ -1,4 +1,4 @@
-//! Fuzz targets for the parsers of WAL, deltas, frames and stored objects.
+//! Fuzz targets for the parsers of WAL, deltas, frames, TLS records and stored objects.
 //!
 //! `tests/mutations.rs` runs each target on seeded mutations, and `scripts/fuzz` runs it under
 //! libFuzzer. Targets repair checksums, so that damaged input reaches the code behind them.
@@ -34,7 +34,7 @@ impl Target {
     }
 }
 
-const TARGETS: [Target; 6] = [
+const TARGETS: [Target; 7] = [
     Target {
         name: "wal",
         check_properties: wal::check_stream,
@@ -70,6 +70,12 @@ const TARGETS: [Target; 6] = [
         check_properties: layers::fuzzing::parse_structures,
         fixed_allocation_bytes: SEQUENCE_RESERVATION_BYTES,
         build_seeds: layers::fuzzing::build_seeds,
+    },
+    Target {
+        name: "tls",
+        check_properties: client_handoff::fuzzing::check_records,
+        fixed_allocation_bytes: PAGE_BUFFER_BYTES,
+        build_seeds: client_handoff::fuzzing::build_seeds,
     },
 ];
 

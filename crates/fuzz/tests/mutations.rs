@@ -73,3 +73,8 @@ fn decodes_or_rejects_mutated_log_objects() {
 fn decodes_or_rejects_mutated_layers() {
     check_target("layer");
 }
+
+#[test]
+fn decrypts_or_rejects_mutated_tls_records() {
+    check_target("tls");
+}

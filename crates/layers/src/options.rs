@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 
 /// A branch's active and frozen memtables fit in the write buffer beside its staged runs.
 const MEMTABLES_PER_BUFFER_MIN: u64 = 6;
@@ -72,9 +72,11 @@ impl StoreOptions {
 }
 
 impl Default for StoreOptions {
-    /// The defaults of the flags, overridden by the environment.
+    /// The defaults of the flags, whatever the environment says.
     fn default() -> Self {
-        Self::parse_from(["layers"])
+        let command = Self::command().mut_args(|argument| argument.env(None));
+        Self::from_arg_matches(&command.get_matches_from(["layers"]))
+            .expect("every flag must have a default")
     }
 }
 

@@ -14,6 +14,7 @@ mod metrics;
 mod ports;
 mod process;
 mod readiness;
+mod service_options;
 mod stop;
 mod temporary;
 
@@ -30,6 +31,7 @@ pub use launch::Launcher;
 pub use ports::PortBlock;
 pub use process::{NodeState, ProcessId, find_descendants};
 pub use rustix::process::Signal;
+pub use service_options::ServiceOptions;
 pub use stop::{find_postgres_processes, kill_processes};
 pub use temporary::TemporaryDirectory;
 

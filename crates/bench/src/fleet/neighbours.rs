@@ -46,7 +46,7 @@ pub(crate) struct Options {
     #[arg(long = "running")]
     pub uses_running_cluster: bool,
     #[command(flatten)]
-    service: api_client::ServiceOptions,
+    service: local_cluster::ServiceOptions,
 }
 
 struct Tenant {

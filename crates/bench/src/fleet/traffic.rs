@@ -78,7 +78,7 @@ pub(crate) struct Options {
     #[arg(long = "load-machines", value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     load_machine_count: u32,
     #[command(flatten)]
-    service: api_client::ServiceOptions,
+    service: local_cluster::ServiceOptions,
 }
 
 struct Tenant {

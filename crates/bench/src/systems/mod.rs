@@ -35,7 +35,7 @@ pub(crate) struct System {
 enum Kind {
     Bunting(Box<Bunting>),
     /// A running cluster, whose processes cannot be observed or signalled.
-    Remote(Service, api_client::ServiceOptions),
+    Remote(Service, local_cluster::ServiceOptions),
     Postgres(Box<Postgres>),
 }
 
@@ -52,7 +52,7 @@ impl System {
     pub async fn start(
         peer: Option<Peer>,
         setup: &Setup,
-        running: Option<&api_client::ServiceOptions>,
+        running: Option<&local_cluster::ServiceOptions>,
     ) -> anyhow::Result<Self> {
         let installation = setup.find_installation()?;
         let directory = TemporaryDirectory::create(&std::env::current_exe()?, &setup.directory)?;

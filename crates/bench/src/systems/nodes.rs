@@ -43,7 +43,7 @@ impl System {
         };
         let binary = std::env::current_exe()?;
         run_json_command(&binary, arguments, |command| {
-            command.envs(options.list_variables())
+            command.envs(options.api.list_variables())
         })
         .await
     }

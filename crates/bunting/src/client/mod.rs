@@ -11,7 +11,8 @@ mod retention;
 mod tenants;
 mod undo;
 
-pub use api_client::{Service, ServiceOptions};
+pub use api_client::Service;
+pub use local_cluster::ServiceOptions;
 pub use nodes::{NodeCommand, run_node_command};
 
 use crate::output::Output;

@@ -5,7 +5,6 @@ use local_cluster::{Role, find_postgres_processes, kill_processes};
 
 use super::Injector;
 use crate::cluster::{kill_nodes, pause_node, start_node};
-use crate::disk::erase_directory;
 use crate::wait::{RECOVERY_TIMEOUT, retry_until_success};
 
 impl Injector<'_> {
@@ -53,12 +52,7 @@ impl Injector<'_> {
             drop(paused);
         }
         self.sleep_randomly(1000..3000).await;
-        let node = self.choose_node(Role::PageNode).await?;
-        kill_nodes(&[&node])?;
-        erase_directory(&node.data_dir)?;
-        self.kill_computes().await?;
-        self.workload.wait_for_commits().await?;
-        self.cluster.start_node(&node).await
+        self.lose_node_and_computes(Role::PageNode).await
     }
 
     /// Needs no controller, which would first replace the page node.

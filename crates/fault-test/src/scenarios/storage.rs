@@ -148,7 +148,12 @@ impl Injector<'_> {
         let arguments = ["tenant", "split", &branch.tenant, "--shards=2"];
         self.cluster.service.run_command(&arguments).await?;
         self.sleep_randomly(0..2000).await;
-        let node = self.choose_node(Role::PageNode).await?;
+        self.lose_node_and_computes(Role::PageNode).await
+    }
+
+    /// Erases a node of `role`, and starts it again once new computes commit without it.
+    pub(super) async fn lose_node_and_computes(&mut self, role: Role) -> anyhow::Result<()> {
+        let node = self.choose_node(role).await?;
         kill_nodes(&[&node])?;
         erase_directory(&node.data_dir)?;
         self.kill_computes().await?;
@@ -172,12 +177,7 @@ impl Injector<'_> {
     }
 
     pub(super) async fn lose_controller_and_proxy(&mut self) -> anyhow::Result<()> {
-        let controller = self.choose_node(Role::Controller).await?;
-        kill_nodes(&[&controller])?;
-        erase_directory(&controller.data_dir)?;
-        self.kill_computes().await?;
-        self.workload.wait_for_commits().await?;
-        self.cluster.start_node(&controller).await?;
+        self.lose_node_and_computes(Role::Controller).await?;
         // A branch's URL names one proxy.
         let proxy = self.choose_node(Role::Proxy).await?;
         kill_nodes(&[&proxy])?;
