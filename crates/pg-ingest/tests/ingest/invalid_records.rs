@@ -117,3 +117,15 @@ async fn accepts_or_rejects_random_main_data_without_a_panic() {
         "{accepted_count} records were accepted"
     );
 }
+
+#[test]
+#[should_panic(expected = "the template has data checksums")]
+fn refuses_a_template_with_data_checksums() {
+    let template = StockPostgres::initialize("");
+    stock_postgres::run_command(
+        template
+            .build_command("pg_checksums")
+            .args(["--enable", "--no-sync"]),
+    );
+    crate::harness::load_template(&template);
+}
