@@ -134,11 +134,8 @@ impl Plan {
     }
 
     fn list_files(&self) -> anyhow::Result<Vec<GeneratedFile>> {
-        self.catalog.list_files(&Ledger::new_dense(
-            self.seed,
-            self.invoice_count,
-            Vec::new(),
-        ))
+        self.catalog
+            .list_files(&Ledger::new_dense(self.seed, self.invoice_count))
     }
 
     async fn load_template(&self, objects: &ObjectClient) -> anyhow::Result<TemplateState> {

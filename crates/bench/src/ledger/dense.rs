@@ -186,14 +186,15 @@ impl Ledger {
         self.seed
     }
 
-    /// `commits` has those of each writer.
-    pub(crate) fn new_dense(seed: u64, invoice_count: i32, commits: Vec<Vec<Commit>>) -> Self {
+    /// Returns a ledger without writers.
+    pub(crate) fn new_dense(seed: u64, invoice_count: i32) -> Self {
         Self {
             schema: Schema::Dense,
             seed,
             account_count: invoice_count,
             clock_tolerance: 0,
-            commits: commits.into_iter().map(Into::into).collect(),
+            writer_count: 0,
+            commits: Default::default(),
         }
     }
 
@@ -217,10 +218,10 @@ impl Ledger {
                 acknowledged_at: 0,
             }));
         }
-        Ok(Self::new_dense(
-            row.get::<_, i64>("seed") as u64,
-            row.get("invoice_count"),
-            commits,
-        ))
+        Ok(Self {
+            writer_count,
+            commits: commits.into_iter().map(Into::into).collect(),
+            ..Self::new_dense(row.get::<_, i64>("seed") as u64, row.get("invoice_count"))
+        })
     }
 }

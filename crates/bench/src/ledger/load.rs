@@ -87,7 +87,7 @@ impl Ledger {
             is_stopping: Arc::default(),
             results: Vec::new(),
         };
-        let writers: Vec<i32> = (0..self.commits.len().try_into()?).collect();
+        let writers: Vec<i32> = (0..self.writer_count.try_into()?).collect();
         let mut connections = Vec::new();
         for writers in writers.chunks(WRITERS_PER_THREAD).map(<[i32]>::to_vec) {
             let (connected_sender, connected) = oneshot::channel();
@@ -137,7 +137,7 @@ impl Ledger {
                 .await
         };
         // `try_join_all` of many futures reports an error only after those before it have ended.
-        let writers: FuturesUnordered<_> = (0..self.commits.len().try_into()?).map(run).collect();
+        let writers: FuturesUnordered<_> = (0..self.writer_count.try_into()?).map(run).collect();
         writers.try_collect().await
     }
 }
@@ -204,7 +204,7 @@ impl Writer {
     ) -> anyhow::Result<()> {
         let account_count = self.ledger.account_count;
         let ranks = Zipf::new(f64::from(account_count), self.options.zipf_exponent)?;
-        let writer_count = self.ledger.commits.len() as f64;
+        let writer_count = self.ledger.writer_count as f64;
         let interval = self
             .options
             .rate

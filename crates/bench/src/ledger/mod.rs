@@ -75,6 +75,8 @@ pub struct Ledger {
     schema: Schema,
     seed: u64,
     account_count: i32,
+    /// The writers of a load. Earlier runs may have left the commits of more.
+    writer_count: usize,
     /// How far the clock that stamps commits may differ from this machine's, in microseconds.
     clock_tolerance: i64,
     /// Indexed by writer, then by sequence.
@@ -92,6 +94,7 @@ impl Ledger {
             schema: Schema::Simple,
             seed: rand::random(),
             account_count,
+            writer_count,
             clock_tolerance: 0,
             commits: (0..writer_count).map(|_| Mutex::default()).collect(),
         };
