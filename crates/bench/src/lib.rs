@@ -5,6 +5,7 @@
 
 mod fleet;
 mod generator;
+mod hosts;
 pub mod ledger;
 mod page_path;
 mod report;
@@ -185,7 +186,8 @@ pub async fn run_benchmark(mut options: Options) -> anyhow::Result<Report> {
         Some(Scenario::Cold(options)) => measure_systems(options, cold::run_scenario).await,
         Some(Scenario::Failover(options)) => {
             scenarios::failover::add_spare_nodes(&mut options.setup.cluster);
-            measure_systems(options, scenarios::failover::run_scenario).await
+            let running = options.scenario.get_running_cluster();
+            measure_systems_on(options, running, scenarios::failover::run_scenario).await
         }
         Some(Scenario::Fleet(options)) => measure_systems(options, fleet::idle::run_scenario).await,
         Some(Scenario::Neighbours(options)) if options.scenario.uses_running_cluster => {

@@ -16,6 +16,7 @@ use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Statement};
 
 use super::{Commit, Ledger, Schema, dense};
+use crate::hosts::rotate_hosts;
 
 const WRITERS_PER_THREAD: usize = 24;
 const RECONNECT_DELAY: Duration = Duration::from_millis(10);
@@ -158,7 +159,7 @@ impl Drop for Load {
 }
 
 /// The SQLSTATE classes are connection exception, insufficient resources and operator intervention.
-fn is_session_failure(code: &SqlState) -> bool {
+pub(crate) fn is_session_failure(code: &SqlState) -> bool {
     matches!(&code.code()[..2], "08" | "53" | "57")
 }
 
@@ -179,7 +180,7 @@ impl Writer {
         id: i32,
         options: LoadOptions,
     ) -> anyhow::Result<Self> {
-        let client = crate::connect_client(url).await?;
+        let client = crate::connect_client(&rotate_hosts(url, id as usize)).await?;
         let texts = match ledger.schema {
             Schema::Dense => vec![dense::TRANSACTION.to_owned()],
             Schema::Simple if options.is_interactive => vec![UPDATE.to_owned(), INSERT.to_owned()],
@@ -260,6 +261,7 @@ impl Writer {
                 _ if is_stopping.load(Ordering::Relaxed) => return Err(error),
                 _ => sleep(RECONNECT_DELAY).await,
             }
+            self.url = rotate_hosts(&self.url, 1);
             let repeat = async {
                 *self = Self::connect(&self.ledger, &self.url, self.id, self.options).await?;
                 self.change_account(sequence as i64, account).await

@@ -29,6 +29,7 @@ pub(crate) use dense::{DOCUMENT_BYTES, Field, SELECTED_ROW_COUNT};
 pub(crate) use dense_loader::DenseLoader;
 pub(crate) use dense_queries::{Execution, Plan, Query};
 pub(crate) use dense_rows::{BIGINT_TYPE_OID, Table, Value};
+pub(crate) use load::is_session_failure;
 pub use load::{Load, LoadOptions};
 pub(crate) use permutation::Permutation;
 

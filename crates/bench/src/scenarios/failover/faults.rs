@@ -8,9 +8,8 @@ use local_cluster::{ProcessId, Signal, find_descendants, kill_processes};
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
-use super::{Fault, Options, lost_time::compute_lost_seconds};
+use super::{Fault, Options, Results, summary::summarize_commits};
 use crate::ledger::Ledger;
-use crate::scenarios::main_job::get_latency;
 use crate::systems::{Bunting, Database};
 
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -25,8 +24,6 @@ const STEADY_PERIOD: Duration = Duration::from_secs(1);
 const STEADY_RATE_RATIO: f64 = 0.95;
 /// Lets the requests that precede an object-store outage finish.
 const STORE_OUTAGE_LEAD_TIME: Duration = Duration::from_millis(500);
-
-type Results = Vec<(String, f64)>;
 
 pub(super) struct Trial<'a> {
     bunting: &'a Bunting,
@@ -63,7 +60,7 @@ impl<'a> Trial<'a> {
         ledger: Ledger,
         options: &Options,
     ) -> anyhow::Result<Self> {
-        let offered_rate = options.ledger.rate.context("--rate is required")?.into();
+        let offered_rate = options.get_rate()?;
         let client = crate::connect_client(&database.url).await?;
         client
             .batch_execute("CREATE TABLE probes (id integer)")
@@ -213,39 +210,13 @@ impl<'a> Trial<'a> {
         Ok(())
     }
 
-    /// Returns the throughput, the latency percentiles, the lost seconds and the longest time without
-    /// any acknowledgement.
     fn summarize_commits(&self, prefix: &str, start: Timestamp) -> anyhow::Result<Results> {
         let end = Timestamp::now();
         let commits = self.ledger.find_commits(start, end);
         ensure!(!commits.is_empty(), "no commit between {start} and {end}");
-        let mut latencies: Vec<_> = commits.iter().map(get_latency).collect();
-        latencies.sort_unstable();
-        let get_quantile =
-            |permille: usize| latencies[(latencies.len() * permille).div_ceil(1000) - 1];
-        let times = commits.iter().map(|commit| commit.acknowledged_at);
-        let mut times: Vec<i64> = times
-            .chain([start, end].map(|time| time.as_microsecond()))
-            .collect();
-        times.sort_unstable();
-        let gap_max = times.windows(2).map(|pair| pair[1] - pair[0]).max();
-        let seconds = Vec::from_iter(times[1..].iter().map(|time| (time - times[0]) as f64 / 1e6));
-        let figures = [
-            (
-                "tps",
-                commits.len() as f64 / end.duration_since(start).as_secs_f64(),
-            ),
-            (
-                "lost_seconds",
-                compute_lost_seconds(&seconds, self.offered_rate),
-            ),
-            ("p99_ms", to_milliseconds(get_quantile(990))),
-            ("p999_ms", to_milliseconds(get_quantile(999))),
-            ("gap_ms", gap_max.unwrap_or_default() as f64 / 1e3),
-        ];
-        Ok(figures
-            .map(|(name, value)| (format!("{prefix}{name}"), value))
-            .into())
+        let results = summarize_commits(&self.ledger, start..end, self.offered_rate);
+        let add_prefix = |(name, value)| (format!("{prefix}{name}"), value);
+        Ok(results.into_iter().map(add_prefix).collect())
     }
 
     async fn measure_log_outage(&self, name: String, signal: Signal) -> anyhow::Result<Results> {

@@ -1,9 +1,12 @@
 //! What clients see when one node fails under load. Every row is checked after each fault.
 
+mod external;
 mod faults;
 mod lost_time;
 mod restores;
+mod summary;
 
+use anyhow::Context;
 use clap::ValueEnum;
 use local_cluster::ClusterOptions;
 
@@ -11,6 +14,9 @@ use super::LedgerOptions;
 use crate::report::Figures;
 use crate::systems::System;
 use faults::Trial;
+use restores::Restores;
+
+type Results = Vec<(String, f64)>;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -22,7 +28,12 @@ pub(crate) struct Options {
     #[command(flatten)]
     ledger: LedgerOptions,
     /// The faults to inject, one after another [default: all]
-    #[arg(long = "fault", value_name = "FAULT", value_delimiter = ',')]
+    #[arg(
+        long = "fault",
+        value_name = "FAULT",
+        value_delimiter = ',',
+        group = "fault_source"
+    )]
     injected_faults: Vec<Fault>,
     /// A writer reconnects after this time without an answer from a failed compute
     #[arg(long, default_value = "2s", value_parser = humantime::parse_duration)]
@@ -31,8 +42,43 @@ pub(crate) struct Options {
     #[arg(long = "during-store-outage")]
     has_store_outage: bool,
     /// Also start a restore at this interval, and time it up to its first answer
-    #[arg(long, value_parser = humantime::parse_duration, requires = "injected_faults", conflicts_with = "has_store_outage")]
+    #[arg(long, value_parser = humantime::parse_duration, requires = "fault_source", conflicts_with = "has_store_outage")]
     restore_interval: Option<std::time::Duration>,
+    /// Inject no fault. Each line of standard input ends a window of the measurement and names the
+    /// next one, until the input ends
+    #[arg(
+        long = "external-faults",
+        group = "fault_source",
+        conflicts_with = "has_store_outage"
+    )]
+    has_external_faults: bool,
+    /// Write the commit rate of each 100 ms to this CSV file
+    #[arg(
+        long,
+        value_name = "FILE",
+        requires = "has_external_faults",
+        conflicts_with = "injected_faults"
+    )]
+    rate_file: Option<std::path::PathBuf>,
+    /// Spread the sessions over these proxies. A writer whose session fails tries the next one
+    #[arg(long = "proxy", value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(requires = "has_external_faults", conflicts_with = "injected_faults")]
+    proxy_addresses: Vec<String>,
+    /// Use the running cluster, which keeps the tenant dense for the next run
+    #[arg(long = "running", requires_all = ["has_external_faults", "dense_size"], conflicts_with = "injected_faults")]
+    uses_running_cluster: bool,
+    #[command(flatten)]
+    service: api_client::ServiceOptions,
+}
+
+impl Options {
+    pub fn get_running_cluster(&self) -> Option<&api_client::ServiceOptions> {
+        self.uses_running_cluster.then_some(&self.service)
+    }
+
+    fn get_rate(&self) -> anyhow::Result<f64> {
+        Ok(self.ledger.rate.context("--rate is required")?.into())
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -63,9 +109,18 @@ pub(crate) fn add_spare_nodes(cluster: &mut ClusterOptions) {
 }
 
 pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::Result<Figures> {
+    if options.has_external_faults {
+        return external::run_scenario(system, options).await;
+    }
     let bunting = system.get_bunting()?;
     let (database, ledger) = options.ledger.create_ledger(system).await?;
-    let mut trial = Trial::prepare(bunting, database, ledger, options).await?;
+    let mut trial = Trial::prepare(bunting, database.clone(), ledger.clone(), options).await?;
+    let restores = Restores {
+        system,
+        source: &database,
+        ledger: &ledger,
+        options,
+    };
     system.finish_loading().await?;
     let faults = if options.injected_faults.is_empty() {
         Fault::value_variants()
@@ -86,31 +141,21 @@ pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::
             trial.ledger.start_load(url, load_options).await?
         };
         tokio::time::sleep(options.ledger.warm_up.min(options.ledger.duration)).await;
-        let source = trial.database.clone();
         let (end_sender, end) = tokio::sync::oneshot::channel::<()>();
-        let (mut results, restore_times) = tokio::try_join!(
+        let (results, restore_results) = tokio::try_join!(
             async {
                 let _end_sender = end_sender;
                 trial.measure_fault(fault).await
             },
             async {
                 // A copy's URL names one proxy.
-                match options
-                    .restore_interval
-                    .filter(|_| fault != Fault::ProxyKilled)
-                {
-                    Some(interval) => {
-                        restores::measure_restores(bunting, &source, interval, end).await
-                    }
-                    None => Ok(Vec::new()),
+                if fault == Fault::ProxyKilled {
+                    return Ok(Vec::new());
                 }
+                restores.measure_until(end).await
             }
         )?;
-        for percent in [50, 99].into_iter().filter(|_| !restore_times.is_empty()) {
-            let time = restore_times[(restore_times.len() * percent).div_ceil(100) - 1];
-            results.push((format!("restore_p{percent}_ms"), time.as_secs_f64() * 1e3));
-        }
-        for (name, figure) in results {
+        for (name, figure) in results.into_iter().chain(restore_results) {
             figures.add_figure(format!("{}.{name}", value.get_name()), figure);
         }
         load.stop_writers().await?;

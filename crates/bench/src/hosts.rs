@@ -1,0 +1,42 @@
+//! Connection URLs that list several proxies, as in `postgresql://user@host1:5432,host2:5432/name`.
+
+/// Returns the text before the host list, the list, and the text after it.
+fn split_url(url: &str) -> (&str, &str, &str) {
+    let (prefix, rest) = url.split_at(url.find('@').map_or(url.len(), |index| index + 1));
+    let (hosts, suffix) = rest.split_at(rest.find('/').unwrap_or(rest.len()));
+    (prefix, hosts, suffix)
+}
+
+/// Returns `url` unchanged if `hosts` is empty.
+pub(crate) fn replace_hosts(url: &str, hosts: &[String]) -> String {
+    if hosts.is_empty() {
+        return url.to_owned();
+    }
+    let (prefix, _, suffix) = split_url(url);
+    format!("{prefix}{}{suffix}", hosts.join(","))
+}
+
+/// Moves the first `count` hosts to the end of the list, which a client tries in order.
+pub(crate) fn rotate_hosts(url: &str, count: usize) -> String {
+    let (prefix, hosts, suffix) = split_url(url);
+    let mut hosts: Vec<&str> = hosts.split(',').collect();
+    let count = count % hosts.len();
+    hosts.rotate_left(count);
+    format!("{prefix}{}{suffix}", hosts.join(","))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn changes_only_the_host_list() {
+        let url = "postgresql://u:p@a:1/db?options=x,y";
+        assert_eq!(rotate_hosts(&replace_hosts(url, &[]), 1), url);
+        let url = replace_hosts(url, &["b:2".into(), "c:3".into()]);
+        assert_eq!(
+            rotate_hosts(&url, 3),
+            "postgresql://u:p@c:3,b:2/db?options=x,y"
+        );
+    }
+}
