@@ -17,6 +17,7 @@ pub mod log_stream;
 pub mod page;
 mod request;
 mod response_memory;
+mod retransmission;
 mod server;
 pub mod succession;
 pub mod traffic;
