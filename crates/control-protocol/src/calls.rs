@@ -3,11 +3,12 @@
 use crate::Environment;
 use futures::future::{Either, select};
 use std::{pin::pin, time::Duration};
-use types::NodeAddress;
+use types::{NodeAddress, PageShard};
 
 const DOWN_POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// Covers the ping that notices a node's return.
 const RETURN_TIMEOUT: Duration = Duration::from_millis(600);
+const STANDBY_HEDGE_DELAY: Duration = Duration::from_millis(100);
 
 /// Sends `request` to `node`, and fails as soon as that node is found to be down.
 pub async fn call_while_up<R: rpc::Request>(
@@ -20,6 +21,31 @@ pub async fn call_while_up<R: rpc::Request>(
     match select(call, pin!(wait_until_down(environment, node))).await {
         Either::Left((response, _)) => response,
         Either::Right((error, _)) => Err(error),
+    }
+}
+
+/// Sends `request` to the owner of `shard`, and to its standby too if the owner is slow or
+/// unavailable. An error is always the owner's, because a standby can fail on a valid request.
+pub async fn call_replicas<R: rpc::Request>(
+    environment: &impl Environment,
+    shard: &PageShard,
+    request: &R,
+    timeout: Duration,
+) -> rpc::Result<R::Response> {
+    let owner_call = pin!(call_while_up(environment, &shard.node, request, timeout));
+    let Some(standby) = &shard.standby else {
+        return owner_call.await;
+    };
+    let standby_call = pin!(async {
+        environment.sleep_for(STANDBY_HEDGE_DELAY).await;
+        call_while_up(environment, standby, request, timeout).await
+    });
+    match select(owner_call, standby_call).await {
+        Either::Left((Err(error), standby_call)) if error.kind == rpc::ErrorKind::Unavailable => {
+            standby_call.await.or(Err(error))
+        }
+        Either::Right((Err(_), owner_call)) => owner_call.await,
+        Either::Left((result, _)) | Either::Right((result, _)) => result,
     }
 }
 

@@ -5,7 +5,7 @@
 
 use crate::{
     Environment, assignments,
-    calls::call_while_up,
+    calls::{call_replicas, call_while_up},
     clock::{RequestClock, run_until_timeout},
     error::{Error, Result},
     fences, logs,
@@ -352,7 +352,7 @@ async fn send_cut_request(
     if request.through_lsn == request.spec.log.start.lsn {
         return Ok(request.spec.log.start);
     }
-    Ok(call_while_up(environment, &tenant.page_shards[0].node, &request, timeout).await?)
+    Ok(call_replicas(environment, &tenant.page_shards[0], &request, timeout).await?)
 }
 
 /// Each attempt takes a new ID, because an earlier one may have used its ID with another start.

@@ -100,7 +100,8 @@ impl BranchRegistry {
         shard: ShardId,
     ) -> rpc::Result<BranchLease> {
         if let (Replica::Standby, _) = self.check_assignment(spec, shard)? {
-            let message = format!("the standby of shard {shard} serves only pages and boot states");
+            let message =
+                format!("the standby of shard {shard} serves only pages, cuts and boot states");
             return Err(ErrorKind::InvalidRequest.with_message(message));
         }
         self.open_replica(spec, shard).await
@@ -114,6 +115,35 @@ impl BranchRegistry {
         shard: ShardId,
     ) -> rpc::Result<BranchLease> {
         let (replica, generation) = self.check_assignment(spec, shard)?;
+        self.open_instance(spec, shard, replica, generation).await
+    }
+
+    /// After a takeover, opens the branch as a standby if it or its parent still has such an instance.
+    pub async fn open_former_standby(
+        self: &Arc<Self>,
+        spec: &BranchSpec,
+        shard: ShardId,
+    ) -> Option<BranchLease> {
+        let BranchKey { tenant, branch } = spec.log.key;
+        let parent = spec.ancestors.first().map(|parent| parent.branch);
+        let standby = std::iter::once(branch)
+            .chain(parent)
+            .find_map(|branch| {
+                self.find_instance(BranchKey { tenant, branch }, shard, Replica::Standby)
+            })
+            .filter(|standby| !standby.closed.is_cancelled())?;
+        let generation = standby.identity.assignment_generation;
+        let result = self.open_instance(spec, shard, Replica::Standby, generation);
+        result.await.ok()
+    }
+
+    async fn open_instance(
+        self: &Arc<Self>,
+        spec: &BranchSpec,
+        shard: ShardId,
+        replica: Replica,
+        generation: u32,
+    ) -> rpc::Result<BranchLease> {
         let template = self.templates.load_template(spec.template).await?;
         let lease = self
             .open_lineage(spec, shard, replica, generation, &template)?
@@ -193,7 +223,7 @@ impl BranchRegistry {
             );
         }
         let shards = tenants.entry(tenant).or_default();
-        if replica == Replica::Standby
+        if let (Replica::Standby, _) = self.check_assignment(spec, shard)?
             && let Some(owner) = shards.get_mut(&(shard, Replica::Owner))
         {
             if owner.assignment_generation > generation {

@@ -1,9 +1,10 @@
 //! The handlers of `rpc::page`.
 
-use crate::branch::Branch;
+use crate::branch::{Branch, BranchLease};
 use crate::error::convert_error;
 use crate::hint_bits::HintWriter;
 use crate::registry::BranchRegistry;
+use crate::standby::query_instances;
 use bytes::Bytes;
 use layers::MissPolicy;
 use rpc::page::{
@@ -66,12 +67,14 @@ async fn open_branch(registry: Arc<BranchRegistry>, request: OpenBranch) -> Resu
 
 async fn get_boot_state(registry: Arc<BranchRegistry>, request: GetBootState) -> Result<BootState> {
     let GetBootState { spec, lsn } = request;
-    let branch = registry.open_replica(&spec, get_first_shard(&spec)).await?;
-    branch.wait_until_readable(lsn).await?;
-    branch.start_boot_prefetch(lsn);
-    branch
-        .run_with_repair(|| branch.reader.read_boot_state(lsn))
-        .await
+    let read_boot_state = |branch: BranchLease| async move {
+        branch.wait_until_readable(lsn).await?;
+        branch.start_boot_prefetch(lsn);
+        branch
+            .run_with_repair(|| branch.reader.read_boot_state(lsn))
+            .await
+    };
+    query_instances(&registry, &spec, get_first_shard(&spec), read_boot_state).await
 }
 
 async fn get_pages(registry: Arc<BranchRegistry>, request: GetPages) -> Result<Bytes> {
@@ -162,13 +165,24 @@ async fn wait_for_ingest(
 }
 
 async fn find_cut(registry: Arc<BranchRegistry>, request: FindCut) -> Result<LogPoint> {
+    let search = |branch| search_cut(branch, &request);
+    query_instances(
+        &registry,
+        &request.spec,
+        get_first_shard(&request.spec),
+        search,
+    )
+    .await
+}
+
+/// A standby's commit index may lack entries, but they only shorten the search of the record index.
+async fn search_cut(branch: BranchLease, request: &FindCut) -> Result<LogPoint> {
     let FindCut {
-        spec,
         time,
         through_lsn,
         expects_boot,
-    } = request;
-    let branch = registry.open_branch(&spec, get_first_shard(&spec)).await?;
+        ..
+    } = *request;
     let start = branch.identity.start;
     if through_lsn <= start.lsn || time < start.max_commit_time {
         return Ok(start);

@@ -1,13 +1,13 @@
 //! What the task of a standby instance does beside ingest. See `docs/internals/standbys.md`.
 
-use crate::branch::Branch;
+use crate::branch::{Branch, BranchLease};
 use crate::error::convert_error;
 use crate::registry::BranchRegistry;
 use layers::JoinOutcome;
 use rpc::page::{StandbyStatus, WarmStandby};
 use std::{future::pending, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
-use types::Replica;
+use types::{BranchSpec, Replica, ShardId};
 
 const MANIFEST_POLL_INTERVAL_MIN: Duration = Duration::from_millis(250);
 /// Less than the default `--layer-deletion-grace`.
@@ -59,6 +59,26 @@ pub(crate) async fn close_when_replaced(branch: &Branch) {
             return branch.close();
         }
     }
+}
+
+/// Returns the result of `query`, which on a standby must be exact or an error. After a takeover, the
+/// standby instance answers while the owner instance still ingests from the durable LSN.
+pub(crate) async fn query_instances<T, F: Future<Output = rpc::Result<T>>>(
+    registry: &Arc<BranchRegistry>,
+    spec: &BranchSpec,
+    shard: ShardId,
+    query: impl Fn(BranchLease) -> F,
+) -> rpc::Result<T> {
+    let branch = registry.open_replica(spec, shard).await?;
+    if !branch.is_standby()
+        && let Some(standby) = registry.open_former_standby(spec, shard).await
+    {
+        return tokio::select! {
+            result = Box::pin(query(branch)) => result,
+            Ok(value) = Box::pin(query(standby)) => Ok(value),
+        };
+    }
+    query(branch).await
 }
 
 pub(crate) async fn warm_standby(

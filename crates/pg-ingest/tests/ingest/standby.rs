@@ -1,11 +1,11 @@
-//! A standby's pages and boot states equal the owner's, however each divides the log into batches.
+//! A standby's pages, cuts and boot states equal the owner's, however each divides the log into batches.
 
 use crate::harness::{Recording, Storage};
 use layers::JoinOutcome;
 use pg_ingest::{BranchReader, Ingester};
 use rand::prelude::*;
 use stock_postgres::StockPostgres;
-use types::{BlockRange, FileId, Lsn, Slru};
+use types::{BlockRange, FileId, LogPoint, Lsn, Slru};
 
 const WORKLOAD: [&str; 9] = [
     "CREATE TABLE items (id integer PRIMARY KEY, payload text)",
@@ -54,6 +54,26 @@ async fn compare_replicas(owner: &BranchReader, standby: &BranchReader, lsn: Lsn
     assert_eq!(boot_state.unwrap(), expected, "at {lsn}");
 }
 
+/// Returns for how many of the times of `points` the standby has the cut.
+async fn compare_cuts(
+    owner: &BranchReader,
+    standby: &BranchReader,
+    points: &[LogPoint],
+    through_lsn: Lsn,
+) -> usize {
+    let mut times = Vec::from_iter(points.iter().map(|point| point.max_commit_time));
+    times.dedup();
+    let mut cut_count = 0;
+    for time in times {
+        if let Ok(cut) = standby.find_cut(time, through_lsn).await {
+            let expected = owner.find_cut(time, through_lsn).await.unwrap();
+            assert_eq!(cut, expected, "for {time} through {through_lsn}");
+            cut_count += 1;
+        }
+    }
+    cut_count
+}
+
 #[tokio::test]
 async fn pages_and_boot_states_join_at_any_record_boundary() {
     let recording = Recording::new(StockPostgres::initialize(""), |server| {
@@ -72,8 +92,8 @@ async fn pages_and_boot_states_join_at_any_record_boundary() {
     let (layers, reader) = &standby.shards[0];
     let mut ingester = Ingester::open(reader.clone()).await.unwrap();
     let (mut random, mut durable_lsn) = (StdRng::seed_from_u64(1), recording.start.lsn);
-    let points = recording.list_points();
-    for points in points.chunks_exact(points.len() / 40) {
+    let (all_points, mut cut_count) = (recording.list_points(), 0);
+    for points in all_points.chunks_exact(all_points.len() / 40) {
         let mut lsns = Vec::from_iter(
             points
                 .choose_multiple(&mut random, 3)
@@ -93,6 +113,8 @@ async fn pages_and_boot_states_join_at_any_record_boundary() {
         assert_eq!(layers.follow_manifest().await, Ok(JoinOutcome::Joined));
         for lsn in lsns {
             compare_replicas(reference.get_reader(), reader, lsn).await;
+            cut_count += compare_cuts(reference.get_reader(), reader, &all_points, lsn).await;
         }
     }
+    assert!(cut_count >= 80 * 300, "{cut_count}");
 }
