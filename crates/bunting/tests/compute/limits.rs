@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use test_cluster::{Branch, ProcessId, TestCluster, query_i64};
+use test_cluster::{Branch, ProcessId, TestCluster, query_i64, wait_until};
 
+use crate::early_release::set_log_rate;
 use crate::{configure_tenant, get_connection_error, get_error_message};
 
 /// Returns a tenant with the limits in `arguments`, and one without limits.
@@ -35,6 +36,40 @@ async fn connections_past_the_limit_are_refused() {
     }
     let message = get_connection_error(&limited.url).await;
     assert!(message.contains("connection slots"), "{message}");
+
+    // Further processes are refused before they have a backend number, while a commit is pending.
+    let (holder, writer, waiter) = (&clients[0], &clients[1], &clients[2]);
+    let sql = "CREATE TABLE hot_row AS SELECT 0 AS value; SELECT pg_advisory_lock(1)";
+    holder.batch_execute(sql).await.unwrap();
+    let write = writer.batch_execute("UPDATE hot_row SET value = 1; SELECT pg_advisory_lock(1)");
+    let wait_for_row = async {
+        crate::wait_for_lock_waiters(holder, 1).await;
+        waiter.batch_execute("UPDATE hot_row SET value = 2").await
+    };
+    let refuse_connections = async {
+        crate::wait_for_lock_waiters(holder, 2).await;
+        set_log_rate(&cluster, &limited, "1").await;
+        let connect = async {
+            wait_until("10 processes have no backend number", async || {
+                let url = limited.url.clone();
+                tokio::spawn(async move { test_cluster::try_connect(&url).await.map(drop) });
+                cluster
+                    .read_log("compute-1")
+                    .matches("too many clients")
+                    .count()
+                    >= 10
+            })
+            .await;
+            set_log_rate(&cluster, &limited, "0").await;
+        };
+        tokio::join!(
+            holder.batch_execute("SELECT pg_advisory_unlock(1)"),
+            connect
+        )
+        .0
+    };
+    tokio::try_join!(write, wait_for_row, refuse_connections).unwrap();
+
     clients.extend(futures::future::join_all((0..200).map(|_| neighbor.connect_client())).await);
     for client in &clients {
         assert_eq!(query_i64(client, "SELECT 1").await, 1);

@@ -75,7 +75,9 @@ fn is_operator_warning(line: &str) -> bool {
     let is_crash = message.starts_with("LOG:") && message.contains(" was terminated by signal ");
     // VACUUM reports, and repairs without WAL, a visibility map that disagrees with the heap.
     let is_repair = message.starts_with("WARNING:") && message.contains("all-visible");
+    let is_shim_panic = line.starts_with("thread '");
     is_crash
+        || is_shim_panic
         || is_repair
         || line.starts_with("bunting")
         || OPERATOR_CLASSES.iter().any(|class| line.starts_with(class))

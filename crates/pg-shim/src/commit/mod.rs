@@ -46,9 +46,13 @@ fn get_channel() -> Option<&'static PostgresEnd> {
 }
 
 /// Only a backend that is connected to a database has one.
-fn get_waiter_index() -> usize {
+fn find_waiter_index() -> Option<usize> {
     // SAFETY: reads a variable of this process.
-    unsafe { get_backend_number() as usize }
+    usize::try_from(unsafe { get_backend_number() }.cast_signed()).ok()
+}
+
+fn get_waiter_index() -> usize {
+    find_waiter_index().expect("a process that runs a transaction must have a backend number")
 }
 
 /// Runs in each process that exits in order. Any other exit stops the whole server.

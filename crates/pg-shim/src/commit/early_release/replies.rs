@@ -6,11 +6,15 @@
 
 use super::{key_lookup, registry::get_registry};
 use crate::abi::{GetTopTransactionIdIfAny, IsTransactionOrTransactionBlock, PQ_SEND_BUFFER_SIZE};
-use crate::commit::{get_channel, get_waiter_index, output::wait_while_connected};
+use crate::commit::{find_waiter_index, get_channel, output::wait_while_connected};
 use std::{
     ffi::c_int,
     sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    time::Duration,
 };
+
+/// For a process that refuses its client before it has a waiter, as past `max_connections`.
+const REFUSAL_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Whether the latest transaction to end wrote a commit record, and nothing has been sent since.
 static HAS_UNREPORTED_COMMIT: AtomicBool = AtomicBool::new(false);
@@ -56,7 +60,10 @@ pub fn wait_for_pending_commits(socket: c_int, byte_count: usize) -> bool {
         registry.suspend_release();
     }
     wait_while_connected(socket, |timeout| {
-        channel.wait_once(get_waiter_index(), lsn, Some(timeout), || false)
-            || lsn <= channel.get_durable_lsn()
+        match find_waiter_index() {
+            Some(index) => _ = channel.wait_once(index, lsn, Some(timeout), || false),
+            None => std::thread::sleep(REFUSAL_POLL_INTERVAL),
+        }
+        lsn <= channel.get_durable_lsn()
     })
 }
