@@ -89,11 +89,17 @@ async fn standby_serves_without_the_object_store_and_then_takes_over() {
             .await;
         times.push(get_current_time());
         workload.wait_for_commits().await;
-        cluster.clear_faults().await;
+        // The new owner cannot fence the manifest, so only the standby instance can serve a restore.
+        cluster
+            .inject_faults(&["--outage", "--method", "PUT", "--prefix", "manifests/"])
+            .await;
+        cluster.inject_faults(&["--latency-ms", "1"]).await;
         wait_until("the standby has taken over", async || {
             workload.get_page_node().await == standby
         })
         .await;
+        workload.check_restore(get_current_time()).await;
+        cluster.clear_faults().await;
         times.push(get_current_time());
         if is_paused {
             cluster.resume_node(&owner)

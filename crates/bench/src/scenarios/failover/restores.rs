@@ -20,6 +20,8 @@ const CONCURRENT_RESTORES_MAX: usize = 32;
 const SAMPLED_COPY_RATIO: usize = 8;
 /// The next proxy is tried too after this time.
 const CONNECTION_HEDGE_DELAY: Duration = Duration::from_millis(250);
+/// A controller whose clock is behind this machine's refuses the present.
+const INSTANT_AGE: Duration = Duration::from_millis(100);
 const RECONNECT_DELAY: Duration = Duration::from_millis(10);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -60,7 +62,7 @@ impl Restores<'_> {
 
     /// Returns `None` if an external fault, which may be an object-store outage, fails the request.
     async fn measure_restore(&self, is_sampled: bool) -> anyhow::Result<Option<Duration>> {
-        let (started_at, time) = (Instant::now(), Timestamp::now());
+        let (started_at, time) = (Instant::now(), Timestamp::now() - INSTANT_AGE);
         let copy = match self.system.restore_database(self.source, time).await {
             Err(error) if self.options.has_external_faults => {
                 eprintln!("cannot restore to {time}: {error:#}");
