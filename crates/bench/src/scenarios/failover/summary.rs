@@ -24,12 +24,11 @@ pub(super) fn summarize_commits(
     let gap_max = times.windows(2).map(|pair| pair[1] - pair[0]).max();
     let seconds = Vec::from_iter(times[1..].iter().map(|time| (time - times[0]) as f64 / 1e6));
     let rate = commits.len() as f64 / end.duration_since(start).as_secs_f64();
+    let lost = compute_lost_seconds(&seconds, offered_rate);
     let mut results = vec![
         ("tps".into(), rate),
-        (
-            "lost_seconds".into(),
-            compute_lost_seconds(&seconds, offered_rate),
-        ),
+        ("lost_seconds".into(), lost.sum),
+        ("stall_lost_seconds".into(), lost.largest_stall),
         ("gap_ms".into(), gap_max.unwrap_or_default() as f64 / 1e3),
     ];
     let mut latencies: Vec<_> = commits.iter().map(get_latency).collect();
