@@ -307,6 +307,9 @@ impl PointReader {
             kind: VersionKind::Image,
             value: cached_bytes,
         }));
+        // On a standby, a chain that starts below the join cannot end the search, although the
+        // cached value may include some of its visible versions.
+        let cached_lsn = cached.map(|cached| cached.validity.last_lsn);
         for (chain, lsns) in search.chains.iter().rev() {
             let bytes = match chain {
                 ChainSource::Memtable(chain) => &chain.bytes[..],
@@ -321,7 +324,7 @@ impl PointReader {
             };
             for version in decode_chain(bytes, chain.get_start()) {
                 let version = version.map_err(|_| Miss::Unavailable)?;
-                if lsns.contains_lsn(version.lsn) {
+                if lsns.contains_lsn(version.lsn) && Some(version.lsn) > cached_lsn {
                     versions.push(version);
                 }
             }

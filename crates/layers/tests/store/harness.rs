@@ -284,6 +284,7 @@ impl Bucket {
             store: Store::new(objects, directory.path(), options).unwrap(),
             connection,
             assignment_generation,
+            is_standby: false,
             delta_count_max: Arc::default(),
             directory,
         }
@@ -294,6 +295,7 @@ pub struct Node {
     pub store: Store,
     pub connection: Arc<FaultyStore>,
     pub assignment_generation: u32,
+    pub is_standby: bool,
     pub delta_count_max: Arc<AtomicUsize>,
     directory: TempDir,
 }
@@ -357,7 +359,7 @@ impl Node {
             start_lsn,
             parent,
             assignment_generation: self.assignment_generation,
-            is_standby: false,
+            is_standby: self.is_standby,
             materializer: Arc::new(HashMaterializer {
                 shard,
                 delta_count_max,

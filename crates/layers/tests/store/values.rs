@@ -4,7 +4,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::Ordering;
 
 use bytesize::ByteSize;
-use layers::{Branch, Geometry, StoreOptions};
+use layers::{Branch, Geometry, JoinOutcome, StoreOptions};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use types::{Key, Lsn, TenantId};
@@ -14,6 +14,7 @@ use crate::harness::*;
 const DISK_CACHE_SIZE: ByteSize = ByteSize::mib(1);
 
 struct Fixture {
+    standby_node: Node,
     node: Node,
     branch: Branch,
     log: Log,
@@ -30,11 +31,14 @@ impl Fixture {
             },
             ..create_small_options()
         };
-        let node = Bucket::default().start_node(1, options);
+        let bucket = Bucket::default();
+        let [node, mut standby_node] = [(); 2].map(|()| bucket.start_node(1, options.clone()));
+        standby_node.is_standby = true;
         node.store.update_coverage();
         Self {
             branch: node.open_root(),
             node,
+            standby_node,
             log: Log::default(),
             random: StdRng::seed_from_u64(1),
         }
@@ -81,6 +85,28 @@ async fn cached_value_spares_older_deltas_and_does_not_outlive_a_deletion() {
     while branch.get_statistics().summary_bytes == 0 {
         let lsn = fixture.add_run([200; 50]).await;
         assert_eq!(fixture.count_applied(&branch, lsn).await, 0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn standby_applies_no_delta_of_a_chain_across_its_join_twice() {
+    let mut fixture = Fixture::new();
+    let standby = fixture.standby_node.open_root();
+    standby.get_checkpoint().await.unwrap();
+    for _ in 0..3 {
+        fixture.add_run([100]).await;
+    }
+    fixture.log.push_deltas(&mut fixture.random, [100]);
+    fixture.log.ingest_records(&standby, 100).await.unwrap();
+    assert_eq!(standby.follow_manifest().await, Ok(JoinOutcome::Joined));
+    let (log, node) = (&fixture.log, &fixture.standby_node);
+    for expected_count in [4, 4, 0] {
+        node.store.update_coverage();
+        log.check_read(&standby, [100], log.get_end_lsn()).await;
+        assert_eq!(
+            node.delta_count_max.swap(0, Ordering::Relaxed),
+            expected_count
+        );
     }
 }
 
