@@ -16,13 +16,11 @@ pub(crate) fn replace_hosts(url: &str, hosts: &[String]) -> String {
     format!("{prefix}{}{suffix}", hosts.join(","))
 }
 
-/// Moves the first `count` hosts to the end of the list, which a client tries in order.
-pub(crate) fn rotate_hosts(url: &str, count: usize) -> String {
+/// Keeps only the host at `index`, modulo their number.
+pub(crate) fn select_host(url: &str, index: usize) -> String {
     let (prefix, hosts, suffix) = split_url(url);
-    let mut hosts: Vec<&str> = hosts.split(',').collect();
-    let count = count % hosts.len();
-    hosts.rotate_left(count);
-    format!("{prefix}{}{suffix}", hosts.join(","))
+    let hosts: Vec<&str> = hosts.split(',').collect();
+    format!("{prefix}{}{suffix}", hosts[index % hosts.len()])
 }
 
 #[cfg(test)]
@@ -32,11 +30,8 @@ mod tests {
     #[test]
     fn changes_only_the_host_list() {
         let url = "postgresql://u:p@a:1/db?options=x,y";
-        assert_eq!(rotate_hosts(&replace_hosts(url, &[]), 1), url);
+        assert_eq!(select_host(&replace_hosts(url, &[]), 1), url);
         let url = replace_hosts(url, &["b:2".into(), "c:3".into()]);
-        assert_eq!(
-            rotate_hosts(&url, 3),
-            "postgresql://u:p@c:3,b:2/db?options=x,y"
-        );
+        assert_eq!(select_host(&url, 3), "postgresql://u:p@c:3/db?options=x,y");
     }
 }

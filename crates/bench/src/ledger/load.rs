@@ -16,7 +16,7 @@ use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Statement};
 
 use super::{Commit, Ledger, Schema, dense};
-use crate::hosts::rotate_hosts;
+use crate::hosts::select_host;
 
 const WRITERS_PER_THREAD: usize = 24;
 const RECONNECT_DELAY: Duration = Duration::from_millis(10);
@@ -96,7 +96,8 @@ impl Ledger {
             let (ledger, url, is_stopping) =
                 (self.clone(), url.to_owned(), load.is_stopping.clone());
             let run_writers = async move {
-                let connect = |writer| Writer::connect(&ledger, &url, writer, options);
+                let connect =
+                    |writer| Writer::connect(&ledger, &url, writer as usize, writer, options);
                 let writers = try_join_all(writers.into_iter().map(connect)).await?;
                 let _ = connected_sender.send(());
                 let tasks = writers.into_iter().map(|writer| {
@@ -132,7 +133,7 @@ impl Ledger {
         is_stopping: &Arc<AtomicBool>,
     ) -> anyhow::Result<()> {
         let run = async |writer| {
-            Writer::connect(self, url, writer, options)
+            Writer::connect(self, url, 0, writer, options)
                 .await?
                 .run_transfers(1, None, is_stopping.clone())
                 .await
@@ -144,6 +145,11 @@ impl Ledger {
 }
 
 impl Load {
+    /// Returns whether a reconnecting writer has failed, which stops the others.
+    pub(crate) fn has_failed(&self) -> bool {
+        self.is_stopping.load(Ordering::Relaxed)
+    }
+
     /// Waits for the transactions in progress. Returns the first error of any writer.
     pub async fn stop_writers(mut self) -> anyhow::Result<()> {
         self.is_stopping.store(true, Ordering::Relaxed);
@@ -166,6 +172,8 @@ pub(crate) fn is_session_failure(code: &SqlState) -> bool {
 struct Writer {
     ledger: Ledger,
     url: String,
+    /// Selects one of the hosts of `url`. Each failure increments it.
+    host_index: usize,
     id: i32,
     options: LoadOptions,
     client: Client,
@@ -177,10 +185,11 @@ impl Writer {
     async fn connect(
         ledger: &Ledger,
         url: &str,
+        host_index: usize,
         id: i32,
         options: LoadOptions,
     ) -> anyhow::Result<Self> {
-        let client = crate::connect_client(&rotate_hosts(url, id as usize)).await?;
+        let client = crate::connect_client(&select_host(url, host_index)).await?;
         let texts = match ledger.schema {
             Schema::Dense => vec![dense::TRANSACTION.to_owned()],
             Schema::Simple if options.is_interactive => vec![UPDATE.to_owned(), INSERT.to_owned()],
@@ -190,6 +199,7 @@ impl Writer {
         Ok(Self {
             ledger: ledger.clone(),
             url: url.to_owned(),
+            host_index,
             id,
             options,
             client,
@@ -257,13 +267,23 @@ impl Writer {
             match error.downcast_ref().and_then(tokio_postgres::Error::code) {
                 // The inserted row's key is the transaction's, so an earlier attempt has committed.
                 Some(&SqlState::UNIQUE_VIOLATION) => break,
-                Some(code) if !is_session_failure(code) => return Err(error),
+                Some(code) if !is_session_failure(code) => {
+                    is_stopping.store(true, Ordering::Relaxed);
+                    return Err(error);
+                }
                 _ if is_stopping.load(Ordering::Relaxed) => return Err(error),
                 _ => sleep(RECONNECT_DELAY).await,
             }
-            self.url = rotate_hosts(&self.url, 1);
+            self.host_index += 1;
             let repeat = async {
-                *self = Self::connect(&self.ledger, &self.url, self.id, self.options).await?;
+                *self = Self::connect(
+                    &self.ledger,
+                    &self.url,
+                    self.host_index,
+                    self.id,
+                    self.options,
+                )
+                .await?;
                 self.change_account(sequence as i64, account).await
             };
             result = timeout(client_timeout, repeat).await;

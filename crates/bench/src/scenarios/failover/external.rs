@@ -54,7 +54,9 @@ pub(super) async fn run_scenario(system: &System, options: &Options) -> anyhow::
     let windows = read_windows().map(measure_window);
     let mut windows = std::pin::pin!(windows.buffered(UNREPORTED_WINDOWS_MAX));
     let mut figures = Figures::default();
-    while let Some((name, period, results)) = windows.try_next().await? {
+    while !load.has_failed()
+        && let Some((name, period, results)) = windows.try_next().await?
+    {
         rate_file.write_all(format_rates(ledger, &name, period).as_bytes())?;
         let mut window_figures = Figures::default();
         for (figure_name, value) in results {

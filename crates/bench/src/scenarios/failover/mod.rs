@@ -68,11 +68,11 @@ pub(crate) struct Options {
     #[arg(long = "running", requires_all = ["has_external_faults", "dense_size"], conflicts_with = "injected_faults")]
     uses_running_cluster: bool,
     #[command(flatten)]
-    service: api_client::ServiceOptions,
+    service: local_cluster::ServiceOptions,
 }
 
 impl Options {
-    pub fn get_running_cluster(&self) -> Option<&api_client::ServiceOptions> {
+    pub fn get_running_cluster(&self) -> Option<&local_cluster::ServiceOptions> {
         self.uses_running_cluster.then_some(&self.service)
     }
 

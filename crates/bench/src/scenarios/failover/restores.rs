@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use tokio_postgres::Client;
 
 use super::{Options, Results};
-use crate::hosts::{replace_hosts, rotate_hosts};
+use crate::hosts::{replace_hosts, select_host};
 use crate::ledger::{Depth, Ledger, is_session_failure};
 use crate::report::find_percentile;
 use crate::systems::{Database, System};
@@ -71,7 +71,14 @@ impl Restores<'_> {
             result => result?,
         };
         let url = replace_hosts(&copy.url, &self.options.proxy_addresses);
-        check_copy(self.ledger.clone(), url.clone(), time, None).await?;
+        // A silent proxy closes no session.
+        let check_first_query = || check_copy(self.ledger.clone(), url.clone(), time, None);
+        loop {
+            match timeout(self.options.client_timeout, check_first_query()).await {
+                Err(_) if started_at.elapsed() < CHECK_TIMEOUT => {}
+                result => break result??,
+            }
+        }
         let restore_time = started_at.elapsed();
         if is_sampled {
             // Its CPU time must not delay the other restores.
@@ -114,8 +121,8 @@ async fn check_copy(
 }
 
 async fn connect_any_proxy(url: &str) -> anyhow::Result<Client> {
-    let next_url = rotate_hosts(url, 1);
-    if next_url == url {
+    let (url, next_url) = (&select_host(url, 0), select_host(url, 1));
+    if next_url == *url {
         return crate::connect_client(url).await;
     }
     let hedge = sleep(CONNECTION_HEDGE_DELAY).then(|()| crate::connect_client(&next_url));
