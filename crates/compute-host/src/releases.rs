@@ -27,8 +27,16 @@ pub struct Releases {
 
 impl Releases {
     /// Returns whether starts are now refused. A repeated call does not extend that.
+    /// Returns false during a handover, whose target is already chosen and warm.
     pub fn hold_starts(&mut self, assignment: Assignment, now: Instant) -> bool {
         self.remove_expired_holds(now);
+        let is_for_handover =
+            |hold: &Range<Instant>| hold.end - hold.start == HANDOVER_HOLD_DURATION;
+        if self.handovers.contains(&assignment)
+            || self.holds.get(&assignment).is_some_and(is_for_handover)
+        {
+            return false;
+        }
         now < self
             .holds
             .entry(assignment)
@@ -82,5 +90,12 @@ mod tests {
         let results = [0, 2, 3, 59, 60].map(|now| releases.hold_starts((key, 1), get_time(now)));
         assert_eq!(results, [true, true, false, false, true]);
         assert!(!releases.is_held((key, 2), get_time(60)));
+
+        // A client's wake must not redirect a handover to another host.
+        releases.begin_handover((key, 2));
+        assert!(!releases.hold_starts((key, 2), get_time(60)));
+        releases.hold_for_handover((key, 2), get_time(61));
+        releases.end_handover((key, 2));
+        assert!(!releases.hold_starts((key, 2), get_time(61)));
     }
 }

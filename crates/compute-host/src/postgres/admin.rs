@@ -6,7 +6,7 @@ use commit_channel::OPERATOR_SOCKET_DIRECTORY;
 use futures::TryFutureExt;
 use rpc::ErrorKind;
 use rpc::ingress::ServiceSetup;
-use std::{path::Path, time::Duration};
+use std::{collections::BTreeSet, path::Path, time::Duration};
 use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage, error::SqlState};
 use types::names::{DEFAULT_DATABASE, OWNER_ROLE};
 
@@ -90,24 +90,30 @@ impl TransactionMonitor {
     /// Returns once no open transaction is as old as `age_min`.
     pub async fn wait_for_long_transactions(&self, age_min: Duration) {
         let condition = format!("now() - xact_start >= '{} ms'", age_min.as_millis());
-        self.wait_while_any_session(&condition).await;
-    }
-
-    /// Returns once every session is outside a transaction, and has sent its last reply.
-    pub async fn wait_until_idle(&self) {
-        let condition = "xact_start IS NOT NULL OR wait_event IS DISTINCT FROM 'ClientRead'";
-        self.wait_while_any_session(condition).await;
-    }
-
-    /// Also returns when the server stops.
-    async fn wait_while_any_session(&self, condition: &str) {
-        let query = format!(
-            "SELECT FROM pg_stat_get_activity(NULL)
-            WHERE backend_type = 'client backend' AND pid <> pg_backend_pid() AND ({condition}) LIMIT 1"
-        );
-        while let Ok([_]) = self.0.query_typed(&query, &[]).await.as_deref() {
+        while !self.list_sessions(&condition).await.is_empty() {
             tokio::time::sleep(TRANSACTION_POLL_INTERVAL).await;
         }
+    }
+
+    /// Returns once every session has left its transaction and sent its last reply. No session may
+    /// start another, so one that was seen idle is not waited for while it exits.
+    pub async fn wait_until_idle(&self) {
+        let condition = "xact_start IS NOT NULL OR wait_event IS DISTINCT FROM 'ClientRead'";
+        let mut pending_pids = self.list_sessions(condition).await;
+        while !pending_pids.is_empty() {
+            tokio::time::sleep(TRANSACTION_POLL_INTERVAL).await;
+            pending_pids = &pending_pids & &self.list_sessions(condition).await;
+        }
+    }
+
+    /// Returns the process IDs of the sessions that meet `condition`, or none if the server has stopped.
+    async fn list_sessions(&self, condition: &str) -> BTreeSet<i32> {
+        let query = format!(
+            "SELECT pid FROM pg_stat_get_activity(NULL)
+            WHERE backend_type = 'client backend' AND pid <> pg_backend_pid() AND ({condition})"
+        );
+        let rows = self.0.query_typed(&query, &[]).await.unwrap_or_default();
+        rows.iter().map(|row| row.get(0)).collect()
     }
 }
 
