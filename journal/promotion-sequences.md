@@ -48,6 +48,9 @@ with which it ended, counts, so a sequence that was never reset continues withou
 the fence and once after it, on the remainder. Its time on a long history was not measured, and the figures below
 are from before it.
 
+The cluster test passed while the replay took a run that awaits its upload for a summary, and failed on it. The
+randomized model of the layers found that in under a second.
+
 ## Cost
 
 Time from the start of `bunting branch promote` to the first `nextval`, with both computes running and every

@@ -63,7 +63,7 @@ impl Branch {
 
 pub(super) fn is_history(source: &Source) -> bool {
     let reader = source.get_reader();
-    reader.is_none_or(|reader| reader.run.rebuild_checkpoint.is_some())
+    reader.is_none_or(|reader| reader.staged.is_some() || reader.run.rebuild_checkpoint.is_some())
 }
 
 async fn search_source(source: Source, range: KeyRange, after: Lsn) -> Result<Vec<KeyRange>> {

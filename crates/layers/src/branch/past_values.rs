@@ -11,6 +11,7 @@ use super::changed_keys::is_history;
 use crate::chain::{Chain, LsnRange};
 use crate::key_ranges::{KeyRange, KeySet};
 use crate::run::{Access, ChainLocation, RunReader, Selection};
+use crate::tombstones::TombstoneSet;
 use crate::view::{Layer, Source, View};
 use crate::{Delta, Error, Result, VersionKind};
 
@@ -37,6 +38,7 @@ impl Branch {
             let lsns = lsns.intersect_range(LsnRange::new(after, lsn));
             match layer {
                 Layer::Memtable(memtable) => {
+                    let tombstones = memtable.get_tombstones();
                     let changed = memtable.list_changed_keys((first.first, last.last).into(), lsns);
                     for key in changed.into_iter().map(|range| range.first) {
                         if !keys.contains_key(key) {
@@ -45,17 +47,19 @@ impl Branch {
                         for chain in memtable.read_all(&[key]) {
                             let chain =
                                 chain.clip_versions(lsns).expect("a fragment must be valid");
-                            self.replay_chain(chain, visit).await?;
+                            self.replay_chain(chain, &tombstones, visit).await?;
                         }
                     }
                 }
                 Layer::Run(reader) => {
+                    let tombstones = reader.load_tombstones(Access::Scan).await?;
+                    let tombstones = tombstones.unwrap_or_default();
                     for locations in locate_all_chains(reader, ranges)
                         .await?
                         .chunks(CHAINS_PER_READ)
                     {
                         for chain in reader.load_chains(locations, Access::Scan).await? {
-                            self.replay_chain(reader.clip_chain(chain, lsns)?, visit)
+                            self.replay_chain(reader.clip_chain(chain, lsns)?, &tombstones, visit)
                                 .await?;
                         }
                     }
@@ -75,19 +79,41 @@ impl Branch {
                 return Ok(view);
             };
             let end_lsn = view.sources[index].lsns.ceiling;
-            let mut earlier = self.core.build_internal_view(Lsn(end_lsn.0 - 1)).await?;
-            match earlier.sources.first_mut() {
-                Some(source) if is_history(source) => source.lsns.ceiling = end_lsn,
-                _ => return Err(self.core.get_manifest().report_expired(after)),
+            let earlier = self.build_unsummarized_view(end_lsn).await?;
+            if !earlier
+                .sources
+                .first()
+                .is_some_and(|it| is_history(it) && it.lsns.ceiling == end_lsn)
+            {
+                return Err(self.core.get_manifest().report_expired(after));
             }
             view.sources.splice(index.., earlier.sources);
             view.manifests.extend(earlier.manifests);
         }
     }
 
+    /// Returns the view at `lsn` of the ancestor that wrote it, through the epoch that ends there, if any.
+    async fn build_unsummarized_view(&self, lsn: Lsn) -> Result<View> {
+        let mut core = &self.core;
+        while let Some(parent) = core.parent.as_ref().filter(|_| lsn <= core.start_lsn) {
+            core = &parent.core;
+        }
+        let view = core.build_internal_view(lsn).await?;
+        let (manifest, mut segment) = (core.get_manifest(), None);
+        if let Some(reference) = manifest.segments.iter().find(|it| it.end_lsn >= lsn) {
+            segment = Some(core.load_segment(reference, Access::Scan).await?);
+        }
+        let epochs = segment.as_ref().map_or(&manifest.sealed, |it| &it.epochs);
+        match epochs.iter().find(|epoch| epoch.end_lsn == lsn) {
+            Some(epoch) => core.build_epoch_view(&manifest, epoch, lsn).await,
+            None => Ok(view),
+        }
+    }
+
     async fn replay_chain(
         &self,
         chain: Option<Chain>,
+        tombstones: &TombstoneSet,
         visit: &mut (dyn FnMut(Key, Lsn, &[u8]) + Send),
     ) -> Result<()> {
         let materializer = &self.core.materializer;
@@ -102,8 +128,13 @@ impl Branch {
                 .await?
                 .remove(0);
         }
+        let mut previous_lsn = Lsn(chain.first_lsn.0 - 1);
         for version in chain.iter_versions() {
             let (lsn, value) = (version.lsn, version.value);
+            let visible = tombstones.find_visible_lsns(key, LsnRange::new(Lsn::ZERO, lsn));
+            if !visible.contains_lsn(std::mem::replace(&mut previous_lsn, lsn)) {
+                previous = None;
+            }
             let base = previous.as_deref().filter(|_| !version.kind.is_base());
             let value = match version.kind {
                 VersionKind::Image => Bytes::copy_from_slice(value),

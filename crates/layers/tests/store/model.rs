@@ -171,6 +171,17 @@ impl Model {
             .collect()
     }
 
+    /// Returns the LSN from which cleanup keeps the whole history of the lineage.
+    fn find_retained_start(&self, index: usize) -> Lsn {
+        let branch = &self.branches[index];
+        let parent = branch
+            .parent_index
+            .filter(|_| branch.horizon == branch.start_lsn);
+        parent
+            .map_or(Lsn::MAX, |index| self.find_retained_start(index))
+            .min(branch.horizon)
+    }
+
     async fn check_read(&self, index: usize, keys: Range<u128>, lsn: Lsn) {
         for (shard_index, handle) in (0..).zip(&self.owner.handles[index]) {
             let shard = ShardId {
@@ -187,6 +198,17 @@ impl Model {
             let after = Lsn(lsn.0 - (lsn.0 - START_LSN.0) / (1 + lsn.0 % 16));
             let changed = handle.list_changed_keys(Key(0)..=Key(1000), after, lsn);
             let changed = changed.await.unwrap();
+            let retained_start = self.find_retained_start(index);
+            if retained_start < lsn {
+                check_past_values(
+                    log,
+                    handle,
+                    keys.clone().step_by(7),
+                    after.max(retained_start),
+                    lsn,
+                )
+                .await;
+            }
             for key in keys.map(Key) {
                 let is_listed = changed.iter().any(|keys| keys.contains(&key));
                 let is_equal = log.get_value(key, after) == log.get_value(key, lsn);
@@ -341,6 +363,42 @@ impl Model {
                 flush_and_compact(handle).await;
                 assert_eq!(handle.verify_runs().await.unwrap().problems, [""; 0]);
             }
+        }
+    }
+}
+
+/// Each visited value must be the oracle's, and each change other than a deletion must be visited.
+async fn check_past_values(
+    log: &Log,
+    handle: &Branch,
+    keys: impl Iterator<Item = u128>,
+    after: Lsn,
+    lsn: Lsn,
+) {
+    let ranges = Vec::from_iter(keys.take(2).map(|key| Key(key)..=Key(key)));
+    let mut values = std::collections::BTreeMap::new();
+    let mut visit = |key: Key, lsn: Lsn, value: &[u8]| {
+        assert!(
+            values
+                .range((key, lsn + 1)..(key, Lsn::MAX))
+                .next()
+                .is_none(),
+            "out of order"
+        );
+        values.insert((key, lsn), value.to_vec());
+    };
+    handle
+        .visit_past_values(&ranges, after, lsn, &mut visit)
+        .await
+        .unwrap();
+    for key in ranges.iter().map(|range| *range.start()) {
+        let mut previous = log.get_value(key, after);
+        for lsn in (after.0 + 1..=lsn.0).map(Lsn) {
+            let expected = log.get_value(key, lsn);
+            let unchanged = previous.as_deref().filter(|_| expected.is_some());
+            let actual = values.get(&(key, lsn)).map(Vec::as_slice).or(unchanged);
+            assert_eq!(actual, expected.as_deref(), "{key:?} at {lsn}");
+            previous = expected;
         }
     }
 }
