@@ -39,6 +39,7 @@ The change index would have recorded wrong row positions.
 | Stock recovery on 18.0 | Three tests differ, each only in the offset of the next multixact. We store it, as 18.6 does; 18.0 leaves zero until it creates that multixact. The comparison stays strict |
 | History | One event had no row estimate: without autovacuum, an index build of 18 does not update `reltuples`. The test now runs `ANALYZE` |
 | The cluster suites `exactness` and `retention` | Passed unchanged |
+| `make test-cuts CUT_COUNT=20`: 41 cuts of 699 MB that a compute wrote during both suites | Equal to stock recovery. The run with 200 cuts was not repeated on 18 |
 
 Debian 12 has no source package of 18, and conda-forge's build has the test drivers but no tests. The suites
 come from Debian's development suite, which had 18.6, as conda-forge did.
