@@ -1,8 +1,9 @@
 //! The disk budget. As the journal fills it slows writers, then stops them; the log with the most
 //! unarchived WAL goes first, so that it cannot take the last space from the others.
 
-use crate::journal::SECTOR_BYTES;
+use crate::{index::FrameIndex, journal::SECTOR_BYTES};
 use std::time::Duration;
+use types::Lsn;
 
 pub const BUDGET_BYTES_MIN: u64 = 32 << 20;
 /// Segments that are preallocated past the one being written.
@@ -33,10 +34,9 @@ pub struct Budget {
 }
 
 /// One log's use of the journal.
-pub struct LogUsage {
-    /// As stored, after compression.
-    pub unarchived_bytes: u64,
-    pub extent_count: usize,
+pub struct LogUsage<'a> {
+    pub index: &'a FrameIndex,
+    pub archived_lsn: Lsn,
 }
 
 impl Budget {
@@ -73,11 +73,16 @@ impl Budget {
         log: &LogUsage,
         byte_count: u64,
     ) -> Option<Duration> {
-        if self.is_index_full() && log.extent_count > GUARANTEED_EXTENTS {
+        if self.is_index_full() && log.index.get_extent_count() > GUARANTEED_EXTENTS {
             return None;
         }
         let usable_bytes = self.get_usable_bytes();
-        let headroom = usable_bytes.checked_sub(journal_bytes + log.unarchived_bytes / 4)?;
+        // Even a log that fills the journal alone is admitted then, so its index need not be read.
+        if journal_bytes + byte_count < usable_bytes / 2 {
+            return Some(Duration::ZERO);
+        }
+        let unarchived_bytes = log.index.estimate_bytes_above(log.archived_lsn);
+        let headroom = usable_bytes.checked_sub(journal_bytes + unarchived_bytes / 4)?;
         match headroom {
             _ if headroom <= byte_count => None,
             _ if headroom > usable_bytes / 8 => Some(Duration::ZERO),

@@ -156,8 +156,8 @@ impl Store {
         log.used_at = now.monotonic;
         let before = log.get_progress();
         let usage = LogUsage {
-            unarchived_bytes: log.index.estimate_bytes_above(before.archived),
-            extent_count: log.index.get_extent_count(),
+            index: &log.index,
+            archived_lsn: before.archived,
         };
         let journal_bytes = self.appender.get_journal_bytes();
         let pause = self

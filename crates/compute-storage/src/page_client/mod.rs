@@ -80,8 +80,8 @@ pub struct PageClient {
     /// The transactions for which fetched pages may carry hint bits.
     pub ended_transactions: Mutex<EndedTransactions>,
     get_committed_lsn: OnceLock<Arc<dyn Fn() -> Lsn + Send + Sync>>,
-    /// The lowest position of the shards, and when they reported it.
-    ingested_lsn: Mutex<Option<(Lsn, Instant)>>,
+    /// The lowest position of the shards at the last query, unless that failed.
+    ingested_lsn: Mutex<Option<Lsn>>,
     status_request: Notify,
     failure: Notify,
 }
@@ -337,10 +337,8 @@ impl PageClient {
 
     pub fn get_ingest_lag(&self, lsn: Lsn) -> u64 {
         let report = *self.ingested_lsn.lock();
-        let lag = report.map_or(0, |(ingested_lsn, _)| lsn.bytes_since(ingested_lsn));
-        if lag >= STATUS_LAG_BYTES_MIN
-            || report.is_none_or(|(_, time)| time.elapsed() >= SLOW_STATUS_INTERVAL)
-        {
+        let lag = report.map_or(0, |ingested_lsn| lsn.bytes_since(ingested_lsn));
+        if lag >= STATUS_LAG_BYTES_MIN || report.is_none() {
             self.status_request.notify_one();
         }
         lag
@@ -388,11 +386,27 @@ impl PageClient {
         }
     }
 
+    /// The queries of slow computes coincide, and so share packets.
+    async fn wait_until_status_is_due(&self) {
+        let wait_for_lag = async {
+            loop {
+                tasks::sleep_aligned(SLOW_STATUS_INTERVAL).await;
+                if self.get_committed_lsn() > *self.ingested_lsn.lock() {
+                    return;
+                }
+            }
+        };
+        tokio::select! {
+            _ = timeout(STATUS_INTERVAL_MAX, wait_for_lag) => {}
+            () = self.status_request.notified() => {}
+        }
+    }
+
     pub async fn monitor_ingest(&self) {
         let mut announced_generation = 0;
         let (mut expected_lsn, mut ingest_deadline) = (None, Instant::now());
         loop {
-            let _ = timeout(STATUS_INTERVAL_MAX, self.status_request.notified()).await;
+            self.wait_until_status_is_due().await;
             let spec = self.spec.borrow().clone();
             let query = async {
                 // A page node learns only from a spec that the log has moved to other nodes.
@@ -405,7 +419,7 @@ impl PageClient {
             };
             let result = timeout(STATUS_TIMEOUT, query).await;
             let ingested_lsn = result.ok().and_then(Result::ok);
-            *self.ingested_lsn.lock() = ingested_lsn.map(|lsn| (lsn, Instant::now()));
+            *self.ingested_lsn.lock() = ingested_lsn;
             if Instant::now() >= ingest_deadline {
                 if ingested_lsn < expected_lsn {
                     self.failure.notify_one();
