@@ -85,7 +85,11 @@ impl Host {
             launcher: Launcher::start()?,
             copy_starts: CopyStarts::new(options.concurrent_copy_starts),
             snapshots: Snapshots::default(),
-            log_threads: start_log_threads(&node.client, options.log_threads)?,
+            log_threads: start_log_threads(
+                &node.client,
+                options.log_threads,
+                options.log_batching_latency_percent,
+            )?,
             storage: StorageHost::new(
                 storage,
                 node.client.clone(),

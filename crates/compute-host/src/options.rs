@@ -79,6 +79,15 @@ pub struct ComputeOptions {
     /// The threads that ship all computes' WAL [default: one per eight cores]
     #[arg(long, env = "BUNTING_LOG_THREADS")]
     pub log_threads: Option<std::num::NonZeroUsize>,
+    /// Save CPU by batching many computes' appends for their slowest log node, while that lengthens the time to a quorum by at most this percentage
+    // That time is at most about 70% of a commit, so the default costs a client at most 5%. Raise it
+    // where clients are far away (journal/log-batching.md).
+    #[arg(
+        long,
+        env = "BUNTING_LOG_BATCHING_LATENCY_PERCENT",
+        default_value_t = 7
+    )]
+    pub log_batching_latency_percent: u16,
 }
 
 /// A tenant's settings, with the host's defaults filled in.

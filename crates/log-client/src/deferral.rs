@@ -8,21 +8,19 @@ use types::DiskId;
 
 /// Bounds the wait, and so the time that commits lose when one of the faster members stalls.
 pub(crate) const DEFERRAL_DURATION_MAX: Duration = Duration::from_millis(4);
-/// With fewer sessions there is little to batch, and every member competes for each quorum.
-const MEMBER_DEFERRAL_SESSION_COUNT_MIN: usize = 16;
 
 /// Decides for the outputs of one step of one session.
 pub(crate) struct Deferral {
     now: Duration,
-    session_count: usize,
+    defers_member: bool,
     slowest_member: OnceCell<Option<DiskId>>,
 }
 
 impl Deferral {
-    pub fn new(now: Duration, session_count: usize) -> Self {
+    pub fn new(now: Duration, defers_member: bool) -> Self {
         Self {
             now,
-            session_count,
+            defers_member,
             slowest_member: OnceCell::new(),
         }
     }
@@ -30,7 +28,7 @@ impl Deferral {
     pub fn can_defer(&self, request: &Request, session: &Session, links: &[Link]) -> bool {
         match session.proposer.get_urgency(&request.command, self.now) {
             Urgency::Background => true,
-            Urgency::Quorum if self.session_count >= MEMBER_DEFERRAL_SESSION_COUNT_MIN => {
+            Urgency::Quorum if self.defers_member => {
                 let find_member = || self.find_slowest_member(session, links);
                 *self.slowest_member.get_or_init(find_member) == Some(request.disk)
             }

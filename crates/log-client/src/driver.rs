@@ -3,6 +3,7 @@
 
 use crate::{
     deferral::{DEFERRAL_DURATION_MAX, Deferral},
+    deferral_trial::DeferralTrial,
     link::{Connection, Link},
     session::{CHANNEL_INDEX_BITS, Channel, Event, Events, Session},
     timer::{Timer, TimerQueue, get_monotonic_time, get_now},
@@ -39,6 +40,7 @@ struct State {
     timers: TimerQueue,
     health_check_deadline: Option<Duration>,
     flush_deadline: Option<Duration>,
+    trial: DeferralTrial,
     events: Events,
 }
 
@@ -105,6 +107,10 @@ impl Driver {
         driver
     }
 
+    pub fn set_deferral_limit(&self, latency_percent_max: u16) {
+        self.state.lock().trial.latency_percent_max = latency_percent_max;
+    }
+
     pub fn add_session(self: &Arc<Self>, session: Session) -> SessionHandle {
         let changed = session.changed.clone();
         self.update_state(|state| {
@@ -154,17 +160,24 @@ impl Driver {
         session_id: u64,
         update: impl FnOnce(&mut Session) -> T,
     ) -> Option<T> {
-        let (session_count, mut deferral) = (state.sessions.len(), None);
+        let now = get_monotonic_time();
+        let mode = state.trial.choose_mode(now, state.sessions.len());
+        let deferral = Deferral::new(now, mode == Some(true));
         let session = state.sessions.get_mut(&session_id)?;
+        let previous_end = session.proposer.get_end();
         let result = update(session);
+        if let (Some(defers_member), Some(previous), Some(end)) =
+            (mode, previous_end, session.proposer.get_end())
+            && end.lsn > previous.lsn
+        {
+            session.time_append(end.lsn, now, defers_member);
+        }
         while let Some(output) = session.proposer.take_output() {
             match output {
                 Output::Send(request) => {
-                    let is_deferred = deferral
-                        .get_or_insert_with(|| Deferral::new(get_monotonic_time(), session_count))
-                        .can_defer(&request, session, &state.links);
+                    let is_deferred = deferral.can_defer(&request, session, &state.links);
                     if is_deferred && state.flush_deadline.is_none() {
-                        let deadline = get_monotonic_time() + DEFERRAL_DURATION_MAX;
+                        let deadline = now + DEFERRAL_DURATION_MAX;
                         state
                             .timers
                             .arm_timer(Timer::Flush, &mut state.flush_deadline, deadline);
@@ -180,7 +193,7 @@ impl Driver {
             timers.arm_timer(timer, &mut session.armed_deadline, deadline);
         }
         if state.health_check_deadline.is_none() {
-            let deadline = get_monotonic_time() + HEALTH_CHECK_INTERVAL;
+            let deadline = now + HEALTH_CHECK_INTERVAL;
             timers.arm_timer(
                 Timer::HealthCheck,
                 &mut state.health_check_deadline,
@@ -188,6 +201,7 @@ impl Driver {
             );
         }
         session.collect_events(&mut state.events);
+        session.report_timed_commit(now, &mut state.trial);
         Some(result)
     }
 

@@ -5,6 +5,7 @@
 //! on a current-thread runtime involves no other thread.
 
 mod deferral;
+mod deferral_trial;
 mod driver;
 mod link;
 mod maintenance;
@@ -38,5 +39,12 @@ impl LogClient {
             _shutdown: Arc::new(driver.shutdown.clone().drop_guard()),
             driver,
         }
+    }
+
+    /// Lets many writers batch their appends for the slowest member, while that lengthens the time
+    /// to a quorum by at most `latency_percent_max`.
+    pub fn with_member_deferral(self, latency_percent_max: u16) -> Self {
+        self.driver.set_deferral_limit(latency_percent_max);
+        self
     }
 }

@@ -1,6 +1,6 @@
 //! One proposer, the channels to its members, and what has been reported about it.
 
-use crate::WriterObserver;
+use crate::{WriterObserver, deferral_trial::DeferralTrial};
 use log_protocol::{Proposer, StopReason};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::Notify;
@@ -39,6 +39,8 @@ pub(crate) struct Session {
     /// Wakes the tasks that wait for a condition on `proposer`.
     pub changed: Arc<Notify>,
     pub observer: Option<Arc<dyn WriterObserver>>,
+    /// The end of the log after one append, the time of that, and whether it deferred a member.
+    timed_append: Option<(Lsn, Duration, bool)>,
     reported: Progress,
     /// The progress at the last health check, if the writer was waiting then.
     checked: Option<Progress>,
@@ -52,6 +54,7 @@ impl Session {
             armed_deadline: None,
             changed: Arc::default(),
             observer,
+            timed_append: None,
             reported: Progress::default(),
             checked: None,
         }
@@ -71,6 +74,21 @@ impl Session {
             .map(|channel| channel.disk)
             .filter(|disk| self.find_address(*disk).is_some())
             .collect()
+    }
+
+    /// Times the append that was just made, unless an earlier one is still being timed.
+    pub fn time_append(&mut self, end_lsn: Lsn, now: Duration, defers_member: bool) {
+        self.timed_append
+            .get_or_insert((end_lsn, now, defers_member));
+    }
+
+    pub fn report_timed_commit(&mut self, now: Duration, trial: &mut DeferralTrial) {
+        let commit_lsn = self.reported.commit_lsn;
+        if let Some((_, time, defers_member)) =
+            self.timed_append.take_if(|(lsn, ..)| *lsn <= commit_lsn)
+        {
+            trial.record_commit(defers_member, now.saturating_sub(time));
+        }
     }
 
     pub fn collect_events(&mut self, events: &mut Events) {

@@ -14,7 +14,10 @@ pub type LogThread = RuntimeThread<LogClient>;
 pub fn start_log_threads(
     rpc_client: &rpc::Client,
     thread_count: Option<NonZeroUsize>,
+    latency_percent_max: u16,
 ) -> io::Result<LogThreads> {
     let thread_count = thread_count.unwrap_or(node::get_thread_count(CORES_PER_THREAD));
-    RuntimeThreads::start("log", thread_count, || LogClient::new(rpc_client.clone()))
+    RuntimeThreads::start("log", thread_count, || {
+        LogClient::new(rpc_client.clone()).with_member_deferral(latency_percent_max)
+    })
 }

@@ -85,7 +85,7 @@ impl TestCluster {
         }
         Self {
             nodes,
-            client: LogClient::new(client),
+            client: LogClient::new(client).with_member_deferral(u16::MAX),
             objects,
         }
     }
