@@ -1,7 +1,10 @@
 //! Each scenario of `bunting bench` runs at a small size, and so does the demonstration.
 
+use std::{process::Stdio, time::Duration};
+
 use serde_json::Value;
-use test_cluster::{Branch, TestCluster, get_binary_path, query_i64};
+use test_cluster::{Branch, TestCluster, connect_client, get_binary_path, query_i64, wait_until};
+use tokio::io::AsyncWriteExt;
 
 const SMALL_LEDGER: &str = "--accounts=2000 --clients=8 --rate=500 --duration=2s";
 
@@ -288,5 +291,62 @@ async fn shards_scenario_reports_each_shard_count() {
     assert_positive(
         &report["bunting"],
         &["shards_1.mb_per_s", "shards_2.scan_mb_per_s"],
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failover_scenario_measures_the_windows_of_an_external_fault() {
+    let cluster = TestCluster::start().await;
+    let nodes = cluster.open_local_cluster();
+    let rate_file = cluster.get_scratch_directory().join("rates.csv");
+    let arguments = "bench failover --running --external-faults --size=10MB --clients=4 \
+        --rate=200 --restore-interval=500ms --json --rate-file";
+    let mut bench = cluster
+        .build_command()
+        .env("BUNTING_API_URL", nodes.get_api_urls().join(","))
+        .env("BUNTING_API_TOKEN", nodes.get_api_token())
+        .args(arguments.split(' '))
+        .arg(&rate_file)
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut input = bench.stdin.take().unwrap();
+    wait_until("a window has been reported", async || {
+        input.write_all(b"before\r\n\n").await.unwrap();
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        std::fs::read_to_string(&rate_file).is_ok_and(|rates| rates.contains("\"before\","))
+    })
+    .await;
+    input.write_all(b"restart\n").await.unwrap();
+    cluster
+        .run_command(&["compute", "restart", "dense", "main", "--kill"])
+        .await;
+    let branch = cluster
+        .run_command(&["branch", "show", "dense", "main"])
+        .await;
+    let client = connect_client(branch["url"].as_str().unwrap()).await;
+    let sequence = query_i64(&client, "SELECT coalesce(max(sequence), 0) FROM events").await;
+    let sql = format!("SELECT count(*) FROM events WHERE sequence = {sequence} + 100");
+    wait_until("every writer has committed 100 more times", async || {
+        query_i64(&client, &sql).await == 4
+    })
+    .await;
+    drop(input);
+    let output = bench.wait_with_output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_positive(
+        &report["bunting"],
+        &["restart.stall_lost_seconds", "restart.restore_p99_ms"],
+    );
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/plot-failover");
+    let plot = std::process::Command::new(script)
+        .args([rate_file.as_os_str(), "restart".as_ref()])
+        .output()
+        .unwrap();
+    assert!(
+        String::from_utf8_lossy(&plot.stdout).contains("<polyline"),
+        "{plot:?}"
     );
 }

@@ -307,8 +307,8 @@ impl PointReader {
             kind: VersionKind::Image,
             value: cached_bytes,
         }));
-        // On a standby, a chain that starts below the join cannot end the search, although the
-        // cached value may include some of its visible versions.
+        // On a standby, a staged run's chain that starts below the join cannot end the search,
+        // although the cached value may include some of its visible versions.
         let cached_lsn = cached.map(|cached| cached.validity.last_lsn);
         for (chain, lsns) in search.chains.iter().rev() {
             let bytes = match chain {

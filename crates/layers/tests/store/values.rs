@@ -97,7 +97,11 @@ async fn standby_applies_no_delta_of_a_chain_across_its_join_twice() {
         fixture.add_run([100]).await;
     }
     fixture.log.push_deltas(&mut fixture.random, [100]);
-    fixture.log.ingest_records(&standby, 100).await.unwrap();
+    // Each exceeds the write buffer, so the next waits until the chain of key 100 is in a staged run.
+    for _ in 0..3 {
+        fixture.log.push_deltas(&mut fixture.random, 1000..11_000);
+    }
+    fixture.log.ingest_records(&standby, 1).await.unwrap();
     assert_eq!(standby.follow_manifest().await, Ok(JoinOutcome::Joined));
     let (log, node) = (&fixture.log, &fixture.standby_node);
     for _ in 0..3 {
