@@ -18,9 +18,8 @@ unsafe extern "C" fn run_executor(
     unsafe {
         prefetch::track_query(query, || {
             commit::record_plan(query);
-            if InterruptHoldoffCount == 0 {
-                commit::pace_bulk_writer();
-            }
+            commit::pace_if_unlocked();
+            commit::pace_rows((*query).dest);
             standard_ExecutorRun(
                 query,
                 direction,

@@ -6658,6 +6658,7 @@ unsafe extern "C" {
     pub fn slot_getsomeattrs_int(slot: *mut TupleTableSlot, attnum: ffi::c_int);
     pub fn GetCommandTagName(commandTag: CommandTag) -> *const ffi::c_char;
     pub static mut None_Receiver: *mut DestReceiver;
+    pub fn CreateDestReceiver(dest: CommandDest) -> *mut DestReceiver;
     pub fn SetConfigOption(
         name: *const ffi::c_char,
         value: *const ffi::c_char,

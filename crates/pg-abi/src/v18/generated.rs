@@ -7084,6 +7084,7 @@ unsafe extern "C" {
     );
     pub fn GetCommandTagName(commandTag: CommandTag) -> *const ffi::c_char;
     pub static mut None_Receiver: *mut DestReceiver;
+    pub fn CreateDestReceiver(dest: CommandDest) -> *mut DestReceiver;
     pub fn SetConfigOption(
         name: *const ffi::c_char,
         value: *const ffi::c_char,

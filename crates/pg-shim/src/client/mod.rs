@@ -64,6 +64,7 @@ unsafe extern "C" fn recv(
             return call_next!(recv(socket: c_int, buffer: *mut c_void, length: usize, flags: c_int) -> isize);
         };
         connection.publish_addresses();
+        commit::pace_if_unlocked();
         commit::end_session_if_draining(socket);
         let result = connection.read_plaintext(slice::from_raw_parts_mut(buffer.cast(), length));
         if matches!(result, Ok(1..)) && !admit_transfer(|| commit::wait_for_lease(socket)) {

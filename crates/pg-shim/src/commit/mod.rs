@@ -17,7 +17,7 @@ pub use early_release::{
     find_unique_scan, record_function_call, record_plan, record_utility_command,
 };
 pub use output::{end_session_if_draining, hold_output, wait_for_lease};
-pub use pacing::pace_bulk_writer;
+pub use pacing::{pace_bulk_writer, pace_if_unlocked, pace_rows};
 
 static CHANNEL: OnceLock<PostgresEnd> = OnceLock::new();
 

@@ -3,7 +3,7 @@
 //! A full ring stops a writer inside `WALWriteLock`, and with it every commit.
 
 use super::{get_channel, get_waiter_index, wal};
-use crate::abi::{InterruptPending, MyDatabaseId, XLogFlush, XactLastRecEnd, pgWalUsage};
+use crate::abi::*;
 use commit_channel::{
     PostgresEnd, get_boot_time_nanoseconds,
     pacing::{BulkPacer, LogStatus, PAUSE_DURATION, STEP_BYTES},
@@ -18,6 +18,10 @@ use std::{
 const LARGE_TRANSACTION_BYTES_MIN: u64 = 64 << 10;
 /// Bounds the wait if a signal arrives directly before it.
 const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// `CREATE TABLE AS` and `REFRESH MATERIALIZED VIEW`.
+const TABLE_DESTINATIONS: [CommandDest; 2] = [DestIntoRel, DestTransientRel];
+
+type RowReceiver = unsafe extern "C" fn(*mut TupleTableSlot, *mut DestReceiver) -> bool;
 
 /// These two are values of `count_own_bytes`.
 static TRANSACTION_START_BYTES: AtomicU64 = AtomicU64::new(0);
@@ -26,6 +30,8 @@ static OWN_COMMIT_COUNT: AtomicU64 = AtomicU64::new(0);
 
 thread_local! {
     static PACER: Cell<BulkPacer> = Cell::default();
+    /// PostgreSQL's function for each of `TABLE_DESTINATIONS`.
+    static ROW_RECEIVERS: [Cell<Option<RowReceiver>>; 2] = Default::default();
 }
 
 /// The self-test writes no log, and so cannot check this field. It affects only timing.
@@ -65,6 +71,44 @@ pub fn pace_bulk_writer() {
         let mut pacer = PACER.take();
         apply_delay(channel, &mut pacer);
         PACER.set(pacer);
+    }
+}
+
+/// Like [`pace_bulk_writer`], for a caller outside the storage manager that may hold a lock.
+pub fn pace_if_unlocked() {
+    // SAFETY: reads variables of this process. Each lightweight lock counts in the first.
+    if unsafe { InterruptHoldoffCount == 0 && CritSectionCount == 0 } {
+        pace_bulk_writer();
+    }
+}
+
+/// Paces each row that `receiver` gets, if it fills a table. PostgreSQL 18 extends such a table
+/// by 64 pages at once, so its writes are too far apart.
+///
+/// # Safety
+///
+/// `receiver` must be valid.
+pub unsafe fn pace_rows(receiver: *mut DestReceiver) {
+    unsafe extern "C" fn receive_row<const INDEX: usize>(
+        row: *mut TupleTableSlot,
+        receiver: *mut DestReceiver,
+    ) -> bool {
+        pace_if_unlocked();
+        let receive_next = ROW_RECEIVERS.with(|functions| functions[INDEX].get());
+        // SAFETY: the arguments are PostgreSQL's.
+        unsafe { receive_next.expect("receiveSlot must be set")(row, receiver) }
+    }
+    // SAFETY: as for this function.
+    unsafe {
+        if let Some(index) = TABLE_DESTINATIONS
+            .iter()
+            .position(|it| *it == (*receiver).mydest)
+        {
+            let previous = (*receiver)
+                .receiveSlot
+                .replace([receive_row::<0>, receive_row::<1>][index]);
+            ROW_RECEIVERS.with(|functions| functions[index].update(|first| first.or(previous)));
+        }
     }
 }
 

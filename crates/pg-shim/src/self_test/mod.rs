@@ -65,6 +65,7 @@ unsafe fn run_checks() -> Outcome {
         statements::check_parse_trees()?;
         statements::check_plans()?;
         statements::check_scan()?;
+        statements::check_receiver()?;
         prefetch::check_predictions()
     }
 }

@@ -115,16 +115,46 @@ pub unsafe fn check_scan() -> Outcome {
         inspect_query(LOOKUP, |query| {
             if let Some(scan) = find_unique_scan(query) {
                 (*scan).ExecProcNode = Some(compare_xmin);
-                standard_ExecutorRun(
-                    query,
-                    ForwardScanDirection,
-                    0,
-                    #[cfg(not(feature = "v18"))]
-                    true,
-                );
+                run_query(query);
             }
         });
     }
     check!(HAS_MATCHED_SCAN_TUPLE.load(Relaxed));
     Ok(())
+}
+
+pub unsafe fn check_receiver() -> Outcome {
+    static HAS_RECEIVED_ROW: AtomicBool = AtomicBool::new(false);
+    extern "C" fn receive_row(_: *mut TupleTableSlot, _: *mut DestReceiver) -> bool {
+        HAS_RECEIVED_ROW.swap(true, Relaxed)
+    }
+    // SAFETY: the receiver outlives the query's run.
+    unsafe {
+        check!((*CreateDestReceiver(DestIntoRel)).mydest == DestIntoRel);
+        inspect_query(c"SELECT", |query| {
+            check!((*query).dest == None_Receiver);
+            let mut receiver = DestReceiver {
+                receiveSlot: Some(receive_row),
+                ..*None_Receiver
+            };
+            (*query).dest = &raw mut receiver;
+            run_query(query);
+            (*query).dest = None_Receiver;
+            check!(HAS_RECEIVED_ROW.load(Relaxed));
+            Ok(())
+        })
+    }
+}
+
+unsafe fn run_query(query: *mut QueryDesc) {
+    // SAFETY: the callers have started the executor.
+    unsafe {
+        standard_ExecutorRun(
+            query,
+            ForwardScanDirection,
+            0,
+            #[cfg(not(feature = "v18"))]
+            true,
+        )
+    }
 }
