@@ -47,6 +47,8 @@ impl Suite {
         let directory = parent_directory.join(name);
         run_command(Command::new("cp").arg("-r").args([&source, &directory]));
         fs::create_dir_all(directory.join("results")).unwrap();
+        // psql and the server both write this file, and may run as different users.
+        fs::write(directory.join("results/psql-output1"), "").unwrap();
         let mut schedule = String::new();
         for line in fs::read_to_string(source.join(schedule_name))
             .unwrap()
@@ -77,6 +79,16 @@ pub struct InstalledSuite {
 }
 
 impl InstalledSuite {
+    /// Replaces SQL in the script of `test` and in its echo, if this version has that test.
+    pub fn replace_text(&self, test: &str, old_text: &str, new_text: &str) {
+        for name in [format!("sql/{test}.sql"), format!("expected/{test}.out")] {
+            let path = self.directory.join(name);
+            if let Ok(text) = fs::read_to_string(&path) {
+                fs::write(path, text.replace(old_text, new_text)).unwrap();
+            }
+        }
+    }
+
     /// Returns the absolute path of the driver.
     pub fn get_program(&self) -> PathBuf {
         let [name, program, _] = self.suite.get_file_names();

@@ -1,9 +1,13 @@
 //! Both data paths of the proxy, with and without TLS, as libpq uses them.
 
-use std::{process::Output, time::Duration};
+use std::{
+    process::{Output, Stdio},
+    time::Duration,
+};
 
 use futures::TryStreamExt;
-use test_cluster::{TestCluster, get_postgres_program, query_i64, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
+use test_cluster::{Client, TestCluster, get_postgres_program, query_i64, wait_until};
 use tokio::process::Command;
 use tokio_postgres::{NoTls, error::SqlState};
 
@@ -28,6 +32,29 @@ async fn run_psql(url: &str, commands: &[&str]) -> String {
         String::from_utf8_lossy(&stderr)
     );
     String::from_utf8(stdout).unwrap().trim().to_owned()
+}
+
+async fn wait_for_sleeping_query(monitor: &Client) {
+    let sql = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    wait_until("the query runs", async || {
+        query_i64(monitor, sql).await == 1
+    })
+    .await;
+}
+
+/// Checks that SIGINT makes psql cancel its query.
+async fn check_interrupt(url: &str, monitor: &Client) {
+    let mut command = Command::new(get_postgres_program("psql"));
+    command.args(["--no-psqlrc", "--command=SELECT pg_sleep(100)", url]);
+    let psql = command.stderr(Stdio::piped()).spawn().unwrap();
+    wait_for_sleeping_query(monitor).await;
+    kill_process(
+        Pid::from_raw(psql.id().unwrap() as i32).unwrap(),
+        Signal::INT,
+    )
+    .unwrap();
+    let message = String::from_utf8(psql.wait_with_output().await.unwrap().stderr).unwrap();
+    assert!(message.contains("due to user request"), "{message}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -68,6 +95,13 @@ async fn each_data_path_carries_large_transfers_with_and_without_tls() {
         }
         let metric = "bunting_proxy_passed_sessions_total";
         assert_eq!(cluster.read_metric("proxy-1", metric).await, passed_count);
+        if test_cluster::get_test_version() >= types::MajorVersion::V18 {
+            let url = format!(
+                "{}?{tls}&sslnegotiation=direct&min_protocol_version=3.2",
+                main.url
+            );
+            check_interrupt(&url, &main.connect_client().await).await;
+        }
     }
 }
 
@@ -90,11 +124,7 @@ async fn passed_session_can_be_cancelled_and_outlives_its_proxy() {
     let main = cluster.create_tenant("shop").await;
     let (client, monitor) = (main.connect_client().await, main.connect_client().await);
     let cancel = async {
-        let sql = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
-        wait_until("the query runs", async || {
-            query_i64(&monitor, sql).await == 1
-        })
-        .await;
+        wait_for_sleeping_query(&monitor).await;
         client.cancel_token().cancel_query(NoTls).await.unwrap();
     };
     let (result, ()) = tokio::join!(client.batch_execute("SELECT pg_sleep(100)"), cancel);

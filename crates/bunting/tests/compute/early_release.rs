@@ -71,7 +71,7 @@ async fn start_contended_writes(
 #[tokio::test(flavor = "multi_thread")]
 async fn held_replies_arrive_once_the_commit_is_durable() {
     // A request, its result, and whether it is held.
-    let cases = [
+    let mut cases = vec![
         ("SELECT value FROM counters WHERE id = 1", "5", true),
         (READ_HOT_ROW, "0", true),
         ("SELECT value FROM counters WHERE id = 2", "0", false),
@@ -125,6 +125,17 @@ async fn held_replies_arrive_once_the_commit_is_durable() {
     let cluster = TestCluster::start().await;
     let main = create_tables(&cluster, "shop").await;
     let reader = main.connect_client().await;
+    if test_cluster::get_test_version() >= types::MajorVersion::V18 {
+        // GiST's strategy number for an overlap is that of a B-tree's equality.
+        let sql = "CREATE TABLE periods (id int4range, span int4range, UNIQUE (id, span WITHOUT OVERLAPS));
+            INSERT INTO periods VALUES ('[1,2)', '[1,2)')";
+        reader.batch_execute(sql).await.unwrap();
+        cases.push((
+            "SELECT ctid FROM periods WHERE id && '[1,9)' AND span && '[1,9)'",
+            "(0,1)",
+            true,
+        ));
+    }
     let clients = join_all(cases.iter().map(|_| main.connect_client())).await;
     // These sessions commit before the write and read after it, with no output in between.
     let barrier = main.connect_client().await;
@@ -150,14 +161,14 @@ async fn held_replies_arrive_once_the_commit_is_durable() {
     wait_until("the first writer has released its locks", is_pending).await;
     drop(barrier);
     let mut queries = Vec::new();
-    for (client, (sql, _, is_held)) in clients.into_iter().zip(cases) {
+    for (client, (sql, _, is_held)) in clients.into_iter().zip(cases.clone()) {
         let query = start_query(client, sql);
         wait_until(sql, async || is_held || query.is_finished()).await;
         queries.push(query);
     }
     let portal_rows = timeout(OBSERVATION_TIME, transaction.query_portal(&portal, 0)).await;
     assert!(portal_rows.is_err(), "the portal's reply was not held");
-    for (query, (sql, _, is_held)) in queries.iter().zip(cases) {
+    for (query, (sql, _, is_held)) in queries.iter().zip(cases.clone()) {
         assert_eq!(query.is_finished(), !is_held, "{sql}");
     }
     assert!(!reads_after_commit.iter().any(JoinHandle::is_finished));

@@ -3,7 +3,8 @@
 use std::os::unix::process::CommandExt;
 use std::{fs, os::unix::fs::MetadataExt, process::Command};
 
-use test_cluster::{TestCluster, connect_client, query_i64, query_text};
+use test_cluster::{TestCluster, connect_client, get_test_version, query_i64, query_text};
+use types::MajorVersion;
 
 use crate::{get_connection_error, get_error_message};
 
@@ -27,7 +28,7 @@ const FORBIDDEN_STATEMENTS: &[&str] = &[
     "SET ROLE bunting_admin",
     "SET SESSION AUTHORIZATION bunting_admin",
     "UPDATE pg_authid SET rolsuper = true",
-    "INSERT INTO pg_auth_members VALUES (10, current_user::regrole, 10, true)",
+    "INSERT INTO pg_auth_members (roleid, member, grantor, admin_option) VALUES (10, current_user::regrole, 10, true)",
     "COPY (SELECT 1) TO PROGRAM 'true'",
     "COPY (SELECT 1) TO '{path}'",
     "CREATE TEMPORARY TABLE lines (line text); COPY lines FROM '{path}'",
@@ -41,13 +42,26 @@ const FORBIDDEN_STATEMENTS: &[&str] = &[
     "CREATE FUNCTION pg_temp.f(text) RETURNS text LANGUAGE internal AS 'pg_read_file_all'",
     "CREATE EXTENSION file_fdw",
     "CREATE EXTENSION dblink",
-    "CREATE EXTENSION adminpack",
+    "CREATE EXTENSION pageinspect",
     "CREATE TABLESPACE other LOCATION '{path}'",
     "CREATE SUBSCRIPTION other CONNECTION '' PUBLICATION other WITH (connect = false)",
     "ALTER SYSTEM SET archive_command = 'true'",
     "ALTER DATABASE app SET session_preload_libraries = 'auto_explain'",
     "SET log_min_messages = panic",
     "SELECT pg_logical_emit_message(true, 'prefix', 'text')",
+    "SELECT pg_logical_emit_message(true, 'prefix', 'text'::bytea)",
+    "DO 'BEGIN LOCK pg_authid; END'",
+];
+
+const FORBIDDEN_STATEMENTS_OF_18: &[&str] = &[
+    "GRANT pg_create_subscription TO CURRENT_USER",
+    "GRANT pg_maintain TO CURRENT_USER",
+    "GRANT pg_monitor TO CURRENT_USER GRANTED BY bunting_admin",
+    "CREATE EVENT TRIGGER other ON login EXECUTE FUNCTION now()",
+    "SET event_triggers = off",
+    "SET extension_control_path = '{path}'",
+    "SET file_copy_method = copy",
+    "SELECT pg_log_standby_snapshot()",
 ];
 
 #[tokio::test(flavor = "multi_thread")]
@@ -58,14 +72,34 @@ async fn tenant_cannot_gain_superuser_read_files_or_run_programs() {
     fs::write(&path, "unchanged").unwrap();
     let owner = main.connect_client().await;
     // This role has every privilege that the owner can give.
-    let setup =
-        "CREATE ROLE administrator LOGIN CREATEDB CREATEROLE PASSWORD 'secret' IN ROLE owner,
-        pg_read_all_data, pg_write_all_data, pg_monitor, pg_signal_backend, pg_checkpoint;
+    let setup = "CREATE ROLE administrator LOGIN CREATEDB CREATEROLE PASSWORD 'secret';
+        DO $$ DECLARE name name; BEGIN FOR name IN SELECT rolname FROM pg_roles LOOP
+            BEGIN EXECUTE format('GRANT %I TO administrator', name); EXCEPTION WHEN OTHERS THEN END;
+        END LOOP; END $$;
         CREATE EXTENSION pgcrypto";
     owner.batch_execute(setup).await.unwrap();
+    let (further_role, further_statements) = match get_test_version() {
+        MajorVersion::V15 => ("owner", &["CREATE EXTENSION adminpack"][..]),
+        MajorVersion::V18 => ("pg_signal_autovacuum_worker", FORBIDDEN_STATEMENTS_OF_18),
+    };
+    let mut expected = [
+        further_role,
+        "pg_checkpoint",
+        "pg_monitor",
+        "pg_read_all_data",
+        "pg_read_all_settings",
+        "pg_read_all_stats",
+        "pg_signal_backend",
+        "pg_stat_scan_tables",
+        "pg_write_all_data",
+    ];
+    expected.sort();
+    let sql = "SELECT string_agg(DISTINCT roleid::regrole::text, ' ') FROM pg_auth_members
+        WHERE member = 'administrator'::regrole";
+    assert_eq!(query_text(&owner, sql).await, expected.join(" "));
     let administrator = connect_client(&main.format_role_url("administrator", "secret")).await;
     for client in [&owner, &administrator] {
-        for template in FORBIDDEN_STATEMENTS {
+        for template in FORBIDDEN_STATEMENTS.iter().chain(further_statements) {
             let sql = template.replace("{path}", path.to_str().unwrap());
             let message = get_error_message(client, &sql).await;
             let reasons = [
@@ -75,6 +109,8 @@ async fn tenant_cannot_gain_superuser_read_files_or_run_programs() {
                 "reserved",
                 "managed by",
                 "cannot be renamed",
+                "cannot be changed",
+                "must be owner",
             ];
             assert!(
                 reasons.iter().any(|reason| message.contains(reason)),

@@ -9,6 +9,31 @@ use crate::{configure_continuous_eviction, read_compute_metric};
 /// docs/compatibility.md gives the reason for each.
 const EXCLUDED_TESTS: &[&str] = &["create_role", "tablespace", "tablespace-dependency-locking"];
 
+/// The statements with a tablespace in PostgreSQL 18's other tests: the test, the statement, and one
+/// that has the effect which the test needs.
+const REPLACED_STATEMENTS: [[&str; 3]; 4] = [
+    [
+        "test_setup",
+        "CREATE TABLESPACE regress_tblspace LOCATION ''",
+        "RESET default_tablespace",
+    ],
+    [
+        "database",
+        "SET TABLESPACE regress_tblspace",
+        "SET TABLESPACE pg_default",
+    ],
+    [
+        "stats",
+        "ALTER TABLE test_io_shared SET TABLESPACE regress_tblspace",
+        "CREATE INDEX test_io_index ON test_io_shared (a); CLUSTER test_io_shared USING test_io_index; DROP INDEX test_io_index",
+    ],
+    [
+        "stats",
+        "ALTER TABLE test_io_local SET TABLESPACE regress_tblspace",
+        "ALTER TABLE test_io_local ALTER a TYPE bigint",
+    ],
+];
+
 async fn check_suite(suite: Suite) {
     // With so few buffers the suite's tables count as large, and their scans would start anywhere.
     let cluster = configure_continuous_eviction("4MiB")
@@ -17,6 +42,11 @@ async fn check_suite(suite: Suite) {
         .await;
     let main = cluster.create_tenant("suite").await;
     let installed = suite.install_files(cluster.get_scratch_directory(), EXCLUDED_TESTS);
+    if suite == Suite::Regression {
+        for [test, old_text, new_text] in REPLACED_STATEMENTS {
+            installed.replace_text(test, old_text, new_text);
+        }
+    }
     let pid = cluster.get_postmaster_pid(&main).await;
     let mut driver = Command::new(installed.get_program());
     driver.arg(format!("--host=/proc/{pid}/cwd/operator"));
