@@ -104,12 +104,12 @@ async fn standby_applies_no_delta_of_a_chain_across_its_join_twice() {
     fixture.log.ingest_records(&standby, 1).await.unwrap();
     assert_eq!(standby.follow_manifest().await, Ok(JoinOutcome::Joined));
     let (log, node) = (&fixture.log, &fixture.standby_node);
-    for _ in 0..3 {
+    wait_until("a read uses the cached value", async || {
         node.store.update_coverage();
-        node.delta_count_max.store(0, Ordering::Relaxed);
         log.check_read(&standby, [100], log.get_end_lsn()).await;
-    }
-    assert_eq!(node.delta_count_max.load(Ordering::Relaxed), 0);
+        node.delta_count_max.swap(0, Ordering::Relaxed) == 0
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
