@@ -3,11 +3,25 @@
 use std::collections::BTreeMap;
 
 use layers::VersionKind;
-use types::Key;
+use types::{Key, Lsn};
 
 use crate::harness::*;
 
 const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/objects-v1.bin");
+
+/// Returns `None` unless `delta` is from [`create_log`]. The stored images were made by this function.
+pub fn apply_stored_delta(base: Option<&[u8]>, lsn: Lsn, delta: &[u8]) -> Option<bytes::Bytes> {
+    if delta != lsn.bytes_since(START_LSN).to_le_bytes() {
+        return None;
+    }
+    let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
+    digest.update(&[base.unwrap_or(b"none"), &lsn.0.to_le_bytes(), delta].concat());
+    let next_word = |_| {
+        digest.update(b"next");
+        (digest.finalize() as u32).to_le_bytes()
+    };
+    Some((0..VALUE_BYTES / 4).flat_map(next_word).collect())
+}
 
 fn create_log() -> Log {
     let mut log = Log::default();
