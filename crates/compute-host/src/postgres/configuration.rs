@@ -32,6 +32,11 @@ const DEFAULT_SETTINGS: &[(&str, &str)] = &[
     ("max_wal_size", "32GB"),
     // Writing WAL is a copy to memory, and the server clears these buffers at every start.
     ("wal_buffers", "2MB"),
+    // At their default of 200 ms, these wake-ups are a tenth of a slow tenant's CPU time. Commits
+    // flush their own WAL, and the background writer keeps its limit of pages a second.
+    ("bgwriter_delay", "1s"),
+    ("bgwriter_lru_maxpages", "500"),
+    ("wal_writer_delay", "1s"),
     // Parallel queries use this memory before they map files in the data directory.
     ("min_dynamic_shared_memory", "128MB"),
     ("huge_pages", "off"),
