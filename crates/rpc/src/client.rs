@@ -143,10 +143,7 @@ impl Client {
             .exchange_messages(call_id, message.attribute_to(R::METHOD), timeout)
             .await
             .map_err(|reason| build_unavailable_error(R::METHOD, address, &reason))?;
-        if response.label == wire::ERROR_LABEL {
-            return Err(encoding::decode_value(&response.body)?);
-        }
-        R::decode_response(response.body)
+        R::decode_response(response.into_response_body()?)
     }
 
     /// Opens a connection of its own, on the current runtime, to the node's stream handler.

@@ -4,6 +4,7 @@
 //! cluster secret, and every connection that leaves the loopback interface is encrypted.
 
 mod client;
+mod compression;
 pub mod compute;
 pub mod controller;
 mod credentials;

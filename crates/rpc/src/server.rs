@@ -130,6 +130,8 @@ impl Router {
     }
 
     async fn serve_calls(&self, stream: Stream, zone: PeerZone) -> io::Result<()> {
+        // Only a connection within one machine is not encrypted.
+        let is_remote = matches!(stream, Stream::Right(_));
         let (input, output) = tokio::io::split(stream);
         let mut input = BufReader::with_capacity(wire::BUFFER_BYTES, input);
         let (responses, queue) = mpsc::channel(wire::SEND_QUEUE_MESSAGES_MAX);
@@ -144,7 +146,13 @@ impl Router {
                 let (responses, memory) = (responses.clone(), memory.clone());
                 tokio::spawn(async move {
                     let encode_error = |error| OutgoingMessage::from_error(call_id, &error);
-                    let call = async { run_call(call).await.or_else(encode_error).ok() };
+                    let call = async {
+                        let mut result = run_call(call).await;
+                        if is_remote {
+                            result = result.and_then(|message| message.compress_pages(call_id));
+                        }
+                        result.or_else(encode_error).ok()
+                    };
                     if let Some(response) = memory.run_call(call).await {
                         // The connection may have closed since.
                         let _ = responses.send(response).await;

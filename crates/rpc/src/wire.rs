@@ -1,10 +1,11 @@
 //! Message framing: the body's length (4), a call ID (8), the label's length (1), the label, and
 //! the body. Integers are little-endian.
 //!
-//! A request's label is its method name. A response has none, or `ERROR_LABEL` with an `Error`.
+//! A request's label is its method name. A response has none, `COMPRESSED_LABEL` with a zstd frame,
+//! or `ERROR_LABEL` with an `Error`.
 
 use crate::{
-    Error, ErrorKind, Result, encoding,
+    Error, ErrorKind, Result, compression, encoding,
     traffic::{PeerZone, TrafficCounters, TrafficKind},
 };
 use bytes::{Buf, BufMut, Bytes};
@@ -15,7 +16,8 @@ use tokio::{
 };
 
 const HEADER_BYTES: usize = 13;
-pub(crate) const ERROR_LABEL: &str = "Error";
+const ERROR_LABEL: &str = "Error";
+const COMPRESSED_LABEL: &str = "Zstd";
 const BODY_BYTES_MAX: usize = 512 << 20;
 pub(crate) const BUFFER_BYTES: usize = 64 << 10;
 pub(crate) const SEND_QUEUE_MESSAGES_MAX: usize = 256;
@@ -62,6 +64,18 @@ impl OutgoingMessage {
         Self::new(call_id, ERROR_LABEL, encoding::encode_value(error)?)
     }
 
+    /// Compresses a successful response that holds pages. The log is compressed already.
+    pub fn compress_pages(self, call_id: u64) -> Result<Self> {
+        let kind = self.kind;
+        if kind == TrafficKind::PageReads
+            && let Some(body) = compression::compress_body(&self.body)
+        {
+            return Self::new(call_id, COMPRESSED_LABEL, body)
+                .map(|message| Self { kind, ..message });
+        }
+        Ok(self)
+    }
+
     pub async fn write_to(&self, output: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
         let mut buffers = Buf::chain(&self.header[..], &self.body[..]);
         output.write_all_buf(&mut buffers).await
@@ -72,6 +86,18 @@ pub(crate) struct IncomingMessage {
     pub call_id: u64,
     pub label: Bytes,
     pub body: Bytes,
+}
+
+impl IncomingMessage {
+    pub fn into_response_body(self) -> Result<Bytes> {
+        if self.label == ERROR_LABEL {
+            Err(encoding::decode_value(&self.body)?)
+        } else if self.label == COMPRESSED_LABEL {
+            compression::decompress_body(&self.body, BODY_BYTES_MAX)
+        } else {
+            Ok(self.body)
+        }
+    }
 }
 
 pub(crate) async fn read_message(

@@ -14,6 +14,9 @@ const SECRET: &str = "0123456789abcdef";
 struct Echo(Bytes);
 #[derive(Serialize, Deserialize)]
 struct Hang;
+/// Has the name of a request whose responses are compressed.
+#[derive(Serialize, Deserialize)]
+struct GetPages(usize);
 #[derive(Serialize, Deserialize)]
 struct Panic;
 #[derive(Serialize, Deserialize)]
@@ -47,13 +50,14 @@ mod later {
     rpc::define_requests! { Add => (u32, Option<u32>) }
 }
 
-rpc::define_requests! { Echo => Bytes, Hang => (), Panic => (), Unrouted => () }
+rpc::define_requests! { Echo => Bytes, GetPages => Bytes, Hang => (), Panic => (), Unrouted => () }
 
 async fn start_server(address: &str) -> (String, JoinHandle<()>) {
     let listener = TcpListener::bind(address).await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let router = Router::new()
         .add_route((), |(), request: Echo| async move { Ok(request.0) })
+        .add_route((), async |(), GetPages(length)| Ok(vec![7; length].into()))
         .add_route((), |(), _: Hang| std::future::pending())
         .add_route((), |(), _: Panic| async { panic!("expected by the test") })
         .add_route((), async |(), add: earlier::Add| {
@@ -77,6 +81,31 @@ async fn start_server(address: &str) -> (String, JoinHandle<()>) {
 fn create_client(secret: &str, uses_tls: bool) -> Client {
     let credentials = Credentials::from_secret(secret).unwrap();
     Client::new(credentials.with_loopback_encryption(uses_tls))
+}
+
+#[tokio::test]
+async fn compresses_pages_only_on_connections_with_tls() {
+    const LENGTH: usize = 1 << 20;
+    let (address, _server) = start_server("127.0.0.1:0").await;
+    for uses_tls in [false, true] {
+        let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let relay_address = relay.local_addr().unwrap().to_string();
+        let count_response_bytes = async {
+            let (mut client, _) = relay.accept().await.unwrap();
+            let mut server = TcpStream::connect(&address).await.unwrap();
+            tokio::io::copy_bidirectional(&mut client, &mut server)
+                .await
+                .unwrap()
+                .1 as usize
+        };
+        let call = async {
+            let client = create_client(SECRET, uses_tls);
+            client.send_request(&relay_address, &GetPages(LENGTH)).await
+        };
+        let (byte_count, response) = tokio::join!(count_response_bytes, call);
+        assert!(response.unwrap() == vec![7; LENGTH]);
+        assert_eq!(byte_count < LENGTH / 100, uses_tls, "{byte_count}");
+    }
 }
 
 #[tokio::test]
