@@ -152,23 +152,35 @@ impl Backend {
         Ok(())
     }
 
-    /// Starts fetching those of `blocks` that are absent, while slots are free. Never waits.
-    pub fn prefetch_blocks(&self, file: FileHandle, blocks: Range<u32>) {
+    /// Starts fetching those of `blocks` that are absent, while slots are free. Never waits. Returns
+    /// the first block for which no slot was free.
+    pub fn prefetch_blocks(&self, file: FileHandle, blocks: Range<u32>) -> Option<u32> {
         let blocks = blocks.start..blocks.end.min(self.cache.get_block_count(file));
-        if self.request_absent_blocks(file, blocks.clone()) {
-            self.send_fetch(file, blocks, Priority::Prefetch);
+        let (has_request, refused_block) = self.request_absent_blocks(file, blocks.clone());
+        if has_request {
+            let end = refused_block.unwrap_or(blocks.end);
+            self.send_fetch(file, blocks.start..end, Priority::Prefetch);
         }
+        refused_block.inspect(|_| self.request_reclaim_if_low())
     }
 
-    /// Returns whether any of `blocks` got a slot, which the host must then be told to fill.
-    fn request_absent_blocks(&self, file: FileHandle, blocks: Range<u32>) -> bool {
+    /// Returns whether any of `blocks` got a slot, which the host must then be told to fill, and the
+    /// first block for which no slot was free.
+    fn request_absent_blocks(
+        &self,
+        file: FileHandle,
+        mut blocks: Range<u32>,
+    ) -> (bool, Option<u32>) {
         let reserve = self.cache.get_reserve_slot_count() / 4;
         let mut has_request = false;
-        for block in blocks {
-            let block = self.lock_block(BlockKey::new(file, block));
-            has_request |= block.get_slot().is_none() && block.insert_slot(reserve).is_some();
-        }
-        has_request
+        let refused_block = blocks.find(|block| {
+            let block = self.lock_block(BlockKey::new(file, *block));
+            let is_absent = block.get_slot().is_none();
+            let is_requested = is_absent && block.insert_slot(reserve).is_some();
+            has_request |= is_requested;
+            is_absent && !is_requested
+        });
+        (has_request, refused_block)
     }
 
     pub(crate) fn send_fetch(&self, file: FileHandle, blocks: Range<u32>, priority: Priority) {
@@ -190,10 +202,12 @@ impl Backend {
     /// Prefetches the blocks after `key`, if its read continues a sequential run. `is_hinted` says
     /// that a hint has predicted this read.
     pub fn read_ahead(&self, key: BlockKey, readahead: &mut Readahead, is_hinted: bool) {
-        let window_max = self.cache.get_reserve_slot_count() / 2;
+        let window_max = self.cache.get_full_reserve_slot_count() / 2;
         let window = readahead.record_read(key.get_block(), window_max, is_hinted);
-        if !window.is_empty() {
-            self.prefetch_blocks(key.get_file(), window);
+        if !window.is_empty()
+            && let Some(refused_block) = self.prefetch_blocks(key.get_file(), window)
+        {
+            readahead.window_end = refused_block;
         }
     }
 

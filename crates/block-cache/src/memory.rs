@@ -51,6 +51,8 @@ pub(crate) struct Header {
     pub misses: MissTable,
     pub is_prefetch_forced: AtomicU32,
     pub window_share_count: AtomicU32,
+    /// How often the host has halved the reserve since an allocation failed.
+    pub reserve_halving_count: AtomicU32,
 }
 
 const _: () = assert!(size_of::<Header>() <= HEADER_BYTES);
@@ -90,6 +92,8 @@ pub(crate) struct Slot {
     pub has_been_read: AtomicU8,
     /// The replacement policy's visits since the last read or write.
     pub idle_rotation_count: AtomicU8,
+    /// A recent estimate of the replacement policy's sketch.
+    pub frequency: AtomicU8,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -18,7 +18,7 @@ pub struct Readahead {
     next_block: u32,
     run_length: u32,
     /// The end of the blocks requested for the current run.
-    window_end: u32,
+    pub(crate) window_end: u32,
     /// PostgreSQL has advised a block since the last read, so it predicts its own reads.
     pub is_advised: bool,
 }

@@ -21,6 +21,8 @@ const PRIORITY_PER_READ: u8 = 8;
 /// A slot loses one unit of priority for each this many rotations without an access.
 const IDLE_ROTATIONS_PER_PRIORITY: u8 = 4;
 const IDLE_ROTATION_COUNT_MAX: u8 = 127;
+/// The sketch is rarely in the CPU's cache, so an idle slot consults it once in this many rotations.
+const ROTATIONS_PER_ESTIMATE: u32 = 8;
 const PRIORITY_MAX: u8 = u8::MAX;
 
 const COUNTERS_PER_LINE: usize = 64;
@@ -80,6 +82,8 @@ pub struct ReplacementPolicy {
     /// Empty until the first eviction.
     sketch: FrequencySketch,
     hand: u32,
+    /// The number of rotations, modulo `ROTATIONS_PER_ESTIMATE`.
+    rotation_phase: u32,
     /// Selects every slot that had no access during a rotation.
     is_continuous: bool,
     victim_priority_max: u8,
@@ -99,6 +103,7 @@ impl ReplacementPolicy {
         Self {
             sketch: FrequencySketch::default(),
             hand: 0,
+            rotation_phase: 0,
             is_continuous,
             victim_priority_max: 0,
             last_victim_priority: 0,
@@ -165,6 +170,7 @@ impl ReplacementPolicy {
         });
         self.victim_priority_max = priority.map_or(PRIORITY_MAX, |priority| priority as u8);
         self.pinned_counts = [self.pinned_counts[1], 0];
+        self.rotation_phase = (self.rotation_phase + 1) % ROTATIONS_PER_ESTIMATE;
         (self.hand, self.slot_counts) = (0, [0; _]);
     }
 
@@ -181,13 +187,17 @@ impl ReplacementPolicy {
             idle_count = 0;
         }
         slot.idle_rotation_count.store(idle_count, Relaxed);
+        if idle_count == 0 || index % ROTATIONS_PER_ESTIMATE == self.rotation_phase {
+            slot.frequency
+                .store(self.sketch.estimate_frequency(key), Relaxed);
+        }
         // A prefetched page is about to be read, and a permanently pinned one must be spilled.
         let is_prefetched = slot.has_been_read.load(Relaxed) == 0 && !slot.has_flag(WRITTEN);
         let is_protected = is_prefetched || slot.has_flag(PIN_PERMANENT);
         let priority = if is_protected && idle_count < TURNOVER_ROTATION_COUNT {
             PRIORITY_MAX - idle_count
         } else {
-            self.sketch.estimate_frequency(key) * PRIORITY_PER_READ
+            slot.frequency.load(Relaxed).min(FREQUENCY_MAX) * PRIORITY_PER_READ
                 + IDLE_ROTATION_COUNT_MAX.saturating_sub(idle_count) / IDLE_ROTATIONS_PER_PRIORITY
         };
         let is_victim =

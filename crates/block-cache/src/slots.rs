@@ -8,7 +8,7 @@ use crate::{
     page::get_logged_version,
     replacement::add_frequencies,
 };
-use std::{io, sync::atomic::AtomicU32, sync::atomic::Ordering::*};
+use std::{cell::Cell, io, sync::atomic::AtomicU32, sync::atomic::Ordering::*};
 use types::PAGE_BYTES;
 
 /// A slot's state. A free slot has no flag, and any other has exactly one of these four.
@@ -28,6 +28,8 @@ pub(crate) const PIN_PERMANENT: u32 = 1 << 9;
 /// This many consecutive blocks get adjacent buckets, so that a scan touches little memory.
 pub(crate) const CLUSTER_BLOCK_COUNT: u64 = 64;
 const RESERVE_SLOTS_MAX: u32 = 16_384;
+const HALVED_RESERVE_SLOTS_MIN: u32 = 256;
+const RESERVE_HALVING_COUNT_MAX: u32 = 3;
 
 /// A block of a segment file. Keys order by file, then block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -83,10 +85,21 @@ impl Slot {
 
     /// Replaces the flags, which invalidates snapshots of the slot, and wakes its waiters.
     pub fn change_state(&self, flags: u32) {
+        drop(self.replace_flags(flags));
+    }
+
+    fn replace_flags(&self, flags: u32) -> Option<WakeOnDrop<'_>> {
         self.sequence.fetch_add(1, SeqCst);
-        if self.flags.swap(flags, Relaxed) & HAS_WAITER != 0 {
-            wake_waiters(&self.sequence);
-        }
+        let has_waiter = self.flags.swap(flags, Relaxed) & HAS_WAITER != 0;
+        has_waiter.then(|| WakeOnDrop(&self.sequence))
+    }
+}
+
+struct WakeOnDrop<'a>(&'a AtomicU32);
+
+impl Drop for WakeOnDrop<'_> {
+    fn drop(&mut self) {
+        wake_waiters(self.0);
     }
 }
 
@@ -97,6 +110,8 @@ pub(crate) struct LockedBlock<'a> {
     /// Points to the block's slot, or ends the chain.
     link: &'a AtomicU32,
     _guard: LockGuard<'a>,
+    /// Dropped after `_guard`. A woken process often preempts this thread, and needs the lock.
+    wake_up: Cell<Option<WakeOnDrop<'a>>>,
 }
 
 impl<'a> LockedBlock<'a> {
@@ -152,7 +167,7 @@ impl<'a> LockedBlock<'a> {
     }
 
     /// Makes the slot `VALID`, with `flags` added. On error the slot's state is unchanged.
-    pub fn store_page(&self, slot: &Slot, page: &Page, pin: Pin, flags: u32) -> io::Result<()> {
+    pub fn store_page(&self, slot: &'a Slot, page: &Page, pin: Pin, flags: u32) -> io::Result<()> {
         let is_zeros = *page == [0; PAGE_BYTES];
         if !is_zeros {
             self.cache.files.write_pages(self.get_index(), page)?;
@@ -162,7 +177,7 @@ impl<'a> LockedBlock<'a> {
     }
 
     /// The cache file must hold `page` at the slot's offset, unless `flags` has `ZEROS`.
-    pub fn mark_valid(&self, slot: &Slot, page: &Page, pin: Pin, flags: u32) {
+    pub fn mark_valid(&self, slot: &'a Slot, page: &Page, pin: Pin, flags: u32) {
         if flags & ZEROS == 0 {
             slot.checksum.store(crc_fast::crc32_iscsi(page), Relaxed);
         }
@@ -172,7 +187,8 @@ impl<'a> LockedBlock<'a> {
         };
         slot.period.store(period, Relaxed);
         slot.logged_version.store(get_logged_version(page), Relaxed);
-        slot.change_state(VALID | REFERENCED | pin_flag | flags);
+        let wake_up = slot.replace_flags(VALID | REFERENCED | pin_flag | flags);
+        self.wake_up.set(wake_up);
     }
 }
 
@@ -195,6 +211,7 @@ impl BlockCache {
                     key,
                     link,
                     _guard: guard,
+                    wake_up: Cell::new(None),
                 });
             }
             link = &self.get_slot(index).next;
@@ -209,6 +226,24 @@ impl BlockCache {
 
     /// The host starts to evict when fewer slots than this are free.
     pub fn get_reserve_slot_count(&self) -> u32 {
+        let halving_count = self.get_header().reserve_halving_count.load(Relaxed);
+        let full_count = self.get_full_reserve_slot_count();
+        let halved_count = full_count >> halving_count.min(RESERVE_HALVING_COUNT_MAX);
+        full_count.min(halved_count.max(HALVED_RESERVE_SLOTS_MIN))
+    }
+
+    /// Lets pages use half of the reserve, until an allocation fails.
+    pub fn halve_reserve(&self) {
+        self.get_header()
+            .reserve_halving_count
+            .fetch_add(1, Relaxed);
+    }
+
+    pub fn restore_reserve(&self) {
+        self.get_header().reserve_halving_count.store(0, Relaxed);
+    }
+
+    pub(crate) fn get_full_reserve_slot_count(&self) -> u32 {
         (self.get_slot_limit() / 8).min(RESERVE_SLOTS_MAX)
     }
 
@@ -219,6 +254,7 @@ impl BlockCache {
         header
             .used_slot_count
             .fetch_update(SeqCst, SeqCst, increment_if_below_limit)
+            .inspect_err(|_| self.restore_reserve())
             .ok()?;
         // A slot is freed before `used_slot_count` falls, so one of the two sources has a slot.
         let pop = |head: u64| {

@@ -327,3 +327,24 @@ fn a_preloaded_page_is_readable_only_if_confirmed_before_any_use() {
     assert!(read_page(backend, keys[1]) == build_page(2000, 9));
     assert!(read_page(backend, keys[2]) == build_page(1000, 3));
 }
+
+#[test]
+fn readahead_without_slots_restores_the_reserve_and_resumes_where_it_stopped() {
+    let Fixture { host, backend, .. } = &create_fixture(8192);
+    let file = host.add_file(FileName::parse("base/1/1").unwrap(), 20_000);
+    let build_key = |block| BlockKey::new(file.unwrap().unwrap(), block);
+    (0..5).for_each(|_| host.halve_reserve());
+    let claim_block = |block| host.claim_block(build_key(block), true).unwrap();
+    let claims = Vec::from_iter((10_000..).map_while(claim_block));
+    assert_eq!(host.get_free_slot_count(), 256);
+
+    let readahead = &mut Readahead::new(1);
+    backend.read_ahead(build_key(0), readahead, false);
+    assert_eq!(host.get_reserve_slot_count(), 1024);
+    for claim in claims {
+        assert_eq!(host.evict_slot(claim, || {}), Ok(true));
+    }
+    backend.read_ahead(build_key(1), readahead, false);
+    let is_requested = |block| host.claim_block(build_key(block), false).unwrap().is_some();
+    assert!((1..=512).all(is_requested));
+}

@@ -56,7 +56,8 @@ impl ComputeFiles {
         F: Future<Output = ()> + Send + 'static,
     {
         let cancellation = self.cancellation.clone();
-        let task = cancellation.run_until_cancelled_owned(task(self.clone()));
+        // Boxed, because each wrapper would copy the several kilobytes of a fetch's future.
+        let task = cancellation.run_until_cancelled_owned(Box::pin(task(self.clone())));
         let compute = self.clone();
         let task = tasks::catch_panic("a storage task", task).map(move |result| {
             if result.is_err() {

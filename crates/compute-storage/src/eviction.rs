@@ -129,12 +129,18 @@ impl<'a> Sweep<'a> {
 
 pub async fn run_eviction(compute: Arc<ComputeFiles>) {
     let (cache, mut spiller) = (&compute.cache, Spiller::new(compute.clone()));
+    let mut dropped_count = 0;
     loop {
         if compute.host.options.continuous_eviction {
             sleep(CONTINUOUS_EVICTION_INTERVAL).await;
             Sweep::new(&compute, None).advance_hand(usize::MAX).await;
         } else {
             compute.reclaim_request.notified().await;
+        }
+        // Only bursts need the full reserve. Others get its slots back as the cache turns over.
+        if dropped_count >= cache.get_slot_count() as usize {
+            cache.halve_reserve();
+            dropped_count = 0;
         }
         let reserve = cache.get_reserve_slot_count();
         let mut empty_sweep_count = 0;
@@ -147,9 +153,13 @@ pub async fn run_eviction(compute: Arc<ComputeFiles>) {
             sweep.advance_hand(reserve as usize).await;
             cache.announce_free_slots();
             let mut freed_count = sweep.dropped_count;
+            dropped_count += sweep.dropped_count;
             if let Some(target) = spill_target
                 && sweep.held_slots.len() > sweep.dropped_count
             {
+                if target == SpillTarget::ObjectStore {
+                    cache.restore_reserve();
+                }
                 freed_count += spiller.spill_slots(sweep.held_slots, target).await;
             }
             empty_sweep_count = if freed_count == 0 {

@@ -8,7 +8,7 @@ use block_cache::Wait;
 use std::sync::Arc;
 
 /// A page node reads a request's pages one after another, and every process waits for all of them.
-const SHARED_REQUEST_MISS_COUNT_MAX: usize = 4;
+const SHARED_REQUEST_MISS_COUNT_MAX: usize = 8;
 
 pub async fn serve_misses(compute: Arc<ComputeFiles>) {
     let miss_counter = metrics::counter!("bunting_compute_page_misses_total");
