@@ -13,7 +13,7 @@ use types::{Key, Lsn};
 use crate::cache::{CachedValue, Miss, ReadMode, ValueScope};
 use crate::chain::{Chain, LsnRange, Version, decode_chain};
 use crate::key_ranges::KeySet;
-use crate::run::{Access, ChainLocation, RunCursor, RunReader};
+use crate::run::{Access, ChainLocation, RunReader};
 use crate::tombstones::TombstoneSet;
 use crate::view::{Layer, Source, View, materialize_versions};
 use crate::{Result, VersionKind};
@@ -135,15 +135,14 @@ fn search_source<'a>(
             }
         }
         Layer::Run(reader) => {
-            let get_cached = |extent| reader.get_cached_item(&extent).ok_or(Miss::Unavailable);
-            let tombstones: Option<Arc<TombstoneSet>> =
+            let get_cached = |extent| reader.get_hot_item(&extent).ok_or(Miss::Unavailable);
+            let tombstones: Option<Arc<Arc<TombstoneSet>>> =
                 reader.run.layout.tombstones.map(get_cached).transpose()?;
-            let mut cursor = RunCursor::new(reader, mode);
             for search in pending {
-                match cursor.locate_chain((search.key, lsns.ceiling)) {
+                match reader.locate_local_chain((search.key, lsns.ceiling), mode) {
                     Ok(location) => {
                         let chain = location.map(|location| ChainSource::Run(reader, location));
-                        search.add_source(chain, lsns, tombstones.as_deref());
+                        search.add_source(chain, lsns, tombstones.as_deref().map(Arc::as_ref));
                     }
                     Err(miss) => search.origin = Some(Err(miss)),
                 }

@@ -1,12 +1,14 @@
 //! Decoded items in memory. A read needs an index node of every run and a block of only a few, so
 //! blocks get only the memory that indexes leave.
 
+use std::any::Any;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
+use parking_lot::Mutex;
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter, sync::DefaultLifecycle};
 use types::TenantId;
 
@@ -16,6 +18,8 @@ use crate::tombstones::TombstoneSet;
 
 /// Few, because an item must fit in one shard.
 const SHARD_COUNT: usize = 16;
+const CPU_TABLE_COUNT: usize = 64;
+const CPU_TABLE_ITEMS_MAX: usize = 1024;
 const ITEM_OVERHEAD_BYTES: usize = 128;
 /// Blocks and the index of materialized values get at least one in this many bytes.
 const BLOCK_CAPACITY_DIVISOR: u64 = 4;
@@ -28,7 +32,13 @@ pub(crate) struct MemoryCache {
     indexes: ItemCache,
     blocks: ItemCache,
     capacity_bytes: AtomicU64,
+    cpu_tables: [CpuTable; CPU_TABLE_COUNT],
 }
+
+/// The items that one CPU has used since the last rebalancing, each with a reference count of its own.
+#[derive(Default)]
+#[repr(align(64))]
+struct CpuTable(Mutex<HashMap<ItemKey, Arc<dyn Any + Send + Sync>>>);
 
 #[derive(Clone)]
 pub(crate) enum Item {
@@ -111,6 +121,7 @@ impl MemoryCache {
             indexes: create_item_cache(byte_count - block_bytes)?,
             blocks: create_item_cache(block_bytes)?,
             capacity_bytes: AtomicU64::new(byte_count),
+            cpu_tables: std::array::from_fn(|_| CpuTable::default()),
         })
     }
 
@@ -124,6 +135,20 @@ impl MemoryCache {
 
     pub fn get_item<T: CacheItem>(&self, key: ItemKey) -> Option<T> {
         self.select_cache::<T>().get(&key).and_then(T::from_item)
+    }
+
+    /// Like [`Self::get_item`], for an item that most reads need. It writes to no lock or reference
+    /// count that other CPUs use.
+    pub fn get_hot_item<T: CacheItem + Any + Send + Sync>(&self, key: ItemKey) -> Option<Arc<T>> {
+        let table = &self.cpu_tables[rustix::thread::sched_getcpu() % CPU_TABLE_COUNT].0;
+        if let Some(item) = table.lock().get(&key) {
+            return item.clone().downcast().ok();
+        }
+        let (item, mut table) = (Arc::new(self.get_item::<T>(key)?), table.lock());
+        if table.len() < CPU_TABLE_ITEMS_MAX {
+            table.insert(key, item.clone());
+        }
+        Some(item)
     }
 
     pub fn insert_item<T: CacheItem>(&self, key: ItemKey, value: T) {
@@ -140,6 +165,9 @@ impl MemoryCache {
 
     /// Gives blocks the memory that indexes and `reserved_bytes` leave.
     pub fn rebalance_capacity(&self, reserved_bytes: u64) {
+        for table in &self.cpu_tables {
+            table.0.lock().clear();
+        }
         let byte_count = self.capacity_bytes.load(Ordering::Relaxed);
         self.blocks
             .set_capacity(byte_count.saturating_sub(self.indexes.weight() + reserved_bytes));

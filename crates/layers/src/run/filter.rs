@@ -71,11 +71,14 @@ impl RunReader {
         &self,
         reference: &NodeReference,
         height: u8,
-    ) -> Option<Arc<KeyFilter>> {
+    ) -> Option<Arc<Arc<KeyFilter>>> {
         if height != 1 {
             return None;
         }
-        let filter = self.cache.memory.get_item(self.get_filter_key(reference));
+        let filter = self
+            .cache
+            .memory
+            .get_hot_item(self.get_filter_key(reference));
         if filter.is_none()
             && self.cache.disk.get_capacity() > 0
             && rand::random_ratio(1, self.cache.searches_per_filter_build)

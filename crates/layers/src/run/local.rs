@@ -2,64 +2,34 @@
 
 use std::sync::Arc;
 
-use smallvec::SmallVec;
-
 use super::index::count_leading;
-use super::{ChainLocation, Extent, KeyFilter, Node, NodeReference, RunReader};
-use crate::cache::{Miss, ReadMode};
+use super::{ChainLocation, Extent, Node, NodeReference, RunReader};
+use crate::cache::{CacheItem, Miss, ReadMode};
 use crate::chain::Position;
 
-/// Remembers its last path through the index, so several keys share the accesses to the memory cache.
-pub(crate) struct RunCursor<'a> {
-    reader: &'a RunReader,
-    mode: ReadMode,
-    /// From the root down.
-    path: SmallVec<[PathEntry; 4]>,
-}
-
-struct PathEntry {
-    offset: u64,
-    filter: Option<Arc<KeyFilter>>,
-    /// `None` until a key passes `filter`.
-    node: Option<Arc<Node>>,
-}
-
-impl<'a> RunCursor<'a> {
-    pub fn new(reader: &'a RunReader, mode: ReadMode) -> Self {
-        let path = SmallVec::new();
-        Self { reader, mode, path }
-    }
-
+impl RunReader {
     /// Returns the key's last chain that starts at or below the LSN.
-    pub fn locate_chain(&mut self, position: Position) -> Result<Option<ChainLocation>, Miss> {
-        let (reader, key) = (self.reader, position.0);
-        let mut candidate = reader.run.layout.root;
-        for (depth, height) in (0..=reader.run.layout.inner_level_count).rev().enumerate() {
+    pub fn locate_local_chain(
+        &self,
+        position: Position,
+        mode: ReadMode,
+    ) -> Result<Option<ChainLocation>, Miss> {
+        let (mut candidate, key) = (self.run.layout.root, position.0);
+        for height in (0..=self.run.layout.inner_level_count).rev() {
             let Some(reference) = candidate.filter(|it| it.first <= position && key <= it.last_key)
             else {
                 break;
             };
-            let offset = reference.extent.offset;
-            if self.path.get(depth).is_none_or(|it| it.offset != offset) {
-                self.path.truncate(depth);
-                let (filter, node) = (reader.get_filter(&reference, height), None);
-                self.path.push(PathEntry {
-                    offset,
-                    filter,
-                    node,
-                });
-            }
-            let entry = &mut self.path[depth];
-            if entry.filter.as_ref().is_some_and(|it| !it.may_contain(key)) {
+            let filter = self.get_filter(&reference, height);
+            if filter.is_some_and(|filter| !filter.may_contain(key)) {
                 break;
             }
-            let node = match &mut entry.node {
-                Some(node) => node,
-                empty => {
-                    empty.insert(reader.load_local_node(&reference, height == 0, self.mode)?)
-                }
+            let hot_node = (height > 0).then(|| self.get_hot_item::<Node>(&reference.extent));
+            let node: &Node = match &hot_node {
+                Some(Some(node)) => node,
+                _ => &*self.load_local_node(&reference, height == 0, mode)?,
             };
-            match &**node {
+            match node {
                 Node::Leaf(leaf) => return Ok(leaf.locate_chain(position, &reference)),
                 Node::Inner(children) => {
                     let count = count_leading(children, |child| child.first <= position);
@@ -69,9 +39,14 @@ impl<'a> RunCursor<'a> {
         }
         Ok(None)
     }
-}
 
-impl RunReader {
+    pub fn get_hot_item<T: Send + Sync + 'static>(&self, extent: &Extent) -> Option<Arc<Arc<T>>>
+    where
+        Arc<T>: CacheItem,
+    {
+        self.cache.memory.get_hot_item(self.get_item_key(extent))
+    }
+
     fn load_local_node(
         &self,
         reference: &NodeReference,

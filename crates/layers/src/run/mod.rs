@@ -2,13 +2,13 @@
 //! fixed size, so its descriptor has the same size whether it has one object or 100,000. Each
 //! reference carries the checksum of its target. See `docs/formats/layer.md`.
 
-mod cursor;
 mod encoder;
 mod extents;
 mod filter;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod index;
+mod local;
 mod reader;
 mod sample;
 mod staged;
@@ -25,7 +25,6 @@ use types::{BranchKey, ShardId};
 use crate::Checkpoint;
 use crate::chain::LsnRange;
 
-pub(crate) use cursor::RunCursor;
 pub(crate) use encoder::{BatchEncoder, EncodedBatch};
 pub(crate) use filter::KeyFilter;
 pub(crate) use index::{ChainLocation, Extent, Node, NodeReference};

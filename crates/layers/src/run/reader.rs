@@ -112,7 +112,7 @@ impl RunReader {
     ) -> Option<()> {
         let mut search_node = |reference: &NodeReference| {
             let own_filter = self.get_filter(reference, height);
-            let filter = own_filter.as_deref().or(parent_filter);
+            let filter = own_filter.as_deref().map(Arc::as_ref).or(parent_filter);
             if filter.is_some_and(|filter| !filter.may_match(reference, selection)) {
                 return Some(());
             }
