@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 use foldhash::{HashMap, HashSet};
 use object_client::ObjectClient;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use types::coverage::CacheUsage;
 use types::{BranchId, BranchKey, TenantId};
@@ -46,6 +47,7 @@ pub struct Store {
 pub(crate) struct StoreCore {
     pub options: StoreOptions,
     pub directory: PathBuf,
+    pub runtime: Handle,
     pub cache: Arc<Cache>,
     pub read_metrics: Arc<ReadMetrics>,
     /// `StoreOptions::write_buffer_size`, less its part of a memory deficit.
@@ -70,7 +72,8 @@ pub(crate) struct StoreCore {
 }
 
 impl Store {
-    /// `directory` holds unnamed spill files, and the disk cache, which a restart reuses.
+    /// `directory` holds unnamed spill files, and the disk cache, which a restart reuses. Flushes,
+    /// compaction and cleanup run on the current runtime, whoever starts them.
     pub fn new(
         objects: ObjectClient,
         directory: &Path,
@@ -103,6 +106,7 @@ impl Store {
             .set(geometry.chain_deltas_max as f64);
         let shared = Arc::new(StoreCore {
             directory: directory.to_owned(),
+            runtime: Handle::current(),
             cache: Arc::new(Cache::new(objects, directory, &options)?),
             options,
             read_metrics: Arc::default(),

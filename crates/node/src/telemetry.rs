@@ -85,7 +85,9 @@ impl Telemetry {
         tasks::spawn_critical_loop("histogram upkeep", async move {
             loop {
                 tokio::time::sleep(HISTOGRAM_UPKEEP_INTERVAL).await;
-                upkeep_recorder.run_upkeep();
+                // A busy node has recorded enough samples for several milliseconds of work.
+                let recorder = upkeep_recorder.clone();
+                let _ = tokio::task::spawn_blocking(move || recorder.run_upkeep()).await;
             }
         });
         let telemetry = Self {

@@ -123,6 +123,7 @@ impl Branch {
         let mut activity = self.activity.lock();
         activity.lease_count += 1;
         if !std::mem::replace(&mut activity.has_task, true) {
+            let _runtime_guard = self.registry.background_runtime.enter();
             tasks::spawn_critical_task(
                 "the task of a branch",
                 crate::ingest::run_branch(self.clone()),

@@ -24,7 +24,7 @@ mod templates;
 use anyhow::Context;
 use node::{Node, NodeOptions, Role};
 use registry::BranchRegistry;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 /// A flush at shutdown only shortens the next start, because the archive holds the log.
 const SHUTDOWN_FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
@@ -59,22 +59,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         rustix::thread::disable_transparent_huge_pages(true)?;
     }
     let node = Node::start(Role::PageNode, options.node).await?;
-    let directory = node.data_directory.join("layers");
-    let store = layers::Store::new(node.objects.clone(), &directory, plan.store.clone())
-        .with_context(|| format!("cannot use {}", directory.display()))?;
-    let limited_store = store.clone();
-    node::limit_resident_memory(plan.budget.as_u64(), move |byte_count| {
-        limited_store.set_memory_deficit(byte_count)
-    })?;
-    tasks::spawn_critical_loop("idle tenant eviction", evict_idle_tenants(store.clone()));
-    tasks::spawn_critical_loop(
-        "the sweep of purged files",
-        purged_files::sweep_purged_files(store.clone(), node.objects.clone()),
-    );
-    let registry = BranchRegistry::new(node.clone(), store, options.branches, &plan);
-    coverage::start_coverage(&registry);
-    let preloading_registry = registry.clone();
-    tokio::spawn(async move { preloading_registry.templates.preload_templates().await });
+    let registry = start_background_tasks(&node, options.branches, &plan)?;
     tasks::spawn_critical_loop(
         "the reachability monitor",
         node::watch_reachability(node.clone(), &[Role::LogNode]),
@@ -88,6 +73,36 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         tracing::warn!("stopping with unflushed versions, which the next owner ingests again");
     }
     Ok(())
+}
+
+/// Ingest, uploads and warming take milliseconds between yields. While a worker runs such a task, its
+/// runtime may poll no socket, so they get a runtime of their own (journal/page-miss.md).
+fn start_background_tasks(
+    node: &Node,
+    timeouts: BranchTimeouts,
+    plan: &memory::MemoryPlan,
+) -> anyhow::Result<Arc<BranchRegistry>> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.thread_name("background").enable_all().build()?;
+    let _runtime_guard = Box::leak(Box::new(runtime)).enter();
+    tasks::spawn_critical_loop("memory release", node::release_freed_memory());
+    let directory = node.data_directory.join("layers");
+    let store = layers::Store::new(node.objects.clone(), &directory, plan.store.clone())
+        .with_context(|| format!("cannot use {}", directory.display()))?;
+    let limited_store = store.clone();
+    node::limit_resident_memory(plan.budget.as_u64(), move |byte_count| {
+        limited_store.set_memory_deficit(byte_count)
+    })?;
+    tasks::spawn_critical_loop("idle tenant eviction", evict_idle_tenants(store.clone()));
+    tasks::spawn_critical_loop(
+        "the sweep of purged files",
+        purged_files::sweep_purged_files(store.clone(), node.objects.clone()),
+    );
+    let registry = BranchRegistry::new(node.clone(), store, timeouts, plan);
+    coverage::start_coverage(&registry);
+    let preloading_registry = registry.clone();
+    tokio::spawn(async move { preloading_registry.templates.preload_templates().await });
+    Ok(registry)
 }
 
 async fn evict_idle_tenants(store: layers::Store) {

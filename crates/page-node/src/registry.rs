@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
+use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 use types::coverage::CacheUsage;
 use types::{BranchId, BranchKey, BranchSpec, Replica, ShardId, TenantId};
@@ -29,6 +30,8 @@ pub(crate) const FENCED_RETENTION: Duration = Duration::from_secs(2);
 pub(crate) struct BranchRegistry {
     pub node: Node,
     pub store: layers::Store,
+    /// Runs each branch's task.
+    pub background_runtime: Handle,
     pub timeouts: BranchTimeouts,
     pub templates: Templates,
     pub admission: Admission,
@@ -78,6 +81,7 @@ impl BranchRegistry {
         plan: &MemoryPlan,
     ) -> Arc<Self> {
         Arc::new(Self {
+            background_runtime: Handle::current(),
             templates: Templates::new(node.objects.clone(), node.data_directory.join("layers")),
             admission: Admission::new(plan.pages_in_flight_max),
             log_budget: ReadBudget::new(plan.log_bytes),

@@ -363,12 +363,13 @@ impl BranchCore {
         task: impl Future<Output = T> + Send + 'static,
     ) -> tokio::task::JoinHandle<Option<T>> {
         let (cancellation, task) = (self.cancellation.clone(), Box::pin(task));
-        self.tasks.spawn(async move {
+        let task = async move {
             let close_on_panic = cancellation.clone().drop_guard();
             let result = cancellation.run_until_cancelled(task).await;
             close_on_panic.disarm();
             result
-        })
+        };
+        self.tasks.spawn_on(task, &self.store.runtime)
     }
 
     /// Runs `task` to its end even if the caller is cancelled, because a manifest write must not
