@@ -4,9 +4,9 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::Ordering;
 
 use bytesize::ByteSize;
-use layers::{Branch, Geometry, JoinOutcome, StoreOptions};
-use rand::SeedableRng;
+use layers::{Branch, Geometry, JoinOutcome, StoreOptions, VersionKind};
 use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use types::{Key, Lsn, TenantId};
 
 use crate::harness::*;
@@ -23,6 +23,10 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
+        Self::with_standby_memtable(create_small_options().memtable_size)
+    }
+
+    fn with_standby_memtable(memtable_size: ByteSize) -> Self {
         let options = StoreOptions {
             disk_cache_size: Some(DISK_CACHE_SIZE),
             geometry: Geometry {
@@ -32,7 +36,14 @@ impl Fixture {
             ..create_small_options()
         };
         let bucket = Bucket::default();
-        let [node, mut standby_node] = [(); 2].map(|()| bucket.start_node(1, options.clone()));
+        let node = bucket.start_node(1, options.clone());
+        let mut standby_node = bucket.start_node(
+            1,
+            StoreOptions {
+                memtable_size,
+                ..options
+            },
+        );
         standby_node.is_standby = true;
         node.store.update_coverage();
         Self {
@@ -151,4 +162,64 @@ async fn cached_values_stay_within_their_share_and_are_erased_with_their_tenant(
         .await;
     let contents = std::io::read_to_string(file).unwrap();
     assert!(contents.bytes().all(|byte| byte == 0));
+}
+
+/// Reads a few keys after every change, so that most reads find a cached value, while joins,
+/// expiries and branch points divide the chains around that value.
+async fn check_random_history(seed: u64) {
+    const KEYS: [u128; 4] = [2, 100, 102, 104];
+    let Fixture {
+        standby_node,
+        node,
+        branch,
+        mut log,
+        ..
+    } = Fixture::with_standby_memtable(ByteSize(1 + seed % 4 * 700));
+    let (standby, mut random) = (standby_node.open_root(), StdRng::seed_from_u64(seed));
+    let mut horizon = START_LSN;
+    for step in 1..60 {
+        for _ in 0..random.random_range(1..5) {
+            let key = Key(KEYS[random.random_range(0..KEYS.len())]);
+            let (lsn, choice) = (log.get_end_lsn() + 8, random.random_range(0..30));
+            log.push_record(Record {
+                lsn,
+                deletion: (choice == 0).then_some(key..=key),
+                versions: Vec::from_iter((choice == 1).then(|| (key, VersionKind::Image, vec![1]))),
+            });
+            let keys = Vec::from_iter(KEYS.into_iter().filter(|_| random.random_bool(0.6)));
+            log.push_deltas(&mut random, keys);
+            if random.random_bool(0.3) {
+                log.ingest_records(&branch, 3).await.unwrap();
+                flush_and_compact(&branch).await;
+            }
+        }
+        log.ingest_records(&branch, 3).await.unwrap();
+        log.ingest_records(&standby, 100).await.unwrap();
+        let end_lsn = log.get_end_lsn();
+        let earlier_lsn = horizon.max(log.round_down(Lsn(end_lsn.0 - random.random_range(0..200))));
+        if random.random_bool(0.1) {
+            horizon = earlier_lsn;
+            branch.collect_garbage(horizon, &[]).await.unwrap();
+            branch.wait_for_compaction().await.unwrap();
+        }
+        standby.follow_manifest().await.unwrap();
+        for (node, handle) in [(&node, &branch), (&standby_node, &standby)] {
+            let copy = node.open_child(step, earlier_lsn, handle);
+            for (handle, lsn) in [
+                (&copy, earlier_lsn),
+                (handle, earlier_lsn),
+                (handle, end_lsn),
+            ] {
+                node.store.update_coverage();
+                log.check_read(handle, KEYS, lsn).await;
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cached_values_match_the_oracle_across_joins_expiries_and_branch_points() {
+    for seed in 0..8 {
+        check_random_history(seed).await;
+    }
 }
