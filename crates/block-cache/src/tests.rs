@@ -335,8 +335,8 @@ fn readahead_without_slots_restores_the_reserve_and_resumes_where_it_stopped() {
     let build_key = |block| BlockKey::new(file.unwrap().unwrap(), block);
     (0..5).for_each(|_| host.halve_reserve());
     let claim_block = |block| host.claim_block(build_key(block), true).unwrap();
-    let claims = Vec::from_iter((10_000..).map_while(claim_block));
-    assert_eq!(host.get_free_slot_count(), 256);
+    let claims = Vec::from_iter((10_000..).map_while(claim_block).take(8192 - 256));
+    assert_eq!(host.get_reserve_slot_count(), 256);
 
     let readahead = &mut Readahead::new(1);
     backend.read_ahead(build_key(0), readahead, false);
