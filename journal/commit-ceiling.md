@@ -17,7 +17,7 @@ cores in use. These runs share one tenant, and the cluster was restarted between
 | 13th | 12,287 | 1,894 | 710 | 23.3 |
 | 16th, 200 clients | 10,615 | 2,317 | 871 | 24.6 |
 
-The cause of the page node's growth is unknown. Compaction that restarts interrupt is a candidate. On a
+The growth was the [number of chains in a read](materialized-pages.md), not interrupted compaction as guessed. On a
 fresh tenant of 1 GB its profile is flat: no symbol exceeds 7%.
 
 Part of the idle time cannot be used. `perf sched` counted 66,000 exits from idle a second, and mean

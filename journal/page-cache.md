@@ -77,7 +77,7 @@ node cannot download them, but must materialize each one.
 The prototype also had a wrong answer, found by reading: it took the absence of versions above a cached LSN as
 proof. A summary moves a tombstone to its floor or drops it, so a truncated page could return.
 
-**Chosen: runs on disk, and materialized pages in memory**, for reads that combined several chains. A cached page
+**Chosen, and [later replaced](materialized-pages.md): runs on disk, and materialized pages in memory**, for reads that combined several chains. A cached page
 counts only once the search finds a visible chain that starts at or before it. This searches more layers than the
 prototype did (5.3 against 2.8, and 8.1 without either).
 

@@ -63,6 +63,32 @@ Tried: waking a second worker for each request, so that one keeps polling the so
 miss fell from 577 to 517 µs, but the unthrottled rate fell from 11,284 to 10,805 tps, and the page node
 used a quarter more CPU time. [commit-ceiling.md](commit-ceiling.md) has the later experiments.
 
+## The reserve, and long tasks
+
+A model of PostgreSQL's buffers, the policy and the workload at 2 GB gave these misses per transaction (simulated):
+
+| Policy | Misses | Slots visited |
+|---|---|---|
+| An eighth of the slots free | 2.84 | 70 |
+| **A 64th free** | 2.64 | 70 |
+| That, and victims from the lowest 32nd instead of the lowest eighth | 2.59 | 212 |
+| That, and counts that decay four times as slowly, in a sketch of twice the size | 2.46 | 287 |
+
+The last two were not built: they triple the sweep's work, and the last adapts more slowly. Only bursts of prefetch need the
+full reserve, so it now halves with each turnover of the cache, and a failed allocation restores it. Readahead that finds
+no slot used to skip those blocks, which then missed one at a time. It now resumes there.
+
+At the same time, requests grew to eight misses, and the host stopped waking a backend while it held the lock that the
+backend needs first: a trace had shown the host preempted after 1,733 of 1,981 wake-ups. In two alternating pairs of runs on a
+loaded machine, misses fell from 3.29 and 3.30 to 3.18 and 3.13, requests from 1.2 to 0.84, and the host's CPU time from 231
+and 223 to 213 and 195 µs. These were not measured apart. A quarter of the host's time is the kernel's wake-up of other processes.
+
+A Tokio worker that runs a long task may leave its runtime's sockets unpolled, so the page node's ingest, uploads and warming got
+a runtime of their own. In three pairs, a miss took 1,513, 1,589 and 952 µs at the host instead of 1,898, 1,825 and 1,173.
+Two runs of one variant differed by as much, so that gain is likely but not proven.
+
+The machine's kernel has the parameter `sched_vcpu_pack=15`, which may be why cores stay idle while threads queue. That was not tested.
+
 ## Cache files
 
 ext4 takes a file's lock for each buffered write. At 3,800 tps, that lock was already about 1.4% of

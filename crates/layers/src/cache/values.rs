@@ -1,5 +1,5 @@
 //! Values that a read has materialized from several chains, on disk. A busy page has deltas in every
-//! run, and its next read starts from such a value instead (journal/page-cache.md).
+//! run, and its next read starts from such a value instead (journal/materialized-pages.md).
 //!
 //! Invariant: a cached value replaces only the start of a fold that the layers still describe. A
 //! summary moves or drops tombstones, so the absence of newer versions alone does not prove it valid.
