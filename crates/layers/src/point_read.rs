@@ -10,7 +10,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use types::{Key, Lsn};
 
-use crate::cache::{CachedValue, Miss, ReadMode, ValueScope};
+use crate::cache::{CachedValue, HotItem, Miss, ReadMode, ValueScope};
 use crate::chain::{Chain, LsnRange, Version, decode_chain};
 use crate::key_ranges::KeySet;
 use crate::run::{Access, ChainLocation, RunReader};
@@ -136,7 +136,7 @@ fn search_source<'a>(
         }
         Layer::Run(reader) => {
             let get_cached = |extent| reader.get_hot_item(&extent).ok_or(Miss::Unavailable);
-            let tombstones: Option<Arc<Arc<TombstoneSet>>> =
+            let tombstones: Option<HotItem<Arc<TombstoneSet>>> =
                 reader.run.layout.tombstones.map(get_cached).transpose()?;
             for search in pending {
                 match reader.locate_local_chain((search.key, lsns.ceiling), mode) {
@@ -306,8 +306,8 @@ impl PointReader {
             kind: VersionKind::Image,
             value: cached_bytes,
         }));
-        // On a standby, a staged run's chain that starts below the join cannot end the search,
-        // although the cached value may include some of its visible versions.
+        // A run's chain that starts below its floor, after a standby's join or an expiry, cannot end
+        // the search, although the cached value may include some of its visible versions.
         let cached_lsn = cached.map(|cached| cached.validity.last_lsn);
         for (chain, lsns) in search.chains.iter().rev() {
             let bytes = match chain {

@@ -26,6 +26,8 @@ const BLOCK_CAPACITY_DIVISOR: u64 = 4;
 
 /// A tenant, a run's nonce, and an extent's offset and checksum.
 pub(crate) type ItemKey = (TenantId, u64, u128);
+/// An item with a reference count that only one CPU uses.
+pub(crate) type HotItem<T> = Arc<T>;
 type ItemCache = quick_cache::sync::Cache<ItemKey, Item, ItemWeighter>;
 
 pub(crate) struct MemoryCache {
@@ -35,7 +37,7 @@ pub(crate) struct MemoryCache {
     cpu_tables: [CpuTable; CPU_TABLE_COUNT],
 }
 
-/// The items that one CPU has used since the last rebalancing, each with a reference count of its own.
+/// The items that one CPU has used since the last rebalancing.
 #[derive(Default)]
 #[repr(align(64))]
 struct CpuTable(Mutex<HashMap<ItemKey, Arc<dyn Any + Send + Sync>>>);
@@ -139,7 +141,10 @@ impl MemoryCache {
 
     /// Like [`Self::get_item`], for an item that most reads need. It writes to no lock or reference
     /// count that other CPUs use.
-    pub fn get_hot_item<T: CacheItem + Any + Send + Sync>(&self, key: ItemKey) -> Option<Arc<T>> {
+    pub fn get_hot_item<T: CacheItem + Any + Send + Sync>(
+        &self,
+        key: ItemKey,
+    ) -> Option<HotItem<T>> {
         let table = &self.cpu_tables[rustix::thread::sched_getcpu() % CPU_TABLE_COUNT].0;
         if let Some(item) = table.lock().get(&key) {
             return item.clone().downcast().ok();

@@ -34,7 +34,7 @@ use values::ValueCache;
 
 pub(crate) use budget::Purpose;
 pub(crate) use local_read::{Miss, ReadMode};
-pub(crate) use memory::{CacheItem, ItemKey};
+pub(crate) use memory::{CacheItem, HotItem, ItemKey};
 pub(crate) use replacement::Protection;
 pub(crate) use values::{CachedValue, ValueScope};
 

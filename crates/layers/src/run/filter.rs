@@ -9,7 +9,7 @@ use types::Key;
 
 use super::{Access, Node, NodeReference, RunReader, Selection};
 use crate::Result;
-use crate::cache::ItemKey;
+use crate::cache::{HotItem, ItemKey};
 use crate::chain::hash_key;
 
 /// Gives about 1% of false positives.
@@ -71,7 +71,7 @@ impl RunReader {
         &self,
         reference: &NodeReference,
         height: u8,
-    ) -> Option<Arc<Arc<KeyFilter>>> {
+    ) -> Option<HotItem<Arc<KeyFilter>>> {
         if height != 1 {
             return None;
         }

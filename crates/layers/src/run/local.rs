@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::index::count_leading;
 use super::{ChainLocation, Extent, Node, NodeReference, RunReader};
-use crate::cache::{CacheItem, Miss, ReadMode};
+use crate::cache::{CacheItem, HotItem, Miss, ReadMode};
 use crate::chain::Position;
 
 impl RunReader {
@@ -40,7 +40,7 @@ impl RunReader {
         Ok(None)
     }
 
-    pub fn get_hot_item<T: Send + Sync + 'static>(&self, extent: &Extent) -> Option<Arc<Arc<T>>>
+    pub fn get_hot_item<T: Send + Sync + 'static>(&self, extent: &Extent) -> Option<HotItem<Arc<T>>>
     where
         Arc<T>: CacheItem,
     {
