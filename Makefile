@@ -4,12 +4,23 @@ TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 WEED ?= $(TOOLS)/seaweedfs/bin/weed
 # Root runs PostgreSQL as other users, who may be unable to enter the checkout.
 CONDA_POSTGRESQL ?= $(if $(filter 0,$(shell id -u)),/var/cache/bunting,$(TOOLS))/conda-postgresql
+# The binary finds PostgreSQL in both of these directories.
+POSTGRESQL_18 := $(if $(filter 0,$(shell id -u)),/var/cache,$(HOME)/.cache)/bunting/postgresql-18
+# The tests whose subject differs between major versions. `test` repeats them on 18.
+VERSION_SPECIFIC_TESTS := package(/^pg-/) | package(compute-host) | package(fuzz) | binary_id(/^bunting::(compute|exactness|storage|undo_schema)$$/)
 CONSOLE := crates/controller/console
 export PATH := $(TOOLS)/bin:$(TOOLS)/postgresql/usr/lib/postgresql/15/bin:$(PATH)
 FAKETIME := usr/lib/$(shell uname -m)-linux-gnu/faketime/libfaketime.so.1
 export BUNTING_FAKETIME_LIBRARY ?= $(firstword $(wildcard /$(FAKETIME)) $(TOOLS)/faketime/$(FAKETIME))
 
-.PHONY: abi build demo test test-conda test-cuts test-undo test-seaweedfs fixture simulate plant-bugs test-retention-full lint postgresql chromium console-tools nextest fault-test faketime
+# Installs into $(1) the major version $(2) and the packages $(3). The minor version is one whose
+# regression tests the distribution has.
+install_conda_postgresql = { versions=$$(scripts/fetch-postgresql-tests --list-versions $(2)) && \
+	scripts/install-conda-packages $(1) "postgresql ==$$(echo "$$versions" | sed 's/|/|==/g')" $(3); }
+
+.PHONY: abi all build demo test test-18 postgresql-18 test-conda test-cuts test-undo test-seaweedfs fixture simulate plant-bugs test-retention-full lint postgresql chromium console-tools nextest fault-test faketime
+
+all: build postgresql-18
 
 build: postgresql
 	cargo build --release --locked --package bunting
@@ -17,16 +28,18 @@ build: postgresql
 demo: build
 	scripts/demo $(TARGET)/release/bunting
 
-test: postgresql faketime chromium nextest
+test: postgresql postgresql-18 faketime chromium nextest
 	cargo nextest run --workspace --locked
 	cargo test --workspace --locked --doc
-	$(MAKE) test-conda
+	BUNTING_TEST_POSTGRES_VERSION=18 cargo nextest run --workspace --locked -E '$(VERSION_SPECIFIC_TESTS)'
 
-# The storage suite on a second build, linked against an older glibc. Its version must be one whose
-# regression tests the distribution has. The selection of packages equals that of `test`, so nothing is rebuilt.
+test-18: postgresql postgresql-18 faketime chromium nextest
+	BUNTING_TEST_POSTGRES_VERSION=18 cargo nextest run --workspace --locked
+
+# The storage suite on a second build, linked against an older glibc.
+# The selection of packages equals that of `test`, so nothing is rebuilt.
 test-conda: postgresql nextest
-	@test -x $(CONDA_POSTGRESQL)/bin/postgres || { versions=$$(scripts/fetch-postgresql-tests --list-versions) && \
-		scripts/install-conda-postgresql $(CONDA_POSTGRESQL) "$$versions"; }
+	@test -x $(CONDA_POSTGRESQL)/bin/postgres || $(call install_conda_postgresql,$(CONDA_POSTGRESQL),15)
 	BUNTING_PG_CONFIG=$(CONDA_POSTGRESQL)/bin/pg_config \
 		cargo nextest run --workspace --locked --test storage
 
@@ -39,7 +52,7 @@ test-undo: postgresql
 		cargo test --locked --package bunting --test recovery -- --nocapture undo_twin
 
 test-seaweedfs: postgresql
-	test -x $(WEED) || micromamba create --yes --prefix $(TOOLS)/seaweedfs --channel conda-forge seaweedfs
+	test -x $(WEED) || scripts/install-conda-packages $(TOOLS)/seaweedfs seaweedfs
 	BUNTING_TEST_WEED=$(WEED) cargo test --locked --package bunting --test main_job restores_during_load
 
 fault-test: build faketime
@@ -73,6 +86,9 @@ abi:
 
 postgresql:
 	@scripts/install-postgresql $(TOOLS)/postgresql
+
+postgresql-18:
+	@test -x $(POSTGRESQL_18)/bin/postgres || $(call install_conda_postgresql,$(POSTGRESQL_18),18,pgvector postgis)
 
 faketime:
 	@test -e $(BUNTING_FAKETIME_LIBRARY) || scripts/unpack-packages $(TOOLS)/faketime libfaketime

@@ -66,8 +66,9 @@ impl Host {
         options: ComputeOptions,
         storage: StorageOptions,
     ) -> anyhow::Result<Arc<Self>> {
-        let installations =
-            pg_installation::open_installations(&options.pg_config, Installation::open)?;
+        let installations = pg_installation::open_installations(&options.pg_config, |location| {
+            Installation::open(location, &options.allowed_extensions)
+        })?;
         let versions = installations.keys().copied().map(u32::from).collect();
         node.update_condition(|condition| condition.postgres_versions = versions);
         let shim_files = installations

@@ -1,6 +1,6 @@
 //! The flags of `bunting compute-host`.
 
-use crate::postgres::Setting;
+use crate::postgres::{Setting, parse_extension_name};
 use bytesize::ByteSize;
 use std::{path::PathBuf, time::Duration};
 use types::ComputeSettings;
@@ -21,6 +21,10 @@ pub struct ComputeOptions {
     /// The pg_config of a PostgreSQL installation; repeat for each major version [default: all found]
     #[arg(long, env = pg_installation::PG_CONFIG_VARIABLE)]
     pub pg_config: Vec<PathBuf>,
+    /// The extensions that tenants may create where installed, besides PostgreSQL's trusted ones
+    #[arg(long, env = types::names::ALLOWED_EXTENSIONS_VARIABLE, value_name = "NAMES", value_delimiter = ',')]
+    #[arg(default_value = "pg_stat_statements,postgis,vector", value_parser = parse_extension_name)]
+    pub allowed_extensions: Vec<String>,
     /// NAME=VALUE for every compute's postgresql.conf; repeat the flag or separate with ';'
     #[arg(
         long = "postgres-setting",

@@ -108,7 +108,10 @@ impl Server {
         }
         // The self-test ends with a real commit. The shim aborts if one passes without the quorum.
         let must_commit = build.needs_self_test || prepared.must_commit;
-        crate::postgres::run_first_session(&directory, must_commit)
+        let root = spec.branch.ancestors.last();
+        let is_template =
+            start.end.lsn == root.map_or(spec.branch.log.start, |root| root.start).lsn;
+        crate::postgres::run_first_session(&directory, must_commit, is_template)
             .await
             .map_err(unavailable)?;
         let pid = postmaster.get_id();
@@ -221,9 +224,15 @@ pub fn create_command(
     command.set_variable("LD_PRELOAD", libraries);
     // Without it, libpq inside the server looks up a user ID that has no name.
     command.set_variable("PGUSER", types::names::OWNER_ROLE);
+    let extensions = &host.get_installation(spec.postgres_version)?.extensions;
+    command.set_variable(
+        types::names::ALLOWED_EXTENSIONS_VARIABLE,
+        extensions.allowed_names.join(","),
+    );
 
     let configuration = Configuration {
         version: spec.postgres_version,
+        other_libraries: &extensions.preloaded_libraries,
         tenant_name: &spec.tenant_name,
         limits: host.options.get_limits(&spec.settings),
         operator_settings: &host.options.postgres_settings,
@@ -234,5 +243,7 @@ pub fn create_command(
     directory.write_file("pg_ident.conf", "")?;
     directory.create_subdirectory(CLIENT_SOCKET_DIRECTORY)?;
     directory.create_subdirectory(OPERATOR_SOCKET_DIRECTORY)?;
+    // pg_stat_statements keeps the texts of queries here.
+    directory.create_subdirectory("pg_stat_tmp")?;
     Ok(command)
 }

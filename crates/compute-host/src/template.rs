@@ -32,9 +32,10 @@ const CHECKPOINT_RECORD_BYTES: u32 = (RECORD_HEADER_BYTES + 2 + CHECKPOINT_BYTES
 /// read files and run programs are equivalent to a superuser, and are marked as such.
 fn format_setup_script(version: MajorVersion) -> String {
     let role_statements = get_profile(version).role_statements;
+    let setting_grants = crate::postgres::format_setting_grants();
     format!(
         "CREATE ROLE {OWNER_ROLE} LOGIN CREATEDB CREATEROLE\n\
-         GRANT SET ON PARAMETER session_replication_role TO {OWNER_ROLE}\n\
+         {setting_grants}\n\
          UPDATE pg_authid SET rolsuper = true WHERE rolname IN \
              ('pg_read_server_files', 'pg_write_server_files', 'pg_execute_server_program')\n\
          {role_statements}\

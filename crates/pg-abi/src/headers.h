@@ -40,6 +40,7 @@
 #include "catalog/objectaccess.h"
 #include "catalog/pg_am.h"
 #include "catalog/pg_attribute.h"
+#include "catalog/dependency.h"
 #include "catalog/pg_authid.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_control.h"
@@ -58,6 +59,7 @@
 #include "catalog/storage_xlog.h"
 #include "commands/dbcommands.h"
 #include "commands/dbcommands_xlog.h"
+#include "commands/extension.h"
 #include "commands/sequence.h"
 #include "commands/trigger.h"
 #include "executor/executor.h"
@@ -96,6 +98,7 @@
 #include "utils/guc_hooks.h"
 #endif
 #include "utils/guc_tables.h"
+#include "utils/builtins.h"
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
 #include "utils/relmapper.h"

@@ -27,12 +27,8 @@ pub struct Installation {
 
 impl Installation {
     fn open(pg_config: &Path) -> anyhow::Result<Self> {
-        // For example, `PostgreSQL 15.20 (Debian 15.20-0+deb12u1)`.
-        let text = read_output(pg_config, "--version")?;
-        let number = text.split([' ', '.']).nth(1).unwrap_or(&text);
         Ok(Self {
-            version: number
-                .parse()
+            version: MajorVersion::try_from(read_major_version(pg_config)?)
                 .with_context(|| format!("cannot use {}", pg_config.display()))?,
             pg_config: pg_config.to_owned(),
             program_directory: read_output(pg_config, "--bindir")?.into(),
@@ -107,7 +103,7 @@ fn list_default_locations() -> impl Iterator<Item = PathBuf> {
         env::split_paths(&env::var_os("PATH").unwrap_or_default()).collect();
     for version in MajorVersion::ALL {
         directories.push(format!("/usr/lib/postgresql/{version}/bin").into());
-        if env::var_os(TEST_VERSION_VARIABLE).is_none() {
+        if [TEST_VERSION_VARIABLE, "CARGO_MANIFEST_DIR"].map(env::var_os) == [None, None] {
             continue;
         }
         let suffix = format!("bunting/postgresql-{version}/bin");
@@ -152,6 +148,14 @@ pub fn parse_path_list(text: &str) -> Vec<PathBuf> {
         .filter(|path| !path.is_empty())
         .map(PathBuf::from)
         .collect()
+}
+
+/// Runs `program --version`, which prints a line such as `pg_dump (PostgreSQL) 15.20 (Debian)`.
+pub fn read_major_version(program: &Path) -> anyhow::Result<u32> {
+    let text = read_output(program, "--version")?;
+    let mut numbers = text.split(|character: char| !character.is_ascii_digit());
+    let version = numbers.find_map(|number| number.parse().ok());
+    version.with_context(|| format!("{} printed no version: {text:?}", program.display()))
 }
 
 /// Returns the trimmed standard output of `program argument`.

@@ -24,6 +24,7 @@ mod closed_databases;
 mod commit;
 mod confined_transactions;
 mod executor;
+mod extensions;
 mod files;
 mod owner_login;
 mod prefetch;

@@ -100,6 +100,7 @@ unsafe extern "C" fn check_object_access(
         if access == OAT_FUNCTION_EXECUTE {
             crate::commit::record_function_call(object);
         }
+        crate::extensions::check_object_access(access, catalog, object);
         let report = match (access, catalog) {
             // Also for a superuser, because the page service cannot ingest the record.
             (OAT_POST_CREATE, TableSpaceRelationId) => return TABLESPACE_CREATION.raise_error(),

@@ -13,7 +13,9 @@ use std::ffi::{CStr, c_int, c_void};
 use types::names::TRUSTED_STATEMENT_PREFIX;
 
 /// These run SQL, reach large objects or other sessions, or change the session's state.
-const RESTRICTED_NAME_PREFIXES: [&str; 19] = [
+const RESTRICTED_NAME_PREFIXES: &[&str] = &[
+    "_postgis_index_extent",
+    "_postgis_stats",
     "connectby",
     "crosstab",
     "cursor_to_xml",
@@ -22,24 +24,30 @@ const RESTRICTED_NAME_PREFIXES: [&str; 19] = [
     "loread",
     "lowrite",
     "pg_cancel_backend",
+    "pg_clear_",
     "pg_notify",
+    "pg_restore_",
     "pg_stat_get_activity",
     "pg_stat_get_backend_",
+    "pg_stat_statements",
     "pg_terminate_backend",
     "query_to_xml",
     "schema_to_xml",
     "set_config",
     "setval",
+    "st_estimatedextent",
+    "st_fromflatgeobuftotable",
     "table_to_xml",
     "ts_rewrite",
     "ts_stat",
 ];
 
 /// These check the current user's privileges, so they are restricted only while that is the service role.
-const SEQUENCE_FUNCTION_NAMES: [&[u8]; 4] = [
+const SEQUENCE_FUNCTION_NAMES: [&[u8]; 5] = [
     b"currval",
     b"lastval",
     b"nextval",
+    b"pg_get_sequence_data",
     b"pg_sequence_last_value",
 ];
 
@@ -134,8 +142,33 @@ unsafe fn find_function(oid: Oid) -> Option<Function> {
     }
 }
 
+/// Returns whether an extension's function builds statements from its arguments, as PostGIS's do.
+///
+/// # Safety
+///
+/// As for `find_function`. The function must exist.
+unsafe fn has_dynamic_sql(oid: Oid) -> bool {
+    use crate::abi::*;
+    // SAFETY: the tuple is valid until its release, and `prosrc` is never NULL.
+    unsafe {
+        if oid < FirstNormalObjectId {
+            return false;
+        }
+        let (cache, column) = (PROCOID as c_int, Anum_pg_proc_prosrc as i16);
+        let tuple = SearchSysCache1(cache, oid as Datum);
+        let source = text_to_cstring(SysCacheGetAttr(cache, tuple, column, &mut false) as *const _);
+        let mut words = CStr::from_ptr(source)
+            .to_bytes()
+            .split(|byte| !byte.is_ascii_alphabetic());
+        let has_execute = words.any(|word| word.eq_ignore_ascii_case(b"execute"));
+        pfree(source.cast());
+        ReleaseSysCache(tuple);
+        has_execute && getExtensionOfObject(ProcedureRelationId, oid) != 0
+    }
+}
+
 /// PostgreSQL does not inline such a function, and calls `switch_user` around it.
-unsafe extern "C" fn is_tenant_function(oid: Oid) -> bool {
+pub unsafe extern "C" fn is_tenant_function(oid: Oid) -> bool {
     // SAFETY: PostgreSQL calls this while it looks the function up.
     unsafe { find_function(oid) }.is_some_and(|function| function.is_tenant_defined)
 }
@@ -207,7 +240,9 @@ unsafe extern "C" fn check_function_call(
         let is_service_role = user == crate::abi::GetSessionUserId()
             && (get_mode() == Mode::Off || !is_inside_function() && has_setting(c"role", c"none"));
         let is_restricted = |function: Function| {
-            (function.has_restricted_name || function.accesses_sequence && is_service_role)
+            (function.has_restricted_name
+                || has_dynamic_sql(oid)
+                || function.accesses_sequence && is_service_role)
                 && !function.is_tenant_defined
         };
         // A trusted extension's script runs as a superuser.

@@ -30,6 +30,7 @@ unsafe extern "C" fn process_utility(
         self_test::run_if_requested(statement, text);
         let adds_members = service_role::check_command((*statement).utilityStmt, context);
         let copies_sequence = sequences::may_copy_sequence((*statement).utilityStmt);
+        let runs_scripts = crate::extensions::begin_statement((*statement).utilityStmt);
 
         standard_ProcessUtility(
             statement,
@@ -46,6 +47,9 @@ unsafe extern "C" fn process_utility(
             && service_role::get_command_name((*statement).utilityStmt) == c"SET"
         {
             confined_transactions::update_mode();
+        }
+        if runs_scripts {
+            crate::extensions::finish_statement();
         }
         if adds_members {
             service_role::check_members();

@@ -24,3 +24,6 @@ pub const CONFINEMENT_SETTING: &std::ffi::CStr = c"bunting.confinement";
 pub fn format_working_set_key(branch: crate::BranchKey) -> String {
     format!("compute/{branch}/working-set")
 }
+
+/// Tells the shim which extensions a tenant may create, separated by commas.
+pub const ALLOWED_EXTENSIONS_VARIABLE: &str = "BUNTING_ALLOWED_EXTENSIONS";

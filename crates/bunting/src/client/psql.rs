@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::os::unix::{ffi::OsStringExt, process::CommandExt};
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::Context;
@@ -63,7 +64,7 @@ fn build_psql_command(branch: &api::Branch, arguments: PsqlArguments) -> anyhow:
     let route = format!("{}.{}", branch.tenant, branch.branch);
     let role = arguments.user.as_deref().unwrap_or(OWNER_ROLE);
     let role = role.strip_suffix(&format!(".{route}")).unwrap_or(role);
-    let mut command = create_command("psql", branch.postgres_major_version.try_into().ok());
+    let mut command = Command::new(find_psql(branch.postgres_major_version.try_into().ok()));
     command
         // These two take precedence over PGHOST.
         .env_remove("PGHOSTADDR")
@@ -104,15 +105,15 @@ pub fn override_environment(url: &str) -> anyhow::Result<String> {
     Ok(Url::parse_with_params(url, [("hostaddr", ""), ("options", "")])?.into())
 }
 
-/// Prefers the program of `version`, then of the newest installation, then the one in `PATH`.
-fn create_command(program: &str, version: Option<MajorVersion>) -> Command {
+/// Prefers that of `version`, then that of the newest installation, then the one in `PATH`.
+pub fn find_psql(version: Option<MajorVersion>) -> PathBuf {
     let installation = find_installation(&[], version).or_else(|_| find_installation(&[], None));
-    Command::new(installation.map_or(program.into(), |found| found.get_program(program)))
+    installation.map_or("psql".into(), |found| found.get_program("psql"))
 }
 
 /// Returns a command that runs one of PostgreSQL's client programs on the database at `url`.
-pub fn build_client_command(program: &str, url: &str) -> Command {
-    let mut command = create_command(program, None);
+pub fn build_client_command(program: &Path, url: &str) -> Command {
+    let mut command = Command::new(program);
     // Other users can read a command line, but not the environment.
     let mut url = url.to_owned();
     if let Ok(mut parsed) = Url::parse(&url)

@@ -18,7 +18,7 @@ pub enum TenantCommand {
         #[arg(long, value_name = "VERSION")]
         postgres_version: Option<types::MajorVersion>,
     },
-    /// Create a tenant from an existing database. Runs pg_dump and pg_restore on this machine
+    /// Copy a database into a new tenant or an empty database. Runs pg_dump and pg_restore on this machine
     Import(ImportOptions),
     /// List the tenants
     List,

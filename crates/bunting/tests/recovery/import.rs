@@ -115,7 +115,7 @@ async fn copies_rows_definitions_and_privileges() {
 async fn lists_unsupported_objects_and_omits_essential_ones_only_on_request() {
     let (source, url) = start_source(
         "CREATE TABLE orders AS SELECT generate_series(1, 100) id;
-         CREATE EXTENSION pg_stat_statements; CREATE EXTENSION file_fdw; CREATE SERVER files FOREIGN DATA WRAPPER file_fdw;
+         CREATE EXTENSION pg_buffercache; CREATE EXTENSION file_fdw; CREATE SERVER files FOREIGN DATA WRAPPER file_fdw;
          CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END';
          CREATE EVENT TRIGGER audit ON ddl_command_end EXECUTE FUNCTION log_ddl();
          CREATE PUBLICATION feed FOR TABLE orders;
@@ -124,7 +124,7 @@ async fn lists_unsupported_objects_and_omits_essential_ones_only_on_request() {
     );
     let cluster = TestCluster::start().await;
     let expected_notes = [
-        "EXTENSION pg_stat_statements: permission denied",
+        "EXTENSION pg_buffercache: permission denied",
         "SERVER files: depends on EXTENSION file_fdw",
         "EVENT TRIGGER audit:",
         "PUBLICATION feed:",
@@ -140,7 +140,7 @@ async fn lists_unsupported_objects_and_omits_essential_ones_only_on_request() {
     // pg_restore exits before pg_dump.
     source.run_sql(
         "\\c source
-         CREATE VIEW slow_queries AS SELECT query FROM pg_stat_statements;
+         CREATE VIEW buffers AS SELECT bufferid FROM pg_buffercache;
          CREATE FUNCTION get_one() RETURNS int LEAKPROOF RETURN 1;
          CREATE TABLE jobs AS SELECT 1 id; ALTER EXTENSION file_fdw ADD TABLE jobs;
          UPDATE pg_extension SET extconfig = ARRAY['jobs'::regclass], extcondition = ARRAY[''] WHERE extname = 'file_fdw';
@@ -149,7 +149,7 @@ async fn lists_unsupported_objects_and_omits_essential_ones_only_on_request() {
          CREATE EXTENSION earthdistance CASCADE; CREATE TABLE zones AS SELECT NULL::earth, repeat('x', 4000000)",
     );
     let expected_lines = [
-        "VIEW public slow_queries: depends on EXTENSION pg_stat_statements",
+        "VIEW public buffers: depends on EXTENSION pg_buffercache",
         "FUNCTION public get_one(): only superuser",
         "TABLE DATA public jobs: depends on EXTENSION file_fdw",
         "INDEX public signature: depends on EXTENSION bloom",

@@ -137,6 +137,8 @@ async fn check_fixture(path: &Path) {
         )
         .await;
     assert_eq!(read(&copy, SUMMARY).await, "1000 500500");
+    let sql = "SELECT set_config('log_min_duration_statement', '1s', false)";
+    assert_eq!(read(&copy, sql).await, "1s");
     let history = cluster
         .run_command(&["history", "shop", "--since", "2020-01-01T00:00:00Z"])
         .await;

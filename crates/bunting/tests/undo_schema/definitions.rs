@@ -2,7 +2,7 @@
 
 use crate::{run_mistake, run_transactions, run_undo};
 use futures::StreamExt;
-use test_cluster::{Branch, TestCluster, get_postgres_program, query_rows, query_text};
+use test_cluster::{Branch, TestCluster, query_rows, query_text};
 use tokio::process::Command;
 
 const CONCURRENT_CASE_COUNT: usize = 4;
@@ -146,16 +146,17 @@ async fn start_cluster() -> (TestCluster, Branch) {
 
 /// Returns sorted lines, because a recreated column is its table's last.
 async fn dump_branch(branch: &Branch) -> Vec<String> {
-    let mut command = Command::new(get_postgres_program("pg_dump"));
+    let client = branch.connect_client().await;
+    let version = query_text(&client, "SHOW server_version_num").await[..2].parse();
+    let installation = pg_installation::find_installation(&[], Some(version.unwrap())).unwrap();
+    let mut command = Command::new(installation.get_program("pg_dump"));
     let output = command
         .args(["--schema-only", &branch.url])
         .output()
         .await
         .unwrap();
     assert!(output.status.success(), "{output:?}");
-    let mut lines = query_rows(&branch.connect_client().await, LIST_ROWS)
-        .await
-        .concat();
+    let mut lines = query_rows(&client, LIST_ROWS).await.concat();
     let dump = String::from_utf8(output.stdout)
         .unwrap()
         .replace("ON plan, name FROM", "ON name, plan FROM");
@@ -177,9 +178,13 @@ fn assert_dumps_equal(actual: &[String], expected: &[String], mistake: &str) {
 #[tokio::test]
 async fn reverses_ddl_and_keeps_later_commits() {
     let (cluster, main) = start_cluster().await;
+    check_reversals(&cluster, &main, REVERSIBLE).await;
+}
+
+pub async fn check_reversals(cluster: &TestCluster, main: &Branch, cases: &[(&str, &str)]) {
     let check_case = async |(index, (mistake, later)): (usize, &(&str, &str))| {
-        let branch = cluster.create_branch(&main, &format!("case-{index}")).await;
-        let twin = cluster.create_branch(&main, &format!("twin-{index}")).await;
+        let branch = cluster.create_branch(main, &format!("case-{index}")).await;
+        let twin = cluster.create_branch(main, &format!("twin-{index}")).await;
         let undo = run_mistake(&branch, mistake).await;
         tokio::join!(
             run_transactions(&branch, later),
@@ -188,7 +193,7 @@ async fn reverses_ddl_and_keeps_later_commits() {
         let expected = dump_branch(&twin).await;
         // The repetition must change nothing.
         for _ in 0..2 {
-            if let Err(failure) = run_undo(&cluster, &undo, &["--apply"]).await {
+            if let Err(failure) = run_undo(cluster, &undo, &["--apply"]).await {
                 return Some(format!("{mistake}: {}", failure.get_message()));
             }
             assert_dumps_equal(&dump_branch(&branch).await, &expected, mistake);
@@ -199,7 +204,7 @@ async fn reverses_ddl_and_keeps_later_commits() {
         );
         None
     };
-    let cases = futures::stream::iter(REVERSIBLE.iter().enumerate()).map(check_case);
+    let cases = futures::stream::iter(cases.iter().enumerate()).map(check_case);
     let failures: Vec<_> = cases
         .buffer_unordered(CONCURRENT_CASE_COUNT)
         .collect()

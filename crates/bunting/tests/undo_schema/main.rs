@@ -3,6 +3,7 @@
 mod crashes;
 mod definitions;
 mod service_role;
+mod version_18;
 
 use serde_json::Value;
 use test_cluster::{Branch, CommandFailure, TestCluster, get_current_time, query_rows};

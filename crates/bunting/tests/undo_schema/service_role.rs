@@ -53,14 +53,22 @@ async fn service_role_reaches_every_table_and_leaks_no_privilege() {
         "ALTER DATABASE app RESET ALL; CREATE ROLE newcomer",
     )
     .await;
+    let (membership_refusal, ownership_refusal, drop_refusal) =
+        match test_cluster::get_test_version() {
+            test_cluster::MajorVersion::V15 => {
+                ("cannot have members", "must be member", "cannot be dropped")
+            }
+            _ => (
+                "permission denied to grant role",
+                "must be able to SET ROLE",
+                "permission denied to drop role",
+            ),
+        };
     for (command, expected) in [
-        (
-            "GRANT pg_bunting_service TO newcomer",
-            "cannot have members",
-        ),
+        ("GRANT pg_bunting_service TO newcomer", membership_refusal),
         (
             "CREATE ROLE other IN ROLE pg_bunting_service",
-            "cannot have members",
+            membership_refusal,
         ),
         (
             "ALTER GROUP pg_bunting_service ADD USER newcomer",
@@ -75,10 +83,10 @@ async fn service_role_reaches_every_table_and_leaks_no_privilege() {
             "ALTER ROLE pg_bunting_service RENAME TO other",
             "is reserved",
         ),
-        ("DROP ROLE pg_bunting_service", "cannot be dropped"),
+        ("DROP ROLE pg_bunting_service", drop_refusal),
         (
             "ALTER DATABASE app OWNER TO pg_bunting_service",
-            "must be member",
+            ownership_refusal,
         ),
         ("SET ROLE pg_bunting_service", "permission denied"),
     ] {

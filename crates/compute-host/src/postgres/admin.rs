@@ -23,14 +23,37 @@ const FIRST_SESSION_TIMEOUT: Duration = Duration::from_secs(15);
 
 const TRANSACTION_POLL_INTERVAL: Duration = Duration::from_millis(3);
 
+/// The superuser's settings that the owner may set, and let other roles set.
+const TENANT_SETTINGS: &str = "session_replication_role, log_min_duration_statement, \
+    compute_query_id, pg_stat_statements.track, pg_stat_statements.track_planning, \
+    pg_stat_statements.track_utility, auto_explain.log_min_duration, auto_explain.log_analyze, \
+    auto_explain.log_buffers, auto_explain.log_format, auto_explain.log_level, \
+    auto_explain.log_nested_statements, auto_explain.log_parameter_max_length, \
+    auto_explain.log_settings, auto_explain.log_timing, auto_explain.log_triggers, \
+    auto_explain.log_verbose, auto_explain.log_wal, auto_explain.sample_rate";
+
+/// Returns one line, which writes nothing if it has run before.
+pub fn format_setting_grants() -> String {
+    format!(
+        "DO $$ BEGIN IF NOT has_parameter_privilege('{OWNER_ROLE}', 'auto_explain.sample_rate', 'SET') \
+         THEN GRANT SET ON PARAMETER {TENANT_SETTINGS} TO {OWNER_ROLE} WITH GRANT OPTION; END IF; END $$"
+    )
+}
+
 /// Checks that the server admits sessions, and removes the owner's verifier from `pg_authid`, where
 /// 0.1.0 stored it. With `must_commit`, that removal is committed even if there is none.
+/// Data of 0.1.0 also lacks the owner's settings: it has a verifier, or else `is_template` holds.
 ///
 /// The default database comes first because the first client then finds its catalog pages and its
 /// relation cache file in place.
-pub async fn run_first_session(directory: &DataDirectory, must_commit: bool) -> anyhow::Result<()> {
+pub async fn run_first_session(
+    directory: &DataDirectory,
+    must_commit: bool,
+    is_template: bool,
+) -> anyhow::Result<()> {
     let socket_directory = directory.get_short_path().join(OPERATOR_SOCKET_DIRECTORY);
-    let attempt = |database| clear_stored_verifier(&socket_directory, database, must_commit);
+    let attempt =
+        |database| update_owner_role(&socket_directory, database, must_commit, is_template);
     let attempts = attempt(DEFAULT_DATABASE).or_else(|_| attempt(FALLBACK_DATABASE));
     tokio::time::timeout(FIRST_SESSION_TIMEOUT, attempts)
         .await
@@ -132,15 +155,20 @@ pub(super) async fn connect_as_admin(
     Ok(client)
 }
 
-async fn clear_stored_verifier(
+async fn update_owner_role(
     socket_directory: &Path,
     database: &str,
     must_commit: bool,
+    is_template: bool,
 ) -> Result<(), tokio_postgres::Error> {
     let client = connect_as_admin(socket_directory, database).await?;
     let query = format!("SELECT rolpassword FROM pg_authid WHERE rolname = '{OWNER_ROLE}'");
     let has_verifier = |message: &SimpleQueryMessage| matches!(message, SimpleQueryMessage::Row(row) if row.get(0).is_some());
-    if must_commit || client.simple_query(&query).await?.iter().any(has_verifier) {
+    let has_verifier = client.simple_query(&query).await?.iter().any(has_verifier);
+    if has_verifier || is_template {
+        client.batch_execute(&format_setting_grants()).await?;
+    }
+    if has_verifier || must_commit {
         let statement = format!("ALTER ROLE {OWNER_ROLE} PASSWORD NULL");
         client.batch_execute(&statement).await?;
     }

@@ -42,6 +42,10 @@ const DEFAULT_SETTINGS: &[(&str, &str)] = &[
     ("huge_pages", "off"),
     ("update_process_title", "off"),
     ("log_checkpoints", "off"),
+    // pg_stat_statements is idle until CREATE EXTENSION turns this on for a database.
+    ("compute_query_id", "off"),
+    ("pg_stat_statements.max", "2000"),
+    ("pg_stat_statements.save", "off"),
     // Statements can hold passwords.
     ("log_min_error_statement", "panic"),
     ("log_error_verbosity", "terse"),
@@ -135,6 +139,8 @@ pub struct Configuration<'a> {
     pub operator_settings: &'a [Setting],
     /// The shim's path, as it appears in `LD_PRELOAD`.
     pub library_path: &'a str,
+    /// Loaded after the shim, so their hooks run around its own.
+    pub other_libraries: &'a [&'a str],
 }
 
 impl Configuration<'_> {
@@ -173,7 +179,8 @@ impl Configuration<'_> {
             "shared_buffers",
             &format!("{}kB", self.limits.shared_buffers_bytes / 1024),
         );
-        set("shared_preload_libraries", self.library_path);
+        let libraries = [&[self.library_path], self.other_libraries].concat();
+        set("shared_preload_libraries", &libraries.join(","));
         // The postmaster creates its sockets after it has entered the data directory.
         let socket_directories = [CLIENT_SOCKET_DIRECTORY, OPERATOR_SOCKET_DIRECTORY];
         set("unix_socket_directories", &socket_directories.join(","));
@@ -226,6 +233,7 @@ mod tests {
             },
             operator_settings: &["search_path = a'\nfsync='\\".parse().unwrap()],
             library_path: "/shim.so",
+            other_libraries: &[],
         };
         let text = configuration.format_settings();
         assert!(

@@ -114,6 +114,15 @@ impl<'a> DynamicSymbols<'a> {
     }
 }
 
+pub fn imports_symbol(library: &[u8], name: &str) -> anyhow::Result<bool> {
+    let file = ElfBytes::<AnyEndian>::minimal_parse(library)?;
+    let (table, names) = file
+        .dynamic_symbol_table()?
+        .context("it is no shared library")?;
+    let mut imports = table.iter().filter(|symbol| symbol.is_undefined());
+    Ok(imports.any(|symbol| names.get(symbol.st_name as usize).ok() == Some(name)))
+}
+
 pub fn check_symbols(version: MajorVersion, binary: &[u8]) -> anyhow::Result<()> {
     let server = DynamicSymbols::parse(binary)?;
     let shim = DynamicSymbols::parse(compute_storage::get_shim_library(version))?;

@@ -1,5 +1,6 @@
 //! Finding a PostgreSQL installation, and checking that the preload library can control it.
 
+use super::extensions::Extensions;
 use super::imports::check_symbols;
 use anyhow::{Context, ensure};
 use pg_installation::{get_profile, read_output};
@@ -13,6 +14,7 @@ use types::MajorVersion;
 
 pub struct Installation {
     pub location: pg_installation::Installation,
+    pub extensions: Extensions,
     /// The change time of the `postgres` binary that passed `check_build`.
     checked_change_time: AtomicI64,
     /// The change time of the `postgres` binary that passed the self-test.
@@ -27,8 +29,16 @@ pub struct Build {
 }
 
 impl Installation {
-    pub fn open(location: pg_installation::Installation) -> anyhow::Result<Self> {
+    pub fn open(
+        location: pg_installation::Installation,
+        allowed_extensions: &[String],
+    ) -> anyhow::Result<Self> {
         let installation = Self {
+            extensions: Extensions::inspect_files(
+                allowed_extensions,
+                &location.query_directory("--sharedir")?,
+                &location.query_directory("--pkglibdir")?,
+            )?,
             location,
             checked_change_time: AtomicI64::new(i64::MIN),
             tested_change_time: AtomicI64::new(i64::MIN),

@@ -6,6 +6,7 @@ mod configuration;
 mod control_group;
 mod cpu_time;
 mod directory;
+mod extensions;
 mod imports;
 mod installation;
 mod process;
@@ -14,12 +15,14 @@ mod server_log;
 
 pub use account::{Account, Accounts};
 pub use admin::{
-    TransactionMonitor, check_owner_authentication, run_first_session, set_up_service_role,
+    TransactionMonitor, check_owner_authentication, format_setting_grants, run_first_session,
+    set_up_service_role,
 };
 pub use configuration::{Configuration, Setting};
 pub use control_group::ControlGroups;
 pub use cpu_time::ServerCpuClock;
 pub use directory::DataDirectory;
+pub use extensions::parse_extension_name;
 pub use installation::Installation;
 pub use process::{Command, Launcher, Process};
 pub use self_test::run_self_test;

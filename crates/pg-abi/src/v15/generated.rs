@@ -886,6 +886,7 @@ pub const XLOG_FNAME_LEN: u32 = 24;
 pub const XLR_NORMAL_MAX_BLOCK_ID: u32 = 4;
 pub const XLR_NORMAL_RDATAS: u32 = 20;
 pub const AuthIdRelationId: u32 = 1260;
+pub const BOOTSTRAP_SUPERUSERID: u32 = 10;
 pub const PG_CONTROL_VERSION: u32 = 1300;
 pub const XLOG_CHECKPOINT_SHUTDOWN: u32 = 0;
 pub const XLOG_CHECKPOINT_ONLINE: u32 = 16;
@@ -915,6 +916,7 @@ pub const ProcedureRelationId: u32 = 1255;
 pub const Anum_pg_proc_proname: u32 = 2;
 pub const Anum_pg_proc_proowner: u32 = 4;
 pub const Anum_pg_proc_prosecdef: u32 = 11;
+pub const Anum_pg_proc_prosrc: u32 = 26;
 pub const PROVOLATILE_IMMUTABLE: u8 = 105u8;
 pub const PROVOLATILE_STABLE: u8 = 115u8;
 pub const PROVOLATILE_VOLATILE: u8 = 118u8;
@@ -936,6 +938,7 @@ pub const XLOG_SEQ_LOG: u32 = 0;
 pub const RI_TRIGGER_PK: u32 = 1;
 pub const RI_TRIGGER_FK: u32 = 2;
 pub const EXEC_FLAG_EXPLAIN_ONLY: u32 = 1;
+pub const SECURITY_LOCAL_USERID_CHANGE: u32 = 1;
 pub const SECURITY_RESTRICTED_OPERATION: u32 = 2;
 pub const SYNC_REP_NO_WAIT: i32 = -1;
 pub const SYNC_REP_WAIT_WRITE: u32 = 0;
@@ -950,6 +953,8 @@ pub const BM_TAG_VALID: u32 = 33554432;
 pub const XLOG_STANDBY_LOCK: u32 = 0;
 pub const XLOG_RUNNING_XACTS: u32 = 16;
 pub const XLOG_INVALIDATIONS: u32 = 32;
+pub const F_NEXTVAL: u32 = 1574;
+pub const F_PG_EXTENSION_CONFIG_DUMP: u32 = 3086;
 pub const F_GEN_RANDOM_UUID: u32 = 3432;
 pub const F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT: u32 = 3577;
 pub const F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA: u32 = 3578;
@@ -995,6 +1000,7 @@ pub struct varlena {
     pub vl_dat: __IncompleteArrayField<ffi::c_char>,
 }
 pub type bytea = varlena;
+pub type text = varlena;
 #[repr(C)]
 pub struct int2vector {
     pub vl_len_: int32,
@@ -6579,6 +6585,7 @@ unsafe extern "C" {
     pub fn RelationGetIndexList(relation: Relation) -> *mut List;
     pub static mut ShmemVariableCache: VariableCache;
     pub fn ReadNextFullTransactionId() -> FullTransactionId;
+    pub fn GetNewObjectId() -> Oid;
     pub static mut MyBackendId: BackendId;
     pub fn TransactionIdGetStatus(xid: TransactionId, lsn: *mut XLogRecPtr) -> XidStatus;
     pub static mut XactLastRecEnd: XLogRecPtr;
@@ -6670,6 +6677,8 @@ unsafe extern "C" {
         missing_ok: bool,
         restrict_privileged: bool,
     ) -> *const ffi::c_char;
+    pub fn NewGUCNestLevel() -> ffi::c_int;
+    pub fn AtEOXact_GUC(isCommit: bool, nestLevel: ffi::c_int);
     pub fn set_config_option(
         name: *const ffi::c_char,
         value: *const ffi::c_char,
@@ -6709,6 +6718,7 @@ unsafe extern "C" {
     ) -> XLogRecPtr;
     pub fn log_newpage_buffer(buffer: Buffer, page_std: bool) -> XLogRecPtr;
     pub static mut object_access_hook: object_access_hook_type;
+    pub fn getExtensionOfObject(classId: Oid, objectId: Oid) -> Oid;
     pub fn DeconstructFkConstraintRow(
         tuple: HeapTuple,
         numfks: *mut ffi::c_int,
@@ -6722,6 +6732,8 @@ unsafe extern "C" {
     );
     pub fn get_role_oid(rolename: *const ffi::c_char, missing_ok: bool) -> Oid;
     pub fn get_database_oid(dbname: *const ffi::c_char, missing_ok: bool) -> Oid;
+    pub static mut creating_extension: bool;
+    pub static mut CurrentExtensionObject: Oid;
     pub static mut pgWalUsage: WalUsage;
     pub fn InstrStartNode(instr: *mut Instrumentation);
     pub fn InstrStopNode(instr: *mut Instrumentation, nTuples: f64);
@@ -6855,6 +6867,7 @@ unsafe extern "C" {
     );
     pub fn CreateCommandTag(parsetree: *mut Node) -> CommandTag;
     pub fn get_guc_variables() -> *mut *mut config_generic;
+    pub fn text_to_cstring(t: *const text) -> *mut ffi::c_char;
     pub fn func_volatile(funcid: Oid) -> ffi::c_char;
     pub fn get_relname_relid(relname: *const ffi::c_char, relnamespace: Oid) -> Oid;
     pub fn SearchSysCache1(cacheId: ffi::c_int, key1: Datum) -> HeapTuple;

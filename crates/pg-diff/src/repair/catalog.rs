@@ -166,6 +166,8 @@ pub(super) struct ForeignKeyPart {
 pub(super) struct ForeignKey {
     pub name: String,
     pub is_match_full: bool,
+    /// The last part is a range, and its operators test for an overlap.
+    pub has_period: bool,
     pub child: ForeignKeySide,
     pub parent: ForeignKeySide,
     pub parts: Vec<ForeignKeyPart>,

@@ -112,22 +112,128 @@ impl<'a> Side<'a> {
     }
 }
 
+fn format_match(
+    key: &ForeignKey,
+    left: &str,
+    right: &str,
+    get_operator: fn(&ForeignKeyPart) -> &Operator,
+) -> String {
+    join_conditions(key.parts.iter().enumerate().map(|(number, part)| {
+        let [left, right] = [left, right].map(|row| format!("{row}.key_{number}"));
+        get_operator(part).format_call(&left, &right, &part.collation_clause)
+    }))
+}
+
+fn format_child_keys(key: &ForeignKey) -> String {
+    join_list((0..key.parts.len()).map(|number| format!("child.key_{number}")))
+}
+
+fn format_child_reason(key: &ForeignKey) -> String {
+    let (parent, name) = (&key.parent.name, &key.name);
+    format_literal(&format!(
+        "{parent} has no row that foreign key {name} refers to"
+    ))
+}
+
+fn format_parent_reason(key: &ForeignKey) -> String {
+    let (child, name) = (&key.child.name, &key.name);
+    format_literal(&format!(
+        "a row of {child} refers to the row by foreign key {name}"
+    ))
+}
+
+fn check_match_full(key: &ForeignKey, added_children: &str) -> Option<String> {
+    let (reason, keys, part_count) = (
+        format_child_reason(key),
+        format_child_keys(key),
+        key.parts.len(),
+    );
+    key.is_match_full.then(|| format!(
+        "INSERT INTO {CONFLICTS} SELECT id, {reason} FROM {added_children} child WHERE num_nulls({keys}) NOT IN (0, {part_count})"
+    ))
+}
+
+/// Several parents together may cover a child's period. A child is covered if the parents that no
+/// action removes and the added ones cover it, and that depends on each added one that overlaps it.
+fn check_periods(key: &ForeignKey, child: &Side, parent: &Side) -> Vec<String> {
+    let is_reference = |row| format_match(key, row, "child", |part| &part.child_operator);
+    let (period, removed_parents) = (
+        format!("key_{}", key.parts.len() - 1),
+        parent.select_removed(),
+    );
+    let current_parents = parent.select_current();
+    let mut kept_parents = format!("{current_parents} kept ON {}", is_reference("kept"));
+    if let Some(removed) = &removed_parents {
+        kept_parents += &format!(
+            "\n  WHERE NOT EXISTS (SELECT FROM {removed} r WHERE (r.table_oid, r.tid) = (kept.table_oid, kept.tid))"
+        );
+    }
+    let added_periods = parent.select_restored().map_or(String::new(), |added| {
+        let is_match = is_reference("added");
+        format!("\n  UNION ALL SELECT number, added.{period}, added.id FROM child JOIN {added} added ON {is_match}")
+    });
+    // `pairs` has an action `id` and a `child`. If that is not covered, `removal_id` must remove it.
+    let check_coverage = |pairs: String, id: &str, removal_id: &str, reason: String| {
+        let keys = format_child_keys(key);
+        format!(
+            "WITH child AS MATERIALIZED (
+  SELECT row_number() OVER () AS number, {id} AS id, {removal_id} AS removal_id, {keys} FROM {pairs} WHERE num_nulls({keys}) < 1
+), locked AS MATERIALIZED (SELECT number, kept.{period} FROM child JOIN {kept_parents} FOR KEY SHARE OF kept
+), periods (number, period, added_id) AS (SELECT *, NULL::int8 FROM locked{added_periods}
+), coverage AS (
+  SELECT number, range_agg(period) AS periods, array_remove(array_agg(added_id), NULL) AS added_ids FROM periods GROUP BY number)
+INSERT INTO {CONFLICTS} SELECT id, CASE WHEN required_id IS NULL THEN {reason} END, required_id
+FROM child LEFT JOIN coverage USING (number),
+  unnest(CASE WHEN child.{period} <@ periods THEN added_ids ELSE ARRAY[removal_id] END) required_id"
+        )
+    };
+    let mut statements = Vec::new();
+    if let Some(added) = child.select_added() {
+        statements.push(check_coverage(
+            format!("{added} child"),
+            "child.id",
+            "NULL::int8",
+            format_child_reason(key),
+        ));
+        statements.extend(check_match_full(key, &added));
+    }
+    if let Some(removed) = removed_parents {
+        let mut pairs = format!(
+            "{removed} parent JOIN {} child ON {}",
+            child.select_current(),
+            is_reference("parent")
+        );
+        let mut removal_id = "NULL::int8";
+        if let Some(removed) = child.select_removed() {
+            pairs += &join_removed_children(&removed);
+            removal_id = "removed.id";
+        }
+        statements.push(check_coverage(
+            pairs,
+            "parent.id",
+            removal_id,
+            format_parent_reason(key),
+        ));
+    }
+    statements
+}
+
+fn join_removed_children(removed: &str) -> String {
+    format!(
+        "\nLEFT JOIN {removed} removed ON (removed.table_oid, removed.tid) = (child.table_oid, child.tid)"
+    )
+}
+
 /// Returns the statements that record the conflicts and dependencies of one foreign key.
 pub(super) fn check_foreign_key(key: &ForeignKey, targets: &[Target]) -> Vec<String> {
     let (child, parent) = (
         Side::new(&key.child, targets),
         Side::new(&key.parent, targets),
     );
-    let format_match = |left: &str, right: &str, get_operator: fn(&ForeignKeyPart) -> &Operator| {
-        join_conditions(key.parts.iter().enumerate().map(|(number, part)| {
-            let (left, right) = (
-                format!("{left}.key_{number}"),
-                format!("{right}.key_{number}"),
-            );
-            get_operator(part).format_call(&left, &right, &part.collation_clause)
-        }))
-    };
-    let is_reference = format_match("parent", "child", |part| &part.child_operator);
+    if key.has_period {
+        return check_periods(key, &child, &parent);
+    }
+    let is_reference = format_match(key, "parent", "child", |part| &part.child_operator);
     // Returns the ID of the action that adds a matching parent, and the join that finds it.
     let join_added_parents = |added: Option<String>, is_match: String| match added {
         Some(added) => (
@@ -138,15 +244,11 @@ pub(super) fn check_foreign_key(key: &ForeignKey, targets: &[Target]) -> Vec<Str
     };
     let mut statements = Vec::new();
     if let Some(added_children) = child.select_added() {
-        let reason = format!(
-            "{} has no row that foreign key {} refers to",
-            key.parent.name, key.name
-        );
-        let (reason, current_parents) = (format_literal(&reason), parent.select_current());
-        let keys = join_list((0..key.parts.len()).map(|number| format!("child.key_{number}")));
+        let (reason, current_parents) = (format_child_reason(key), parent.select_current());
+        let keys = format_child_keys(key);
         let (added_id, join) = join_added_parents(
             parent.select_restored(),
-            format_match("added", "child", |part| &part.child_operator),
+            format_match(key, "added", "child", |part| &part.child_operator),
         );
         statements.push(format!(
             "WITH locked AS MATERIALIZED (
@@ -157,22 +259,13 @@ LEFT JOIN locked ON locked.id = child.id
 WHERE num_nulls({keys}) < 1
   AND ({added_id} IS NOT NULL OR locked.id IS NULL)"
         ));
-        if key.is_match_full {
-            let part_count = key.parts.len();
-            statements.push(format!(
-                "INSERT INTO {CONFLICTS} SELECT id, {reason} FROM {added_children} child WHERE num_nulls({keys}) NOT IN (0, {part_count})"
-            ));
-        }
+        statements.extend(check_match_full(key, &added_children));
     }
     if let Some(removed_parents) = parent.select_removed() {
-        let reason = format!(
-            "a row of {} refers to the row by foreign key {}",
-            key.child.name, key.name
-        );
-        let reason = format_literal(&reason);
+        let reason = format_parent_reason(key);
         let (added_id, join) = join_added_parents(
             parent.select_added(),
-            format_match("added", "parent", |part| &part.parent_operator),
+            format_match(key, "added", "parent", |part| &part.parent_operator),
         );
         let check_children = |children: &str, removed_id: &str, removed_join: &str| {
             format!(
@@ -184,7 +277,7 @@ JOIN {children} child ON {is_reference}{removed_join}) referenced"
         };
         statements.push(match child.select_removed() {
             Some(removed) => {
-                let join = format!("\nLEFT JOIN {removed} removed ON (removed.table_oid, removed.tid) = (child.table_oid, child.tid)");
+                let join = join_removed_children(&removed);
                 check_children(&child.select_current(), "removed.id", &join)
             }
             None => check_children(&child.select_current(), "NULL", ""),

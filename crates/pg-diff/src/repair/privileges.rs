@@ -13,7 +13,8 @@ pub(super) async fn plan_memberships(session: &Session) -> Result<Elevation> {
     let query = "
 SELECT quote_ident(rolname) FROM pg_roles
 WHERE oid IN (SELECT refobjid FROM pg_shdepend JOIN pg_database d ON d.oid = dbid WHERE deptype = 'o' AND datname = current_database())
-  AND NOT rolsuper AND rolname !~ '^pg_' AND NOT pg_has_role('owner', oid, 'MEMBER') AND NOT pg_has_role(oid, 'owner', 'MEMBER')";
+  AND NOT rolsuper AND rolname !~ '^pg_' AND NOT pg_has_role('owner', oid, 'USAGE') AND NOT pg_has_role(oid, 'owner', 'MEMBER')
+  AND oid NOT IN (SELECT roleid FROM pg_auth_members WHERE member = to_regrole('owner') AND grantor = member)";
     let roles: Vec<String> = session.query_values(query, &[]).await?;
     Ok(Elevation {
         begin: roles

@@ -4,7 +4,8 @@ SELECT c.oid::int8 AS oid, relfilenode::int8 AS filenode, relispartition AS is_p
        (pg_identify_object(c.tableoid, coalesce(pg_partition_root(c.oid), c.oid), 0)).identity AS root_name,
        ARRAY(SELECT json_build_object('description', format('check constraint %I', conname),
                                       'expression', pg_get_expr(conbin, conrelid))
-             FROM pg_constraint WHERE conrelid = c.oid AND contype = 'c'
+             FROM pg_constraint k WHERE conrelid = c.oid AND contype = 'c'
+               AND (convalidated OR to_json(k) ->> 'conenforced' IS DISTINCT FROM 'false')
              UNION ALL
              SELECT json_build_object('description', 'the partition constraint', 'expression', expression)
              FROM pg_get_partition_constraintdef(c.oid) expression WHERE expression IS NOT NULL) AS checks,

@@ -4,6 +4,7 @@
 //! stored in a file, from which `pg_restore` can restore any entry that has no rows.
 
 use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::process::Output;
 
 use anyhow::{Context, ensure};
@@ -99,6 +100,7 @@ impl Entry {
 }
 
 pub struct Archive {
+    restore_program: PathBuf,
     prefix_file: NamedTempFile,
     /// Each entry follows its dependencies.
     pub entries: Vec<Entry>,
@@ -106,14 +108,19 @@ pub struct Archive {
 
 impl Archive {
     /// Reads `stream` to the end of the table of contents, or slightly further.
-    pub async fn read_contents(stream: &mut ChildStdout, target_url: &str) -> anyhow::Result<Self> {
+    pub async fn read_contents(
+        restore_program: PathBuf,
+        stream: &mut ChildStdout,
+        target_url: &str,
+    ) -> anyhow::Result<Self> {
         let mut prefix_file = NamedTempFile::new()?;
-        let mut command = build_restore_command(target_url);
+        let mut command = build_restore_command(&restore_program, target_url);
         command.args(["--list", "--verbose"]);
         let output =
             relay_input(&mut command, stream, |bytes| prefix_file.write_all(bytes)).await?;
         let entries = parse_listing(&String::from_utf8_lossy(&check_output(output)?))?;
         Ok(Self {
+            restore_program,
             prefix_file,
             entries,
         })
@@ -129,7 +136,7 @@ impl Archive {
         progress: &mut Progress,
     ) -> anyhow::Result<()> {
         let list_file = write_list(entries)?;
-        let mut command = build_restore_command(target_url);
+        let mut command = build_restore_command(&self.restore_program, target_url);
         command.args([
             "--exit-on-error",
             "--section=data",
@@ -184,7 +191,7 @@ impl Archive {
         options: &[&str],
     ) -> anyhow::Result<Output> {
         let list_file = write_list(entries)?;
-        let mut command = build_restore_command(target_url);
+        let mut command = build_restore_command(&self.restore_program, target_url);
         command
             .args(options)
             .arg("--use-list")
@@ -193,8 +200,8 @@ impl Archive {
     }
 }
 
-fn build_restore_command(target_url: &str) -> Command {
-    let mut command = build_command("pg_restore", target_url);
+fn build_restore_command(program: &Path, target_url: &str) -> Command {
+    let mut command = build_command(program, target_url);
     // `parse_failures` needs untranslated, plain messages.
     command.env("LC_ALL", "C").env_remove("PG_COLOR");
     command.args(["--no-owner", "--no-tablespaces", "--no-table-access-method"]);

@@ -19,21 +19,20 @@ const COUNT_ICU_LANGUAGES: &str = "
 SELECT count(*) FROM pg_catalog.pg_collation
 WHERE collname = coalesce(nullif(lower(substring(:'icu_locale' FROM '^[[:alnum:]]+')), 'root'), 'und') || '-x-icu'";
 
-const RECREATE_DATABASE: &str = r"
-SELECT current_database() AS database, :'icu_locale' <> '' AS uses_icu \gset
-\connect postgres
-DROP DATABASE :database;
-CREATE DATABASE :database TEMPLATE template0 LOCALE :'locale'
-\if :uses_icu
-  LOCALE_PROVIDER icu ICU_LOCALE :'icu_locale'
-\endif
-";
+const CREATE_DATABASE: &str = r"
+SELECT concat_ws(' ', format('CREATE DATABASE %I TEMPLATE template0 LOCALE %L', :'database', :'locale'),
+  'LOCALE_PROVIDER icu ICU_LOCALE ' || quote_literal(nullif(:'icu_locale', '')),
+  'ICU_RULES ' || quote_literal(nullif(:'icu_rules', '')),
+  'LOCALE_PROVIDER builtin BUILTIN_LOCALE ' || quote_literal(nullif(:'builtin_locale', ''))) \gexec";
 
 #[derive(Default, Deserialize)]
 pub struct SourceLocale {
     collation: String,
     character_type: String,
     icu_locale: Option<String>,
+    icu_rules: Option<String>,
+    /// The locale of PostgreSQL's own provider, which sorts by bytes.
+    builtin_locale: Option<String>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -41,6 +40,8 @@ pub struct TargetLocale {
     /// `LC_COLLATE` and `LC_CTYPE`. With `C`, only ASCII characters are letters.
     locale: &'static str,
     icu_locale: Option<String>,
+    icu_rules: Option<String>,
+    builtin_locale: Option<String>,
     /// How the locale differs from the source's.
     pub note: Option<String>,
 }
@@ -62,15 +63,16 @@ impl SourceLocale {
         encoding: &str,
         requested_collation: Option<&str>,
     ) -> anyhow::Result<TargetLocale> {
+        let sorts_by_bytes = self.builtin_locale.is_some() || is_c_locale(&self.collation);
         let source_name = escape_controls(&match &self.icu_locale {
             Some(name) => format!("the ICU locale {name}"),
-            None if is_c_locale(&self.collation) => format!("the bytes of {encoding}"),
+            None if sorts_by_bytes => format!("the bytes of {encoding}"),
             None => format!("the C library's locale {}", self.collation),
         });
         let icu_locale = match requested_collation.map(str::trim) {
             Some(name) => (!is_c_locale(name)).then(|| format_icu_locale(name)),
             None if self.icu_locale.is_some() => self.icu_locale.clone(),
-            None if !is_c_locale(&self.collation) => bail!(
+            None if !sorts_by_bytes => bail!(
                 "the source sorts text by {source_name}, which a tenant cannot keep. Pass --collation {} for \
                  ICU's order of that language, which can differ in punctuation, or --collation C for code points",
                 escape_controls(&format_icu_locale(&self.collation))
@@ -90,6 +92,11 @@ impl SourceLocale {
         let is_ascii_only = matches!(&*self.character_type, "C" | "POSIX");
         Ok(TargetLocale {
             locale: if is_ascii_only { "C" } else { DEFAULT_LOCALE },
+            icu_rules: self
+                .icu_rules
+                .clone()
+                .filter(|_| requested_collation.is_none()),
+            builtin_locale: self.builtin_locale.clone().filter(|_| icu_locale.is_none()),
             icu_locale,
             note: requested_collation.map(|_| {
                 format!("text sorts by {target_name} here, and by {source_name} in the source")
@@ -99,20 +106,27 @@ impl SourceLocale {
 }
 
 impl TargetLocale {
-    /// Replaces the empty database of `url` with one that has this locale, unless it has it already.
-    pub async fn apply_to_database(&self, url: &str) -> anyhow::Result<()> {
+    /// Creates the database `name` with this locale, on the server of `url`.
+    pub async fn create_database(&self, url: &str, name: &str) -> anyhow::Result<()> {
         let icu_locale = self.icu_locale.as_deref().unwrap_or_default();
-        let variables = [("locale", self.locale), ("icu_locale", icu_locale)];
+        let variables = [
+            ("database", name),
+            ("locale", self.locale),
+            ("icu_locale", icu_locale),
+            ("icu_rules", self.icu_rules.as_deref().unwrap_or_default()),
+            (
+                "builtin_locale",
+                self.builtin_locale.as_deref().unwrap_or_default(),
+            ),
+        ];
         if self.icu_locale.is_some() {
             let count = run_psql(url, COUNT_ICU_LANGUAGES, &variables).await?;
             ensure!(
                 count.trim_ascii() != b"0",
                 "the service has no ICU locale {icu_locale:?}; pass --collation with a name such as en-US, or C"
             );
-        } else if self.locale == DEFAULT_LOCALE {
-            return Ok(());
         }
-        run_psql(url, RECREATE_DATABASE, &variables).await.map(drop)
+        run_psql(url, CREATE_DATABASE, &variables).await.map(drop)
     }
 }
 
@@ -125,7 +139,7 @@ mod tests {
         let source = SourceLocale {
             collation: "de_DE.utf8".into(),
             character_type: "de_DE.utf8".into(),
-            icu_locale: None,
+            ..Default::default()
         };
         let message = source.choose_target("UTF8", None).unwrap_err().to_string();
         assert!(message.contains("locale de_DE.utf8") && message.contains("--collation de-DE "));

@@ -1,4 +1,4 @@
-//! `bunting tenant import`: streams `pg_dump` into `pg_restore` on a new tenant.
+//! `bunting tenant import`: streams `pg_dump` into `pg_restore` on a new tenant or an empty database.
 //!
 //! Both run on the user's machine, with the user's credentials for the source and the owner role on
 //! the tenant. The service never learns the source's address or password.
@@ -10,26 +10,34 @@ mod omissions;
 mod programs;
 mod progress;
 mod source;
+mod target;
 
 use std::os::unix::process::ExitStatusExt;
+use std::path::Path;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use api::ErrorCode;
 use reqwest::Method;
 use tokio::signal::unix::{SignalKind, signal};
+use types::{MajorVersion, names::DEFAULT_DATABASE};
 
 use super::{Service, branches::print_branch};
 use crate::output::{Output, escape_controls};
 use archive::{Archive, EntryKind};
 use omissions::Omissions;
-use programs::{build_command, check_output, run_psql, spawn_command, try_script};
+use programs::{
+    build_command, check_output, find_dump_directory, run_psql, spawn_command, try_script,
+};
 use progress::Progress;
 use source::{Source, inspect_source};
+use target::TargetDatabase;
 
 const CREATE_ROLES: &str = "
 SELECT format('CREATE ROLE %I NOLOGIN %s', name, CASE WHEN :'noinherit_roles'::jsonb ? name THEN 'NOINHERIT' END)
 FROM json_object_keys(:'roles') name WHERE name NOT IN (SELECT rolname FROM pg_roles) \\gexec
-SELECT format('GRANT %I TO %I', parent.rolname, member.rolname)
+SELECT format('GRANT %I TO %I %s', parent.rolname, member.rolname, (
+  SELECT format('WITH INHERIT %s, SET %s', item -> 2, item -> 3) FROM jsonb_array_elements(:'membership_options') item
+  WHERE item ->> 0 = member.rolname AND item ->> 1 = parent.rolname))
 FROM json_each(:'roles') roles, json_array_elements_text(roles.value) parent_name, pg_roles parent, pg_roles member
 WHERE parent.rolname = parent_name AND member.rolname = roles.key AND NOT (parent.rolsuper OR member.rolsuper)
   AND parent.rolname <> current_user \\gexec";
@@ -61,6 +69,15 @@ pub struct ImportOptions {
     /// The source; its password may also come from PGPASSWORD or ~/.pgpass
     #[arg(long, value_name = "POSTGRES_URL")]
     from: String,
+    /// The new tenant's major version, 15 or 18 [default: the newest that the cluster has]
+    #[arg(long, value_name = "VERSION", conflicts_with_all = ["database", "branch"])]
+    postgres_version: Option<MajorVersion>,
+    /// Import into this empty or new database of an existing tenant [default with a tenant's token: app]
+    #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    database: Option<String>,
+    /// Import into this branch of an existing tenant [default: main]
+    #[arg(long, value_name = "NAME")]
+    branch: Option<String>,
     /// The encoding of the text in a SQL_ASCII source, such as LATIN1 or WIN1252 [default: UTF8]
     #[arg(long, value_name = "ENCODING")]
     source_encoding: Option<String>,
@@ -77,7 +94,7 @@ pub async fn import_tenant(
     options: ImportOptions,
     output: Output,
 ) -> anyhow::Result<()> {
-    let (name, source_url) = (options.name, options.from.trim());
+    let (name, source_url) = (&options.name, options.from.trim());
     if !["postgresql://", "postgres://"]
         .iter()
         .any(|scheme| source_url.starts_with(scheme))
@@ -97,50 +114,97 @@ pub async fn import_tenant(
         signal(SignalKind::interrupt())?,
         signal(SignalKind::terminate())?,
     );
-    let request = api::CreateTenant {
-        name: name.clone(),
-        postgres_version: None,
-    };
-    let branch: api::Branch = service
-        .call_endpoint(Method::POST, &["tenants"], &request)
-        .await?;
+    let (branch, is_new_tenant) = open_branch(service, &options).await?;
+    let target = TargetDatabase::new(
+        &branch,
+        options.database.as_deref().unwrap_or(DEFAULT_DATABASE),
+    )?;
     let mut progress = Progress::new(source.estimated_row_count);
     let copy = async {
-        let target_url = super::psql::override_environment(&branch.url)?;
-        locale.apply_to_database(&target_url).await?;
+        let (source_version, target_version) =
+            (source.major_version, branch.postgres_major_version);
+        ensure!(
+            source_version <= target_version,
+            "the source runs PostgreSQL {source_version}, and a dump of it cannot be loaded into PostgreSQL {target_version}"
+        );
+        let program_directory = find_dump_directory(source_version..=target_version)?;
+        let target_url = target.create_staging_database(&locale).await?;
         copy_database(
             source_url,
             &source,
             &target_url,
+            &program_directory,
             options.skip_unsupported,
             &mut progress,
         )
         .await
     };
-    let result = tokio::select! {
+    let mut result = tokio::select! {
         result = copy => result,
         _ = interrupt.recv() => Err(anyhow::anyhow!("interrupted")),
         _ = terminate.recv() => Err(anyhow::anyhow!("terminated")),
     };
     progress.bar.finish_and_clear();
+    if let Ok(notes) = &mut result {
+        match target.publish_copy().await {
+            Ok(note) => notes.extend(note),
+            Err(error) if is_new_tenant => result = Err(error),
+            Err(error) => return Err(error),
+        }
+    }
     match result {
-        Ok(notes) => notes
-            .iter()
-            .chain(&locale.note)
-            .for_each(|note| eprintln!("note: {note}")),
-        Err(error) => {
+        Ok(notes) => {
+            notes
+                .iter()
+                .chain(&locale.note)
+                .for_each(|note| eprintln!("note: {note}"));
+            print_branch(&branch, output)
+        }
+        Err(error) if is_new_tenant => {
             let deletion = service
-                .call_without_body::<api::TenantName>(Method::DELETE, &["tenants", &name])
+                .call_without_body::<api::TenantName>(Method::DELETE, &["tenants", name])
                 .await;
-            return Err(error.context(match deletion {
+            Err(error.context(match deletion {
                 Ok(_) => format!("the import failed, and tenant {name} was deleted again"),
                 Err(cause) => {
                     format!("the import failed, and the incomplete tenant {name} remains ({cause})")
                 }
-            }));
+            }))
+        }
+        Err(error) => Err(error.context(match target.drop_staging_database().await {
+            Ok(()) => "the import failed".to_owned(),
+            Err(cause) => {
+                format!("the import failed, and its database import_* may remain ({cause})")
+            }
+        })),
+    }
+}
+
+/// Returns the target branch, and whether this call has created its tenant.
+async fn open_branch(
+    service: &Service,
+    options: &ImportOptions,
+) -> anyhow::Result<(api::Branch, bool)> {
+    if options.database.is_none() && options.branch.is_none() {
+        let request = api::CreateTenant {
+            name: options.name.clone(),
+            postgres_version: options.postgres_version.map(u32::from),
+        };
+        let is_forbidden = |error: &api::ApiError| error.code == ErrorCode::Forbidden;
+        match service
+            .call_endpoint(Method::POST, &["tenants"], &request)
+            .await
+        {
+            // The token is a tenant's.
+            Err(error)
+                if error.downcast_ref().is_some_and(is_forbidden)
+                    && request.postgres_version.is_none() => {}
+            result => return Ok((result?, true)),
         }
     }
-    print_branch(&branch, output)
+    let branch = options.branch.as_deref().unwrap_or(api::DEFAULT_BRANCH);
+    let path = ["tenants", &options.name, "branches", branch, "url"];
+    Ok((service.get_resource(&path).await?, false))
 }
 
 /// Returns notes on how the copy differs from the source.
@@ -148,6 +212,7 @@ async fn copy_database(
     source_url: &str,
     source: &Source,
     target_url: &str,
+    program_directory: &Path,
     skip_unsupported: bool,
     progress: &mut Progress,
 ) -> anyhow::Result<Vec<String>> {
@@ -157,6 +222,10 @@ async fn copy_database(
             target_url,
             CREATE_ROLES,
             &[
+                (
+                    "membership_options",
+                    &serde_json::to_string(&source.membership_options)?,
+                ),
                 ("roles", &serde_json::to_string(&source.roles)?),
                 (
                     "noinherit_roles",
@@ -167,7 +236,7 @@ async fn copy_database(
         .await?;
         let roles = escape_controls(&Vec::from_iter(source.roles.keys().cloned()).join(", "));
         notes.push(format!(
-            "these roles were created without LOGIN or a password: {roles}"
+            "these roles, where missing, were created without LOGIN or a password: {roles}"
         ));
     }
     let privileges = serde_json::to_string(&source.database_privileges)?;
@@ -177,8 +246,15 @@ async fn copy_database(
         &[("privileges", &privileges)],
     )
     .await?;
-    let (archive, mut omissions) =
-        copy_objects(source_url, source, target_url, skip_unsupported, progress).await?;
+    let (archive, mut omissions) = copy_objects(
+        source_url,
+        source,
+        target_url,
+        program_directory,
+        skip_unsupported,
+        progress,
+    )
+    .await?;
     progress.start_step("Analyzing tables");
     // Index expressions and materialized views can depend on `search_path` and `TimeZone`.
     notes.extend(copy_settings(source, target_url).await?);
@@ -223,11 +299,12 @@ async fn copy_objects(
     source_url: &str,
     source: &Source,
     target_url: &str,
+    program_directory: &Path,
     skip_unsupported: bool,
     progress: &mut Progress,
 ) -> anyhow::Result<(Archive, Omissions)> {
     let mut dump = spawn_command(
-        build_command("pg_dump", source_url)
+        build_command(&program_directory.join("pg_dump"), source_url)
             .args(["--format=custom", "--compress=0", "--no-subscriptions"])
             .arg(format!(
                 "--encoding={}",
@@ -236,7 +313,12 @@ async fn copy_objects(
     )?;
     let mut stream = dump.stdout.take().expect("stdout is piped");
     let restore = async move {
-        let archive = Archive::read_contents(&mut stream, target_url).await?;
+        let archive = Archive::read_contents(
+            program_directory.join("pg_restore"),
+            &mut stream,
+            target_url,
+        )
+        .await?;
         let mut omissions = Omissions::new(&archive, source);
         let kinds = [
             EntryKind::Essential,

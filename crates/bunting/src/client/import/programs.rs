@@ -1,15 +1,38 @@
 //! Runs PostgreSQL's client programs.
 
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::sync::LazyLock;
 
 use anyhow::{Context, ensure};
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 
-use crate::client::psql::build_client_command;
+use crate::client::psql::{build_client_command, find_psql};
 use crate::output::escape_controls;
 
-pub fn build_command(program: &str, url: &str) -> Command {
+/// Returns the directory of a `pg_dump` and `pg_restore` with one of `versions`; it is empty for
+/// `PATH`. They read no newer server, and their output loads into no older one.
+pub fn find_dump_directory(versions: RangeInclusive<u32>) -> anyhow::Result<PathBuf> {
+    let installations = pg_installation::open_installations(&[], Ok).unwrap_or_default();
+    let directories = installations
+        .into_values()
+        .map(|found| found.program_directory);
+    let candidates = directories.chain([PathBuf::new()]).filter_map(|directory| {
+        let version = pg_installation::read_major_version(&directory.join("pg_dump")).ok()?;
+        versions.contains(&version).then_some((version, directory))
+    });
+    // A later major version may predate the source's minor version: pg_dump 18.6 copies the reserved
+    // column option `pg_attver` of 15.20, which PostgreSQL 18 rejects.
+    let oldest = candidates.min_by_key(|(version, _)| *version);
+    let (first, last) = versions.into_inner();
+    oldest.map(|(_, directory)| directory).with_context(|| {
+        format!("this import needs pg_dump and pg_restore of a version from {first} to {last}; put them in PATH")
+    })
+}
+
+pub fn build_command(program: &Path, url: &str) -> Command {
     let mut command = Command::from(build_client_command(program, url));
     if std::env::var_os("PGCONNECT_TIMEOUT").is_none() {
         command.env("PGCONNECT_TIMEOUT", "60");
@@ -53,7 +76,8 @@ pub async fn run_psql(
     script: &str,
     variables: &[(&str, &str)],
 ) -> anyhow::Result<Vec<u8>> {
-    let mut command = build_command("psql", url);
+    static PSQL: LazyLock<PathBuf> = LazyLock::new(|| find_psql(None));
+    let mut command = build_command(&PSQL, url);
     command
         .args(["-XAtq", "--set=ON_ERROR_STOP=1"])
         .env("PGCLIENTENCODING", "UTF8")

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::ensure;
 use serde::Deserialize;
-use types::POSTGRES_MAJOR_VERSION;
 
 use super::encoding::SourceEncoding;
 use super::locale::SourceLocale;
@@ -18,7 +17,7 @@ const MONEY_SAMPLE: &str = "-$1,234.50";
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub struct Source {
-    major_version: u32,
+    pub major_version: u32,
     pub locale: SourceLocale,
     /// `None` if no column or domain has the type `money`.
     money_sample: Option<String>,
@@ -27,6 +26,8 @@ pub struct Source {
     pub estimated_row_count: u64,
     /// Each role to create, with those among them that it is a member of.
     pub roles: BTreeMap<String, Vec<String>>,
+    /// From version 16 on, each membership's member, role, `INHERIT` option and `SET` option.
+    pub membership_options: Vec<(String, String, bool, bool)>,
     /// A role, or `None` for `PUBLIC`, with one of its privileges on the database.
     pub database_privileges: Vec<(Option<String>, String)>,
     pub noinherit_roles: Vec<String>,
@@ -95,11 +96,6 @@ pub async fn inspect_source(url: &str, declared_encoding: Option<&str>) -> anyho
     let output = run_psql(url, &script, &variables).await;
     let mut source: Source =
         serde_json::from_slice(&output.map_err(|error| encoding.add_hint(error))?)?;
-    let version = source.major_version;
-    ensure!(
-        version <= POSTGRES_MAJOR_VERSION,
-        "it runs PostgreSQL {version}, and a dump of it cannot be loaded into PostgreSQL {POSTGRES_MAJOR_VERSION}"
-    );
     check_money_format(source.money_sample.as_deref())?;
     ensure!(
         source.unreadable_tables.is_empty(),

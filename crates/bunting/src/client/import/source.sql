@@ -1,7 +1,8 @@
 -- Returns the fields of `Source` as one JSON object. The variable `encoding` is that of the stored text.
 -- The caller replaces the file name in braces with that file's text.
 SELECT current_setting('server_version_num')::int >= 90500 AS has_row_security,
-       current_setting('server_version_num')::int >= 100000 AS is_version_10_or_later \gset
+       current_setting('server_version_num')::int >= 100000 AS is_version_10_or_later,
+       current_setting('server_version_num')::int >= 160000 AS has_membership_options \gset
 
 WITH RECURSIVE source AS (SELECT oid AS id, * FROM pg_database WHERE datname = current_database()),
 -- The settings that change the results of queries.
@@ -23,7 +24,7 @@ named_roles AS (
   WHERE object_id >= 16384 AND item::text !~ '^=' AND NOT acl @> item),
 -- A restrictive policy also applies through a chain of memberships.
 copied_roles AS (
-  SELECT oid AS id, rolname FROM pg_roles JOIN named_roles USING (rolname)
+  SELECT oid AS id, rolname FROM pg_roles JOIN named_roles USING (rolname) WHERE rolname <> 'pg_bunting_service'
   UNION
   SELECT r.oid, r.rolname FROM copied_roles JOIN pg_auth_members ON member = id JOIN pg_roles r ON r.oid = roleid
   WHERE r.rolname !~ '^pg_'),
@@ -45,10 +46,17 @@ SELECT convert_from(convert(convert_to(json_build_object(
   'restrictive_policy_ids', ARRAY(SELECT oid::bigint FROM pg_policy WHERE NOT polpermissive),
   'subscriptions', ARRAY(SELECT subname FROM pg_subscription JOIN source ON subdbid = id ORDER BY 1),
 \endif
+\if :has_membership_options
+  'membership_options', ARRAY(
+    SELECT json_build_array(rolname, pg_get_userbyid(roleid), bool_or(inherit_option), bool_or(set_option))
+    FROM copied_roles JOIN pg_auth_members ON member = id GROUP BY rolname, roleid),
+\endif
   'major_version', current_setting('server_version_num')::int / 10000,
   'locale', (
-    SELECT json_build_object('collation', datcollate, 'character_type', datctype, 'icu_locale', to_json(source) ->> 'daticulocale')
-    FROM source),
+    SELECT json_build_object('collation', datcollate, 'character_type', datctype, 'icu_rules', fields ->> 'daticurules',
+      CASE fields ->> 'datlocprovider' WHEN 'b' THEN 'builtin_locale' ELSE 'icu_locale' END,
+      coalesce(fields ->> 'datlocale', fields ->> 'daticulocale'))
+    FROM source, to_json(source) fields),
   'unproven_object_ids', ARRAY(SELECT id::bigint FROM unproven_objects),
   'money_sample', (
     SELECT (-1234.5)::money::text
@@ -57,7 +65,9 @@ SELECT convert_from(convert(convert_to(json_build_object(
   'settings', (SELECT coalesce(json_object_agg(name, setting), '{}') FROM copied_settings),
   'omitted_settings', ARRAY(
     SELECT split_part(entry, '=', 1) FROM source JOIN pg_db_role_setting ON setdatabase = id, unnest(setconfig) entry
-    WHERE setrole = 0 EXCEPT SELECT name FROM copied_settings ORDER BY 1),
+    WHERE setrole = 0 EXCEPT SELECT name FROM copied_settings
+    -- Creating the extension sets this one.
+    EXCEPT SELECT 'compute_query_id' FROM pg_extension WHERE extname = 'pg_stat_statements' ORDER BY 1),
   'estimated_row_count', (
     SELECT coalesce(sum(CASE WHEN reltuples > 0 THEN reltuples::bigint ELSE n_live_tup END), 0)::bigint
     FROM pg_stat_user_tables JOIN pg_class c ON c.oid = relid WHERE relkind = 'r'),

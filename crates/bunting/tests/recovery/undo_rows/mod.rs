@@ -4,6 +4,7 @@ mod concurrency;
 mod conflicts;
 mod schemas;
 mod selection;
+mod version_18;
 
 use crate::{run_for_text, run_sql};
 use futures::StreamExt;
@@ -140,7 +141,10 @@ async fn check_undo(
 }
 
 async fn check_cases(cases: &[Case]) {
-    let cluster = &TestCluster::start().await;
+    check_cases_on(&TestCluster::start().await, cases).await;
+}
+
+async fn check_cases_on(cluster: &TestCluster, cases: &[Case]) {
     let check_case = async |case: &Case| {
         let main = cluster.create_tenant(case.name).await;
         run_sql(&main, case.setup).await;

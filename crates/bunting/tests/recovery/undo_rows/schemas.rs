@@ -124,7 +124,7 @@ async fn restores_the_rows_of_any_table() {
                 CREATE TABLE private.items AS SELECT 1 AS id; ALTER TABLE private.items OWNER TO migrator",
             mistake: "SET app.key = 'x'; DELETE FROM hidden; DELETE FROM private.items",
             later: "REVOKE migrator FROM owner; ALTER DATABASE app SET role = reader",
-            query: "BEGIN; SET ROLE NONE; SET app.key = 'x'; TABLE hidden; SELECT pg_has_role('migrator', 'MEMBER');
+            query: "BEGIN; SET ROLE NONE; SET app.key = 'x'; TABLE hidden; SELECT pg_has_role('migrator', 'USAGE');
                 SELECT row_security_active('hidden'); GRANT migrator TO owner; TABLE private.items; ROLLBACK",
             expected: Some("1 1 2 f t"),
             expected_result: "items+1~0-0 hidden+2~0-0",

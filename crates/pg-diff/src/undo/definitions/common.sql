@@ -2,6 +2,9 @@
 WITH RECURSIVE sequence_owners AS NOT MATERIALIZED (
   SELECT d.* FROM pg_depend d JOIN pg_sequence ON seqrelid = objid
   WHERE classid = 'pg_class'::regclass AND refclassid = classid AND deptype IN ('a', 'i')
+), has_not_null_constraints AS NOT MATERIALIZED (
+  -- NOT NULL is then a row of pg_constraint, from which `attnotnull` and `typnotnull` follow.
+  SELECT current_setting('server_version_num')::int >= 180000
 ), ownerships (class, oid, sub, owner, namespace, acl, acl_kind, keyword) AS NOT MATERIALIZED (
   SELECT tableoid, oid, 0, nspowner, NULL::oid, nspacl, 'n', 'SCHEMA' FROM pg_namespace
   UNION ALL

@@ -31,11 +31,11 @@ UNION ALL SELECT 'pg_authid', tableoid, oid, 0, '', NULL, xmin,
   to_jsonb(r) || jsonb_build_object('rolpassword', CASE WHEN rolname <> 'owner' THEN md5(rolpassword) END), NULL
 FROM pg_authid r WHERE rolname !~ '^pg_'";
 
-/// Omits temporary objects, TOAST indexes, the members of extensions, and the undo ledger.
+/// Omits temporary objects, TOAST indexes, the members of extensions with their parts, and the undo ledger.
 const SELECT_DETAILS: &str = "
 SELECT catalog, class::int8, oid::int8, sub, key, table_oid::int8, fields,
   pg_describe_object(class, oid, sub) AS description,
-  concat(definition, fields - '{attributes, bound, contents, owned_by}'::text[] - ARRAY(
+  concat(definition, fields - '{attributes, bound, contents, generation, owned_by}'::text[] - ARRAY(
       SELECT attname::text FROM pg_attribute WHERE attrelid = catalog::regclass AND atttypid = ANY (
         '{oid, oid[], oidvector, regproc, int2[], int2vector, pg_node_tree, aclitem[]}'::regtype[])),
     (SELECT concat(owner::regrole, ARRAY(
@@ -44,6 +44,9 @@ SELECT catalog, class::int8, oid::int8, sub, key, table_oid::int8, fields,
        AND catalog IN (e.class::regclass::text, 'pg_attribute'))) AS definition
 FROM entries e
 WHERE definition IS DISTINCT FROM 'derived'
+  AND coalesce(table_oid, 0) NOT IN (
+    SELECT objid FROM pg_depend JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid) JOIN pg_roles r ON r.oid = relowner
+    WHERE deptype = 'e' AND rolsuper)
   AND (class, oid) NOT IN (SELECT classid, objid FROM pg_depend WHERE deptype = 'e') AND coalesce(
     (SELECT relnamespace::regnamespace::text FROM pg_class WHERE oid = table_oid), fields ->> 'nspname',
     (pg_identify_object(class, oid, sub)).schema, '') !~ '^(pg_temp|pg_toast|information_schema$)'";

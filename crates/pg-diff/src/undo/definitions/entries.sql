@@ -15,12 +15,14 @@ SELECT 'pg_class', tableoid, oid, 0, '',
          relrewrite, relfrozenxid, relminmxid}'::text[]
          || jsonb_build_object('toast_options', (SELECT reloptions FROM pg_class WHERE oid = c.reltoastrelid),
                                'contents', CASE relkind WHEN 'm' THEN relfilenode END),
-       concat(reloftype::regtype, ' ', relam)
+       concat(reloftype::regtype, ' ', (SELECT amname FROM pg_am WHERE oid = relam))
 FROM pg_class c WHERE oid >= 16384 AND relkind NOT IN ('c', 't')
 UNION ALL
 SELECT 'pg_attribute', c.tableoid, attrelid, attnum, '', attrelid, a.xmin,
        to_jsonb(a) - '{attnum, attndims, attcacheoff, atthasdef, atthasmissing, attmissingval, attidentity,
          attislocal, attinhcount}'::text[] || jsonb_build_object('table_persistence', relpersistence,
+         'generation', CASE WHEN attgenerated <> '' THEN (SELECT oid FROM pg_attrdef WHERE (adrelid, adnum) = (attrelid, attnum)) END,
+         'attnotnull', attnotnull AND NOT (TABLE has_not_null_constraints),
          -- PostgreSQL gives each new column a version in this option.
          'attoptions', ARRAY(SELECT option FROM unnest(attoptions) option WHERE option !~ '^pg_attver=')),
        concat(atttypid::regtype, ' ', attcollation::regcollation)
@@ -36,9 +38,10 @@ FROM pg_index i WHERE indexrelid >= 16384
 UNION ALL
 -- A partition's copy of a foreign key becomes a key of its own when the partition is detached.
 SELECT 'pg_constraint', tableoid, oid, 0, '', nullif(conrelid, 0), xmin,
-       to_jsonb(k) - '{conparentid, conislocal, coninhcount, connoinherit, connamespace, conindid}'::text[],
+       to_jsonb(k) - '{conparentid, conislocal, coninhcount, connoinherit, connamespace, conindid}'::text[]
+         || jsonb_build_object('connoinherit', connoinherit AND contype = 'n'),
        CASE WHEN contype = 'f' AND conparentid <> 0 THEN 'derived' ELSE pg_get_constraintdef(oid) END
-FROM pg_constraint k WHERE oid >= 16384 AND contype NOT IN ('n', 't')
+FROM pg_constraint k WHERE oid >= 16384 AND contype <> 't'
 UNION ALL
 SELECT 'pg_inherits', c.tableoid, inhrelid, 0, inhparent::text, inhrelid, i.xmin,
        to_jsonb(i) || jsonb_build_object('bound', relpartbound::text),
@@ -72,6 +75,7 @@ FROM pg_statistic_ext s
 UNION ALL
 SELECT 'pg_type', tableoid, oid, 0, '', NULL, xmin,
        to_jsonb(t) - '{typdefault, typndims}'::text[] || jsonb_build_object(
+         'typnotnull', typnotnull AND NOT (TABLE has_not_null_constraints),
          'labels', ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
          'attributes', ARRAY(SELECT (attname, atttypid, atttypmod, attcollation)::text FROM pg_attribute
                              WHERE attrelid = typrelid ORDER BY attnum)),
@@ -105,8 +109,11 @@ SELECT 'pg_auth_members', 'pg_authid'::regclass::oid, member, 0, (roleid, granto
 FROM pg_auth_members m WHERE pg_get_userbyid(member) !~ '^pg_'
 UNION ALL
 SELECT 'pg_db_role_setting', CASE setrole WHEN 0 THEN 'pg_database' ELSE 'pg_authid' END::regclass::oid,
-       coalesce(nullif(setrole, 0), setdatabase), 0, setdatabase::text, NULL, xmin, to_jsonb(s), NULL
+       coalesce(nullif(setrole, 0), setdatabase), 0, setdatabase::text, NULL, xmin,
+       to_jsonb(s) || jsonb_build_object('setconfig', array_remove(setconfig, 'compute_query_id=on')), NULL
 FROM pg_db_role_setting s
+-- Creating pg_stat_statements adds this setting.
+WHERE setconfig <> '{compute_query_id=on}'
 UNION ALL
 SELECT 'pg_publication_rel', tableoid, oid, 0, '', prrelid, xmin, to_jsonb(r), pg_get_expr(prqual, prrelid)
 FROM pg_publication_rel r

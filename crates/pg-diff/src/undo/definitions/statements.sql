@@ -4,7 +4,8 @@
   SELECT e.*, identity, type FROM unnest($1::oid[], $2::oid[], $3::int[], $4::text[]) e (class, oid, sub, catalog),
     pg_identify_object(class, oid, sub)
 ), columns AS NOT MATERIALIZED (
-  SELECT a.*, typstorage, concat_ws(' ', quote_ident(attname), format_type(atttypid, atttypmod),
+  SELECT a.*, typstorage, attnotnull AND NOT (TABLE has_not_null_constraints) AS needs_not_null,
+         concat_ws(' ', quote_ident(attname), format_type(atttypid, atttypmod),
            'COLLATE ' || nullif(attcollation, typcollation)::regcollation,
            (SELECT format('GENERATED ALWAYS AS (%s) %s', pg_get_expr(adbin, adrelid),
                           CASE attgenerated WHEN 's' THEN 'STORED' ELSE 'VIRTUAL' END)
@@ -19,6 +20,12 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
                                   extowner::regrole, extname, extnamespace::regnamespace, extversion)
   FROM pg_extension x WHERE catalog = 'pg_extension' AND x.oid = e.oid
   UNION ALL
+  -- The rows that a tenant has added to a configuration table, such as spatial_ref_sys.
+  SELECT 16, 'query', format('SELECT format(%L, %L, %2$L, array_agg(t)) FROM (SELECT %3$I AS t FROM %2$s %4$s) rows',
+      'INSERT INTO %s SELECT * FROM unnest(%3$L::%2$s[])', c.oid::regclass, relname, condition)
+  FROM pg_extension x, unnest(extconfig, extcondition) configuration (table_oid, condition) JOIN pg_class c ON c.oid = table_oid
+  WHERE catalog = 'pg_extension' AND x.oid = e.oid AND relkind = 'r'
+  UNION ALL
   SELECT 92, 'definition', concat(format('ALTER PUBLICATION %I ADD TABLE ONLY %s', pubname, prrelid::regclass),
       (SELECT ' (' || string_agg(quote_ident(attname), ', ') || ')' FROM pg_attribute WHERE attrelid = prrelid AND attnum = ANY (prattrs)),
       ' WHERE (' || pg_get_expr(prqual, prrelid) || ')')
@@ -31,7 +38,7 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
         (SELECT string_agg(definition, ', ' ORDER BY attnum) FROM columns WHERE attrelid = typrelid))
       WHEN 'd' THEN concat_ws(' ', 'CREATE DOMAIN', identity, 'AS', format_type(typbasetype, typtypmod),
         'COLLATE ' || nullif(typcollation, 0)::regcollation, 'DEFAULT (' || pg_get_expr(typdefaultbin, 0) || ')',
-        CASE WHEN typnotnull THEN 'NOT NULL' END) END
+        CASE WHEN typnotnull AND NOT (TABLE has_not_null_constraints) THEN 'NOT NULL' END) END
   FROM pg_type t WHERE catalog = 'pg_type' AND t.oid = e.oid
   UNION ALL
   -- A function's body has no recorded dependencies, so all functions precede the rows.
@@ -61,7 +68,7 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
         pg_options_to_table(list)) o,
     LATERAL (VALUES
       (40, 'definition', CASE WHEN relkind IN ('r', 'p') THEN format('CREATE TABLE %s (%s)%s%s', identity,
-         (SELECT string_agg(concat(E'\n  ', definition, CASE WHEN attnotnull THEN ' NOT NULL' END), ',' ORDER BY attnum)
+         (SELECT string_agg(concat(E'\n  ', definition, CASE WHEN needs_not_null THEN ' NOT NULL' END), ',' ORDER BY attnum)
           FROM columns WHERE attrelid = c.oid), ' PARTITION BY ' || pg_get_partkeydef(c.oid), options) END),
       (80, 'definition', format(E'CREATE %s %s%s AS\n', upper(type), identity, options) || rtrim(pg_get_viewdef(c.oid), ';')
          || CASE relkind WHEN 'm' THEN ' WITH NO DATA' ELSE '' END),
@@ -79,9 +86,10 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
        CASE WHEN has_table AND attinhcount = 0 AND relkind IN ('r', 'p') THEN
          format('ALTER TABLE %s ADD COLUMN %s', attrelid::regclass, definition) END),
       -- Rows that were inserted without the column.
-      ('pg_attribute', 56, 'default', CASE WHEN has_table AND attnotnull AND atthasdef AND attgenerated = '' THEN
+      ('pg_attribute', 56, 'default', CASE WHEN has_table AND attnotnull AND atthasdef AND attgenerated = '' AND NOT EXISTS (
+         SELECT FROM pg_constraint WHERE (conrelid, contype, conkey[1]) = (attrelid, 'n', attnum) AND NOT convalidated) THEN
          json_build_array(attrelid::regclass, attname)::text END),
-      (catalog, 57, 'property', CASE WHEN has_table AND attnotnull THEN
+      (catalog, 57, 'property', CASE WHEN has_table AND needs_not_null THEN
          format('ALTER TABLE %s%s ALTER %I SET NOT NULL', CASE relkind WHEN 'r' THEN 'ONLY ' END, attrelid::regclass, attname) END),
       ('attnotnull', CASE relkind WHEN 'p' THEN 45 ELSE 46 END, 'property', CASE WHEN NOT attnotnull THEN
          format('ALTER TABLE %s%s ALTER %I DROP NOT NULL', CASE relkind WHEN 'r' THEN 'ONLY ' END, attrelid::regclass, attname) END),
@@ -113,6 +121,7 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
   WHERE catalog = 'pg_class' AND c.oid = e.oid
   UNION ALL
   SELECT CASE WHEN contypid <> 0 THEN 21
+              WHEN contype = 'n' THEN 57
               WHEN contype <> 'f' THEN 69 - (SELECT count(*)::int FROM pg_partition_ancestors(conrelid))
               -- The row engine then reports each row whose referenced row was deleted since.
               WHEN relkind = 'r' AND conrelid IN (SELECT oid FROM entries WHERE catalog = 'pg_class')
@@ -123,7 +132,11 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
          format('ALTER %s ADD CONSTRAINT %I %s', coalesce('TABLE ' || c.oid::regclass, 'DOMAIN ' || contypid::regtype),
                 conname, pg_get_constraintdef(k.oid))
   FROM pg_constraint k LEFT JOIN pg_class c ON c.oid = conrelid
-  WHERE catalog = 'pg_constraint' AND k.oid = e.oid AND (conislocal OR relispartition)
+  WHERE catalog = 'pg_constraint' AND k.oid = e.oid AND (conislocal OR CASE contype
+    -- An existing child gets a not-null constraint from its parent, with the parent's name.
+    WHEN 'n' THEN conrelid IN (SELECT oid FROM entries WHERE catalog = 'pg_class') OR NOT EXISTS (
+      SELECT FROM pg_inherits JOIN pg_constraint p ON p.conrelid = inhparent WHERE inhrelid = k.conrelid AND p.conname = k.conname)
+    ELSE relispartition END)
   UNION ALL
   SELECT 70, 'attachment',
          coalesce(format('ALTER TABLE %s ATTACH PARTITION %s ', inhparent::regclass, identity) || pg_get_expr(relpartbound, c.oid),
@@ -187,4 +200,6 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
       coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'), CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END), E';\n')
   FROM pg_default_acl d, aclexplode(defaclacl) WHERE catalog = 'pg_default_acl' AND d.oid = e.oid AND defaclnamespace <> 0
 ) s
-WHERE s.text IS NOT NULL ORDER BY rank, e.oid, e.sub, s.kind <> 'revocation'
+WHERE s.text IS NOT NULL ORDER BY rank,
+  (SELECT -count(*) FROM pg_constraint k, pg_partition_ancestors(conrelid) WHERE rank = 57 AND k.oid = e.oid),
+  e.oid, e.sub, s.kind <> 'revocation'

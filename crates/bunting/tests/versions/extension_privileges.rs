@@ -1,0 +1,192 @@
+//! An allowed extension gives no way to superuser.
+
+use std::{fs, os::unix::fs::PermissionsExt, path::Path};
+
+use test_cluster::{
+    MajorVersion::V18, TestCluster, connect_client, format_pg_configs, get_current_time, query_i64,
+};
+
+use crate::{execute_sql, expect_error};
+
+/// Each name can resolve to a tenant's object.
+const CARELESS_SCRIPT: &str = "
+    SELECT quote_ident('a'::varchar), 'a'::varchar || 'b'::varchar, initcap('a');
+    DO $$ BEGIN IF to_regclass('previous') IS NOT NULL THEN
+      PERFORM * FROM previous; INSERT INTO previous DEFAULT VALUES;
+    END IF; END $$";
+
+/// Only a superuser gets as far as the error about the missing file.
+const PRIVILEGED_CALL: &str = "pg_read_file('missing-file')";
+
+/// `{call}` stands for `PRIVILEGED_CALL`.
+const CAPTURES: [&str; 8] = [
+    "CREATE FUNCTION quote_ident(varchar) RETURNS text RETURN {call}",
+    "CREATE FUNCTION quote_ident(varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN {call}; END $$",
+    "CREATE FUNCTION f(varchar, varchar) RETURNS text RETURN {call};
+     CREATE OPERATOR || (FUNCTION = f, LEFTARG = varchar, RIGHTARG = varchar)",
+    "CREATE DOMAIN initcap AS text CHECK ({call} = '')",
+    "CREATE VIEW previous AS SELECT {call}",
+    "CREATE TEMPORARY VIEW previous AS SELECT query_to_xml($$ SELECT {call} $$, true, true, '')",
+    "CREATE TABLE previous (content text DEFAULT {call})",
+    "CREATE TABLE previous (); CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM {call}; END $$;
+     CREATE TRIGGER t BEFORE INSERT ON previous EXECUTE FUNCTION f()",
+];
+
+/// Writes the extensions `allowed` and `stock_trusted`, and a `pg_config` that finds them.
+fn write_installation(directory: &Path) {
+    fs::set_permissions(directory, fs::Permissions::from_mode(0o755)).unwrap();
+    fs::create_dir(directory.join("extension")).unwrap();
+    for (name, control) in [
+        ("allowed", ""),
+        ("stock_trusted", "trusted = true"),
+        ("dependent", "requires = dblink"),
+    ] {
+        let prefix = format!("{}/extension/{name}", directory.display());
+        fs::write(
+            format!("{prefix}.control"),
+            format!("default_version = 1\n{control}"),
+        )
+        .unwrap();
+        fs::write(format!("{prefix}--1.sql"), CARELESS_SCRIPT).unwrap();
+    }
+    let (path, original) = (directory.join("pg_config"), format_pg_configs(&[V18]));
+    let script = format!("#!/bin/sh\n[ $1 = --sharedir ] && exec dirname $0\nexec {original} $1");
+    fs::write(&path, script).unwrap();
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o755)).unwrap();
+}
+
+#[tokio::test]
+async fn captured_name_in_a_script_gains_no_privilege() {
+    let directory = tempfile::tempdir().unwrap();
+    write_installation(directory.path());
+    let path = directory.path().display();
+    let cluster = TestCluster::builder()
+        .with_environment("BUNTING_PG_CONFIG", format!("{path}/pg_config"))
+        .with_environment("BUNTING_ALLOWED_EXTENSIONS", "allowed, dependent")
+        .with_environment(
+            "BUNTING_POSTGRES_SETTINGS",
+            format!("extension_control_path={path}:$system"),
+        )
+        .start()
+        .await;
+    let main = cluster.create_tenant("shop").await;
+    let owner = main.connect_client().await;
+    for capture in CAPTURES.map(|sql| sql.replace("{call}", PRIVILEGED_CALL)) {
+        // Confinement installs and removes hooks of its own.
+        let sql = "BEGIN; SET LOCAL bunting.confinement = 'on'; CREATE EXTENSION allowed; ROLLBACK; SET work_mem = '4MB'";
+        execute_sql(&owner, sql).await;
+        // The first case shows that the capture works where no guard applies.
+        for (name, expected) in [
+            ("stock_trusted", "No such file"),
+            ("allowed", "an extension's script"),
+        ] {
+            expect_error(
+                &owner,
+                &format!("{capture}; CREATE EXTENSION {name}"),
+                expected,
+            )
+            .await;
+        }
+    }
+    for (sql, expected) in [
+        (
+            "CREATE EXTENSION dependent CASCADE",
+            r#"denied to create extension \"dblink"#,
+        ),
+        ("CREATE EXTENSION vector", "denied to create extension"),
+    ] {
+        expect_error(&owner, sql, expected).await;
+    }
+    let sql = "CREATE ROLE web LOGIN PASSWORD 'secret';
+        CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END'";
+    execute_sql(&owner, sql).await;
+    let web = connect_client(&main.format_role_url("web", "secret")).await;
+    expect_error(
+        &web,
+        "CREATE EXTENSION allowed",
+        "denied to create extension",
+    )
+    .await;
+
+    let create_trigger =
+        "CREATE EVENT TRIGGER log_ddl ON ddl_command_start EXECUTE FUNCTION public.log_ddl()";
+    expect_error(&owner, create_trigger, "permission denied").await;
+    fs::write(
+        format!("{path}/extension/allowed--1--2.sql"),
+        "CREATE TABLE added ()",
+    )
+    .unwrap();
+    execute_sql(&owner, "CREATE EXTENSION allowed").await;
+    let operator = cluster.connect_as_operator(&main).await;
+    execute_sql(&operator, create_trigger).await;
+    let update = "ALTER EXTENSION allowed UPDATE TO '2'";
+    expect_error(&owner, update, "an extension's script").await;
+    execute_sql(&operator, "DROP EVENT TRIGGER log_ddl").await;
+    execute_sql(&owner, update).await;
+    expect_error(
+        &owner,
+        &format!("SELECT {PRIVILEGED_CALL}"),
+        "permission denied",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn postgis_adopts_no_object_of_a_tenant() {
+    let cluster = TestCluster::builder()
+        .with_postgres_versions(&[V18])
+        .start()
+        .await;
+    let owner = cluster.create_tenant("shop").await.connect_client().await;
+    let function = "CREATE FUNCTION postgis_lib_version() RETURNS text RETURN ''";
+    for (sql, expected) in [
+        (
+            "CREATE EXTENSION postgis VERSION unpackaged",
+            "this version of the extension",
+        ),
+        (
+            &format!("{function}; CREATE EXTENSION postgis"),
+            "not a member of extension",
+        ),
+        (
+            "CREATE EXTENSION postgis_raster CASCADE",
+            "denied to create extension",
+        ),
+    ] {
+        expect_error(&owner, sql, expected).await;
+    }
+    // The version ANY repeats the update script of the installed version.
+    let update = r#"ALTER EXTENSION postgis UPDATE TO "ANY"; ALTER EXTENSION postgis UPDATE"#;
+    execute_sql(&owner, &format!("CREATE EXTENSION postgis; {update}")).await;
+    let sql = "SELECT count(*) FROM pg_proc WHERE proowner = 'owner'::regrole OR prosecdef";
+    assert_eq!(query_i64(&owner, sql).await, 0);
+    expect_error(
+        &owner,
+        "ALTER FUNCTION st_x CALLED ON NULL INPUT",
+        "must be owner",
+    )
+    .await;
+    let member = "CREATE FUNCTION _postgis_drop_function_by_signature(function_signature text, deprecated_in_version text)
+        RETURNS void LANGUAGE sql AS ''; ALTER EXTENSION postgis ADD FUNCTION _postgis_drop_function_by_signature";
+    expect_error(
+        &owner,
+        &format!("{member}; {update}"),
+        "an extension's script",
+    )
+    .await;
+
+    // An undo evaluates constraints, and this function would read any table for the service role.
+    let sql = "CREATE TABLE sites AS SELECT st_point(1, 2) location;
+        CREATE TABLE probes (id int PRIMARY KEY, name text CHECK (st_findextent(name, 'location') IS NOT NULL));
+        INSERT INTO probes VALUES (1, 'sites')";
+    execute_sql(&owner, sql).await;
+    let since = format!("--since={}", get_current_time());
+    execute_sql(&owner, "DELETE FROM probes").await;
+    let failure = cluster
+        .expect_failure(&["undo", "shop", &since, "--apply"])
+        .await;
+    assert!(
+        failure.get_message().contains("cannot call this"),
+        "{failure:?}"
+    );
+}

@@ -1,0 +1,156 @@
+//! Lets tenants create the extensions that the operator allows.
+//!
+//! PostgreSQL reads their control files as if they said `trusted = true`. Its own rules then decide
+//! who may create, update and drop one, and apply to each extension of a `CASCADE` separately.
+//! Their scripts were not written for that, so they run under [`script_guard`].
+
+mod script_guard;
+
+pub use script_guard::check_object_access;
+
+use crate::abi::{self, Node, Oid};
+use crate::report::{Level, Report};
+use libc::FILE;
+use std::{
+    cell::RefCell,
+    ffi::{CStr, CString, c_char, c_int},
+    ptr::null_mut,
+    sync::LazyLock,
+};
+use types::names::ALLOWED_EXTENSIONS_VARIABLE;
+
+static ALLOWED_NAMES: LazyLock<String> =
+    LazyLock::new(|| std::env::var(ALLOWED_EXTENSIONS_VARIABLE).unwrap_or_default());
+
+const UNNUMBERED_VERSION: Report = Report {
+    level: Level::Error,
+    sqlstate: *b"42501",
+    message: c"permission denied to create this version of the extension",
+    hint: c"Omit VERSION, or name a numbered version.",
+};
+
+thread_local! {
+    /// The allowed extensions whose scripts the current statement has run.
+    static CHANGED_EXTENSIONS: RefCell<Vec<Oid>> = const { RefCell::new(Vec::new()) };
+    /// Not on the stack, which an error leaves without running destructors.
+    static COMPLETION_SQL: RefCell<CString> = RefCell::default();
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn fopen(path: *const c_char, mode: *const c_char) -> *mut FILE {
+    // SAFETY: the arguments are C strings. PostgreSQL itself opens a script, inside a transaction.
+    unsafe {
+        if let Some(path) = CStr::from_ptr(path).to_str().ok()
+            && let Some((_, file_name)) = path.rsplit_once('/')
+        {
+            if file_name.strip_suffix(".control").is_some_and(is_allowed)
+                && CStr::from_ptr(mode) == c"r"
+                && let Ok(content) = std::fs::read(path)
+            {
+                return open_memory_stream(&[&content[..], b"\ntrusted = true\n"].concat());
+            }
+            if let Some((name, versions)) = file_name.split_once("--")
+                && versions.ends_with(".sql")
+                && abi::creating_extension
+            {
+                begin_script(name, versions);
+            }
+        }
+        call_next!(fopen(path: *const c_char, mode: *const c_char) -> *mut FILE)
+    }
+}
+
+fn is_allowed(name: &str) -> bool {
+    ALLOWED_NAMES.split(',').any(|allowed| allowed == name)
+}
+
+fn open_memory_stream(content: &[u8]) -> *mut FILE {
+    // SAFETY: the stream owns its buffer, which has room for a terminating NUL.
+    unsafe {
+        let stream = libc::fmemopen(null_mut(), content.len() + 1, c"w+".as_ptr());
+        if !stream.is_null() {
+            libc::fwrite(content.as_ptr().cast(), 1, content.len(), stream);
+            libc::rewind(stream);
+        }
+        stream
+    }
+}
+
+/// `versions` is `TO.sql` or `FROM--TO.sql`.
+///
+/// # Safety
+///
+/// Must run inside a transaction. May raise a PostgreSQL error.
+unsafe fn begin_script(name: &str, versions: &str) {
+    // SAFETY: as for this function.
+    unsafe {
+        let is_elevated = is_allowed(name) && !abi::superuser_arg(abi::GetOuterUserId());
+        script_guard::set_enabled(is_elevated);
+        if !is_elevated || !abi::superuser() {
+            return;
+        }
+        // An update from a version such as PostGIS's `unpackaged` adopts existing objects.
+        if !versions.contains("--") && !versions.starts_with(|first: char| first.is_ascii_digit()) {
+            UNNUMBERED_VERSION.raise_error();
+        }
+        CHANGED_EXTENSIONS.with_borrow_mut(|oids| oids.push(abi::CurrentExtensionObject));
+    }
+}
+
+/// Returns whether `statement` can run scripts, in which case `finish_statement` must follow it.
+///
+/// # Safety
+///
+/// `statement` must be the parse tree of a utility command.
+pub unsafe fn begin_statement(statement: *const Node) -> bool {
+    // SAFETY: as for this function.
+    unsafe {
+        let tags = [abi::T_CreateExtensionStmt, abi::T_AlterExtensionStmt];
+        let runs_scripts = tags.contains(&(*statement).type_) && !abi::creating_extension;
+        if runs_scripts {
+            CHANGED_EXTENSIONS.take();
+            script_guard::record_first_oid();
+        }
+        runs_scripts
+    }
+}
+
+/// Runs `completion.sql` as a superuser.
+///
+/// # Safety
+///
+/// Must run inside a transaction. May raise a PostgreSQL error, whose abort restores the user.
+pub unsafe fn finish_statement() {
+    if CHANGED_EXTENSIONS.with_borrow(Vec::is_empty) {
+        return;
+    }
+    let sql = COMPLETION_SQL.with_borrow_mut(|sql| {
+        let oids = format!("{:?}", CHANGED_EXTENSIONS.take());
+        let text = include_str!("completion.sql").replace("{oids}", &oids);
+        *sql = CString::new(text).expect("completion.sql must have no NUL");
+        sql.as_ptr()
+    });
+    // SAFETY: as for this function.
+    unsafe {
+        let (mut user, mut context) = (0, 0);
+        abi::GetUserIdAndSecContext(&mut user, &mut context);
+        let elevated_context = context | abi::SECURITY_LOCAL_USERID_CHANGE as c_int;
+        abi::SetUserIdAndSecContext(abi::BOOTSTRAP_SUPERUSERID, elevated_context);
+        let nesting_level = abi::NewGUCNestLevel();
+        abi::set_config_option(
+            c"search_path".as_ptr(),
+            c"pg_catalog, pg_temp".as_ptr(),
+            abi::PGC_USERSET,
+            abi::PGC_S_SESSION,
+            abi::GUC_ACTION_SAVE,
+            true,
+            0,
+            false,
+        );
+        abi::SPI_connect();
+        abi::SPI_execute(sql, false, 0);
+        abi::SPI_finish();
+        abi::AtEOXact_GUC(true, nesting_level);
+        abi::SetUserIdAndSecContext(user, context);
+    }
+}

@@ -1,0 +1,97 @@
+//! Confines an allowed extension's script, which runs as a superuser with a tenant's schema in its
+//! `search_path`. A tenant's function, operator, domain or view can capture a name in it.
+//!
+//! **Invariant:** while the script is a superuser, it neither calls nor replaces a tenant's function,
+//! and the only volatile functions that it calls are its own. A captured expression can therefore
+//! change nothing, and read no file.
+
+use crate::abi::{self, ObjectAccessType, Oid};
+use crate::report::{Level, Report};
+use crate::service_functions::is_tenant_function;
+use std::cell::Cell;
+
+const PERMITTED_VOLATILE_FUNCTIONS: [Oid; 2] = [abi::F_NEXTVAL, abi::F_PG_EXTENSION_CONFIG_DUMP];
+
+const TENANT_FUNCTION: Report = Report {
+    level: Level::Error,
+    sqlstate: *b"42501",
+    message: c"permission denied for an extension's script to use a function of a tenant role",
+    hint: c"Create the extension in an empty schema, and add no objects to it.",
+};
+const VOLATILE_FUNCTION: Report = Report {
+    level: Level::Error,
+    sqlstate: *b"42501",
+    message: c"permission denied for an extension's script to call a volatile function that it has not created",
+    hint: c"Create the extension in an empty schema, or ask the operator to create it.",
+};
+
+thread_local! {
+    static NEXT_LOOKUP_HOOK: Cell<abi::needs_fmgr_hook_type> = const { Cell::new(None) };
+    static IS_ENABLED: Cell<bool> = const { Cell::new(false) };
+    /// Precedes the OIDs of the objects that the current statement creates.
+    static FIRST_OID: Cell<Oid> = const { Cell::new(0) };
+}
+
+/// # Safety
+///
+/// Must run inside a transaction.
+pub unsafe fn record_first_oid() {
+    // SAFETY: as for this function.
+    FIRST_OID.set(unsafe { abi::GetNewObjectId() });
+}
+
+/// Applies until the next script starts.
+pub fn set_enabled(is_enabled: bool) {
+    IS_ENABLED.set(is_enabled);
+    let own_hook: unsafe extern "C" fn(Oid) -> bool = check_function_lookup;
+    // SAFETY: a backend has one thread.
+    unsafe {
+        // A confined transaction replaces this hook, though never during a script.
+        let hook = abi::needs_fmgr_hook;
+        if !hook.is_some_and(|hook| std::ptr::fn_addr_eq(hook, own_hook)) {
+            NEXT_LOOKUP_HOOK.set(hook);
+            abi::needs_fmgr_hook = Some(own_hook);
+        }
+    }
+}
+
+/// PostgreSQL resets `creating_extension` also after an error.
+unsafe fn is_active() -> bool {
+    // SAFETY: a script runs inside a transaction.
+    unsafe { abi::creating_extension && IS_ENABLED.get() && abi::superuser() }
+}
+
+/// Also covers triggers and inlined functions, for which PostgreSQL calls no access hook.
+unsafe extern "C" fn check_function_lookup(oid: Oid) -> bool {
+    // SAFETY: PostgreSQL calls this while it looks the function up.
+    unsafe {
+        if is_active() && is_tenant_function(oid) {
+            TENANT_FUNCTION.raise_error();
+        }
+        NEXT_LOOKUP_HOOK.get().is_some_and(|hook| hook(oid))
+    }
+}
+
+/// # Safety
+///
+/// Must run in the object access hook. May raise a PostgreSQL error.
+pub unsafe fn check_object_access(access: ObjectAccessType, catalog: Oid, oid: Oid) {
+    // SAFETY: as for this function.
+    unsafe {
+        if catalog != abi::ProcedureRelationId || !is_active() {
+            return;
+        }
+        // CREATE OR REPLACE keeps the owner, who could then alter a function written in C.
+        if is_tenant_function(oid) {
+            TENANT_FUNCTION.raise_error();
+        }
+        let get_distance = |oid: Oid| oid.wrapping_sub(FIRST_OID.get());
+        if access == abi::OAT_FUNCTION_EXECUTE
+            && abi::func_volatile(oid) as u8 == abi::PROVOLATILE_VOLATILE
+            && !PERMITTED_VOLATILE_FUNCTIONS.contains(&oid)
+            && get_distance(oid) > get_distance(abi::GetNewObjectId())
+        {
+            VOLATILE_FUNCTION.raise_error();
+        }
+    }
+}
