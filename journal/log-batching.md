@@ -45,6 +45,10 @@ Alternating every few milliseconds within one run gave 5 to 29% more time to a q
 disk. Where one zone is clearly farther, it should cost nothing. That experiment therefore stayed in the product, and decides.
 `--log-batching-latency-percent` sets the limit. The default of 7 assumes that the quorum is 70% of a client's commit.
 
+With files in memory, constant deferral and 24 tenants, each log node in turn was paused for 1.5 s. The slowest commits took 28, 17
+and 10 ms, against 20 and 10 without a fault, at a load average of 145. For one tenant, `bench failover` reported 0.01 to 0.03
+lost seconds for a killed or paused log node, and 0.01 to 0.04 without a fault.
+
 Delaying the other two members' appends was not built, because it can only add latency.
 
 ## 300 tenants on eight cores
