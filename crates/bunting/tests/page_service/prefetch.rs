@@ -39,6 +39,10 @@ const QUERIES: &[(&str, &str)] = &[
     ("indexscan", "SELECT sum(n) FROM (SELECT n FROM items ORDER BY name DESC LIMIT 2000) newest"),
     ("indexscan", "SELECT sum(n) FROM items WHERE category = 3 AND price > -1.5 AND n % 500 = 0"),
     ("indexscan", "SELECT sum(n) FROM items WHERE rank IN (7, 8, 100)"),
+    ("indexscan", "SELECT sum(n) FROM (SELECT n FROM items
+        WHERE id = ANY (ARRAY(SELECT item_id FROM orders)) ORDER BY id DESC) sorted"),
+    // A skip scan in PostgreSQL 18.
+    ("indexscan", "SELECT sum(n) FROM items WHERE price BETWEEN 0 AND 600000"),
     ("indexscan", "SELECT count(name) FROM items WHERE name > '4'"),
     ("indexscan", "SELECT sum(n) FROM items WHERE id = ANY (ARRAY(SELECT item_id FROM orders))"),
     ("bitmapscan", "SELECT sum(n) FROM items WHERE name < '03'"),

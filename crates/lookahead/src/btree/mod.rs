@@ -9,7 +9,7 @@ use crate::{
     Column, Field, File, Page, Table, Task, VisibilityMap, compare::Comparator, tuple::read_tid,
 };
 use page::IndexTuple;
-use search::{Bound, copy_value};
+use search::{Bound, Filter, copy_value};
 use std::{cell::Cell, cmp::Ordering, rc::Rc};
 
 #[derive(Clone, Copy)]
@@ -38,6 +38,8 @@ pub struct IndexScan {
     pub keys: Vec<KeyColumn>,
     pub is_backward: bool,
     pub stops_at_first_match: bool,
+    /// Whether the scan omits the leaves inside its range that hold no match.
+    pub skips_leaves: bool,
     pub output: Output,
     /// The metapage, until the root is known.
     start_block: Cell<u32>,
@@ -52,6 +54,7 @@ impl IndexScan {
             keys,
             is_backward: false,
             stops_at_first_match: false,
+            skips_leaves: false,
             output,
             start_block: Cell::new(page::METAPAGE_BLOCK),
         }
@@ -140,7 +143,8 @@ impl Lookup {
 
     fn create_search(&self, row: &[Field]) -> Option<Search> {
         let mut bounds: [Bound; 2] = Default::default();
-        for (key_index, key) in self.scan.keys.iter().enumerate() {
+        let mut keys = self.scan.keys.iter().enumerate();
+        for (key_index, key) in keys.by_ref() {
             let find_condition = |ordering| {
                 let mut conditions = self.conditions.iter();
                 conditions.find(|it| it.key_index == key_index && it.ordering == ordering)
@@ -159,7 +163,23 @@ impl Lookup {
                 break;
             }
         }
+        let conditions = keys.flat_map(|(key_index, _)| {
+            self.conditions
+                .iter()
+                .filter(move |it| it.key_index == key_index)
+        });
+        let filters = Vec::from_iter(conditions.filter_map(|condition| {
+            Some(Filter {
+                key_index: condition.key_index,
+                ordering: condition.ordering,
+                value: condition.operand.evaluate(row)?,
+            })
+        }));
         let scan = self.scan.clone();
-        Some(Search { scan, bounds })
+        Some(Search {
+            scan,
+            bounds,
+            filters,
+        })
     }
 }

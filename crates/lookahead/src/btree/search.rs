@@ -21,10 +21,18 @@ pub(super) struct Bound {
     pub tid: Option<Tid>,
 }
 
+/// An inclusive condition on a key column that follows the columns of the bounds.
+pub(super) struct Filter {
+    pub key_index: usize,
+    pub ordering: Ordering,
+    pub value: Box<[u8]>,
+}
+
 pub(crate) struct Search {
     pub(super) scan: Rc<IndexScan>,
     /// The lower and the upper bound, in the index's order.
     pub(super) bounds: [Bound; 2],
+    pub(super) filters: Vec<Filter>,
 }
 
 pub(super) fn copy_value(field: Field) -> Option<Value> {
@@ -85,6 +93,28 @@ impl Search {
         }
     }
 
+    /// Returns on which side of `filter` the tuple's field lies, if it is known not to match.
+    fn find_mismatch(&self, tuple: IndexTuple, filter: &Filter) -> Option<Ordering> {
+        let Field::Bytes(bytes) = tuple
+            .iter_fields(&self.scan.columns)
+            .nth(filter.key_index)?
+        else {
+            return None;
+        };
+        let ordering = (self.scan.keys[filter.key_index].compare)(bytes, &filter.value);
+        (ordering.is_ne() && ordering != filter.ordering).then_some(ordering)
+    }
+
+    /// Whether a filter rejects every tuple from `first` to `last`.
+    fn is_range_rejected(&self, [first, last]: [IndexTuple; 2]) -> bool {
+        self.filters.iter().any(|filter| {
+            let [left, right] = [first, last]
+                .map(|tuple| tuple.iter_fields(&self.scan.columns).take(filter.key_index));
+            let side = self.find_mismatch(first, filter);
+            side.is_some() && side == self.find_mismatch(last, filter) && left.eq(right)
+        })
+    }
+
     /// Returns the first of `items` that compares to `bound` as `ordering_min` or greater.
     fn find_item(
         &self,
@@ -130,7 +160,21 @@ impl Search {
             Ordering::Equal,
         )?;
         let end = self.find_item(page, start..items.end, upper, Ordering::Greater)?;
-        for number in self.order_matches(start - offset..end) {
+        let may_match = |number: &u16| {
+            // A child's tuples lie between its downlink and the next one.
+            let has_keys =
+                level == 0 || scan.skips_leaves && *number > items.start && number + 1 < items.end;
+            let read_range = || {
+                Some([
+                    IndexTuple::read(page, *number)?,
+                    IndexTuple::read(page, number + offset)?,
+                ])
+            };
+            self.filters.is_empty()
+                || !has_keys
+                || read_range().is_none_or(|range| !self.is_range_rejected(range))
+        };
+        for number in self.order_matches((start - offset..end).filter(may_match)) {
             let tuple = IndexTuple::read(page, number)?;
             if level > 0 {
                 tasks.push(self.create_task(tuple.pointer.block, level));

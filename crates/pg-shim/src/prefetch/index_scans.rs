@@ -220,6 +220,11 @@ impl BtreeScan<'_> {
         // SAFETY: see `find`.
         let mut scan = unsafe { describe_index(self.index, output) }?;
         scan.is_backward = self.is_backward;
+        #[cfg(feature = "v18")]
+        if let Some(state) = self.get_state() {
+            // SAFETY: see `find`.
+            scan.skips_leaves = unsafe { (*state).skipScan };
+        }
         Some(scan)
     }
 
@@ -258,10 +263,11 @@ impl BtreeScan<'_> {
             position.moreRight
         };
         let resume_search = |item: &BTScanPosItem| {
-            let conditions = self.list_conditions(|key| {
+            let mut conditions = self.list_conditions(|key| {
                 let is_equality = u32::from(key.sk_strategy) == BTEqualStrategyNumber;
                 is_equality.then(|| Operand::Field(key.sk_attno as usize - 1))
             })?;
+            conditions.retain(|condition| !self.has_interleaved_array(condition.key_index));
             let mut leaf = [0; PAGE_BYTES];
             let presence =
                 CachedPages::new().copy_page(scan.file.locate_page(position.currPage), &mut leaf);
@@ -292,6 +298,19 @@ impl BtreeScan<'_> {
             }));
         }
         Some(tasks)
+    }
+
+    /// Whether the column has an array whose elements recur, because an earlier column has no equality.
+    fn has_interleaved_array(&self, key_index: usize) -> bool {
+        let iter_keys = |index: usize| {
+            self.keys
+                .iter()
+                .filter(move |key| key.sk_attno as usize == index + 1)
+        };
+        let has_equality =
+            |index| iter_keys(index).any(|key| u32::from(key.sk_strategy) == BTEqualStrategyNumber);
+        iter_keys(key_index).any(|key| key.sk_flags as u32 & SK_SEARCHARRAY != 0)
+            && !(0..key_index).all(has_equality)
     }
 
     /// Iterates over the elements that follow the one at `index` in the scan's direction.

@@ -60,6 +60,20 @@ unsafe fn check_next_block(query: *mut QueryDesc, tag: NodeTag) -> Outcome {
     Ok(())
 }
 
+unsafe fn check_array_key(node: *mut PlanState) -> Outcome {
+    // SAFETY: the executor has started, and the node's tag determines its type.
+    unsafe {
+        check!((*node).type_ == T_IndexScanState);
+        run_node(node);
+        let scan = (*node.cast::<IndexScanState>()).iss_ScanDesc;
+        check!(matches!(get_array_key(scan), Some((0, [1249, 1259], _))));
+        check!(is_column_selected(node, 1) && !is_column_selected(node, 2));
+        #[cfg(feature = "v18")]
+        check!(!(*(*scan).opaque.cast::<BTScanOpaqueData>()).skipScan);
+    }
+    Ok(())
+}
+
 unsafe fn check_stored_rows(query: *mut QueryDesc) -> Outcome {
     // SAFETY: the executor has started, and the plan returns two integers.
     unsafe {
@@ -93,6 +107,10 @@ pub unsafe fn check_predictions() -> Outcome {
         let union = c"SELECT ctid FROM (SELECT ctid, attrelid, attnum FROM pg_attribute \
             UNION ALL SELECT ctid, attrelid, attnum FROM pg_attribute) twice WHERE attrelid = '1259' AND attnum = '1'";
         check_scan(union, T_AppendState)?;
+        inspect_query(
+            c"SELECT ctid FROM pg_attribute WHERE attrelid = ANY ('{1249,1259}')",
+            |query| check_array_key((*query).planstate),
+        )?;
         set_option(c"enable_indexscan", c"off");
         set_option(c"enable_bitmapscan", c"on");
         check_scan(range, T_BitmapHeapScanState)?;
