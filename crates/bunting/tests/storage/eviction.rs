@@ -253,6 +253,18 @@ async fn queue_of_an_idle_listener_stays_within_the_budget() {
     // The connection closes after the last notification, which precedes the response.
     let _ = idle.batch_execute("COMMIT").await;
     assert!(payloads.await.unwrap() == expected);
+
+    let operator = cluster.connect_as_operator(&main).await;
+    test_cluster::wait_until("the queue is truncated", async || {
+        execute_sql(&operator, "SELECT pg_notification_queue_usage()").await;
+        query_text(
+            &operator,
+            "SELECT count(*) <= 2 FROM pg_ls_dir('pg_notify')",
+        )
+        .await
+            == "t"
+    })
+    .await;
 }
 
 #[tokio::test]

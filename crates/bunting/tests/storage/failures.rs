@@ -31,18 +31,40 @@ async fn damaged_cache_file_restarts_the_compute() {
 #[tokio::test]
 async fn wait_for_a_page_node_can_be_cancelled() {
     let cluster = configure_small_computes().start().await;
-    let (_, client) = create_tenant(&cluster).await;
-    let row_count = 3 * get_budget_mebibytes() * PAYLOAD_ROWS_PER_MEBIBYTE;
-    load_table(&client, "", "items", row_count).await;
-    assert_eq!(query_i64(&client, SCAN).await, row_count as i64);
-    execute_sql(&client, "BEGIN; SET LOCAL statement_timeout = '1s'").await;
+    let (main, client) = create_tenant(&cluster).await;
+    load_table(&client, "", "items", ROW_COUNT).await;
+    // The next compute has no page of the table.
+    cluster.suspend_compute(&main).await;
+    let (client, other) = (main.connect_client().await, main.connect_client().await);
+    let catch_cancellation = "DO 'BEGIN PERFORM FROM items WHERE CONDITION;
+        EXCEPTION WHEN query_canceled THEN RAISE no_data_found; END'";
+    execute_sql(&client, &catch_cancellation.replace("CONDITION", "false")).await;
+    execute_sql(&client, "SET statement_timeout = '500ms'").await;
     cluster.pause_node("page-1");
-    let sql = "SELECT count(*) FROM items, generate_series(1, 1000)";
-    let error = client.simple_query(sql).await.unwrap_err();
-    assert_eq!(error.code(), Some(&SqlState::QUERY_CANCELED), "{error:?}");
+    let caught_scan = catch_cancellation.replace("CONDITION", "true");
+    let mut cases = vec![
+        (&client, "SELECT FROM items", "57014"),
+        (&client, &caught_scan, "P0002"),
+        (&client, SCAN, "57014"),
+    ];
+    if test_cluster::get_test_version() >= types::MajorVersion::V18 {
+        cases.push((
+            &other,
+            "SET transaction_timeout = '500ms'; SELECT FROM items",
+            "25P04",
+        ));
+    }
+    for (client, sql, expected) in cases {
+        let error = client.simple_query(sql).await.unwrap_err();
+        assert_eq!(
+            error.code().map(SqlState::code),
+            Some(expected),
+            "{sql}: {error:?}"
+        );
+    }
     cluster.resume_node("page-1");
-    execute_sql(&client, "ROLLBACK").await;
-    check_table(&client, "items", row_count).await;
+    execute_sql(&client, "RESET statement_timeout").await;
+    check_table(&client, "items", ROW_COUNT).await;
 }
 
 #[tokio::test]

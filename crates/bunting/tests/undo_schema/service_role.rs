@@ -35,6 +35,9 @@ async fn service_role_reaches_every_table_and_leaks_no_privilege() {
     query_rows(&client, SCHEMA).await;
     let undo = run_mistake(&main, "DELETE FROM documents WHERE id > 4").await;
     query_rows(&client, DATABASE_SETTINGS).await;
+    if test_cluster::get_test_version() >= types::MajorVersion::V18 {
+        query_rows(&client, "ALTER DATABASE app SET transaction_timeout = 1").await;
+    }
 
     let preview = run_undo(&cluster, &undo, &[]).await.unwrap();
     assert_eq!(preview["tables"][0]["inserted"], 6);

@@ -7173,6 +7173,7 @@ unsafe extern "C" {
     pub static mut InterruptPending: sig_atomic_t;
     pub static mut QueryCancelPending: sig_atomic_t;
     pub static mut ProcDiePending: sig_atomic_t;
+    pub static mut TransactionTimeoutPending: sig_atomic_t;
     pub static mut InterruptHoldoffCount: uint32;
     pub static mut QueryCancelHoldoffCount: uint32;
     pub static mut CritSectionCount: uint32;

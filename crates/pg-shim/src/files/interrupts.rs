@@ -68,8 +68,12 @@ impl Transfer {
 }
 
 fn is_cancel_pending() -> bool {
-    // SAFETY: the variables are PostgreSQL's, and its signal handlers write the two flags.
+    // SAFETY: the variables are PostgreSQL's, and its signal handlers write the flags.
     unsafe {
+        #[cfg(feature = "v18")]
+        if (&raw const TransactionTimeoutPending).read_volatile() != 0 {
+            return true;
+        }
         (&raw const QueryCancelPending).read_volatile() != 0 && QueryCancelHoldoffCount == 0
             || (&raw const ProcDiePending).read_volatile() != 0
     }
