@@ -76,7 +76,8 @@ A model of PostgreSQL's buffers, the policy and the workload at 2 GB gave these 
 
 The last two were not built: they triple the sweep's work, and the last adapts more slowly. Only bursts of prefetch need the
 full reserve, so it now halves with each turnover of the cache, and a failed allocation restores it. Readahead that finds
-no slot used to skip those blocks, which then missed one at a time. It now resumes there.
+no slot used to skip those blocks, which then missed one at a time. It now resumes there. Scans of 176 MB through a
+cache of 32 MiB took 2.2 to 2.8 s instead of 3.2 to 4.6 s, but at load averages of 230 and 300, which proves nothing.
 
 At the same time, requests grew to eight misses, and the host stopped waking a backend while it held the lock that the
 backend needs first: a trace had shown the host preempted after 1,733 of 1,981 wake-ups. In two alternating pairs of runs on a
