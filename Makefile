@@ -73,10 +73,10 @@ plant-bugs:
 test-retention-full: postgresql
 	BUNTING_TEST_FULL_SIZE=1 cargo test --locked --package bunting --test retention -- --nocapture --test-threads 1 $(TEST)
 
-lint: postgresql console-tools
+lint: postgresql postgresql-18 console-tools
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
-	scripts/generate-abi check
+	scripts/generate-abi check $(POSTGRESQL_18)/bin/pg_config
 	scripts/lint-test-clients
 	npm --prefix $(CONSOLE) run --silent lint
 
