@@ -69,7 +69,8 @@ was much worse on 15, because a stream ignored conditions on later columns:
 
 The wait for a synchronous standby has the same exits as in 15. The proof for key lookups had one gap. A
 `WITHOUT OVERLAPS` key is a unique GiST index, and GiST's strategy number for `&&` is the B-tree's for `=`.
-An overlap search would have counted as a lookup of one row. The exemption now requires a B-tree. With
+An overlap search counted as a lookup of one row: without the fix, the new test case is not held.
+The exemption now requires a B-tree. With
 that, the feature is on, and the same tests cover it.
 
 ## Smaller changes
