@@ -103,9 +103,6 @@ fn list_default_locations() -> impl Iterator<Item = PathBuf> {
         env::split_paths(&env::var_os("PATH").unwrap_or_default()).collect();
     for version in MajorVersion::ALL {
         directories.push(format!("/usr/lib/postgresql/{version}/bin").into());
-        if [TEST_VERSION_VARIABLE, "CARGO_MANIFEST_DIR"].map(env::var_os) == [None, None] {
-            continue;
-        }
         let suffix = format!("bunting/postgresql-{version}/bin");
         directories.push(Path::new("/var/cache").join(&suffix));
         directories.extend(env::home_dir().map(|home| home.join(".cache").join(suffix)));

@@ -97,7 +97,7 @@ impl SyntheticLog {
             committed_lsn,
             ingested_lsn: end.lsn,
             encoder: Encoder {
-                version: pg_wal::MajorVersion::V15,
+                version: compute.postgres_version,
                 system_identifier,
                 boundary: end.lsn,
                 last_record_lsn: end.last_record_lsn,
@@ -141,10 +141,14 @@ impl SyntheticLog {
 
     /// Writes every page of `pg_xact` after that of `used_xid`, up to that of `end_xid`.
     pub async fn advance_xid(&mut self, used_xid: u32, end_xid: u32) -> anyhow::Result<()> {
+        let page_number_bytes = match self.encoder.version {
+            types::MajorVersion::V15 => 4,
+            types::MajorVersion::V18 => 8,
+        };
         for page in used_xid / XIDS_PER_PAGE + 1..end_xid.div_ceil(XIDS_PER_PAGE) {
             self.append_record(NewRecord {
                 resource_manager: ResourceManager::Clog,
-                main_data: &page.to_le_bytes(),
+                main_data: &u64::from(page).to_le_bytes()[..page_number_bytes],
                 ..NewRecord::default()
             })
             .await?;
