@@ -17,7 +17,7 @@ const PASSED_FUNCTIONS: &[&str] = &[
     "chdir chmod chown copy_file_range dup dup2 fcntl getcwd link mkdir mmap munmap pipe
      readlink realpath rename rmdir shm_open shm_unlink signalfd symlink syncfs umask utime",
     // Streams: configuration files, COPY, statistics and the server's log.
-    "IO_getc IO_putc clearerr fclose feof ferror fflush fgetc fgets fileno fopen fprintf fputc fputs
+    "IO_getc IO_putc clearerr fclose feof ferror fflush fgetc fgets fileno fprintf fputc fputs
      fread freopen fscanf fseek fseeko ftell ftello fwrite getc isatty pclose perror popen printf
      putc putchar puts setvbuf stderr stdin stdout",
     // Sockets before the first request, authentication servers, and the postmaster's own wait.
