@@ -4,10 +4,12 @@ use crate::{
     compute::{ComputeGuard, HostedCompute},
     copy_starts::CopyStarts,
     lifecycle,
+    load::LoadReporter,
     log::{LogThreads, start_log_threads},
     options::ComputeOptions,
     postgres::{Accounts, Command, DataDirectory, Installation, Launcher},
     releases::{Assignment, Releases},
+    shared_buffers::BufferBudget,
     sharing::{Sample, UsageTable},
     snapshot::Snapshots,
     succession::Succession,
@@ -46,7 +48,8 @@ pub struct Host {
     pub shim_files: BTreeMap<MajorVersion, File>,
     /// The parent of every data directory. Only the host's user can enter it.
     pub computes_directory: PathBuf,
-    capacity_millicores: u32,
+    pub load: LoadReporter,
+    pub buffer_budget: BufferBudget,
     registry: Mutex<ComputeRegistry>,
 }
 
@@ -79,7 +82,7 @@ impl Host {
         let computes_directory = node.data_directory.join("computes");
         reset_directory(&computes_directory)
             .with_context(|| format!("cannot reset {}", computes_directory.display()))?;
-        let core_count = std::thread::available_parallelism()?.get() as u32;
+        let load = LoadReporter::new(&options)?;
         Ok(Arc::new(Self {
             installations,
             accounts: Accounts::detect(options.first_user_id, &computes_directory)?,
@@ -101,9 +104,8 @@ impl Host {
             verifiers: VerifierStore::open(&node.data_directory)?,
             shim_files,
             computes_directory,
-            capacity_millicores: options
-                .cpu_capacity_millicores
-                .map_or(core_count * 1000, u32::from),
+            buffer_budget: BufferBudget::new(load.capacity.memory_bytes),
+            load,
             registry: Mutex::default(),
             options,
             node,
@@ -232,7 +234,9 @@ impl Host {
     pub fn release_compute(&self, request: &ReleaseCompute) -> bool {
         let (assignment, now) = ((request.key, request.writer_generation), Instant::now());
         let mut registry = self.registry.lock();
-        let cpu_percent = registry.usage.get_cpu_percent(self.capacity_millicores);
+        let cpu_percent = registry
+            .usage
+            .get_cpu_percent(self.load.capacity.millicores);
         !registry.computes.contains_key(&request.key)
             && !self.storage.list_uploads().contains(&request.key)
             && (registry.releases.is_held(assignment, now)
@@ -256,8 +260,8 @@ impl Host {
         self.report_load(&registry);
     }
 
-    pub fn get_client_millicores(&self, key: BranchKey) -> Option<u32> {
-        self.registry.lock().usage.get_client_millicores(key)
+    pub fn get_average_sample(&self, key: BranchKey) -> Sample {
+        self.registry.lock().usage.get_average_sample(key)
     }
 
     pub fn has_neighbour(&self, tenant: TenantId) -> bool {
@@ -288,7 +292,9 @@ impl Host {
 
     fn report_load(&self, registry: &ComputeRegistry) {
         self.node.set_load(registry.computes.len() as u64);
-        let cpu_percent = registry.usage.get_cpu_percent(self.capacity_millicores);
+        let cpu_percent = registry
+            .usage
+            .get_cpu_percent(self.load.capacity.millicores);
         self.node
             .update_condition(|condition| condition.compute_cpu_percent = cpu_percent);
         metrics::gauge!("bunting_compute_cpu_percent").set(cpu_percent);

@@ -5,7 +5,7 @@ use crate::{
     host::Host,
     log::LogSender,
     server::Server,
-    sharing::{CpuMonitor, SAMPLE_INTERVAL, Sample},
+    sharing::{SAMPLE_INTERVAL, Sample, UsageMonitor},
     succession::writer::{check_successors, maintain_successor},
 };
 use rpc::{
@@ -249,7 +249,7 @@ impl Run<'_> {
 
     async fn share_host(&self, server: &Server) -> Infallible {
         let key = self.compute.get_spec().branch.log.key;
-        let mut monitor = CpuMonitor::new(server);
+        let mut monitor = UsageMonitor::new(server);
         loop {
             tasks::sleep_aligned(SAMPLE_INTERVAL).await;
             let activity = self.log.get_channel().get_activity();
@@ -257,6 +257,7 @@ impl Run<'_> {
                 activity.client_count > 0 || activity.time_since_disconnect < SAMPLE_INTERVAL;
             let sample = Sample {
                 millicores: monitor.measure_millicores(),
+                memory_bytes: monitor.measure_memory_bytes(),
                 has_clients,
             };
             self.host.record_usage(key, sample);

@@ -58,28 +58,37 @@ impl Host {
         }
     }
 
-    /// Returns once the compute has no open transaction, or after a timeout.
-    pub async fn finish_transactions(&self, key: BranchKey) -> Option<DrainGuard> {
+    /// Returns once the compute has no open transaction, or after a timeout. `None` means that it has
+    /// no session to wait for.
+    pub async fn finish_transactions(
+        &self,
+        key: BranchKey,
+        keeps_long_transactions: bool,
+    ) -> Option<Result<DrainGuard, LongTransaction>> {
         let guard = self.get_compute(key)?.try_acquire_guard()?;
         if guard.get_channel().get_activity().client_count == 0 {
             return None;
         }
         let directory = guard.get_operator_socket_directory();
         let connect = TransactionMonitor::connect(&directory);
-        let monitor = timeout(LONG_TRANSACTION_TIMEOUT, connect)
-            .await
-            .ok()?
-            .ok()?;
+        let Ok(Ok(monitor)) = timeout(LONG_TRANSACTION_TIMEOUT, connect).await else {
+            return keeps_long_transactions.then_some(Err(LongTransaction));
+        };
         let long_wait = monitor.wait_for_long_transactions(SHORT_TRANSACTION_DURATION);
-        let _ = timeout(LONG_TRANSACTION_TIMEOUT, long_wait).await;
+        if timeout(LONG_TRANSACTION_TIMEOUT, long_wait).await.is_err() && keeps_long_transactions {
+            return Some(Err(LongTransaction));
+        }
         tracing::info!(branch = %key, "ending sessions for a move");
         guard.get_channel().set_draining(true);
         let guard = DrainGuard(guard);
         let short_wait = monitor.wait_until_idle();
         let _ = timeout(SHORT_TRANSACTION_DURATION, short_wait).await;
-        Some(guard)
+        Some(Ok(guard))
     }
 }
+
+/// A transaction may have been open for longer than `LONG_TRANSACTION_TIMEOUT`.
+pub struct LongTransaction;
 
 /// While it exists, no client starts a transaction.
 pub struct DrainGuard(ComputeGuard);

@@ -38,9 +38,9 @@ pub struct ComputeOptions {
     /// When running as root, each compute gets its own of the 1,048,576 user IDs from this one on
     #[arg(long, env = "BUNTING_FIRST_USER_ID", default_value_t = 0x7000_0000, value_parser = clap::value_parser!(u32).range(1000..))]
     pub first_user_id: u32,
-    /// The default size of a compute's shared buffers
-    #[arg(long, env = "BUNTING_SHARED_BUFFERS", default_value = "256MiB")]
-    pub shared_buffers: ByteSize,
+    /// The default size of a compute's shared buffers [default: 256MiB, and down to 32MiB as the host fills]
+    #[arg(long, env = "BUNTING_SHARED_BUFFERS")]
+    pub shared_buffers: Option<ByteSize>,
     /// The default limit on a compute's client connections
     #[arg(long, env = "BUNTING_MAX_CONNECTIONS", default_value_t = 256)]
     pub max_connections: u32,
@@ -77,6 +77,9 @@ pub struct ComputeOptions {
     /// The CPU time, in thousandths of a core, that placement counts as a load of 100% [default: all cores]
     #[arg(long, env = "BUNTING_CPU_CAPACITY_MILLICORES")]
     pub cpu_capacity_millicores: Option<std::num::NonZeroU32>,
+    /// The memory that counts as a load of 100% [default: the machine's or the control group's]
+    #[arg(long, env = "BUNTING_MEMORY_CAPACITY")]
+    pub memory_capacity: Option<ByteSize>,
     /// A compute with clients gets a successor on another host once it uses this many thousandths of a core
     #[arg(long, env = "BUNTING_SUCCESSOR_CPU_MILLICORES", default_value_t = 250)]
     pub successor_cpu_millicores: u32,
@@ -97,7 +100,6 @@ pub struct ComputeOptions {
 /// A tenant's settings, with the host's defaults filled in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
-    pub shared_buffers_bytes: u64,
     pub max_connections: u32,
     pub idle_timeout: Duration,
     pub log_bytes_per_second: Option<u64>,
@@ -106,20 +108,23 @@ pub struct Limits {
 }
 
 impl ComputeOptions {
+    /// Shared buffers cannot be reclaimed, so a default size leaves room under a memory limit.
+    pub fn choose_buffer_bytes(&self, settings: &ComputeSettings, automatic_bytes: u64) -> u64 {
+        let default_bytes = self
+            .shared_buffers
+            .map_or(automatic_bytes, |size| size.as_u64());
+        let memory_bytes = self.get_limits(settings).memory_bytes.unwrap_or(u64::MAX);
+        settings
+            .shared_buffers_bytes
+            .unwrap_or(default_bytes.min(memory_bytes / 4))
+    }
+
     pub fn get_limits(&self, settings: &ComputeSettings) -> Limits {
         let default_log_rate = self.log_rate_limit.map(|size| size.as_u64());
         let memory_bytes = settings
             .memory_limit_bytes
             .or(self.memory_limit.map(|size| size.as_u64()));
-        // Shared buffers cannot be reclaimed, so the default size leaves room under a memory limit.
-        let default_buffer_bytes = self
-            .shared_buffers
-            .as_u64()
-            .min(memory_bytes.unwrap_or(u64::MAX) / 4);
         Limits {
-            shared_buffers_bytes: settings
-                .shared_buffers_bytes
-                .unwrap_or(default_buffer_bytes),
             max_connections: settings.max_connections.unwrap_or(self.max_connections),
             idle_timeout: settings.idle_timeout.unwrap_or(self.idle_timeout),
             log_bytes_per_second: settings.log_bytes_per_second.or(default_log_rate),

@@ -8,6 +8,7 @@ use crate::{
         CLIENT_SOCKET_DIRECTORY, Command, Configuration, ControlGroups, DataDirectory, Process,
         ServerLog,
     },
+    shared_buffers::BufferAllocation,
 };
 use anyhow::{Context, ensure};
 use commit_channel::{
@@ -33,6 +34,7 @@ pub struct Server {
     pub endpoint: Arc<Endpoint>,
     output: ServerLog,
     pub control_groups: Arc<ControlGroups>,
+    _buffers: BufferAllocation,
 }
 
 impl Server {
@@ -84,7 +86,7 @@ impl Server {
             log.get_channel(),
             &prepared.descriptors,
         );
-        let mut command = command
+        let (mut command, buffers) = command
             .context("cannot configure PostgreSQL")
             .map_err(internal)?;
         let control_groups = limit_resources(host, &spec, &mut command);
@@ -137,6 +139,7 @@ impl Server {
             endpoint,
             output,
             control_groups: Arc::new(control_groups),
+            _buffers: buffers,
         })
     }
 
@@ -188,14 +191,14 @@ pub fn limit_resources(host: &Host, spec: &ComputeSpec, command: &mut Command) -
     })
 }
 
-/// Writes the configuration files, and returns the postmaster's command.
+/// Writes the configuration files, and returns the postmaster's command and its shared buffers.
 pub fn create_command(
     host: &Host,
     spec: &ComputeSpec,
     directory: &DataDirectory,
     channel: &HostEnd,
     storage_descriptors: &[(&str, OwnedFd)],
-) -> io::Result<Command> {
+) -> io::Result<(Command, BufferAllocation)> {
     let mut command = host.create_command(directory, spec.postgres_version, "postgres")?;
     let channel_descriptors = [
         (MEMORY_VARIABLE, channel.get_memory_descriptor()),
@@ -230,7 +233,13 @@ pub fn create_command(
         extensions.allowed_names.join(","),
     );
 
+    let choose_size = |default_bytes| {
+        host.options
+            .choose_buffer_bytes(&spec.settings, default_bytes)
+    };
+    let buffers = host.buffer_budget.allocate_buffers(choose_size);
     let configuration = Configuration {
+        shared_buffers_bytes: buffers.byte_count,
         version: spec.postgres_version,
         other_libraries: &extensions.preloaded_libraries,
         tenant_name: &spec.tenant_name,
@@ -245,5 +254,5 @@ pub fn create_command(
     directory.create_subdirectory(OPERATOR_SOCKET_DIRECTORY)?;
     // pg_stat_statements keeps the texts of queries here.
     directory.create_subdirectory("pg_stat_tmp")?;
-    Ok(command)
+    Ok((command, buffers))
 }

@@ -4,8 +4,9 @@ use crate::{host::Host, ingress, template::build_template, verifiers::OwnerVerif
 use rpc::{
     ErrorKind, Router,
     compute::{
-        BuildTemplate, GetCompute, GetWorkingSet, HandOverCompute, ListComputes, PreloadCompute,
-        PurgeBranches, ReleaseCompute, StartCompute, StopCompute, UpdateCompute,
+        BuildTemplate, GetCompute, GetHostLoad, GetWorkingSet, HandOverCompute, ListComputes,
+        PreloadCompute, PurgeBranches, ReleaseCompute, ReserveHost, StartCompute, StopCompute,
+        UpdateCompute,
     },
     ingress::CancelQuery,
 };
@@ -66,6 +67,12 @@ pub fn create_router(host: &Arc<Host>) -> Router {
                 .iter()
                 .filter_map(|compute| compute.get_status())
                 .collect())
+        })
+        .add_route(host.clone(), |host, _: GetHostLoad| async move {
+            Ok(host.build_load_report())
+        })
+        .add_route(host.clone(), |host, request: ReserveHost| async move {
+            Ok(host.load.apply_reservation(&request.reservation))
         })
         .add_route(host.clone(), |host, request: PurgeBranches| async move {
             let is_purged = |key: BranchKey| {

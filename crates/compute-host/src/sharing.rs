@@ -4,7 +4,10 @@
 //! one may use the whole machine. Beside one, its log and its readahead are paced, and while it is
 //! busy its processes have idle priority (journal/tenant-isolation.md).
 
-use crate::{postgres::ServerCpuClock, server::Server};
+use crate::{
+    postgres::{ServerCpuClock, read_server_memory},
+    server::Server,
+};
 use std::{
     collections::HashMap,
     sync::Once,
@@ -19,11 +22,14 @@ pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 const BUSY_MILLICORES_MIN: u32 = 750;
 /// The number of samples over which the reported load is averaged.
 const SMOOTHING_SAMPLE_COUNT: u32 = 6;
+/// Reading the memory costs a file for each process.
+const MEMORY_SAMPLE_INTERVAL: Duration = Duration::from_secs(8);
 
 /// One compute during the last sample interval.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Sample {
     pub millicores: u32,
+    pub memory_bytes: u64,
     pub has_clients: bool,
 }
 
@@ -54,13 +60,14 @@ impl UsageTable {
         self.0.remove(&key);
     }
 
-    /// Returns the compute's average CPU use, or `None` if it has no clients.
-    pub fn get_client_millicores(&self, key: BranchKey) -> Option<u32> {
-        let usage = self.0.get(&key)?;
-        usage
-            .last_sample
-            .has_clients
-            .then_some(usage.average_millicores)
+    /// Returns the compute's last sample, with its average CPU use.
+    pub fn get_average_sample(&self, key: BranchKey) -> Sample {
+        self.0
+            .get(&key)
+            .map_or_else(Sample::default, |usage| Sample {
+                millicores: usage.average_millicores,
+                ..usage.last_sample
+            })
     }
 
     pub fn has_neighbour(&self, tenant: TenantId) -> bool {
@@ -75,23 +82,25 @@ impl UsageTable {
     }
 }
 
-/// Measures the CPU use of one server, and sets its priority.
-pub struct CpuMonitor<'a> {
+/// Measures the CPU and memory use of one server, and sets its priority.
+pub struct UsageMonitor<'a> {
     server: &'a Server,
     /// `None` if the postmaster had already exited.
     clock: Option<ServerCpuClock>,
     cpu_time: Duration,
     sampled_at: Instant,
+    memory_sample: Option<(Instant, u64)>,
     has_idle_priority: bool,
 }
 
-impl<'a> CpuMonitor<'a> {
+impl<'a> UsageMonitor<'a> {
     pub fn new(server: &'a Server) -> Self {
         Self {
             server,
             clock: ServerCpuClock::open(server.postmaster.get_id()).ok(),
             cpu_time: Duration::ZERO,
             sampled_at: Instant::now(),
+            memory_sample: None,
             has_idle_priority: false,
         }
     }
@@ -108,6 +117,18 @@ impl<'a> CpuMonitor<'a> {
         metrics::counter!("bunting_compute_cpu_microseconds_total")
             .increment(used_time.as_micros() as u64);
         (used_time.div_duration_f64(self.sampled_at - previous_time) * 1000.0) as u32
+    }
+
+    pub fn measure_memory_bytes(&mut self) -> u64 {
+        self.memory_sample
+            .take_if(|(time, _)| time.elapsed() >= MEMORY_SAMPLE_INTERVAL);
+        let read_sample = || {
+            (
+                Instant::now(),
+                read_server_memory(self.server.postmaster.get_id()),
+            )
+        };
+        self.memory_sample.get_or_insert_with(read_sample).1
     }
 
     pub async fn set_idle_priority(&mut self, is_idle: bool) {
@@ -147,6 +168,7 @@ mod tests {
             key,
             Sample {
                 millicores,
+                memory_bytes: 0,
                 has_clients,
             },
         );

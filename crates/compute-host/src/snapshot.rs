@@ -102,8 +102,9 @@ impl SnapshotServer {
         let channel = HostEnd::create()?;
         channel.set_start_lsn(snapshot.lsn.0 + prepared.checkpoint_wal.len() as u64);
         channel.set_lease(u64::MAX);
-        let mut command = create_command(host, spec, &directory, &channel, &prepared.descriptors)
-            .context("cannot configure PostgreSQL")?;
+        let (mut command, buffers) =
+            create_command(host, spec, &directory, &channel, &prepared.descriptors)
+                .context("cannot configure PostgreSQL")?;
         directory.write_file("postgresql.auto.conf", "autovacuum = off\n")?;
         let control_groups = limit_resources(host, spec, &mut command);
         let wakeup = register_descriptor(channel.get_wakeup_descriptor().try_clone_to_owned()?)?;
@@ -111,7 +112,8 @@ impl SnapshotServer {
         let output = Arc::new(ServerLog::start(pipe));
         let serve_pages = track_page_shards(host.clone(), spec.clone(), prepared.storage);
         // The directory, its user ID and the control groups must outlive every process.
-        let (server_log, resources) = (output.clone(), (directory.clone(), control_groups));
+        let (server_log, resources) =
+            (output.clone(), (directory.clone(), control_groups, buffers));
         tokio::spawn(async move {
             let active_count = metrics::gauge!("bunting_compute_snapshots_active");
             active_count.increment(1);

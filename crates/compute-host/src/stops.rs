@@ -1,7 +1,7 @@
 //! The stops that a controller requests, and the host's own. Each completes only once another host
 //! could start from the saved state.
 
-use crate::{compute::HostedCompute, host::Host};
+use crate::{compute::HostedCompute, host::Host, moves::LongTransaction};
 use rpc::{
     ErrorKind,
     compute::{HandOverCompute, StopMode},
@@ -25,7 +25,12 @@ impl Host {
             if !request.may_end_sessions && self.get_compute(request.key).is_some() {
                 return Ok(false);
             }
-            let _drain_guard = self.finish_transactions(request.key).await;
+            let drain = self
+                .finish_transactions(request.key, request.keeps_long_transactions)
+                .await;
+            if matches!(drain, Some(Err(LongTransaction))) {
+                return Ok(false);
+            }
             self.stop_and_upload(request.key, StopMode::Suspend).await?;
             hold.extend_for_move();
             Ok(true)

@@ -25,6 +25,14 @@ const OPTIONAL_MOVE_TIMEOUT: Duration = Duration::from_secs(1);
 
 const PRELOAD_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// Which sessions keep their compute from moving.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SessionPolicy {
+    KeepAll,
+    KeepLongTransactions,
+    EndAll,
+}
+
 /// The move of a compute, which applies only if it still has `generation`.
 #[derive(Clone)]
 struct Move<T> {
@@ -199,7 +207,12 @@ pub async fn hand_over(
         .filter(|branch| moves.contains_key(&branch.id));
     let move_compute = |branch: &BranchRecord| {
         let is_draining = environment.get_topology().is_draining(&branch.compute_host);
-        hand_over_compute(environment, &tenant, moves[&branch.id].clone(), is_draining)
+        let policy = if is_draining {
+            SessionPolicy::EndAll
+        } else {
+            SessionPolicy::KeepAll
+        };
+        hand_over_compute(environment, &tenant, moves[&branch.id].clone(), policy)
     };
     let results = map_branches(branches, move_compute).await;
     let latest = results.iter().flatten().max_by_key(|record| record.version);
@@ -216,6 +229,7 @@ pub async fn move_to_host(
     tenant: Arc<TenantRecord>,
     id: BranchId,
     target: NodeAddress,
+    policy: SessionPolicy,
 ) -> Result<Arc<TenantRecord>> {
     let branch = tenant.get_live_branch(id)?;
     if target == branch.compute_host {
@@ -228,7 +242,7 @@ pub async fn move_to_host(
     };
     // No session ends for a move that the object store is known to refuse.
     fences::schedule_fences(environment, &tenant.name).await?;
-    hand_over_compute(environment, &tenant, planned, true).await
+    hand_over_compute(environment, &tenant, planned, policy).await
 }
 
 /// Unless its host is down, a compute moves only once the next host can load its saved state.
@@ -236,8 +250,9 @@ async fn hand_over_compute(
     environment: &impl Environment,
     tenant: &Arc<TenantRecord>,
     planned: Move<BranchId>,
-    may_end_sessions: bool,
+    policy: SessionPolicy,
 ) -> Result<Arc<TenantRecord>> {
+    let may_end_sessions = policy != SessionPolicy::KeepAll;
     let branch = tenant.get_branch(planned.subject)?;
     let host = &branch.compute_host;
     if may_end_sessions && !environment.get_topology().is_down(host) {
@@ -253,6 +268,7 @@ async fn hand_over_compute(
         key: tenant.get_key(branch),
         writer_generation: planned.generation,
         may_end_sessions,
+        keeps_long_transactions: policy == SessionPolicy::KeepLongTransactions,
     };
     match call_while_up(environment, host, &request, STOP_TIMEOUT).await {
         Ok(false) => return Ok(tenant.clone()),

@@ -1,8 +1,9 @@
 //! Requests that end as soon as their node is found to be down.
 
 use crate::Environment;
-use futures::future::{Either, select};
-use std::{pin::pin, time::Duration};
+use futures::future::{Either, join_all, select};
+use node::Role;
+use std::{collections::BTreeMap, pin::pin, time::Duration};
 use types::{NodeAddress, PageShard};
 
 const DOWN_POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -47,6 +48,25 @@ pub async fn call_replicas<R: rpc::Request>(
         Either::Right((Err(_), owner_call)) => owner_call.await,
         Either::Left((result, _)) | Either::Right((result, _)) => result,
     }
+}
+
+/// Sends `request` to each node of `role` that answers its pings, and returns the responses.
+pub async fn call_answering_nodes<R: rpc::Request>(
+    environment: &impl Environment,
+    role: Role,
+    request: &R,
+    timeout: Duration,
+) -> BTreeMap<NodeAddress, R::Response> {
+    let topology = environment.get_topology();
+    let mut calls = Vec::new();
+    for view in topology.iter_role(role).filter(|view| view.is_answering) {
+        let node = &view.record.node;
+        calls.push(async move {
+            let response = environment.send_request(node, request, timeout).await;
+            Some((node.clone(), response.ok()?))
+        });
+    }
+    join_all(calls).await.into_iter().flatten().collect()
 }
 
 pub async fn wait_until_down(environment: &impl Environment, node: &NodeAddress) -> rpc::Error {

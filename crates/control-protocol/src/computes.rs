@@ -88,7 +88,7 @@ pub async fn restart_compute(
     assignments::run_with_failover(environment, tenant, Some(id), restart).await
 }
 
-async fn start_compute(
+pub(crate) async fn start_compute(
     environment: &impl Environment,
     tenant: &TenantRecord,
     id: BranchId,
@@ -109,7 +109,14 @@ pub async fn move_compute(
     target: NodeAddress,
 ) -> Result<Option<api::Compute>> {
     let previous = get_compute(environment, &tenant, tenant.get_live_branch(id)?).await;
-    let tenant = assignments::move_to_host(environment, tenant, id, target).await?;
+    let tenant = assignments::move_to_host(
+        environment,
+        tenant,
+        id,
+        target,
+        assignments::SessionPolicy::EndAll,
+    )
+    .await?;
     if previous.is_none() {
         return Ok(None);
     }

@@ -21,6 +21,7 @@ pub mod placement;
 pub mod records;
 pub mod retention;
 pub mod shards;
+pub mod shedding;
 pub mod successors;
 mod versions;
 pub mod window;

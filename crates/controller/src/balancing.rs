@@ -26,6 +26,17 @@ pub struct BalancingOptions {
     /// How long page nodes must be imbalanced before each automatic split or move
     #[arg(long, env = "BUNTING_BALANCING_DELAY", default_value = "30s", value_parser = humantime::parse_duration)]
     pub balancing_delay: Duration,
+    /// How long a compute host must be overloaded before running computes leave it
+    #[arg(long, env = "BUNTING_SHEDDING_DELAY", default_value = "20s", value_parser = humantime::parse_duration)]
+    pub shedding_delay: Duration,
+}
+
+/// Returns whether this controller should now balance the nodes of `role`.
+pub async fn wait_for_round(controller: &Controller, role: Role) -> bool {
+    tokio::time::sleep(ROUND_INTERVAL).await;
+    let topology = controller.get_topology();
+    topology.is_responsible(&controller.node.address.name, 0)
+        && topology.iter_role(role).count() >= 2
 }
 
 pub async fn balance_page_nodes(controller: Arc<Controller>) {
@@ -38,11 +49,7 @@ pub async fn balance_page_nodes(controller: Arc<Controller>) {
     };
     let mut balancer = Balancer::default();
     loop {
-        tokio::time::sleep(ROUND_INTERVAL).await;
-        let topology = controller.get_topology();
-        if !topology.is_responsible(&controller.node.address.name, 0)
-            || topology.iter_role(Role::PageNode).count() < 2
-        {
+        if !wait_for_round(&controller, Role::PageNode).await {
             balancer = Balancer::default();
             metrics::gauge!("bunting_controller_shards_without_standby").set(0);
         } else if let Err(error) = balancer.run_round(controller.as_ref(), policy).await {

@@ -24,6 +24,7 @@ mod request_clock;
 mod routes;
 mod service_sessions;
 mod shared_state;
+mod shedding;
 mod stored_window;
 mod templates;
 mod tenants;
@@ -155,6 +156,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
             "balancing",
             balancing::balance_page_nodes(controller.clone()),
         );
+        tasks::spawn_critical_loop("shedding", shedding::shed_computes(controller.clone()));
         tasks::spawn_critical_loop("repair", repair::watch_topology(controller.clone()));
         tasks::spawn_critical_loop(
             "maintenance",

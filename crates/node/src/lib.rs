@@ -16,7 +16,7 @@ pub use memory::release_freed_memory;
 pub use options::{NodeOptions, Secret, parse_name};
 pub use reachability::watch_reachability;
 pub use record::{Condition, NodeRecord, NodeStatus, Ping, ReadMetrics, Role};
-pub use resident_memory::limit_resident_memory;
+pub use resident_memory::{limit_resident_memory, read_memory_limit};
 pub use store_identity::{StoreId, create_store_identity};
 pub use telemetry::{LogFormat, init_logging};
 pub use threads::{RuntimeThread, RuntimeThreads, get_thread_count};

@@ -6,6 +6,7 @@
 use mimalloc::sys::mi_option_purge_delay;
 use procfs::process::Process;
 use std::{thread, time::Duration};
+use sysinfo::{Pid, ProcessesToUpdate, System};
 
 /// The rest of the budget is slack for allocations between two samples.
 const TARGET_PERCENT: u64 = 75;
@@ -17,6 +18,17 @@ const SAMPLE_INTERVAL_MAX: Duration = Duration::from_secs(1);
 /// subtracted from it.
 const DEFICIT_GROWTH_TIME: Duration = Duration::from_millis(20);
 const DEFICIT_DECAY_TIME: Duration = Duration::from_secs(5);
+
+/// Returns the bytes of the machine, or the limit of this process's control group if that is lower.
+pub fn read_memory_limit() -> anyhow::Result<u64> {
+    let (mut system, pid) = (System::new()?, Pid::from_u32(std::process::id()));
+    system.refresh_memory();
+    system.refresh_processes(ProcessesToUpdate::Some(&[pid]), false);
+    let limits = system
+        .process(pid)
+        .and_then(sysinfo::Process::cgroup_limits);
+    Ok(limits.map_or(system.total_memory(), |limits| limits.total_memory))
+}
 
 /// Starts a thread that samples the resident memory. While returning freed memory is not enough, it
 /// calls `apply_deficit` with the number of bytes by which the role should lower its own limits. The
@@ -85,6 +97,13 @@ fn compute_deficit(previous_bytes: u64, resident_bytes: u64, target_bytes: u64) 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use procfs::{Current, Meminfo};
+
+    #[test]
+    fn memory_limit_is_at_most_that_of_the_machine() {
+        let limits = 1..=Meminfo::current().unwrap().mem_total;
+        assert!(limits.contains(&read_memory_limit().unwrap()));
+    }
 
     #[test]
     fn deficit_grows_above_the_target_and_returns_to_zero_below_it() {

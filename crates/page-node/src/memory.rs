@@ -3,7 +3,6 @@
 use anyhow::ensure;
 use bytesize::ByteSize;
 use layers::StoreOptions;
-use sysinfo::{Pid, Process, ProcessesToUpdate, System};
 use types::PAGE_BYTES;
 
 const BUDGET_MIN: ByteSize = ByteSize::mib(512);
@@ -45,12 +44,7 @@ pub(crate) struct MemoryPlan {
 
 /// The other half lets the kernel cache the disk cache's files, which are compressed.
 fn compute_default_budget() -> anyhow::Result<ByteSize> {
-    let (mut system, pid) = (System::new()?, Pid::from_u32(std::process::id()));
-    system.refresh_memory();
-    system.refresh_processes(ProcessesToUpdate::Some(&[pid]), false);
-    let limits = system.process(pid).and_then(Process::cgroup_limits);
-    let byte_count = limits.map_or(system.total_memory(), |limits| limits.total_memory);
-    Ok(ByteSize(byte_count / 2).max(BUDGET_MIN))
+    Ok(ByteSize(node::read_memory_limit()? / 2).max(BUDGET_MIN))
 }
 
 impl MemoryOptions {
@@ -112,14 +106,6 @@ mod tests {
             assert!(total_size < budget, "{total_size} of {budget}");
             assert!(plan.store.memory_cache_size.as_u64() > budget.as_u64() / 6);
         }
-    }
-
-    #[test]
-    fn default_budget_is_at_most_half_of_the_machine() {
-        let mut system = System::new().unwrap();
-        system.refresh_memory();
-        let budgets = BUDGET_MIN..=ByteSize(system.total_memory() / 2);
-        assert!(budgets.contains(&compute_default_budget().unwrap()));
     }
 
     #[test]

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use types::{
     BranchId, BranchKey, ComputeSpec, EndedTransactions, Lsn, MajorVersion, TemplateInfo, TenantId,
     Term,
+    host_load::{HostLoad, Reservation},
 };
 
 crate::define_requests! {
@@ -17,6 +18,8 @@ crate::define_requests! {
     HandOverCompute => bool,
     GetCompute => Option<ComputeStatus>,
     ListComputes => Vec<ComputeStatus>,
+    GetHostLoad => HostLoad,
+    ReserveHost => bool,
     PurgeBranches => (),
     BuildTemplate => TemplateInfo,
 }
@@ -94,6 +97,9 @@ pub struct HandOverCompute {
     pub writer_generation: u32,
     /// Without it, the host returns false if it has a compute of the branch.
     pub may_end_sessions: bool,
+    /// With it, the host returns false instead of aborting a transaction that has run for seconds.
+    #[serde(default)]
+    pub keeps_long_transactions: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,6 +109,15 @@ pub struct GetCompute {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListComputes;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetHostLoad;
+
+/// Precedes and follows the moves off overloaded hosts. Returns whether the host has applied it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReserveHost {
+    pub reservation: Reservation,
+}
 
 /// Ends the uploads of one purged branch, or of all of a tenant's, and removes their files.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -69,7 +69,7 @@ fn reads_and_writes_every_pinned_field() {
     }
     check_calls! {
         StartCompute, UpdateCompute, StopCompute, ReleaseCompute, HandOverCompute, GetCompute,
-        PurgeBranches, WarmStandby,
+        PurgeBranches, WarmStandby, GetHostLoad, ReserveHost,
         PreloadCompute, GetWorkingSet, FindUnchangedPages,
         ReadArchivedRecords, WaitForCommit, ReadMetrics,
         ListComputes, BuildTemplate, CancelQuery, GetComputeSpec, ReadCurrentLog, CallAcceptor,

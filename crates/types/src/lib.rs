@@ -7,6 +7,7 @@ pub mod encoding;
 pub mod envelope;
 mod frame;
 pub mod history;
+pub mod host_load;
 mod id;
 mod latency;
 mod log;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::join_all;
 use test_cluster::{Branch, TestCluster, WAIT_TIMEOUT, query_i64, wait_until};
 
-async fn create_tenant(cluster: &TestCluster, number: i64) -> Branch {
+pub async fn create_tenant(cluster: &TestCluster, number: i64) -> Branch {
     let main = cluster.create_tenant(&format!("tenant-{number}")).await;
     let sql = format!("CREATE TABLE numbers AS SELECT {number} AS number");
     main.connect_client()
@@ -20,7 +20,7 @@ async fn get_node_names(cluster: &TestCluster, branch: &Branch, field: &str) -> 
     serde_json::from_value(cluster.show_branch(branch).await[field].take()).unwrap()
 }
 
-async fn get_host_name(cluster: &TestCluster, branch: &Branch) -> String {
+pub async fn get_host_name(cluster: &TestCluster, branch: &Branch) -> String {
     serde_json::from_value(cluster.show_branch(branch).await["compute"]["host"].take()).unwrap()
 }
 

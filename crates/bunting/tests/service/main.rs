@@ -11,4 +11,5 @@ mod operations;
 mod refusals;
 mod rest_api;
 mod rotation;
+mod shedding;
 mod two_controllers;

@@ -136,6 +136,7 @@ pub struct Configuration<'a> {
     pub version: MajorVersion,
     pub tenant_name: &'a str,
     pub limits: Limits,
+    pub shared_buffers_bytes: u64,
     pub operator_settings: &'a [Setting],
     /// The shim's path, as it appears in `LD_PRELOAD`.
     pub library_path: &'a str,
@@ -177,7 +178,7 @@ impl Configuration<'_> {
         );
         set(
             "shared_buffers",
-            &format!("{}kB", self.limits.shared_buffers_bytes / 1024),
+            &format!("{}kB", self.shared_buffers_bytes / 1024),
         );
         let libraries = [&[self.library_path], self.other_libraries].concat();
         set("shared_preload_libraries", &libraries.join(","));
@@ -223,8 +224,8 @@ mod tests {
         let configuration = Configuration {
             version: MajorVersion::V18,
             tenant_name: "shop",
+            shared_buffers_bytes: 1 << 20,
             limits: Limits {
-                shared_buffers_bytes: 1 << 20,
                 max_connections: 200,
                 idle_timeout: Duration::ZERO,
                 log_bytes_per_second: None,

@@ -2,7 +2,7 @@
 //!
 //! Groups are created below the host's own, so the computes stay within the host's limits.
 
-use super::cpu_time::list_children;
+use super::usage::list_children;
 use anyhow::Context;
 use parking_lot::Mutex;
 use std::{

@@ -4,7 +4,6 @@ mod account;
 mod admin;
 mod configuration;
 mod control_group;
-mod cpu_time;
 mod directory;
 mod extensions;
 mod imports;
@@ -12,6 +11,7 @@ mod installation;
 mod process;
 mod self_test;
 mod server_log;
+mod usage;
 
 pub use account::{Account, Accounts};
 pub use admin::{
@@ -20,13 +20,13 @@ pub use admin::{
 };
 pub use configuration::{Configuration, Setting};
 pub use control_group::ControlGroups;
-pub use cpu_time::ServerCpuClock;
 pub use directory::DataDirectory;
 pub use extensions::parse_extension_name;
 pub use installation::Installation;
 pub use process::{Command, Launcher, Process};
 pub use self_test::run_self_test;
 pub use server_log::ServerLog;
+pub use usage::{ServerCpuClock, read_server_memory};
 
 /// The only superuser. It has no password, and logs in only through the operator socket.
 pub const ADMIN_ROLE: &str = "bunting_admin";

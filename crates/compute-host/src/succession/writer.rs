@@ -69,9 +69,9 @@ async fn request_successors(host: &Host, compute: &HostedCompute) -> Infallible 
             .page_shards
             .iter()
             .any(|shard| shard.standby.is_some());
-        let needs_successor = host.get_client_millicores(key).is_some_and(|millicores| {
-            is_large || millicores >= host.options.successor_cpu_millicores
-        });
+        let sample = host.get_average_sample(key);
+        let needs_successor = sample.has_clients
+            && (is_large || sample.millicores >= host.options.successor_cpu_millicores);
         if !needs_successor || compute.get_successor_name().is_some() {
             delay = DESIGNATION_DELAY_MIN;
             continue;

@@ -5,7 +5,9 @@ mod plan;
 mod tests;
 
 use crate::{
-    Environment, computes,
+    Environment,
+    calls::call_answering_nodes,
+    computes,
     error::Result,
     records::iter_shards,
     shards::{self, ShardChange},
@@ -73,24 +75,6 @@ fn measure_tenants(reports: &Reports) -> BTreeMap<TenantId, TenantSize> {
     sizes
 }
 
-async fn collect_reports(environment: &impl Environment) -> Reports {
-    let topology = environment.get_topology();
-    let mut calls = Vec::new();
-    for view in topology
-        .iter_role(Role::PageNode)
-        .filter(|view| view.is_answering)
-    {
-        let node = &view.record.node;
-        calls.push(async move {
-            let report = environment
-                .send_request(node, &GetCacheUsage {}, REPORT_TIMEOUT)
-                .await;
-            Some((node.clone(), report.ok()?))
-        });
-    }
-    join_all(calls).await.into_iter().flatten().collect()
-}
-
 impl Balancer {
     /// Adds every standby that is missing and fits, or else makes one split or a set of moves.
     pub async fn run_round(
@@ -98,7 +82,13 @@ impl Balancer {
         environment: &impl Environment,
         policy: Policy,
     ) -> Result<()> {
-        let reports = collect_reports(environment).await;
+        let reports = call_answering_nodes(
+            environment,
+            Role::PageNode,
+            &GetCacheUsage {},
+            REPORT_TIMEOUT,
+        )
+        .await;
         let (sizes, now) = (measure_tenants(&reports), environment.get_monotonic_time());
         self.track_tenants(environment, &sizes, policy).await;
         let (mut large, mut updates) = (BTreeMap::new(), Vec::new());

@@ -1,9 +1,9 @@
-//! The processes of one server and their CPU time, from `/proc`, which needs no privilege.
+//! The processes of one server and their CPU time and memory, from `/proc`, which needs no privilege.
 
 use nix::{time::clock_getcpuclockid, unistd::Pid};
 use procfs::{
     FromRead,
-    process::{Process, Stat},
+    process::{Process, Stat, Status},
 };
 use std::{
     fs::File,
@@ -17,6 +17,22 @@ const READ_BUFFER_BYTES: usize = 1024;
 pub fn list_children(postmaster_pid: u32) -> Vec<u32> {
     let task = Process::new(postmaster_pid as i32).and_then(|process| process.task_main_thread());
     task.and_then(|task| task.children()).unwrap_or_default()
+}
+
+/// Returns the private memory and the page tables of all processes, and the shared memory of the
+/// one that has touched most of it.
+pub fn read_server_memory(postmaster_pid: u32) -> u64 {
+    let (mut private_kibibytes, mut shared_kibibytes) = (0, 0);
+    for pid in list_children(postmaster_pid)
+        .into_iter()
+        .chain([postmaster_pid])
+    {
+        if let Ok(status) = Status::from_file(format!("/proc/{pid}/status")) {
+            private_kibibytes += status.rssanon.unwrap_or(0) + status.vmpte.unwrap_or(0);
+            shared_kibibytes = status.rssshmem.unwrap_or(0).max(shared_kibibytes);
+        }
+    }
+    (private_kibibytes + shared_kibibytes) << 10
 }
 
 /// Keeps its files open, because opening one costs far more than reading it.
