@@ -32,7 +32,7 @@ pub(crate) async fn run_branch(branch: Arc<Branch>) {
     // Deleting a branch closes its layers too, which must not close the tenant's other branches.
     if is_fenced && !branch.closed.is_cancelled() {
         tracing::info!(key = %identity.key, shard = %identity.shard, "the shard was taken over");
-        registry.close_fenced_shard(&identity);
+        registry.close_fenced_shard(&branch);
         branch.close();
     }
     if branch.closed.is_cancelled() {

@@ -237,6 +237,14 @@ impl BranchRegistry {
             }
             owner.close_branches();
         }
+        if replica == Replica::Owner
+            && let Some(standby) = shards.get(&(shard, Replica::Standby))
+            && standby.assignment_generation > generation
+        {
+            let message =
+                format!("the owner of shard {shard} of tenant {tenant} is now its standby");
+            return Err(ErrorKind::Superseded.with_message(message));
+        }
         let entry = shards.entry((shard, replica)).or_default();
         // Another node owned the shard in between, so the manifests in memory are outdated.
         if generation > entry.assignment_generation {
@@ -286,8 +294,10 @@ impl BranchRegistry {
         }
     }
 
-    /// Closes every branch of a shard that another node, or a split, has taken over.
-    pub fn close_fenced_shard(&self, identity: &BranchIdentity) {
+    /// Closes every branch of a shard that another node, or a split, has taken over. After a late
+    /// flush of the previous owner, the next request opens the shard again.
+    pub fn close_fenced_shard(&self, branch: &Branch) {
+        let (identity, may_reopen) = (branch.identity, branch.layers.has_missed_flush());
         let mut tenants = self.tenants.lock();
         let shards = tenants.get_mut(&identity.key.tenant);
         let shard = shards.and_then(|shards| shards.get_mut(&(identity.shard, identity.replica)));
@@ -295,7 +305,7 @@ impl BranchRegistry {
             && shard.assignment_generation == identity.assignment_generation
         {
             shard.close_branches();
-            shard.fenced_until = Some(Instant::now() + FENCED_RETENTION);
+            shard.fenced_until = (!may_reopen).then(|| Instant::now() + FENCED_RETENTION);
         }
     }
 

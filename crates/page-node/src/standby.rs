@@ -52,6 +52,7 @@ pub(crate) async fn close_when_replaced(branch: &Branch) {
         sleep(OWNER_POLL_INTERVAL).await;
         let lsn = branch.layers.get_ingested_lsn();
         if let Some(owner) = registry.find_instance(identity.key, identity.shard, Replica::Owner)
+            && owner.identity.assignment_generation > identity.assignment_generation
             && let Ok(Ok(_)) = timeout(OWNER_LAG_MAX, owner.layers.get_checkpoint()).await
             && let Ok(Ok(())) = timeout(OWNER_LAG_MAX, owner.wait_until_readable(lsn)).await
             && owner.layers.count_missing_bytes() <= branch.layers.count_missing_bytes()

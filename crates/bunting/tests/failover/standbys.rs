@@ -1,8 +1,10 @@
 //! A tenant's standby page nodes: when it has them, and that they serve reads through every fault.
 
 use bench::ledger::Ledger;
+use rpc::{ErrorKind, controller::BranchSelector, page::OpenBranch};
 use test_cluster::{get_current_time, wait_until};
 
+use crate::internal_api::{create_client, get_spec};
 use crate::workload::{Workload, configure_cluster};
 
 /// The load misses the compute's cache all the time, and the owner flushes every second.
@@ -127,6 +129,48 @@ async fn standby_serves_without_the_object_store_and_then_takes_over() {
         cluster.show_branch(&small).await["standby_page_nodes"],
         serde_json::json!([])
     );
+}
+
+/// A resumed node handles its queued requests in any order.
+#[tokio::test(flavor = "multi_thread")]
+async fn delayed_request_does_not_make_a_former_owner_close_its_standby() {
+    let workload = start_workload("--page-nodes 2", &[]).await;
+    let cluster = &workload.cluster;
+    let load = workload.start_load().await;
+    let [owner, standby] = workload.wait_for_warm_standby().await;
+    let main = BranchSelector::Name("main".into());
+    let delayed_request = OpenBranch {
+        spec: get_spec(cluster, "controller-1", "ledger", main)
+            .await
+            .branch,
+        shard: types::ShardId { index: 0, count: 1 },
+    };
+    // The manifest keeps the former owner's generation.
+    cluster
+        .inject_faults(&["--outage", "--method", "PUT", "--prefix", "manifests/"])
+        .await;
+    cluster.pause_node(&owner);
+    wait_until("the standby has taken over", async || {
+        workload.get_page_node().await == standby
+    })
+    .await;
+    // The copy's instance keeps its parent's in memory, even after that is closed.
+    let copy = cluster.create_branch(&workload.main, "copy").await;
+    let _session = copy.connect_client().await;
+    cluster.resume_node(&owner);
+    let (client, mut result) = (create_client(cluster), Ok(()));
+    let address = &delayed_request.spec.page_shards[0].node.address;
+    let expected_count = workload.ledger.count_acknowledged() + 1500;
+    wait_until("the load continues", async || {
+        result = client.send_request(address, &delayed_request).await;
+        workload.ledger.count_acknowledged() >= expected_count
+    })
+    .await;
+    cluster.clear_faults().await;
+    assert_eq!(workload.wait_for_warm_standby().await, [standby, owner]);
+    assert_eq!(result.unwrap_err().kind, ErrorKind::Superseded);
+    load.stop_writers().await.unwrap();
+    workload.check_branch().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -132,6 +132,7 @@ struct State {
     is_inheriting: bool,
     last_orphan_sweep: Option<Instant>,
     is_fenced: bool,
+    has_missed_flush: bool,
 }
 
 #[derive(Clone)]
@@ -174,6 +175,7 @@ impl State {
             is_inheriting: false,
             last_orphan_sweep: None,
             is_fenced: false,
+            has_missed_flush: false,
         }
     }
 }
@@ -276,6 +278,12 @@ impl Branch {
         self.core
             .wait_until(|state| state.ingested.lsn >= lsn)
             .await
+    }
+
+    /// Returns whether the handle was fenced by a flush of an earlier owner, so that a new one can
+    /// take over.
+    pub fn has_missed_flush(&self) -> bool {
+        self.core.state.lock().has_missed_flush
     }
 
     /// Stops all background work without a flush. Reads, a child's included, keep working.

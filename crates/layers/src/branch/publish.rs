@@ -166,7 +166,9 @@ impl BranchCore {
                 stored.writer_id == self.writer_id
                     || stored.generation < generation && stored.durable.lsn == durable_lsn
             };
+            let is_earlier = matches!(&stored, Some((stored, _)) if stored.generation < generation);
             let Some((stored, version)) = stored.filter(is_usable) else {
+                self.state.lock().has_missed_flush = is_earlier;
                 self.mark_fenced();
                 return Err(self.get_close_reason());
             };
