@@ -2,6 +2,7 @@
 //! transactions end.
 
 use crate::{compute::ComputeGuard, host::Host, postgres::TransactionMonitor};
+use compute_storage::PreloadMode;
 use rpc::{
     ErrorKind,
     compute::{ComputeWorkingSet, GetWorkingSet},
@@ -34,7 +35,7 @@ impl Host {
     }
 
     /// Loads the working set of the compute that runs on `spec.host`.
-    pub async fn preload_compute(&self, spec: ComputeSpec) -> rpc::Result<()> {
+    pub async fn preload_compute(&self, spec: ComputeSpec, mode: PreloadMode) -> rpc::Result<()> {
         let request = GetWorkingSet {
             key: spec.branch.log.key,
         };
@@ -43,7 +44,7 @@ impl Host {
         let Some(working_set) = response.await? else {
             return Ok(());
         };
-        let result = self.storage.preload_branch(spec, working_set).await;
+        let result = self.storage.preload_branch(spec, working_set, mode).await;
         result.map_err(|error| ErrorKind::Unavailable.with_message(error))
     }
 
@@ -51,7 +52,7 @@ impl Host {
     pub async fn keep_warm(&self, specs: watch::Receiver<Arc<ComputeSpec>>) -> Infallible {
         loop {
             let (spec, start) = (ComputeSpec::clone(&specs.borrow()), Instant::now());
-            if let Err(error) = self.preload_compute(spec).await {
+            if let Err(error) = self.preload_compute(spec, PreloadMode::Budgeted).await {
                 tracing::debug!(%error, "cannot refresh a preload");
             }
             sleep(REFRESH_INTERVAL_MIN.max(start.elapsed() * REFRESH_TIME_DIVISOR)).await;

@@ -1,6 +1,7 @@
 //! The handlers of `rpc::compute`.
 
 use crate::{host::Host, ingress, template::build_template, verifiers::OwnerVerifier};
+use compute_storage::PreloadMode;
 use rpc::{
     ErrorKind, Router,
     compute::{
@@ -45,7 +46,8 @@ pub fn create_router(host: &Arc<Host>) -> Router {
             host.stop_compute(request.key, request.mode).await
         })
         .add_route(host.clone(), |host, request: PreloadCompute| async move {
-            host.preload_compute(request.spec).await
+            host.preload_compute(request.spec, PreloadMode::Complete)
+                .await
         })
         .add_route(host.clone(), |host, request: GetWorkingSet| async move {
             Ok(host.get_working_set(request.key).await)

@@ -23,6 +23,8 @@ mod staging;
 mod warmup;
 mod working_set;
 
+pub use working_set::PreloadMode;
+
 use bytes::Bytes;
 use bytesize::ByteSize;
 use compute::ComputeFiles;
@@ -210,8 +212,9 @@ impl StorageHost {
         &self,
         spec: ComputeSpec,
         source: ComputeWorkingSet,
+        mode: PreloadMode,
     ) -> anyhow::Result<()> {
-        let preload = working_set::preload_branch(self.shared.clone(), spec, source);
+        let preload = working_set::preload_branch(self.shared.clone(), spec, source, mode);
         AbortOnDropHandle::new(self.shared.handle.spawn(preload)).await?
     }
 

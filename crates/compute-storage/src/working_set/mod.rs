@@ -5,7 +5,7 @@
 mod list;
 mod preload;
 
-pub use preload::{Preloads, Reservations, preload_branch};
+pub use preload::{PreloadMode, Preloads, Reservations, preload_branch};
 
 use crate::compute::{ComputeFiles, retry_on_timeout};
 use block_cache::{BlockKey, FileName, Priority};

@@ -19,12 +19,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::{Mutex, MutexGuard};
 use rpc::compute::ComputeWorkingSet;
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     sync::Arc,
     time::{Duration, Instant},
 };
 use tokio::time::{sleep, timeout};
-use types::{BranchKey, ComputeSpec, FileId, Fork, Lsn};
+use types::{BranchKey, ComputeSpec, FileId, Fork, Lsn, PAGE_BYTES};
 
 /// 2 GiB. A start reserves every page's slot, which takes about 25 ms for this many.
 const PAGE_COUNT_MAX: u64 = 1 << 18;
@@ -32,6 +32,20 @@ const PAGE_COUNT_MAX: u64 = 1 << 18;
 const PRELOAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// Without a refresh in this time, the move has failed or no client has followed it.
 const PRELOAD_LIFETIME: Duration = Duration::from_secs(300);
+/// After its first fill, a budgeted preload reads one byte for this many bytes of log.
+const LOG_BYTES_PER_READ_BYTE: u64 = 8;
+/// Added to each refresh's budget, so that it follows the working set of a compute that only reads.
+const REFRESH_PAGE_COUNT_MIN: usize = 64;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum PreloadMode {
+    /// Reads every listed page, for a start that is imminent.
+    Complete,
+    /// Reads only pages that have not changed since the previous refresh, within a budget.
+    Budgeted,
+}
+
+type Location = (FileId, u32);
 
 pub struct PreloadedPages {
     /// Every page is current at this position.
@@ -42,6 +56,24 @@ pub struct PreloadedPages {
     pages: Vec<Option<(ListedBlock, PageDigest)>>,
     /// Also identifies the refresh that may add pages.
     refreshed_at: Instant,
+    budget: ReadBudget,
+}
+
+/// How many pages budgeted refreshes may read: the working set once, and then a share of the log.
+#[derive(Default)]
+struct ReadBudget {
+    page_count: usize,
+    selected_count_max: usize,
+}
+
+impl ReadBudget {
+    fn add_allowance(&mut self, selected_count: usize, log_bytes: u64) {
+        let growth = selected_count.saturating_sub(self.selected_count_max);
+        self.selected_count_max += growth;
+        let log_share = (log_bytes / LOG_BYTES_PER_READ_BYTE) as usize / PAGE_BYTES;
+        let page_count = self.page_count + growth + log_share + REFRESH_PAGE_COUNT_MIN;
+        self.page_count = page_count.min(self.selected_count_max);
+    }
 }
 
 #[derive(Default)]
@@ -58,49 +90,71 @@ impl Preloads {
 }
 
 impl PreloadedPages {
-    /// Returns the indexes of the pages that are still current at `lsn`.
-    fn find_unchanged<'a>(
-        &self,
-        client: &'a PageClient,
-        lsn: Lsn,
-    ) -> impl Future<Output = anyhow::Result<Vec<usize>>> + use<'a> {
-        let pages = self.pages.iter().enumerate();
-        let (indexes, locations): (Vec<_>, Vec<_>) = pages
-            .filter_map(|(index, page)| page.map(|(listed, _)| (index, listed.get_location())))
-            .unzip();
-        let after = self.lsn;
-        async move {
-            ensure!(after <= lsn, "{after} is past the log's end {lsn}");
-            let unchanged = client.find_unchanged_pages(&locations, after, lsn).await?;
-            Ok(unchanged.into_iter().map(|index| indexes[index]).collect())
+    fn new(refreshed_at: Instant) -> Self {
+        Self {
+            lsn: Lsn::ZERO,
+            list: WorkingSet::default(),
+            pages: Vec::new(),
+            refreshed_at,
+            budget: ReadBudget::default(),
         }
     }
 
-    /// Keeps those of the pages `unchanged_indexes` that `selected` has, and returns the other elements
-    /// of `selected`, each with the index of an unused slot.
-    fn assign_slots(
-        &mut self,
-        unchanged_indexes: Vec<usize>,
-        selected: Vec<ListedBlock>,
-    ) -> Vec<(usize, ListedBlock)> {
-        let unchanged: HashMap<_, _> = unchanged_indexes
-            .into_iter()
-            .filter_map(|index| {
-                self.pages[index].map(|(listed, digest)| (listed.get_location(), (index, digest)))
-            })
-            .collect();
-        self.pages = vec![None; selected.len()];
-        let mut missing = Vec::new();
-        for listed in selected {
-            match unchanged.get(&listed.get_location()) {
-                Some(&(index, digest)) if index < self.pages.len() => {
-                    self.pages[index] = Some((listed, digest));
-                }
-                _ => missing.push(listed),
-            }
+    fn iter_locations(&self) -> impl Iterator<Item = Location> {
+        let pages = self.pages.iter().flatten();
+        pages.map(|(listed, _)| listed.get_location())
+    }
+
+    /// Returns those of the pages and of `candidates` that are the same at `self.lsn` and at `lsn`.
+    fn find_unchanged<'a>(
+        &self,
+        client: &'a PageClient,
+        candidates: &[ListedBlock],
+        lsn: Lsn,
+    ) -> impl Future<Output = anyhow::Result<HashSet<Location>>> + use<'a> {
+        let (after, mut locations) = (self.lsn, Vec::from_iter(self.iter_locations()));
+        if after > Lsn::ZERO {
+            locations.extend(candidates.iter().map(ListedBlock::get_location));
         }
-        let unused_indexes = (0..self.pages.len()).filter(|index| self.pages[*index].is_none());
-        unused_indexes.zip(missing).collect()
+        async move {
+            ensure!(after <= lsn, "{after} is past the log's end {lsn}");
+            locations.sort_unstable();
+            locations.dedup();
+            let unchanged = client.find_unchanged_pages(&locations, after, lsn).await?;
+            Ok(unchanged.iter().map(|index| locations[*index]).collect())
+        }
+    }
+
+    /// Advances to `lsn`, and drops the pages that `unchanged` lacks. Returns the elements of `selected`
+    /// to read, each with the index of an unused slot.
+    fn plan_refresh(
+        &mut self,
+        mode: PreloadMode,
+        lsn: Lsn,
+        unchanged: &HashSet<Location>,
+        selected: &[ListedBlock],
+    ) -> Vec<(usize, ListedBlock)> {
+        let log_bytes = lsn.bytes_since(std::mem::replace(&mut self.lsn, lsn));
+        self.pages.resize(selected.len(), None);
+        for page in &mut self.pages {
+            page.take_if(|(listed, _)| !unchanged.contains(&listed.get_location()));
+        }
+        let mut unlisted = HashSet::<_>::from_iter(self.iter_locations());
+        let mut missing = selected.to_vec();
+        missing.retain(|listed| !unlisted.remove(&listed.get_location()));
+        if mode == PreloadMode::Budgeted {
+            self.budget.add_allowance(selected.len(), log_bytes);
+            missing.retain(|listed| unchanged.contains(&listed.get_location()));
+            missing.truncate(self.budget.page_count);
+            self.budget.page_count -= missing.len();
+        }
+        // A page that has left the list stays until its slot is needed.
+        let mut indexes = Vec::from_iter((0..self.pages.len()).filter(|index| {
+            self.pages[*index].is_none_or(|(listed, _)| unlisted.contains(&listed.get_location()))
+        }));
+        indexes.sort_by_key(|index| self.pages[*index].is_some());
+        let reads = indexes.into_iter().zip(missing);
+        Vec::from_iter(reads.inspect(|(index, _)| self.pages[*index] = None))
     }
 }
 
@@ -113,15 +167,7 @@ fn open_preload(
     let entry = host.preloads.0.lock().entry(key).or_default().clone();
     match &mut *entry.lock() {
         Some((_, pages)) => pages.refreshed_at = start,
-        vacant => {
-            let pages = PreloadedPages {
-                lsn: Lsn::ZERO,
-                list: WorkingSet::default(),
-                pages: Vec::new(),
-                refreshed_at: start,
-            };
-            *vacant = Some((host.create_cache_files()?, pages));
-        }
+        vacant => *vacant = Some((host.create_cache_files()?, PreloadedPages::new(start))),
     }
     let (host, expiring) = (host.clone(), entry.clone());
     tokio::spawn(async move {
@@ -139,6 +185,7 @@ pub async fn preload_branch(
     host: Arc<HostState>,
     spec: ComputeSpec,
     source: ComputeWorkingSet,
+    mode: PreloadMode,
 ) -> anyhow::Result<()> {
     if !may_load_pages(&spec) {
         return Ok(());
@@ -172,12 +219,18 @@ pub async fn preload_branch(
     };
     let mut loaded_count = 0;
     let refresh = async {
-        let search = lock_preload()?.1.find_unchanged(client, source.lsn);
-        let unchanged_indexes = search.await?;
+        let candidates = match mode {
+            PreloadMode::Complete => &[],
+            PreloadMode::Budgeted => &selected[..],
+        };
+        let search = lock_preload()?
+            .1
+            .find_unchanged(client, candidates, source.lsn);
+        let unchanged = search.await?;
         let missing = {
             let (_, preloaded) = &mut *lock_preload()?;
-            (preloaded.lsn, preloaded.list) = (source.lsn, list);
-            preloaded.assign_slots(unchanged_indexes, selected)
+            preloaded.list = list;
+            preloaded.plan_refresh(mode, source.lsn, &unchanged, &selected)
         };
         let batches = stream::iter(missing).chunks(BATCH_BLOCK_COUNT);
         let mut loads = batches
@@ -224,16 +277,8 @@ impl PreloadedPages {
 impl Reservations {
     /// Returns the whole working set, of which the other blocks must still be fetched.
     pub(super) async fn confirm_unchanged_pages(self, compute: &ComputeFiles) -> WorkingSet {
-        let start = Instant::now();
-        match self.try_confirm(compute).await {
-            Ok(count) => {
-                let (total_count, duration) = (self.slots.len(), start.elapsed());
-                tracing::info!(branch = %compute.pages.key, count, total_count, ?duration, "kept preloaded pages");
-                metrics::counter!("bunting_compute_preloaded_pages_kept_total").increment(count);
-            }
-            Err(error) => {
-                tracing::warn!(branch = %compute.pages.key, "dropping the preloaded pages: {error:#}");
-            }
+        if let Err(error) = self.try_confirm(compute).await {
+            tracing::warn!(branch = %compute.pages.key, "dropping the preloaded pages: {error:#}");
         }
         // A confirmed slot has changed since its reservation, so it stays.
         for slot in self.slots.into_iter().flatten() {
@@ -243,12 +288,16 @@ impl Reservations {
         self.preloaded.list
     }
 
-    async fn try_confirm(&self, compute: &ComputeFiles) -> anyhow::Result<u64> {
-        let search = self.preloaded.find_unchanged(&compute.pages, self.boot_lsn);
+    async fn try_confirm(&self, compute: &ComputeFiles) -> anyhow::Result<()> {
+        let start = Instant::now();
+        let search = self
+            .preloaded
+            .find_unchanged(&compute.pages, &[], self.boot_lsn);
+        let unchanged = search.await?;
         let (cache, mut confirmed_count) = (&compute.cache, 0);
-        for index in search.await? {
-            let Some(((listed, digest), slot)) = self.preloaded.pages[index].zip(self.slots[index])
-            else {
+        for (page, slot) in self.preloaded.pages.iter().zip(&self.slots) {
+            let page = page.filter(|(listed, _)| unchanged.contains(&listed.get_location()));
+            let Some(((listed, digest), slot)) = page.zip(*slot) else {
                 continue;
             };
             // The page service has neither an unlogged relation's pages nor those of the saved state.
@@ -261,7 +310,16 @@ impl Reservations {
             }
             tokio::task::coop::consume_budget().await;
         }
-        Ok(confirmed_count)
+        tracing::info!(
+            branch = %compute.pages.key,
+            preloaded_count = self.preloaded.iter_locations().count(),
+            unchanged_count = unchanged.len(),
+            confirmed_count,
+            duration = ?start.elapsed(),
+            "kept preloaded pages"
+        );
+        metrics::counter!("bunting_compute_preloaded_pages_kept_total").increment(confirmed_count);
+        Ok(())
     }
 }
 
@@ -269,29 +327,59 @@ impl Reservations {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_refresh_reuses_the_slots_of_changed_and_unlisted_pages() {
+    use PreloadMode::*;
+
+    /// Returns the slot index and the block number of each read.
+    fn run_refresh(
+        preloaded: &mut PreloadedPages,
+        (mode, log_bytes): (PreloadMode, u64),
+        selected: impl IntoIterator<Item = u32>,
+        unchanged: impl IntoIterator<Item = u32>,
+    ) -> Vec<(usize, u32)> {
         let files = CacheFiles::open(|_| tempfile::tempfile()).unwrap();
         let digest = files.preload_page(0, &[0; _]).unwrap();
+        let (file, frequency) = (FileId::Slru(types::Slru::TransactionStatus), 1);
         let list_block = |block| ListedBlock {
-            file: FileId::Slru(types::Slru::TransactionStatus),
+            file,
             block,
-            frequency: 1,
+            frequency,
         };
-        let mut preloaded = PreloadedPages {
-            lsn: Lsn::ZERO,
-            list: WorkingSet::default(),
-            pages: Vec::from_iter((10..15).map(|block| Some((list_block(block), digest)))),
-            refreshed_at: Instant::now(),
+        let selected = Vec::from_iter(selected.into_iter().map(list_block));
+        let unchanged = unchanged.into_iter().map(|block| (file, block)).collect();
+        let reads = preloaded.plan_refresh(mode, preloaded.lsn + log_bytes, &unchanged, &selected);
+        let load_page = |(index, listed): (usize, ListedBlock)| {
+            assert!(preloaded.pages[index].replace((listed, digest)).is_none());
+            (index, listed.block)
         };
-        // Block 10 has changed, block 12 is no longer listed, and the slot of block 14 is cut off.
-        let missing =
-            preloaded.assign_slots(vec![1, 2, 3, 4], [14, 13, 11, 10].map(list_block).into());
-        assert_eq!(missing, [(0, list_block(14)), (2, list_block(10))]);
-        let kept = preloaded
-            .pages
-            .iter()
-            .map(|page| page.map(|(listed, _)| listed.block));
-        assert_eq!(Vec::from_iter(kept), [None, Some(11), None, Some(13)]);
+        reads.into_iter().map(load_page).collect()
+    }
+
+    #[test]
+    fn a_refresh_reuses_the_slots_of_changed_pages_and_then_of_unlisted_ones() {
+        let preloaded = &mut PreloadedPages::new(Instant::now());
+        run_refresh(preloaded, (Complete, 1), 10..15, []);
+        // Block 12 has changed, block 10 is no longer listed, and the slot of block 14 is cut off.
+        let reads = run_refresh(preloaded, (Complete, 1), [14, 13, 11, 12], [10, 11, 13, 14]);
+        assert_eq!(reads, [(2, 14), (0, 12)]);
+        let blocks = preloaded.iter_locations().map(|(_, block)| block);
+        assert_eq!(Vec::from_iter(blocks), [12, 11, 14, 13]);
+    }
+
+    #[test]
+    fn a_budgeted_refresh_reads_stable_pages_once_and_then_a_share_of_the_log() {
+        let preloaded = &mut PreloadedPages::new(Instant::now());
+        let refresh = (Budgeted, 100 * LOG_BYTES_PER_READ_BYTE * PAGE_BYTES as u64);
+        let allowance = 100 + REFRESH_PAGE_COUNT_MIN;
+        assert_eq!(run_refresh(preloaded, refresh, 0..1000, []), []);
+        // The first 100 blocks change in every interval.
+        let reads = run_refresh(preloaded, refresh, 0..1000, 100..1000);
+        assert_eq!(reads, Vec::from_iter((100..1000).enumerate()));
+        assert_eq!(run_refresh(preloaded, refresh, 0..1000, 100..1000), []);
+        // Each later list has only new blocks.
+        let reads = run_refresh(preloaded, refresh, 1000..2000, 100..3000);
+        assert_eq!(reads.len(), 100 + 2 * allowance);
+        let reads = run_refresh(preloaded, refresh, 2000..3000, 100..3000);
+        assert_eq!(reads.len(), allowance);
+        assert_eq!(preloaded.iter_locations().count(), 1000);
     }
 }
