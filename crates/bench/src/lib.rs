@@ -196,6 +196,12 @@ pub async fn run_benchmark(mut options: Options) -> anyhow::Result<Report> {
                 .map(Report::from)
         }
         Some(Scenario::Neighbours(options)) => {
+            options
+                .scenario
+                .layout
+                .add_nodes(&mut options.setup.cluster);
+            // A standby would ingest the flood on the other page node.
+            options.setup.has_fixed_shards = true;
             measure_systems(options, fleet::neighbours::run_scenario).await
         }
         Some(Scenario::Traffic(options)) => fleet::traffic::run_scenario(options)

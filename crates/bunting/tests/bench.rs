@@ -253,15 +253,17 @@ async fn fleet_scenario_reports_creation_idle_cost_and_restarts() {
 
 #[tokio::test]
 async fn neighbours_scenario_reports_the_quiet_tenants() {
-    let report = run_bench("neighbours --accounts=2000 --duration=1s --log-rate=10MB").await;
-    assert_positive(
-        &report["bunting"],
-        &[
-            "alone.commit_p99_ms",
-            "scan.read_p99_ms",
-            "flood.commit_p99_ms",
-        ],
-    );
+    for layout in ["all --log-rate=10MB", "log-nodes", "page-node"] {
+        let arguments = format!("neighbours --accounts=2000 --duration=500ms --share {layout}");
+        assert_positive(
+            &run_bench(&arguments).await["bunting"],
+            &[
+                "alone.commit_p99_ms",
+                "scan.read_p99_ms",
+                "flood.commit_p99_ms",
+            ],
+        );
+    }
 }
 
 #[tokio::test]

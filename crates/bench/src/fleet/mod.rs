@@ -2,6 +2,7 @@
 
 mod costs;
 pub(crate) mod idle;
+mod layout;
 pub(crate) mod neighbours;
 mod population;
 pub(crate) mod traffic;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use jiff::Timestamp;
 
-use super::{Branch, Fleet, measure_time};
+use super::{Branch, Fleet, layout::Layout, measure_time};
 use crate::ledger::{Depth, Ledger, LoadOptions};
 use crate::report::{Figures, find_percentile};
 use crate::scenarios::main_job::get_latency;
@@ -20,6 +20,9 @@ const FLOOD_LOAD: LoadOptions = LoadOptions {
     rate: None,
     ..QUIET_LOAD
 };
+/// Each has 128 ms for a commit, so a slow commit does not delay the next one.
+const QUIET_CONNECTION_COUNT: usize = 64;
+const FLOOD_CONNECTION_COUNT: usize = 8;
 const FLOOD_BATCH_SIZE: usize = 200;
 const READ_INTERVAL: Duration = Duration::from_millis(5);
 /// Before the scan. One more follows it, and the lowest p99 of all is the reference.
@@ -42,7 +45,10 @@ pub(crate) struct Options {
     /// The noisy tenant's limit on page reads per second [default: none]
     #[arg(long, value_name = "N")]
     page_read_rate: Option<u64>,
-    /// Use the running cluster. The tenants share nodes only if it has one compute host and page node
+    /// What the quiet tenants share with the noisy one
+    #[arg(long = "share", default_value = "all")]
+    pub layout: Layout,
+    /// Use the running cluster
     #[arg(long = "running")]
     pub uses_running_cluster: bool,
     #[command(flatten)]
@@ -54,17 +60,16 @@ struct Tenant {
     ledger: Ledger,
 }
 
-async fn create_tenant(
+async fn load_tenant(
     fleet: &Fleet,
-    name: &str,
+    mut main: Branch,
     account_count: i32,
+    connection_count: usize,
     settings: api::TenantSettings,
 ) -> anyhow::Result<Tenant> {
-    let name = &format!("{name}-{:08x}", rand::random::<u32>());
-    let mut main = fleet.create_tenant(name).await?;
     main.url = main.get_bulk_url().to_owned();
-    let ledger = Ledger::create(&main.url, account_count, 8).await?;
-    fleet.change_settings(name, &settings).await?;
+    let ledger = Ledger::create(&main.url, account_count, connection_count).await?;
+    fleet.change_settings(&main.tenant, &settings).await?;
     fleet.control_compute(&main, "restart", false).await?;
     Ok(Tenant { main, ledger })
 }
@@ -79,19 +84,36 @@ pub(crate) async fn run_on_service(options: &Options) -> anyhow::Result<Figures>
 }
 
 async fn measure_phases(fleet: &Fleet, options: &Options) -> anyhow::Result<Figures> {
-    let writer = create_tenant(fleet, "writer", 5000, Default::default()).await?;
+    let noisy = fleet.create_unique_tenant("noisy").await?;
+    let create = |prefix| fleet.create_neighbour(prefix, &noisy, options.layout);
+    let (writer, reader) = tokio::try_join!(create("writer"), create("reader"))?;
+    let writer = load_tenant(
+        fleet,
+        writer,
+        5000,
+        QUIET_CONNECTION_COUNT,
+        Default::default(),
+    )
+    .await?;
     let small_cache = api::TenantSettings {
         shared_buffers_bytes: Some(SMALL_CACHE_BYTES),
         disk_budget_bytes: Some(SMALL_CACHE_BYTES),
         ..Default::default()
     };
-    let reader = create_tenant(fleet, "reader", options.account_count / 4, small_cache).await?;
+    let reader = load_tenant(fleet, reader, options.account_count / 4, 1, small_cache).await?;
     let limits = api::TenantSettings {
         log_bytes_per_second: options.log_rate.map(|size| size.0),
         page_reads_per_second: options.page_read_rate,
         ..Default::default()
     };
-    let noisy = create_tenant(fleet, "noisy", options.account_count, limits).await?;
+    let noisy = load_tenant(
+        fleet,
+        noisy,
+        options.account_count,
+        FLOOD_CONNECTION_COUNT,
+        limits,
+    )
+    .await?;
     writer
         .ledger
         .check_and_reconcile(&crate::connect_client(&writer.main.url).await?)
@@ -121,6 +143,11 @@ async fn measure_phases(fleet: &Fleet, options: &Options) -> anyhow::Result<Figu
         transaction_count as f64 / options.duration.as_secs_f64(),
     );
 
+    for tenant in [&writer, &reader] {
+        fleet
+            .check_layout(&tenant.main, &noisy.main, options.layout)
+            .await?;
+    }
     for (index, operation) in OPERATION_NAMES.into_iter().enumerate() {
         figures.add_latencies(&format!("alone.{operation}"), alone.0[index].clone());
         for (label, latencies) in [("scan", &scan), ("flood", &flood)] {

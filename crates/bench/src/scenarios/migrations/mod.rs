@@ -23,7 +23,7 @@ const DISK_BUDGET_BYTES_MIN: u64 = 16 << 20;
 #[derive(clap::Args)]
 #[group(skip)]
 pub(crate) struct Options {
-    /// What to measure [default: everything]. A peer runs only rewrite
+    /// What to measure [default: everything]. A peer runs only rewrite and idle-transaction
     #[arg(long = "phase", value_delimiter = ',')]
     phases: Vec<Phase>,
     /// Rows of 200 bytes in each table, and five times as many in a rewritten one. A small cache
@@ -48,7 +48,7 @@ enum Phase {
     UncachedRewrite,
     /// A cascading DELETE of a tenth of the rows with a small cache, at once and in batches
     Cascade,
-    /// Commits with a small cache, beside an idle transaction with 40 and with 400 subtransactions
+    /// Commits with a small cache, beside an idle transaction with 1, 40 and 400 subtransactions
     IdleTransaction,
     /// Commits with a small cache in an outage of the object store, beside an idle temporary table
     Outage,
@@ -85,7 +85,9 @@ pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::
     let mut figures = Figures::default();
     for &phase in Phase::value_variants() {
         let is_selected = options.phases.is_empty() || options.phases.contains(&phase);
-        if !is_selected || (system.is_peer() && phase != Phase::Rewrite) {
+        if !is_selected
+            || (system.is_peer() && !matches!(phase, Phase::Rewrite | Phase::IdleTransaction))
+        {
             continue;
         }
         let value = phase.to_possible_value().expect("no phase is hidden");
@@ -114,7 +116,10 @@ struct Trial<'a> {
 impl Trial<'_> {
     async fn run_phase(&self, phase: Phase, figures: &mut Figures) -> anyhow::Result<()> {
         let Ok(bunting) = self.system.get_bunting() else {
-            return self.measure_rewrites(figures).await;
+            return match phase {
+                Phase::IdleTransaction => self.measure_idle_transactions(figures).await,
+                _ => self.measure_rewrites(figures).await,
+            };
         };
         if !matches!(
             phase,
@@ -241,7 +246,7 @@ impl Trial<'_> {
             .batch_execute("CREATE TABLE imports (id integer)")
             .await?;
         self.system.finish_loading().await?;
-        for subtransaction_count in [40, 400] {
+        for subtransaction_count in [1, 40, 400] {
             let sql = format!(
                 "BEGIN; DO $$ BEGIN FOR id IN 1..{subtransaction_count} LOOP
                      BEGIN INSERT INTO imports VALUES (id); EXCEPTION WHEN unique_violation THEN END;
