@@ -128,6 +128,10 @@ impl HostEnd {
         }
     }
 
+    pub fn count_small_commits(&self) -> u64 {
+        self.shared.pacing.small_commit_count.load(SeqCst)
+    }
+
     /// Returns true from a request for a lease until the next `set_lease`.
     pub fn is_lease_requested(&self) -> bool {
         self.shared.control.is_lease_requested.load(SeqCst)

@@ -11,6 +11,8 @@ use std::time::Duration;
 
 /// A writer asks for a delay after this much log. It is less than the token bucket's burst.
 pub const STEP_BYTES: u64 = 32 << 10;
+/// The uncommitted log that a host allows large transactions beside another tenant.
+pub const SHARED_WINDOW_BYTES: u64 = 128 << 10;
 /// A writer may pause while it holds a relation's extension lock, so pauses are short.
 pub const PAUSE_DURATION: Duration = Duration::from_millis(10);
 
@@ -149,6 +151,11 @@ impl BulkPacer {
     }
 
     fn get_window_bytes(&self, is_contended: bool, bytes_per_second_max: Option<u64>) -> u64 {
+        if is_contended && let Some(rate) = bytes_per_second_max {
+            // More would wait in the host, ahead of the other commits.
+            let byte_count = (rate as f64 * CONTENDED_WINDOW.0.as_secs_f64()) as u64;
+            return byte_count.clamp(2 * STEP_BYTES, SHARED_WINDOW_BYTES);
+        }
         let (duration, bytes_min) = if is_contended {
             CONTENDED_WINDOW
         } else {

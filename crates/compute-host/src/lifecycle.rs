@@ -19,6 +19,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::time::sleep;
+use types::PageShard;
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 /// Applies only without unlogged relations, where a kill loses nothing that cannot be recomputed.
@@ -271,11 +272,33 @@ impl Run<'_> {
 
     /// A limit of the tenant or of the host replaces the shared rate, even if it is higher.
     fn apply_rates(&self, server: &Server, has_neighbour: bool) {
-        let (options, settings) = (&self.host.options, &self.compute.get_spec().settings);
-        let log_limit = options.get_limits(settings).log_bytes_per_second;
-        let shared_log_rate = has_neighbour.then_some(options.shared_log_rate.as_u64());
-        self.log.set_rate(log_limit.or(shared_log_rate));
-        let is_paced = has_neighbour && settings.page_reads_per_second.is_none();
+        let (options, spec) = (&self.host.options, self.compute.get_spec());
+        let is_shared = |node| {
+            self.host
+                .node
+                .has_other_tenant(node, spec.branch.log.key.tenant)
+        };
+        let mut log_nodes = spec
+            .branch
+            .log
+            .configuration
+            .iter_members()
+            .map(|member| &member.node);
+        let mut page_nodes = spec
+            .branch
+            .page_shards
+            .iter()
+            .flat_map(PageShard::iter_nodes);
+        let log_limit = options.get_limits(&spec.settings).log_bytes_per_second;
+        let shares_log = log_limit.is_none() && (has_neighbour || log_nodes.any(is_shared));
+        let shared_log_rate = shares_log.then_some(options.shared_log_rate.as_u64());
+        self.log.set_rate(log_limit.or(shared_log_rate), shares_log);
+        let is_paced = spec.settings.page_reads_per_second.is_none()
+            && (has_neighbour || page_nodes.any(is_shared));
+        metrics::counter!("bunting_compute_paced_samples_total", "resource" => "log")
+            .increment(shares_log.into());
+        metrics::counter!("bunting_compute_paced_samples_total", "resource" => "readahead")
+            .increment(is_paced.into());
         server
             .storage
             .set_readahead_rate(is_paced.then_some(options.shared_scan_rate.as_u64()));

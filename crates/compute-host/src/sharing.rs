@@ -2,7 +2,8 @@
 //!
 //! A *neighbour* is a compute of another tenant that has a client and is not busy. A compute without
 //! one may use the whole machine. Beside one, its log and its readahead are paced, and while it is
-//! busy its processes have idle priority (journal/tenant-isolation.md).
+//! busy its processes have idle priority. A neighbour on its log nodes or page nodes causes the same
+//! pacing (journal/tenant-isolation.md).
 
 use crate::{
     postgres::{ServerCpuClock, read_server_memory},

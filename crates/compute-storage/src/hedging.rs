@@ -8,11 +8,11 @@ use std::{pin::pin, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 use types::Replica;
 
-/// Calls go to the standby first once the owner has lost this many more than it has won.
-const STANDBY_PREFERENCE_LOSS_COUNT: u8 = 3;
+/// Calls go to the other replica first once the preferred one has lost this many more than it has won.
+const FALLBACK_LOSS_COUNT: u8 = 3;
 const LOSS_COUNT_MAX: u8 = 5;
-/// Meanwhile, one call in this time goes to the owner first.
-const OWNER_TRIAL_INTERVAL: Duration = Duration::from_millis(250);
+/// Meanwhile, one call in this time goes to the preferred one first.
+const TRIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// A replica that has failed is asked again while the other does not answer.
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(50);
@@ -23,15 +23,22 @@ pub enum CallKind {
     BulkRead,
     /// A read under a rate limit. Repeating it for slowness alone would double the limit.
     ThrottledRead,
+    /// A wait for ingest, after which reads use a later position.
+    Barrier,
     Control,
 }
 
 impl CallKind {
+    /// Rate limits are divided between the owners, and backpressure follows their lag.
+    pub fn may_prefer_standby(self) -> bool {
+        matches!(self, Self::SmallRead | Self::BulkRead | Self::Barrier)
+    }
+
     fn clamp_delay(self, delay: Duration) -> Duration {
         let (milliseconds_min, milliseconds_max) = match self {
             Self::SmallRead => (3, 100),
             Self::BulkRead => (20, 150),
-            Self::ThrottledRead | Self::Control => (25, 25),
+            Self::ThrottledRead | Self::Barrier | Self::Control => (25, 25),
         };
         delay.clamp(
             Duration::from_millis(milliseconds_min),
@@ -49,27 +56,37 @@ struct LatencyEstimate {
 
 #[derive(Default)]
 struct History {
-    owner_loss_count: u8,
+    prefers_standby: bool,
+    loss_count: u8,
     last_trial_at: Option<Instant>,
     /// Indexed by `CallKind`.
-    latencies: [LatencyEstimate; 4],
+    latencies: [LatencyEstimate; 5],
 }
 
 impl History {
+    fn rank_replicas(&self) -> [Replica; 2] {
+        if self.prefers_standby {
+            [Replica::Standby, Replica::Owner]
+        } else {
+            [Replica::Owner, Replica::Standby]
+        }
+    }
+
     /// Returns the replicas in the order in which to call them, and the delay between the calls.
     fn plan_call(&mut self, kind: CallKind) -> ([Replica; 2], Duration) {
         let LatencyEstimate { mean, deviation } = self.latencies[kind as usize];
         let delay = kind.clamp_delay(2 * mean + 4 * deviation);
-        if self.owner_loss_count >= STANDBY_PREFERENCE_LOSS_COUNT {
+        let [preferred, fallback] = self.rank_replicas();
+        if self.loss_count >= FALLBACK_LOSS_COUNT {
             if self
                 .last_trial_at
-                .is_some_and(|time| time.elapsed() < OWNER_TRIAL_INTERVAL)
+                .is_some_and(|time| time.elapsed() < TRIAL_INTERVAL)
             {
-                return ([Replica::Standby, Replica::Owner], delay);
+                return ([fallback, preferred], delay);
             }
             self.last_trial_at = Some(Instant::now());
         }
-        ([Replica::Owner, Replica::Standby], delay)
+        ([preferred, fallback], delay)
     }
 
     fn record_answer(
@@ -82,10 +99,11 @@ impl History {
         let LatencyEstimate { mean, deviation } = &mut self.latencies[kind as usize];
         *deviation = (*deviation * 31 + latency.abs_diff(*mean)) / 32;
         *mean = (*mean * 31 + latency) / 32;
-        if winner == Replica::Owner {
-            self.owner_loss_count = self.owner_loss_count.saturating_sub(1);
-        } else if first == Replica::Owner {
-            self.owner_loss_count = (self.owner_loss_count + 1).min(LOSS_COUNT_MAX);
+        let [preferred, _] = self.rank_replicas();
+        if winner == preferred {
+            self.loss_count = self.loss_count.saturating_sub(1);
+        } else if first == preferred {
+            self.loss_count = (self.loss_count + 1).min(LOSS_COUNT_MAX);
         }
     }
 }
@@ -104,6 +122,13 @@ fn is_final(replica: Replica, kind: ErrorKind) -> bool {
 }
 
 impl Hedger {
+    pub fn new(prefers_standby: bool) -> Self {
+        Self(Mutex::new(History {
+            prefers_standby,
+            ..History::default()
+        }))
+    }
+
     /// Returns the first answer to `call`. If both replicas fail, returns the owner's error.
     /// `probe` sends a request that no limit delays, and returns whether it succeeded.
     pub async fn call_replicas<T, F, P>(

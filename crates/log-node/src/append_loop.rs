@@ -10,7 +10,7 @@ use crate::{
     shared::{Failure, Shared},
 };
 use bytes::BytesMut;
-use log_protocol::{Answer, Rejection, Reply, Request};
+use log_protocol::{Answer, Command, Rejection, Reply, Request};
 use metrics::{Counter, Histogram, counter, histogram};
 use rpc::{
     log_stream::{StreamDecoder, StreamEncoder},
@@ -263,7 +263,11 @@ impl AppendLoop {
             let mut store = self.shared.store.lock();
             // A lease counts from a time after its request arrived.
             let now = self.shared.get_now();
+            let (mut writers, round_time) = (self.shared.recent_writers.lock(), Instant::now());
             for (origin, request) in self.requests.drain(..) {
+                if matches!(request.command, Command::Append { .. }) {
+                    writers.record_request(request.key.tenant, round_time);
+                }
                 let reply = store.handle_request(request, now);
                 self.replies.push((origin, reply));
             }

@@ -142,7 +142,10 @@ async fn publish_status(node: &Node, monitor: service::Monitor) {
         node.set_load(monitor.count_active_logs());
         let flush = tokio::time::timeout(DISK_STALL_TIMEOUT, monitor.flush_journal());
         let is_disk_stalled = flush.await.is_err();
-        node.update_condition(|condition| condition.is_disk_stalled = is_disk_stalled);
+        node.update_condition(|condition| {
+            condition.is_disk_stalled = is_disk_stalled;
+            condition.recent_tenants = monitor.list_recent_writers();
+        });
         if is_disk_stalled {
             tracing::warn!("the journal has not responded for {DISK_STALL_TIMEOUT:?}");
         } else {

@@ -27,7 +27,7 @@ use tokio::{
     sync::{Semaphore, mpsc, watch},
     task::JoinSet,
 };
-use types::{DiskId, Incarnation};
+use types::{DiskId, Incarnation, TenantId};
 
 const TASK_QUEUE_LENGTH: usize = 4096;
 const DISK_READS_MAX: usize = 8;
@@ -82,6 +82,7 @@ impl LogService {
             client,
             objects,
             store: Mutex::new(disk.store),
+            recent_writers: Mutex::default(),
             segments: Arc::new(disk.segments),
             disk_reads: Semaphore::new(DISK_READS_MAX),
             // No lease of an earlier process was granted after this time.
@@ -197,6 +198,10 @@ impl Monitor {
     /// Counts the logs in recent use.
     pub fn count_active_logs(&self) -> u64 {
         self.0.store.lock().active.len() as u64
+    }
+
+    pub fn list_recent_writers(&self) -> Vec<TenantId> {
+        Vec::from_iter(self.0.recent_writers.lock().iter_tenants(Instant::now()))
     }
 
     /// Returns once the append thread has completed a round, or has stopped.

@@ -34,6 +34,7 @@ pub struct Shared {
     pub objects: ObjectClient,
     /// Commits wait for this lock, so no holder performs I/O or unbounded work.
     pub store: Mutex<Store>,
+    pub recent_writers: Mutex<node::RecentTenants>,
     pub segments: Arc<Segments>,
     /// Limits the threads that read frames from the disk, each with its own buffer and heap.
     pub disk_reads: Semaphore,

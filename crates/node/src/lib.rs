@@ -4,6 +4,7 @@ mod directory;
 mod memory;
 mod options;
 mod reachability;
+mod recent_tenants;
 mod record;
 mod resident_memory;
 mod store_identity;
@@ -15,6 +16,7 @@ pub use directory::NodeDirectory;
 pub use memory::release_freed_memory;
 pub use options::{NodeOptions, Secret, parse_name};
 pub use reachability::watch_reachability;
+pub use recent_tenants::RecentTenants;
 pub use record::{Condition, NodeRecord, NodeStatus, Ping, ReadMetrics, Role};
 pub use resident_memory::{limit_resident_memory, read_memory_limit};
 pub use store_identity::{StoreId, create_store_identity};
@@ -26,6 +28,7 @@ use anyhow::Context;
 use object_client::ObjectClient;
 use parking_lot::Mutex;
 use std::{
+    collections::HashMap,
     fs::File,
     net::SocketAddr,
     path::{Path, PathBuf},
@@ -39,7 +42,7 @@ use tokio::{
     signal::unix::{SignalKind, signal},
 };
 use tokio_util::sync::CancellationToken;
-use types::{DiskId, NodeAddress, Timestamp};
+use types::{DiskId, NodeAddress, TenantId, Timestamp};
 
 const LOCK_FILE_NAME: &str = "node.lock";
 /// The subdirectories in which some role deletes files at its start.
@@ -63,6 +66,8 @@ pub struct Node {
     store_id: tokio::sync::watch::Receiver<Option<StoreId>>,
     load: Arc<AtomicU64>,
     condition: Arc<Mutex<Condition>>,
+    /// By name, the `Condition::recent_tenants` of the nodes that `watch_reachability` pings.
+    peer_tenants: Arc<Mutex<HashMap<String, Vec<TenantId>>>>,
     listener: Arc<Mutex<Option<TcpListener>>>,
     telemetry: telemetry::Telemetry,
     _lock_file: Arc<File>,
@@ -103,6 +108,7 @@ impl Node {
             store_id,
             load: Arc::default(),
             condition: Arc::default(),
+            peer_tenants: Arc::default(),
             listener: Arc::new(Mutex::new(Some(listener))),
             telemetry: telemetry::Telemetry::start(role, options.metrics_listen)?,
             _lock_file: Arc::new(lock_file),
@@ -127,6 +133,13 @@ impl Node {
     /// Changes what the replies to pings report.
     pub fn update_condition(&self, change: impl FnOnce(&mut Condition)) {
         change(&mut self.condition.lock());
+    }
+
+    /// Returns whether the storage node `peer` has recently served a tenant other than `tenant`.
+    pub fn has_other_tenant(&self, peer: &NodeAddress, tenant: TenantId) -> bool {
+        let peer_tenants = self.peer_tenants.lock();
+        let mut tenants = peer_tenants.get(&peer.name).into_iter().flatten();
+        tenants.any(|other| *other != tenant)
     }
 
     /// Serves `router` and pings, registers the node in the background, and returns once

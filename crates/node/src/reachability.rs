@@ -30,7 +30,12 @@ async fn ping_storage_nodes(node: &Node, roles: &[Role]) {
             let response = node
                 .client
                 .call_with_timeout(&target.address, &Ping, PING_TIMEOUT);
-            response.await.err()?;
+            if let Ok(status) = response.await {
+                node.peer_tenants
+                    .lock()
+                    .insert(target.name, status.condition.recent_tenants);
+                return None;
+            }
             let count = failure_counts.get(&target.name).unwrap_or(&0);
             Some((target.name, count.saturating_add(1)))
         };

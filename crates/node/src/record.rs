@@ -1,7 +1,7 @@
 //! What a node says about itself, in the object store and in reply to a ping.
 
 use serde::{Deserialize, Serialize};
-use types::{DiskId, Incarnation, NodeAddress, Timestamp};
+use types::{DiskId, Incarnation, NodeAddress, TenantId, Timestamp};
 
 rpc::define_requests! { Ping => NodeStatus, ReadMetrics => String }
 
@@ -72,4 +72,7 @@ pub struct Condition {
     /// This compute host's major versions, as numbers, because a later release may have others.
     #[serde(default)]
     pub postgres_versions: Vec<u32>,
+    /// Up to two tenants that have written to this log node, or made small reads from this page node.
+    #[serde(default)]
+    pub recent_tenants: Vec<TenantId>,
 }

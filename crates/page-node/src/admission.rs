@@ -9,6 +9,7 @@
 //! only the caches serve.
 
 use log_reader::{ReadBudget, ReadReservation};
+use node::RecentTenants;
 use parking_lot::Mutex;
 use rpc::ErrorKind;
 use std::{collections::HashMap, sync::Arc, time::Duration};
@@ -30,6 +31,7 @@ pub(crate) struct Admission {
     pages_in_flight_max: u32,
     small_reads: Queues,
     bulk_reads: Queues,
+    small_readers: Mutex<RecentTenants>,
     /// Holds only tenants with a rate limit.
     schedules: Mutex<HashMap<TenantId, RateSchedule>>,
 }
@@ -74,8 +76,26 @@ impl Admission {
             pages_in_flight_max,
             small_reads: Queues::new(pages_in_flight_max),
             bulk_reads: Queues::new(pages_in_flight_max),
+            small_readers: Mutex::default(),
             schedules: Mutex::default(),
         }
+    }
+
+    pub fn list_small_readers(&self) -> Vec<TenantId> {
+        Vec::from_iter(
+            self.small_readers
+                .lock()
+                .iter_tenants(Instant::now().into_std()),
+        )
+    }
+
+    /// Returns whether the read is large, and another tenant's small reads could wait behind it.
+    pub fn may_delay_neighbour(&self, tenant: TenantId, page_count: u64) -> bool {
+        page_count > SMALL_READ_PAGES_MAX
+            && self
+                .list_small_readers()
+                .iter()
+                .any(|other| *other != tenant)
     }
 
     /// Charges `tenant` for a read, and returns when it may start.
@@ -104,6 +124,9 @@ impl Admission {
     /// [`ReadPermit::try_cached_read`]. Cancel-safe.
     pub async fn admit_read(&self, tenant: TenantId, page_count: u64) -> ReadPermit<'_> {
         let queues = if page_count <= SMALL_READ_PAGES_MAX {
+            self.small_readers
+                .lock()
+                .record_request(tenant, Instant::now().into_std());
             &self.small_reads
         } else {
             &self.bulk_reads

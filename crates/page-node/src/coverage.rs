@@ -27,6 +27,10 @@ async fn update_coverage(registry: Arc<BranchRegistry>) {
         };
         publish_metrics(&usage);
         registry.cache_usage.send_replace(usage);
+        let tenants = registry.admission.list_small_readers();
+        registry
+            .node
+            .update_condition(|condition| condition.recent_tenants = tenants);
         sleep(UPDATE_INTERVAL).await;
     }
 }

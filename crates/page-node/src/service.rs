@@ -6,6 +6,7 @@ use crate::hint_bits::HintWriter;
 use crate::registry::BranchRegistry;
 use crate::standby::query_instances;
 use bytes::Bytes;
+use futures::{TryFutureExt, future::Either};
 use layers::MissPolicy;
 use rpc::page::{
     CloseBranches, CollectGarbage, FindCut, FlushBranch, GetBootState, GetPages, IngestStatus,
@@ -50,7 +51,14 @@ fn get_first_shard(spec: &BranchSpec) -> ShardId {
 }
 
 fn get_ingest_status(branch: &Branch) -> IngestStatus {
+    let identity = branch.identity;
+    let usage = branch
+        .registry
+        .cache_usage
+        .borrow()
+        .find_shard(identity.key.tenant, identity.shard);
     IngestStatus {
+        is_cached: usage.is_some_and(|usage| usage.is_covered && usage.is_warm()),
         ingested_lsn: branch.layers.get_ingested_lsn(),
         durable_lsn: branch.layers.get_durable_lsn(),
     }
@@ -112,7 +120,21 @@ async fn get_pages(registry: Arc<BranchRegistry>, request: GetPages) -> Result<B
     let mut permit = registry.admission.admit_read(key.tenant, page_count).await;
     metrics::counter!("bunting_page_reads_total").increment(page_count);
     branch.start_slru_prefetch(&ranges, lsn);
-    let read_pages = |policy| branch.reader.read_pages_with_policy(&ranges, lsn, policy);
+    let runs_in_background = registry
+        .admission
+        .may_delay_neighbour(key.tenant, page_count);
+    let read_pages = |policy| {
+        if !runs_in_background {
+            return Either::Left(branch.reader.read_pages_with_policy(&ranges, lsn, policy));
+        }
+        // The workers that serve requests take their tasks in arrival order.
+        let (reader, ranges) = (branch.reader.clone(), ranges.clone());
+        let read = async move { reader.read_pages_with_policy(&ranges, lsn, policy).await };
+        let task = registry.background_runtime.spawn(read);
+        Either::Right(
+            task.unwrap_or_else(|error| Err(layers::Error::Unavailable(error.to_string()).into())),
+        )
+    };
     let start_time = Instant::now();
     let mut pages = match permit
         .try_cached_read(|| read_pages(MissPolicy::Fail))

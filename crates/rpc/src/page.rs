@@ -118,6 +118,9 @@ pub struct IngestStatus {
     pub ingested_lsn: Lsn,
     /// Published layers hold every version up to this position.
     pub durable_lsn: Lsn,
+    /// The shard's current pages are on the node's disk.
+    #[serde(default)]
+    pub is_cached: bool,
 }
 
 /// Sent to shard 0. Searches the branch's own log up to the committed position `through_lsn` for

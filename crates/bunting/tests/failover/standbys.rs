@@ -201,3 +201,28 @@ async fn busy_tenant_is_split_with_no_operator_and_loses_its_standbys_when_idle(
     assert_eq!(workload.list_replicas().await[0], owners);
     workload.check_restore(time).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reads_follow_the_compute_to_the_zone_of_the_standby_and_back() {
+    const METRIC: &str = "bunting_page_reads_total";
+    let workload = start_workload("--page-nodes 2 --compute-hosts 2 --zones 2", &[]).await;
+    let cluster = &workload.cluster;
+    let mut load = workload.start_load().await;
+    let [owner, standby] = workload.wait_for_warm_standby().await;
+    for (local, remote) in [(&standby, &owner), (&owner, &standby)] {
+        load.stop_writers().await.unwrap();
+        cluster
+            .run_command(&["compute", "move", "ledger", "main"])
+            .await;
+        load = workload.start_load().await;
+        wait_until(&format!("{local} serves most reads"), async || {
+            let earlier_count = cluster.read_metric(remote, METRIC).await;
+            workload.wait_for_increase(local, METRIC, 1000.0).await;
+            cluster.read_metric(remote, METRIC).await - earlier_count < 250.0
+        })
+        .await;
+    }
+    load.stop_writers().await.unwrap();
+    workload.check_branch().await;
+    assert_eq!(workload.get_page_node().await, owner);
+}

@@ -7,6 +7,7 @@ mod cut_rule;
 mod fixture;
 mod fleet;
 mod invalid_input;
+mod neighbours;
 mod operations;
 mod refusals;
 mod rest_api;

@@ -12,6 +12,7 @@ mod rate_limit;
 mod sender;
 mod shipping;
 mod threads;
+mod window;
 
 pub use lease::Lease;
 pub use sender::LogSender;

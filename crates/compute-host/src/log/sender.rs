@@ -5,7 +5,7 @@ use super::{
     framing::Framer,
     lease::Lease,
     observer::{Observer, convert_stop_reason},
-    shipping::{Shipper, Throttle},
+    shipping::{LogLimit, Shipper, Throttle},
     threads::{LogThread, LogThreads},
 };
 use crate::{host::Host, succession::writer::read_current_writers};
@@ -16,10 +16,7 @@ use log_client::{LogWriter, WriterStart};
 use rpc::ErrorKind;
 use std::{
     io,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::{Arc, atomic::Ordering},
 };
 use tokio_util::sync::CancellationToken;
 use types::{ComputeSpec, Lsn, Timestamp};
@@ -31,8 +28,7 @@ pub struct LogSender {
     observer: Arc<Observer>,
     step_detector: StepDetector,
     branch_created_at: Timestamp,
-    /// `u64::MAX` if there is no limit.
-    bytes_per_second: Arc<AtomicU64>,
+    limit: Arc<LogLimit>,
     closed: CancellationToken,
 }
 
@@ -54,7 +50,10 @@ impl LogSender {
             observer,
             step_detector,
             branch_created_at: spec.created_at,
-            bytes_per_second: Arc::new(u64::MAX.into()),
+            limit: Arc::new(LogLimit {
+                bytes_per_second: u64::MAX.into(),
+                is_shared: false.into(),
+            }),
             closed: CancellationToken::new(),
         })
     }
@@ -98,7 +97,7 @@ impl LogSender {
             observer: self.observer.clone(),
             framer: Framer::new(checkpoint_end, start.end.max_commit_time),
             step_detector: self.step_detector,
-            throttle: Throttle::new(self.bytes_per_second.clone(), storage, ingest_lag_max),
+            throttle: Throttle::new(self.limit.clone(), storage, ingest_lag_max),
         };
         self.thread.runtime.spawn(
             self.closed
@@ -124,9 +123,11 @@ impl LogSender {
         self.writer.update_spec(spec.branch.log.clone());
     }
 
-    pub fn set_rate(&self, bytes_per_second: Option<u64>) {
-        self.bytes_per_second
+    pub fn set_rate(&self, bytes_per_second: Option<u64>, is_shared: bool) {
+        self.limit
+            .bytes_per_second
             .store(bytes_per_second.unwrap_or(u64::MAX), Ordering::Relaxed);
+        self.limit.is_shared.store(is_shared, Ordering::Relaxed);
     }
 
     pub async fn wait_until_durable(&self, lsn: Lsn) {

@@ -1,6 +1,9 @@
 //! The task that moves one compute's WAL from shared memory to the log writer.
 
-use super::{clock::StepDetector, framing::Framer, observer::Observer, rate_limit::RateLimiter};
+use super::{
+    clock::StepDetector, framing::Framer, observer::Observer, rate_limit::RateLimiter,
+    window::SharedWindow,
+};
 use crate::readiness::register_descriptor;
 use commit_channel::HostEnd;
 use compute_storage::ComputeStorage;
@@ -10,7 +13,7 @@ use std::{
     convert::Infallible,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Instant,
 };
@@ -104,9 +107,7 @@ impl Shipper {
             .observer
             .channel
             .read_wal(byte_count_max, |bytes| self.framer.add_bytes(bytes));
-        self.throttle
-            .limiter
-            .record_bytes(byte_count, Instant::now());
+        self.throttle.record_bytes(byte_count);
         let start_lsn = self.framer.get_framed_lsn();
         if let Some((wal, max_commit_time)) = self.framer.take_frame()? {
             // After the read, so that it covers every timestamp in the frame.
@@ -125,36 +126,65 @@ impl Shipper {
         match pause {
             Pause::NoWal => std::future::pending().await,
             Pause::NoSpace => self.writer.wait_for_space().await,
-            Pause::ThrottledUntil(time) => tokio::time::sleep_until(time.into()).await,
+            Pause::ThrottledUntil(time) => {
+                // A commit makes space in the window.
+                let _ =
+                    tokio::time::timeout_at(time.into(), self.observer.committed.notified()).await;
+            }
         }
     }
 }
 
-/// Applies the lower of the tenant's rate limit and the rate that ingest lag allows.
+pub struct LogLimit {
+    /// `u64::MAX` if there is no limit.
+    pub bytes_per_second: AtomicU64,
+    /// Whether the limit protects neighbours, and so comes with a window.
+    pub is_shared: AtomicBool,
+}
+
+/// Applies the lower of the tenant's limit and the rate that ingest lag allows.
 pub struct Throttle {
     limiter: RateLimiter,
-    tenant_rate: Arc<AtomicU64>,
+    window: SharedWindow,
+    limit: Arc<LogLimit>,
     storage: Arc<ComputeStorage>,
     lag_max: u64,
 }
 
 impl Throttle {
-    pub fn new(tenant_rate: Arc<AtomicU64>, storage: Arc<ComputeStorage>, lag_max: u64) -> Self {
+    pub fn new(limit: Arc<LogLimit>, storage: Arc<ComputeStorage>, lag_max: u64) -> Self {
         Self {
             limiter: RateLimiter::new(Instant::now()),
-            tenant_rate,
+            window: SharedWindow::new(Instant::now()),
+            limit,
             storage,
             lag_max,
         }
     }
 
     fn get_allowance(&mut self, framed_lsn: Lsn, channel: &HostEnd) -> Result<usize, Instant> {
-        let lag = self.storage.get_ingest_lag(framed_lsn);
-        let rate = get_lag_rate(lag, self.lag_max).min(self.tenant_rate.load(Ordering::Relaxed));
+        let (lag, now) = (self.storage.get_ingest_lag(framed_lsn), Instant::now());
+        let tenant_rate = self.limit.bytes_per_second.load(Ordering::Relaxed);
+        let rate = get_lag_rate(lag, self.lag_max).min(tenant_rate);
         let rate = (rate < u64::MAX).then_some(rate);
         channel.set_rate_limit(rate);
         self.limiter.set_rate(rate);
-        self.limiter.get_allowance(Instant::now())
+        let allowance = self.limiter.get_allowance(now)?;
+        if !self.limit.is_shared.load(Ordering::Relaxed) {
+            return Ok(allowance);
+        }
+        self.window.add_credit(channel.count_small_commits());
+        let uncommitted_bytes = framed_lsn.bytes_since(Lsn(channel.get_durable_lsn()));
+        Ok(allowance.min(
+            self.window
+                .get_allowance(tenant_rate, uncommitted_bytes, now)?,
+        ))
+    }
+
+    fn record_bytes(&mut self, byte_count: usize) {
+        let now = Instant::now();
+        self.limiter.record_bytes(byte_count, now);
+        self.window.record_bytes(byte_count, now);
     }
 }
 

@@ -1,5 +1,6 @@
 //! Calls to a branch's page nodes, repeated through restarts, takeovers and shard splits.
 
+mod locality;
 mod reads;
 
 use crate::hedging::{CallKind, Hedger};
@@ -9,7 +10,7 @@ use parking_lot::Mutex;
 use rpc::ErrorKind;
 use rpc::page::{GetBootState, OpenBranch, WaitForIngest};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering::SeqCst},
@@ -70,8 +71,10 @@ pub struct PageClient {
     pub is_snapshot: bool,
     pub pacer: Mutex<Pacer>,
     clients: Clients,
-    /// Cleared when an assignment changes.
-    hedgers: Mutex<BTreeMap<ShardId, Arc<Hedger>>>,
+    /// By shard, and by whether they prefer its standby. Cleared when an assignment changes.
+    hedgers: Mutex<BTreeMap<(ShardId, bool), Arc<Hedger>>>,
+    /// The shards whose standby serves reads first. Cleared with `hedgers`.
+    local_standbys: Mutex<BTreeSet<ShardId>>,
     spec: watch::Sender<Arc<ComputeSpec>>,
     /// Every block that is in neither the cache nor the overlay is unchanged since this position,
     /// and stays so at any later one. It never decreases.
@@ -113,6 +116,7 @@ impl PageClient {
             pacer: Mutex::default(),
             clients,
             hedgers: Mutex::default(),
+            local_standbys: Mutex::default(),
             spec: watch::Sender::new(Arc::new(spec)),
             read_lsn: AtomicU64::new(boot_lsn.0),
             boot_lsn,
@@ -133,6 +137,7 @@ impl PageClient {
             }
             if is_current && has_moved {
                 self.hedgers.lock().clear();
+                self.local_standbys.lock().clear();
             }
             is_current && has_moved
         });
@@ -197,7 +202,7 @@ impl PageClient {
                 .await
                 .is_ok()
         };
-        let hedger = self.hedgers.lock().entry(shard).or_default().clone();
+        let hedger = self.get_hedger(shard, kind);
         Box::pin(hedger.call_replicas(kind, call, probe)).await
     }
 
@@ -296,11 +301,12 @@ impl PageClient {
     }
 
     /// Returns the lowest ingested position, once it reaches `lsn` or the page nodes stop waiting.
-    async fn query_ingest(&self, spec: &ComputeSpec, lsn: Lsn) -> rpc::Result<Lsn> {
+    async fn query_ingest(&self, spec: &ComputeSpec, kind: CallKind, lsn: Lsn) -> rpc::Result<Lsn> {
         let key = self.key;
         let queries = list_shards(spec).map(|shard| async move {
             let request = WaitForIngest { key, shard, lsn };
-            self.send_control_request(spec, shard, &request).await
+            self.call_shard(&self.clients.small, spec, shard, kind, &request)
+                .await
         });
         let statuses = try_join_all(queries).await?;
         let positions = statuses.iter().map(|status| status.ingested_lsn);
@@ -322,7 +328,8 @@ impl PageClient {
         if self.is_snapshot {
             return std::future::pending().await;
         }
-        let query = |spec: Arc<_>| async move { self.query_ingest(&spec, lsn).await };
+        let query =
+            |spec: Arc<_>| async move { self.query_ingest(&spec, CallKind::Barrier, lsn).await };
         loop {
             match self.retry_call(query).await {
                 Ok(ingested_lsn) if ingested_lsn >= lsn => return,
@@ -377,6 +384,7 @@ impl PageClient {
             if has_failed {
                 self.failure.notify_one();
             }
+            self.update_local_standbys(&spec).await;
             let delay = if has_failed {
                 RETRY_DELAY_MAX
             } else {
@@ -415,7 +423,7 @@ impl PageClient {
                     self.open_shards(&spec).await?;
                     announced_generation = generation;
                 }
-                self.query_ingest(&spec, Lsn::ZERO).await
+                self.query_ingest(&spec, CallKind::Control, Lsn::ZERO).await
             };
             let result = timeout(STATUS_TIMEOUT, query).await;
             let ingested_lsn = result.ok().and_then(Result::ok);

@@ -9,13 +9,14 @@ use crate::{
     calls::call_answering_nodes,
     computes,
     error::Result,
+    placement::Topology,
     records::iter_shards,
     shards::{self, ShardChange},
 };
 use catalog::TenantRecord;
 use futures::future::join_all;
 use node::Role;
-use plan::{Adjustment, Planner, Reports};
+use plan::{Adjustment, LargeTenant, Planner, Reports};
 use rpc::page::GetCacheUsage;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use types::{ShardId, TenantId};
@@ -75,6 +76,15 @@ fn measure_tenants(reports: &Reports) -> BTreeMap<TenantId, TenantSize> {
     sizes
 }
 
+fn describe_tenant<'a>(topology: &'a Topology, record: &'a TenantRecord) -> LargeTenant<'a> {
+    let main = record.find_live_branch(api::DEFAULT_BRANCH).ok();
+    let host = main.and_then(|branch| topology.find_node(&branch.compute_host.name));
+    LargeTenant {
+        assignments: &record.page_shards,
+        compute_zone: host.map(|host| host.record.zone.as_str()),
+    }
+}
+
 impl Balancer {
     /// Adds every standby that is missing and fits, or else makes one split or a set of moves.
     pub async fn run_round(
@@ -116,7 +126,7 @@ impl Balancer {
         let topology = environment.get_topology();
         let assignments = large
             .iter()
-            .map(|(id, record)| (*id, &record.page_shards[..]))
+            .map(|(id, record)| (*id, describe_tenant(&topology, record)))
             .collect();
         let mut planner = Planner::new(&topology, &reports, &assignments, policy.node_read_rate);
         let mut changes = planner.add_standbys();

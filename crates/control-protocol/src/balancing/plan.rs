@@ -18,10 +18,18 @@ const TARGET_UTILIZATION_MAX: f64 = 0.9;
 const OVERFLOW_COST_FACTOR: f64 = 100.0;
 const MISSING_STANDBY_COST: f64 = 1.0;
 const SAME_ZONE_COST: f64 = 0.5;
+/// Equals the cost of a node at 82% of its disk or its read rate.
+const REMOTE_READ_COST: f64 = 0.1;
 const GAIN_MIN: f64 = 0.03;
 
 pub type Reports = BTreeMap<NodeAddress, CacheUsage>;
 pub type Changes = BTreeMap<TenantId, Vec<ShardChange>>;
+
+pub struct LargeTenant<'a> {
+    pub assignments: &'a [PageShard],
+    /// The zone of the main branch's compute host.
+    pub compute_zone: Option<&'a str>,
+}
 
 #[derive(Debug, PartialEq)]
 pub enum Adjustment {
@@ -51,6 +59,7 @@ struct Shard<'a> {
     tenant: TenantId,
     id: ShardId,
     assignment: &'a PageShard,
+    compute_zone: Option<&'a str>,
     placement: Placement,
     byte_count: f64,
     read_utilization: f64,
@@ -88,12 +97,26 @@ impl Placement {
     }
 }
 
+impl Shard<'_> {
+    fn find_local_node(&self, nodes: &[Node], placement: Placement) -> Option<usize> {
+        placement
+            .iter_nodes()
+            .find(|index| Some(nodes[*index].zone) == self.compute_zone)
+    }
+
+    /// Returns the index of the node that the compute reads from.
+    fn find_serving_node(&self, nodes: &[Node], placement: Placement) -> usize {
+        self.find_local_node(nodes, placement)
+            .unwrap_or(placement.owner)
+    }
+}
+
 impl<'a> Planner<'a> {
     /// `tenants` are the large ones. The others count as a fixed load of their nodes.
     pub fn new(
         topology: &'a Topology,
         reports: &'a Reports,
-        tenants: &BTreeMap<TenantId, &'a [PageShard]>,
+        tenants: &BTreeMap<TenantId, LargeTenant<'a>>,
         node_read_rate: u64,
     ) -> Self {
         let to_utilization = |rate: u64| rate as f64 / node_read_rate as f64;
@@ -129,7 +152,14 @@ impl<'a> Planner<'a> {
                 .or_default();
             *byte_count = usage.current_bytes.max(*byte_count);
         }
-        for (&tenant, assignments) in tenants {
+        for (
+            &tenant,
+            LargeTenant {
+                assignments,
+                compute_zone,
+            },
+        ) in tenants
+        {
             for (index, assignment) in (0..).zip(*assignments) {
                 let id = ShardId {
                     index,
@@ -152,6 +182,7 @@ impl<'a> Planner<'a> {
                     tenant,
                     id,
                     assignment,
+                    compute_zone: *compute_zone,
                     placement: Placement {
                         owner,
                         standby: standby.and_then(find_index),
@@ -164,7 +195,8 @@ impl<'a> Planner<'a> {
                         .and_then(find_usage)
                         .is_some_and(|usage| usage.is_covered && usage.is_warm()),
                 };
-                nodes[owner].read_utilization += shard.read_utilization;
+                let serving_index = shard.find_serving_node(&nodes, shard.placement);
+                nodes[serving_index].read_utilization += shard.read_utilization;
                 shard
                     .placement
                     .iter_nodes()
@@ -182,8 +214,9 @@ impl<'a> Planner<'a> {
         let (mut node, previous) = (self.nodes[index], shard.placement);
         node.byte_count += shard.byte_count
             * (f64::from(next.contains_node(index)) - f64::from(previous.contains_node(index)));
-        node.read_utilization += shard.read_utilization
-            * (f64::from(next.owner == index) - f64::from(previous.owner == index));
+        let get_share =
+            |placement| f64::from(shard.find_serving_node(&self.nodes, placement) == index);
+        node.read_utilization += shard.read_utilization * (get_share(next) - get_share(previous));
         node
     }
 
@@ -195,13 +228,17 @@ impl<'a> Planner<'a> {
             }
             Some(_) => 0.0,
         };
+        let get_cost = |placement| {
+            let is_remote = shard.find_local_node(&self.nodes, placement).is_none();
+            get_risk_cost(placement) + REMOTE_READ_COST * f64::from(is_remote)
+        };
         let added = next
             .iter_nodes()
             .filter(|index| !shard.placement.contains_node(*index));
         let node_gains = shard.placement.iter_nodes().chain(added).map(|index| {
             self.nodes[index].compute_cost() - self.project_node(index, shard, next).compute_cost()
         });
-        node_gains.sum::<f64>() + get_risk_cost(shard.placement) - get_risk_cost(next)
+        node_gains.sum::<f64>() + get_cost(shard.placement) - get_cost(next)
     }
 
     /// Returns the best placement of `shard` with `owner`, and its gain. Emptier disks win ties.

@@ -1,4 +1,4 @@
-use super::plan::{Adjustment, Planner, Reports};
+use super::plan::{Adjustment, LargeTenant, Planner, Reports};
 use crate::placement::{NodeView, Topology, compute_hash, tests::create_topology};
 use std::collections::{BTreeMap, BTreeSet};
 use types::{
@@ -13,6 +13,7 @@ struct Tenant {
     byte_count: u64,
     pages_per_second: u64,
     shards: Vec<PageShard>,
+    compute_zone: Option<&'static str>,
 }
 
 struct Cluster {
@@ -37,6 +38,7 @@ impl Cluster {
             byte_count,
             pages_per_second,
             shards: vec![shard.clone()],
+            compute_zone: None,
         };
         Self {
             tenants: loads.iter().map(build_tenant).collect(),
@@ -83,7 +85,10 @@ impl Cluster {
             .collect();
         let assignments = (0..)
             .map(TenantId)
-            .zip(self.tenants.iter().map(|tenant| &tenant.shards[..]))
+            .zip(self.tenants.iter().map(|tenant| LargeTenant {
+                assignments: &tenant.shards,
+                compute_zone: tenant.compute_zone,
+            }))
             .collect();
         let mut planner = Planner::new(&self.topology, &reports, &assignments, CAPACITY);
         let mut changes = planner.add_standbys();
@@ -219,7 +224,13 @@ fn places_no_standby_beside_an_owner_that_has_not_reported_yet() {
         report.shards.retain(|_| index < 10);
         reports.insert(node.record.node.clone(), report);
     }
-    let assignments = BTreeMap::from([(TenantId(0), &cluster.tenants[0].shards[..])]);
+    let assignments = BTreeMap::from([(
+        TenantId(0),
+        LargeTenant {
+            assignments: &cluster.tenants[0].shards,
+            compute_zone: None,
+        },
+    )]);
     let changes = Planner::new(&cluster.topology, &reports, &assignments, CAPACITY).add_standbys();
     let nodes = changes[&TenantId(0)]
         .iter()
@@ -235,4 +246,18 @@ fn relieves_many_full_nodes_in_a_few_rounds() {
     }
     (0..2).for_each(|seed| assert!(cluster.run_round(seed)));
     cluster.check_placement();
+}
+
+#[test]
+fn one_replica_follows_the_compute_to_each_zone_with_at_most_one_move() {
+    let mut cluster = Cluster::new(&["a", "b", "c"].repeat(2), &[(1000, 1000)]);
+    assert!(cluster.run_round(0));
+    for zone in ["b", "c", "a", "c", "b"] {
+        cluster.tenants[0].compute_zone = Some(zone);
+        cluster.run_round(1);
+        assert!(!cluster.run_round(2));
+        let nodes = cluster.tenants[0].shards[0].iter_nodes();
+        let views = nodes.filter_map(|node| cluster.topology.find_node(&node.name));
+        assert_eq!(views.filter(|view| view.record.zone == zone).count(), 1);
+    }
 }

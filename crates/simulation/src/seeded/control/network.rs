@@ -42,6 +42,7 @@ impl Controller {
         Ok(IngestStatus {
             ingested_lsn: layers.get_ingested_lsn(),
             durable_lsn: request.lsn,
+            is_cached: false,
         })
     }
 
