@@ -46,6 +46,28 @@ pub struct HandOverPlan {
     computes: Vec<Move<BranchId>>,
 }
 
+/// Returns the hosts on which a new connection may find the compute of `branch`, most likely first.
+pub fn predict_compute_hosts(
+    topology: &Topology,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> Vec<NodeAddress> {
+    let writer = if topology.is_down(&branch.compute_host) {
+        let candidates = topology
+            .clone()
+            .restrict_to_version(tenant.postgres_major_version);
+        plan_compute_move(&candidates, tenant.id, branch).map(|plan| plan.target)
+    } else {
+        Some(branch.compute_host.clone())
+    };
+    let successors = branch
+        .successors
+        .iter()
+        .rev()
+        .map(|successor| successor.host.clone());
+    writer.into_iter().chain(successors).collect()
+}
+
 fn plan_compute_move(
     topology: &Topology,
     tenant: TenantId,

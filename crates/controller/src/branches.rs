@@ -78,7 +78,9 @@ pub fn describe_branches(
 fn build_url(controller: &Controller, tenant: &TenantRecord, branch: &BranchRecord) -> String {
     let addresses = controller.options.proxy_addresses.iter();
     let address = addresses.min_by_key(|address| compute_hash(tenant.id.0, address));
-    let address = address.expect("--proxy-address is required");
+    let address = crate::dns::issue_address(controller, &tenant.name, &branch.name)
+        .or(address.cloned())
+        .expect("--proxy-address or --branch-domain is required");
     let is_loopback = address.starts_with("localhost:")
         || address
             .parse()

@@ -10,6 +10,7 @@ mod branches;
 mod changes;
 mod cleanup_clock;
 mod diff;
+mod dns;
 mod early_start;
 mod environment;
 mod health;
@@ -72,10 +73,12 @@ pub struct Options {
     #[arg(
         long = "proxy-address",
         env = "BUNTING_PROXY_ADDRESS",
-        required = true,
+        required_unless_present = "branch_domain",
         value_delimiter = ','
     )]
     pub proxy_addresses: Vec<String>,
+    #[command(flatten)]
+    pub dns: dns::DnsOptions,
     /// How long a log node may be down before its logs are copied to another
     #[arg(long, env = "BUNTING_LOG_REPAIR_DELAY", default_value = "30s", value_parser = humantime::parse_duration)]
     pub log_repair_delay: Duration,
@@ -98,6 +101,7 @@ struct Controller {
     catalog: Arc<Catalog>,
     logs: log_client::LogClient,
     health: Health,
+    tenant_index: dns::TenantIndex,
     repair_rate: environment::RepairRate,
     rate_limits: http::RateLimits,
     /// The last cluster record that was read.
@@ -125,6 +129,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         catalog: Catalog::new(&node.objects),
         logs: log_client::LogClient::new(node.client.clone()),
         health: Health::default(),
+        tenant_index: Default::default(),
         rate_limits: http::RateLimits::default(),
         cluster: Mutex::default(),
         scheduled_jobs: Cache::new(SCHEDULED_TENANTS_CACHED_MAX),
@@ -135,6 +140,8 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     });
     let router = rpc::Router::new()
         .add_route(controller.clone(), routes::get_compute_spec)
+        .add_route(controller.clone(), dns::resolve_host_name)
+        .add_route(controller.clone(), dns::find_tenant_name)
         .add_route(controller.clone(), routes::designate_successor)
         .add_route(controller.clone(), routes::resolve_successors)
         .add_route(controller.clone(), routes::read_current_log);
@@ -168,7 +175,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         wait_for_discovery(&controller).await;
         http::serve_api(controller.clone(), listener, tls).await
     };
-    tokio::try_join!(background, api)?;
+    tokio::try_join!(background, api, dns::serve_zone(controller.clone()))?;
     Ok(())
 }
 

@@ -1,6 +1,7 @@
 //! What every server role shares: options, registration, pings, telemetry and shutdown.
 
 mod directory;
+mod host_label;
 mod memory;
 mod options;
 mod reachability;
@@ -13,6 +14,7 @@ mod threads;
 mod tls;
 
 pub use directory::NodeDirectory;
+pub use host_label::{HostLabel, HostLabelKey, TenantHash};
 pub use memory::release_freed_memory;
 pub use options::{NodeOptions, Secret, parse_name};
 pub use reachability::watch_reachability;
@@ -59,6 +61,7 @@ pub struct Node {
     pub data_directory: PathBuf,
     pub client: rpc::Client,
     pub credentials: rpc::Credentials,
+    pub host_labels: HostLabelKey,
     pub objects: ObjectClient,
     pub directory: NodeDirectory,
     /// Cancelled on SIGTERM or SIGINT.
@@ -92,6 +95,11 @@ impl Node {
         let client = rpc::Client::new(credentials.clone());
         let (objects, store_id) =
             store_identity::connect_store(&options.object_store, role, &data_directory)?;
+        let host = address.rsplit_once(':').map_or(&*address, |(host, _)| host);
+        let condition = Condition {
+            machine: options.machine.unwrap_or_else(|| host.to_owned()),
+            ..Condition::default()
+        };
         Ok(Self {
             role,
             address: NodeAddress {
@@ -103,12 +111,13 @@ impl Node {
             directory: NodeDirectory::new(objects.clone(), client.clone()),
             client,
             credentials,
+            host_labels: HostLabelKey::from_secret(options.cluster_secret.expose_value()),
             objects,
             shutdown: watch_signals()?,
             store_id,
             load: Arc::default(),
-            condition: Arc::default(),
             peer_tenants: Arc::default(),
+            condition: Arc::new(Mutex::new(condition)),
             listener: Arc::new(Mutex::new(Some(listener))),
             telemetry: telemetry::Telemetry::start(role, options.metrics_listen)?,
             _lock_file: Arc::new(lock_file),

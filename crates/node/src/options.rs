@@ -23,6 +23,9 @@ pub struct NodeOptions {
     /// The failure zone; a log's members are placed in different zones
     #[arg(long, env = "BUNTING_ZONE", default_value = "default")]
     pub zone: String,
+    /// Equal for a compute host and the proxy beside it [default: the host of --advertise]
+    #[arg(long, env = "BUNTING_MACHINE")]
+    pub machine: Option<String>,
     /// The IP:PORT that serves /metrics and /health over HTTP
     #[arg(long, env = "BUNTING_METRICS_LISTEN")]
     pub metrics_listen: Option<SocketAddr>,

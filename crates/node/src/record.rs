@@ -61,6 +61,12 @@ pub struct NodeStatus {
 /// What a role reports about itself, such as faults that do not keep it from answering pings.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Condition {
+    /// The value of `--machine`.
+    #[serde(default)]
+    pub machine: String,
+    /// The addresses at which clients reach this proxy.
+    #[serde(default)]
+    pub public_addresses: Vec<std::net::IpAddr>,
     /// Set by a log node.
     pub incarnation: Option<Incarnation>,
     /// Set by a log node whose journal accepts no write.

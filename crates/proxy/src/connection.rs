@@ -4,7 +4,6 @@ use crate::{
     busy_poll::BusyPoller,
     forward::Session,
     refusal::Refusal,
-    route::extract_route,
     routing::Router,
     startup::{self, Packet},
 };
@@ -143,7 +142,14 @@ impl Proxy {
                 "TLS is required: connect with sslmode=require",
             ));
         }
-        let (route, startup) = extract_route(&startup)?;
+        let server_name = match client {
+            Connection::Tls(tls) => tls.stream.get_ref().1.server_name(),
+            Connection::Cleartext(_) => None,
+        };
+        let (route, startup) = self
+            .router
+            .resolve_route(&startup, server_name.unwrap_or_default(), peer)
+            .await?;
         let admitted = self.router.admit_client(&route, peer).await?;
         Ok(Some(Session {
             startup,

@@ -16,7 +16,7 @@ use busy_poll::BusyPoller;
 use connection::Proxy;
 use node::{Node, NodeOptions, Role, RuntimeThreads, TlsOptions};
 use std::{
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     num::{NonZeroU32, NonZeroUsize},
     sync::Arc,
     time::Duration,
@@ -34,6 +34,14 @@ pub struct Options {
     /// The IP:PORT on which PostgreSQL clients connect
     #[arg(long, env = "BUNTING_POSTGRES_LISTEN")]
     pub postgres_listen: SocketAddr,
+    /// The IP addresses that the zone of --branch-domain lists for this proxy
+    /// [default: that of --postgres-listen, unless it is 0.0.0.0 or ::]
+    #[arg(
+        long = "public-address",
+        env = "BUNTING_PUBLIC_ADDRESS",
+        value_delimiter = ','
+    )]
+    pub public_addresses: Vec<IpAddr>,
     #[command(flatten)]
     pub tls: TlsOptions,
     /// Relay also for a compute on this machine, instead of passing it the client's socket.
@@ -57,6 +65,11 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     let node = Node::start(Role::Proxy, options.node).await?;
     let tls = options.tls.load_server_config(options.postgres_listen)?;
     let listener = node::bind_listener(options.postgres_listen)?;
+    let (mut addresses, listen_address) = (options.public_addresses, options.postgres_listen.ip());
+    if addresses.is_empty() && !listen_address.is_unspecified() {
+        addresses.push(listen_address);
+    }
+    node.update_condition(|condition| condition.public_addresses = addresses);
     let router = routing::Router::new(node.clone(), options.wakes_per_second);
     let requests = rpc::Router::new().add_route(
         router.takeovers.clone(),

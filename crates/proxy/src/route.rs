@@ -1,7 +1,8 @@
 //! The branch that a startup message names. No I/O.
 //!
-//! The route is the suffix of the user name `ROLE.TENANT.BRANCH`, or the value of the setting
-//! `bunting.route`. Tenant and branch names contain no dot, so a role's name may contain any.
+//! The route is the suffix of the user name `ROLE.TENANT.BRANCH`, the value of the setting
+//! `bunting.route`, or that of the TLS server name. Tenant and branch names contain no dot,
+//! so a role's name may contain any.
 
 use crate::refusal::Refusal;
 use bytes::Bytes;
@@ -10,6 +11,8 @@ use types::names::{OWNER_ROLE, ROUTE_PARAMETER};
 /// The length and the protocol version.
 const HEADER_BYTES: usize = 8;
 const USER_PARAMETER: &[u8] = b"user";
+const SETTING_SOURCE: &str = "bunting.route (from options or PGOPTIONS)";
+const HOST_SOURCE: &str = "the host name";
 
 /// A name and a value, in the client's encoding.
 type Parameter<'a> = [&'a [u8]; 2];
@@ -30,8 +33,8 @@ impl Route {
 }
 
 /// Returns the route in the startup message `packet`, and the message for PostgreSQL, in which the
-/// user name is only the role.
-pub fn extract_route(packet: &[u8]) -> Result<(Route, Bytes), Refusal> {
+/// user name is only the role. `host_route` is the route of the TLS server name.
+pub fn extract_route(packet: &[u8], host_route: Option<Route>) -> Result<(Route, Bytes), Refusal> {
     let (header, body) = packet.split_at(HEADER_BYTES);
     let fields: Vec<&[u8]> = body.split(|byte| *byte == 0).collect();
     let mut parameters: Vec<Parameter> = fields.as_chunks().0.to_vec();
@@ -44,25 +47,50 @@ pub fn extract_route(packet: &[u8]) -> Result<(Route, Bytes), Refusal> {
     // As in PostgreSQL, the last value of a repeated parameter applies.
     let user = parameters.iter().rfind(|[name, _]| *name == USER_PARAMETER);
     let user = user.map(|[_, value]| *value).unwrap_or_default();
-    let (role, route) = resolve_user(user, find_route_setting(&parameters)?)?;
+    let setting = find_route_setting(&parameters)?;
+    if let (Some(setting), Some(host_route)) = (&setting, &host_route)
+        && setting != host_route
+    {
+        return Err(describe_conflict(
+            (setting, SETTING_SOURCE),
+            (host_route, HOST_SOURCE),
+        ));
+    }
+    let source = if setting.is_some() {
+        SETTING_SOURCE
+    } else {
+        HOST_SOURCE
+    };
+    let (role, route) = resolve_user(user, setting.or(host_route), source)?;
     parameters.retain(|[name, _]| *name != USER_PARAMETER);
     parameters.insert(0, [USER_PARAMETER, role]);
     Ok((route, encode_startup(header, &parameters)))
 }
 
-/// Returns the role and the route for the user name `user` and the value of `bunting.route`.
-fn resolve_user(user: &[u8], setting: Option<Route>) -> Result<(&[u8], Route), Refusal> {
+fn describe_conflict(first: (&Route, &str), second: (&Route, &str)) -> Refusal {
+    let [first, second] = [first, second]
+        .map(|(Route { tenant, branch }, source)| format!("{tenant}.{branch} in {source}"));
+    Refusal::new_rejection(format!(
+        "the connection names two branches: {first}, and {second}"
+    ))
+}
+
+/// Returns the role and the route for the user name `user`, and the route `setting` from `source`.
+fn resolve_user<'a>(
+    user: &'a [u8],
+    setting: Option<Route>,
+    source: &str,
+) -> Result<(&'a [u8], Route), Refusal> {
     match (split_user(user), setting) {
         (result, None) => result,
         (Ok((role, route)), Some(setting)) if route == setting => Ok((role, route)),
-        (Ok((role, route)), Some(Route { tenant, branch }))
-            if role == OWNER_ROLE.as_bytes() || route.tenant == tenant =>
+        (Ok((role, route)), Some(setting))
+            if role == OWNER_ROLE.as_bytes() || route.tenant == setting.tenant =>
         {
-            Err(Refusal::new_rejection(format!(
-                "the connection names two branches: {}.{} in the user name, and {tenant}.{branch} \
-                 in {ROUTE_PARAMETER}; remove that setting from options or PGOPTIONS",
-                route.tenant, route.branch
-            )))
+            Err(describe_conflict(
+                (&route, "the user name"),
+                (&setting, source),
+            ))
         }
         // The whole name is a role, such as `ann.lee@example.com`. If the suffix was meant as a
         // route, no such role exists and authentication fails.
@@ -160,7 +188,7 @@ mod tests {
         ] {
             let [packet, expected] = [user, expected_role]
                 .map(|name| build_packet(format!("user\0{name}\0{rest}").as_bytes()));
-            let (route, forwarded) = extract_route(&packet).unwrap();
+            let (route, forwarded) = extract_route(&packet, None).unwrap();
             assert_eq!([route.tenant, route.branch], ["acme", "main"]);
             assert_eq!(forwarded, expected);
         }
@@ -169,7 +197,7 @@ mod tests {
     #[test]
     fn forwards_the_last_user_name_in_its_own_encoding() {
         let packet = build_packet(b"user\0a.b.c\0user\0ren\xe9.acme.main\0");
-        let (_, forwarded) = extract_route(&packet).unwrap();
+        let (_, forwarded) = extract_route(&packet, None).unwrap();
         assert_eq!(forwarded, build_packet(b"user\0ren\xe9\0"));
     }
 
@@ -186,7 +214,7 @@ mod tests {
             ("user\0owner.a.b", "terminated list"),
             ("user\0owner.a.b\0\0x\0", "terminated list"),
         ] {
-            let refusal = extract_route(&build_packet(parameters.as_bytes())).unwrap_err();
+            let refusal = extract_route(&build_packet(parameters.as_bytes()), None).unwrap_err();
             assert!(refusal.message.contains(expected), "{refusal:?}");
         }
     }

@@ -4,13 +4,19 @@
 //! Moving, renaming or deleting a branch increments that generation, so an outdated route fails
 //! instead of reaching the wrong branch. A start uses a controller's spec whenever one answers.
 
-use crate::{liveness::HostWatcher, refusal::Refusal, route::Route, takeovers::Takeovers};
+use crate::{
+    liveness::HostWatcher,
+    refusal::Refusal,
+    route::{Route, extract_route},
+    takeovers::Takeovers,
+};
+use bytes::Bytes;
 use governor::{DefaultKeyedRateLimiter, Quota};
-use node::{Node, Role};
+use node::{HostLabel, Node, Role};
 use quick_cache::sync::Cache;
 use rpc::{
     ErrorKind, Stream,
-    controller::{BranchSelector, GetComputeSpec},
+    controller::{BranchSelector, GetComputeSpec, ResolveHostName},
     ingress::{self, Admission, CancelQuery, ConnectClient},
 };
 use std::{net::IpAddr, num::NonZeroU32, ops::Range, sync::Arc, time::Duration};
@@ -42,6 +48,8 @@ pub struct Router {
     hosts: HostWatcher,
     pub takeovers: Takeovers,
     specs: Cache<Route, Arc<ComputeSpec>>,
+    /// A label always stands for the same route.
+    host_routes: Cache<HostLabel, Route>,
     wake_limiter: DefaultKeyedRateLimiter<IpAddr>,
 }
 
@@ -53,6 +61,7 @@ impl Router {
             takeovers: Takeovers::default(),
             node,
             specs: Cache::new(CACHED_ROUTES_MAX),
+            host_routes: Cache::new(CACHED_ROUTES_MAX),
             wake_limiter: governor::RateLimiter::keyed(
                 Quota::per_second(wakes_per_second).allow_burst(burst),
             ),
@@ -61,6 +70,38 @@ impl Router {
 
     pub fn get_peer_zone(&self, address: &str) -> rpc::traffic::PeerZone {
         self.node.client.get_peer_zone(address)
+    }
+
+    /// Like `extract_route`, for a client that has sent `server_name` in its TLS handshake.
+    pub async fn resolve_route(
+        &self,
+        packet: &[u8],
+        server_name: &str,
+        peer: IpAddr,
+    ) -> Result<(Route, Bytes), Refusal> {
+        let (key, result) = (&self.node.host_labels, extract_route(packet, None));
+        let Some(label) = key.verify_label(server_name) else {
+            return result;
+        };
+        if result
+            .as_ref()
+            .is_ok_and(|(route, _)| key.derive_label(&route.tenant, &route.branch) == label)
+        {
+            return result;
+        }
+        let ask_controller = async {
+            self.check_rate(peer)?;
+            let request = ResolveHostName {
+                host_name: server_name.to_owned(),
+            };
+            let (tenant, branch) = self.node.directory.call_controller(&request).await?;
+            Ok::<_, Refusal>(Route { tenant, branch })
+        };
+        let route = self
+            .host_routes
+            .get_or_insert_async(&label, ask_controller)
+            .await?;
+        extract_route(packet, Some(route))
     }
 
     pub async fn admit_client(&self, route: &Route, peer: IpAddr) -> Result<Admitted, Refusal> {

@@ -5,6 +5,8 @@ use types::{BranchId, ComputeSpec, LogSpec, Successor};
 
 crate::define_requests! {
     GetComputeSpec => ComputeSpec,
+    ResolveHostName => (String, String),
+    FindTenantName => Option<String>,
     ReadCurrentLog => (LogSpec, u32, Vec<Successor>),
 }
 
@@ -31,4 +33,16 @@ pub struct GetComputeSpec {
 pub struct ReadCurrentLog {
     pub tenant_name: String,
     pub branch: BranchId,
+}
+
+/// Returns the names of the tenant and the branch whose URL has `host_name`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ResolveHostName {
+    pub host_name: String,
+}
+
+/// Returns the name with this hash from a host label, if the controller has it in memory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindTenantName {
+    pub tenant_hash: [u8; 8],
 }

@@ -15,7 +15,8 @@ use jiff::Timestamp;
 use crate::ledger::{Depth, Ledger};
 
 /// Lets a client leave a proxy whose machine is gone, for another address of the same name.
-const REMOTE_PARAMETERS: &str = "&connect_timeout=1&tcp_user_timeout=3&keepalives_idle=2&keepalives_interval=1&load_balance_hosts=random";
+const REMOTE_PARAMETERS: &str =
+    "&connect_timeout=1&tcp_user_timeout=3&keepalives_idle=2&keepalives_interval=1";
 
 /// The REST calls that the scenarios use.
 struct Fleet {
@@ -149,6 +150,24 @@ impl Fleet {
 
     async fn suspend_compute(&self, branch: &Branch) -> anyhow::Result<()> {
         self.control_compute(branch, "suspend", false).await
+    }
+
+    async fn move_compute(&self, branch: &Branch, host: &str) -> anyhow::Result<()> {
+        let path = [
+            "tenants",
+            &branch.tenant,
+            "branches",
+            &branch.name,
+            "compute",
+            "move",
+        ];
+        let body = api::MoveCompute {
+            to: Some(host.to_owned()),
+        };
+        self.service
+            .call_endpoint::<api::ComputeState>(Method::POST, &path, &body)
+            .await
+            .map(drop)
     }
 
     async fn change_settings(

@@ -24,9 +24,8 @@ const OPERATION_TIMEOUT: Duration = Duration::from_secs(180);
 /// Costs are counted from this time on, when the log of the set-up is archived.
 const SETTLING_DURATION_MAX: Duration = Duration::from_secs(10);
 const ACCOUNT_ZIPF_EXPONENT: f64 = 0.8;
-/// A tenant has as many connections as keep each below this many transactions per second.
-const WRITER_RATE_MAX: f64 = 50.0;
-const WRITER_COUNT_MAX: usize = 200;
+/// Connections besides the writers', and those of writers that a lost proxy has left open.
+const SPARE_CONNECTION_COUNT: u32 = 100;
 const BUSY_SHARED_BUFFERS_BYTES: u64 = 1 << 30;
 
 #[derive(clap::Args)]
@@ -50,7 +49,16 @@ pub(crate) struct Options {
     /// Transactions per second of each busy tenant
     #[arg(long, value_name = "TPS", default_value_t = 15_000, value_parser = clap::value_parser!(u32).range(1..))]
     busy_rate: u32,
-    /// Start the busy tenants this much earlier, and keep the active ones suspended until then
+    /// A tenant has as many connections as keep each below this many transactions per second
+    #[arg(long, value_name = "TPS", default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
+    connection_rate: u32,
+    /// The most connections of one tenant
+    #[arg(long = "max-connections", value_name = "N", default_value_t = 400, value_parser = clap::value_parser!(u32).range(1..))]
+    connection_count_max: u32,
+    /// The compute hosts to which the busy tenants are moved, in turn [default: the service places them]
+    #[arg(long = "busy-host", value_name = "NAME", value_delimiter = ',')]
+    busy_hosts: Vec<String>,
+    /// Start the busy tenants this much earlier, and wake the active ones in the second half of that time
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     busy_lead_time: Option<Duration>,
     /// Kills of a random active tenant's PostgreSQL
@@ -129,29 +137,38 @@ impl Tenant {
         fleet: &Fleet,
         name: String,
         rate: Option<f64>,
-        is_busy: bool,
-        clock_tolerance: Duration,
+        busy_index: Option<u32>,
+        options: &Options,
     ) -> anyhow::Result<Arc<Self>> {
         let main = fleet.create_tenant(&name).await?;
-        if is_busy {
+        let is_busy = busy_index.is_some();
+        let writer_count = rate
+            .map_or(1, |rate| {
+                (rate / f64::from(options.connection_rate)).ceil() as u32
+            })
+            .min(options.connection_count_max);
+        if is_busy || writer_count > SPARE_CONNECTION_COUNT {
             let settings = api::TenantSettings {
-                shared_buffers_bytes: Some(BUSY_SHARED_BUFFERS_BYTES),
+                shared_buffers_bytes: is_busy.then_some(BUSY_SHARED_BUFFERS_BYTES),
+                max_connections: Some(writer_count + SPARE_CONNECTION_COUNT),
                 ..Default::default()
             };
             fleet.change_settings(&name, &settings).await?;
         }
-        let writer_count = rate
-            .map_or(1, |rate| (rate / WRITER_RATE_MAX).ceil() as usize)
-            .min(WRITER_COUNT_MAX);
+        if let Some(host) =
+            busy_index.and_then(|index| options.busy_hosts.iter().cycle().nth(index as usize))
+        {
+            fleet.move_compute(&main, host).await?;
+        }
         let account_count = if is_busy {
             100_000
         } else {
             200 * writer_count as i32
         };
-        let ledger = Ledger::create(main.get_bulk_url(), account_count, writer_count)
+        let ledger = Ledger::create(main.get_bulk_url(), account_count, writer_count as usize)
             .await
             .context(name)?
-            .with_clock_tolerance(clock_tolerance);
+            .with_clock_tolerance(options.clock_tolerance);
         let load = LoadOptions {
             zipf_exponent: ACCOUNT_ZIPF_EXPONENT,
             rate,
@@ -239,21 +256,15 @@ async fn create_active_tenants(
         .map(|rank| 1.0 / f64::from(rank))
         .sum();
     let creations = (1..=options.active_count + options.busy_count).map(|rank| {
-        let is_busy = rank > options.active_count;
-        let rate = if is_busy {
+        let busy_index = rank.checked_sub(options.active_count + 1);
+        let rate = if busy_index.is_some() {
             Some(f64::from(options.busy_rate))
         } else {
             options
                 .rate
                 .map(|rate| f64::from(rate) / f64::from(rank) / weight_sum)
         };
-        Tenant::create(
-            fleet,
-            format!("{prefix}-{rank}"),
-            rate,
-            is_busy,
-            options.clock_tolerance,
-        )
+        Tenant::create(fleet, format!("{prefix}-{rank}"), rate, busy_index, options)
     });
     stream::iter(creations)
         .buffered(options.population.concurrency.into())
@@ -295,7 +306,14 @@ pub(crate) async fn run_scenario(options: &Options) -> anyhow::Result<Figures> {
     let start_writers =
         |tenant: &Arc<Tenant>| tokio::spawn(tenant.clone().run_writers(is_stopping.clone()));
     let busy_writers: Vec<_> = busy.iter().map(start_writers).collect();
-    sleep(lead_time).await;
+    let wakes = (0..).zip(active).map(async |(index, tenant)| {
+        sleep(lead_time / 2 + lead_time / 3 * index / options.active_count).await;
+        retry_operation(|| crate::connect_client(tenant.main.get_bulk_url()))
+            .await
+            .map(drop)
+    });
+    let (wakes, ()) = tokio::join!(try_join_all(wakes), sleep(lead_time));
+    wakes?;
     let (start, duration) = (Timestamp::now(), options.duration);
     eprintln!(
         "{} tenants commit from {start} for {duration:?}",
@@ -378,12 +396,17 @@ pub(crate) async fn run_scenario(options: &Options) -> anyhow::Result<Figures> {
             let commits = tenants
                 .iter()
                 .flat_map(|tenant| tenant.ledger.find_commits(start, start + length));
-            let latencies: Vec<_> = commits.map(|commit| get_latency(&commit)).collect();
+            let latencies: Vec<_> = commits.clone().map(|commit| get_latency(&commit)).collect();
             figures.add_figure(
                 format!("{label}{kind}tps"),
                 latencies.len() as f64 / length.as_secs_f64(),
             );
             figures.add_latencies(&format!("{label}{kind}commit"), latencies);
+            // Without the time behind schedule.
+            let response_times = commits.map(|commit| {
+                Duration::from_micros(commit.acknowledged_at.abs_diff(commit.sent_at))
+            });
+            figures.add_latencies(&format!("{label}{kind}response"), response_times.collect());
         }
         for (name, samples) in &samples {
             let samples = samples

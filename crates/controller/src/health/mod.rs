@@ -26,6 +26,11 @@ pub struct Health {
 }
 
 impl Health {
+    /// Returns the last reply of node `name` to a ping.
+    pub fn get_status(&self, name: &str) -> Option<NodeStatus> {
+        self.nodes.lock().0.get(name)?.status.clone()
+    }
+
     /// Returns the earliest of this controller's clock, the median of the log nodes' clocks, and
     /// what the monotonic clock allows. Cleanup uses it, so a clock that jumps ahead, even on every
     /// node at once, erases nothing early.
