@@ -152,24 +152,6 @@ impl Fleet {
         self.control_compute(branch, "suspend", false).await
     }
 
-    async fn move_compute(&self, branch: &Branch, host: &str) -> anyhow::Result<()> {
-        let path = [
-            "tenants",
-            &branch.tenant,
-            "branches",
-            &branch.name,
-            "compute",
-            "move",
-        ];
-        let body = api::MoveCompute {
-            to: Some(host.to_owned()),
-        };
-        self.service
-            .call_endpoint::<api::ComputeState>(Method::POST, &path, &body)
-            .await
-            .map(drop)
-    }
-
     async fn change_settings(
         &self,
         tenant: &str,

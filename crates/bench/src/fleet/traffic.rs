@@ -23,6 +23,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(180);
 /// Costs are counted from this time on, when the log of the set-up is archived.
 const SETTLING_DURATION_MAX: Duration = Duration::from_secs(10);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 const ACCOUNT_ZIPF_EXPONENT: f64 = 0.8;
 /// Connections besides the writers', and those of writers that a lost proxy has left open.
 const SPARE_CONNECTION_COUNT: u32 = 100;
@@ -55,9 +56,9 @@ pub(crate) struct Options {
     /// The most connections of one tenant
     #[arg(long = "max-connections", value_name = "N", default_value_t = 400, value_parser = clap::value_parser!(u32).range(1..))]
     connection_count_max: u32,
-    /// The compute hosts to which the busy tenants are moved, in turn [default: the service places them]
-    #[arg(long = "busy-host", value_name = "NAME", value_delimiter = ',')]
-    busy_hosts: Vec<String>,
+    /// Empty tenants to use as the first busy ones, such as those that an operator has placed
+    #[arg(long = "busy-tenant", value_name = "NAME", value_delimiter = ',')]
+    busy_tenants: Vec<String>,
     /// Start the busy tenants this much earlier, and wake the active ones in the second half of that time
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     busy_lead_time: Option<Duration>,
@@ -76,10 +77,13 @@ pub(crate) struct Options {
     /// How long the load runs
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     duration: Duration,
+    /// How much longer it runs, with separate figures, for faults that are injected meanwhile
+    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = humantime::parse_duration)]
+    tail: Duration,
     /// How far a compute host's clock may differ from this machine's, when a restore is checked
     #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
     clock_tolerance: Duration,
-    /// Also report each of this many equal parts of the run
+    /// Also report each of this many equal parts of the run, and of its tail
     #[arg(long = "parts", value_name = "N", default_value_t = 0)]
     part_count: u32,
     /// The machines that run this load at once. Costs per commit assume that all commit equally
@@ -140,7 +144,11 @@ impl Tenant {
         busy_index: Option<u32>,
         options: &Options,
     ) -> anyhow::Result<Arc<Self>> {
-        let main = fleet.create_tenant(&name).await?;
+        let main = match busy_index.and_then(|index| options.busy_tenants.get(index as usize)) {
+            Some(name) => fleet.get_branch(name, api::DEFAULT_BRANCH).await?,
+            None => fleet.create_tenant(&name).await?,
+        };
+        let name = main.tenant.clone();
         let is_busy = busy_index.is_some();
         let writer_count = rate
             .map_or(1, |rate| {
@@ -154,11 +162,6 @@ impl Tenant {
                 ..Default::default()
             };
             fleet.change_settings(&name, &settings).await?;
-        }
-        if let Some(host) =
-            busy_index.and_then(|index| options.busy_hosts.iter().cycle().nth(index as usize))
-        {
-            fleet.move_compute(&main, host).await?;
         }
         let account_count = if is_busy {
             100_000
@@ -272,6 +275,48 @@ async fn create_active_tenants(
         .await
 }
 
+/// `groups` are the active and the busy tenants. Unlike a commit's latency, a response time excludes
+/// the time behind schedule.
+fn add_commit_figures(
+    figures: &mut Figures,
+    label: &str,
+    groups: [&[Arc<Tenant>]; 2],
+    start: Timestamp,
+    length: Duration,
+) {
+    for (kind, tenants) in ["", "busy_"]
+        .into_iter()
+        .zip(groups)
+        .filter(|(_, tenants)| !tenants.is_empty())
+    {
+        let commits: Vec<_> = tenants
+            .iter()
+            .flat_map(|tenant| tenant.ledger.find_commits(start, start + length))
+            .collect();
+        figures.add_figure(
+            format!("{label}{kind}tps"),
+            commits.len() as f64 / length.as_secs_f64(),
+        );
+        figures.add_latencies(
+            &format!("{label}{kind}commit"),
+            commits.iter().map(get_latency).collect(),
+        );
+        let response_times = commits
+            .iter()
+            .map(|commit| Duration::from_micros(commit.acknowledged_at.abs_diff(commit.sent_at)));
+        figures.add_latencies(&format!("{label}{kind}response"), response_times.collect());
+    }
+}
+
+async fn print_progress(groups: [&[Arc<Tenant>]; 2]) {
+    loop {
+        let (start, mut figures) = (Timestamp::now(), Figures::default());
+        sleep(PROGRESS_INTERVAL).await;
+        add_commit_figures(&mut figures, "", groups, start, PROGRESS_INTERVAL);
+        eprintln!("from {start:.0}: {}", serde_json::json!(figures));
+    }
+}
+
 pub(crate) async fn run_scenario(options: &Options) -> anyhow::Result<Figures> {
     let fleet = &Fleet {
         service: options.service.connect_service()?,
@@ -321,7 +366,8 @@ pub(crate) async fn run_scenario(options: &Options) -> anyhow::Result<Figures> {
     );
     let writers = active.iter().map(start_writers).chain(busy_writers);
     let writers = try_join_all(writers.map(async |writer| writer.await?));
-    let restarts = repeat_operation(options.restarts_per_hour, duration, async |choice| {
+    let load_duration = duration + options.tail;
+    let restarts = repeat_operation(options.restarts_per_hour, load_duration, async |choice| {
         let tenant = &tenants[(choice % options.active_count) as usize];
         Ok(
             super::measure_time(fleet.control_compute(&tenant.main, "restart", true))
@@ -329,7 +375,7 @@ pub(crate) async fn run_scenario(options: &Options) -> anyhow::Result<Figures> {
                 .1,
         )
     });
-    let restores = repeat_operation(options.restores_per_hour, duration, async |choice| {
+    let restores = repeat_operation(options.restores_per_hour, load_duration, async |choice| {
         let tenant = &tenants[choice as usize % tenants.len()];
         fleet
             .check_restore(
@@ -339,11 +385,13 @@ pub(crate) async fn run_scenario(options: &Options) -> anyhow::Result<Figures> {
             )
             .await
     });
-    let wakes = repeat_operation(options.wakes_per_hour, duration, |choice| {
+    let wakes = repeat_operation(options.wakes_per_hour, load_duration, |choice| {
         population.check_tenant(fleet, choice % population.tenant_count)
     });
     let stop = async {
-        sleep(duration).await;
+        tokio::time::timeout(load_duration, print_progress([active, busy]))
+            .await
+            .unwrap_or_default();
         is_stopping.store(true, Ordering::Relaxed);
         Ok(())
     };
@@ -380,34 +428,28 @@ pub(crate) async fn run_scenario(options: &Options) -> anyhow::Result<Figures> {
         ("restore", restores),
         ("wake", wakes),
     ];
-    let parts = (0..options.part_count).map(|index| {
-        let length = duration / options.part_count;
-        (
-            format!("part_{}.", index + 1),
-            start + length * index,
-            length,
-        )
-    });
-    for (label, start, length) in [(String::new(), start, duration)].into_iter().chain(parts) {
-        for (kind, tenants) in [("", active), ("busy_", busy)]
-            .into_iter()
-            .filter(|(_, tenants)| !tenants.is_empty())
-        {
-            let commits = tenants
-                .iter()
-                .flat_map(|tenant| tenant.ledger.find_commits(start, start + length));
-            let latencies: Vec<_> = commits.clone().map(|commit| get_latency(&commit)).collect();
-            figures.add_figure(
-                format!("{label}{kind}tps"),
-                latencies.len() as f64 / length.as_secs_f64(),
-            );
-            figures.add_latencies(&format!("{label}{kind}commit"), latencies);
-            // Without the time behind schedule.
-            let response_times = commits.map(|commit| {
-                Duration::from_micros(commit.acknowledged_at.abs_diff(commit.sent_at))
+    let periods = [
+        ("", start, duration),
+        ("tail.", start + duration, options.tail),
+    ];
+    let periods = periods
+        .into_iter()
+        .filter(|(_, _, duration)| !duration.is_zero())
+        .flat_map(|(label, start, duration)| {
+            let parts = (0..options.part_count).map(move |index| {
+                let length = duration / options.part_count;
+                (
+                    format!("{label}part_{}.", index + 1),
+                    start + length * index,
+                    length,
+                )
             });
-            figures.add_latencies(&format!("{label}{kind}response"), response_times.collect());
-        }
+            [(label.to_owned(), start, duration)]
+                .into_iter()
+                .chain(parts)
+        });
+    for (label, start, length) in periods {
+        add_commit_figures(&mut figures, &label, [active, busy], start, length);
         for (name, samples) in &samples {
             let samples = samples
                 .iter()
@@ -426,6 +468,7 @@ pub(crate) async fn run_scenario(options: &Options) -> anyhow::Result<Figures> {
         &mut figures,
     );
 
+    eprintln!("unchecked figures: {}", serde_json::to_string(&figures)?);
     eprintln!("checking every row of every active tenant, after a kill");
     let checks = tenants.chunks(population.concurrency.into());
     for tenants in checks {

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures::future::{join_all, try_join_all};
-use futures::{TryStreamExt, stream::FuturesUnordered};
 use jiff::Timestamp;
 use rand_distr::{Distribution, Zipf};
 use tokio::sync::oneshot;
@@ -132,15 +131,23 @@ impl Ledger {
         options: LoadOptions,
         is_stopping: &Arc<AtomicBool>,
     ) -> anyhow::Result<()> {
-        let run = async |writer| {
-            Writer::connect(self, url, 0, writer, options)
-                .await?
-                .run_transfers(1, None, is_stopping.clone())
-                .await
-        };
-        // `try_join_all` of many futures reports an error only after those before it have ended.
-        let writers: FuturesUnordered<_> = (0..self.writer_count.try_into()?).map(run).collect();
-        writers.try_collect().await
+        // A task for each, because one core does not carry a busy tenant's writers.
+        let mut writers = tokio::task::JoinSet::new();
+        for writer in 0..self.writer_count.try_into()? {
+            let (ledger, url, is_stopping) = (self.clone(), url.to_owned(), is_stopping.clone());
+            writers.spawn(async move {
+                let writer = Writer::connect(&ledger, &url, 0, writer, options).await?;
+                writer.run_transfers(1, None, is_stopping).await
+            });
+        }
+        while let Some(result) = writers.join_next().await {
+            if let Err(error) = result? {
+                // No writer may record a commit after the return.
+                writers.shutdown().await;
+                return Err(error);
+            }
+        }
+        Ok(())
     }
 }
 
