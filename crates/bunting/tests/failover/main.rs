@@ -1,5 +1,6 @@
 //! The service continues with no operator while nodes die, pause, lose disks and are drained.
 
+mod branch_names;
 mod computes;
 mod control;
 mod fences;
