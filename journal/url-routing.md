@@ -10,7 +10,7 @@ and the database in it.
 
 | Carrier | Result |
 |---|---|
-| TLS server name | Needs TLS and wildcard DNS, which a local cluster has neither of. |
+| TLS server name | Needs TLS and wildcard DNS, which a local cluster has neither of. [Added later](branch-dns.md), as a further route. |
 | Database name | `\c` in psql would lose the route. |
 | A port per branch | 114,000 branches, and a listener for each idle one. |
 | Password | Hidden by SCRAM. |
