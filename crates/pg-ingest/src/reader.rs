@@ -69,18 +69,7 @@ impl BranchReader {
         lsn: Lsn,
     ) -> Result<Vec<bool>> {
         let keys = self.list_page_keys(ranges)?;
-        let (Some(first), Some(last)) = (keys.iter().min(), keys.iter().max()) else {
-            return Ok(Vec::new());
-        };
-        let changed = self
-            .layers
-            .list_changed_keys(*first..=*last, after, lsn)
-            .await?;
-        let is_unchanged = |key: &Key| {
-            let index = changed.partition_point(|range| range.end() < key);
-            changed.get(index).is_none_or(|range| !range.contains(key))
-        };
-        Ok(keys.iter().map(is_unchanged).collect())
+        Ok(self.layers.find_unchanged_keys(&keys, after, lsn).await?)
     }
 
     fn list_page_keys(&self, ranges: &[BlockRange]) -> Result<Vec<Key>> {

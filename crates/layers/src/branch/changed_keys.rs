@@ -25,6 +25,39 @@ impl Branch {
         lsn: Lsn,
     ) -> Result<Vec<RangeInclusive<Key>>> {
         let range = KeyRange::from((*keys.start(), *keys.end()));
+        self.search_keys(&KeySet::from_iter([range]), after, lsn)
+            .await
+    }
+
+    /// Returns, for each of `keys`, whether [`Self::list_changed_keys`] would omit it. Reads no chain
+    /// of another key.
+    pub async fn find_unchanged_keys(
+        &self,
+        keys: &[Key],
+        after: Lsn,
+        lsn: Lsn,
+    ) -> Result<Vec<bool>> {
+        let changed = self
+            .search_keys(&keys.iter().copied().collect(), after, lsn)
+            .await?;
+        let is_unchanged = |key: &Key| {
+            let index = changed.partition_point(|range| range.end() < key);
+            changed.get(index).is_none_or(|range| !range.contains(key))
+        };
+        Ok(keys.iter().map(is_unchanged).collect())
+    }
+
+    /// The result may also have keys between those of `keys`.
+    async fn search_keys(
+        &self,
+        keys: &KeySet,
+        after: Lsn,
+        lsn: Lsn,
+    ) -> Result<Vec<RangeInclusive<Key>>> {
+        let Some((first, last)) = keys.get_ranges().first().zip(keys.get_ranges().last()) else {
+            return Ok(Vec::new());
+        };
+        let range = KeyRange::from((first.first, last.last));
         let mut view = self.core.build_internal_view(lsn).await?;
         let mut changed = KeySet::default();
         loop {
@@ -33,7 +66,7 @@ impl Branch {
             // A summary omits keys that were written and deleted within it. The previous epoch has them.
             let summary = sources.pop_if(|source| source.lsns.floor < after && !is_history(source));
             let mut searches = stream::iter(sources)
-                .map(|source| search_source(source, range, after))
+                .map(|source| search_source(source, keys, range, after))
                 .buffer_unordered(SOURCES_IN_FLIGHT);
             while let Some(mut ranges) = searches.try_next().await? {
                 ranges.extend(changed.get_ranges());
@@ -44,7 +77,7 @@ impl Branch {
                 return Ok(ranges.map(|range| range.first..=range.last).collect());
             };
             view = match self.core.build_internal_view(Lsn(end_lsn.0 - 1)).await {
-                Err(Error::BelowHorizon { .. }) => return Ok(vec![keys]),
+                Err(Error::BelowHorizon { .. }) => return Ok(vec![range.first..=range.last]),
                 result => result?,
             };
             let reaches_end = |source: &Source| {
@@ -55,7 +88,7 @@ impl Branch {
                 Some(source) if is_history(source) && reaches_end(source) => {
                     source.lsns.ceiling = end_lsn
                 }
-                _ => return Ok(vec![keys]),
+                _ => return Ok(vec![range.first..=range.last]),
             }
         }
     }
@@ -66,7 +99,12 @@ pub(super) fn is_history(source: &Source) -> bool {
     reader.is_none_or(|reader| reader.staged.is_some() || reader.run.rebuild_checkpoint.is_some())
 }
 
-async fn search_source(source: Source, range: KeyRange, after: Lsn) -> Result<Vec<KeyRange>> {
+async fn search_source(
+    source: Source,
+    keys: &KeySet,
+    range: KeyRange,
+    after: Lsn,
+) -> Result<Vec<KeyRange>> {
     let lsns = source.lsns.intersect_range(LsnRange::new(after, Lsn::MAX));
     let mut changed = Vec::new();
     let tombstones = match &source.layer {
@@ -75,8 +113,7 @@ async fn search_source(source: Source, range: KeyRange, after: Lsn) -> Result<Ve
             Some(memtable.get_tombstones().into())
         }
         Layer::Run(reader) => {
-            let keys = KeySet::from_iter([range]);
-            let selection = Selection::Latest(&keys, lsns.ceiling);
+            let selection = Selection::Latest(keys, lsns.ceiling);
             let mut locations = reader.locate_chains(&selection, Access::Scan).await?;
             let later = locations.extract_if(.., |it| lsns.contains_lsn(it.first_lsn));
             changed.extend(later.map(|location| KeyRange::from(location.key)));

@@ -209,6 +209,12 @@ impl Model {
                 )
                 .await;
             }
+            let scattered = Vec::from_iter(keys.clone().step_by(3).map(Key));
+            let flags = handle.find_unchanged_keys(&scattered, after, lsn).await;
+            for (&key, is_unchanged) in scattered.iter().zip(flags.unwrap()) {
+                let is_equal = log.get_value(key, after) == log.get_value(key, lsn);
+                assert!(!is_unchanged || is_equal, "{key:?} from {after} to {lsn}");
+            }
             for key in keys.map(Key) {
                 let is_listed = changed.iter().any(|keys| keys.contains(&key));
                 let is_equal = log.get_value(key, after) == log.get_value(key, lsn);
