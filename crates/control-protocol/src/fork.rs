@@ -367,6 +367,7 @@ fn plan_branch(
     let topology = environment
         .get_topology()
         .require_version(tenant.postgres_major_version)?
+        .avoid_silent_hosts()
         .restrict_to_home_zone(tenant.id);
     let (id, password_seed) = environment.generate_branch_identity();
     let default_name = || {

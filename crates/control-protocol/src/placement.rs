@@ -107,6 +107,17 @@ impl Topology {
                 .any(|node| node.has_missed_ping)
     }
 
+    /// Treats the compute hosts that missed their latest ping as not answering, if another accepts work.
+    pub fn avoid_silent_hosts(mut self) -> Self {
+        let is_available = |host: &NodeView| host.accepts_work() && !host.has_missed_ping;
+        if self.iter_role(Role::ComputeHost).any(is_available) {
+            for node in &mut self.nodes {
+                node.is_answering &= node.record.role != Role::ComputeHost || !node.has_missed_ping;
+            }
+        }
+        self
+    }
+
     pub fn is_draining(&self, address: &NodeAddress) -> bool {
         self.find_node(&address.name)
             .is_some_and(|node| node.is_draining)
