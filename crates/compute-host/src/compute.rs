@@ -28,6 +28,8 @@ use types::ComputeSpec;
 
 /// Exceeds the time in which a host that is cut off from the log nodes loses its branches.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Covers a typical move up to its announcement, upon which the proxy cancels the admission.
+const DRAIN_ADMISSION_DELAY: Duration = Duration::from_millis(250);
 
 pub struct HostedCompute {
     /// The spec with the highest catalog version seen.
@@ -40,6 +42,7 @@ pub struct HostedCompute {
     usage: Mutex<Usage>,
     last_poll: watch::Sender<Option<SuccessorPoll>>,
     has_lost_unlogged_data: AtomicBool,
+    is_draining: AtomicBool,
     exited: CancellationToken,
 }
 
@@ -128,6 +131,7 @@ impl HostedCompute {
             }),
             last_poll: watch::Sender::new(None),
             has_lost_unlogged_data: AtomicBool::new(false),
+            is_draining: AtomicBool::new(false),
             exited: CancellationToken::new(),
         }
     }
@@ -271,6 +275,9 @@ impl HostedCompute {
     /// Like `acquire_guard`, but renews an expired lease first. An idle writer learns of a fence only
     /// from that renewal, and the proxy can route a client elsewhere only before its admission.
     pub async fn acquire_client_guard(self: &Arc<Self>) -> rpc::Result<Option<ComputeGuard>> {
+        if self.is_draining.load(SeqCst) {
+            tokio::time::sleep(DRAIN_ADMISSION_DELAY).await;
+        }
         let Some(guard) = self.acquire_guard().await? else {
             return Ok(None);
         };
@@ -392,6 +399,12 @@ impl ComputeGuard {
     /// Returns `None` once the server has stopped.
     pub fn get_storage(&self) -> Option<Arc<ComputeStorage>> {
         self.endpoint.storage.upgrade()
+    }
+
+    /// While `is_draining`, sessions end between transactions, and new clients wait.
+    pub fn set_draining(&self, is_draining: bool) {
+        self.compute.is_draining.store(is_draining, SeqCst);
+        self.get_channel().set_draining(is_draining);
     }
 
     pub fn record_client(&self) {

@@ -1,11 +1,14 @@
-//! The preparation of a running compute's move: the target fills its cache, and the source lets open
-//! transactions end.
+//! The move of a running compute: the target fills its cache, the source lets open transactions end,
+//! and the target starts.
 
-use crate::{compute::ComputeGuard, host::Host, postgres::TransactionMonitor};
+use crate::{
+    compute::ComputeGuard, host::Host, postgres::TransactionMonitor, succession::announce_takeover,
+};
 use compute_storage::PreloadMode;
 use rpc::{
     ErrorKind,
-    compute::{ComputeWorkingSet, GetWorkingSet},
+    compute::{CompleteMove, ComputeWorkingSet, GetWorkingSet, HandOverCompute},
+    succession::AnnounceTakeover,
 };
 use std::{
     convert::Infallible,
@@ -63,9 +66,9 @@ impl Host {
     /// no session to wait for.
     pub async fn finish_transactions(
         &self,
-        key: BranchKey,
-        keeps_long_transactions: bool,
+        request: &HandOverCompute,
     ) -> Option<Result<DrainGuard, LongTransaction>> {
+        let (key, keeps_long_transactions) = (request.key, request.keeps_long_transactions);
         let guard = self.get_compute(key)?.try_acquire_guard()?;
         if guard.get_channel().get_activity().client_count == 0 {
             return None;
@@ -80,11 +83,35 @@ impl Host {
             return Some(Err(LongTransaction));
         }
         tracing::info!(branch = %key, "ending sessions for a move");
-        guard.get_channel().set_draining(true);
+        guard.get_storage()?.set_next_host(request.target.clone());
+        guard.set_draining(true);
         let guard = DrainGuard(guard);
         let short_wait = monitor.wait_until_idle();
         let _ = timeout(SHORT_TRANSACTION_DURATION, short_wait).await;
         Some(Ok(guard))
+    }
+
+    pub async fn complete_move(self: &Arc<Self>, request: CompleteMove) -> rpc::Result<()> {
+        // The clients that a proxy redirects do not start a compute.
+        let compute = self.get_or_start_compute(&request.spec, 0)?;
+        let (
+            host,
+            CompleteMove {
+                previous_generation,
+                spec,
+            },
+        ) = (self.clone(), request);
+        tokio::spawn(async move {
+            announce_takeover(
+                &host,
+                &AnnounceTakeover {
+                    previous_generation,
+                    spec,
+                },
+            )
+            .await;
+        });
+        compute.acquire_guard().await.map(drop)
     }
 }
 
@@ -96,6 +123,6 @@ pub struct DrainGuard(ComputeGuard);
 
 impl Drop for DrainGuard {
     fn drop(&mut self) {
-        self.0.get_channel().set_draining(false);
+        self.0.set_draining(false);
     }
 }

@@ -5,9 +5,9 @@ use compute_storage::PreloadMode;
 use rpc::{
     ErrorKind, Router,
     compute::{
-        BuildTemplate, GetCompute, GetHostLoad, GetWorkingSet, HandOverCompute, ListComputes,
-        PreloadCompute, PurgeBranches, ReleaseCompute, ReserveHost, StartCompute, StopCompute,
-        UpdateCompute,
+        BuildTemplate, CompleteMove, GetCompute, GetHostLoad, GetWorkingSet, HandOverCompute,
+        ListComputes, PreloadCompute, PurgeBranches, ReleaseCompute, ReserveHost, StartCompute,
+        StopCompute, StoreStateCopy, UpdateCompute,
     },
     ingress::CancelQuery,
 };
@@ -46,6 +46,11 @@ pub fn create_router(host: &Arc<Host>) -> Router {
             host.stop_compute(request.key, request.mode).await
         })
         .add_route(host.clone(), |host, request: PreloadCompute| async move {
+            // `CompleteMove` must know the proxies.
+            host.node
+                .directory
+                .get_recent_nodes(node::Role::Proxy)
+                .await;
             host.preload_compute(request.spec, PreloadMode::Complete)
                 .await
         })
@@ -54,6 +59,13 @@ pub fn create_router(host: &Arc<Host>) -> Router {
         })
         .add_route(host.clone(), |host, request: HandOverCompute| async move {
             host.hand_over_compute(request).await
+        })
+        .add_route(host.clone(), |host, request: StoreStateCopy| async move {
+            let result = host.storage.store_state_copy(request.key, &request.state);
+            result.map_err(|error| ErrorKind::Unavailable.with_message(error))
+        })
+        .add_route(host.clone(), |host, request: CompleteMove| async move {
+            host.complete_move(request).await
         })
         .add_route(host.clone(), |host, request: ReleaseCompute| async move {
             Ok(host.release_compute(&request))

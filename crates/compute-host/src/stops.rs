@@ -4,7 +4,7 @@
 use crate::{compute::HostedCompute, host::Host, moves::LongTransaction};
 use rpc::{
     ErrorKind,
-    compute::{HandOverCompute, StopMode},
+    compute::{HandOverCompute, HandOverOutcome, StopMode},
 };
 use std::time::Duration;
 use types::BranchKey;
@@ -17,23 +17,26 @@ impl Host {
         limit_duration(self.stop_and_upload(key, mode)).await
     }
 
-    pub async fn hand_over_compute(&self, request: HandOverCompute) -> rpc::Result<bool> {
+    pub async fn hand_over_compute(
+        &self,
+        request: HandOverCompute,
+    ) -> rpc::Result<HandOverOutcome> {
         let hand_over = async {
             // While uploads fail, a drain's retries must not end the sessions again and again.
             self.wait_for_upload(request.key).await?;
             let hold = self.hold_starts((request.key, request.writer_generation));
             if !request.may_end_sessions && self.get_compute(request.key).is_some() {
-                return Ok(false);
+                return Ok(HandOverOutcome::Declined);
             }
-            let drain = self
-                .finish_transactions(request.key, request.keeps_long_transactions)
-                .await;
+            let drain = self.finish_transactions(&request).await;
             if matches!(drain, Some(Err(LongTransaction))) {
-                return Ok(false);
+                return Ok(HandOverOutcome::Declined);
             }
             self.stop_and_upload(request.key, StopMode::Suspend).await?;
             hold.extend_for_move();
-            Ok(true)
+            Ok(drain.map_or(HandOverOutcome::Suspended, |_| {
+                HandOverOutcome::SessionsEnded
+            }))
         };
         limit_duration(hand_over).await
     }

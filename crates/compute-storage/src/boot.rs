@@ -94,6 +94,9 @@ impl BootRequest {
         }
         storage.compute.start_tasks();
         warmup::prefetch_startup_blocks(&storage.compute, &state, &counters).await;
+        if reservations.is_some() {
+            warmup::prefetch_session_catalogs(&storage.compute, &state).await;
+        }
         if !self.is_snapshot && may_load_pages(&self.spec) {
             storage
                 .compute
@@ -213,6 +216,7 @@ impl BootRequest {
             reclaim_request: Default::default(),
             spill_notice: Default::default(),
             fetch_permits: create_fetch_permits(),
+            next_host: Default::default(),
             cancellation: Default::default(),
             tasks: Default::default(),
         };

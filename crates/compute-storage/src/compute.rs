@@ -34,6 +34,7 @@ pub struct ComputeFiles {
     pub spill_notice: Notify,
     /// Indexed by `Priority`, so that a waiting process never queues behind readahead.
     pub fetch_permits: [Semaphore; 2],
+    pub next_host: Mutex<Option<types::NodeAddress>>,
     pub cancellation: CancellationToken,
     pub tasks: TaskTracker,
 }

@@ -42,7 +42,7 @@ use tokio::{
     sync::watch,
 };
 use tokio_util::task::AbortOnDropHandle;
-use types::{BranchKey, ComputeSpec, Lsn, MajorVersion};
+use types::{BranchKey, ComputeSpec, Lsn, MajorVersion, NodeAddress};
 
 /// Returns the preload library for `version`.
 pub fn get_shim_library(version: MajorVersion) -> &'static [u8] {
@@ -105,6 +105,7 @@ pub struct StorageHost {
 
 struct HostState {
     options: StorageOptions,
+    client: rpc::Client,
     clients: page_client::Clients,
     objects: ObjectClient,
     cache_directory: PathBuf,
@@ -173,6 +174,7 @@ impl StorageHost {
         let shared = Arc::new(HostState {
             options,
             clients: page_client::Clients::new(&client),
+            client,
             objects,
             cache_directory,
             saved_store,
@@ -205,6 +207,11 @@ impl StorageHost {
             .staging
             .wait_for_upload(branch)
             .await
+    }
+
+    /// Keeps another host's encoded saved state for the branch's next start.
+    pub fn store_state_copy(&self, branch: BranchKey, state: &[u8]) -> std::io::Result<()> {
+        self.shared.saved_store.write_local_copy(branch, state)
     }
 
     /// Reads the pages of another host's compute, for the branch's next start on this host.
@@ -309,6 +316,11 @@ impl ComputeStorage {
 
     pub fn has_unlogged_relations(&self) -> bool {
         saved_state::has_unlogged_relations(&self.compute)
+    }
+
+    /// Makes `save_state` send a copy to `host`, unless the state has unlogged relations.
+    pub fn set_next_host(&self, host: Option<NodeAddress>) {
+        *self.compute.next_host.lock() = host;
     }
 
     /// Saves what WAL omits. PostgreSQL must have exited, with its shutdown checkpoint committed.

@@ -11,6 +11,7 @@ use block_cache::{BlockKey, FileHandle, FileName, Pin, SlotSnapshot, SlotStatus}
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::OptionFuture};
 use pg_boot::{ControlFile, DataDirectory};
+use rpc::compute::StoreStateCopy;
 use rustix::fs::{Mode, OFlags, ResolveFlags};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -335,5 +336,15 @@ pub async fn save_state(compute: Arc<ComputeFiles>) -> anyhow::Result<()> {
         object_keys,
         segments,
     };
-    store.store_state(branch, state, writer).await
+    let next_host = compute.next_host.lock().take();
+    let send_copy = async |state| {
+        let (address, request) = (next_host?.address, StoreStateCopy { key: branch, state });
+        compute
+            .host
+            .client
+            .send_request(&address, &request)
+            .await
+            .ok()
+    };
+    store.store_state(branch, state, writer, send_copy).await
 }

@@ -101,6 +101,11 @@ impl SavedStore {
         self.directory.join(format_file_name(branch))
     }
 
+    /// A torn or missing local copy only costs a read from the object store.
+    pub fn write_local_copy(&self, branch: BranchKey, bytes: &[u8]) -> io::Result<()> {
+        block_in_place(|| fs::write(self.get_local_path(branch), bytes))
+    }
+
     /// Returns `None` if the stop at `stop_lsn` saved nothing, as when its host crashed first. If
     /// no copy is readable, fails for irreplaceable state and returns `None` for other.
     pub async fn load_state(
@@ -138,17 +143,18 @@ impl SavedStore {
         }
     }
 
-    /// Without a `writer`, the state is recomputable, and a failed upload is not repeated.
+    /// Without a `writer`, the state is recomputable, and a failed upload is not repeated. The upload
+    /// is then not waited for once `send_copy` has given the state to the next host.
     pub async fn store_state(
         &self,
         branch: BranchKey,
         state: SavedState,
         writer: Option<StateWriter>,
+        send_copy: impl AsyncFnOnce(Bytes) -> Option<()>,
     ) -> anyhow::Result<()> {
         let bytes = block_in_place(|| encode_state(&state))?;
-        // A torn or missing local copy only costs a read from the object store.
         let write_local_copy = || {
-            if let Err(error) = block_in_place(|| fs::write(self.get_local_path(branch), &bytes)) {
+            if let Err(error) = self.write_local_copy(branch, &bytes) {
                 tracing::warn!(%branch, %error, "cannot write the local copy of the saved state");
             }
         };
@@ -165,6 +171,7 @@ impl SavedStore {
             ..
         } = state;
         let (objects, key) = (self.objects.clone(), format_state_key(branch, stop_lsn));
+        let copy = send_copy(bytes.clone());
         let upload = tokio::spawn(async move {
             objects.put_immutable(&key, bytes).await?;
             tokio::spawn(delete_obsolete_objects(
@@ -175,8 +182,11 @@ impl SavedStore {
             ));
             anyhow::Ok(())
         });
-        // The upload continues after the timeout.
-        let _ = tokio::time::timeout(RECOMPUTABLE_STORE_TIMEOUT, upload).await;
+        // The upload continues in the background.
+        tokio::select! {
+            _ = tokio::time::timeout(RECOMPUTABLE_STORE_TIMEOUT, upload) => {}
+            Some(()) = copy => {}
+        }
         Ok(())
     }
 

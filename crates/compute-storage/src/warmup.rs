@@ -3,7 +3,10 @@
 //! The lists come from a trace of those reads. A catalog that was rewritten has another file
 //! number, and is then read on demand.
 
-use crate::compute::{ComputeFiles, retry_on_timeout};
+use crate::{
+    compute::{ComputeFiles, retry_on_timeout},
+    fetch::Claim,
+};
 use block_cache::{FileName, Priority};
 use pg_wal::CheckPoint;
 use std::sync::Arc;
@@ -26,6 +29,14 @@ const DATABASE_CATALOGS: &[u32] = &[
 const CATALOG_BLOCK_COUNT: u32 = 5;
 /// `pg_class`, `pg_attribute` and its index, with their block counts. The first two are scanned.
 const LARGE_CATALOGS: [(u32, u32); 3] = [(1259, 16), (1249, 66), (2659, 12)];
+/// What statements read besides: names, defaults, constraints, triggers, rules, sequences, aggregates,
+/// inheritance and large statistics, with their indexes.
+const STATEMENT_CATALOGS: &[u32] = &[
+    2187, 2224, 2600, 2604, 2606, 2611, 2618, 2620, 2650, 2656, 2658, 2665, 2667, 2680, 2691, 2693,
+    2701, 2704, 2840, 2841, 5002,
+];
+const SESSION_CATALOG_BLOCK_COUNT_MAX: u32 = 128;
+const SESSION_BATCH_BLOCK_COUNT: usize = 64;
 
 pub async fn prefetch_startup_blocks(
     compute: &Arc<ComputeFiles>,
@@ -35,42 +46,68 @@ pub async fn prefetch_startup_blocks(
     let slru_blocks = pg_boot::list_current_slru_blocks(checkpoint).into_iter();
     let slru_blocks = slru_blocks.chain([(FileId::Slru(Slru::TransactionStatus), 0)]);
     let slru_ranges = slru_blocks.map(|(file, block)| (file, block, 1));
-    let catalog_ranges = list_catalogs(state).map(|(file, block_count)| (file, 0, block_count));
+    let shared = SHARED_CATALOGS.iter();
+    let shared = shared.map(|file| build_catalog_range(0, (*file, CATALOG_BLOCK_COUNT)));
+    let database = find_default_database(state);
+    let local = iter_database_catalogs().map(|catalog| build_catalog_range(database, catalog));
     // PostgreSQL needs the SLRUs first, so they do not share a request with the catalogs.
-    for ranges in [Vec::from_iter(slru_ranges), Vec::from_iter(catalog_ranges)] {
-        let mut claims = Vec::new();
-        for (file, first_block, block_count) in ranges {
-            let (name, block) = FileName::locate_block(file, first_block);
-            if let Some(file) = retry_on_timeout(|| compute.cache.find_file(name)).await {
-                let end = (block + block_count).min(compute.cache.get_block_count(file));
-                claims.extend(compute.claim_blocks(file, block..end, true).await);
-            }
-        }
-        compute.start_fetch(claims, Priority::Demand);
+    for ranges in [
+        Vec::from_iter(slru_ranges),
+        Vec::from_iter(shared.chain(local)),
+    ] {
+        compute.start_fetch(claim_ranges(compute, ranges).await, Priority::Demand);
     }
 }
 
-/// Yields files and how many of their first blocks to fetch.
-fn list_catalogs(state: &BootState) -> impl Iterator<Item = (FileId, u32)> {
+/// For a compute whose clients are about to reconnect. Each would wait for these blocks one by one.
+pub async fn prefetch_session_catalogs(compute: &Arc<ComputeFiles>, state: &BootState) {
+    let database = find_default_database(state);
+    let ranges = iter_database_catalogs()
+        .map(|(file, _)| file)
+        .chain(STATEMENT_CATALOGS.iter().copied())
+        .map(|file| build_catalog_range(database, (file, SESSION_CATALOG_BLOCK_COUNT_MAX)))
+        .collect();
+    let mut claims = claim_ranges(compute, ranges).await;
+    while !claims.is_empty() {
+        let batch = claims.split_off(claims.len().saturating_sub(SESSION_BATCH_BLOCK_COUNT));
+        compute.start_fetch(batch, Priority::Prefetch);
+    }
+}
+
+/// Claims the blocks that exist and are absent. Each range is a file, a first block and a count.
+async fn claim_ranges(compute: &ComputeFiles, ranges: Vec<(FileId, u32, u32)>) -> Vec<Claim> {
+    let mut claims = Vec::new();
+    for (file, first_block, block_count) in ranges {
+        let (name, block) = FileName::locate_block(file, first_block);
+        if let Some(file) = retry_on_timeout(|| compute.cache.find_file(name)).await {
+            let end = (block + block_count).min(compute.cache.get_block_count(file));
+            claims.extend(compute.claim_blocks(file, block..end, true).await);
+        }
+    }
+    claims
+}
+
+fn find_default_database(state: &BootState) -> u32 {
     let databases = state.databases.iter().map(|files| files.database);
     let database = databases.filter(|oid| *oid > POSTGRES_DATABASE_OID).min();
-    let database = database.unwrap_or_default();
-    let shared = SHARED_CATALOGS
-        .iter()
-        .map(|file| (0, *file, CATALOG_BLOCK_COUNT));
-    let local = DATABASE_CATALOGS
-        .iter()
-        .map(|file| (*file, CATALOG_BLOCK_COUNT));
-    let local = local
+    database.unwrap_or_default()
+}
+
+/// Yields file numbers, and how many of their first blocks a start fetches.
+fn iter_database_catalogs() -> impl Iterator<Item = (u32, u32)> {
+    let files = DATABASE_CATALOGS.iter();
+    files
+        .map(|file| (*file, CATALOG_BLOCK_COUNT))
         .chain(LARGE_CATALOGS)
-        .map(move |(file, count)| (database, file, count));
-    shared
-        .chain(local)
-        .map(|(database, file_number, block_count)| {
-            let relation = RelationId {
-                database,
-                file_number,
-            };
-            (FileId::Relation(relation, Fork::Main), block_count)
-        })
+}
+
+fn build_catalog_range(
+    database: u32,
+    (file_number, block_count): (u32, u32),
+) -> (FileId, u32, u32) {
+    let relation = RelationId {
+        database,
+        file_number,
+    };
+    (FileId::Relation(relation, Fork::Main), 0, block_count)
 }

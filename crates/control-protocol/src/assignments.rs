@@ -4,7 +4,7 @@ use crate::{
     Environment,
     calls::call_while_up,
     clock::run_until_timeout,
-    computes::{self, STOP_TIMEOUT},
+    computes::{self, START_TIMEOUT, STOP_TIMEOUT},
     error::Result,
     fences,
     placement::Topology,
@@ -13,7 +13,9 @@ use crate::{
 };
 use api::ErrorCode;
 use catalog::{BranchRecord, TenantRecord};
-use rpc::compute::{HandOverCompute, PreloadCompute, ReleaseCompute};
+use rpc::compute::{
+    CompleteMove, HandOverCompute, HandOverOutcome, PreloadCompute, ReleaseCompute,
+};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use types::{BranchId, NodeAddress, TenantId};
 
@@ -285,21 +287,49 @@ async fn hand_over_compute(
         if let Err(error) = preload.await {
             tracing::warn!(branch = %branch.id, %error, "moving a compute without a preload");
         }
+        // Spares `apply_moves` this write, for which the clients would wait.
+        fences::schedule_fences(environment, &tenant.name).await?;
     }
     let request = HandOverCompute {
         key: tenant.get_key(branch),
         writer_generation: planned.generation,
+        target: Some(planned.target.clone()),
         may_end_sessions,
         keeps_long_transactions: policy == SessionPolicy::KeepLongTransactions,
     };
-    match call_while_up(environment, host, &request, STOP_TIMEOUT).await {
-        Ok(false) => return Ok(tenant.clone()),
+    let outcome = match call_while_up(environment, host, &request, STOP_TIMEOUT).await {
+        Ok(HandOverOutcome::Declined) => return Ok(tenant.clone()),
         Err(error) if !environment.get_topology().is_down(host) => return Err(error.into()),
-        Ok(true) | Err(_) => {}
-    }
+        result => result.ok(),
+    };
     let updated = apply_moves(environment, tenant.clone(), Vec::new(), vec![planned]).await?;
+    if outcome == Some(HandOverOutcome::SessionsEnded) {
+        complete_move(environment, &updated, branch).await;
+    }
     fences::complete_fence(environment, &updated, updated.get_branch(branch.id)?).await?;
     Ok(updated)
+}
+
+/// Starts the compute of the branch that was `previous` before its move, and directs its clients there.
+async fn complete_move(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    previous: &BranchRecord,
+) {
+    // A concurrent promotion may have given the clients' branch name to another branch.
+    if let Ok(branch) = tenant.find_live_branch(&previous.name)
+        && branch.id == previous.id
+        && !branch.is_promotion_pending
+    {
+        let request = CompleteMove {
+            previous_generation: previous.writer_generation,
+            spec: tenant.build_compute_spec(branch),
+        };
+        let start = call_while_up(environment, &branch.compute_host, &request, START_TIMEOUT);
+        if let Err(error) = start.await {
+            tracing::warn!(branch = %branch.id, %error, "a moved compute will start with its next client");
+        }
+    }
 }
 
 async fn apply_moves(

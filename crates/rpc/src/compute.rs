@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use types::{
-    BranchId, BranchKey, ComputeSpec, EndedTransactions, Lsn, MajorVersion, TemplateInfo, TenantId,
-    Term,
+    BranchId, BranchKey, ComputeSpec, EndedTransactions, Lsn, MajorVersion, NodeAddress,
+    TemplateInfo, TenantId, Term,
     host_load::{HostLoad, Reservation},
 };
 
@@ -15,7 +15,9 @@ crate::define_requests! {
     ReleaseCompute => bool,
     PreloadCompute => (),
     GetWorkingSet => Option<ComputeWorkingSet>,
-    HandOverCompute => bool,
+    HandOverCompute => HandOverOutcome,
+    StoreStateCopy => (),
+    CompleteMove => (),
     GetCompute => Option<ComputeStatus>,
     ListComputes => Vec<ComputeStatus>,
     GetHostLoad => HostLoad,
@@ -88,18 +90,44 @@ pub struct ComputeWorkingSet {
     pub ended_transactions: EndedTransactions,
 }
 
-/// Suspends the compute for a move. Returns true once the object store has its saved state. From the
+/// Suspends the compute for a move, and returns once the next host can get its saved state. From the
 /// request until some seconds after that, the host starts no compute under `writer_generation`,
 /// because a start would make the state obsolete.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HandOverCompute {
     pub key: BranchKey,
     pub writer_generation: u32,
-    /// Without it, the host returns false if it has a compute of the branch.
+    /// The next host, which gets a copy of the saved state if sessions end.
+    #[serde(default)]
+    pub target: Option<NodeAddress>,
+    /// Without it, the host declines if it has a compute of the branch.
     pub may_end_sessions: bool,
-    /// With it, the host returns false instead of aborting a transaction that has run for seconds.
+    /// With it, the host declines instead of aborting a transaction that has run for seconds.
     #[serde(default)]
     pub keeps_long_transactions: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HandOverOutcome {
+    Declined,
+    Suspended,
+    /// The compute is suspended, and its clients are expected to reconnect.
+    SessionsEnded,
+}
+
+/// From the source of a move to its target, whose start then needs no download.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreStateCopy {
+    pub key: BranchKey,
+    pub state: Bytes,
+}
+
+/// Sent to the target of a move that the catalog has recorded. Like [`StartCompute`], but also tells
+/// the proxies to route the clients of `previous_generation` there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CompleteMove {
+    pub previous_generation: u32,
+    pub spec: ComputeSpec,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -82,7 +82,8 @@ pub enum WriterState {
     Stopped,
 }
 
-/// From a successor to each proxy, repeatedly until the catalog has recorded the takeover.
+/// From a successor to each proxy, repeatedly until the catalog has recorded the takeover. The
+/// target of a move sends it once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AnnounceTakeover {
     pub previous_generation: u32,

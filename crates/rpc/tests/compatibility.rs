@@ -80,9 +80,9 @@ fn reads_and_writes_every_pinned_field() {
     }
     check_calls! {
         DesignateSuccessor, ResolveSuccessors, OpenDesignation, WatchWriter, AttestDesignation,
-        PollWriter, AnnounceTakeover
+        PollWriter, AnnounceTakeover, StoreStateCopy, CompleteMove
     }
-    check_types! { Attestation, WriterState }
+    check_types! { Attestation, WriterState, HandOverOutcome }
     check_types! {
         Command, Reply, Answer, Error, ConnectClient, Admission, BranchSelector, StopMode,
         PeerLog, ReadOutcome, Role, Fork, Slru, Operation, CommitSelection, EventGroup

@@ -177,4 +177,23 @@ async fn move_keeps_only_the_preloaded_pages_that_did_not_change() {
         query_text(&main.connect_client().await, SUMMARY).await,
         expected
     );
+
+    // Without unlogged tables, the next host gets the exact sequence values from the previous one.
+    cluster.run_command(&["node", "undrain", &target]).await;
+    let client = main.connect_client().await;
+    execute_sql(&client, "DROP TABLE scratch").await;
+    let sql = "SELECT nextval('events_id_seq')";
+    let value = query_i64(&client, sql).await;
+    cluster
+        .inject_faults(&["--outage", "--prefix", "compute/"])
+        .await;
+    cluster
+        .run_command(&["node", "drain", "compute-1", "--wait"])
+        .await;
+    // It starts before a client reconnects, because the move has ended a session.
+    assert_eq!(cluster.show_branch(&main).await["compute"]["host"], *target);
+    assert_eq!(
+        query_i64(&main.connect_client().await, sql).await,
+        value + 1
+    );
 }

@@ -7,6 +7,8 @@ mod detector;
 mod successor;
 pub mod writer;
 
+pub use successor::announce_takeover;
+
 use crate::host::Host;
 use log_client::{Designations, LogClient};
 use parking_lot::Mutex;

@@ -155,7 +155,7 @@ async fn take_over(host: &Arc<Host>, previous: &ComputeSpec, successor: &Success
     });
 }
 
-async fn announce_takeover(host: &Host, request: &AnnounceTakeover) {
+pub async fn announce_takeover(host: &Host, request: &AnnounceTakeover) {
     let mut proxies = host.node.directory.get_known_nodes();
     proxies.retain(|record| record.role == Role::Proxy);
     let client = &host.succession.client;

@@ -35,6 +35,8 @@ const MISS_COUNT_BEFORE_LOAD: u32 = 256;
 /// Each further miss allows one batch, so the load stops when the application has what it reads.
 const BATCH_BLOCK_COUNT: usize = 64;
 const CONCURRENT_BATCH_COUNT: usize = 4;
+/// After a move or a takeover, this many batches need no miss, so they load while PostgreSQL starts.
+const TAKEOVER_BATCH_COUNT: usize = 32;
 
 /// Under a read limit, loading would delay the reads that processes wait for.
 pub fn may_load_pages(spec: &ComputeSpec) -> bool {
@@ -71,11 +73,18 @@ pub async fn maintain_working_set(compute: Arc<ComputeFiles>, reservations: Opti
     let inherited = InheritedList::default();
     let load = async {
         if let Some(reservations) = reservations {
-            let list = reservations.confirm_unchanged_pages(&compute).await;
-            load_blocks(&compute, &list).await;
+            compute.miss_credits.add_permits(TAKEOVER_BATCH_COUNT);
+            let absent_blocks =
+                reservations.list_absent_blocks(TAKEOVER_BATCH_COUNT * BATCH_BLOCK_COUNT);
+            let load_changed_blocks = async {
+                let list = reservations.confirm_unchanged_pages(&compute).await;
+                load_blocks(&compute, list.iter_blocks().collect()).await;
+            };
+            tokio::join!(load_changed_blocks, load_blocks(&compute, absent_blocks));
         } else if has_large_database(&compute) {
             consume_misses(&compute, MISS_COUNT_BEFORE_LOAD).await;
-            load_blocks(&compute, inherited.get_list(&compute).await).await;
+            let list = inherited.get_list(&compute).await;
+            load_blocks(&compute, list.iter_blocks().collect()).await;
         }
         inherited.is_loaded.store(true, Relaxed);
     };
@@ -108,9 +117,8 @@ async fn find_key(compute: &ComputeFiles, listed: &ListedBlock) -> Option<BlockK
     (block < compute.cache.get_block_count(file)).then(|| BlockKey::new(file, block))
 }
 
-/// Fetches the blocks of `list` that are absent, until the cache is full.
-async fn load_blocks(compute: &ComputeFiles, list: &WorkingSet) {
-    let blocks = Vec::from_iter(list.iter_blocks());
+/// Fetches those of `blocks` that are absent, until the cache is full.
+async fn load_blocks(compute: &ComputeFiles, blocks: Vec<ListedBlock>) {
     let load_batch = |batch| async move {
         let mut claims = Vec::new();
         for listed in batch {

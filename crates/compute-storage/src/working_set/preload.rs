@@ -275,6 +275,17 @@ impl PreloadedPages {
 }
 
 impl Reservations {
+    /// Returns up to `count_max` of the most used blocks that were not preloaded. They fit the unused
+    /// slots, so they evict no reserved one.
+    pub(super) fn list_absent_blocks(&self, count_max: usize) -> Vec<ListedBlock> {
+        let preloaded = HashSet::<_>::from_iter(self.preloaded.iter_locations());
+        let blocks = self.preloaded.list.iter_blocks();
+        blocks
+            .filter(|listed| !preloaded.contains(&listed.get_location()))
+            .take(count_max.min(self.slots.len() - preloaded.len()))
+            .collect()
+    }
+
     /// Returns the whole working set, of which the other blocks must still be fetched.
     pub(super) async fn confirm_unchanged_pages(self, compute: &ComputeFiles) -> WorkingSet {
         if let Err(error) = self.try_confirm(compute).await {

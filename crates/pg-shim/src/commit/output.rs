@@ -5,7 +5,10 @@
 
 use super::{early_release, get_channel};
 use crate::abi::ProcDiePending;
-use std::{ffi::c_int, time::Duration};
+use std::{
+    ffi::{c_int, c_void},
+    time::Duration,
+};
 
 const DISCONNECT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -32,9 +35,22 @@ pub fn end_session_if_draining(socket: c_int) {
         && !unsafe { crate::abi::IsTransactionOrTransactionBlock() }
         && !crate::privileges::is_operator_socket(socket)
     {
-        // SAFETY: `raise` has no preconditions.
-        unsafe { libc::raise(libc::SIGTERM) };
+        // SAFETY: neither function has preconditions.
+        unsafe {
+            on_exit(skip_library_destructors, std::ptr::null_mut());
+            libc::raise(libc::SIGTERM);
+        }
     }
+}
+
+unsafe extern "C" {
+    fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
+}
+
+/// A move waits for every backend's exit, in which the libraries only free memory.
+extern "C" fn skip_library_destructors(status: c_int, _: *mut c_void) {
+    // SAFETY: `proc_exit` runs PostgreSQL's own callbacks before it calls `exit`.
+    unsafe { libc::_exit(status) }
 }
 
 /// Calls `wait_once` with a timeout until it returns true. Returns false if the backend is

@@ -6,8 +6,8 @@ use control_protocol::Network;
 use rpc::{
     ErrorKind, Request,
     compute::{
-        ComputeStatus, GetCompute, HandOverCompute, ListComputes, PreloadCompute, StopCompute,
-        UpdateCompute,
+        ComputeStatus, GetCompute, HandOverCompute, HandOverOutcome, ListComputes, PreloadCompute,
+        StopCompute, UpdateCompute,
     },
     encoding::{decode_value, encode_value},
     page::{CollectGarbage, FindCut, FlushBranch, IngestStatus},
@@ -72,7 +72,7 @@ impl Network for Controller {
             // No writer stops on request, so only a fence ends one.
             StopCompute::METHOD => Err(ErrorKind::Unavailable.with_message("no response")),
             PreloadCompute::METHOD => encode_value(&()),
-            HandOverCompute::METHOD => encode_value(&true),
+            HandOverCompute::METHOD => encode_value(&HandOverOutcome::Suspended),
             GetCompute::METHOD => encode_value(&None::<ComputeStatus>),
             ListComputes::METHOD => encode_value(&Vec::<ComputeStatus>::new()),
             OpenDesignation::METHOD => {
