@@ -4,13 +4,14 @@ use simulation::seeded::run_seed;
 use std::{collections::BTreeSet, ops::Range};
 
 /// Each range of seeds must reach all of these, or the simulation has stopped testing them.
-const EXPECTED_EVENTS: [&str; 22] = [
+const EXPECTED_EVENTS: [&str; 25] = [
     "abandoned election",
     "branch",
     "catalog check",
     "catch-up read",
     "cleanup",
     "confirmation",
+    "deletion with a successor",
     "disk loss",
     "disk rollback",
     "failover",
@@ -18,8 +19,10 @@ const EXPECTED_EVENTS: [&str; 22] = [
     "hand-over",
     "membership change",
     "power loss",
+    "promotion with a successor",
     "refused branch",
     "resumed incarnation",
+    "rotation with a successor",
     "standby join",
     "standby overtaken",
     "standby read across a join",

@@ -21,8 +21,15 @@ pub async fn run_computes(world: Rc<World>, branch: BranchId) {
     let controller = Rc::new(Controller::new(&world));
     let mut abandoned_writers: Vec<Task> = Vec::new();
     let mut takeover: Option<Successor> = None;
+    let mut record = controller.get_record().await;
     loop {
-        let mut record = controller.get_record().await;
+        // A successor starts from its writer's record.
+        while takeover.is_none() {
+            record = controller.get_record().await;
+            if record.get_live_branch(branch).is_ok() {
+                break;
+            }
+        }
         let assigned = &record.branches[&branch];
         let (spec, key) = (record.build_log_spec(assigned), record.get_key(assigned));
         let (host, writer_generation) = match &takeover {
@@ -30,9 +37,10 @@ pub async fn run_computes(world: Rc<World>, branch: BranchId) {
             None => (get_host(&assigned.compute_host), assigned.writer_generation),
         };
         let session = Session::start(&world, host, spec, Goal::Write { writer_generation });
-        let writer = world
-            .scheduler
-            .spawn_task(run_writer(world.clone(), session.clone()));
+        let writer =
+            world
+                .scheduler
+                .spawn_task(run_writer(world.clone(), session.clone(), record.version));
         let confirmer = world.scheduler.spawn_task(confirm_from_catalog(
             controller.clone(),
             world.clone(),
@@ -112,13 +120,33 @@ async fn confirm_from_catalog(controller: Rc<Controller>, world: Rc<World>, sess
     }
 }
 
-async fn run_writer(world: Rc<World>, session: Rc<Session>) {
-    let mut end = None;
+/// `catalog_version` is that of the record from which the writer has its password.
+async fn run_writer(world: Rc<World>, session: Rc<Session>, catalog_version: u64) {
+    let (mut end, mut admits_clients) = (None, false);
     let interval = world.draw_choice(&[20, 100, 100, 1000]);
     while session.proposer.borrow().get_stop_reason().is_none() {
         world.sleep_on_host(session.host, 0..interval).await;
         let now = world.read_clocks(session.host);
         let proposer = session.proposer.borrow();
+        let spec = proposer.get_spec();
+        let (version, version_min) = world.update_oracle(spec, |oracle| {
+            let stored_version = oracle.host_credentials_versions[session.host];
+            (
+                catalog_version.max(stored_version),
+                oracle.credentials_version_min,
+            )
+        });
+        if end.is_none() {
+            admits_clients = version >= spec.configuration.get_credentials_version();
+        }
+        if admits_clients
+            && version < version_min
+            && proposer.get_lease_expiry() > Some(now.monotonic)
+        {
+            world.check_result(Err(format!(
+                "a writer admits the password of catalog version {version} after the rotation of {version_min}"
+            )));
+        }
         end = end.or(proposer.get_writer_start().map(|start| start.end));
         let renewal_time = now.monotonic + Duration::from_millis(300);
         let needs_lease = proposer

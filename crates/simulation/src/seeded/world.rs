@@ -58,6 +58,10 @@ pub struct BranchOracle {
     pub published_generation: u32,
     /// The host of the writers of each generation.
     pub writer_hosts: BTreeMap<u32, usize>,
+    /// The catalog version of the latest password rotation that has succeeded.
+    pub credentials_version_min: u64,
+    /// The catalog version of the password that a rotation has stored on each host.
+    pub host_credentials_versions: [u64; HOST_COUNT],
     pub sessions: Vec<Weak<Session>>,
 }
 
@@ -232,6 +236,8 @@ impl World {
                 member_disks: BTreeSet::new(),
                 published_generation: 0,
                 writer_hosts: BTreeMap::new(),
+                credentials_version_min: 0,
+                host_credentials_versions: [0; _],
                 sessions: Vec::new(),
             });
         if spec.configuration.generation > oracle.configuration.generation {

@@ -4,6 +4,7 @@ mod logs;
 mod network;
 mod operations;
 mod restores;
+mod revocations;
 mod storage;
 mod view;
 

@@ -35,6 +35,18 @@ impl Controller {
         layers.ok_or_else(|| ErrorKind::Unavailable.with_message(format!("{lsn} is not ingested")))
     }
 
+    fn update_compute(&self, node: &NodeAddress, request: UpdateCompute) -> rpc::Result<()> {
+        if self.world.draw_fault(0.1) {
+            return Err(ErrorKind::Unavailable.with_message("no response"));
+        }
+        let branch = request.spec.branch;
+        self.world.update_oracle(&branch.log, |oracle| {
+            let version = &mut oracle.host_credentials_versions[super::get_host(node)];
+            *version = branch.catalog_version.max(*version);
+        });
+        Ok(())
+    }
+
     async fn flush_branch(&self, request: FlushBranch) -> rpc::Result<IngestStatus> {
         let layers = self.get_ingested_branch(&request.spec, request.lsn)?;
         let result = self.store.run_operation(layers.flush_memtables()).await;
@@ -71,6 +83,9 @@ impl Network for Controller {
             }
             // No writer stops on request, so only a fence ends one.
             StopCompute::METHOD => Err(ErrorKind::Unavailable.with_message("no response")),
+            UpdateCompute::METHOD => {
+                encode_value(&self.update_compute(node, decode_value(&body)?)?)
+            }
             PreloadCompute::METHOD => encode_value(&()),
             HandOverCompute::METHOD => encode_value(&HandOverOutcome::Suspended),
             GetCompute::METHOD => encode_value(&None::<ComputeStatus>),

@@ -49,7 +49,8 @@ pub async fn run_operations(world: Rc<World>) {
         }
         let record = client.get_record().await;
         let branch = world.draw_choice(&record.iter_branches().collect::<Vec<_>>());
-        match world.draw_number(0..14) {
+        match world.draw_number(0..17) {
+            _ if record.get_live_branch(branch.id).is_err() => {}
             0..5 if record.branches.len() < BRANCH_COUNT_MAX => {
                 let result = controller.request_copy(&record, branch).await;
                 if let Ok(Some(id)) = result {
@@ -74,6 +75,13 @@ pub async fn run_operations(world: Rc<World>) {
             7 | 8 => drop(
                 controller
                     .attempt_operation(logs::confirm_members(&controller, &record, branch))
+                    .await,
+            ),
+            14 => drop(controller.delete_and_undelete(&record, branch).await),
+            15 => drop(controller.promote_branch(&record, branch).await),
+            16 => drop(
+                controller
+                    .attempt_operation(controller.rotate_passwords(&record))
                     .await,
             ),
             _ => drop(

@@ -9,7 +9,7 @@ use control_protocol::{
     fork::{ForkRequest, Target, fork_branch},
 };
 use log_archive::Archive;
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 use types::{BranchId, Lsn, Timestamp};
 
 impl Controller {
@@ -38,7 +38,10 @@ impl Controller {
             },
             authority: Authority::Tenant,
         };
-        let required_lsn = self.find_required_lsn(record, source, time);
+        // A promotion can give the name of `source` to any other branch.
+        let find_entry =
+            |branch: &BranchRecord| (branch.id, self.find_required_lsn(record, branch, time));
+        let required_lsns = BTreeMap::from_iter(record.iter_branches().map(find_entry));
         let published = match fork_branch(self, TENANT_NAME, &request).await {
             Ok(published) => published,
             Err(error) => {
@@ -53,6 +56,10 @@ impl Controller {
             .find_created_branch(request.operation)
             .ok_or("the copy is not in the returned record")?;
         world.record_event("branch", (source.id, time, copy.id, copy.start));
+        let required_lsn = copy
+            .source
+            .and_then(|id| required_lsns.get(&id).copied())
+            .unwrap_or_default();
         let repeated = published.branches.values().find(|other| {
             other.id != copy.id
                 && copy
