@@ -38,6 +38,7 @@ const NODE_SETTINGS: [(&str, &str); 9] = [
 
 pub struct Cluster {
     pub service: Service,
+    retention: Duration,
     // Dropped in this order: the nodes stop before their ports are released.
     directory: TemporaryDirectory,
     _ports: PortBlock,
@@ -57,17 +58,27 @@ impl Cluster {
                 .collect(),
         };
         let base_port = format!("--base-port={}", ports.base_port);
-        let retention = format!("--retention={}", humantime::format_duration(retention));
+        let retention_option = format!("--retention={}", humantime::format_duration(retention));
         let arguments = [
-            &["up", "--detach", &base_port, &retention],
+            &["up", "--detach", &base_port, &retention_option],
             &NODE_COUNT_ARGUMENTS[..],
         ];
         service.run_command(&arguments.concat()).await?;
         Ok(Self {
             service,
+            retention,
             directory,
             _ports: ports,
         })
+    }
+
+    /// Starts another cluster with the same settings.
+    pub async fn start_sibling(&self) -> anyhow::Result<Self> {
+        let cluster =
+            Self::start(&self.service.binary, &std::env::temp_dir(), self.retention).await?;
+        let path = cluster.directory.get_path().display();
+        report_progress(&format!("  second cluster in {path}"));
+        Ok(cluster)
     }
 
     pub fn get_directory(&self) -> &TemporaryDirectory {

@@ -26,7 +26,7 @@ use cluster::Cluster;
 use record::*;
 use scenarios::{Injector, Scenario};
 use service::Service;
-use workload::{Context, Workload};
+use workload::{Context, Ledger, Workload};
 
 /// The clients run this long before the first fault, so that some restores meet no fault.
 const INITIAL_DURATION: Duration = Duration::from_secs(3);
@@ -46,12 +46,14 @@ pub struct Options {
     /// Number of tenants under load
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u16).range(1..=500))]
     tenants: u16,
-    /// The tenants' major version, 15 or 18 [default: the newest that the cluster has]
+    /// The tenants' major version, 15 or 18 [default: each that the cluster has, in turn]
     #[arg(long, value_name = "VERSION")]
     postgres_version: Option<pg_installation::MajorVersion>,
     /// The most commits per second, over all tenants
     #[arg(long, value_name = "N", default_value_t = 500, value_parser = value_parser!(u32).range(1..))]
     rate: u32,
+    #[command(flatten)]
+    ledger: Ledger,
     /// The cluster's retention
     #[arg(long, value_name = "DURATION", default_value = "20s", value_parser = parse_duration)]
     retention: Duration,
@@ -95,18 +97,22 @@ async fn start_workload(
     service: Service,
     record_path: &Path,
 ) -> anyhow::Result<Workload> {
+    let ledger = Some(options.ledger).filter(|ledger| ledger.requested_row_count > 0);
     let settings = Settings {
+        chain_count: ledger.map_or(ORDINARY_CHAIN_COUNT, |ledger| {
+            ledger.get_chain_indexes().end
+        }),
         retention: convert_to_microseconds(options.retention),
         clock_tolerance: convert_to_microseconds(options.clock_tolerance),
     };
-    let context = Context::new(service, Recorder::create(record_path)?, settings);
-    let workload = Workload::start(
-        context,
-        options.tenants.into(),
-        options.rate.into(),
+    let context = Context::new(
+        service,
+        Recorder::create(record_path)?,
+        settings,
         options.postgres_version,
-    )
-    .await?;
+    );
+    let workload =
+        Workload::start(context, options.tenants.into(), options.rate.into(), ledger).await?;
     tokio::time::sleep(INITIAL_DURATION).await;
     Ok(workload)
 }
@@ -123,7 +129,7 @@ async fn finish_workload(workload: Workload, result: anyhow::Result<()>) -> anyh
             context
                 .recorder
                 .record_failure(Promise::Recovery, format!("{error:#}"));
-            workload.abort_tasks();
+            workload.abort_tasks().await;
         }
     }
     context.recorder.flush_events()

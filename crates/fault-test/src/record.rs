@@ -18,10 +18,10 @@ pub type Time = i64;
 pub type TransactionId = u64;
 pub const NO_TRANSACTION: TransactionId = 0;
 
-/// Each branch has this many chains of transactions, and each writer extends one of them.
-pub const CHAIN_COUNT: usize = 6;
+/// Each writer extends one chain of transactions. The dense writers' chains follow this many others.
+pub const ORDINARY_CHAIN_COUNT: usize = 6;
 /// The chain of single commits, which scenarios and the copier send.
-pub const SINGLE_COMMIT_CHAIN_INDEX: usize = CHAIN_COUNT - 1;
+pub const SINGLE_COMMIT_CHAIN_INDEX: usize = ORDINARY_CHAIN_COUNT - 1;
 
 pub fn get_time() -> Time {
     jiff::Timestamp::now().as_microsecond()
@@ -57,6 +57,14 @@ pub enum Event {
     Operation(Operation),
     Lookup(Lookup),
     HistoryListing(HistoryListing),
+    Undo(Undo),
+    /// A statement's counts of the dense tenant's rows. A writer records only unexpected ones.
+    LedgerRead {
+        branch: String,
+        time: Time,
+        counts: Vec<i64>,
+        expected: Vec<i64>,
+    },
     /// From the first injected fault of a scenario until the cluster has recovered.
     Scenario {
         name: String,
@@ -90,6 +98,8 @@ pub struct Settings {
     pub retention: Time,
     /// The largest difference between the clients' clock and the nodes' clocks.
     pub clock_tolerance: Time,
+    /// The number of chains in each branch.
+    pub chain_count: usize,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -217,18 +227,22 @@ pub enum OperationKind {
     Promotion,
     /// It took effect without a successful response, and ended when both branches had new writers.
     InterruptedPromotion,
+    /// The branch had expired.
+    RefusedPromotion,
     Deletion,
     /// Its interval is the earliest instant at which the branch may expire.
     Expiry,
     Undeletion,
     RefusedUndeletion,
     Rotation,
+    TenantDeletion,
+    TenantUndeletion,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Operation {
     pub kind: OperationKind,
-    /// From the first attempt to the last response.
+    /// From the first attempt to the last response. Without a response, it ends at `Time::MAX`.
     pub interval: Interval,
     pub changes: Vec<(Key, Option<String>)>,
 }
@@ -255,6 +269,48 @@ pub struct ListedMigration {
     pub id: TransactionId,
     /// The event's `restore_at`.
     pub restore_time: Time,
+}
+
+/// The attempts of `bunting undo --apply` to reverse `statement`, and sums over its table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Undo {
+    pub branch: String,
+    pub statement: String,
+    /// `--since` and `--until`.
+    pub period: Interval,
+    pub interval: Interval,
+    pub outcome: UndoOutcome,
+    pub sum_before: i64,
+    pub sum_after: i64,
+    pub sum_without_statement: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum UndoOutcome {
+    Applied,
+    OutOfRange,
+    Failed { message: String },
+}
+
+/// Records its operation when it is dropped. An operation that fails or is aborted may still have
+/// taken effect, so the checker must know of it.
+pub struct PendingOperation<'a> {
+    recorder: &'a Recorder,
+    pub operation: Operation,
+}
+
+impl PendingOperation<'_> {
+    pub fn record_completion(mut self) {
+        self.operation.interval.end = get_time();
+    }
+}
+
+impl Drop for PendingOperation<'_> {
+    fn drop(&mut self) {
+        let event = Event::Operation(self.operation.clone());
+        self.recorder.record_event(event);
+    }
 }
 
 /// Appends events to a file of JSON lines.
@@ -291,6 +347,23 @@ impl Recorder {
     pub fn record_recovery_failure(&self, result: anyhow::Result<()>) {
         if let Err(error) = result {
             self.record_failure(Promise::Recovery, format!("{error:#}"));
+        }
+    }
+
+    pub fn begin_operation(
+        &self,
+        kind: OperationKind,
+        start: Time,
+        changes: Vec<(Key, Option<String>)>,
+    ) -> PendingOperation<'_> {
+        let end = Time::MAX;
+        PendingOperation {
+            recorder: self,
+            operation: Operation {
+                kind,
+                interval: Interval { start, end },
+                changes,
+            },
         }
     }
 

@@ -122,6 +122,7 @@ fn find_window_problems(index: &EventIndex, request: &CopyRequest) -> Vec<String
     let Settings {
         retention,
         clock_tolerance: tolerance,
+        ..
     } = index.settings;
     let Interval { start, end } = request.interval;
     // The window moves during the request. It always contains `inner`, and lies within `outer`.
@@ -138,8 +139,7 @@ fn find_window_problems(index: &EventIndex, request: &CopyRequest) -> Vec<String
         CopyOutcome::Refused {
             nearest_reachable: Some(nearest),
         } => {
-            let mut scenarios = index.scenario_intervals.iter();
-            let has_fault = scenarios.any(|fault| fault.start <= end && start <= fault.end);
+            let has_fault = index.has_fault(request.interval);
             let margin = MARGIN_MAX.min(retention / 10);
             let settled_end = start - tolerance - RESTORE_DELAY_MAX;
             let has_expired = time < end - retention + tolerance;

@@ -182,7 +182,7 @@ impl<'a> ChainHistory<'a> {
 }
 
 pub(super) struct Histories<'a> {
-    chains_by_branch: HashMap<&'a str, [ChainHistory<'a>; CHAIN_COUNT]>,
+    chains_by_branch: HashMap<&'a str, Vec<ChainHistory<'a>>>,
 }
 
 impl<'a> Histories<'a> {
@@ -194,10 +194,11 @@ impl<'a> Histories<'a> {
             let heads = &index.find_first_read(&request.branch)?.heads;
             Some((&*request.branch, Some((&*request.source, heads))))
         });
-        let mut chains_by_branch: HashMap<_, [ChainHistory; CHAIN_COUNT]> = HashMap::new();
+        let mut chains_by_branch: HashMap<_, Vec<ChainHistory>> = HashMap::new();
         for (branch, origin) in roots.chain(copies) {
-            let observations = observations.remove(branch).unwrap_or_default();
-            let chains = std::array::from_fn(|chain_index| {
+            let mut observations = observations.remove(branch).unwrap_or_default();
+            observations.resize_with(index.settings.chain_count, Vec::new);
+            let chains = (0..observations.len()).map(|chain_index| {
                 let origin = origin.and_then(|(source, heads)| {
                     let source_chain = &chains_by_branch.get(source)?[chain_index];
                     Some((source_chain, *heads.get(chain_index)?))
@@ -206,7 +207,7 @@ impl<'a> Histories<'a> {
                 history.report_conflicts(branch, forest, &observations[chain_index], report);
                 history
             });
-            chains_by_branch.insert(branch, chains);
+            chains_by_branch.insert(branch, chains.collect());
         }
         Self { chains_by_branch }
     }
@@ -218,12 +219,12 @@ impl<'a> Histories<'a> {
     }
 }
 
-fn collect_observations<'a>(
-    index: &EventIndex<'a>,
-) -> HashMap<&'a str, [Vec<Observation>; CHAIN_COUNT]> {
-    let mut observations: HashMap<_, [Vec<_>; CHAIN_COUNT]> = HashMap::new();
+fn collect_observations<'a>(index: &EventIndex<'a>) -> HashMap<&'a str, Vec<Vec<Observation>>> {
+    let mut observations: HashMap<_, Vec<Vec<_>>> = HashMap::new();
     let mut add_observation = |branch: &'a str, chain_index: usize, head, time, is_from_copy| {
-        if let Some(chain) = observations.entry(branch).or_default().get_mut(chain_index) {
+        let chains = observations.entry(branch).or_default();
+        chains.resize_with(index.settings.chain_count, Vec::new);
+        if let Some(chain) = chains.get_mut(chain_index) {
             chain.push(Observation {
                 head,
                 time,

@@ -12,6 +12,7 @@ mod report;
 mod snapshots;
 #[cfg(test)]
 mod tests;
+mod undos;
 
 use std::collections::HashMap;
 
@@ -44,12 +45,16 @@ pub enum Promise {
     Refusals,
     /// A URL reaches the branch that has its name, through promotion, expiry and undeletion.
     Routing,
-    /// A deleted branch is recoverable for the retention window.
+    /// A deleted branch or tenant is recoverable for the retention window.
     Undeletion,
     /// A password opens only its own branch, and only until a rotation.
     Passwords,
     /// The history lists exactly the committed schema changes, each with the instant before it.
     History,
+    /// Every row of the dense tenant is the one that its snapshot's heads determine.
+    DenseRows,
+    /// An undo reverses its commits wholly and once, and keeps all others.
+    Undo,
     /// The cluster serves again with no operator.
     Recovery,
 }
@@ -67,6 +72,7 @@ struct EventIndex<'a> {
     operations: Vec<&'a Operation>,
     lookups: Vec<&'a Lookup>,
     history_listings: Vec<&'a HistoryListing>,
+    undos: Vec<&'a Undo>,
     scenario_intervals: Vec<Interval>,
     quorum_outages: Vec<Interval>,
 }
@@ -74,6 +80,11 @@ struct EventIndex<'a> {
 impl<'a> EventIndex<'a> {
     fn get_reads(&self, branch: &str) -> &[&'a Read] {
         self.reads_by_branch.get(branch).map_or(&[], Vec::as_slice)
+    }
+
+    fn has_fault(&self, interval: Interval) -> bool {
+        let mut scenarios = self.scenario_intervals.iter();
+        scenarios.any(|fault| fault.start <= interval.end && interval.start <= fault.end)
     }
 
     fn find_first_read(&self, branch: &str) -> Option<&'a Read> {
@@ -96,6 +107,7 @@ pub fn check_record(events: &[Event]) -> Report {
     copies::check_copies(&index, &forest, &histories, &mut report);
     listings::check_listings(&index, &forest, &histories, &mut report);
     operations::check_operations(&index, &mut report);
+    undos::check_undos(&index, &mut report);
     check_quorum_outages(&index, &mut report);
     report
 }
@@ -121,6 +133,18 @@ fn index_events<'a>(events: &'a [Event], report: &mut Report) -> EventIndex<'a> 
             Event::HistoryListing(listing) => index.history_listings.push(listing),
             Event::Scenario { interval, .. } => index.scenario_intervals.push(*interval),
             Event::QuorumOutage { interval } => index.quorum_outages.push(*interval),
+            Event::Undo(undo) => index.undos.push(undo),
+            Event::LedgerRead {
+                branch,
+                time,
+                counts,
+                expected,
+            } => {
+                if counts != expected {
+                    let message = format!("{branch}: row counts {counts:?}, expected {expected:?}");
+                    report.add_violation(Promise::DenseRows, *time, message);
+                }
+            }
             Event::StaleWriterProbe { .. } => {}
             Event::SqlError {
                 branch,

@@ -27,6 +27,8 @@ pub struct Report {
     pub stale_writer_probe_count: usize,
     pub quorum_outage_count: usize,
     pub history_listing_count: usize,
+    pub dense_read_count: usize,
+    pub undo_count: usize,
     pub operation_counts: BTreeMap<OperationKind, usize>,
     pub scenarios: BTreeMap<String, ScenarioSummary>,
     pub sqlstate_counts: BTreeMap<String, usize>,
@@ -95,6 +97,10 @@ impl Report {
                     *report.operation_counts.entry(operation.kind).or_default() += 1;
                 }
                 Event::HistoryListing(_) => report.history_listing_count += 1,
+                Event::LedgerRead { .. } => report.dense_read_count += 1,
+                Event::Undo(undo) => {
+                    report.undo_count += usize::from(undo.outcome == UndoOutcome::Applied)
+                }
                 Event::Scenario { name, interval } => {
                     let open_gaps = acknowledgement_times
                         .values()
@@ -151,6 +157,8 @@ impl Report {
             ("stale writer probes", self.stale_writer_probe_count),
             ("quorum outages", self.quorum_outage_count),
             ("history listings", self.history_listing_count),
+            ("reads of dense rows", self.dense_read_count),
+            ("undos", self.undo_count),
         ];
         let mut lines = Vec::from(counts.map(|(name, count)| format!("{count:>9} {name}")));
         for (kind, count) in &self.operation_counts {

@@ -11,7 +11,7 @@ pub(super) fn check_snapshots(
     report: &mut Report,
 ) {
     for read in index.reads_by_branch.values().flatten() {
-        check_content(read, forest, report);
+        check_content(read, index.settings.chain_count, forest, report);
         check_freshness(read, forest, histories.get_chains(&read.branch), report);
     }
     for transaction in &index.transactions {
@@ -41,11 +41,11 @@ pub(super) fn get_last_commit_time(forest: &Forest, heads: &[TransactionId]) -> 
     times.max().unwrap_or(Time::MIN)
 }
 
-fn check_content(read: &Read, forest: &Forest, report: &mut Report) {
+fn check_content(read: &Read, chain_count: usize, forest: &Forest, report: &mut Report) {
     let (branch, heads) = (&read.branch, &read.heads);
     // Whether a copy may lack the tables depends on its restore time.
-    if heads.len() != CHAIN_COUNT && !(heads.is_empty() && read.kind == ReadKind::First) {
-        let message = format!("{branch}: expected {CHAIN_COUNT} heads, but read {heads:?}");
+    if heads.len() != chain_count && !(heads.is_empty() && read.kind == ReadKind::First) {
+        let message = format!("{branch}: expected {chain_count} heads, but read {heads:?}");
         report.add_violation(Promise::Atomicity, read.interval.end, message);
     }
     let nodes = heads.iter().filter_map(|&head| forest.find_node(head));

@@ -33,6 +33,7 @@ impl RecordBuilder {
         let settings = Settings {
             retention: 100 * SECOND,
             clock_tolerance: 0,
+            chain_count: ORDINARY_CHAIN_COUNT,
         };
         let (branch, interval) = (MAIN.to_owned(), build_interval(0, 1));
         let tenant = Tenant { branch, interval };
@@ -69,7 +70,7 @@ impl RecordBuilder {
     }
 
     fn add_read(self, branch: &str, kind: ReadKind, time: Time, ids: &[TransactionId]) -> Self {
-        let mut heads = vec![NO_TRANSACTION; CHAIN_COUNT];
+        let mut heads = vec![NO_TRANSACTION; ORDINARY_CHAIN_COUNT];
         for &id in ids {
             heads[usize::from(id.is_multiple_of(2))] = id;
         }
@@ -444,6 +445,85 @@ fn detects_a_password_that_is_rejected_before_its_rotation_or_accepted_after_it(
             .change_key(OperationKind::Rotation, 50, &key, None)
             .look_up_key(time, &key, is_accepted.then_some("shop/0"))
             .expect_violations(expected);
+    }
+}
+
+#[test]
+fn aborted_operation_explains_only_the_lookups_after_its_start() {
+    for (kind, key, promise) in [
+        (
+            OperationKind::Rotation,
+            Key::Password("shop/0".to_owned()),
+            Passwords,
+        ),
+        (
+            OperationKind::Deletion,
+            Key::BranchName(COPY.to_owned()),
+            Routing,
+        ),
+    ] {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let recorder = Recorder::create(file.path()).unwrap();
+        drop(recorder.begin_operation(kind, 50 * SECOND, vec![(key.clone(), None)]));
+        recorder.flush_events().unwrap();
+        let aborted = read_record(file.path()).unwrap().remove(0);
+        build_record()
+            .look_up_key(51, &key, None)
+            .expect_violations(&[promise]);
+        for (time, expected) in [(49, &[promise][..]), (51, &[])] {
+            build_record()
+                .add_event(aborted.clone())
+                .look_up_key(time, &key, None)
+                .expect_violations(expected);
+        }
+    }
+}
+
+#[test]
+fn detects_a_tenant_that_answers_after_its_deletion() {
+    let key = Key::BranchName(MAIN.to_owned());
+    for (time, expected) in [(51, &[][..]), (55, &[Routing]), (63, &[])] {
+        build_record()
+            .change_key(OperationKind::TenantDeletion, 50, &key, None)
+            .change_key(OperationKind::TenantUndeletion, 60, &key, Some(MAIN))
+            .look_up_key(time, &key, Some(MAIN))
+            .expect_violations(expected);
+    }
+}
+
+#[test]
+fn detects_a_wrong_row_of_the_dense_tenant() {
+    for (count, expected) in [(4, &[][..]), (3, &[DenseRows])] {
+        let event = Event::LedgerRead {
+            branch: MAIN.to_owned(),
+            time: 0,
+            counts: vec![count],
+            expected: vec![4],
+        };
+        build_record().add_event(event).expect_violations(expected);
+    }
+}
+
+#[test]
+fn detects_an_undo_that_is_partial_or_refused_within_the_retention() {
+    for (outcome, time, sum_after, expected) in [
+        (UndoOutcome::Applied, 50, 10, &[][..]),
+        (UndoOutcome::Applied, 50, 4, &[Promise::Undo]),
+        (UndoOutcome::OutOfRange, 50, 4, &[Promise::Undo]),
+        (UndoOutcome::OutOfRange, 150, 4, &[]),
+        (UndoOutcome::OutOfRange, 150, 7, &[Promise::Undo]),
+    ] {
+        let event = Event::Undo(crate::record::Undo {
+            branch: MAIN.to_owned(),
+            statement: String::new(),
+            period: build_interval(40, 45),
+            interval: build_interval(time, time),
+            outcome,
+            sum_before: 4,
+            sum_after,
+            sum_without_statement: 10,
+        });
+        build_record().add_event(event).expect_violations(expected);
     }
 }
 

@@ -2,7 +2,9 @@
 
 mod clock;
 mod compute;
+mod double_faults;
 mod log_nodes;
+mod moves;
 mod operations;
 mod overlap;
 mod reboots;
@@ -72,16 +74,24 @@ pub enum Scenario {
     DrainLogNodes,
     /// Lose a log node while another reboots and all computes die, then run `node remove`
     RemoveLogNode,
+    /// Destroy a log node just after another has rebooted, then run `node remove`
+    DestroyLogNodeAfterReboot,
+    /// Erase a second log disk during the repair of the first, then restore and promote each stopped branch
+    LoseLogDiskInRepair,
     /// Drain and remove a compute host and a page node while controllers die, then rebalance
     RetireNodes,
     /// Overload a compute host, and let its computes move while a controller dies
     MoveByLoad,
+    /// Run `compute move`, and kill its source, its target or a controller meanwhile
+    MoveComputes,
     /// Kill both controllers during a promotion
     InterruptPromotion,
     /// Pause a controller in a promotion, a deletion and a rotation until the other has repeated it
     RepeatOperations,
     /// Pause two compute hosts, then two log nodes, during each of those operations
     ObstructFences,
+    /// Let the controllers split and move shards by their reads, and lose a page node meanwhile
+    SplitByLoad,
     /// Split a tenant's pages over two shards, and lose a page node meanwhile
     SplitShards,
     /// Pause a page node during compaction, then during cleanup, until its successor has moved on
@@ -90,6 +100,8 @@ pub enum Scenario {
     DelayFlushes,
     /// Give every active tenant a standby, then kill and pause each page node, also without the object store
     LosePageReplicas,
+    /// Give every active tenant a standby, and briefly pause the page nodes in turn
+    AlternatePageReplicas,
     /// Pause a controller during a catalog write, then during cleanup, until the other has moved on
     PauseController,
     /// Kill a controller, then a proxy
@@ -186,6 +198,11 @@ impl<'a> Injector<'a> {
             ReplaceLogNodes => self.replace_log_nodes().await,
             DrainLogNodes => self.drain_log_nodes().await,
             RemoveLogNode => self.remove_log_node().await,
+            DestroyLogNodeAfterReboot => self.destroy_log_node_after_reboot().await,
+            LoseLogDiskInRepair => self.lose_log_disk_in_repair().await,
+            MoveComputes => self.move_computes().await,
+            SplitByLoad => self.split_by_load().await,
+            AlternatePageReplicas => self.alternate_page_replicas().await,
             RetireNodes => self.retire_nodes().await,
             MoveByLoad => self.move_by_load().await,
             InterruptPromotion => self.interrupt_promotion().await,

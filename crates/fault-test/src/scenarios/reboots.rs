@@ -34,7 +34,7 @@ impl Injector<'_> {
         self.wait_for_three_log_copies().await
     }
 
-    async fn reboot_nodes(&self, nodes: &[&NodeStatus]) -> anyhow::Result<()> {
+    pub(super) async fn reboot_nodes(&self, nodes: &[&NodeStatus]) -> anyhow::Result<()> {
         kill_nodes(nodes)?;
         for node in nodes {
             imitate_reboot(&node.data_dir)?;

@@ -39,11 +39,7 @@ impl Administrator {
         main: Arc<Branch>,
         stop_clients: &CancellationToken,
     ) -> anyhow::Result<Self> {
-        write_identity(&main).await?;
-        main.context.passwords.add_tenant(&main)?;
-        start_clients(&main, COMMIT_RATE, stop_clients);
-        let prober = probe_previous_password(main.clone());
-        tokio::spawn(stop_clients.clone().run_until_cancelled_owned(prober));
+        start_administered_clients(&main, stop_clients).await?;
         Ok(Self {
             main,
             started_at: get_time(),
@@ -98,10 +94,11 @@ impl Administrator {
         let Some(previous) = undelete_branch(&previous, &name).await? else {
             return Ok(());
         };
-        self.undeletions.spawn(async move {
+        let tracker = previous.context.pending_requests.clone();
+        self.undeletions.spawn(tracker.track_future(async move {
             let result = delete_and_undelete(&previous).await;
             previous.context.recorder.record_recovery_failure(result);
-        });
+        }));
         Ok(())
     }
 
@@ -125,10 +122,13 @@ impl Administrator {
             .context
             .announce_operation(OperationKind::Promotion)
             .await;
+        let mut promotion = begin_promotion(&self.main, branch, start);
         let response = repeat_command(branch, &["branch", "promote"]).await?;
         let mut interval = Interval::end_now(start);
         let Some(promoted) = find_live_branch(branch).await? else {
             ensure!(has_expiry && response.is_none(), "{} is lost", branch.id);
+            promotion.operation.kind = OperationKind::RefusedPromotion;
+            promotion.operation.changes.clear();
             return Ok(None);
         };
         let previous = find_live_branch(&self.main).await?;
@@ -155,10 +155,12 @@ impl Administrator {
             (previous.get_name_key(), Some(previous.id.clone())),
             (branch.get_name_key(), None),
         ];
-        branch
-            .context
-            .recorder
-            .record_operation(kind, interval, changes);
+        promotion.operation = Operation {
+            kind,
+            interval,
+            changes,
+        };
+        drop(promotion);
         for session in sessions {
             spawn_request(branch, async move { session.read_heads().await });
         }
@@ -167,6 +169,32 @@ impl Administrator {
         self.main = promoted;
         Ok(Some(previous))
     }
+}
+
+/// Starts clients that also record which branch the URL of `main` reaches, and which password works.
+pub(super) async fn start_administered_clients(
+    main: &Arc<Branch>,
+    stop: &CancellationToken,
+) -> anyhow::Result<()> {
+    write_identity(main).await?;
+    main.context.passwords.add_tenant(main)?;
+    start_clients(main, COMMIT_RATE, stop);
+    let prober = probe_previous_password(main.clone());
+    tokio::spawn(stop.clone().run_until_cancelled_owned(prober));
+    Ok(())
+}
+
+pub(super) fn begin_promotion<'a>(
+    main: &Branch,
+    branch: &'a Branch,
+    start: Time,
+) -> PendingOperation<'a> {
+    let changes = vec![
+        (main.get_name_key(), Some(branch.id.clone())),
+        (branch.get_name_key(), None),
+    ];
+    let recorder = &branch.context.recorder;
+    recorder.begin_operation(OperationKind::Promotion, start, changes)
 }
 
 /// Deletes `branch` under load, and recovers it at once, near the end of the retention or after it.
@@ -200,20 +228,18 @@ async fn delete_and_undelete(branch: &Arc<Branch>) -> anyhow::Result<()> {
     delete_branch(branch).await
 }
 
-async fn delete_branch(branch: &Branch) -> anyhow::Result<()> {
+pub(super) async fn delete_branch(branch: &Branch) -> anyhow::Result<()> {
     let start = branch
         .context
         .announce_operation(OperationKind::Deletion)
         .await;
-    repeat_command(branch, &["branch", "delete"]).await?;
-    let (interval, changes) = (
-        Interval::end_now(start),
+    let (recorder, changes) = (
+        &branch.context.recorder,
         vec![(branch.get_name_key(), None)],
     );
-    branch
-        .context
-        .recorder
-        .record_operation(OperationKind::Deletion, interval, changes);
+    let deletion = recorder.begin_operation(OperationKind::Deletion, start, changes);
+    repeat_command(branch, &["branch", "delete"]).await?;
+    deletion.record_completion();
     Ok(())
 }
 
@@ -251,7 +277,6 @@ async fn undelete_branch(branch: &Branch, name: &str) -> anyhow::Result<Option<A
 async fn set_expiry(branch: &Branch) -> anyhow::Result<()> {
     let start = get_time() + convert_to_microseconds(EXPIRY_DELAY);
     let delay = format!("--at={} seconds", EXPIRY_DELAY.as_secs());
-    repeat_command(branch, &["branch", "expire", &delay]).await?;
     let (interval, changes) = (
         Interval { start, end: start },
         vec![(branch.get_name_key(), None)],
@@ -260,13 +285,17 @@ async fn set_expiry(branch: &Branch) -> anyhow::Result<()> {
         .context
         .recorder
         .record_operation(OperationKind::Expiry, interval, changes);
+    repeat_command(branch, &["branch", "expire", &delay]).await?;
     Ok(())
 }
 
-async fn rotate_password(main: &Arc<Branch>) -> anyhow::Result<()> {
+pub(super) async fn rotate_password(main: &Arc<Branch>) -> anyhow::Result<()> {
     let context = &main.context;
     let start = context.announce_operation(OperationKind::Rotation).await;
-    context.passwords.start_rotation(&main.tenant);
+    let changes = vec![(context.passwords.start_rotation(&main.tenant), None)];
+    let rotation = context
+        .recorder
+        .begin_operation(OperationKind::Rotation, start, changes);
     let arguments = ["tenant", "rotate-password", &main.tenant];
     let attempt = || async { Ok(context.service.run_command(&arguments).await?) };
     let list = retry_until_success("a rotation", 2 * RECOVERY_TIMEOUT, attempt).await?;
@@ -275,11 +304,8 @@ async fn rotate_password(main: &Arc<Branch>) -> anyhow::Result<()> {
         .context("the rotation returned no branches")?;
     let branches = list.iter().map(|json| Branch::from_json(context, json));
     let branches = branches.collect::<anyhow::Result<Vec<_>>>()?;
-    let previous_key = context.passwords.finish_rotation(&main.tenant, &branches)?;
-    let changes = vec![(previous_key, None)];
-    context
-        .recorder
-        .record_operation(OperationKind::Rotation, Interval::end_now(start), changes);
+    context.passwords.finish_rotation(&main.tenant, &branches)?;
+    rotation.record_completion();
     send_previous_password(main);
     Ok(())
 }
@@ -320,7 +346,7 @@ fn send_foreign_password(target: &Arc<Branch>, source: &Branch) {
     }
 }
 
-async fn write_identity(branch: &Arc<Branch>) -> anyhow::Result<()> {
+pub(super) async fn write_identity(branch: &Arc<Branch>) -> anyhow::Result<()> {
     retry_until_success("writing the identity", RECOVERY_TIMEOUT, || async {
         let session = branch.connect_with_retries().await?;
         timeout(ATTEMPT_TIMEOUT, session.write_identity()).await?
@@ -337,13 +363,16 @@ async fn wait_for_revocation(session: &Session) -> anyhow::Result<()> {
     .await
 }
 
-async fn repeat_command(branch: &Branch, command: &[&str]) -> anyhow::Result<Option<Value>> {
+pub(super) async fn repeat_command(
+    branch: &Branch,
+    command: &[&str],
+) -> anyhow::Result<Option<Value>> {
     let arguments = [command, &[&branch.tenant, &branch.name]].concat();
     branch.context.service.repeat_command(&arguments).await
 }
 
 /// Returns `branch` under its current name, unless it is deleted.
-async fn find_live_branch(branch: &Branch) -> anyhow::Result<Option<Arc<Branch>>> {
+pub(super) async fn find_live_branch(branch: &Branch) -> anyhow::Result<Option<Arc<Branch>>> {
     let arguments = ["branch", "list", &branch.tenant];
     let list = branch.context.service.repeat_command(&arguments).await?;
     let list = list.with_context(|| format!("{} is lost", branch.tenant))?;

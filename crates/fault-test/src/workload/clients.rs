@@ -8,7 +8,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::session::Session;
-use super::{Branch, LastCommit, PROBE_CHAIN_INDEXES, WRITER_COUNT};
+use super::{Branch, LastCommit, Ledger, PROBE_CHAIN_INDEXES, WRITER_COUNT};
 use crate::record::{Event, ReadKind, convert_to_microseconds, get_time};
 
 /// A client opens a new connection when a request takes this long. Doubles while requests stall.
@@ -32,6 +32,8 @@ const MAINTENANCE_STATEMENTS: [&str; 6] = [
 #[derive(Clone, Copy)]
 enum ClientKind {
     Writer { chain_index: usize },
+    DenseWriter { chain_index: usize },
+    DenseReader(Ledger),
     HeadReader,
     RowReader,
     Maintainer,
@@ -41,6 +43,8 @@ impl ClientKind {
     async fn send_request(self, session: &Session) -> anyhow::Result<()> {
         match self {
             Self::Writer { chain_index } => session.extend_chain(chain_index).await,
+            Self::DenseWriter { chain_index } => session.advance_ledger(chain_index).await,
+            Self::DenseReader(ledger) => session.read_ledger(ledger.build_sample_query()).await,
             Self::HeadReader => session.read_heads().await,
             Self::RowReader => session.read_all_rows(ReadKind::Ordinary).await.map(drop),
             Self::Maintainer => {
@@ -72,7 +76,16 @@ pub(super) fn start_clients(branch: &Arc<Branch>, commit_rate: f64, stop: &Cance
         (ClientKind::RowReader, Duration::from_secs(1)),
         (ClientKind::Maintainer, Duration::from_secs(3)),
     ]);
-    for (kind, interval) in clients {
+    let dense_clients = branch.ledger.into_iter().flat_map(|ledger| {
+        let writers = ledger
+            .get_chain_indexes()
+            .map(|chain_index| ClientKind::DenseWriter { chain_index });
+        let reader = (ClientKind::DenseReader(ledger), Duration::from_millis(200));
+        writers
+            .map(move |kind| (kind, ledger.get_write_interval()))
+            .chain([reader])
+    });
+    for (kind, interval) in clients.chain(dense_clients) {
         let client = run_client(branch.clone(), kind, interval);
         tokio::spawn(stop.clone().run_until_cancelled_owned(client));
     }
@@ -105,7 +118,10 @@ async fn run_client(branch: Arc<Branch>, kind: ClientKind, mean_interval: Durati
             Ok(Ok(Ok(session))) => {
                 idle_session = Some(session);
                 stall_timeout = STALL_TIMEOUT_MIN;
-                sleep(mean_interval.mul_f64(rand::random_range(0.0..2.0))).await;
+                // Even a sleep of zero would wait for the next timer tick.
+                if !mean_interval.is_zero() {
+                    sleep(mean_interval.mul_f64(rand::random_range(0.0..2.0))).await;
+                }
             }
             Ok(_) => sleep(RECONNECT_DELAY.max(mean_interval / 4)).await,
             Err(_) => stall_timeout = STALL_TIMEOUT_MAX.min(stall_timeout * 2),

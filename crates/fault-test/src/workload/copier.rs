@@ -139,7 +139,10 @@ impl Copier {
             let request = self.request_copy(source, &name, restore_time, request_index > 0);
             match request.await {
                 Ok(json) => {
-                    let branch = Branch::from_json(&self.context, &json)?;
+                    let branch = Branch {
+                        ledger: source.ledger,
+                        ..Branch::from_json(&self.context, &json)?
+                    };
                     self.context.passwords.add_password(&branch)?;
                     copy = Some(Arc::new(branch));
                     break;
@@ -227,7 +230,8 @@ impl Copier {
     async fn retire_branch(&self, branch: &Arc<Branch>) -> anyhow::Result<()> {
         *branch.is_retired.write().await = true;
         self.context.written_copies.lock().remove(&branch.id);
-        branch.read_after_restart(ReadKind::Last).await
+        branch.read_after_restart(ReadKind::Last).await?;
+        branch.scan_ledger().await
     }
 
     async fn delete_branch(&self, name: &str) -> anyhow::Result<()> {

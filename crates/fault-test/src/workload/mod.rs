@@ -3,9 +3,14 @@
 mod administrator;
 mod clients;
 mod copier;
+mod ledger;
 mod listing;
+mod lost_log;
 mod passwords;
 mod session;
+mod tenant_deletion;
+mod tenants;
+mod undo;
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::Arc;
@@ -18,7 +23,7 @@ use parking_lot::Mutex;
 use pg_installation::MajorVersion;
 use serde_json::Value;
 use tokio::sync::{broadcast, watch};
-use tokio::task::JoinHandle;
+use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -27,8 +32,11 @@ use crate::service::{CommandError, Service};
 use crate::wait::{RECOVERY_TIMEOUT, retry_until_success};
 use administrator::Administrator;
 use copier::Copier;
+pub use ledger::Ledger;
+pub use lost_log::{recover_tenant, start_recoverable_tenants};
 use passwords::Passwords;
 use session::Session;
+use tenants::TenantFactory;
 
 const WRITER_COUNT: usize = 3;
 const PROBE_CHAIN_INDEXES: [usize; 2] = [WRITER_COUNT, WRITER_COUNT + 1];
@@ -41,10 +49,12 @@ const TAKEOVER_TIME_COUNT_MAX: usize = 6;
 /// What all clients share.
 pub struct Context {
     pub service: Service,
-    pub recorder: Recorder,
+    pub recorder: Arc<Recorder>,
     pub settings: Settings,
+    /// Without one, tenants take each version of the cluster in turn.
+    postgres_version: Option<MajorVersion>,
     /// For transactions and branch names.
-    next_id: AtomicU64,
+    next_id: Arc<AtomicU64>,
     pending_requests: TaskTracker,
     /// The copies that have a log of their own, by ID.
     written_copies: Mutex<BTreeMap<String, Arc<Branch>>>,
@@ -54,17 +64,37 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn new(service: Service, recorder: Recorder, settings: Settings) -> Arc<Self> {
+    pub fn new(
+        service: Service,
+        recorder: Recorder,
+        settings: Settings,
+        postgres_version: Option<MajorVersion>,
+    ) -> Arc<Self> {
         recorder.record_event(Event::Settings(settings));
         Arc::new(Self {
             service,
-            recorder,
+            recorder: Arc::new(recorder),
+            postgres_version,
             settings,
-            next_id: AtomicU64::new(NO_TRANSACTION + 1),
+            next_id: Arc::new(AtomicU64::new(NO_TRANSACTION + 1)),
             pending_requests: TaskTracker::new(),
             written_copies: Mutex::default(),
             passwords: Passwords::default(),
             operation_starts: broadcast::Sender::new(64),
+        })
+    }
+
+    /// Returns a context for the clients of another cluster, which append to the same record.
+    pub fn with_service(&self, service: Service) -> Arc<Self> {
+        Arc::new(Self {
+            service,
+            recorder: self.recorder.clone(),
+            next_id: self.next_id.clone(),
+            pending_requests: self.pending_requests.clone(),
+            written_copies: Mutex::default(),
+            passwords: Passwords::default(),
+            operation_starts: broadcast::Sender::new(1),
+            ..*self
         })
     }
 
@@ -105,6 +135,8 @@ pub struct Branch {
     /// Identifies the branch in a list after a promotion has renamed it.
     created_at: String,
     url: String,
+    /// Present on the branches of the dense tenant.
+    ledger: Option<Ledger>,
     pub last_commit: watch::Sender<LastCommit>,
     /// The compute to which the prober holds connections.
     pub probed_compute_id: watch::Sender<Option<i64>>,
@@ -128,6 +160,7 @@ impl Branch {
             id: format!("{tenant}/{name}"),
             created_at: get_field("created_at")?,
             url: get_field("url")?,
+            ledger: None,
             tenant,
             name,
             last_commit: watch::Sender::new(LastCommit {
@@ -236,6 +269,19 @@ impl Branch {
         retry_until_success(&description, 2 * RECOVERY_TIMEOUT, attempt).await
     }
 
+    /// Checks every row of the dense tenant's table.
+    async fn scan_ledger(self: &Arc<Self>) -> anyhow::Result<()> {
+        let Some(ledger) = self.ledger else {
+            return Ok(());
+        };
+        let timeout = ledger.get_scan_timeout();
+        retry_until_success(&format!("a scan of {}", self.id), 2 * timeout, || async {
+            let session = self.connect_with_retries().await?;
+            tokio::time::timeout(timeout, session.read_ledger(ledger.build_full_query())).await?
+        })
+        .await
+    }
+
     /// Reads through a new compute, so that the rows come from storage.
     async fn read_after_restart(self: &Arc<Self>, kind: ReadKind) -> anyhow::Result<()> {
         let attempt = || async { Ok(self.run_command(&["compute", "restart", "--kill"]).await?) };
@@ -252,7 +298,9 @@ pub struct Workload {
     pub idle_branch: Arc<Branch>,
     stop_clients: CancellationToken,
     stop_copiers: CancellationToken,
-    copiers: Vec<JoinHandle<Copier>>,
+    copiers: JoinSet<Copier>,
+    /// The clients of `undo` and `tenant delete`, which stop with the copiers.
+    operators: JoinSet<()>,
 }
 
 impl Workload {
@@ -261,25 +309,33 @@ impl Workload {
         context: Arc<Context>,
         tenant_count: usize,
         commit_rate: f64,
-        version: Option<MajorVersion>,
+        ledger: Option<Ledger>,
     ) -> anyhow::Result<Self> {
-        let prefix = format!("fault-test-{:06x}", rand::random_range(0..1 << 24));
-        let creations = (0..tenant_count + 2).map(|_| create_tenant(&context, &prefix, version));
+        let factory = TenantFactory::new(&context).await?;
+        let creations =
+            (0..tenant_count + 2).map(|index| factory.create_tenant(ledger.filter(|_| index == 0)));
         let mut loaded_branches = try_join_all(creations).await?;
         let idle_branch = loaded_branches.remove(tenant_count);
         let (stop_clients, stop_copiers) = (CancellationToken::new(), CancellationToken::new());
         let administrator =
             Administrator::start(loaded_branches.remove(tenant_count), &stop_clients);
-        let mut copiers = vec![tokio::spawn(
-            administrator.await?.run_operations(stop_copiers.clone()),
-        )];
+        let (mut copiers, mut operators) = (JoinSet::new(), JoinSet::new());
+        copiers.spawn(administrator.await?.run_operations(stop_copiers.clone()));
+        operators.spawn(tenant_deletion::run_tenant_deletions(
+            factory,
+            stop_copiers.clone(),
+        ));
+        operators.spawn(undo::run_undos(
+            loaded_branches.clone(),
+            stop_copiers.clone(),
+        ));
         // All tenants together request about two copies a second.
         let copy_interval = Duration::from_millis(500) * tenant_count as u32;
         for branch in &loaded_branches {
             clients::start_clients(branch, commit_rate / tenant_count as f64, &stop_clients);
             let copier =
                 Copier::new(branch.clone()).create_copies(copy_interval, stop_copiers.clone());
-            copiers.push(tokio::spawn(copier));
+            copiers.spawn(copier);
         }
         Ok(Self {
             context,
@@ -288,6 +344,7 @@ impl Workload {
             stop_clients,
             stop_copiers,
             copiers,
+            operators,
         })
     }
 
@@ -315,7 +372,8 @@ impl Workload {
     /// Stops the clients. Then restores and reads every branch once more, and verifies its objects.
     pub async fn finish_tasks(self) -> anyhow::Result<()> {
         self.stop_copiers.cancel();
-        let mut copiers = try_join_all(self.copiers).await?;
+        let mut copiers = self.copiers.join_all().await;
+        self.operators.join_all().await;
         self.stop_clients.cancel();
         self.context.pending_requests.close();
         self.context.pending_requests.wait().await;
@@ -327,36 +385,12 @@ impl Workload {
     }
 
     /// Stops the clients of a cluster that does not serve.
-    pub fn abort_tasks(self) {
+    pub async fn abort_tasks(mut self) {
         self.stop_clients.cancel();
-        self.copiers.iter().for_each(JoinHandle::abort);
+        self.copiers.shutdown().await;
+        self.operators.shutdown().await;
+        // The administrator's aborted undeletions record their pending operations too.
+        self.context.pending_requests.close();
+        self.context.pending_requests.wait().await;
     }
-}
-
-async fn create_tenant(
-    context: &Arc<Context>,
-    prefix: &str,
-    version: Option<MajorVersion>,
-) -> anyhow::Result<Arc<Branch>> {
-    let (start, name) = (get_time(), context.generate_name(prefix));
-    let option = version.map(|version| format!("--postgres-version={version}"));
-    let mut arguments = vec!["tenant", "create", &name];
-    arguments.extend(option.as_deref());
-    let json = context.service.run_command(&arguments).await?;
-    let branch = Arc::new(Branch::from_json(context, &json)?);
-    let attempt = || async {
-        let session = Session::connect(branch.clone()).await?;
-        if session.has_tables().await? {
-            Ok(())
-        } else {
-            session.create_tables().await
-        }
-    };
-    retry_until_success("creating the tables", RECOVERY_TIMEOUT, attempt).await?;
-    context.recorder.record_event(Event::Tenant(Tenant {
-        branch: branch.id.clone(),
-        interval: Interval::end_now(start),
-    }));
-    branch.commit_with_retries().await?;
-    Ok(branch)
 }

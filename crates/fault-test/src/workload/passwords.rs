@@ -90,17 +90,18 @@ impl Passwords {
         }
     }
 
-    pub fn start_rotation(&self, tenant: &str) {
-        if let Some(passwords) = self.passwords_by_tenant.lock().get_mut(tenant) {
-            passwords.is_rotating = true;
-        }
-    }
-
-    /// Stores the passwords that a rotation returned, and returns the key of those that it ended.
-    pub fn finish_rotation(&self, tenant: &str, branches: &[Branch]) -> anyhow::Result<Key> {
+    /// Returns the key of the passwords that the rotation ends.
+    pub fn start_rotation(&self, tenant: &str) -> Key {
         let mut passwords_by_tenant = self.passwords_by_tenant.lock();
         let passwords = passwords_by_tenant.entry(tenant.to_owned()).or_default();
-        let previous_key = passwords.get_key(tenant);
+        passwords.is_rotating = true;
+        passwords.get_key(tenant)
+    }
+
+    /// Stores the passwords that a rotation returned.
+    pub fn finish_rotation(&self, tenant: &str, branches: &[Branch]) -> anyhow::Result<()> {
+        let mut passwords_by_tenant = self.passwords_by_tenant.lock();
+        let passwords = passwords_by_tenant.entry(tenant.to_owned()).or_default();
         passwords.previous = passwords.current.clone();
         passwords.rotation_count += 1;
         passwords.is_rotating = false;
@@ -115,7 +116,7 @@ impl Passwords {
             let password = passwords.parse_password(branch)?;
             passwords.current.insert(branch.name.clone(), password);
         }
-        Ok(previous_key)
+        Ok(())
     }
 
     pub fn find_password(&self, branch: &Branch) -> Option<Password> {

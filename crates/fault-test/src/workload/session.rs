@@ -12,6 +12,7 @@ use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage, Socket};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::ledger::{Ledger, LedgerQuery, UPDATED_ROW_COUNT};
 use super::passwords::{Password, Validity};
 use super::{Branch, LastCommit};
 use crate::record::*;
@@ -103,7 +104,7 @@ impl Session {
     }
 
     /// Returns the integers in all columns of all rows of all statements.
-    async fn query_integers(&self, sql: &str) -> anyhow::Result<Vec<i64>> {
+    pub async fn query_integers(&self, sql: &str) -> anyhow::Result<Vec<i64>> {
         let result = self.client.simple_query(sql).await;
         let mut integers = Vec::new();
         for message in result.inspect_err(|error| record_error(&self.branch, error))? {
@@ -124,6 +125,12 @@ impl Session {
     }
 
     pub async fn create_tables(&self) -> anyhow::Result<()> {
+        let chain_count = self.branch.context.settings.chain_count;
+        let ledger = self
+            .branch
+            .ledger
+            .map(Ledger::format_creation)
+            .unwrap_or_default();
         let sql = format!(
             "CREATE TABLE heads (chain int PRIMARY KEY, sequence bigint NOT NULL DEFAULT 0,
                  transaction_id bigint NOT NULL DEFAULT 0, previous_id bigint NOT NULL DEFAULT 0);
@@ -131,8 +138,10 @@ impl Session {
                  serial bigserial UNIQUE, PRIMARY KEY (chain, sequence, part));
              CREATE TABLE rebuilt AS SELECT 0::bigint AS amount;
              CREATE TABLE accounts (id int PRIMARY KEY, balance bigint NOT NULL DEFAULT 0);
-             INSERT INTO heads SELECT generate_series(0, {CHAIN_COUNT} - 1);
-             INSERT INTO accounts SELECT generate_series(1, {ACCOUNT_COUNT})"
+             CREATE TABLE steps (name text PRIMARY KEY);
+             INSERT INTO heads SELECT generate_series(0, {chain_count} - 1);
+             INSERT INTO accounts SELECT generate_series(1, {ACCOUNT_COUNT});
+             {ledger}"
         );
         self.execute_sql(&sql).await
     }
@@ -226,6 +235,52 @@ impl Session {
         self.commit_transaction(transaction).await
     }
 
+    /// Commits a dense writer's transaction, or occasionally rolls it back.
+    pub async fn advance_ledger(&self, chain_index: usize) -> anyhow::Result<()> {
+        let id = self.branch.context.next_id.fetch_add(1, Ordering::Relaxed);
+        let started_at = get_time();
+        let values = self
+            .query_integers(&Ledger::format_transaction(id, chain_index))
+            .await?;
+        let [previous_id, compute_id, row_count] =
+            *values.first_chunk().context("too few columns")?;
+        if row_count != UPDATED_ROW_COUNT {
+            self.record_ledger_read(vec![row_count], vec![UPDATED_ROW_COUNT]);
+        }
+        if random_bool(0.03) {
+            return self.execute_sql("ROLLBACK").await;
+        }
+        self.commit_transaction(Transaction {
+            id,
+            branch: self.branch_id.clone(),
+            chain_index,
+            previous_id: previous_id.cast_unsigned(),
+            compute_id,
+            started_at,
+            commit_sent_at: Time::MAX,
+            delta: Digest::default(),
+            is_migration: false,
+        })
+        .await
+    }
+
+    pub async fn read_ledger(&self, query: LedgerQuery) -> anyhow::Result<()> {
+        self.record_ledger_read(self.query_integers(&query.sql).await?, query.expected);
+        Ok(())
+    }
+
+    fn record_ledger_read(&self, counts: Vec<i64>, expected: Vec<i64>) {
+        self.branch
+            .context
+            .recorder
+            .record_event(Event::LedgerRead {
+                branch: self.branch_id.clone(),
+                time: get_time(),
+                counts,
+                expected,
+            });
+    }
+
     /// Commits a new version of one row, with the same content. A repetition reads no other page.
     pub async fn commit_on_cached_pages(&self) -> anyhow::Result<()> {
         let update = self.execute_sql("UPDATE heads SET sequence = sequence WHERE chain = 0");
@@ -260,6 +315,9 @@ impl Session {
             payload_hash_sum,
             weighted_balance_sum,
         };
+        if let Some(ledger) = self.branch.ledger.filter(|_| kind == ReadKind::First) {
+            self.read_ledger(ledger.build_sample_query()).await?;
+        }
         self.record_read(kind, start, heads, Some(digest));
         Ok(true)
     }
