@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use jiff::SignedDuration;
-use test_cluster::{Branch, TestClock, TestCluster, query_text, wait_for_value};
+use serde_json::{Value, json};
+use test_cluster::{Branch, TestClock, TestCluster, connect_client, query_text, wait_for_value};
 
 use crate::branch_access::{
     assert_password_is_refused, assert_passwords_are_separate, rotate_passwords,
@@ -17,7 +18,9 @@ const BASE_PORT: u16 = 19_900;
 const LOCK_PORT: u16 = 19_999;
 const SUMMARY: &str = "SELECT count(*) || ' ' || sum(total) FROM orders";
 const TIME_FILE: &str = "before-delete";
-const STORED_PATHS: [&str; 6] = [
+const CREDENTIALS_FILE: &str = "credentials.json";
+const STORED_PATHS: [&str; 7] = [
+    CREDENTIALS_FILE,
     "cluster.json",
     TIME_FILE,
     "object-store",
@@ -39,12 +42,81 @@ fn get_fixture_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
 }
 
-/// Leaves layers, manifests, archived log, saved state, and commits that are only in the journals.
+/// Leaves a deleted branch with a child, and stores the URLs and the token that clients hold.
+async fn write_credentials(cluster: &TestCluster, main: &Branch) {
+    let deleted = cluster.create_branch(main, "deleted").await;
+    let client = deleted.connect_client().await;
+    client
+        .batch_execute("UPDATE orders SET total = 2")
+        .await
+        .unwrap();
+    let grandchild = cluster.create_branch(&deleted, "grandchild").await;
+    cluster
+        .run_command(&["branch", "delete", "shop", "deleted"])
+        .await;
+    let token = cluster
+        .run_command(&["tenant", "create-token", "shop"])
+        .await;
+    let credentials = json!({
+        "token": token["token"],
+        "main": main.url,
+        "deleted": deleted.url,
+        "grandchild": grandchild.url,
+    });
+    let path = cluster.get_data_directory().join(CREDENTIALS_FILE);
+    fs::write(path, credentials.to_string()).unwrap();
+}
+
+async fn check_credentials(cluster: &TestCluster) {
+    let path = cluster.get_data_directory().join(CREDENTIALS_FILE);
+    let credentials: Value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+    let get_credential = |name: &str| credentials[name].as_str().unwrap();
+    let status = cluster.run_command(&["status"]).await;
+    let run_with_token = async |arguments: &[&str]| {
+        let mut command = cluster.build_command();
+        command.env("BUNTING_API_URL", status["api_url"].as_str().unwrap());
+        command.env("BUNTING_API_TOKEN", get_credential("token"));
+        let output = command
+            .arg("--json")
+            .args(arguments)
+            .output()
+            .await
+            .unwrap();
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()
+    };
+    let refusal = run_with_token(&["node", "list"]).await;
+    assert_eq!(refusal["error"]["code"], "forbidden", "{refusal}");
+    assert!(
+        test_cluster::try_connect(get_credential("deleted"))
+            .await
+            .is_err()
+    );
+    let branch = run_with_token(&["branch", "undelete", "shop", "deleted"]).await;
+    assert_eq!(branch["branch"], "deleted", "{branch}");
+    for (name, expected) in [
+        ("main", "101 5057"),
+        ("deleted", "100 200"),
+        ("grandchild", "100 200"),
+    ] {
+        let client = connect_client(get_credential(name)).await;
+        assert_eq!(query_text(&client, SUMMARY).await, expected, "{name}");
+    }
+}
+
+fn is_stopped_cleanly(path: &Path) -> bool {
+    path.to_string_lossy().ends_with("-stopped.tar.zst")
+}
+
+/// Leaves layers, manifests, archived log and saved state. A kill also leaves commits that are only
+/// in the journals.
 async fn write_fixture(path: &Path) {
     // A writer refuses a log from the future, so the fixture is older than any test machine's clock.
     let clock = TestClock::create();
     clock.set_offset(SignedDuration::from_hours(-5 * 365 * 24));
-    let cluster = TestCluster::builder().with_clock(&clock).prepare();
+    let mut cluster = TestCluster::builder().with_clock(&clock).prepare();
+    if let Some(binary) = std::env::var_os("BUNTING_TEST_FIXTURE_BINARY") {
+        cluster.set_binary(binary.into());
+    }
     cluster
         .run_command(&[
             "up",
@@ -73,23 +145,31 @@ async fn write_fixture(path: &Path) {
         .batch_execute(sql)
         .await
         .unwrap();
-    cluster.suspend_compute(&child).await;
+    if !is_stopped_cleanly(path) {
+        cluster.suspend_compute(&child).await;
+    }
+    write_credentials(&cluster, &main).await;
     cluster.stop_node("page-1").await;
     cluster.start_node("page-1").await;
     client
         .batch_execute("BEGIN; INSERT INTO orders VALUES (1001, 7)")
         .await
         .unwrap();
-    cluster.kill_node("object-store");
-    client.batch_execute("COMMIT").await.unwrap();
-    cluster.run_command(&["down", "--kill"]).await;
+    if is_stopped_cleanly(path) {
+        client.batch_execute("COMMIT").await.unwrap();
+        cluster.run_command(&["down"]).await;
+    } else {
+        cluster.kill_node("object-store");
+        client.batch_execute("COMMIT").await.unwrap();
+        cluster.run_command(&["down", "--kill"]).await;
+    }
 
     let directory = cluster.get_data_directory();
     fs::write(directory.join(TIME_FILE), time).unwrap();
     let configuration_path = directory.join("cluster.json");
-    let mut configuration: serde_json::Value =
+    let mut configuration: Value =
         serde_json::from_slice(&fs::read(&configuration_path).unwrap()).unwrap();
-    configuration["environment"] = serde_json::json!({});
+    configuration["environment"] = json!({});
     fs::write(configuration_path, configuration.to_string()).unwrap();
     let mut archive = tar::Builder::new(
         zstd::Encoder::new(File::create_new(path).unwrap(), 19)
@@ -153,6 +233,8 @@ async fn check_fixture(path: &Path) {
             test_cluster::connect_client(&format!("{url}?options=-cbunting.route%3Dshop.{branch}"))
                 .await;
         }
+    } else {
+        check_credentials(&cluster).await;
     }
     let sql = "GRANT pg_read_all_data TO owner; SELECT count(rolpassword) FROM pg_authid";
     assert_eq!(read(&copy, sql).await, "0");
