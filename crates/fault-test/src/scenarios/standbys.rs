@@ -1,13 +1,13 @@
 //! Faults of page nodes whose shards have standbys.
 
-use anyhow::ensure;
-use local_cluster::{Role, find_postgres_processes, kill_processes};
+use anyhow::{Context, ensure};
+use local_cluster::{NodeStatus, Role, find_postgres_processes, kill_processes};
 
 use super::Injector;
 use crate::cluster::{Paused, find_process, kill_nodes, pause_node, start_node};
 use crate::wait::{RECOVERY_TIMEOUT, retry_until_success};
 
-const SHORT_PAUSE_COUNT: usize = 16;
+const SHORT_PAUSE_COUNT: usize = 64;
 
 impl Injector<'_> {
     /// Kills each node of `role` in turn, and starts it with `variables`.
@@ -48,14 +48,45 @@ impl Injector<'_> {
     /// while the owner flushes and the standby joins its manifests.
     pub(super) async fn alternate_page_replicas(&mut self) -> anyhow::Result<()> {
         self.enable_standbys().await?;
-        let nodes = self.shuffle_nodes::<2>(Role::PageNode).await?;
-        for node in nodes.iter().cycle().take(SHORT_PAUSE_COUNT) {
-            let paused = Paused::stop_processes(&node.name, find_process(node))?;
+        // Pages are compressed only on encrypted connections.
+        self.restart_nodes(Role::ComputeHost, &[("BUNTING_ENCRYPT_LOOPBACK", "true")])
+            .await?;
+        let build_variables = |memtable_size| {
+            [
+                ("BUNTING_MEMTABLE_SIZE", memtable_size),
+                ("BUNTING_PAGE_FLUSH_INTERVAL", "10s"),
+            ]
+        };
+        self.restart_nodes(Role::PageNode, &build_variables("5MiB"))
+            .await?;
+        // With equal sizes, the standby's staged runs would end where the owner's runs do.
+        let standby = self.find_page_replica("standby_page_nodes").await?;
+        kill_nodes(&[&standby])?;
+        let service = self
+            .cluster
+            .service
+            .with_variables(&build_variables("3MiB"));
+        start_node(&service, &standby).await?;
+        for _ in 0..SHORT_PAUSE_COUNT {
+            let owner = self.find_page_replica("page_nodes").await?;
+            let paused = Paused::stop_processes(&owner.name, find_process(&owner))?;
             self.sleep_randomly(100..300).await;
             drop(paused);
-            self.sleep_randomly(500..1500).await;
+            self.sleep_randomly(0..200).await;
         }
-        Ok(())
+        self.restart_nodes(Role::PageNode, &[]).await
+    }
+
+    /// Returns the first node that `branch show` lists under `field_name` for the dense tenant.
+    async fn find_page_replica(&self, field_name: &str) -> anyhow::Result<NodeStatus> {
+        retry_until_success(field_name, RECOVERY_TIMEOUT, || async {
+            let details = self.workload.loaded_branches[0].fetch_details().await?;
+            let name = details[field_name][0]
+                .as_str()
+                .context("no node is listed")?;
+            self.cluster.find_node(name).await
+        })
+        .await
     }
 
     pub(super) async fn lose_page_replicas(&mut self) -> anyhow::Result<()> {
