@@ -59,6 +59,7 @@ fault-test: build faketime
 	$(TARGET)/release/bunting fault-test --tenants 10 --rate 1000 --rounds 2 --restarts 2000
 
 # Stores a stopped cluster as the fixture of a new format version: make fixture VERSION=2
+# VERSION=2-stopped stops it cleanly. BUNTING_TEST_FIXTURE_BINARY names an earlier release that writes it.
 fixture: postgresql
 	BUNTING_TEST_NEW_FIXTURE=$(VERSION) cargo test --locked --package bunting --test service fixture
 

@@ -99,7 +99,13 @@ pub struct Settings {
     /// The largest difference between the clients' clock and the nodes' clocks.
     pub clock_tolerance: Time,
     /// The number of chains in each branch.
+    #[serde(default = "get_ordinary_chain_count")]
     pub chain_count: usize,
+}
+
+/// A record of 0.1.0 has no other chains.
+fn get_ordinary_chain_count() -> usize {
+    ORDINARY_CHAIN_COUNT
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

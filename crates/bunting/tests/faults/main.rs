@@ -6,12 +6,17 @@ use serde_json::Value;
 
 /// Returns the report of a run that violated no promise.
 fn run_fault_test(arguments: &[&str]) -> Value {
+    run_dense_fault_test(0, arguments)
+}
+
+fn run_dense_fault_test(row_count: u32, arguments: &[&str]) -> Value {
     let output = Command::new(test_cluster::get_binary_path())
         .args(["--json", "fault-test", "--tenants=2", "--rate=200"])
         .arg(format!(
             "--postgres-version={}",
             test_cluster::get_test_version()
         ))
+        .arg(format!("--dense-rows={row_count}"))
         .args(arguments)
         .stderr(Stdio::inherit())
         .output()
@@ -96,6 +101,18 @@ fn promises_hold_while_operations_are_interrupted() {
     for kind in ["promotion", "undeletion", "rotation"] {
         assert!(report["operation_counts"][kind].is_u64(), "{report}");
     }
+}
+
+#[test]
+fn dense_rows_are_exact_on_both_replicas_of_a_shard() {
+    let report = run_dense_fault_test(200_000, &["alternate-page-replicas", "--retention=10s"]);
+    for name in ["dense_read", "undo"] {
+        assert_ne!(get_count(&report, name), 0, "no {name} in {report}");
+    }
+    assert!(
+        report["operation_counts"]["tenant_undeletion"].is_u64(),
+        "{report}"
+    );
 }
 
 #[test]
