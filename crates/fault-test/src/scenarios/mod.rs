@@ -84,6 +84,8 @@ pub enum Scenario {
     MoveByLoad,
     /// Run `compute move`, and kill its source, its target or a controller meanwhile
     MoveComputes,
+    /// Overload a compute host until a running compute leaves it, then pause it
+    ShedComputes,
     /// Kill both controllers during a promotion
     InterruptPromotion,
     /// Pause a controller in a promotion, a deletion and a rotation until the other has repeated it
@@ -201,6 +203,7 @@ impl<'a> Injector<'a> {
             DestroyLogNodeAfterReboot => self.destroy_log_node_after_reboot().await,
             LoseLogDiskInRepair => self.lose_log_disk_in_repair().await,
             MoveComputes => self.move_computes().await,
+            ShedComputes => self.shed_computes().await,
             SplitByLoad => self.split_by_load().await,
             AlternatePageReplicas => self.alternate_page_replicas().await,
             RetireNodes => self.retire_nodes().await,

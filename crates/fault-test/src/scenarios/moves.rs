@@ -5,7 +5,8 @@ use local_cluster::Role;
 use rand::seq::IndexedRandom;
 
 use super::Injector;
-use crate::cluster::kill_nodes;
+use super::compute::find_compute;
+use crate::cluster::{kill_nodes, pause_node};
 use crate::record::report_progress;
 use crate::wait::{RECOVERY_TIMEOUT, retry_until_success};
 
@@ -36,6 +37,28 @@ impl Injector<'_> {
             self.cluster.start_node(victim).await?;
         }
         Ok(())
+    }
+
+    /// The overloaded host is cut off after the first compute has left, while others may be moving.
+    pub(super) async fn shed_computes(&mut self) -> anyhow::Result<()> {
+        self.restart_nodes(Role::Controller, &[("BUNTING_SHEDDING_DELAY", "1s")])
+            .await?;
+        let small_host = self.overload_host().await?;
+        retry_until_success("shedding a compute", RECOVERY_TIMEOUT, || async {
+            for branch in &self.workload.loaded_branches {
+                if find_compute(branch).await?.0 != small_host.name {
+                    return Ok(());
+                }
+            }
+            anyhow::bail!("every branch under load is on {}", small_host.name)
+        })
+        .await?;
+        let paused = pause_node(&small_host)?;
+        self.wait_for_takeover().await?;
+        drop(paused);
+        self.restart_nodes(Role::Controller, &[]).await?;
+        kill_nodes(&[&small_host])?;
+        self.cluster.start_node(&small_host).await
     }
 
     /// With these settings, the reads of a compute's start overload a page node.

@@ -130,8 +130,8 @@ impl Injector<'_> {
         tokio::try_join!(rebalancing, self.kill_computes()).map(drop)
     }
 
-    /// Gathers all computes on a host whose CPU capacity any load exceeds, and restarts them.
-    pub(super) async fn move_by_load(&mut self) -> anyhow::Result<()> {
+    /// Gathers all computes on a host whose CPU capacity any load exceeds, and returns that host.
+    pub(super) async fn overload_host(&mut self) -> anyhow::Result<NodeStatus> {
         let hosts = self.shuffle_nodes::<3>(Role::ComputeHost).await?;
         let [small_host, other_hosts @ ..] = &hosts;
         kill_nodes(&hosts.each_ref())?;
@@ -139,6 +139,11 @@ impl Injector<'_> {
         start_node(&self.cluster.service.with_variables(&variables), small_host).await?;
         self.workload.wait_for_commits().await?;
         self.start_nodes(other_hosts).await?;
+        self.cluster.find_node(&small_host.name).await
+    }
+
+    pub(super) async fn move_by_load(&mut self) -> anyhow::Result<()> {
+        let small_host = &self.overload_host().await?;
         // A promotion stops two computes, which move while a controller's cache has their old names.
         for _ in 0..3 {
             self.workload
@@ -166,7 +171,7 @@ impl Injector<'_> {
         tokio::try_join!(suspensions, self.restart_controller())?;
         self.cluster.change_store_faults(&["--clear"]).await?;
         self.wait_for_takeover().await?;
-        stop_node(&self.cluster.find_node(&small_host.name).await?).await?;
+        stop_node(small_host).await?;
         self.cluster.start_node(small_host).await
     }
 
