@@ -208,5 +208,5 @@ async fn run_scenarios(
         }
         injector.run_scenario(scenario).await?;
     }
-    Ok(())
+    injector.check_for_panics().await
 }

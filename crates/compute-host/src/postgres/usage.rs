@@ -57,7 +57,9 @@ impl ServerCpuClock {
         let tick_count = stat.utime + stat.stime + (stat.cutime + stat.cstime).unsigned_abs();
         let read_clock = |pid: &str| {
             let clock = clock_getcpuclockid(Pid::from_raw(pid.parse().ok()?)).ok()?;
-            clock.now().ok().map(Duration::from)
+            // libfaketime also shifts CPU clocks, and a negative time would overflow the sum.
+            let time = clock.now().ok().filter(|time| time.tv_sec() >= 0);
+            time.map(Duration::from)
         };
         let children = reread_file(&self.children)?;
         let children_time: Duration = children.split_whitespace().filter_map(read_clock).sum();

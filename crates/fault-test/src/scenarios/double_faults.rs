@@ -61,6 +61,7 @@ impl Injector<'_> {
         self.sleep_randomly(2000..4000).await;
         try_join_all(branches.iter().map(recover_tenant)).await?;
         injector.wait_for_repair().await?;
+        injector.check_for_panics().await?;
         injector.check_for_exited_nodes().await
     }
 }

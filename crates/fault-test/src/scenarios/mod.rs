@@ -22,6 +22,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
+use crate::check::Promise;
 use crate::cluster::Cluster;
 use crate::record::{Event, Interval, get_time, report_progress};
 use crate::workload::{Branch, Workload};
@@ -234,6 +235,19 @@ impl<'a> Injector<'a> {
                 node.name,
                 node.log_file.display()
             );
+        }
+        Ok(())
+    }
+
+    /// A node survives the panic of some tasks, which clients cannot tell from an injected fault.
+    pub async fn check_for_panics(&self) -> anyhow::Result<()> {
+        for node in self.cluster.list_nodes().await? {
+            let log = std::fs::read(&node.log_file)?;
+            let log = String::from_utf8_lossy(&log);
+            if let Some(line) = log.lines().find(|line| line.contains(" panicked at ")) {
+                let recorder = &self.workload.context.recorder;
+                recorder.record_failure(Promise::Recovery, format!("{}: {line}", node.name));
+            }
         }
         Ok(())
     }
