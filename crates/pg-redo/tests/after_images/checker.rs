@@ -32,7 +32,7 @@ pub type Coverage = BTreeMap<(ResourceManager, u8), Counts>;
 pub struct Checker {
     pages: HashMap<(RelationId, Fork, u32), Box<Page>>,
     /// CREATE DATABASE logs a visibility map's entries as a hole, so any recovery lacks their bits.
-    relations_with_unlogged_bits: HashSet<RelationId>,
+    map_pages_with_unlogged_bits: HashSet<(RelationId, u32)>,
     buffer: Vec<u8>,
     boundary: Lsn,
     partial_record: Vec<u8>,
@@ -214,7 +214,8 @@ impl Checker {
             Some(image) => {
                 let has_hole = image.before_hole.len() + image.after_hole.len() < PAGE_BYTES;
                 if block.fork == Fork::VisibilityMap && has_hole {
-                    self.relations_with_unlogged_bits.insert(block.relation);
+                    self.map_pages_with_unlogged_bits
+                        .insert((block.relation, block.block_number));
                 }
                 return false;
             }
@@ -231,8 +232,15 @@ impl Checker {
         }
         // Only a record that sets bits has the map as block 0. One that clears a bit leaves the other.
         let clears_map_bits = block.fork == Fork::VisibilityMap && block.id > 0;
-        if clears_map_bits && self.relations_with_unlogged_bits.contains(&block.relation) {
-            expected = std::array::from_fn(|index| expected[index] & actual[index]);
+        if clears_map_bits
+            && self
+                .map_pages_with_unlogged_bits
+                .contains(&(block.relation, block.block_number))
+        {
+            const HEADER_BYTES: usize = 24;
+            for (expected, actual) in expected.iter_mut().zip(actual).skip(HEADER_BYTES) {
+                *expected &= actual;
+            }
         }
         if actual != expected && self.differences.len() < REPORTED_DIFFERENCES_MAX {
             let positions = (0..PAGE_BYTES).filter(|&index| actual[index] != expected[index]);
