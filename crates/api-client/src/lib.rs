@@ -136,6 +136,17 @@ impl Service {
         self.query_resource(path, &[] as &[(); 0]).await
     }
 
+    pub async fn delete_tenant(
+        &self,
+        name: &str,
+        parameters: api::DeleteTenant,
+    ) -> anyhow::Result<api::TenantName> {
+        self.send_request(Method::DELETE, &["tenants", name], |request| {
+            request.query(&parameters)
+        })
+        .await
+    }
+
     /// Sends GET with `parameters` as the query string.
     pub async fn query_resource<T: DeserializeOwned>(
         &self,

@@ -12,6 +12,15 @@ pub struct CreateTenant {
     pub postgres_version: Option<u32>,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct DeleteTenant {
+    /// Erases the tenant and frees its name now. Otherwise it is recoverable for the retention window.
+    #[serde(default)]
+    pub purge: bool,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TenantName {
     pub tenant: String,

@@ -203,8 +203,28 @@ impl TenantRecord {
     }
 
     /// Also revokes the routes of every branch.
-    pub fn delete_tenant(&mut self) {
+    pub fn delete_tenant(&mut self, recoverable_since: Option<Timestamp>) {
         self.is_deleted = true;
+        self.recoverable_since = recoverable_since;
+        self.revoke_all_writers();
+    }
+
+    pub fn undelete_tenant(&mut self) -> Result<(), Refusal> {
+        self.end_recovery_period()?;
+        self.is_deleted = false;
+        self.revoke_all_writers();
+        Ok(())
+    }
+
+    /// Refuses unless the tenant is deleted and recoverable.
+    pub fn end_recovery_period(&mut self) -> Result<(), Refusal> {
+        let since = self.recoverable_since.take();
+        since
+            .map(drop)
+            .ok_or_else(|| crate::store::refuse_unknown_tenant(&self.name))
+    }
+
+    fn revoke_all_writers(&mut self) {
         for branch in self.branches.values_mut() {
             Arc::make_mut(branch).revoke_writers();
         }

@@ -24,8 +24,11 @@ pub struct TenantRecord {
     /// Incremented by every write, because an ETag is only a hash of the content.
     pub version: u64,
     pub created_at: Timestamp,
-    /// Once set, only `Catalog::update_logs` changes the record.
+    /// Once set, only `Catalog::update_logs` and `Catalog::update_deletion` change the record.
     pub is_deleted: bool,
+    /// The time of a deletion that can still be reversed. Nothing is purged while it is set, and both
+    /// an undelete and a purge begin by clearing it, so only one of them succeeds.
+    pub recoverable_since: Option<Timestamp>,
     pub template: TemplateId,
     pub postgres_major_version: MajorVersion,
     /// The secret from which each branch's owner password is derived.

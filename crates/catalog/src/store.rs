@@ -254,6 +254,34 @@ impl Catalog {
             .cloned())
     }
 
+    /// Applies `change` to the record that holds `name`, even if it is marked as deleted. `change`
+    /// runs again after a write whose outcome is unknown.
+    pub async fn update_deletion(
+        &self,
+        name: &str,
+        change: impl Fn(&mut TenantRecord) -> Result<(), Refusal>,
+    ) -> Result<Arc<TenantRecord>, Error> {
+        let deadline = Instant::now() + STORE_TIMEOUT;
+        while Instant::now() < deadline {
+            let snapshot = self.read_snapshot(name).await?;
+            let current = snapshot.get_stored_tenant(name)?;
+            let mut record = TenantRecord::clone(current);
+            change(&mut record)?;
+            if record == **current {
+                return Ok(current.clone());
+            }
+            record.version += 1;
+            let record = Arc::new(record);
+            if self
+                .write_entry(name, &snapshot, Entry::Tenant(record.clone()))
+                .await?
+            {
+                return Ok(record);
+            }
+        }
+        Err(Error::unconfirmed_write())
+    }
+
     /// Returns whether the deletion request `operation` has deleted a tenant called `name`.
     pub async fn is_deleted_by(&self, name: &str, operation: OperationId) -> Result<bool, Error> {
         Ok(match self.read_snapshot(name).await?.stored {
@@ -272,6 +300,7 @@ impl Catalog {
             let Some(record) = snapshot
                 .get_record()
                 .filter(|record| record.is_deleted && record.id == id)
+                .filter(|record| record.recoverable_since.is_none())
             else {
                 return Ok(());
             };

@@ -142,6 +142,7 @@ impl From<TenantRecord> for crate::TenantRecord {
             version: old.version,
             created_at: old.created_at,
             is_deleted: old.is_deleted,
+            recoverable_since: None,
             template: old.template,
             postgres_major_version: old.postgres_major_version,
             password_key: Password(old.owner.password),

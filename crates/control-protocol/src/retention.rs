@@ -33,7 +33,7 @@ pub struct Progress {
 pub struct CleanupTime {
     pub now: Timestamp,
     /// History before this instant may be removed.
-    horizon_time: Timestamp,
+    pub horizon_time: Timestamp,
 }
 
 pub struct HorizonAdvance {

@@ -28,6 +28,7 @@ mod shared_state;
 mod shedding;
 mod stored_window;
 mod templates;
+mod tenant_deletion;
 mod tenants;
 mod tokens;
 mod undo;

@@ -1,6 +1,6 @@
 //! Runs each tenant's background work when the catalog's schedule says that it is due.
 
-use crate::{Controller, maintenance_job, purge::record_purge_failure, tenants};
+use crate::{Controller, maintenance_job, purge::record_purge_failure, tenant_deletion};
 use api::ErrorCode;
 use catalog::MaintenanceJob;
 use control_protocol::{ClusterView, Storage, computes, error::Result, placement::compute_hash};
@@ -183,10 +183,11 @@ async fn complete_jobs(controller: &Controller, name: &str, jobs: &[MaintenanceJ
         Ok(tenant) => maintenance_job::apply_retention(controller, tenant).await,
         Err(error) if error.0.code == ErrorCode::NotFound => {
             // The due jobs remain after a failure, so the next poll repeats the deletion.
-            tenants::finish_deletion(controller, name)
+            let delay = tenant_deletion::expire_deletion(controller, name).await?;
+            tenant_deletion::finish_deletion(controller, name)
                 .await
                 .inspect_err(|error| record_purge_failure(name, error))?;
-            Ok(None)
+            Ok(delay)
         }
         Err(error) if error.0.code == ErrorCode::Unavailable => return Err(error),
         Err(error) => Err(error),

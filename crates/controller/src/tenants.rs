@@ -1,13 +1,12 @@
-//! Creating, configuring and deleting tenants.
+//! Creating and configuring tenants.
 
-use crate::{Controller, maintenance, purge, templates};
+use crate::{Controller, templates, tenant_deletion::finish_deletion};
 use api::ErrorCode;
 use catalog::{Authority, NewBranch, OperationId, PasswordSeed, Refusal, TenantRecord};
 use control_protocol::{
     ClusterView, Storage, computes,
     error::{Error, Result},
-    fences,
-    records::{RECORD_AGE_MAX, try_for_each_branch},
+    records::RECORD_AGE_MAX,
     shards::{self, SHARD_COUNT_MAX},
 };
 use rand::distr::{Alphanumeric, SampleString};
@@ -38,6 +37,7 @@ pub async fn create_tenant(
         version: 0,
         created_at: controller.start_request_clock().await.received_at,
         is_deleted: false,
+        recoverable_since: None,
         template: template.id,
         postgres_major_version: template.postgres_major_version,
         password_key: generate_password_key(),
@@ -70,80 +70,18 @@ pub async fn create_tenant(
     })?;
     match controller.catalog.create_tenant(record.clone()).await {
         Err(catalog::Error::Refused(Refusal::Outdated)) => {
+            let deleted = controller.catalog.read_unfinished_deletion(name).await?;
+            if deleted.is_some_and(|tenant| tenant.recoverable_since.is_some()) {
+                let message = format!(
+                    "tenant {name:?} is deleted but recoverable; run `bunting tenant undelete {name}`, or free the name with `bunting tenant delete {name} --purge`"
+                );
+                return Err(Error::new(ErrorCode::AlreadyExists, message));
+            }
             finish_deletion(controller, name).await?
         }
         result => return Ok(result?),
     }
     Ok(controller.catalog.create_tenant(record).await?)
-}
-
-/// Returns once the tenant is unreachable. Its objects are removed in the background.
-pub async fn delete_tenant(
-    controller: &Controller,
-    name: &str,
-    operation: OperationId,
-) -> Result<()> {
-    let result = match mark_deleted(controller, name, operation).await {
-        Err(error) if error.0.code != ErrorCode::NotFound => return Err(error),
-        Err(_) if controller.catalog.is_deleted_by(name, operation).await? => Ok(()),
-        result => result,
-    };
-    // A tenant that another request has marked is not absent while it has connections.
-    finish_deletion(controller, name).await?;
-    result
-}
-
-async fn mark_deleted(controller: &Controller, name: &str, operation: OperationId) -> Result<()> {
-    let tenant = controller.get_current_tenant(name).await?;
-    // The job finishes the deletion if this controller stops after the next step.
-    tokio::try_join!(
-        maintenance::schedule_maintenance(
-            controller,
-            name,
-            Timestamp::now() + Duration::from_secs(30)
-        ),
-        async { Ok(controller.catalog.announce_deletion(&tenant).await?) }
-    )?;
-    let update = controller.update_once(&tenant, operation, None, |record| {
-        record.delete_tenant();
-        Ok(())
-    });
-    update.await?;
-    tracing::info!(tenant = name, id = %tenant.id, "deleted a tenant");
-    Ok(())
-}
-
-/// If tenant `name` is marked as deleted, frees that name once no cached route or token of the
-/// tenant works.
-pub async fn finish_deletion(controller: &Controller, name: &str) -> Result<()> {
-    let Some(tenant) = controller.catalog.read_unfinished_deletion(name).await? else {
-        return Ok(());
-    };
-    // A killed compute releases its lease, for whose end the fence would otherwise wait.
-    if let Err(error) = purge::kill_running_computes(controller, tenant.id).await {
-        tracing::info!(tenant = name, %error, "fencing computes that did not stop");
-    }
-    let fences = try_for_each_branch(tenant.iter_branches(), async |branch| {
-        match fences::fence_if_needed(controller, &tenant, branch).await {
-            // A log is deleted only after another attempt has completed every fence.
-            Err(error) if error.0.code == ErrorCode::NotFound => Ok(()),
-            result => result,
-        }
-    });
-    if let Err(error) = fences.await {
-        return Err(Error::new_unavailable(format!(
-            "tenant {name:?} is deleted, but keeps its connections and its name until its log nodes answer: {error}"
-        )));
-    }
-    if !tenant.tokens.is_empty() {
-        // Until then, another controller would accept these tokens for a new tenant of this name.
-        tokio::time::sleep(RECORD_AGE_MAX).await;
-    }
-    controller.catalog.finish_deletion(name, tenant.id).await?;
-    if let Err(error) = purge::stop_tenant(controller, &tenant).await {
-        tracing::warn!(tenant = name, %error, "a deleted tenant will be stopped later");
-    }
-    Ok(())
 }
 
 pub async fn update_settings(

@@ -87,6 +87,7 @@ pub fn build_tenant() -> TenantRecord {
         version: 0,
         created_at: Timestamp::ZERO,
         is_deleted: false,
+        recoverable_since: None,
         template: TemplateId(1),
         postgres_major_version: types::MajorVersion::V15,
         password_key: types::Password(String::new()),

@@ -83,9 +83,8 @@ impl Fleet {
     }
 
     async fn delete_tenant(&self, name: &str) -> anyhow::Result<()> {
-        let path = ["tenants", name];
         self.service
-            .call_without_body::<serde_json::Value>(Method::DELETE, &path)
+            .delete_tenant(name, api::DeleteTenant { purge: true })
             .await
             .map(drop)
     }

@@ -24,8 +24,15 @@ pub enum TenantCommand {
     List,
     /// Show a tenant and its settings
     Show { name: String },
-    /// Delete a tenant with all its branches and history, for good
-    Delete { name: String },
+    /// Delete a tenant with all its branches and history. It is recoverable for the retention window
+    Delete {
+        name: String,
+        /// Erase it and free its name now, even if it is already deleted. This cannot be undone
+        #[arg(long)]
+        purge: bool,
+    },
+    /// Recover a deleted tenant with its history, URLs and tokens
+    Undelete { name: String },
     /// Change a tenant's compute size and limits. 0 restores a default
     Set {
         name: String,
@@ -141,11 +148,24 @@ pub async fn run_tenant_command(
         TenantCommand::Show { name } => {
             print_tenant(&service.get_resource(&["tenants", &name]).await?, output)
         }
-        TenantCommand::Delete { name } => {
-            let tenant: api::TenantName = service
-                .call_without_body(Method::DELETE, &["tenants", &name])
+        TenantCommand::Delete { name, purge } => {
+            let tenant = service
+                .delete_tenant(&name, api::DeleteTenant { purge })
                 .await?;
-            output.print_result(&tenant, || format!("Deleted tenant {name}"))
+            output.print_result(&tenant, || {
+                if purge {
+                    format!("Deleted tenant {name} permanently")
+                } else {
+                    format!("Deleted tenant {name}. To recover it: bunting tenant undelete {name}")
+                }
+            })
+        }
+        TenantCommand::Undelete { name } => {
+            let path = ["tenants", &name, "undelete"];
+            print_tenant(
+                &service.call_without_body(Method::POST, &path).await?,
+                output,
+            )
         }
         TenantCommand::Set { name, settings } => {
             let body = api::TenantSettings::from(settings);

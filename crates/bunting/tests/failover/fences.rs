@@ -173,7 +173,9 @@ async fn failover_from_an_outdated_record_does_not_route_to_a_replaced_branch() 
 async fn route_to_a_deleted_tenant_does_not_deny_its_successor() {
     let cluster = TestCluster::start().await;
     cluster.create_tenant("shop").await.connect_client().await;
-    cluster.run_command(&["tenant", "delete", "shop"]).await;
+    cluster
+        .run_command(&["tenant", "delete", "shop", "--purge"])
+        .await;
     let successor = cluster.create_tenant("shop").await;
     cluster.kill_node("controller-1");
     tokio::join!(
@@ -189,7 +191,9 @@ async fn second_deletion_does_not_report_an_unfenced_tenant_as_absent() {
     cluster.kill_node("log-1");
     cluster.kill_node("log-2");
     for _ in 0..2 {
-        let failure = cluster.expect_failure(&["tenant", "delete", "shop"]).await;
+        let failure = cluster
+            .expect_failure(&["tenant", "delete", "shop", "--purge"])
+            .await;
         assert_eq!(failure.get_code(), "unavailable");
     }
 }
@@ -203,7 +207,9 @@ async fn unfinished_deletion_is_not_listed_and_its_logs_are_repaired() {
     cluster
         .inject_faults(&["--outage", "--prefix", "catalog/deleted/"])
         .await;
-    let failure = cluster.expect_failure(&["tenant", "delete", "shop"]).await;
+    let failure = cluster
+        .expect_failure(&["tenant", "delete", "shop", "--purge"])
+        .await;
     assert_eq!(failure.get_code(), "unavailable");
     let list = cluster.run_command(&["tenant", "list"]).await;
     assert_eq!(list["tenants"], serde_json::json!([]));

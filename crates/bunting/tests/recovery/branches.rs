@@ -281,7 +281,8 @@ async fn a_reused_name_does_not_reach_an_unfenced_deleted_branch() {
 async fn a_reused_name_does_not_reach_an_unfenced_deleted_tenant() {
     let cluster = TestCluster::start().await;
     let (main, _) = create_branches(&cluster).await;
-    let previous_session = interrupt_fence(&cluster, &main, &["tenant", "delete", "shop"]).await;
+    let previous_session =
+        interrupt_fence(&cluster, &main, &["tenant", "delete", "shop", "--purge"]).await;
     let successor = cluster.create_tenant("shop").await.connect_client().await;
     let table_count = "SELECT count(*) FROM pg_tables WHERE tablename = 'label'";
     assert_eq!(query_i64(&successor, table_count).await, 0);

@@ -134,7 +134,9 @@ async fn lists_unsupported_objects_and_omits_essential_ones_only_on_request() {
     let client = run_import(&cluster, &["--from", &url], &expected_notes).await;
     let query = "SELECT sum(id) FROM orders";
     assert_eq!(query_text(&client, query).await, "5050");
-    cluster.run_command(&["tenant", "delete", "shop"]).await;
+    cluster
+        .run_command(&["tenant", "delete", "shop", "--purge"])
+        .await;
 
     // `jobs` is an extension's configuration table. The rows of `zones` end the archive, so
     // pg_restore exits before pg_dump.
@@ -159,7 +161,9 @@ async fn lists_unsupported_objects_and_omits_essential_ones_only_on_request() {
     let arguments = ["--from", &url, "--skip-unsupported"];
     let client = run_import(&cluster, &arguments, &expected_lines).await;
     assert_eq!(query_text(&client, query).await, "5050");
-    cluster.run_command(&["tenant", "delete", "shop"]).await;
+    cluster
+        .run_command(&["tenant", "delete", "shop", "--purge"])
+        .await;
 
     // The view depends on the primary key, so pg_dump defines it after the rows.
     source.run_sql(
@@ -268,7 +272,9 @@ async fn no_role_gains_access_to_rows() {
         let expected = source.run_sql(&format!("\\c source\n{query}"));
         assert_eq!(query_text(&client, query).await, expected, "{query}");
     }
-    cluster.run_command(&["tenant", "delete", "shop"]).await;
+    cluster
+        .run_command(&["tenant", "delete", "shop", "--purge"])
+        .await;
 
     source.run_sql(
         "\\c source

@@ -97,7 +97,9 @@ async fn deleting_a_busy_tenant_leaves_none_of_its_objects() {
     };
     let delete = async {
         sleep_randomly(Duration::from_millis(500)).await;
-        cluster.run_command(&["tenant", "delete", "ledger"]).await;
+        cluster
+            .run_command(&["tenant", "delete", "ledger", "--purge"])
+            .await;
         cluster.restart_node("controller-1").await;
         cluster.start_node("log-2").await;
     };
@@ -170,7 +172,9 @@ async fn page_node_erases_the_files_of_a_tenant_that_was_purged_while_it_was_dow
     for node in &nodes {
         cluster.kill_node(&node.name);
     }
-    cluster.run_command(&["tenant", "delete", "purged"]).await;
+    cluster
+        .run_command(&["tenant", "delete", "purged", "--purge"])
+        .await;
     // This includes the catalog's record of the deletion, so no controller repeats the purge.
     wait_until_deleted(&cluster, infixes[0].split_once('/').unwrap().0).await;
     assert_eq!(find_files(&infixes[0]), [true; 2]);

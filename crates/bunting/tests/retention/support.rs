@@ -207,7 +207,7 @@ pub fn stop_and_wipe_caches(cluster: &TestCluster) {
 pub async fn delete_tenant(cluster: &TestCluster, database: &Database) {
     let (tenant_id, _) = database.infix.split_once('/').unwrap();
     cluster
-        .run_command(&["tenant", "delete", &database.branch.tenant])
+        .run_command(&["tenant", "delete", &database.branch.tenant, "--purge"])
         .await;
     wait_until_deleted(cluster, tenant_id).await;
 }

@@ -14,3 +14,4 @@ mod rest_api;
 mod rotation;
 mod shedding;
 mod two_controllers;
+mod undelete;

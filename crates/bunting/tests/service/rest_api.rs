@@ -87,7 +87,9 @@ async fn deleted_tenant_is_gone_and_its_name_starts_empty() {
     let old = cluster.create_tenant("shop").await;
     let client = old.connect_client().await;
     client.batch_execute("CREATE TABLE items ()").await.unwrap();
-    cluster.run_command(&["tenant", "delete", "shop"]).await;
+    cluster
+        .run_command(&["tenant", "delete", "shop", "--purge"])
+        .await;
     assert!(
         client
             .batch_execute("INSERT INTO items DEFAULT VALUES")

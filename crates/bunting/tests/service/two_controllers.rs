@@ -68,7 +68,7 @@ async fn late_repetition_undoes_no_later_request() {
             json!({ "max_connections": 50 }),
             "tenant set shop --max-connections 60",
         ),
-        ("DELETE ", json!({}), "tenant create shop"),
+        ("DELETE ?purge=true", json!({}), "tenant create shop"),
     ] {
         let first = call_controller(&cluster, 0, request, &body).await;
         assert_eq!(first.0, 200, "{request}: {first:?}");
@@ -86,10 +86,12 @@ async fn late_repetition_undoes_no_later_request() {
 async fn repeated_tenant_deletion_succeeds_and_another_does_not() {
     let cluster = start_cluster().await;
     for index in [0, 1] {
-        let response = call_controller(&cluster, index, "DELETE ", &json!({})).await;
+        let response = call_controller(&cluster, index, "DELETE ?purge=true", &json!({})).await;
         assert_eq!(response, (200, json!({ "tenant": "shop" })));
     }
-    let failure = cluster.expect_failure(&["tenant", "delete", "shop"]).await;
+    let failure = cluster
+        .expect_failure(&["tenant", "delete", "shop", "--purge"])
+        .await;
     assert_eq!(failure.get_code(), "not_found");
 }
 

@@ -366,7 +366,9 @@ async fn damaged_state_is_replaced_by_its_copy_or_fails_the_start() {
         .await;
     let count_files = || ["staging", "verifiers"].map(|name| list_host_files(&cluster, name).len());
     assert_eq!(count_files(), [1, 2]);
-    cluster.run_command(&["tenant", "delete", "shop"]).await;
+    cluster
+        .run_command(&["tenant", "delete", "shop", "--purge"])
+        .await;
     wait_until("the purge has removed the files", async || {
         count_files() == [0, 0]
     })

@@ -68,6 +68,7 @@ pub fn build_tenant(name: &str, is_deleted: bool) -> TenantRecord {
         version: 1,
         created_at: Timestamp(23),
         is_deleted,
+        recoverable_since: None,
         template: TemplateId(24),
         postgres_major_version: types::MajorVersion::V15,
         password_key: Password("password".into()),

@@ -3,11 +3,11 @@
 use super::{
     Routes, State,
     access::Caller,
-    extract::{Body, Idempotency, Operator, TenantPath, check_name},
+    extract::{Body, Idempotency, Operator, Parameters, TenantPath, check_name},
 };
 use crate::{
     branches::{self, get_page_node_names},
-    tenants, tokens, verify,
+    tenant_deletion, tenants, tokens, verify,
 };
 use api::ErrorCode;
 use axum::{Extension, Json};
@@ -24,6 +24,7 @@ pub fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(create_tenant, list_tenants))
         .routes(routes!(show_tenant, delete_tenant))
+        .routes(routes!(undelete_tenant))
         .routes(routes!(update_settings))
         .routes(routes!(split_shards))
         .routes(routes!(create_token, revoke_tokens))
@@ -106,19 +107,35 @@ async fn show_tenant(controller: State, path: TenantPath) -> Result<Json<api::Te
 }
 
 /// Delete a tenant with all its branches and history
-#[utoipa::path(delete, path = "/v1/tenants/{tenant}", params(TenantPath, Idempotency),
+#[utoipa::path(delete, path = "/v1/tenants/{tenant}", params(TenantPath, api::DeleteTenant, Idempotency),
     responses((status = OK, body = api::TenantName)))]
 async fn delete_tenant(
     controller: State,
     _: Operator,
     path: TenantPath,
     idempotency: Idempotency,
+    Parameters(query): Parameters<api::DeleteTenant>,
 ) -> Result<Json<api::TenantName>> {
-    tenants::delete_tenant(&controller, &path.tenant, idempotency.derive_operation(&())).await?;
+    let operation = idempotency.derive_operation(&query);
+    tenant_deletion::delete_tenant(&controller, &path.tenant, query.purge, operation).await?;
     tracing::info!(tenant = path.tenant, "deleted the tenant");
     Ok(Json(api::TenantName {
         tenant: path.tenant,
     }))
+}
+
+/// Recover a tenant that was deleted within the retention window
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/undelete", params(TenantPath, Idempotency),
+    responses((status = OK, body = api::Tenant)))]
+async fn undelete_tenant(
+    controller: State,
+    _: Operator,
+    path: TenantPath,
+    idempotency: Idempotency,
+) -> Result<Json<api::Tenant>> {
+    let operation = idempotency.derive_operation(&());
+    let tenant = tenant_deletion::undelete_tenant(&controller, &path.tenant, operation).await?;
+    Ok(describe_tenant(&tenant))
 }
 
 /// Change a tenant's compute size and limits

@@ -162,7 +162,7 @@ pub async fn import_tenant(
         }
         Err(error) if is_new_tenant => {
             let deletion = service
-                .call_without_body::<api::TenantName>(Method::DELETE, &["tenants", name])
+                .delete_tenant(name, api::DeleteTenant { purge: true })
                 .await;
             Err(error.context(match deletion {
                 Ok(_) => format!("the import failed, and tenant {name} was deleted again"),

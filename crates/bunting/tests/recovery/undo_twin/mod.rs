@@ -46,7 +46,7 @@ async fn generated_undos_match_a_twin_branch() {
             );
         }
         cluster
-            .run_command(&["tenant", "delete", &main.tenant])
+            .run_command(&["tenant", "delete", &main.tenant, "--purge"])
             .await;
         result.map_err(|_| seed)
     };

@@ -1,0 +1,155 @@
+//! Deleting and undeleting tenants.
+//!
+//! A recoverable tenant keeps its record under its name, so its logs are still repaired.
+
+use crate::{Controller, maintenance, purge};
+use api::ErrorCode;
+use catalog::{OperationId, TenantRecord};
+use control_protocol::{
+    ClusterView, Storage, computes,
+    error::{Error, Result},
+    fences,
+    records::{RECORD_AGE_MAX, try_for_each_branch},
+};
+use rpc::compute::StopMode;
+use std::{sync::Arc, time::Duration};
+use types::Timestamp;
+
+/// Returns once the tenant is unreachable. If `is_final`, its objects are removed in the background.
+pub async fn delete_tenant(
+    controller: &Controller,
+    name: &str,
+    is_final: bool,
+    operation: OperationId,
+) -> Result<()> {
+    let result = match mark_deleted(controller, name, is_final, operation).await {
+        Err(error) if error.0.code != ErrorCode::NotFound => return Err(error),
+        Err(_) if controller.catalog.is_deleted_by(name, operation).await? => Ok(()),
+        Err(_) if is_final => {
+            let update = controller.catalog.update_deletion(name, |record| {
+                record.apply_once(operation, None, TenantRecord::end_recovery_period)
+            });
+            update.await.map(drop).map_err(Error::from)
+        }
+        result => result,
+    };
+    // A tenant that another request has marked is not absent while it has connections.
+    finish_deletion(controller, name).await?;
+    result
+}
+
+async fn mark_deleted(
+    controller: &Controller,
+    name: &str,
+    is_final: bool,
+    operation: OperationId,
+) -> Result<()> {
+    let tenant = controller.get_current_tenant(name).await?;
+    let now = controller.start_request_clock().await.received_at;
+    // The job finishes the deletion if this controller stops after the next step.
+    tokio::try_join!(
+        maintenance::schedule_maintenance(
+            controller,
+            name,
+            Timestamp::now() + Duration::from_secs(30)
+        ),
+        async { Ok(controller.catalog.announce_deletion(&tenant).await?) }
+    )?;
+    let update = controller.update_once(&tenant, operation, None, move |record| {
+        record.delete_tenant((!is_final).then_some(now));
+        Ok(())
+    });
+    update.await?;
+    tracing::info!(tenant = name, id = %tenant.id, "deleted a tenant");
+    Ok(())
+}
+
+/// If tenant `name` is marked as deleted, fences it. Unless it is recoverable, also frees that name
+/// once no cached route or token of the tenant works.
+pub async fn finish_deletion(controller: &Controller, name: &str) -> Result<()> {
+    let Some(tenant) = controller.catalog.read_unfinished_deletion(name).await? else {
+        return Ok(());
+    };
+    let is_recoverable = tenant.recoverable_since.is_some();
+    // A killed compute releases its lease, for whose end the fence would otherwise wait.
+    if !is_recoverable && let Err(error) = purge::kill_running_computes(controller, tenant.id).await
+    {
+        tracing::info!(tenant = name, %error, "fencing computes that did not stop");
+    }
+    let fences = try_for_each_branch(tenant.iter_branches(), async |branch| {
+        // A clean stop keeps unlogged tables.
+        if is_recoverable
+            && branch.is_fence_pending()
+            && let Err(error) =
+                computes::stop_compute(controller, &tenant, branch, StopMode::Suspend).await
+        {
+            tracing::info!(tenant = name, %error, "fencing a compute that did not suspend");
+        }
+        match fences::fence_if_needed(controller, &tenant, branch).await {
+            // A log is deleted only after another attempt has completed every fence.
+            Err(error) if error.0.code == ErrorCode::NotFound => Ok(()),
+            result => result,
+        }
+    });
+    if let Err(error) = fences.await {
+        return Err(Error::new_unavailable(format!(
+            "tenant {name:?} is deleted, but keeps its connections and its name until its log nodes answer: {error}"
+        )));
+    }
+    if is_recoverable {
+        return Ok(());
+    }
+    if !tenant.tokens.is_empty() {
+        // Until then, another controller would accept these tokens for a new tenant of this name.
+        tokio::time::sleep(RECORD_AGE_MAX).await;
+    }
+    controller.catalog.finish_deletion(name, tenant.id).await?;
+    if let Err(error) = purge::stop_tenant(controller, &tenant).await {
+        tracing::warn!(tenant = name, %error, "a deleted tenant will be stopped later");
+    }
+    Ok(())
+}
+
+/// Makes the deletion of tenant `name` final once it has left the retention window. Until then,
+/// returns the delay until the next check.
+pub async fn expire_deletion(controller: &Controller, name: &str) -> Result<Option<Duration>> {
+    let tenant = controller.catalog.read_unfinished_deletion(name).await?;
+    let Some(deleted_at) = tenant.and_then(|tenant| tenant.recoverable_since) else {
+        return Ok(None);
+    };
+    let time = control_protocol::retention::read_cleanup_time(controller).await?;
+    if deleted_at >= time.horizon_time {
+        let remaining = deleted_at.duration_since(time.horizon_time);
+        return Ok(Some(
+            remaining.min(controller.get_retention().get_cleanup_age()),
+        ));
+    }
+    let update = controller.catalog.update_deletion(name, |record| {
+        // The tenant may have been undeleted, and deleted again, since the read.
+        record
+            .recoverable_since
+            .take_if(|since| *since == deleted_at);
+        Ok(())
+    });
+    update.await?;
+    Ok(None)
+}
+
+pub async fn undelete_tenant(
+    controller: &Controller,
+    name: &str,
+    operation: OperationId,
+) -> Result<Arc<TenantRecord>> {
+    // That job also resumes the tenant's cleanup.
+    fences::schedule_fences(controller, name).await?;
+    let update = controller.catalog.update_deletion(name, |record| {
+        record.apply_once(operation, None, TenantRecord::undelete_tenant)
+    });
+    update.await.map_err(|error| match error {
+        catalog::Error::Refused(_) => Error::new(
+            ErrorCode::NotFound,
+            format!("there is no recoverable deleted tenant {name:?}"),
+        ),
+        _ => error.into(),
+    })
+}
