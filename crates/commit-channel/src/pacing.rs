@@ -28,6 +28,9 @@ const TIMER_DELAY_MAX: Duration = Duration::from_micros(200);
 const COST_MULTIPLE_MAX: u64 = 10;
 /// The share of their throughput that other commits may lose.
 const THROUGHPUT_LOSS_MAX: f64 = 0.15;
+/// The same under a rate limit. Such a compute usually has idle priority, and so loses more to the
+/// flushes that its log causes, which outlast a pause and are not measured.
+const LIMITED_THROUGHPUT_LOSS_MAX: f64 = 0.1;
 /// Pauses never cease, because they measure the undisturbed commit rate.
 const ACTIVE_SHARE_MAX: f64 = 0.9;
 /// The least log between two pauses.
@@ -128,7 +131,7 @@ impl BulkPacer {
             is_pause_due: is_contended
                 && status.own_byte_count - self.active_start.own_byte_count >= ACTIVE_BYTES_MIN
                 && active_duration + self.drain_duration
-                    >= convert_to_active_duration(self.get_active_share()),
+                    >= convert_to_active_duration(self.get_active_share(status)),
         }
     }
 
@@ -166,13 +169,16 @@ impl BulkPacer {
         (bytes.min(bytes_max) as u64).max(2 * STEP_BYTES)
     }
 
-    fn get_active_share(&self) -> f64 {
+    fn get_active_share(&self, status: LogStatus) -> f64 {
         let paused_rate = self.paused_commit_rate.get_mean();
         let active_rate = self.active_commit_rate.get_mean();
         if active_rate >= self.paused_commit_rate.get_lower_bound() {
             return ACTIVE_SHARE_MAX;
         }
-        (THROUGHPUT_LOSS_MAX / (1.0 - active_rate / paused_rate)).min(ACTIVE_SHARE_MAX)
+        let loss_max = status
+            .bytes_per_second_max
+            .map_or(THROUGHPUT_LOSS_MAX, |_| LIMITED_THROUGHPUT_LOSS_MAX);
+        (loss_max / (1.0 - active_rate / paused_rate)).min(ACTIVE_SHARE_MAX)
     }
 }
 
@@ -224,6 +230,7 @@ mod tests {
             ([20.0, 20.0], None, [180e6, 20.0]),
             ([15e3, 15e3], None, [180e6, 15e3]),
             ([5e3, 10e3], None, [60e6, 8.5e3]),
+            ([5e3, 10e3], Some(1_000_000_000), [40e6, 9e3]),
             // The active time of 1.9 ms is rounded up to 12 steps.
             ([0.5e3, 10e3], None, [32.9e6, 8.5e3]),
             ([100.0, 100.0], Some(2_000_000), [1.8e6, 100.0]),
