@@ -4,6 +4,7 @@ use crate::{
     Credentials, Error, ErrorKind, Request, Result, Stream, encoding,
     handshake::{self, ConnectionKind},
     ingress::get_socket,
+    receive_window::ReceiveWindow,
     traffic::PeerZone,
     wire::{self, IncomingMessage, OutgoingMessage},
 };
@@ -109,7 +110,8 @@ impl Client {
     }
 
     /// Returns a client with the same credentials that shares no connection with this one.
-    /// With `receive_window_bytes`, no address has more than about that in the network toward it.
+    /// With `receive_window_bytes`, no address has more than about that in the network toward it,
+    /// and less if that fills the link.
     pub fn create_separate_pool(&self, receive_window_bytes: Option<usize>) -> Self {
         Self::create_pool(self.inner.connector.clone(), receive_window_bytes)
     }
@@ -250,15 +252,16 @@ async fn run_connection(
     let (stream, zone) = connector
         .connect_stream(address, ConnectionKind::Calls)
         .await?;
-    if let Some(byte_count) = window_bytes {
-        // The kernel doubles the value.
-        socket2::SockRef::from(get_socket(&stream)).set_recv_buffer_size(byte_count / 2)?;
-    }
+    let window = window_bytes.map(|byte_count| ReceiveWindow::new(get_socket(&stream), byte_count));
+    let mut window = window.transpose()?;
     let (input, output) = tokio::io::split(stream);
     let mut input = BufReader::with_capacity(wire::BUFFER_BYTES, input);
     let read_responses = async {
         loop {
             let response = wire::read_message(&mut input).await?;
+            if let Some(window) = &mut window {
+                window.record_bytes(response.body.len())?;
+            }
             let mut calls = calls.lock();
             calls.response_count += 1;
             if let Some(sender) = calls.pending.remove(&response.call_id) {

@@ -228,6 +228,6 @@ fn configure_socket(socket: &TcpStream) -> io::Result<()> {
         .with_time(PEER_TIMEOUT / 3)
         .with_interval(PEER_TIMEOUT / 3);
     socket.set_tcp_keepalive(&keepalive)?;
-    crate::retransmission::limit_retransmission_timeout(&*socket)?;
+    crate::tcp_options::limit_retransmission_timeout(&*socket)?;
     socket.set_tcp_user_timeout(Some(PEER_TIMEOUT))
 }

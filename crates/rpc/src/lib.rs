@@ -16,11 +16,12 @@ pub mod lineage;
 pub mod log;
 pub mod log_stream;
 pub mod page;
+mod receive_window;
 mod request;
 mod response_memory;
-mod retransmission;
 mod server;
 pub mod succession;
+mod tcp_options;
 pub mod traffic;
 mod wire;
 

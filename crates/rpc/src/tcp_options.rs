@@ -1,11 +1,8 @@
-//! Bounds how long a connection stays stalled after a partition has healed.
-//!
-//! TCP doubles its retransmission timeout up to 120 s, so after a partition it can wait for as long
-//! again. A relayed session cannot be replaced by a new connection.
+//! The TCP options that no library of this workspace wraps.
 
 #![allow(unsafe_code)]
 
-use std::{io, os::fd::AsRawFd};
+use std::{io, os::fd::AsRawFd, time::Duration};
 
 /// From `linux/tcp.h`, since Linux 6.15.
 const TCP_RTO_MAX_MS: libc::c_int = 44;
@@ -13,23 +10,56 @@ const TCP_RTO_MAX_MS: libc::c_int = 44;
 /// after about 15 s without an acknowledgement.
 const RETRANSMISSION_MILLISECONDS_MAX: libc::c_int = 1000;
 
-/// Has no effect on an older kernel.
+/// Bounds how long a connection stays stalled after a partition has healed. Has no effect on an
+/// older kernel.
+///
+/// TCP doubles its retransmission timeout up to 120 s, so after a partition it can wait for as long
+/// again. A relayed session cannot be replaced by a new connection.
 pub(crate) fn limit_retransmission_timeout(socket: &impl AsRawFd) -> io::Result<()> {
-    let value = RETRANSMISSION_MILLISECONDS_MAX;
+    match set_option(socket, TCP_RTO_MAX_MS, RETRANSMISSION_MILLISECONDS_MAX) {
+        Err(error) if error.raw_os_error() == Some(libc::ENOPROTOOPT) => Ok(()),
+        result => result,
+    }
+}
+
+/// Unlike a smaller receive buffer, this drops no segment that is already in the network.
+pub(crate) fn clamp_receive_window(socket: &impl AsRawFd, byte_count: usize) -> io::Result<()> {
+    let value = byte_count.try_into().unwrap_or(libc::c_int::MAX);
+    set_option(socket, libc::TCP_WINDOW_CLAMP, value)
+}
+
+pub(crate) fn read_lowest_round_trip(socket: &impl AsRawFd) -> io::Result<Duration> {
+    // SAFETY: all fields are integers.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    // SAFETY: the pointer and `length` describe `info`, and both outlive the call.
+    check_result(unsafe {
+        libc::getsockopt(
+            socket.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            (&raw mut info).cast(),
+            &mut length,
+        )
+    })?;
+    Ok(Duration::from_micros(info.tcpi_min_rtt.into()))
+}
+
+fn set_option(socket: &impl AsRawFd, name: libc::c_int, value: libc::c_int) -> io::Result<()> {
     // SAFETY: the pointer and the length describe `value`, which outlives the call.
-    let result = unsafe {
+    check_result(unsafe {
         libc::setsockopt(
             socket.as_raw_fd(),
             libc::IPPROTO_TCP,
-            TCP_RTO_MAX_MS,
+            name,
             (&raw const value).cast(),
             size_of_val(&value) as libc::socklen_t,
         )
-    };
-    let error = io::Error::last_os_error();
-    if result == 0 || error.raw_os_error() == Some(libc::ENOPROTOOPT) {
-        Ok(())
-    } else {
-        Err(error)
-    }
+    })
+}
+
+fn check_result(result: libc::c_int) -> io::Result<()> {
+    (result == 0)
+        .then_some(())
+        .ok_or_else(io::Error::last_os_error)
 }

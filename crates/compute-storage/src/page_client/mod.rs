@@ -44,7 +44,7 @@ const SLOW_STATUS_INTERVAL: Duration = Duration::from_secs(1);
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 const STATUS_LAG_BYTES_MIN: u64 = 256 << 10;
 pub const SMALL_READ_BLOCKS_MAX: usize = 16;
-/// Bounds the queue that scans build on a slow link. It allows 500 MB/s at a round trip of 1 ms.
+/// The largest receive window of paced reads. It allows 500 MB/s at a round trip of 1 ms.
 const PACED_WINDOW_BYTES: usize = 512 << 10;
 
 /// Large reads have their own connections, so that no small response waits behind a scan's.
@@ -53,6 +53,7 @@ pub struct Clients {
     small: rpc::Client,
     bulk: rpc::Client,
     paced_bulk: rpc::Client,
+    preload: rpc::Client,
 }
 
 impl Clients {
@@ -61,6 +62,15 @@ impl Clients {
             small: client.create_separate_pool(None),
             bulk: client.create_separate_pool(None),
             paced_bulk: client.create_separate_pool(Some(PACED_WINDOW_BYTES)),
+            preload: client.create_separate_pool(Some(PACED_WINDOW_BYTES)),
+        }
+    }
+
+    /// No client waits for a preload, so its reads never build a queue ahead of others.
+    pub fn select_for_preload(&self) -> Self {
+        Self {
+            bulk: self.preload.clone(),
+            ..self.clone()
         }
     }
 }
@@ -71,6 +81,8 @@ pub struct PageClient {
     pub is_snapshot: bool,
     pub pacer: Mutex<Pacer>,
     clients: Clients,
+    /// Each large read in flight holds a clone.
+    bulk_read_token: Arc<()>,
     /// By shard, and by whether they prefer its standby. Cleared when an assignment changes.
     hedgers: Mutex<BTreeMap<(ShardId, bool), Arc<Hedger>>>,
     /// The shards whose standby serves reads first. Cleared with `hedgers`.
@@ -115,6 +127,7 @@ impl PageClient {
             is_snapshot: false,
             pacer: Mutex::default(),
             clients,
+            bulk_read_token: Arc::default(),
             hedgers: Mutex::default(),
             local_standbys: Mutex::default(),
             spec: watch::Sender::new(Arc::new(spec)),

@@ -112,14 +112,19 @@ impl PageClient {
             // A declined read would count twice toward the limit.
             is_cache_only: is_cache_only && spec.settings.page_reads_per_second.is_none(),
         };
-        let client = match block_count as usize <= SMALL_READ_BLOCKS_MAX {
-            true => &self.clients.small,
-            false if self.pacer.lock().has_rate() => &self.clients.paced_bulk,
-            false => &self.clients.bulk,
+        let is_small = block_count as usize <= SMALL_READ_BLOCKS_MAX;
+        let token = (!is_small).then(|| self.bulk_read_token.clone());
+        let client = match &token {
+            None => &self.clients.small,
+            // A single read is no scan, and must not wait behind another tenant's.
+            Some(token) if Arc::strong_count(token) > 2 && self.pacer.lock().has_rate() => {
+                &self.clients.paced_bulk
+            }
+            Some(_) => &self.clients.bulk,
         };
         let kind = match request.pages_per_second_max {
             Some(_) => CallKind::ThrottledRead,
-            None if block_count as usize <= SMALL_READ_BLOCKS_MAX => CallKind::SmallRead,
+            None if is_small => CallKind::SmallRead,
             None => CallKind::BulkRead,
         };
         let response = self.call_shard(client, spec, shard, kind, &request).await?;

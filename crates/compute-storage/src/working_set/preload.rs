@@ -198,7 +198,7 @@ pub async fn preload_branch(
         .filter(|listed| matches!(listed.file, FileId::Relation(_, Fork::Main)))
         .take(page_count as usize)
         .collect();
-    let client = &PageClient::new(host.clients.clone(), spec, source.lsn);
+    let client = &PageClient::new(host.clients.select_for_preload(), spec, source.lsn);
     *client.ended_transactions.lock() = source.ended_transactions;
 
     let start = Instant::now();
