@@ -64,9 +64,9 @@ pub struct Condition {
     /// The value of `--machine`.
     #[serde(default)]
     pub machine: String,
-    /// The addresses at which clients reach this proxy.
+    /// The IP addresses at which clients reach this proxy.
     #[serde(default)]
-    pub public_addresses: Vec<std::net::IpAddr>,
+    pub public_addresses: Vec<String>,
     /// Set by a log node.
     pub incarnation: Option<Incarnation>,
     /// Set by a log node whose journal accepts no write.

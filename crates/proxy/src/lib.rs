@@ -69,6 +69,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     if addresses.is_empty() && !listen_address.is_unspecified() {
         addresses.push(listen_address);
     }
+    let addresses = addresses.iter().map(IpAddr::to_string).collect();
     node.update_condition(|condition| condition.public_addresses = addresses);
     let router = routing::Router::new(node.clone(), options.wakes_per_second);
     let requests = rpc::Router::new().add_route(

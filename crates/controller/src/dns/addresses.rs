@@ -62,6 +62,7 @@ pub async fn resolve_addresses(
     let addresses = proxies
         .into_iter()
         .flat_map(|(_, proxy)| proxy.condition.public_addresses)
+        .filter_map(|address| address.parse::<IpAddr>().ok())
         .filter(|address| address.is_ipv6() == is_ipv6);
     Some(
         addresses
