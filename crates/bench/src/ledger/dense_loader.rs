@@ -83,6 +83,13 @@ fn list_index_statements(table: Table) -> impl Iterator<Item = String> {
     })
 }
 
+impl Ledger {
+    /// Returns whether each pass over all rows takes many minutes.
+    pub(crate) fn is_large(&self) -> bool {
+        self.account_count > FULL_LOAD_INVOICE_COUNT_MAX
+    }
+}
+
 impl DenseLoader {
     /// Creates the empty schema of a database of about `size_bytes`, unless an earlier run has.
     pub async fn open(url: &str, size_bytes: u64, writer_count: usize) -> anyhow::Result<Self> {
@@ -117,10 +124,6 @@ impl DenseLoader {
         Table::GENERATED.contains(&table) && self.finished_steps.contains(GENERATION_START_STEP)
     }
 
-    fn is_reduced(&self) -> bool {
-        self.ledger.account_count > FULL_LOAD_INVOICE_COUNT_MAX
-    }
-
     /// Creates the B-trees of the tables that will be generated, while those are empty.
     pub async fn start_generation(&self) -> anyhow::Result<()> {
         ensure!(
@@ -143,7 +146,7 @@ impl DenseLoader {
                 || self.finished_steps.contains(GENERATION_END_STEP),
             "the tenant dense needs `bunting bench generate finish`"
         );
-        if !self.is_reduced() {
+        if !self.ledger.is_large() {
             // This key is built row by row, so its leaves are in random physical order.
             let sql = "CREATE UNIQUE INDEX IF NOT EXISTS payments_pkey ON payments (id)";
             self.run_script(sql, sql).await?;
@@ -157,7 +160,7 @@ impl DenseLoader {
         self.copy_table(Table::UsageCounters).await?;
         wait_for_tasks(builds).await?;
         self.run_script("constraints", CONSTRAINTS).await?;
-        let session_count = if self.is_reduced() { 32 } else { 8 };
+        let session_count = if self.ledger.is_large() { 32 } else { 8 };
         let sessions = (0..session_count).map(|first_round| async move {
             for round in (first_round..HISTORY_ROUND_COUNT).step_by(session_count as usize) {
                 self.write_history_round(round).await?;
@@ -180,7 +183,7 @@ impl DenseLoader {
         }
         let client = crate::connect_client(&self.url).await?;
         // Builds with workers, or with long sorts of a large buffer, drift too far apart to share pages.
-        let buffer_mb = if self.is_reduced() { 64 } else { 256 };
+        let buffer_mb = if self.ledger.is_large() { 64 } else { 256 };
         let sql = format!(
             "SET maintenance_work_mem = '{buffer_mb}MB'; SET max_parallel_maintenance_workers = 0; BEGIN"
         );
@@ -255,7 +258,7 @@ impl DenseLoader {
             };
             try_join_all(list_index_statements(table).map(build_index)).await?;
             // The index-only plan needs the visibility map of the payments.
-            if !self.is_reduced() || table == Table::Payments {
+            if !self.ledger.is_large() || table == Table::Payments {
                 let client = crate::connect_client(&self.url).await?;
                 client.batch_execute(&format!("VACUUM {name}")).await?;
             }

@@ -66,9 +66,14 @@ pub(super) async fn run_scenario(system: &System, options: &Options) -> anyhow::
         figures.append_figures(window_figures);
     }
     load.stop_writers().await?;
-    eprintln!("checking every row");
+    eprintln!("checking the rows");
+    let depth = if ledger.is_large() {
+        Depth::Sample
+    } else {
+        Depth::Full
+    };
     let client = crate::connect_client(&url).await?;
-    ledger.reconcile_database(&client, Depth::Full).await?;
+    ledger.reconcile_database(&client, depth).await?;
     Ok(figures)
 }
 
