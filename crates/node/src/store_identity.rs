@@ -6,6 +6,7 @@
 
 use crate::Role;
 use anyhow::{Context, ensure};
+use futures::future::try_join_all;
 use object_client::{ObjectClient, ObjectStoreOptions};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -138,7 +139,7 @@ pub async fn create_store_identity(objects: &ObjectClient) -> anyhow::Result<()>
     Ok(())
 }
 
-/// Returns `None` unless every partition holds the ID. With `may_create`, writes one missing object.
+/// Returns `None` unless every partition holds the ID. With `may_create`, writes missing objects.
 async fn read_identity(
     objects: &ObjectClient,
     expected: Option<StoreId>,
@@ -146,8 +147,10 @@ async fn read_identity(
 ) -> anyhow::Result<Option<StoreId>> {
     let mut unreachable = objects.list_objects(PREFIX).await?;
     let (mut id, mut missing_keys) = (expected, Vec::new());
-    for key in objects.choose_partition_keys(PREFIX) {
-        let Some(object) = objects.get_object(&key).await? else {
+    let keys = objects.choose_partition_keys(PREFIX);
+    let stored = try_join_all(keys.iter().map(|key| objects.get_object(key))).await?;
+    for (key, object) in keys.into_iter().zip(stored) {
+        let Some(object) = object else {
             missing_keys.push(key);
             continue;
         };
@@ -168,8 +171,14 @@ async fn read_identity(
     ensure!(expected.is_none(), "it lacks this cluster's object {key}");
     if may_create {
         let bytes = OBJECT_FORMAT.encode(&id.unwrap_or(StoreId(rand::random())));
-        // The next read shows which controller's write took effect.
-        let _ = objects.compare_and_swap(key, None, bytes.into()).await?;
+        // The first object decides between controllers, and the next read shows which one wrote it.
+        if id.is_none() {
+            missing_keys.truncate(1);
+        }
+        let writes = missing_keys
+            .iter()
+            .map(|key| objects.compare_and_swap(key, None, bytes.clone().into()));
+        try_join_all(writes).await?;
     }
     Ok(None)
 }
