@@ -328,7 +328,7 @@ impl<'a> Planner<'a> {
             .max_by(|left, right| left.1.total_cmp(&right.1))
     }
 
-    /// Returns one split, or the best moves that have no node in common.
+    /// Returns one split, or the best moves, of which at most one makes each node download a shard.
     pub fn choose_adjustment(mut self) -> Option<Adjustment> {
         if let Some(shard) = self.shards.iter().find(|shard| self.needs_split(shard)) {
             return Some(Adjustment::Split(shard.tenant));
@@ -336,14 +336,14 @@ impl<'a> Planner<'a> {
         let find_gain = |index: usize| Some((index, self.choose_move(&self.shards[index])?.1));
         let mut gains = Vec::from_iter((0..self.shards.len()).filter_map(find_gain));
         gains.sort_by(|left, right| right.1.total_cmp(&left.1));
-        let (mut changes, mut busy_nodes) = (Changes::new(), BTreeSet::new());
+        let (mut changes, mut downloading_nodes) = (Changes::new(), BTreeSet::new());
         for (index, _) in gains {
             let shard = self.shards[index];
             if let Some((next, _)) = self.choose_move(&shard) {
-                let mut nodes =
-                    BTreeSet::from_iter(shard.placement.iter_nodes().chain(next.iter_nodes()));
-                if nodes.is_disjoint(&busy_nodes) {
-                    busy_nodes.append(&mut nodes);
+                let target = next
+                    .standby
+                    .filter(|node| !shard.placement.contains_node(*node));
+                if target.is_none_or(|node| downloading_nodes.insert(node)) {
                     self.place_shard(index, next, &mut changes);
                 }
             }

@@ -239,12 +239,21 @@ fn places_no_standby_beside_an_owner_that_has_not_reported_yet() {
 }
 
 #[test]
-fn relieves_many_full_nodes_in_a_few_rounds() {
+fn relieves_many_full_nodes_in_one_round() {
     let mut cluster = create_large_cluster();
     for (index, shard) in cluster.tenants[0].shards.iter_mut().enumerate() {
         shard.standby = Some(cluster.topology.nodes[index ^ 1].record.node.clone());
     }
-    (0..2).for_each(|seed| assert!(cluster.run_round(seed)));
+    cluster.run_round(0);
+    cluster.check_placement();
+}
+
+#[test]
+fn spreads_the_shards_of_one_node_in_a_few_rounds() {
+    let mut cluster = create_large_cluster();
+    let first = cluster.tenants[0].shards[0].clone();
+    cluster.tenants[0].shards.fill(first);
+    (0..3).for_each(|seed| _ = cluster.run_round(seed));
     cluster.check_placement();
 }
 
