@@ -168,11 +168,21 @@ impl ComputeFiles {
         self.spawn_task(|compute| async move { compute.fetch_claims(claims, priority).await });
     }
 
-    /// Like `start_fetch`, for `claims` that different processes wait for.
+    /// Like `start_fetch`, for `claims` that different processes wait for. None waits for another shard.
     pub fn start_shared_fetch(self: &Arc<Self>, claims: Vec<Claim>) {
-        self.spawn_task(|compute| async move {
-            compute.run_fetch(claims, Priority::Demand, true).await
-        });
+        let mut claims_by_shard = std::collections::BTreeMap::<_, Vec<_>>::new();
+        for claim in claims {
+            let shard = match claim.source {
+                Source::PageService(file, block) => Some(self.pages.get_shard(file, block)),
+                _ => None,
+            };
+            claims_by_shard.entry(shard).or_default().push(claim);
+        }
+        for claims in claims_by_shard.into_values() {
+            self.spawn_task(|compute| async move {
+                compute.run_fetch(claims, Priority::Demand, true).await
+            });
+        }
     }
 
     pub async fn fetch_claims(&self, claims: Vec<Claim>, priority: Priority) {

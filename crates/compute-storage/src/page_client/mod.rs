@@ -42,6 +42,8 @@ const STATUS_INTERVAL_MAX: Duration = Duration::from_secs(10);
 const SLOW_STATUS_INTERVAL: Duration = Duration::from_secs(1);
 /// How often the replicas of a tenant with standbys get the spec, and the timeout of that call.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// With more shards, the intervals between requests to all of them grow in proportion.
+const SHARDS_PER_INTERVAL: usize = 16;
 const STATUS_LAG_BYTES_MIN: u64 = 256 << 10;
 pub const SMALL_READ_BLOCKS_MAX: usize = 16;
 /// The largest receive window of paced reads. It allows 500 MB/s at a round trip of 1 ms.
@@ -104,6 +106,10 @@ pub struct PageClient {
 fn list_shards(spec: &ComputeSpec) -> impl Iterator<Item = ShardId> {
     let count = spec.branch.page_shards.len() as u8;
     (0..count).map(move |index| ShardId { index, count })
+}
+
+fn scale_interval(interval: Duration, spec: &ComputeSpec) -> Duration {
+    interval * spec.branch.page_shards.len().div_ceil(SHARDS_PER_INTERVAL) as u32
 }
 
 fn get_address(spec: &ComputeSpec, shard: ShardId) -> &str {
@@ -403,7 +409,10 @@ impl PageClient {
             } else {
                 ANNOUNCEMENT_INTERVAL
             };
-            needs_announcement = timeout(delay, specs.changed()).await.is_ok() || has_failed;
+            needs_announcement = timeout(scale_interval(delay, &spec), specs.changed())
+                .await
+                .is_ok()
+                || has_failed;
         }
     }
 
@@ -452,7 +461,7 @@ impl PageClient {
                 self.failure.notify_one();
                 sleep(FAILURE_REPORT_INTERVAL).await;
             }
-            sleep(STATUS_INTERVAL_MIN).await;
+            sleep(scale_interval(STATUS_INTERVAL_MIN, &spec)).await;
         }
     }
 }

@@ -22,6 +22,14 @@ fn get_node_read_rate(spec: &ComputeSpec) -> Option<u64> {
 }
 
 impl PageClient {
+    pub fn get_shard(&self, file: FileId, block: u32) -> ShardId {
+        ShardId::for_block(
+            file,
+            block,
+            self.spec.borrow().branch.page_shards.len() as u8,
+        )
+    }
+
     /// Returns the pages of `blocks`, concatenated. With `is_cache_only`, returns no bytes if one of
     /// them must come from the object store.
     pub async fn read_pages(
