@@ -16,6 +16,10 @@ use std::{
 };
 use types::PAGE_BYTES;
 
+/// A miss in a visibility map fetches this many blocks, which cover 32 GB of its table. Each write
+/// or lock of a scattered row reads the map, and no plan predicts that.
+const VISIBILITY_GROUP_BLOCK_COUNT: u32 = 128;
+
 /// The postmaster asks the checkpointer to shut down only after every backend and worker has exited.
 /// The checkpointer then sets `ExitOnAnyError`.
 pub fn get_page_write_kind() -> WriteKind {
@@ -74,6 +78,17 @@ pub unsafe fn read_segment(
             backend.read_block(key, page, is_cancelled, |is_absent| {
                 if is_absent {
                     backend.prefetch_blocks(segment.file, block + 1..end_block);
+                    if let types::FileId::Relation(_, types::Fork::VisibilityMap) =
+                        segment.name.file
+                    {
+                        let start = block - block % VISIBILITY_GROUP_BLOCK_COUNT;
+                        for blocks in [
+                            start..block,
+                            block + 1..start + VISIBILITY_GROUP_BLOCK_COUNT,
+                        ] {
+                            backend.prefetch_blocks(segment.file, blocks);
+                        }
+                    }
                 }
                 read.handle_wait(is_absent)
             })?;
