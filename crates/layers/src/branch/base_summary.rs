@@ -8,23 +8,24 @@ use types::{Key, Lsn};
 
 use super::{Branch, BranchCore};
 use crate::chain::{LsnRange, Version};
-use crate::compaction::map_batches;
+use crate::compaction::{map_batches, plan::Job};
 use crate::run::{BatchEncoder, Run, RunWriter};
-use crate::{Result, VersionKind};
+use crate::{Error, Result, VersionKind};
 
 const PARALLEL_UPLOADS_MAX: usize = 4;
 
 impl Branch {
-    /// Adds a summary below all runs of the current epoch, unless an earlier call has. Its images are
+    /// Starts an epoch with a summary below all other runs, unless an earlier call has. Its images are
     /// those of `generate_batch(0..batch_count)`, and must ascend by key.
     ///
-    /// This changes the values at past LSNs, so no other handle of the shard may be open. A damaged
+    /// This changes the values at the durable LSN, so no other handle of the shard may be open. A damaged
     /// summary of this kind cannot be rebuilt.
     pub async fn add_base_summary(
         &self,
         batch_count: usize,
         generate_batch: impl Fn(usize) -> Vec<(Key, Vec<u8>)> + Send + Sync + 'static,
     ) -> Result<()> {
+        self.wait_for_compaction().await?;
         let core = self.core.clone();
         let add_summary = async move {
             core.clone().take_over().await?;
@@ -32,6 +33,7 @@ impl Branch {
             if core.get_manifest().current.summaries.iter().any(is_base) {
                 return Ok(());
             }
+            core.summarize_history().await?;
             let run = core.write_base_run(batch_count, Arc::new(generate_batch));
             let run = Arc::new(run.await?);
             let publish = core.publish_edit(|manifest| {
@@ -47,6 +49,28 @@ impl Branch {
 type BatchGenerator = dyn Fn(usize) -> Vec<(Key, Vec<u8>)> + Send + Sync;
 
 impl BranchCore {
+    /// Starts a new epoch. A view at the branch's start has none of its runs, so a merge of the first
+    /// epoch's history would not find its bases in the base summary.
+    async fn summarize_history(self: &Arc<Self>) -> Result<()> {
+        let manifest = self.get_manifest();
+        let (floor, lsn) = (manifest.current.start_lsn, manifest.durable.lsn);
+        if lsn == self.start_lsn {
+            return Err(Error::Invalid(
+                "a base summary needs a branch that has flushed".into(),
+            ));
+        }
+        if floor == lsn {
+            return Ok(());
+        }
+        let job = Job::Summarize {
+            inputs: manifest.current.history.clone(),
+            epoch_start_lsn: floor,
+            floor,
+            lsn,
+        };
+        self.clone().run_job(job, manifest).await
+    }
+
     async fn write_base_run(
         &self,
         batch_count: usize,

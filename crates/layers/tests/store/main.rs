@@ -1,5 +1,6 @@
 //! Tests of the public API on an in-memory object store with injected faults.
 
+mod base_summary;
 mod caching;
 mod checkpoints;
 mod depth;
