@@ -42,7 +42,7 @@ A delta of a visibility map would have applied, and cleared that page's other bi
 | Finding | Change | Result |
 |---|---|---|
 | The local object store kept a branch's layers on one server | `--s3-spread-layers` | 866 GB on 46 servers |
-| A cluster with 46 of them took 78 s to start: each identity object followed a sequential read of all | Parallel reads and writes | Not measured again |
+| A cluster with 46 of them took about 70 s to start: each identity object followed a sequential read of all | Parallel reads and writes | Not measured again |
 | One shard moved every 30 s | All moves with different targets start together | In the planner's test, 64 shards leave one node in three rounds |
 | A node whose shard was still opening counted as empty | It is charged the largest sibling's size | 128 replicas on 128 nodes, warm after 5.4 minutes |
 | 10,000 foreign-key checks took 19 s and 17 s, against 2.2 s for the same lookups in a join | A miss in a visibility map fetches 128 blocks | 5 s and 3 s |
