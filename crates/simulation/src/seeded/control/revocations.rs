@@ -2,9 +2,12 @@
 
 use super::Controller;
 use catalog::{BranchRecord, OperationId, PasswordSeed, TenantRecord};
-use control_protocol::{Storage, computes, error::Result, fences};
-use std::{sync::Arc, time::Duration};
-use types::Term;
+use control_protocol::{RecordChange, Storage, computes, error::Result, fences};
+use std::{
+    sync::{Arc, mpsc},
+    time::Duration,
+};
+use types::{BranchId, Term};
 
 /// Longer than a run, so that cleanup purges no branch.
 const DELETION_TIME_OFFSET: Duration = Duration::from_secs(3600);
@@ -19,11 +22,10 @@ impl Controller {
             branch.id,
             self.world.get_true_wall_time() + DELETION_TIME_OFFSET,
         );
+        let delete = move |record: &mut TenantRecord| record.delete_branch(id, time);
         let deleted = self
-            .update_tenant(record, move |record| record.delete_branch(id, time))
+            .revoke_writers("deletion with a successor", record, &[id], delete)
             .await?;
-        self.check_revocation("deletion with a successor", &deleted, branch)
-            .await;
         let undelete = move |record: &mut TenantRecord| {
             record.undelete_branch(id, &record.choose_free_name("undeleted"))
         };
@@ -44,42 +46,63 @@ impl Controller {
             return Ok(());
         }
         let operation = OperationId(self.world.draw_number(2..u64::MAX));
-        let update = self.update_tenant(record, move |record| {
+        let promote = move |record: &mut TenantRecord| {
             if record.find_promotion(operation).is_none() {
                 let name = record.choose_free_name("replaced");
                 record.promote_branch(operation, id, replaced_id, &name, PasswordSeed(0))?;
             }
             record.finish_promotion(id)
-        });
-        let updated = update.await?;
-        for branch in [promoted, replaced] {
-            self.check_revocation("promotion with a successor", &updated, branch)
-                .await;
-        }
-        Ok(())
+        };
+        self.revoke_writers(
+            "promotion with a successor",
+            record,
+            &[id, replaced_id],
+            promote,
+        )
+        .await
+        .map(drop)
     }
 
-    /// After a successful revocation, neither the writer of `previous` nor a successor may hold a lease.
-    async fn check_revocation(
+    /// Applies `change`, and fences the branches `ids`. After a successful fence, no writer or successor
+    /// of the record that `change` replaced may hold a lease.
+    async fn revoke_writers(
         &self,
         event: &'static str,
-        record: &Arc<TenantRecord>,
-        previous: &BranchRecord,
-    ) {
-        let revocation = fences::revoke_writer(self, record, previous.id);
-        if self.attempt_operation(revocation).await.is_none() {
-            return;
+        record: &TenantRecord,
+        ids: &[BranchId],
+        change: impl RecordChange,
+    ) -> Result<Arc<TenantRecord>> {
+        // `record` may list a successor that has retired since, and whose generation is reused.
+        let (sender, attempts) = mpsc::channel();
+        let update = self.update_tenant(record, move |record| {
+            let previous = record.clone();
+            change(record)?;
+            let _ = sender.send((*record != previous).then_some(previous));
+            Ok(())
+        });
+        let updated = update.await?;
+        let Some(previous) = attempts.try_iter().last().flatten() else {
+            return Ok(updated);
+        };
+        for branch in ids.iter().map(|id| &previous.branches[id]) {
+            let revocation = fences::revoke_writer(self, &updated, branch.id);
+            if self.attempt_operation(revocation).await.is_none() {
+                continue;
+            }
+            let generation = branch
+                .successors
+                .iter()
+                .map(|it| it.writer_generation)
+                .max();
+            generation
+                .inspect(|generation| self.world.record_event(event, (branch.id, generation)));
+            let term = Term::new(generation.unwrap_or(branch.writer_generation) + 1, 0);
+            self.world
+                .update_oracle(&previous.build_log_spec(branch), |oracle| {
+                    oracle.log.record_fence(term)
+                });
         }
-        let successors = previous.successors.iter();
-        let generation = successors
-            .map(|successor| successor.writer_generation)
-            .max();
-        generation.inspect(|generation| self.world.record_event(event, (previous.id, generation)));
-        let term = Term::new(generation.unwrap_or(previous.writer_generation) + 1, 0);
-        self.world
-            .update_oracle(&record.build_log_spec(previous), |oracle| {
-                oracle.log.record_fence(term)
-            });
+        Ok(updated)
     }
 
     /// After a successful rotation, no writer may admit a client with an earlier password.
