@@ -37,6 +37,13 @@ compute crashed every 3 to 5 s.
 **A reconnecting client could redirect a move.** Its wake found the source overloaded and the compute stopped, and chose
 a host of its own. With two hosts that was harmless, and showed only as repeated reassignments in the controllers' logs.
 
+**A former owner never became a standby.** A test timed out once under load, after a paused owner had resumed. The log showed
+the new owner fenced by a late flush, so the first guess was that it never reopened. But the resumed node can handle a queued
+request with the old assignment after one with the new, and opened an owner instance for it. Its standby instance took that for
+its own takeover and closed, and a copy's instance kept the closed parent registered for good. A test that sends such a request
+gave the same timeout and the same log lines. The request is now refused, and only a later generation replaces a standby.
+A new owner that loses to a late flush also reopens at once, instead of after 2 s.
+
 ## Changes for speed
 
 | Change | Before | After |
@@ -72,5 +79,6 @@ In the last run, the rate fell to 1,200–1,500 for most of the time on one comp
 - Every client reconnects and fills its catalog caches. A move in 0.3 s needs sessions that survive it, or a target that has
   started before the source stops.
 - Two takeovers of the first run kept none of their 18,309 preloaded pages, and the others that were examined kept 37 to 79%.
-  The cause is unknown.
-- A successor reads its changed pages again every 10 s, from the same page node as the writer.
+- A successor read its changed pages again every 10 s, from the same page node as the writer.
+
+[move-gap.md](move-gap.md) continues with all three.

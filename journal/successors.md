@@ -89,3 +89,14 @@ Two restores to one instant could still differ, for two reasons.
 - A commit is stamped before it reaches the log, and no wait bounds that delay. The catalog therefore keeps each
   copy's instant, and a later restore to it takes the same cut. A deleted copy's record lasts for a retention window,
   and so for as long as the instant is restorable.
+
+## Revocations in the simulation
+
+The seeds also delete, promote and rotate passwords while successors take over, and a successor starts from its writer's record.
+The catalog changes, the fences and the distribution of a password are production code; the request handlers around them and a
+promotion's sequences are not simulated.
+
+The first oracle failed on seed 829, wrongly. It fenced the successors of a record that it had read before the change, but one had
+retired unused meanwhile, and the promotion had reused its generation. It now takes the record that the compare-and-swap replaced.
+Then 5,000 seeds passed, with 1,851 deletions, 2,083 promotions and 3,936 rotations of a branch that had a successor. A rotation
+that ignores an unrecorded takeover fails at seed 73.

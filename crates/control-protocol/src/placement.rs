@@ -430,6 +430,23 @@ pub(crate) mod tests {
     }
 
     #[test]
+    fn avoids_a_silent_host_unless_all_others_are_down() {
+        let mut topology = create_topology(&["a", "b"]);
+        for node in &mut topology.nodes {
+            node.record.role = Role::ComputeHost;
+        }
+        topology.nodes[0].has_missed_ping = true;
+        for expected_zone in ["b", "a"] {
+            let candidates = topology.clone().avoid_silent_hosts();
+            for branch in 0..20 {
+                let host = candidates.choose_compute_host(BranchId(branch)).unwrap();
+                assert_eq!(host.record.zone, expected_zone);
+            }
+            mark_lost(&mut topology.nodes[1]);
+        }
+    }
+
+    #[test]
     fn spreads_members_over_zones_and_nodes() {
         let topology = create_topology(&["a", "a", "b", "b", "c", "c"]);
         let mut log_counts = [0; 6];
