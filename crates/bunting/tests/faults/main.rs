@@ -109,6 +109,10 @@ fn dense_rows_are_exact_on_both_replicas_of_a_shard() {
     for name in ["dense_read", "undo"] {
         assert_ne!(get_count(&report, name), 0, "no {name} in {report}");
     }
+    assert!(
+        report["operation_counts"]["tenant_undeletion"].is_u64(),
+        "{report}"
+    );
 }
 
 #[test]

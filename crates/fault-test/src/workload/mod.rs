@@ -8,6 +8,7 @@ mod listing;
 mod lost_log;
 mod passwords;
 mod session;
+mod tenant_deletion;
 mod tenants;
 mod undo;
 
@@ -320,6 +321,10 @@ impl Workload {
             Administrator::start(loaded_branches.remove(tenant_count), &stop_clients);
         let (mut copiers, mut operators) = (JoinSet::new(), JoinSet::new());
         copiers.spawn(administrator.await?.run_operations(stop_copiers.clone()));
+        operators.spawn(tenant_deletion::run_tenant_deletions(
+            factory,
+            stop_copiers.clone(),
+        ));
         operators.spawn(undo::run_undos(
             loaded_branches.clone(),
             stop_copiers.clone(),
