@@ -150,14 +150,17 @@ impl Ledger {
         LedgerQuery { sql, expected }
     }
 
-    /// Reads the whole table, and then the whole index.
+    /// Reads the whole table, and then the whole index. Only a bitmap scan avoids a miss for each row,
+    /// and `work_mem` keeps its bitmap exact.
     pub fn build_full_query(self) -> LedgerQuery {
         let sql = "
-            SET enable_seqscan = on;
+            SET LOCAL enable_seqscan = on;
             SELECT count(*) FILTER (WHERE is_expected(ledger, heads.sequence)), count(*)
                 FROM ledger LEFT JOIN heads USING (chain);
-            SET enable_seqscan = off;
-            SELECT count(*) FROM (SELECT key FROM ledger ORDER BY key) keys";
+            SET LOCAL enable_seqscan = off;
+            SET LOCAL enable_indexscan = off;
+            SET LOCAL work_mem = '1GB';
+            SELECT count(*) FROM ledger WHERE key >= '00000000000000000000000000000000'";
         LedgerQuery {
             sql: sql.to_owned(),
             expected: vec![self.count_rows(); 3],
