@@ -57,3 +57,15 @@ see, because it outlasts the pause: writeback of the cache files, and the page n
   same table wait with it.
 - The first commit after 10 s without one meets a window of 50 ms.
 - The window is at least 256 kB without a rate limit, so it exceeds 4 ms on a log slower than 64 MB/s.
+
+## Two near misses
+
+On a quiet machine, `VACUUM FULL` under the shared rate left the other commits 68%, although the writer aimed for 85%. The suspected
+cause is idle priority: such a compute loses its cores to the flushes that its own log causes, and those outlast a pause. Under a rate limit the
+target is now 90%, and the window is the host's own 128 KiB, so that no log waits in the host ahead of a commit.
+The window alone gave 103% and 78% at a load average of 107, against 46% and 83% without it at 205. Those runs decide nothing, and
+the new target was not measured. It makes such a rewrite up to half as long again.
+
+An idle transaction with 40 subtransactions left 88%. Any open transaction with an ID stops PostgreSQL from pruning, so the benchmark
+now has one subtransaction and a stock peer as controls. One run at a load average of 94 gave 93%, 109% and 91% for 1, 40 and 400, and
+the peer 90%, 95% and 118%. It shows no cost of subtransactions, within a noise of 20 points. The product was not changed.

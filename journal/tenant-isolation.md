@@ -62,3 +62,37 @@ tenants' p99 was 24, 22 and 40 ms, against 71, 26 and 33 ms. The quiet tenants a
 
 The shared rate allows a tenant at 15,000 tps three times its log. A bulk insert wrote about
 115 MB/s beside a neighbour, with the client's start included, and 151–218 MB/s alone.
+
+## Slow links, and neighbours on other hosts
+
+The target became 1.5×, also for tenants that share only log nodes or a page node. Across machines a flood had given 13×. Part of that
+was the benchmark: 8 connections at 500 tps fall behind once a commit takes 16 ms. It now has 64, and `--share` selects the layout.
+
+| Queue | Change |
+|---|---|
+| A host knew nothing of tenants on other hosts, so nothing was paced for them | Storage nodes name two recent tenants in their replies to the pings that hosts already send |
+| A flood at 130 MB/s queues without bound before any slower link or journal | A window of 128 KiB. Each small commit earns 16 KiB beyond it, or a busy tenant's rate would depend on the round trip. A quarter of the rate always passes |
+| A scan's fixed TCP window of 512 KiB is 10 ms at 50 MB/s | The window is the received rate times the lowest round trip, plus 96 KiB |
+| A busy tenant gets a successor, whose preload had no window | Preloads have their own connection with such a window |
+| A quiet tenant's single large read waited behind scans on the paced connection | Only a tenant's second concurrent read uses that connection |
+| Large and small reads shared the page node's workers | Beside another tenant's small reads, large ones run on the background threads |
+
+A separate log stream for floods was not built. The queue is in the link, which a second connection shares.
+
+The links were limited to 50 MB/s with `tc htb` in a network namespace: the host's toward the log nodes, each log node's, or the
+page node's. Both builds ran at the same time, three times, with `--accounts 30000 --duration 3s` and files in memory.
+**The load average was 300 on 32 cores, so the p99s measure the scheduler, and the table has p50s.** A standing queue shows in those.
+
+| Shared | Quiet tenant's p50 in ms | Alone | Before | After |
+|---|---|---|---|---|
+| Everything | Read beside a scan | 1.1–1.4 | 8.4, 8.7, 8.7 | 5.4, 6.3, 5.5 |
+| Everything | Commit beside a flood | 1.3–1.6 | 7.8, 3.9, 5.4 | 5.2, 4.4, 4.0 |
+| The page node | Read beside a scan | 1.2–1.5 | 23.2, 22.9, 23.9 | 5.9, 4.9, 5.7 |
+| The log nodes | Commit beside a flood | 1.1–1.7 | 5.2, 4.8, 3.9 | 3.6, 4.6, 3.6 |
+
+The scan kept its 44–47 MB/s. One earlier pair of runs, at a load of 100 and with 2 ms added to the log's round trip, had only the
+log's window of these changes on the commit path. A flood raised the commit p99 from 7.2 to 13.8 ms without it, and from 6.5 to 8.2 ms with it.
+The other changes were not measured separately.
+
+**A scan that saturates such a link still misses the target.** Segments of 64 KiB need a window of 128 KiB, which is 2.6 ms there.
+Uploads of the archive and of layers have no window, and neither has the working set that a compute loads during its start.
