@@ -87,6 +87,8 @@ pub enum TokenScope {
 pub struct TenantToken {
     pub tenant: String,
     pub scope: TokenScope,
+    /// Identifies the token in audit records.
+    pub token_id: String,
     /// Shown only once.
     pub token: String,
 }

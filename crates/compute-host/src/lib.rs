@@ -11,6 +11,8 @@ mod ingress;
 mod lifecycle;
 mod load;
 mod log;
+mod log_capture;
+mod metering;
 mod moves;
 mod options;
 mod postgres;

@@ -35,6 +35,7 @@ pub struct Server {
     output: ServerLog,
     pub control_groups: Arc<ControlGroups>,
     _buffers: BufferAllocation,
+    _metering: tokio_util::sync::DropGuard,
 }
 
 impl Server {
@@ -95,7 +96,11 @@ impl Server {
             .launch_process(command)
             .await
             .map_err(|error| internal(error.into()))?;
-        let output = ServerLog::start(pipe);
+        let capture = crate::log_capture::LogCapture::start(
+            host.node.objects.clone(),
+            compute.get_spec().branch.log.key,
+        );
+        let output = ServerLog::start_with_capture(pipe, Some(capture));
         // The key derivation overlaps PostgreSQL's start.
         let (readiness, _) = tokio::join!(output.wait_until_ready(), compute.get_owner_verifier());
         readiness.map_err(unavailable)?;
@@ -133,6 +138,19 @@ impl Server {
         installation.record_self_test(build);
         let total_time = start_time.elapsed();
         tracing::info!(pid, %term, ?election_time, ?preparation_time, ?ready_time, ?total_time, "started");
+        let (lease, ended) = (log.get_lease(), tokio_util::sync::CancellationToken::new());
+        let count_log_bytes = move || {
+            lease
+                .get_channel()
+                .get_durable_lsn()
+                .saturating_sub(checkpoint_end.0)
+        };
+        tokio::spawn(crate::metering::meter_run(
+            host.node.objects.clone(),
+            spec.branch.log.key,
+            count_log_bytes,
+            ended.clone(),
+        ));
         Ok(Self {
             postmaster,
             storage,
@@ -140,6 +158,7 @@ impl Server {
             output,
             control_groups: Arc::new(control_groups),
             _buffers: buffers,
+            _metering: ended.drop_guard(),
         })
     }
 

@@ -60,6 +60,7 @@ impl Storage for Controller {
         tenant: &TenantRecord,
         change: impl RecordChange,
     ) -> StdResult<Arc<TenantRecord>, catalog::Error> {
+        crate::http::wait_for_audit_record().await?;
         self.catalog.update_tenant(tenant, change).await
     }
 

@@ -27,7 +27,14 @@ use std::{
 };
 use types::{BranchId, TenantId, Timestamp};
 
-const OBJECT_PREFIXES: [&str; 4] = ["log", "layers", "manifests", "compute"];
+pub const OBJECT_PREFIXES: [&str; 6] = [
+    "log",
+    "layers",
+    "manifests",
+    "compute",
+    "server-log",
+    "usage",
+];
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const CONCURRENT_TENANTS_MAX: usize = 32;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(60);

@@ -10,6 +10,10 @@ pub fn hash_token(token: &str) -> blake3::Hash {
     blake3::hash(token.as_bytes())
 }
 
+pub fn format_token_id(hash: TokenHash) -> String {
+    blake3::Hash::from(hash).to_hex()[..16].to_owned()
+}
+
 /// The secret is derived from `operation`, so a repeated request returns the same token.
 ///
 /// `caller_hash` is the hash of the caller's own token, or `None` for the operator.

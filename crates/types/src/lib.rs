@@ -14,6 +14,7 @@ mod log;
 pub mod names;
 mod page;
 mod rate;
+pub mod reports;
 pub mod sequences;
 mod spec;
 mod successor;

@@ -107,6 +107,16 @@ pub enum ComputeCommand {
     },
     /// Stop a branch's PostgreSQL until the next connection
     Suspend(BranchName),
+    /// Print the end of a branch's PostgreSQL log
+    Logs {
+        #[command(flatten)]
+        branch: BranchName,
+        #[command(flatten)]
+        query: api::TailQuery,
+        /// Keep printing new lines
+        #[arg(long, short, conflicts_with = "until")]
+        follow: bool,
+    },
     /// Move a branch's PostgreSQL to another compute host, with its cache warm
     Move {
         #[command(flatten)]
@@ -285,6 +295,14 @@ pub async fn run_compute_command(
             service
                 .call_endpoint(Method::POST, &path, &api::MoveCompute { to })
                 .await?
+        }
+        ComputeCommand::Logs {
+            branch,
+            query,
+            follow,
+        } => {
+            let path = branch.build_path(&["compute", "logs"]);
+            return super::reports::print_server_log(service, &path, query, follow, output).await;
         }
         ComputeCommand::Suspend(branch) => {
             service

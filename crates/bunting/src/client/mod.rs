@@ -7,6 +7,7 @@ mod import;
 mod nodes;
 mod psql;
 mod psql_arguments;
+mod reports;
 mod retention;
 mod tenants;
 mod undo;

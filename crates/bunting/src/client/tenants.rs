@@ -33,6 +33,18 @@ pub enum TenantCommand {
     },
     /// Recover a deleted tenant with its history, URLs and tokens
     Undelete { name: String },
+    /// Show compute time, log written and stored bytes
+    Usage {
+        name: String,
+        #[command(flatten)]
+        query: api::UsageQuery,
+    },
+    /// List the requests to change a tenant, with the token of each
+    Audit {
+        name: String,
+        #[command(flatten)]
+        query: api::TailQuery,
+    },
     /// Change a tenant's compute size and limits. 0 restores a default
     Set {
         name: String,
@@ -166,6 +178,12 @@ pub async fn run_tenant_command(
                 &service.call_without_body(Method::POST, &path).await?,
                 output,
             )
+        }
+        TenantCommand::Usage { name, query } => {
+            super::reports::print_usage(service, &name, query, output).await
+        }
+        TenantCommand::Audit { name, query } => {
+            super::reports::print_audit_log(service, &name, query, output).await
         }
         TenantCommand::Set { name, settings } => {
             let body = api::TenantSettings::from(settings);

@@ -10,6 +10,7 @@ mod invalid_input;
 mod neighbours;
 mod operations;
 mod refusals;
+mod reports;
 mod rest_api;
 mod rotation;
 mod shedding;

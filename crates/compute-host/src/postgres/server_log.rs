@@ -1,5 +1,6 @@
 //! Forwarding PostgreSQL's log to the host's, and learning from it when the server is ready.
 
+use crate::log_capture::LogCapture;
 use futures::StreamExt;
 use tokio::{net::unix::pipe, sync::watch};
 use tokio_util::codec::{AnyDelimiterCodec, FramedRead};
@@ -26,8 +27,13 @@ pub struct ServerLog(watch::Receiver<State>);
 
 impl ServerLog {
     pub fn start(output: pipe::Receiver) -> Self {
+        Self::start_with_capture(output, None)
+    }
+
+    /// `capture` receives the lines after the server is ready.
+    pub fn start_with_capture(output: pipe::Receiver, capture: Option<LogCapture>) -> Self {
         let (sender, receiver) = watch::channel(State::default());
-        tokio::spawn(forward_lines(output, sender).in_current_span());
+        tokio::spawn(forward_lines(output, sender, capture).in_current_span());
         Self(receiver)
     }
 
@@ -46,16 +52,28 @@ impl ServerLog {
     }
 }
 
-async fn forward_lines(output: pipe::Receiver, state: watch::Sender<State>) {
+async fn forward_lines(
+    output: pipe::Receiver,
+    state: watch::Sender<State>,
+    mut capture: Option<LogCapture>,
+) {
     let codec = AnyDelimiterCodec::new_with_max_length(b"\n".into(), Vec::new(), LINE_BYTES_MAX);
     let mut lines = FramedRead::new(output, codec);
     while let Some(line) = lines.next().await {
         let Ok(line) = line else {
             // After an overlong line, the stream yields `None` once and then resumes.
             lines.next().await;
+            if let Some(capture) = &mut capture {
+                capture.skip_overlong_line();
+            }
             continue;
         };
         let line = String::from_utf8_lossy(&line);
+        if let Some(capture) = &mut capture
+            && state.borrow().is_ready
+        {
+            capture.capture_line(&line);
+        }
         if !state.borrow().is_ready {
             tracing::debug!(%line, "postgres");
             state.send_modify(|state| {

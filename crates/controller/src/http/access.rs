@@ -41,6 +41,7 @@ const BRANCH_SCOPE_OPERATIONS: &[&str] = &[
     "GET /v1/tenants/{tenant}/branches/{branch}/url",
     "GET /v1/tenants/{tenant}/branches/{branch}/history",
     "GET /v1/tenants/{tenant}/branches/{branch}/activity",
+    "GET /v1/tenants/{tenant}/branches/{branch}/compute/logs",
     "PUT /v1/tenants/{tenant}/branches/{branch}/expiry",
     "POST /v1/tenants/{tenant}/branches/{branch}/undelete",
     "POST /v1/tenants/{tenant}/branches/{branch}/promote",
@@ -118,8 +119,8 @@ pub async fn authenticate_request(
     let mut request = receive_body(request).await?;
     let caller = identify_caller(&controller, &token, peer.ip()).await?;
     check_scope(&caller, &request)?;
-    request.extensions_mut().insert(caller);
-    Ok(next.run(request).await)
+    request.extensions_mut().insert(caller.clone());
+    super::audit::run_audited(&controller, caller, request, next).await
 }
 
 fn check_scope(caller: &Caller, request: &Request) -> Result<()> {

@@ -1,12 +1,14 @@
 //! The REST API under `/v1`. Handlers check their input, call one operation and describe its result.
 
 mod access;
+mod audit;
 mod branches;
 mod console;
 mod diff;
 mod extract;
 mod history;
 mod nodes;
+mod reports;
 mod retention;
 mod tenants;
 mod undo;
@@ -35,6 +37,7 @@ use utoipa::{
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 pub use access::RateLimits;
+pub use audit::wait_for_audit_record;
 
 const HEADER_BYTES_MAX: usize = 32 << 10;
 const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -91,6 +94,7 @@ fn build_router(controller: Arc<Controller>) -> axum::Router {
         .merge(diff::build_routes())
         .merge(undo::build_routes())
         .merge(nodes::build_routes())
+        .merge(reports::build_routes())
         .merge(retention::build_routes())
         .route_layer(middleware::from_fn_with_state(
             controller.clone(),

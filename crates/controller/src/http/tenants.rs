@@ -197,6 +197,7 @@ async fn create_token(
     Ok(Json(api::TenantToken {
         tenant: path.tenant,
         scope: body.scope,
+        token_id: tokens::format_token_id(tokens::hash_token(&token).into()),
         token,
     }))
 }

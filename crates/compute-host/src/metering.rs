@@ -1,0 +1,84 @@
+//! Stores each run's compute time and log volume by the hour.
+
+use object_client::ObjectClient;
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+use tokio_util::sync::CancellationToken;
+use types::{
+    BranchKey, Timestamp,
+    reports::{HourlyUsage, USAGE_FORMAT, format_time_key, format_usage_prefix, truncate_to_hour},
+};
+
+/// Bounds the usage that a host's crash loses.
+const UPLOAD_INTERVAL: Duration = Duration::from_secs(300);
+/// A sample counts as at most two intervals, so a paused host does not count its successor's time.
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// Meters a run until `ended`. `count_log_bytes` returns the log that it has made durable so far.
+pub async fn meter_run(
+    objects: ObjectClient,
+    key: BranchKey,
+    count_log_bytes: impl Fn() -> u64,
+    ended: CancellationToken,
+) {
+    // Sampling does not wait for uploads, so an outage of the store adds no compute time.
+    let (sender, mut receiver) =
+        tokio::sync::watch::channel(BTreeMap::<Timestamp, HourlyUsage>::new());
+    let sample = async move {
+        let (mut sampled_at, mut counted_bytes, mut is_ended) = (Instant::now(), 0, false);
+        let mut uploaded_at = sampled_at;
+        while !is_ended {
+            let now = Timestamp::now();
+            let hour = truncate_to_hour(now);
+            let delay = SAMPLE_INTERVAL.min((hour + HOUR).duration_since(now));
+            is_ended = ended
+                .run_until_cancelled(tokio::time::sleep(delay))
+                .await
+                .is_none();
+            let (elapsed, log_bytes) = (sampled_at.elapsed(), count_log_bytes().max(counted_bytes));
+            let is_due =
+                is_ended || now + delay >= hour + HOUR || uploaded_at.elapsed() >= UPLOAD_INTERVAL;
+            if is_due {
+                uploaded_at = Instant::now();
+            }
+            sender.send_if_modified(|hours| {
+                let usage = hours.entry(hour).or_default();
+                usage.compute_time += elapsed.min(SAMPLE_INTERVAL * 2);
+                usage.log_bytes += log_bytes - counted_bytes;
+                is_due
+            });
+            (sampled_at, counted_bytes) = (sampled_at + elapsed, log_bytes);
+        }
+    };
+    let upload = async move {
+        let (prefix, run_id) = (format_usage_prefix(key.tenant), rand::random::<u64>());
+        let mut stored_hour = Timestamp::ZERO;
+        while receiver.changed().await.is_ok() {
+            let hours = Vec::from_iter(
+                receiver
+                    .borrow_and_update()
+                    .range(stored_hour..)
+                    .map(|(hour, usage)| (*hour, *usage)),
+            );
+            for (hour, usage) in hours {
+                let name = format!(
+                    "{}-{}-{run_id:016x}",
+                    format_time_key(&prefix, hour),
+                    key.branch
+                );
+                if let Err(error) = objects
+                    .put_object(&name, USAGE_FORMAT.encode(&usage).into())
+                    .await
+                {
+                    tracing::info!(name, %error, "cannot store the usage");
+                    break;
+                }
+                stored_hour = hour;
+            }
+        }
+    };
+    tokio::join!(sample, upload);
+}

@@ -1,0 +1,148 @@
+//! Records each request that may change a tenant, before it does.
+//!
+//! Authentication reaches a handler only through [`run_audited`], so a new route is recorded unless
+//! it is a GET or is listed here as read-only.
+
+use super::{
+    access::Caller,
+    extract::{Body, TenantPath, check_name},
+};
+use crate::{Controller, tokens::format_token_id};
+use axum::{
+    body::Bytes,
+    extract::{FromRequest, FromRequestParts, MatchedPath, Request},
+    middleware::Next,
+    response::Response,
+};
+use control_protocol::error::{Error, Result};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared},
+};
+use std::time::Duration;
+use types::{Timestamp, envelope::Format, reports::format_time_key};
+
+pub const AUDIT_FORMAT: Format = Format {
+    name: "audit record",
+    magic: *b"BAUD",
+    version: 1,
+};
+pub const STORE_TIMEOUT: Duration = Duration::from_secs(8);
+
+const READ_ONLY_ROUTES: [&str; 2] = ["/{tenant}/diff", "/{tenant}/verify"];
+/// These run beside the upload of their record. Their only change is a catalog update, which calls
+/// [`wait_for_audit_record`].
+const OVERLAPPED_ROUTES: [&str; 2] = ["/{tenant}/restores", "/{tenant}/branches"];
+/// These must work during an outage of the object store, so they do not wait for their record.
+const UNBLOCKED_ROUTES: [&str; 2] = [
+    "/{tenant}/branches/{branch}/compute/restart",
+    "/{tenant}/branches/{branch}/compute/suspend",
+];
+
+type UploadResult = std::result::Result<(), catalog::Error>;
+
+tokio::task_local! {
+    static UPLOAD: Shared<BoxFuture<'static, UploadResult>>;
+}
+
+/// Returns once the record of the request that this task serves, if any, is durable.
+pub async fn wait_for_audit_record() -> UploadResult {
+    match UPLOAD.try_with(Shared::clone) {
+        Ok(upload) => upload.await,
+        Err(_) => Ok(()),
+    }
+}
+
+pub fn format_audit_prefix(tenant: &str) -> String {
+    format!("audit/{tenant}/")
+}
+
+/// The latest record sorts first.
+pub fn format_audit_key(tenant: &str, time: Timestamp) -> String {
+    format_time_key(
+        &format_audit_prefix(tenant),
+        Timestamp(i64::MAX - time.0.max(0)),
+    )
+}
+
+pub async fn run_audited(
+    controller: &Controller,
+    caller: Caller,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    let path = request
+        .extensions()
+        .get()
+        .map_or("", MatchedPath::as_str)
+        .to_owned();
+    let route = path.strip_prefix("/v1/tenants");
+    let Some(route) =
+        route.filter(|route| !request.method().is_safe() && !READ_ONLY_ROUTES.contains(route))
+    else {
+        return Ok(next.run(request).await);
+    };
+    let (mut parts, body) = request.into_parts();
+    let body = Bytes::from_request(Request::new(body), &())
+        .await
+        .map_err(Error::new_invalid_value)?;
+    let tenant = if route.is_empty() {
+        super::extract::require_operator(&caller)?;
+        let request = Request::new(body.clone().into());
+        check_name(
+            &Body::<api::CreateTenant>::from_request(request, &())
+                .await?
+                .0
+                .name,
+        )?
+    } else {
+        TenantPath::from_request_parts(&mut parts, &())
+            .await?
+            .tenant
+    };
+    let time = Timestamp::now();
+    let mut record = api::AuditRecord {
+        time: time.to_string(),
+        token_id: match caller {
+            Caller::Operator => "operator".to_owned(),
+            Caller::Tenant { token_hash, .. } => format_token_id(token_hash),
+        },
+        request: format!("{} {}", parts.method, parts.uri),
+        body: String::from_utf8_lossy(&body).chars().take(4096).collect(),
+        status: None,
+    };
+    let key = format!(
+        "{}-{:016x}",
+        format_audit_key(&tenant, time),
+        rand::random::<u64>()
+    );
+    let objects = controller.node.objects.with_timeout(STORE_TIMEOUT);
+    let store_record = move |record: &api::AuditRecord| {
+        let (objects, key, bytes) = (objects.clone(), key.clone(), AUDIT_FORMAT.encode(record));
+        async move {
+            objects
+                .put_object(&key, bytes.into())
+                .await
+                .map_err(catalog::Error::from)
+        }
+    };
+    let upload = store_record(&record).boxed().shared();
+    tokio::spawn(upload.clone());
+    if !OVERLAPPED_ROUTES.contains(&route) && !UNBLOCKED_ROUTES.contains(&route) {
+        upload.clone().await?;
+    }
+    let response = UPLOAD
+        .scope(
+            upload.clone(),
+            next.run(Request::from_parts(parts, body.into())),
+        )
+        .await;
+    record.status = Some(response.status().as_u16());
+    let store_outcome = store_record(&record);
+    tokio::spawn(async move {
+        if let Err(error) = upload.then(|_| store_outcome).await {
+            tracing::info!(record.request, record.token_id, record.status, %error, "cannot store a request's outcome");
+        }
+    });
+    Ok(response)
+}
