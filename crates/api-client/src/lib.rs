@@ -219,6 +219,7 @@ impl Service {
         }
         let key = format!("{:032x}", rand::random::<u128>());
         let mut first_failure_at = None;
+        let mut has_unanswered_attempt = false;
         let mut may_switch_early = self.urls.len() > 1
             && (method == Method::GET || matches!(path, ["tenants", _, "restores"]));
         loop {
@@ -235,10 +236,17 @@ impl Service {
                 })
             };
             let result = tokio::select! {
-                result = exchange => result.map_err(|error| anyhow!(error.without_url())),
-                () = self.wait_until_unresponsive(base) => Err(anyhow!("it has stopped answering")),
+                result = exchange => result.map_err(|error| {
+                    has_unanswered_attempt |= !error.is_connect();
+                    anyhow!(error.without_url())
+                }),
+                () = self.wait_until_unresponsive(base) => {
+                    has_unanswered_attempt = true;
+                    Err(anyhow!("it has stopped answering"))
+                }
                 () = self.wait_for_better_controller(base), if may_switch_early => {
                     may_switch_early = false;
+                    has_unanswered_attempt = true;
                     continue;
                 }
             };
@@ -246,6 +254,18 @@ impl Service {
                 Ok(Ok(value)) => return Ok(value),
                 Ok(Err((status, body))) => {
                     return Err(match serde_json::from_slice::<ErrorBody>(&body) {
+                        // A refusal promises that nothing was created, but an earlier attempt may
+                        // have been accepted while its time was reachable, and still complete.
+                        Ok(ErrorBody { error })
+                            if error.code == ErrorCode::TimeOutOfRange
+                                && has_unanswered_attempt
+                                && method != Method::GET =>
+                        {
+                            let message = format!(
+                                "an unanswered attempt may still take effect, and its repetition was refused: {error}"
+                            );
+                            ErrorCode::Unavailable.with_message(message).into()
+                        }
                         Ok(body) => body.error.into(),
                         Err(_) => anyhow!("{base} answered {status}"),
                     });

@@ -213,7 +213,10 @@ fn convert_error(branch: &str, error: &tokio_postgres::Error) -> ApiError {
             "23" => (ErrorCode::Conflict, error.message().to_owned()),
             "28" => (ErrorCode::Forbidden, error.message().to_owned()),
             "3D" => (ErrorCode::NotFound, error.message().to_owned()),
-            "08" | "40" | "53" | "57" => (ErrorCode::Unavailable, error.message().to_owned()),
+            // A snapshot compute reports class 58 once cleanup has passed its LSN.
+            "08" | "40" | "53" | "57" | "58" => {
+                (ErrorCode::Unavailable, error.message().to_owned())
+            }
             _ => (ErrorCode::InvalidValue, error.message().to_owned()),
         },
         (_, Some(cause)) if cause.kind() == io::ErrorKind::FileTooLarge => {

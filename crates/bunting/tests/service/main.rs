@@ -16,3 +16,4 @@ mod rotation;
 mod shedding;
 mod two_controllers;
 mod undelete;
+mod unknown_outcomes;
