@@ -57,6 +57,30 @@ join's 27,509, and 10,000 random rows hit about 3,750 of the map's 4,114 pages. 
 My first rule for parallel moves was that they share no node. Then a wrong start script put all 64 shards on one page node,
 which that rule would have relieved in half an hour. A drain did it in seconds, and the rule now counts only targets.
 
+## Why `verify` did not finish
+
+The suspect was memory, because a page node's machine was lost in each cluster, 164 and 284 s after the start.
+Their logs were lost with them. **The figures below are calculated from the code, not measured.**
+
+**The check's memory does not explain the losses.** A batch of 4–6 MiB was loaded only on a compaction thread, and nodes with
+2 or 4 cores have two. That is under 40 MB for any number of shards and retries, on machines with 8 and 16 GB. Only the
+plans had no limit for the node: about 5 MB for a moment for each 32 GB of runs, and then 0.25 MB. No other page node logged
+anything when the machines were lost. Memory use outside the check is not excluded.
+
+| Fault | By calculation | Change |
+|---|---|---|
+| A batch held its thread during four serial GETs: root, inner node, leaves, blocks | 32 GB are about 7,000 batches. At 25 ms a GET and 25 ms of transfer, two threads need over 7 minutes | Up to 16 batches download without a thread, and take one only to decompress, block by block |
+| A lost owner restarted the whole tenant, while the abandoned calls ran on | Both lost nodes owned a shard. Every unfinished shard would then have had two passes on the same two threads | The controller keeps finished reports, and waits for running calls |
+| There was one retry | A second loss would have failed the command | It retries while shards finish or owners change |
+| Each repeated command added a pass | No limit | One pass runs for each handle, and later requests share the next |
+| Downloads were hedged, and outside the background budget | | They are unhedged, and blocks take the budget |
+| A pass queued up to 64 batches for the compaction threads, and a job 8 | Compaction got as little as a ninth of them | Only downloaded batches queue |
+| The controller read 8 archive objects of 16 MiB for each of 16 branches | Up to 2 GiB decoded, for each command | 8 objects for the process |
+| The shards waited for the archive's check | | Both run at once |
+
+A request could join the running pass, which would save a retry's wait. But that pass may have read an object before it was
+damaged, and the request would then report it intact.
+
 ## What remains
 
 - **Packets.** With 64 shards nearly every page is a request of its own. At 1,000 tps the compute host had 1,154 connections
@@ -70,4 +94,5 @@ which that rule would have relieved in half an hour. A drain did it in seconds, 
   build did not, and the logs were gone.
 - Each shard's orphan sweep lists all of the branch's objects. By calculation, a takeover ingests up to one memtable's worth of log
   for each shard, or 4 GB with 64.
-- Two page nodes' machines were lost during `verify`, and a log node's while idle. Whether they ran out of memory is unknown.
+- Two page nodes' machines were lost during `verify`, and a log node's while idle. The cause is unknown.
+- `verify` has not run again at these sizes. Only a metric shows its progress, and it cannot be cancelled.

@@ -11,8 +11,12 @@ use control_protocol::{
 };
 use log_archive::Archive;
 use rpc::page::{VerifyBranch, VerifyReport};
-use std::time::Duration;
-use types::template::{TEMPLATE_FORMAT, Template};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::sync::Mutex;
+use types::{
+    BranchId, ShardId,
+    template::{TEMPLATE_FORMAT, Template},
+};
 
 const VERIFY_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
@@ -22,15 +26,6 @@ pub async fn verify_by_name(
     branch_name: Option<&str>,
 ) -> Result<api::Verification> {
     let tenant = controller.get_current_tenant(name).await?;
-    let verify = |tenant| verify_tenant(controller, tenant, branch_name);
-    assignments::run_with_failover(controller, tenant, None, verify).await
-}
-
-async fn verify_tenant(
-    controller: &Controller,
-    tenant: std::sync::Arc<TenantRecord>,
-    branch_name: Option<&str>,
-) -> Result<api::Verification> {
     let branches: Vec<&BranchRecord> = match branch_name {
         Some(name) => tenant
             .iter_lineage(tenant.find_live_branch(name)?)
@@ -85,7 +80,7 @@ async fn verify_template(controller: &Controller, tenant: &TenantRecord) -> Resu
 /// A purge may delete the branch's objects during the check, and then nothing needs them.
 async fn verify_unless_purged(
     controller: &Controller,
-    tenant: &TenantRecord,
+    tenant: &Arc<TenantRecord>,
     branch: &BranchRecord,
 ) -> Result<VerifyReport> {
     let result = verify_branch(controller, tenant, branch).await;
@@ -103,26 +98,79 @@ async fn verify_unless_purged(
 
 async fn verify_branch(
     controller: &Controller,
-    tenant: &TenantRecord,
+    tenant: &Arc<TenantRecord>,
     branch: &BranchRecord,
 ) -> Result<VerifyReport> {
-    let mut report = verify_archive(controller, tenant, branch).await?;
-    let spec = tenant.build_branch_spec(branch);
-    let mut calls = Vec::new();
-    for (shard, node) in iter_shards(tenant) {
-        let request = VerifyBranch {
-            spec: spec.clone(),
-            shard,
-            horizon_lsn: branch.horizon.cut.lsn,
-        };
-        calls.push(async move { call_while_up(controller, node, &request, VERIFY_TIMEOUT).await });
-    }
-    for layers in futures::future::try_join_all(calls).await? {
+    let (mut report, shard_reports) = futures::try_join!(
+        verify_archive(controller, tenant, branch),
+        verify_shards(controller, tenant.clone(), branch.id)
+    )?;
+    for layers in shard_reports.into_values() {
         report.object_count += layers.object_count;
         report.byte_count += layers.byte_count;
         report.problems.extend(layers.problems);
     }
     Ok(report)
+}
+
+/// A large tenant's shards may move several times during the check. So failed shards are retried
+/// until an attempt neither finishes a shard nor is followed by a change of owners.
+async fn verify_shards(
+    controller: &Controller,
+    mut tenant: Arc<TenantRecord>,
+    branch: BranchId,
+) -> Result<BTreeMap<ShardId, VerifyReport>> {
+    let mut reports = Mutex::new(BTreeMap::new());
+    loop {
+        let report_count = reports.get_mut().len();
+        let verify = |tenant| verify_remaining_shards(controller, tenant, branch, &reports);
+        let result = assignments::run_with_failover(controller, tenant.clone(), None, verify).await;
+        let Err(error) = result else {
+            return Ok(reports.into_inner());
+        };
+        let current = controller.get_current_tenant(&tenant.name).await?;
+        let has_same_owners = iter_shards(&current).eq(iter_shards(&tenant));
+        if has_same_owners && reports.get_mut().len() == report_count {
+            return Err(error);
+        }
+        tenant = current;
+    }
+}
+
+/// Adds the shards that `reports` lacks. Waits for every call, because a page node does not cancel one.
+async fn verify_remaining_shards(
+    controller: &Controller,
+    tenant: Arc<TenantRecord>,
+    branch: BranchId,
+    reports: &Mutex<BTreeMap<ShardId, VerifyReport>>,
+) -> Result<()> {
+    let branch = tenant.get_branch(branch)?;
+    let spec = tenant.build_branch_spec(branch);
+    let mut reports = reports.lock().await;
+    // A split replaces every shard.
+    reports.retain(|shard, _| usize::from(shard.count) == tenant.page_shards.len());
+    let mut calls = Vec::new();
+    for (shard, node) in iter_shards(&tenant).filter(|(shard, _)| !reports.contains_key(shard)) {
+        let request = VerifyBranch {
+            spec: spec.clone(),
+            shard,
+            horizon_lsn: branch.horizon.cut.lsn,
+        };
+        calls.push(async move {
+            (
+                shard,
+                call_while_up(controller, node, &request, VERIFY_TIMEOUT).await,
+            )
+        });
+    }
+    let mut outcome = Ok(());
+    for (shard, result) in futures::future::join_all(calls).await {
+        match result {
+            Ok(report) => _ = reports.insert(shard, report),
+            Err(error) => outcome = Err(error.into()),
+        }
+    }
+    outcome
 }
 
 /// Cleanup may delete objects during the check, so a problem counts only if the horizon stood still.

@@ -37,6 +37,10 @@ const COMPACTION_NICE_INCREMENT: i32 = 10;
 /// Each upload of a spilled object reads it into memory outside the write buffer.
 const SPILLED_UPLOADS_MAX: u64 = 4;
 const READAHEAD_TASKS_MAX: usize = 16;
+/// Enough to fill the background budget while most batches wait for their index nodes.
+pub(crate) const VERIFICATION_BATCHES_MAX: usize = 16;
+/// The index entries of a batch of short chains take about twice its size. They may use half of the prefetch buffer.
+const BUFFER_BATCHES_PER_VERIFICATION: u64 = 4;
 const MANIFEST_DIRECTORY: &str = "manifests";
 
 #[derive(Clone)]
@@ -65,6 +69,8 @@ pub(crate) struct StoreCore {
     /// One fewer than `job_permits`, so that a short job never waits for a long one.
     pub long_job_permits: Semaphore,
     pub readahead_permits: Arc<Semaphore>,
+    /// One for each batch that a verification reads, and for each run whose batches it plans.
+    pub verification_permits: Semaphore,
     /// The open branches, by `BranchCore::writer_id`.
     pub branches: Mutex<HashMap<u64, Weak<BranchCore>>>,
     /// The covered runs of which the disk cache lacks a part.
@@ -98,6 +104,10 @@ impl Store {
                 is_inline,
             )
         };
+        let verification_count = options.prefetch_buffer_size.as_u64()
+            / geometry.batch_bytes
+            / BUFFER_BATCHES_PER_VERIFICATION;
+        let verification_count = (verification_count as usize).clamp(2, VERIFICATION_BATCHES_MAX);
         // The inherited summary and the active memtable count too.
         let layer_count = geometry.history_runs_max + SUMMARY_COUNT_MAX + FROZEN_MEMTABLES_MAX + 2;
         metrics::gauge!("bunting_page_read_layers_per_branch_bound").set(layer_count as f64);
@@ -124,6 +134,7 @@ impl Store {
             job_permits: Semaphore::new(job_count as usize),
             long_job_permits: Semaphore::new(job_count as usize - 1),
             readahead_permits: Arc::new(Semaphore::new(READAHEAD_TASKS_MAX)),
+            verification_permits: Semaphore::new(verification_count),
             branches: Mutex::default(),
             incomplete_runs: Mutex::default(),
         });

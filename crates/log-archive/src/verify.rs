@@ -3,9 +3,13 @@
 use crate::{Archive, ArchivedObject, Error, OBJECT_WAL_BYTES_MAX, Result};
 use futures::{TryStreamExt, future::ready};
 use std::{ops::Range, pin::pin};
+use tokio::sync::Semaphore;
 use types::Lsn;
 
 const PARALLEL_READS_MAX: usize = 8;
+
+/// Bounds the objects that all verifications of this process hold in memory.
+static READ_PERMITS: Semaphore = Semaphore::const_new(PARALLEL_READS_MAX);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct VerifyReport {
@@ -23,6 +27,7 @@ impl Archive {
         let is_within_range =
             |object: &ArchivedObject| object.end_lsn.bytes_since(range.end) <= OBJECT_WAL_BYTES_MAX;
         let read_object = |object| async move {
+            let _permit = READ_PERMITS.acquire().await;
             let result = self.read_object(object).await.map(drop);
             Ok((object, result))
         };

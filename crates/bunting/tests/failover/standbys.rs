@@ -131,6 +131,37 @@ async fn standby_serves_without_the_object_store_and_then_takes_over() {
     );
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn verification_continues_after_two_owners_fail() {
+    let workload = start_workload("--page-nodes 4 --zones 2", &[]).await;
+    let cluster = &workload.cluster;
+    let load = workload.start_load().await;
+    workload.wait_for_warm_standby().await;
+    load.stop_writers().await.unwrap();
+    cluster
+        .inject_faults(&["--outage", "--method", "GET", "--prefix", "layers/"])
+        .await;
+    let kill_owners = async {
+        for _ in 0..2 {
+            let owner = workload.get_page_node().await;
+            wait_until("the owner verifies its shard", async || {
+                cluster
+                    .read_metric(&owner, "bunting_page_verifications_total")
+                    .await
+                    > 0.0
+            })
+            .await;
+            cluster.kill_node(&owner);
+            wait_until("the shard has another owner", async || {
+                workload.get_page_node().await != owner
+            })
+            .await;
+        }
+        cluster.clear_faults().await;
+    };
+    tokio::join!(cluster.run_command(&["verify", "ledger"]), kill_owners);
+}
+
 /// A resumed node handles its queued requests in any order.
 #[tokio::test(flavor = "multi_thread")]
 async fn delayed_request_does_not_make_a_former_owner_close_its_standby() {

@@ -102,6 +102,7 @@ pub(crate) struct BranchCore {
     sealed_lock: tokio::sync::Mutex<()>,
     /// Shared by garbage collections and resumed expiries, and held exclusively by a [`Rebuild`].
     horizon_lock: Arc<tokio::sync::RwLock<()>>,
+    verifications: repair::Verifications,
     readahead: Mutex<ReadaheadDetector>,
     activity: Mutex<Option<Box<activity::Activity>>>,
     cancellation: CancellationToken,
@@ -220,6 +221,7 @@ impl Branch {
             stored_version: tokio::sync::Mutex::default(),
             sealed_lock: tokio::sync::Mutex::default(),
             horizon_lock: Arc::default(),
+            verifications: Default::default(),
             readahead: Mutex::default(),
             activity: Mutex::default(),
             cancellation: CancellationToken::new(),

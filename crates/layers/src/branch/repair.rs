@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::{StreamExt, stream};
 use tokio::sync::OwnedRwLockWriteGuard;
@@ -27,6 +28,14 @@ pub struct VerifyReport {
     pub damaged_runs: Vec<RunId>,
 }
 
+/// Serializes the verification passes of one handle.
+#[derive(Default)]
+pub(super) struct Verifications {
+    started_count: AtomicU64,
+    /// The index and the result of the last finished pass. The running pass holds the lock.
+    last_pass: tokio::sync::Mutex<Option<(u64, Result<VerifyReport>)>>,
+}
+
 /// The replacement of a history run with versions that are ingested again.
 pub struct Rebuild {
     /// A temporary child of the damaged branch. Ingest the log into it from its checkpoint.
@@ -44,7 +53,26 @@ pub struct Rebuild {
 
 impl Branch {
     /// Reads the manifest and every run of this branch from the object store, and checks them.
+    ///
+    /// All calls that arrive during a pass share the next one, so retries do not accumulate work.
+    /// They cannot share the running pass, which may have read an object before it was damaged.
     pub async fn verify_runs(&self) -> Result<VerifyReport> {
+        let verifications = &self.core.verifications;
+        let next_index = verifications.started_count.load(Ordering::SeqCst);
+        let mut last_pass = verifications.last_pass.lock().await;
+        if let Some((index, result)) = &*last_pass
+            && *index >= next_index
+        {
+            return result.clone();
+        }
+        let index = verifications.started_count.fetch_add(1, Ordering::SeqCst);
+        metrics::counter!("bunting_page_verifications_total").increment(1);
+        let result = self.run_verification_pass().await;
+        *last_pass = Some((index, result.clone()));
+        result
+    }
+
+    async fn run_verification_pass(&self) -> Result<VerifyReport> {
         let core = &self.core;
         let mut report = VerifyReport::default();
         if let Err(error) = core.load_manifest_once().await {
@@ -85,7 +113,7 @@ impl Branch {
             report.byte_count += run.layout.byte_count;
             checks.push(core.create_reader(run));
         }
-        let verify = |reader| verify_run(core, reader, Access::Uncached);
+        let verify = |reader| verify_run(&core.store, reader);
         let mut results = stream::iter(checks)
             .map(verify)
             .buffered(PARALLEL_VERIFICATIONS_MAX)

@@ -17,7 +17,7 @@ use super::BranchCore;
 use crate::compaction::{
     JobCheckpoint, JobKey, Rewrite, RewriteJob, WriteProgress, check_digest, compute_batch_digests,
 };
-use crate::run::{Access, Run, RunId};
+use crate::run::{Run, RunId};
 use crate::{Error, Result};
 
 const PARALLEL_UPLOADS_MAX: usize = 2;
@@ -214,13 +214,7 @@ impl Attempt<'_> {
         mut progress: VerificationProgress,
     ) -> Result<Run, Interruption> {
         let reader = self.branch.create_reader(&progress.run);
-        let mut digests = compute_batch_digests(
-            self.branch,
-            &reader,
-            Access::Background,
-            progress.batch_count,
-        )
-        .await?;
+        let mut digests = compute_batch_digests(self.branch, &reader, progress.batch_count).await?;
         while let Some(digest) = digests.try_next().await? {
             progress.batch_count += 1;
             progress.digest = progress.digest.wrapping_add(digest);

@@ -32,11 +32,12 @@ pub(crate) enum Purpose {
     Readahead,
     Compaction,
     Warming,
+    Verification,
 }
 
 pub(super) struct BackgroundBudget {
     /// By purpose. Requests wait in order, and the first holds the lock.
-    queues: [tokio::sync::Mutex<()>; 3],
+    queues: [tokio::sync::Mutex<()>; 4],
     window: Mutex<Window>,
     released: Notify,
 }
@@ -45,7 +46,7 @@ struct Window {
     byte_count: u64,
     byte_count_max: u64,
     /// By purpose.
-    bytes_in_flight: [u64; 3],
+    bytes_in_flight: [u64; 4],
     demand_end: Instant,
     sample_count: u32,
     round_latency: Duration,
@@ -53,7 +54,7 @@ struct Window {
     base_period_start: Instant,
 }
 
-pub(super) struct BudgetPermit {
+pub(crate) struct BudgetPermit {
     budget: Arc<BackgroundBudget>,
     purpose: Purpose,
     byte_count: u64,
@@ -64,7 +65,7 @@ impl BackgroundBudget {
         let window = Window {
             byte_count: 2 * WINDOW_BYTES_MIN,
             byte_count_max,
-            bytes_in_flight: [0; 3],
+            bytes_in_flight: [0; 4],
             demand_end: Instant::now(),
             sample_count: 0,
             round_latency: Duration::MAX,

@@ -193,6 +193,13 @@ impl Cache {
         plan_requests(reader, masks.filter_map(find_missing).collect())
     }
 
+    pub async fn acquire_verification_budget(&self, byte_count: u64) -> BudgetPermit {
+        let budget = &self.downloads.budget;
+        budget
+            .acquire_permit(Purpose::Verification, byte_count)
+            .await
+    }
+
     async fn acquire_budget(
         &self,
         purpose: Option<Purpose>,

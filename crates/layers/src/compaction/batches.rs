@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt};
 use tokio_util::task::AbortOnDropHandle;
 use types::{Key, Lsn};
 
@@ -95,12 +95,10 @@ pub(crate) fn map_batches<T: Send + 'static, F: Future<Output = Result<T>> + Sen
 pub(crate) async fn compute_batch_digests(
     branch: &BranchCore,
     reader: &RunReader,
-    access: Access,
     first_index: usize,
 ) -> Result<BoxStream<'static, Result<u64>>> {
-    if access == Access::Background {
-        reader.cache.protect_output(reader.branch, &reader.run);
-    }
+    let access = Access::Background;
+    reader.cache.protect_output(reader.branch, &reader.run);
     let batch_bytes = branch.get_geometry().batch_bytes;
     let batch_starts = plan_batches(std::slice::from_ref(reader), batch_bytes, access).await?;
     reader.load_tombstones(access).await?;
@@ -119,15 +117,4 @@ pub(crate) async fn compute_batch_digests(
     };
     let workers = branch.store.compaction_workers.clone();
     Ok(map_batches(indexes, workers, compute_digest).boxed())
-}
-
-/// Reads all of a run, and compares its chains with its digest.
-pub(crate) async fn verify_run(
-    branch: &BranchCore,
-    reader: RunReader,
-    access: Access,
-) -> Result<()> {
-    let digests = compute_batch_digests(branch, &reader, access, 0).await?;
-    let digests: Vec<u64> = digests.try_collect().await?;
-    check_digest(&reader, digests.into_iter().fold(0, u64::wrapping_add))
 }

@@ -7,8 +7,10 @@ mod pipeline;
 pub(crate) mod plan;
 #[cfg(test)]
 mod plan_tests;
+mod verification;
 
-pub(crate) use batches::{check_digest, compute_batch_digests, map_batches, verify_run};
+pub(crate) use batches::{check_digest, compute_batch_digests, map_batches};
 pub(crate) use checkpoint::{JobCheckpoint, JobKey};
 pub(crate) use images::Retention;
 pub(crate) use pipeline::{Input, Rewrite, RewriteJob, RunKind, WriteProgress};
+pub(crate) use verification::verify_run;

@@ -46,7 +46,7 @@ impl RunReader {
     }
 
     /// Returns the stored bytes of `extents`, with verified checksums.
-    async fn read_extents(
+    pub async fn read_extents(
         &self,
         extents: &[Extent],
         is_index: bool,
@@ -76,7 +76,7 @@ impl RunReader {
                 .invalidate_ranges(self.run.id.nonce, &ranges);
             access.check_download_allowed()?;
         }
-        let contents = self.read_uncached(&ranges).await?;
+        let contents = self.read_uncached(&ranges, access).await?;
         match find_mismatch(&contents) {
             None => Ok(contents),
             Some(index) => {
@@ -94,10 +94,12 @@ impl RunReader {
         }
     }
 
-    async fn read_uncached(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
+    async fn read_uncached(&self, ranges: &[Range<u64>], access: Access) -> Result<Vec<Bytes>> {
         let read_group = |group: Vec<Range<u64>>| async move {
             let start = group[0].start;
-            let bytes = self.read_range(start..group[group.len() - 1].end).await?;
+            let bytes = self
+                .read_range(start..group[group.len() - 1].end, access)
+                .await?;
             let slice = |range: Range<u64>| {
                 bytes.slice((range.start - start) as usize..(range.end - start) as usize)
             };
@@ -109,9 +111,10 @@ impl RunReader {
     }
 
     /// Reads a range of the run from the staged objects or from the object store.
-    async fn read_range(&self, range: Range<u64>) -> Result<Bytes> {
+    async fn read_range(&self, range: Range<u64>, access: Access) -> Result<Bytes> {
         let Some(staged) = &self.staged else {
-            let result = self.download_range(&self.cache.objects, range).await;
+            let objects = self.cache.objects.with_hedging(access != Access::Uncached);
+            let result = self.download_range(&objects, range).await;
             return result.map_err(|error| self.convert_error(&error));
         };
         self.read_staged_range(staged, range)

@@ -48,6 +48,24 @@ impl Access {
     }
 }
 
+pub(crate) fn group_by_block(
+    locations: &[ChainLocation],
+) -> impl Iterator<Item = &[ChainLocation]> {
+    locations.chunk_by(|left, right| left.block == right.block)
+}
+
+impl ChainLocation {
+    /// `block` is the decompressed content of `self.block`.
+    pub fn slice_chain(&self, block: &Bytes) -> Chain {
+        Chain {
+            key: self.key,
+            first_lsn: self.first_lsn,
+            kind: self.kind,
+            bytes: block.slice(self.range.start as usize..self.range.end as usize),
+        }
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct RunReader {
     pub cache: Arc<Cache>,
@@ -232,7 +250,7 @@ impl RunReader {
         locations: &[ChainLocation],
         access: Access,
     ) -> Result<Vec<Chain>> {
-        let groups = || locations.chunk_by(|left, right| left.block == right.block);
+        let groups = || group_by_block(locations);
         let extents: Vec<Extent> = groups().map(|group| group[0].block).collect();
         let decode = |index: usize, stored: &[u8]| {
             extents[index].decompress_content(stored).map(Bytes::from)
@@ -243,12 +261,7 @@ impl RunReader {
             .await?;
         let mut chains = Vec::with_capacity(locations.len());
         for (group, block) in groups().zip(blocks) {
-            chains.extend(group.iter().map(|location| Chain {
-                key: location.key,
-                first_lsn: location.first_lsn,
-                kind: location.kind,
-                bytes: block.slice(location.range.start as usize..location.range.end as usize),
-            }));
+            chains.extend(group.iter().map(|location| location.slice_chain(&block)));
         }
         Ok(chains)
     }

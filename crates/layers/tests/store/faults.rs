@@ -20,7 +20,7 @@ fn extend_log(log: &mut Log, record_count: usize) {
 }
 
 /// Returns a bucket with several epochs of one branch, and no garbage.
-async fn create_history() -> (Bucket, Log) {
+pub async fn create_history() -> (Bucket, Log) {
     let (bucket, mut log) = (Bucket::default(), Log::default());
     let node = bucket.start_node(1, create_small_options());
     let branch = node.open_root();

@@ -11,3 +11,4 @@ mod harness;
 mod model;
 mod retention;
 mod values;
+mod verification;
