@@ -47,6 +47,12 @@ impl Branch {
         Ok(keys.iter().map(is_unchanged).collect())
     }
 
+    /// The view at a branch point has the parent's runs, whose later versions are not in this lineage.
+    pub(super) fn has_branch_point(&self, lsn: Lsn) -> bool {
+        std::iter::successors(Some(self), |branch| branch.core.parent.as_ref())
+            .any(|branch| branch.core.start_lsn == lsn)
+    }
+
     /// The result may also have keys between those of `keys`.
     async fn search_keys(
         &self,
@@ -76,6 +82,9 @@ impl Branch {
                 let ranges = changed.get_ranges().iter();
                 return Ok(ranges.map(|range| range.first..=range.last).collect());
             };
+            if self.has_branch_point(Lsn(end_lsn.0 - 1)) {
+                return Ok(vec![range.first..=range.last]);
+            }
             view = match self.core.build_internal_view(Lsn(end_lsn.0 - 1)).await {
                 Err(Error::BelowHorizon { .. }) => return Ok(vec![range.first..=range.last]),
                 result => result?,

@@ -14,6 +14,8 @@ use crate::faulty_store::Faults;
 use crate::harness::*;
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(60);
+/// An inherited summary ends one LSN above an ancestor's branch point.
+const ADJACENT_BRANCH_POINTS_SEED: u64 = 93304;
 const STEP_COUNT: usize = 250;
 const BRANCH_COUNT_MAX: usize = 12;
 
@@ -426,6 +428,6 @@ async fn reads_match_the_oracle_through_crashes_takeovers_splits_and_store_fault
         });
         run.await.unwrap_or_else(|_| panic!("seed {seed} failed"));
     };
-    let seeds = first.parse().unwrap()..end.parse().unwrap();
+    let seeds = (first.parse().unwrap()..end.parse().unwrap()).chain([ADJACENT_BRANCH_POINTS_SEED]);
     stream::iter(seeds).for_each_concurrent(12, run_seed).await;
 }
