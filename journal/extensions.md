@@ -20,7 +20,13 @@ volatile functions that the statement has not created. That needs no list of dan
 eight captures. Each reaches `pg_read_file` under a stock trusted extension, and none under the guard. PostGIS 3.6.3's
 install and update scripts pass.
 
-A captured expression can still read, as a superuser, through stable functions. It cannot write or open a file.
+That left reads. `table_to_xml('pg_authid', ...)` is stable, and a failed cast of its result sends the password
+verifiers to the client. A plain view of `pg_authid` does not, because PostgreSQL checks the view's owner. The guard
+now checks each plan's relations against the creating role.
+
+Not closed, and not tested: stable functions that check for a superuser themselves (`current_setting`,
+`pg_stat_get_activity`), and row security on a table that the creating role may select from. Scripts of stock trusted
+extensions run without the guard, as in PostgreSQL.
 
 **A mistake.** The guard first chained its hooks once per session. A confined transaction restores the hooks that
 it found, which removed the guard for the rest of the session. It is now called from the permanent access hook,

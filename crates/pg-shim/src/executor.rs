@@ -16,6 +16,7 @@ unsafe extern "C" fn run_executor(
 ) {
     // SAFETY: the arguments are PostgreSQL's, and the executor has started.
     unsafe {
+        crate::extensions::check_relations((*query).plannedstmt);
         prefetch::track_query(query, || {
             commit::record_plan(query);
             commit::pace_if_unlocked();

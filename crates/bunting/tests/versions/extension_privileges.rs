@@ -32,6 +32,12 @@ const CAPTURES: [&str; 8] = [
      CREATE TRIGGER t BEFORE INSERT ON previous EXECUTE FUNCTION f()",
 ];
 
+/// Each puts the password verifiers into the message of a failed cast, with no volatile function.
+const READING_CAPTURES: [&str; 2] = [
+    "CREATE VIEW previous AS SELECT table_to_xml('pg_authid', true, true, '')::text::int",
+    "CREATE DOMAIN initcap AS text CHECK (table_to_xml('pg_authid', true, true, '')::text::int = 0)",
+];
+
 /// Writes the extensions `allowed` and `stock_trusted`, and a `pg_config` that finds them.
 fn write_installation(directory: &Path) {
     fs::set_permissions(directory, fs::Permissions::from_mode(0o755)).unwrap();
@@ -100,6 +106,15 @@ async fn captured_name_in_a_script_gains_no_privilege() {
     let sql = "CREATE ROLE web LOGIN PASSWORD 'secret';
         CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END'";
     execute_sql(&owner, sql).await;
+    for capture in READING_CAPTURES {
+        for (name, expected) in [
+            ("stock_trusted", "SCRAM-SHA-256"),
+            ("allowed", "cannot read"),
+        ] {
+            let sql = format!("{capture}; CREATE EXTENSION {name}");
+            expect_error(&owner, &sql, expected).await;
+        }
+    }
     let web = connect_client(&main.format_role_url("web", "secret")).await;
     expect_error(
         &web,

@@ -735,6 +735,7 @@ pub const XACT_XINFO_HAS_ORIGIN: u32 = 32;
 pub const XACT_XINFO_HAS_AE_LOCKS: u32 = 64;
 pub const XACT_XINFO_HAS_GID: u32 = 128;
 pub const XACT_XINFO_HAS_DROPPED_STATS: u32 = 256;
+pub const ACL_SELECT: u32 = 2;
 pub const FirstLowInvalidHeapAttributeNumber: i32 = -7;
 pub const TTS_FLAG_EMPTY: u32 = 2;
 pub const RelationRelationId: u32 = 1259;
@@ -4828,6 +4829,9 @@ pub struct ParseNamespaceColumn {
     pub p_varattnosyn: AttrNumber,
     pub p_dontexpand: bool,
 }
+pub const ACLMASK_ALL: AclMaskHow = 0;
+pub const ACLMASK_ANY: AclMaskHow = 1;
+pub type AclMaskHow = ffi::c_uint;
 #[repr(C)]
 pub struct FormData_pg_proc {
     pub oid: Oid,
@@ -6731,6 +6735,8 @@ unsafe extern "C" {
         fk_del_set_cols: *mut AttrNumber,
     );
     pub fn get_role_oid(rolename: *const ffi::c_char, missing_ok: bool) -> Oid;
+    pub fn pg_class_aclmask(table_oid: Oid, roleid: Oid, mask: AclMode, how: AclMaskHow)
+        -> AclMode;
     pub fn get_database_oid(dbname: *const ffi::c_char, missing_ok: bool) -> Oid;
     pub static mut creating_extension: bool;
     pub static mut CurrentExtensionObject: Oid;

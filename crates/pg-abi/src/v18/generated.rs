@@ -812,6 +812,7 @@ pub const RELPERSISTENCE_TEMP: u8 = 116u8;
 pub const IndexRelationId: u32 = 2610;
 pub const INDOPTION_DESC: u32 = 1;
 pub const INDOPTION_NULLS_FIRST: u32 = 2;
+pub const ACL_SELECT: u32 = 2;
 pub const FirstMultiXactId: u32 = 1;
 pub const XLOG_MULTIXACT_ZERO_OFF_PAGE: u32 = 0;
 pub const XLOG_MULTIXACT_ZERO_MEM_PAGE: u32 = 16;
@@ -5079,6 +5080,9 @@ pub struct ParseNamespaceColumn {
     pub p_varattnosyn: AttrNumber,
     pub p_dontexpand: bool,
 }
+pub const ACLMASK_ALL: AclMaskHow = 0;
+pub const ACLMASK_ANY: AclMaskHow = 1;
+pub type AclMaskHow = ffi::c_uint;
 #[repr(C)]
 pub struct FormData_pg_proc {
     pub oid: Oid,
@@ -7117,6 +7121,8 @@ unsafe extern "C" {
         is_reload: bool,
     ) -> ffi::c_int;
     pub fn get_role_oid(rolname: *const ffi::c_char, missing_ok: bool) -> Oid;
+    pub fn pg_class_aclmask(table_oid: Oid, roleid: Oid, mask: AclMode, how: AclMaskHow)
+        -> AclMode;
     pub fn get_database_oid(dbname: *const ffi::c_char, missing_ok: bool) -> Oid;
     pub static mut creating_extension: bool;
     pub static mut CurrentExtensionObject: Oid;

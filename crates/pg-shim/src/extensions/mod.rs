@@ -6,7 +6,7 @@
 
 mod script_guard;
 
-pub use script_guard::check_object_access;
+pub use script_guard::{check_object_access, check_relations};
 
 use crate::abi::{self, Node, Oid};
 use crate::report::{Level, Report};

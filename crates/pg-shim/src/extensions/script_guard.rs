@@ -3,7 +3,8 @@
 //!
 //! **Invariant:** while the script is a superuser, it neither calls nor replaces a tenant's function,
 //! and the only volatile functions that it calls are its own. A captured expression can therefore
-//! change nothing, and read no file.
+//! change nothing, and read no file. Its queries read only the extension's relations, and those on which
+//! the calling role has `SELECT`.
 
 use crate::abi::{self, ObjectAccessType, Oid};
 use crate::report::{Level, Report};
@@ -22,6 +23,12 @@ const VOLATILE_FUNCTION: Report = Report {
     level: Level::Error,
     sqlstate: *b"42501",
     message: c"permission denied for an extension's script to call a volatile function that it has not created",
+    hint: c"Create the extension in an empty schema, or ask the operator to create it.",
+};
+const UNREADABLE_RELATION: Report = Report {
+    level: Level::Error,
+    sqlstate: *b"42501",
+    message: c"permission denied for an extension's script to use a relation that the current role cannot read",
     hint: c"Create the extension in an empty schema, or ask the operator to create it.",
 };
 
@@ -92,6 +99,31 @@ pub unsafe fn check_object_access(access: ObjectAccessType, catalog: Oid, oid: O
             && get_distance(oid) > get_distance(abi::GetNewObjectId())
         {
             VOLATILE_FUNCTION.raise_error();
+        }
+    }
+}
+
+/// Also covers the queries of stable functions, such as `table_to_xml`.
+///
+/// # Safety
+///
+/// `plan` must be about to run. May raise a PostgreSQL error.
+pub unsafe fn check_relations(plan: *const abi::PlannedStmt) {
+    // SAFETY: as for this function.
+    unsafe {
+        if !is_active() {
+            return;
+        }
+        let (role, mode) = (abi::GetOuterUserId(), abi::ACL_SELECT as abi::AclMode);
+        for entry in abi::iter_list::<abi::RangeTblEntry>((*plan).rtable) {
+            let oid = (*entry).relid;
+            if oid != 0
+                && abi::pg_class_aclmask(oid, role, mode, abi::ACLMASK_ANY) == 0
+                && abi::getExtensionOfObject(abi::RelationRelationId, oid)
+                    != abi::CurrentExtensionObject
+            {
+                UNREADABLE_RELATION.raise_error();
+            }
         }
     }
 }
