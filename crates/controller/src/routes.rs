@@ -9,9 +9,10 @@ use control_protocol::{
     records::{self, RECORD_AGE_MAX},
     successors,
 };
+use futures::stream::FuturesUnordered;
 use rpc::{
     compute::StartCompute,
-    controller::{BranchSelector, GetComputeSpec, ReadCurrentLog},
+    controller::{BranchSelector, GetComputeSpec, ReadCurrentLog, RereadTenant},
     succession::{DesignateSuccessor, ResolveSuccessors},
 };
 use std::{sync::Arc, time::Duration};
@@ -22,6 +23,31 @@ pub async fn get_compute_spec(
     request: GetComputeSpec,
 ) -> rpc::Result<ComputeSpec> {
     Ok(resolve_spec(&controller, &request).await?)
+}
+
+pub async fn reread_tenant(controller: Arc<Controller>, request: RereadTenant) -> rpc::Result<()> {
+    controller.get_current_tenant(&request.tenant_name).await?;
+    Ok(())
+}
+
+/// Sends `request` to the other controllers that are up, and yields the results as they arrive.
+pub fn call_other_controllers<R: rpc::Request>(
+    controller: &Controller,
+    request: &R,
+    timeout: Duration,
+) -> FuturesUnordered<impl Future<Output = rpc::Result<R::Response>>> {
+    let (calls, node) = (FuturesUnordered::new(), &controller.node);
+    for peer in controller.get_topology().iter_role(node::Role::Controller) {
+        if peer.is_answering && peer.record.node != node.address {
+            let address = peer.record.node.address.clone();
+            calls.push(async move {
+                node.client
+                    .call_with_timeout(&address, request, timeout)
+                    .await
+            });
+        }
+    }
+    calls
 }
 
 pub async fn read_current_log(

@@ -9,6 +9,7 @@ use control_protocol::{
     records::RECORD_AGE_MAX,
     shards::{self, SHARD_COUNT_MAX},
 };
+use futures::StreamExt;
 use rand::distr::{Alphanumeric, SampleString};
 use std::{sync::Arc, time::Duration};
 use types::{BranchId, ComputeSettings, PageShard, Password, TenantId, Timestamp};
@@ -117,6 +118,13 @@ pub async fn update_settings(
         Ok(())
     });
     let tenant = update.await?;
+    // A wake starts the compute from a cached record of any age, and so with its settings.
+    let request = rpc::controller::RereadTenant {
+        tenant_name: name.to_owned(),
+    };
+    crate::routes::call_other_controllers(controller, &request, RECORD_AGE_MAX)
+        .count()
+        .await;
     computes::update_running_computes(controller, &tenant).await?;
     Ok(tenant)
 }

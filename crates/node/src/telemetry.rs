@@ -31,6 +31,8 @@ pub fn init_logging(format: LogFormat) {
         .with_default_directive(LevelFilter::INFO.into())
         .with_env_var("BUNTING_LOG")
         .from_env_lossy()
+        // It logs every DNS query at the level info.
+        .add_directive("hickory_server=error".parse().expect("a valid directive"))
         // Its debug messages hold whole statements, and one of those sets a password verifier.
         .add_directive("tokio_postgres=warn".parse().expect("a valid directive"));
     let builder = tracing_subscriber::fmt()

@@ -5,6 +5,7 @@ use types::{BranchId, ComputeSpec, LogSpec, Successor};
 
 crate::define_requests! {
     GetComputeSpec => ComputeSpec,
+    RereadTenant => (),
     ResolveHostName => (String, String),
     FindTenantName => Option<String>,
     ReadCurrentLog => (LogSpec, u32, Vec<Successor>),
@@ -45,4 +46,10 @@ pub struct ResolveHostName {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindTenantName {
     pub tenant_hash: [u8; 8],
+}
+
+/// Replaces the controller's cached record of the tenant with the stored one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RereadTenant {
+    pub tenant_name: String,
 }

@@ -71,7 +71,7 @@ fn reads_and_writes_every_pinned_field() {
         StartCompute, UpdateCompute, StopCompute, ReleaseCompute, HandOverCompute, GetCompute,
         PurgeBranches, WarmStandby, GetHostLoad, ReserveHost,
         PreloadCompute, GetWorkingSet, FindUnchangedPages,
-        ResolveHostName, FindTenantName,
+        RereadTenant, ResolveHostName, FindTenantName,
         ReadArchivedRecords, WaitForCommit, ReadMetrics,
         ListComputes, BuildTemplate, CancelQuery, GetComputeSpec, ReadCurrentLog, CallAcceptor,
         ReadStoredFrames, ArchiveLog, ExchangeArchived, ReadCommitted, Ping, OpenBranch,

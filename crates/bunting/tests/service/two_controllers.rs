@@ -119,3 +119,25 @@ async fn outdated_record_gives_no_wrong_answer_during_an_outage() {
         }
     }
 }
+
+/// The proxy keeps asking one controller, so one of the two changes is made by the other.
+#[tokio::test(flavor = "multi_thread")]
+async fn wake_applies_the_settings_that_either_controller_has_changed() {
+    let cluster = start_cluster().await;
+    let (main, local) = (
+        cluster.create_tenant("blog").await,
+        cluster.open_local_cluster(),
+    );
+    for (api_url, megabytes) in local.get_api_urls().iter().zip([48, 80]) {
+        main.connect_client().await;
+        cluster.suspend_compute(&main).await;
+        let request = crate::rest_api::create_http_client()
+            .patch(format!("{api_url}/v1/tenants/blog/settings"))
+            .bearer_auth(local.get_api_token())
+            .json(&json!({ "shared_buffers_bytes": megabytes << 20 }));
+        assert_eq!(send_request(request).await.0, 200);
+        let value =
+            test_cluster::query_text(&main.connect_client().await, "SHOW shared_buffers").await;
+        assert_eq!(value, format!("{megabytes}MB"));
+    }
+}

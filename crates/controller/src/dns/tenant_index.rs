@@ -5,9 +5,9 @@
 
 use crate::Controller;
 use catalog::{BranchRecord, BranchState, TenantRecord};
-use control_protocol::{ClusterView, Storage, records::RECORD_AGE_MAX};
-use futures::{StreamExt, stream::FuturesUnordered};
-use node::{HostLabel, Role, TenantHash};
+use control_protocol::{Storage, records::RECORD_AGE_MAX};
+use futures::StreamExt;
+use node::{HostLabel, TenantHash};
 use parking_lot::Mutex;
 use rpc::{
     ErrorKind,
@@ -177,17 +177,8 @@ async fn find_entry(
 
 /// The controller that has issued a URL knows its tenant, so a new tenant needs no listing.
 async fn ask_controllers(controller: &Controller, tenant_hash: TenantHash) -> Option<String> {
-    let (topology, request) = (controller.get_topology(), FindTenantName { tenant_hash });
-    let mut calls = FuturesUnordered::new();
-    for peer in topology.iter_role(Role::Controller) {
-        if peer.is_answering && peer.record.node != controller.node.address {
-            calls.push(controller.node.client.call_with_timeout(
-                &peer.record.node.address,
-                &request,
-                PEER_TIMEOUT,
-            ));
-        }
-    }
+    let request = FindTenantName { tenant_hash };
+    let mut calls = crate::routes::call_other_controllers(controller, &request, PEER_TIMEOUT);
     loop {
         if let Ok(Some(name)) = calls.next().await? {
             return Some(name);
