@@ -53,6 +53,17 @@ pub struct TenantUsage {
     pub log_bytes: u64,
     /// The present size of the tenant's objects, history included.
     pub stored_bytes: u64,
+    /// The sum over `branches`, or null if the size of one is unavailable.
+    pub logical_bytes: Option<u64>,
+    /// The live branches, sorted by name. A deleted tenant has none.
+    pub branches: Vec<BranchSize>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct BranchSize {
+    pub branch: String,
+    /// The present size of its relations, or null if its log nodes or page node cannot report it.
+    pub logical_bytes: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -13,7 +13,7 @@ use types::{
 
 /// Bounds the usage that a host's crash loses.
 const UPLOAD_INTERVAL: Duration = Duration::from_secs(300);
-/// A sample counts as at most two intervals, so a paused host does not count its successor's time.
+/// A sample counts as at most two intervals, so a paused host does not count the pause.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 const HOUR: Duration = Duration::from_secs(3600);
 
@@ -28,29 +28,32 @@ pub async fn meter_run(
     let (sender, mut receiver) =
         tokio::sync::watch::channel(BTreeMap::<Timestamp, HourlyUsage>::new());
     let sample = async move {
-        let (mut sampled_at, mut counted_bytes, mut is_ended) = (Instant::now(), 0, false);
-        let mut uploaded_at = sampled_at;
+        let (mut sampled_at, mut counted_bytes, mut is_ended) = (Timestamp::now(), 0, false);
+        let mut uploaded_at = Instant::now();
         while !is_ended {
-            let now = Timestamp::now();
-            let hour = truncate_to_hour(now);
-            let delay = SAMPLE_INTERVAL.min((hour + HOUR).duration_since(now));
+            let hour = truncate_to_hour(sampled_at);
+            let delay = SAMPLE_INTERVAL.min((hour + HOUR).duration_since(sampled_at));
             is_ended = ended
                 .run_until_cancelled(tokio::time::sleep(delay))
                 .await
                 .is_none();
-            let (elapsed, log_bytes) = (sampled_at.elapsed(), count_log_bytes().max(counted_bytes));
-            let is_due =
-                is_ended || now + delay >= hour + HOUR || uploaded_at.elapsed() >= UPLOAD_INTERVAL;
+            let (now, log_bytes) = (Timestamp::now(), count_log_bytes().max(counted_bytes));
+            let is_due = is_ended || now >= hour + HOUR || uploaded_at.elapsed() >= UPLOAD_INTERVAL;
             if is_due {
                 uploaded_at = Instant::now();
             }
             sender.send_if_modified(|hours| {
-                let usage = hours.entry(hour).or_default();
-                usage.compute_time += elapsed.min(SAMPLE_INTERVAL * 2);
+                let usage = hours.entry(hour).or_insert_with(|| HourlyUsage {
+                    branch: key.branch,
+                    intervals: Vec::new(),
+                    log_bytes: 0,
+                });
+                let end = now.min(sampled_at + SAMPLE_INTERVAL * 2).min(hour + HOUR);
+                usage.add_interval(sampled_at..end);
                 usage.log_bytes += log_bytes - counted_bytes;
                 is_due
             });
-            (sampled_at, counted_bytes) = (sampled_at + elapsed, log_bytes);
+            (sampled_at, counted_bytes) = (now, log_bytes);
         }
     };
     let upload = async move {
@@ -61,7 +64,7 @@ pub async fn meter_run(
                 receiver
                     .borrow_and_update()
                     .range(stored_hour..)
-                    .map(|(hour, usage)| (*hour, *usage)),
+                    .map(|(hour, usage)| (*hour, usage.clone())),
             );
             for (hour, usage) in hours {
                 let name = format!(

@@ -9,14 +9,15 @@ use bytes::Bytes;
 use futures::{TryFutureExt, future::Either};
 use layers::MissPolicy;
 use rpc::page::{
-    CloseBranches, CollectGarbage, FindCut, FlushBranch, GetBootState, GetPages, IngestStatus,
-    OpenBranch, PAGES_PER_REQUEST_MAX, ResolveLsn, VerifyBranch, VerifyReport, WaitForIngest,
+    CloseBranches, CollectGarbage, FindCut, FlushBranch, GetBootState, GetLogicalSize, GetPages,
+    IngestStatus, OpenBranch, PAGES_PER_REQUEST_MAX, ResolveLsn, VerifyBranch, VerifyReport,
+    WaitForIngest,
 };
 use rpc::{ErrorKind, Result, Router};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep_until, timeout};
 use types::boot::BootState;
-use types::{BranchSpec, LogPoint, Lsn, ShardId};
+use types::{BranchSpec, LogPoint, Lsn, PAGE_BYTES, ShardId};
 
 const INGEST_POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A busy compute polls all the time. Hurrying ingest for each poll would shrink every batch.
@@ -26,6 +27,7 @@ pub(crate) fn build_router(registry: &Arc<BranchRegistry>) -> Router {
     Router::new()
         .add_route(registry.clone(), open_branch)
         .add_route(registry.clone(), get_boot_state)
+        .add_route(registry.clone(), get_logical_size)
         .add_route(registry.clone(), get_pages)
         .add_route(registry.clone(), wait_for_ingest)
         .add_route(registry.clone(), crate::standby::warm_standby)
@@ -83,6 +85,21 @@ async fn get_boot_state(registry: Arc<BranchRegistry>, request: GetBootState) ->
             .await
     };
     query_instances(&registry, &spec, get_first_shard(&spec), read_boot_state).await
+}
+
+async fn get_logical_size(registry: Arc<BranchRegistry>, request: GetLogicalSize) -> Result<u64> {
+    let GetLogicalSize { spec, lsn } = request;
+    let branch = registry.open_branch(&spec, get_first_shard(&spec)).await?;
+    branch.wait_until_readable(lsn).await?;
+    let read_state = || async {
+        let boundary = branch.reader.find_boundary(lsn).await?;
+        branch.reader.read_boot_state(boundary.lsn).await
+    };
+    let state = branch.run_with_repair(read_state).await?;
+    let forks = state.databases.iter().flat_map(|files| &files.forks);
+    Ok(forks
+        .map(|fork| u64::from(fork.block_count) * PAGE_BYTES as u64)
+        .sum())
 }
 
 async fn get_pages(registry: Arc<BranchRegistry>, request: GetPages) -> Result<Bytes> {

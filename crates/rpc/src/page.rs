@@ -10,6 +10,7 @@ use types::{
 crate::define_requests! {
     OpenBranch => (),
     GetBootState => BootState,
+    GetLogicalSize => u64,
     FindUnchangedPages => Vec<bool>,
     WaitForIngest => IngestStatus,
     FindCut => LogPoint,
@@ -46,6 +47,13 @@ pub struct StandbyStatus {
 /// Sent to shard 0. Opens the branch and waits until the committed position `lsn` is ingested.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetBootState {
+    pub spec: BranchSpec,
+    pub lsn: Lsn,
+}
+
+/// Sent to shard 0. Returns the bytes of all relation forks at the committed position `lsn`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetLogicalSize {
     pub spec: BranchSpec,
     pub lsn: Lsn,
 }

@@ -77,7 +77,7 @@ fn reads_and_writes_every_pinned_field() {
         ReadStoredFrames, ArchiveLog, ExchangeArchived, ReadCommitted, Ping, OpenBranch,
         GetBootState, GetPages, WaitForIngest, FindCut, ResolveLsn, FlushBranch, CollectGarbage,
         VerifyBranch, CloseBranches, ListChangedBlocks, ResolveChanges, ListEvents, GetActivity,
-        GetCacheUsage
+        GetCacheUsage, GetLogicalSize
     }
     check_calls! {
         DesignateSuccessor, ResolveSuccessors, OpenDesignation, WatchWriter, AttestDesignation,

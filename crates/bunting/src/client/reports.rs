@@ -52,8 +52,17 @@ pub async fn print_usage(
     let usage: api::TenantUsage = service
         .query_resource(&["tenants", name, "usage"], &query)
         .await?;
+    let format_size = |bytes: Option<u64>| {
+        bytes.map_or("unavailable".to_owned(), |bytes| {
+            ByteSize(bytes).to_string()
+        })
+    };
+    let rows = usage
+        .branches
+        .iter()
+        .map(|size| [size.branch.clone(), format_size(size.logical_bytes)]);
     output.print_result(&usage, || {
-        format_fields([
+        let fields = format_fields([
             ("Since", Some(usage.since.clone())),
             ("Until", usage.until.clone()),
             (
@@ -62,7 +71,9 @@ pub async fn print_usage(
             ),
             ("Log written", Some(ByteSize(usage.log_bytes).to_string())),
             ("Stored now", Some(ByteSize(usage.stored_bytes).to_string())),
-        ])
+            ("Size now", Some(format_size(usage.logical_bytes))),
+        ]);
+        format!("{fields}\n{}", format_table(["BRANCH", "SIZE"], rows))
     })
 }
 

@@ -33,7 +33,7 @@ pub enum TenantCommand {
     },
     /// Recover a deleted tenant with its history, URLs and tokens
     Undelete { name: String },
-    /// Show compute time, log written and stored bytes
+    /// Show compute time, log written, current size and stored bytes
     Usage {
         name: String,
         #[command(flatten)]

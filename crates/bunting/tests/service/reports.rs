@@ -2,8 +2,12 @@
 
 use crate::{access::build_request, rest_api::send_request};
 use serde_json::{Value, json};
-use test_cluster::{TestCluster, query_i64, wait_until};
+use std::time::{Duration, Instant};
+use test_cluster::{Branch, TestCluster, query_i64, wait_until};
 use tokio::io::{AsyncBufReadExt, BufReader};
+use types::{BranchId, Timestamp, reports};
+
+const POSITION_QUERY: &str = "SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint";
 
 async fn run_command(cluster: &TestCluster, line: &str) -> Value {
     cluster.run_command(&Vec::from_iter(line.split(' '))).await
@@ -76,25 +80,42 @@ async fn log_explains_a_slow_query_without_passwords_or_other_branches() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn usage_counts_each_run_once_and_includes_deleted_branches() {
-    let cluster = TestCluster::start().await;
+    let builder = TestCluster::builder().with_arguments(["--compute-hosts", "2"]);
+    let cluster = builder.start().await;
     let main = cluster.create_tenant("shop").await;
     let copy = cluster.create_branch(&main, "copy").await;
-    let mut expected = 0;
+    let read_usage = async || run_command(&cluster, "tenant usage shop").await;
+    let read_sizes = async || {
+        let usage = read_usage().await;
+        assert_eq!(usage["branches"][0]["branch"], "copy");
+        let sizes = [0, 1].map(|index| usage["branches"][index]["logical_bytes"].as_i64().unwrap());
+        assert_eq!(usage["logical_bytes"], sizes[0] + sizes[1]);
+        sizes
+    };
+    let [initial_bytes, parent_bytes] = read_sizes().await;
+    assert!(initial_bytes > 0 && initial_bytes == parent_bytes);
+    let (mut expected, mut table_bytes) = (0, 0);
     for (index, branch) in [&main, &main, &copy].into_iter().enumerate() {
         let client = branch.connect_client().await;
-        let position = "SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint";
-        expected -= query_i64(&client, position).await;
+        expected -= query_i64(&client, POSITION_QUERY).await;
         client
             .batch_execute(&format!(
                 "CREATE TABLE t{index} AS SELECT generate_series(1, 100000)"
             ))
             .await
             .unwrap();
-        expected += query_i64(&client, position).await;
+        expected += query_i64(&client, POSITION_QUERY).await;
+        table_bytes = query_i64(&client, &format!("SELECT pg_relation_size('t{index}')")).await;
         cluster.suspend_compute(branch).await;
     }
+    let table_counts = read_sizes()
+        .await
+        .map(|bytes| (bytes - initial_bytes + table_bytes / 2) / table_bytes);
+    assert_eq!(table_counts, [1, 2]);
+    for branch in [&main, &copy] {
+        assert_eq!(cluster.show_branch(branch).await["compute"], Value::Null);
+    }
     run_command(&cluster, "branch delete shop copy").await;
-    let read_usage = async || run_command(&cluster, "tenant usage shop").await;
     wait_until("every run is stored", async || {
         read_usage().await["log_bytes"].as_i64().unwrap() >= expected
     })
@@ -111,6 +132,123 @@ async fn usage_counts_each_run_once_and_includes_deleted_branches() {
     );
     let earlier = run_command(&cluster, "tenant usage shop --until 2020-01-01T00:00:00Z").await;
     assert_eq!(earlier["log_bytes"], 0);
+    assert_eq!(
+        usage["branches"],
+        json!([{"branch": "main", "logical_bytes": usage["logical_bytes"]}])
+    );
+
+    check_move_and_failover(&cluster, &main).await;
+    check_overlapping_runs(&cluster).await;
+
+    let token = run_command(&cluster, "tenant create-token shop").await;
+    cluster.kill_node("page-1");
+    let mut command = cluster.build_command();
+    let (live, output) = tokio::join!(
+        read_usage(),
+        command.args(["tenant", "usage", "shop"]).output()
+    );
+    assert!(live["logical_bytes"].is_null() && live["log_bytes"].as_i64() > Some(expected));
+    let text = String::from_utf8(output.unwrap().stdout).unwrap();
+    assert_eq!(text.matches("unavailable").count(), 2, "{text}");
+    cluster.start_node("page-1").await;
+    run_command(&cluster, "tenant delete shop").await;
+    let deleted = read_usage().await;
+    for field in ["compute_seconds", "log_bytes"] {
+        assert!(deleted[field].as_f64() >= live[field].as_f64(), "{deleted}");
+    }
+    assert_eq!(deleted["branches"], json!([]));
+    let request = build_request(
+        &cluster,
+        "GET",
+        "/v1/tenants/shop/usage",
+        token["token"].as_str(),
+    );
+    assert_eq!(send_request(request).await.0, 401);
+    run_command(&cluster, "tenant delete shop --purge").await;
+    let failure = cluster.expect_failure(&["tenant", "usage", "shop"]).await;
+    assert_eq!(failure.get_code(), "not_found");
+}
+
+/// Loads a table in each of three runs, which a move, a failover and a suspension end.
+async fn check_move_and_failover(cluster: &TestCluster, main: &Branch) {
+    let before = run_command(cluster, "tenant usage shop").await;
+    let read_increase = async |field: &str| {
+        let usage = run_command(cluster, "tenant usage shop").await;
+        usage[field].as_f64().unwrap() - before[field].as_f64().unwrap()
+    };
+    let count_errors = async |run: &str| {
+        let log = run_command(cluster, "compute logs shop main").await;
+        log.to_string()
+            .matches(&format!("missing_{run}() does not exist"))
+            .count()
+    };
+    let (start_time, mut log_bytes) = (Instant::now(), 0.0);
+    let runs = ["moved", "paused", "suspended"];
+    for run in runs {
+        let client = main.wait_for_connection().await;
+        let previous_bytes = read_increase("logical_bytes").await;
+        let start_lsn = query_i64(&client, POSITION_QUERY).await;
+        let load = format!("CREATE TABLE {run} AS SELECT generate_series(1, 100000)");
+        client.batch_execute(&load).await.unwrap();
+        log_bytes += (query_i64(&client, POSITION_QUERY).await - start_lsn) as f64;
+        assert!(read_increase("logical_bytes").await > previous_bytes + 3e6);
+        client
+            .batch_execute(&format!("SELECT missing_{run}()"))
+            .await
+            .unwrap_err();
+        wait_until("the error is stored", async || count_errors(run).await > 0).await;
+        match run {
+            "moved" => _ = run_command(cluster, "compute move shop main").await,
+            "paused" => {
+                let details = cluster.show_branch(main).await;
+                let host = details["compute"]["host"].as_str().unwrap();
+                cluster.pause_node(host);
+                main.wait_for_connection().await;
+                cluster.resume_node(host);
+            }
+            _ => cluster.suspend_compute(main).await,
+        }
+    }
+    wait_until("every run is stored", async || {
+        read_increase("log_bytes").await >= log_bytes
+    })
+    .await;
+    assert!(read_increase("log_bytes").await < log_bytes * 1.1);
+    let compute_seconds = read_increase("compute_seconds").await;
+    assert!(0.0 < compute_seconds && compute_seconds <= start_time.elapsed().as_secs_f64());
+    for run in runs {
+        assert_eq!(count_errors(run).await, 1, "{run}");
+    }
+}
+
+/// Stores the objects of a partitioned host and its successors, in an hour without other usage.
+async fn check_overlapping_runs(cluster: &TestCluster) {
+    let tenant = run_command(cluster, "tenant show shop").await;
+    let prefix =
+        reports::format_usage_prefix(tenant["tenant_id"].as_str().unwrap().parse().unwrap());
+    let hour = reports::truncate_to_hour(Timestamp::now() + Duration::from_secs(7200));
+    let objects = cluster.connect_object_store();
+    for (branch, start, end) in [
+        (1, 0, 60),
+        (1, 10, 20),
+        (1, 50, 70),
+        (1, 100, 105),
+        (2, 5, 15),
+    ] {
+        let interval = hour + Duration::from_secs(start)..hour + Duration::from_secs(end);
+        let usage = reports::HourlyUsage {
+            branch: BranchId(branch),
+            intervals: vec![interval],
+            log_bytes: 0,
+        };
+        let key = format!("{}-{start}", reports::format_time_key(&prefix, hour));
+        objects
+            .put_object(&key, reports::USAGE_FORMAT.encode(&usage).into())
+            .await
+            .unwrap();
+    }
+    let usage = run_command(cluster, &format!("tenant usage shop --since {hour}")).await;
+    assert_eq!(usage["compute_seconds"], 70.0 + 5.0 + 10.0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

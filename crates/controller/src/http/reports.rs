@@ -8,15 +8,21 @@ use super::{
 };
 use crate::{Controller, purge::OBJECT_PREFIXES};
 use axum::{Extension, Json};
+use catalog::{BranchState, TenantRecord};
 use control_protocol::{
-    Storage,
+    Storage, assignments,
+    calls::call_while_up,
     error::{Error, Result},
+    logs,
+    records::map_branches,
 };
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream::BoxStream};
 use object_client::ObjectInfo;
+use rpc::page::GetLogicalSize;
 use serde::de::DeserializeOwned;
+use std::{sync::Arc, time::Duration};
 use types::{
-    Timestamp,
+    BranchId, Timestamp,
     envelope::Format,
     reports::{self, HourlyUsage, ServerLogBatch, format_time_key, truncate_to_hour},
 };
@@ -25,6 +31,8 @@ use utoipa_axum::routes;
 const DEFAULT_TAIL: usize = 200;
 const AUDIT_RECORD_COUNT_MAX: usize = 1000;
 const CONCURRENT_READS_MAX: usize = 32;
+/// For all of a tenant's branches together.
+const SIZE_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub fn build_routes() -> Routes {
     Routes::new()
@@ -149,16 +157,78 @@ async fn read_server_log(
     Ok(Json(api::ServerLog { lines }))
 }
 
-/// Show a tenant's compute time and log volume in a period, and its stored bytes
+/// A failure leaves a size unknown, so that the metered usage needs only the object store.
+async fn measure_branches(
+    controller: &Controller,
+    tenant: &Arc<TenantRecord>,
+) -> Result<Vec<api::BranchSize>> {
+    let deadline = tokio::time::Instant::now() + SIZE_TIMEOUT;
+    let branches = Vec::from_iter(
+        tenant
+            .iter_branches()
+            .filter(|branch| !tenant.is_deleted && branch.state == BranchState::Live),
+    );
+    let results = map_branches(branches.into_iter(), async |branch| {
+        let size = assignments::run_with_failover(controller, tenant.clone(), None, |tenant| {
+            read_logical_size(controller, tenant, branch.id)
+        });
+        let result = tokio::time::timeout_at(deadline, size)
+            .await
+            .unwrap_or_else(|error| Err(Error::new_unavailable(error)));
+        if let Err(error) = &result {
+            tracing::warn!(key = %tenant.get_key(branch), %error, "cannot read the logical size");
+        }
+        Ok(api::BranchSize {
+            branch: branch.name.clone(),
+            logical_bytes: result.ok(),
+        })
+    });
+    let mut sizes = results.await.into_iter().collect::<Result<Vec<_>>>()?;
+    sizes.sort_unstable_by(|left, right| left.branch.cmp(&right.branch));
+    Ok(sizes)
+}
+
+async fn read_logical_size(
+    controller: &Controller,
+    tenant: Arc<TenantRecord>,
+    branch: BranchId,
+) -> Result<u64> {
+    let branch = tenant.get_branch(branch)?;
+    let head = logs::resolve_head(controller, &tenant, branch).await?;
+    let request = GetLogicalSize {
+        spec: tenant.build_branch_spec(branch),
+        lsn: head.position.lsn,
+    };
+    Ok(call_while_up(
+        controller,
+        &tenant.page_shards[0].node,
+        &request,
+        SIZE_TIMEOUT,
+    )
+    .await?)
+}
+
+/// Show a tenant's compute time and log volume in a period, and its logical and stored bytes
 #[utoipa::path(get, path = "/v1/tenants/{tenant}/usage", params(TenantPath, api::UsageQuery),
     responses((status = OK, body = api::TenantUsage)))]
 async fn read_usage(
     controller: State,
+    Extension(caller): Extension<Caller>,
     path: TenantPath,
     Parameters(query): Parameters<api::UsageQuery>,
 ) -> Result<Json<api::TenantUsage>> {
     let (since, until) = parse_period(&query.since, &query.until)?;
-    let tenant = controller.get_current_tenant(&path.tenant).await?;
+    let tenant = match controller.get_current_tenant(&path.tenant).await {
+        Err(error) if error.0.code == api::ErrorCode::NotFound && caller == Caller::Operator => {
+            let deleted = controller.catalog.read_unfinished_deletion(&path.tenant);
+            // The purge of an unrecoverable tenant may erase usage during the read.
+            deleted
+                .await?
+                .filter(|tenant| tenant.recoverable_since.is_some())
+                .ok_or(error)?
+        }
+        result => result?,
+    };
     let (since, until) = (
         truncate_to_hour(since.max(tenant.created_at)),
         truncate_to_hour(until),
@@ -184,17 +254,15 @@ async fn read_usage(
             .map(|prefix| list_objects(&controller, prefix, None, usize::MAX)),
     )
     .await?;
+    let branches = measure_branches(&controller, &tenant).await?;
     Ok(Json(api::TenantUsage {
         since: since.to_string(),
         until: query.until.map(|_| until.to_string()),
-        compute_seconds: hours
-            .iter()
-            .flatten()
-            .map(|hour| hour.compute_time)
-            .sum::<std::time::Duration>()
-            .as_secs_f64(),
+        compute_seconds: reports::sum_compute_time(hours.iter().flatten()).as_secs_f64(),
         log_bytes: hours.iter().flatten().map(|hour| hour.log_bytes).sum(),
         stored_bytes: stored.iter().flatten().map(|object| object.size).sum(),
+        logical_bytes: branches.iter().map(|branch| branch.logical_bytes).sum(),
+        branches,
     }))
 }
 
