@@ -23,6 +23,9 @@ pub struct BalancingOptions {
     /// The pages per second that one page node can serve. Shards are split and moved above half of it
     #[arg(long, env = "BUNTING_PAGE_NODE_READ_RATE", default_value = "150000")]
     pub page_node_read_rate: NonZeroU64,
+    /// The log per second that one page node can ingest and compact. Shards are moved above half of it
+    #[arg(long, env = "BUNTING_PAGE_NODE_INGEST_RATE", default_value = "60MB")]
+    pub page_node_ingest_rate: ByteSize,
     /// How long page nodes must be imbalanced before each automatic split or move
     #[arg(long, env = "BUNTING_BALANCING_DELAY", default_value = "30s", value_parser = humantime::parse_duration)]
     pub balancing_delay: Duration,
@@ -45,6 +48,7 @@ pub async fn balance_page_nodes(controller: Arc<Controller>) {
         standby_bytes_min: options.standby_size_min.as_u64(),
         standby_idle_timeout: options.standby_idle_timeout,
         node_read_rate: options.page_node_read_rate.get(),
+        node_ingest_rate: options.page_node_ingest_rate.as_u64(),
         adjustment_delay: options.balancing_delay,
     };
     let mut balancer = Balancer::default();

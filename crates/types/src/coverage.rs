@@ -26,6 +26,9 @@ pub struct ShardUsage {
     pub is_covered: bool,
     /// Reads of all branches, averaged over about 10 s.
     pub pages_per_second: u64,
+    /// The log of all branches, before it is divided between shards, averaged likewise.
+    #[serde(default)]
+    pub log_bytes_per_second: u64,
 }
 
 impl CacheUsage {

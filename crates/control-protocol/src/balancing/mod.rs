@@ -1,4 +1,4 @@
-//! Gives large active tenants their standbys, and splits and moves their shards by bytes and reads.
+//! Gives large active tenants their standbys, and splits and moves their shards by bytes and load.
 
 mod plan;
 #[cfg(test)]
@@ -33,6 +33,8 @@ pub struct Policy {
     pub standby_idle_timeout: Duration,
     /// The pages per second at which a page node counts as fully used.
     pub node_read_rate: u64,
+    /// The same for the bytes of log per second.
+    pub node_ingest_rate: u64,
     /// An imbalance must last this long before each split or set of moves.
     pub adjustment_delay: Duration,
 }
@@ -128,7 +130,13 @@ impl Balancer {
             .iter()
             .map(|(id, record)| (*id, describe_tenant(&topology, record)))
             .collect();
-        let mut planner = Planner::new(&topology, &reports, &assignments, policy.node_read_rate);
+        let mut planner = Planner::new(
+            &topology,
+            &reports,
+            &assignments,
+            policy.node_read_rate,
+            policy.node_ingest_rate,
+        );
         let mut changes = planner.add_standbys();
         metrics::gauge!("bunting_controller_shards_without_standby")
             .set(planner.count_missing_standbys() as f64);

@@ -9,7 +9,10 @@ use crate::{
     shards::{SHARD_COUNT_MAX, ShardChange},
 };
 use std::collections::{BTreeMap, BTreeSet};
-use types::{NodeAddress, PageShard, ShardId, TenantId, coverage::CacheUsage};
+use types::{
+    NodeAddress, PageShard, ShardId, TenantId,
+    coverage::{CacheUsage, ShardUsage},
+};
 
 /// A node has no cost below this use of its disk and its read rate, which leaves room for takeovers.
 const FREE_UTILIZATION: f64 = 0.5;
@@ -20,6 +23,12 @@ const MISSING_STANDBY_COST: f64 = 1.0;
 const SAME_ZONE_COST: f64 = 0.5;
 /// Equals the cost of a node at 82% of its disk or its read rate.
 const REMOTE_READ_COST: f64 = 0.1;
+/// The cost of ingest is linear and a shard's share is bounded, so that it never outweighs a standby
+/// or `REMOTE_READ_COST`.
+const INGEST_COST_FACTOR: f64 = 0.2;
+const SHARD_INGEST_UTILIZATION_MAX: f64 = 0.9;
+/// A standby neither compacts nor uploads.
+const STANDBY_INGEST_SHARE: f64 = 0.5;
 const GAIN_MIN: f64 = 0.03;
 
 pub type Reports = BTreeMap<NodeAddress, CacheUsage>;
@@ -45,6 +54,7 @@ struct Node<'a> {
     capacity_bytes: f64,
     byte_count: f64,
     read_utilization: f64,
+    ingest_utilization: f64,
 }
 
 /// Indexes of nodes.
@@ -63,6 +73,7 @@ struct Shard<'a> {
     placement: Placement,
     byte_count: f64,
     read_utilization: f64,
+    ingest_utilization: f64,
     is_standby_warm: bool,
 }
 
@@ -83,6 +94,7 @@ impl Node<'_> {
         let disk_utilization = self.get_disk_utilization();
         square_excess(disk_utilization)
             + square_excess(self.read_utilization)
+            + INGEST_COST_FACTOR * (self.ingest_utilization - FREE_UTILIZATION).max(0.0)
             + OVERFLOW_COST_FACTOR * (disk_utilization - 1.0).max(0.0)
     }
 }
@@ -90,6 +102,11 @@ impl Node<'_> {
 impl Placement {
     fn iter_nodes(self) -> impl Iterator<Item = usize> {
         std::iter::once(self.owner).chain(self.standby)
+    }
+
+    fn get_ingest_share(self, index: usize) -> f64 {
+        f64::from(self.owner == index)
+            + STANDBY_INGEST_SHARE * f64::from(self.standby == Some(index))
     }
 
     fn contains_node(self, index: usize) -> bool {
@@ -118,7 +135,12 @@ impl<'a> Planner<'a> {
         reports: &'a Reports,
         tenants: &BTreeMap<TenantId, LargeTenant<'a>>,
         node_read_rate: u64,
+        node_ingest_rate: u64,
     ) -> Self {
+        let get_ingest_utilization = |usage: &ShardUsage| {
+            let rate = usage.log_bytes_per_second / u64::from(usage.shard.count);
+            (rate as f64 / node_ingest_rate.max(1) as f64).min(SHARD_INGEST_UTILIZATION_MAX)
+        };
         let to_utilization = |rate: u64| rate as f64 / node_read_rate as f64;
         let mut nodes = Vec::new();
         for view in &topology.nodes {
@@ -133,6 +155,7 @@ impl<'a> Planner<'a> {
                     accepts_work: view.accepts_work(),
                     capacity_bytes: report.coverable_bytes.max(1) as f64,
                     byte_count: small.clone().map(|usage| usage.current_bytes as f64).sum(),
+                    ingest_utilization: small.clone().map(get_ingest_utilization).sum(),
                     read_utilization: to_utilization(
                         small.map(|usage| usage.pages_per_second).sum(),
                     ),
@@ -191,16 +214,21 @@ impl<'a> Planner<'a> {
                     read_utilization: to_utilization(
                         usages.iter().map(|usage| usage.pages_per_second).sum(),
                     ),
+                    ingest_utilization: usages
+                        .iter()
+                        .map(get_ingest_utilization)
+                        .fold(0.0, f64::max),
                     is_standby_warm: standby
                         .and_then(find_usage)
                         .is_some_and(|usage| usage.is_covered && usage.is_warm()),
                 };
                 let serving_index = shard.find_serving_node(&nodes, shard.placement);
                 nodes[serving_index].read_utilization += shard.read_utilization;
-                shard
-                    .placement
-                    .iter_nodes()
-                    .for_each(|node| nodes[node].byte_count += shard.byte_count);
+                for node in shard.placement.iter_nodes() {
+                    nodes[node].byte_count += shard.byte_count;
+                    nodes[node].ingest_utilization +=
+                        shard.ingest_utilization * shard.placement.get_ingest_share(node);
+                }
                 shards.extend(
                     (standby.is_some() == shard.placement.standby.is_some()).then_some(shard),
                 );
@@ -217,6 +245,8 @@ impl<'a> Planner<'a> {
         let get_share =
             |placement| f64::from(shard.find_serving_node(&self.nodes, placement) == index);
         node.read_utilization += shard.read_utilization * (get_share(next) - get_share(previous));
+        node.ingest_utilization += shard.ingest_utilization
+            * (next.get_ingest_share(index) - previous.get_ingest_share(index));
         node
     }
 

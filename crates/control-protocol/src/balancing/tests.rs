@@ -12,6 +12,7 @@ const CAPACITY: u64 = 10_000;
 struct Tenant {
     byte_count: u64,
     pages_per_second: u64,
+    log_bytes_per_second: u64,
     shards: Vec<PageShard>,
     compute_zone: Option<&'static str>,
 }
@@ -37,6 +38,7 @@ impl Cluster {
         let build_tenant = |&(byte_count, pages_per_second)| Tenant {
             byte_count,
             pages_per_second,
+            log_bytes_per_second: 0,
             shards: vec![shard.clone()],
             compute_zone: None,
         };
@@ -64,6 +66,7 @@ impl Cluster {
                         current_bytes: compute_share(tenant.byte_count),
                         missing_bytes: 0,
                         is_covered: true,
+                        log_bytes_per_second: tenant.log_bytes_per_second * percent / 100,
                         pages_per_second: compute_share(tenant.pages_per_second)
                             * u64::from(shard.node == node.record.node),
                     });
@@ -90,7 +93,7 @@ impl Cluster {
                 compute_zone: tenant.compute_zone,
             }))
             .collect();
-        let mut planner = Planner::new(&self.topology, &reports, &assignments, CAPACITY);
+        let mut planner = Planner::new(&self.topology, &reports, &assignments, CAPACITY, CAPACITY);
         let mut changes = planner.add_standbys();
         match planner.choose_adjustment() {
             _ if !changes.is_empty() => {}
@@ -231,7 +234,14 @@ fn places_no_standby_beside_an_owner_that_has_not_reported_yet() {
             compute_zone: None,
         },
     )]);
-    let changes = Planner::new(&cluster.topology, &reports, &assignments, CAPACITY).add_standbys();
+    let changes = Planner::new(
+        &cluster.topology,
+        &reports,
+        &assignments,
+        CAPACITY,
+        CAPACITY,
+    )
+    .add_standbys();
     let nodes = changes[&TenantId(0)]
         .iter()
         .flat_map(|change| change.next.iter_nodes());
@@ -268,5 +278,20 @@ fn one_replica_follows_the_compute_to_each_zone_with_at_most_one_move() {
         let nodes = cluster.tenants[0].shards[0].iter_nodes();
         let views = nodes.filter_map(|node| cluster.topology.find_node(&node.name));
         assert_eq!(views.filter(|view| view.record.zone == zone).count(), 1);
+    }
+}
+
+#[test]
+fn separates_busy_writers_but_keeps_their_standbys() {
+    for (zone_size, expected_node_count) in [(3, 8), (1, 3)] {
+        let mut cluster = Cluster::new(&["a", "b", "c"].repeat(zone_size), &[(100, 0); 4]);
+        for tenant in &mut cluster.tenants {
+            tenant.log_bytes_per_second = 3 * CAPACITY;
+        }
+        cluster.run_until_stable();
+        cluster.check_placement();
+        let shards = cluster.tenants.iter().flat_map(|tenant| &tenant.shards);
+        let nodes: BTreeSet<_> = shards.flat_map(PageShard::iter_nodes).collect();
+        assert_eq!(nodes.len(), expected_node_count);
     }
 }

@@ -16,7 +16,7 @@ const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(600);
 const WRITER_LOG_BYTES_MIN: u64 = 64 << 20;
 /// What a download transfers in about the time for which one request waits at a miss.
 const BYTES_PER_REQUEST: u64 = 1 << 20;
-const READ_RATE_TIME_CONSTANT: Duration = Duration::from_secs(10);
+const RATE_TIME_CONSTANT: Duration = Duration::from_secs(10);
 
 /// Exists from a client's first request.
 pub(super) struct Activity {
@@ -27,6 +27,9 @@ pub(super) struct Activity {
     page_count: u64,
     sampled_at: Instant,
     pages_per_second: f64,
+    /// The ingested position at `sampled_at`.
+    sampled_lsn: Option<types::Lsn>,
+    log_bytes_per_second: f64,
     runs: Vec<CurrentRun>,
 }
 
@@ -39,6 +42,8 @@ impl Default for Activity {
             page_count: 0,
             sampled_at: Instant::now(),
             pages_per_second: 0.0,
+            sampled_lsn: None,
+            log_bytes_per_second: 0.0,
             runs: Vec::new(),
         }
     }
@@ -86,9 +91,19 @@ impl BranchCore {
             None => {}
         }
         let elapsed = std::mem::replace(&mut activity.sampled_at, Instant::now()).elapsed();
-        activity.pages_per_second *= (-elapsed.div_duration_f64(READ_RATE_TIME_CONSTANT)).exp();
-        activity.pages_per_second +=
-            std::mem::take(&mut activity.page_count) as f64 / READ_RATE_TIME_CONSTANT.as_secs_f64();
+        let update_rate = |rate: &mut f64, count: u64| {
+            *rate *= (-elapsed.div_duration_f64(RATE_TIME_CONSTANT)).exp();
+            *rate += count as f64 / RATE_TIME_CONSTANT.as_secs_f64();
+        };
+        update_rate(
+            &mut activity.pages_per_second,
+            std::mem::take(&mut activity.page_count),
+        );
+        let previous_lsn = activity.sampled_lsn.replace(lsn).unwrap_or(lsn).min(lsn);
+        update_rate(
+            &mut activity.log_bytes_per_second,
+            lsn.bytes_since(previous_lsn),
+        );
 
         let byte_count: u64 = activity.runs.iter().map(CurrentRun::get_byte_count).sum();
         let priority = if activity.is_coverage_required
@@ -106,6 +121,7 @@ impl BranchCore {
             runs: activity.runs.clone(),
             priority,
             pages_per_second: activity.pages_per_second as u64,
+            log_bytes_per_second: activity.log_bytes_per_second as u64,
         })
     }
 

@@ -33,6 +33,7 @@ pub(crate) struct BranchDemand {
     pub runs: Vec<CurrentRun>,
     pub priority: Priority,
     pub pages_per_second: u64,
+    pub log_bytes_per_second: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -147,11 +148,13 @@ fn list_shard_usage(
     runs: &[&CurrentRun],
     is_covered: bool,
 ) -> Vec<ShardUsage> {
-    let mut read_rates = BTreeMap::<ShardId, u64>::new();
+    let mut rates = BTreeMap::<ShardId, (u64, u64)>::new();
     for branch in branches {
-        *read_rates.entry(branch.shard).or_default() += branch.pages_per_second;
+        let (read_rate, log_rate) = rates.entry(branch.shard).or_default();
+        *read_rate += branch.pages_per_second;
+        *log_rate += branch.log_bytes_per_second;
     }
-    let build_usage = |(shard, pages_per_second)| {
+    let build_usage = |(shard, (pages_per_second, log_bytes_per_second))| {
         let runs = runs.iter().filter(|run| run.shard == shard);
         ShardUsage {
             tenant,
@@ -160,7 +163,8 @@ fn list_shard_usage(
             missing_bytes: runs.map(|run| run.count_missing_bytes()).sum(),
             is_covered,
             pages_per_second,
+            log_bytes_per_second,
         }
     };
-    read_rates.into_iter().map(build_usage).collect()
+    rates.into_iter().map(build_usage).collect()
 }
