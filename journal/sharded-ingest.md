@@ -50,6 +50,13 @@ commit statuses, so they will scale less well. An unsharded tenant's stream is s
 The counter shows few. That build did not inline small copies in the record parser, and the load average was up to 184, at which
 the splitter's low-priority threads get little time.
 
+**Another wrong guess.** With compressed frames, on an idle machine, four shards reached 116–159 MB/s against 128–137 for one, and
+the log nodes used about one core in sum. That looked like serial splits of the journal. Splitting six reads ahead, in parallel, gave
+130–189 MB/s against 129–207 without it (five alternating runs of 481 MB on a loaded machine), and was not committed. The counters
+then showed that the backlog comes from the archive, twelve objects at a time. In one traced run it had arrived after 1.5 s of 2.7.
+In another, the page nodes used about two thirds of the time, and uploaded their layers only at the end. So the start and the last
+flush weigh heavily on a backlog this short. A longer one was not measured.
+
 ## Version 0.1.0
 
 `bunting bench shards --shards 1,2,4 --rows 1000000`. Each page node is confined to one core. The backlog is 481 MB of 80-byte insert records. These are three runs of commit

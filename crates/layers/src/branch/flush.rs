@@ -27,7 +27,8 @@ impl Branch {
         if self.core.is_standby {
             return Ok(());
         }
-        self.core.flush_memtables().await
+        self.core.flush_memtables().await?;
+        self.core.fence_earlier_assignments().await
     }
 }
 

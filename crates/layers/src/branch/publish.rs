@@ -89,30 +89,46 @@ impl BranchCore {
         })
     }
 
-    /// Fences the nearest shard that this one was split from, and returns its final state.
+    /// Until this has succeeded, an earlier owner may delete runs that this handle's manifest names.
+    pub(super) async fn fence_earlier_assignments(self: &Arc<Self>) -> Result<()> {
+        let is_inherited = {
+            let manifest = self.get_manifest();
+            manifest.version > 0 && manifest.generation.assignment < self.assignment_generation
+        };
+        if is_inherited {
+            self.run_detached(self.clone().take_over()).await?;
+        }
+        Ok(())
+    }
+
+    /// Fences the shards that this one was split from, and returns the nearest one's final state.
     async fn adopt_parent_shard(&self) -> Result<Option<Manifest>> {
         let shards: Vec<ShardId> = list_parent_shards(self.shard).collect();
-        loop {
+        'attempts: loop {
             let mut fetches = Vec::new();
             shards
                 .iter()
                 .for_each(|&shard| fetches.push(self.fetch_manifest(shard)));
-            let mut candidates = shards.iter().zip(try_join_all(fetches).await?);
-            let Some((&shard, (mut manifest, version))) =
-                candidates.find_map(|(shard, stored)| Some((shard, stored?)))
+            let mut candidates = try_join_all(fetches).await?.into_iter().enumerate();
+            let Some((index, (mut manifest, version))) =
+                candidates.find_map(|(index, stored)| Some((index, stored?)))
             else {
                 return Ok(None);
             };
+            let objects = &self.store.cache.objects;
+            let mut writes = Vec::new();
             if manifest.generation != Generation::SPLIT {
                 manifest.generation = Generation::SPLIT;
                 (manifest.version, manifest.writer_id) = (manifest.version + 1, 0);
+                writes.push((shards[index], Some(&version)));
+            }
+            // A shard in between may be open without a manifest, and could delete the adopted runs.
+            writes.extend(shards[..index].iter().rev().map(|&shard| (shard, None)));
+            for (shard, expected) in writes {
                 let (key, bytes) = (get_manifest_key(self.key, shard), manifest.encode());
-                let objects = &self.store.cache.objects;
-                let outcome = objects
-                    .compare_and_swap(&key, Some(&version), bytes.into())
-                    .await?;
-                if !matches!(outcome, CasOutcome::Written(_)) {
-                    continue;
+                let outcome = objects.compare_and_swap(&key, expected, bytes.into());
+                if !matches!(outcome.await?, CasOutcome::Written(_)) {
+                    continue 'attempts;
                 }
             }
             manifest.generation = Generation::default();

@@ -140,6 +140,45 @@ async fn read_in_progress_keeps_the_layers_that_cleanup_drops() {
     wait_until_garbage_is_deleted(&bucket, &[&branch]).await;
 }
 
+/// The halves would otherwise delete the unsplit shard's layers, which the quarter still names.
+#[tokio::test(flavor = "multi_thread")]
+async fn second_split_fences_shards_that_have_no_manifest() {
+    let (bucket, mut log) = (Bucket::default(), Log::default());
+    let node = bucket.start_node(1, create_small_options());
+    write_updates(&[&node.open_root()], &mut log, 3000).await;
+    let mut shards = Vec::new();
+    for (index, count) in [(0, 2), (1, 2), (0, 4)] {
+        let shard = node.open_shard(0, ShardId { index, count }, START_LSN, None);
+        assert_eq!(shard.get_checkpoint().await.unwrap().lsn, log.get_end_lsn());
+        shards.push(shard);
+    }
+    write_updates(&[&shards[1]], &mut log, 5000).await;
+    shards[1]
+        .collect_garbage(log.get_end_lsn(), &[])
+        .await
+        .unwrap();
+    let ingest_result = log.ingest_records(&shards[0], 20).await;
+    let result = ingest_result.and(shards[0].flush_memtables().await);
+    assert!(matches!(result, Err(Error::Fenced { .. })), "{result:?}");
+    assert_eq!(shards[2].verify_runs().await.unwrap().problems, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn flush_with_nothing_to_write_fences_the_previous_owner() {
+    let (bucket, mut log) = (Bucket::default(), Log::default());
+    let nodes = [1, 2].map(|generation| bucket.start_node(generation, create_small_options()));
+    write_updates(&[&nodes[0].open_root()], &mut log, 100).await;
+    let open_shard =
+        |node: &Node, index| node.open_shard(0, ShardId { index, count: 2 }, START_LSN, None);
+    let previous = open_shard(&nodes[0], 0);
+    previous.get_checkpoint().await.unwrap();
+    open_shard(&nodes[1], 0).flush_memtables().await.unwrap();
+    write_updates(&[&open_shard(&nodes[1], 1)], &mut log, 100).await;
+    let ingest_result = log.ingest_records(&previous, 20).await;
+    let result = ingest_result.and(previous.flush_memtables().await);
+    assert!(matches!(result, Err(Error::Fenced { .. })), "{result:?}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn split_shards_share_layers_until_neither_needs_them() {
     let (bucket, mut log) = (Bucket::default(), Log::default());
