@@ -10,16 +10,23 @@ end and extends the newest run by one. If that LSN is a branch point, the run is
 is not in the lineage. The search now returns every key there, and the seed is part of each run. It takes a record
 that ends one byte above a branch point, which PostgreSQL's aligned WAL should not produce.
 
-## A run's object did not exist (5 runs, fixed)
+## A run's object did not exist (5 runs, three causes)
 
 Seeds 27 (twice), 129, 4098 and 52499 got `Error::Damaged`: four times in `list_changed_keys`, and once in
 `read_values` (52499). It depends on the schedule, since seeds 27 and 129 pass in most runs.
 
-After each of three further failures, a new owner read every retained LSN from the stored manifests, and verified
-every run. So nothing was lost: only the failing handle's manifest was outdated. The model fences previous owners
-with a flush, which wrote nothing if the new owner had no memtable. A previous owner's cleanup could then delete a run
-that the new owner had loaded, at once, because the test's `layer_deletion_grace` is zero. A flush now always
-completes the takeover. The model is unchanged.
+After each of 16 further failures, a new owner read the retained LSNs from the stored manifests, and verified
+every run. So nothing was lost: only the reader's manifest was outdated. The test's `layer_deletion_grace` is zero.
+
+| Seed | Cause | Evidence |
+|---|---|---|
+| 52499 | The model fences previous owners with a flush, which wrote nothing if the new owner had no memtable. A flush now completes the takeover | A test of that schedule. The seed has not failed since, but was not traced |
+| 4098 | After a split, a shard deletes a shared run once no sibling's stored manifest names it. Only the grace protects a sibling's read in progress | A trace of manifests and deletions. With a grace of 2 s, this seed and 129 did not fail in nine runs |
+| 27 | The model reopens a fenced handle, but its children keep reading through the old one | Reads through the fenced handle were counted, while every current handle verified |
+
+The first fix was wrongly thought to cover all seeds. The last two still fail at times, outside the default seeds. A page
+node answers this error by checking its ownership and repeating the read, and the model does neither. It should do the
+same, and still fail if the stored manifest names the missing run.
 
 ## A wrong guess that was a fault too (fixed)
 
