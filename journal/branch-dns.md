@@ -33,6 +33,15 @@ URL would keep it, but not every driver accepts those. So the answer has three a
 `--dns-address-count 1` suits a network that reorders them. Clients then leave a dead proxy only once the controllers
 have detected it and the TTL of one second has passed.
 
+The reordering is real. With the client and two proxies in one subnet, glibc returned the second address first,
+because it shared a longer prefix with the client's. Every measurement therefore used one address.
+
+## Result
+
+pgbench from another machine got 0.95–1.06 of the peer's rate by the branch's name, and 0.33–0.50 through a proxy on a
+third machine. On the 400-tenant mix, the proxies' CPU fell from 130 to 2 µs for each commit. In the fleet, 91,294 sessions
+were passed and 1,781 relayed. [fleet.md](../docs/performance/fleet.md) has the runs.
+
 ## What stays relayed
 
 A query changes nothing, so it cannot know that the wake which follows will move the compute off an overloaded
