@@ -34,7 +34,7 @@ Only the last was built, beside the relay.
 ## Result of passing
 
 Commit 25767ec, 32 clients on 32 cores, medians of three runs in transactions a second.
-[commit.md](../docs/performance/commit.md#socket-passing) has every run and the commands.
+[commit.md](../docs/performance/commit.md#socket-passing) has the ranges and the commands.
 
 | Workload | Passed | Relayed | Loss | Proxy CPU for a relayed transaction | Peer, with no proxy |
 |---|---|---|---|---|---|

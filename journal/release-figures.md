@@ -1,0 +1,72 @@
+# Measuring 0.2.0 on an idle machine
+
+The performance pages cited nine commits and many single runs, most of them from before the changes to the log and the
+read path. The aim was three measurements of each figure, in about an hour of one 32-core virtual machine.
+
+Loading 20 GB takes about three minutes, so the dense phases and the faults were repeated on one cluster instead of on three.
+Those measurements are not independent: the index-only scan read 24,000, 34,000 and 77,000 pages as the tenant aged.
+
+## Dense, commit c12b21b
+
+| Offered | Commits a second, in order | p99, ms |
+|---|---|---|
+| 15,000, with restores | 14,624, 14,925, 15,092 | 3,115, 477, 1,025 |
+| Unthrottled | 15,875, 13,437, 15,159 | 13.7, 19.6, 14.9 |
+
+The target rate is the ceiling, so the first p99 measures a backlog. For that reason the faults ran at 10,000.
+
+Four shards ingested 159, 140 and 116 MB/s, and one 137, 129 and 128. The log nodes' 2.7, 3.0 and 3.7 s of CPU time are
+88% of each run's duration, which points to a serial split. No profile confirms it.
+
+## Against 0.1.0, commit 3b7c403
+
+Each version ran its own benchmark client. The host was busier than in the dense runs.
+
+| Measure, in order | 936737d | 3b7c403 |
+|---|---|---|
+| Main job, tps | 38,385, 29,486, 38,096 | 32,298, 27,804, 33,284 |
+| Its CPU time for each commit, µs | 415, 463, 391 | 410, 457, 389 |
+| Of that, the compute host | 27, 33, 27 | 32, 36, 31 |
+| Peak memory of the page node, MB | 1,090, 1,068, 1,111 | 701, 675, 719 |
+| Cold restore p50, ms | 490, 348, 413 | 535, 546, 493 |
+| Cold scan, MB/s | 737, 1,124, 1,156 | 964, 871, 779 |
+| `ingest --duration 6s --accounts 100000`, ledger, MB/s | 378 | 311 |
+| The same in MB per CPU second, and after compaction | 116, 63 | 85, 72 |
+| Small records, MB/s | 117 | 110 |
+| The same in MB per CPU second, and after compaction | 52, 29 | 31, 23 |
+
+The main job lost throughput at equal CPU time, so a commit waits longer somewhere. Compressing frames on the commit path is
+one untested guess. The other losses are not explained.
+
+## What failed
+
+All three runs of `bench migrations` reached a timeout of 200 s in the phase `idle-transaction`. The timeout came from a
+guess that a run takes 100 s, and the scenario prints its figures only at the end. That used up the time for pgbench and
+the other ingest runs, so those pages keep the figures of 0.1.0, as does the page on space.
+
+## 0.1.0 against `baseline`
+
+Runs of the tag [`baseline`](baseline.md), commit 310dc53, alternated with those of 857e219
+in the first two rows, and of 7feb566 in the others. Each cell lists all three.
+
+| Measure | `baseline` | Bunting | Stock PostgreSQL with two standbys |
+|---|---|---|---|
+| Restore during an unlimited load, p50 in ms | 162, 159, 160 | 103, 105, 99 | 7,152, 8,025, 7,575 |
+| The same, slowest of 15 | 318, 188, 266 | 138, 196, 133 | |
+| Cold restore, p50 in ms | 537, 613, 540 | 401, 399, 387 | |
+| The same, slowest of 8 | 717, 720, 693 | 528, 490, 476 | |
+| Cold scan, MB/s | 726, 763, 756 | 1,151, 1,106, 1,170 | |
+| Scan with a warm page node, MB/s | 887, 855, 901 | 1,275, 1,168, 1,287 | |
+| Point read, p50 in ms | 0.46, 0.49, 0.48 | 0.53, 0.47, 0.53 | |
+
+The main job reached 37.0, 39.2 and 37.2 thousand tps at 857e219, and 29.7, 26.2 and 26.8 at `baseline`, with a p99 of
+5.1–5.5 ms against 37–41 ms. pgbench at 8d4d2dc, in thousand tps:
+
+| Script | Clients | `baseline` | Bunting | Peer | Ratio to the peer | Target |
+|---|---|---|---|---|---|---|
+| simple-update | 1 | 0.79 (0.74–0.82) | 0.84 (0.79–0.89) | 0.64 (0.60–0.73) | 1.23 (1.14–1.49) | **1.75: missed** |
+| | 32 | 16.4 (14.5–16.5) | 16.6 (12.7–16.8) | 11.5 (8.9–11.7) | 1.44 (1.43–1.44) | 1.4 |
+| | 128 | 26.6 (22.5–29.1) | 30.3 (20.3–32.2) | 20.3 (16.4–22.0) | 1.46 (1.24–1.49) | 1.4 |
+| tpcb-like | 1 | 0.68 (0.65–0.75) | 0.66 (0.63–0.71) | 0.54 (0.53–0.60) | 1.20 (1.18–1.22) | **1.75: missed** |
+| | 32 | 11.9 (10.5–12.8) | 11.5 (8.2–11.9) | 9.3 (7.6–9.5) | 1.24 (1.08–1.25) | **1.4: missed** |
+| | 128 | 19.0 (15.3–20.3) | 18.5 (16.3–19.7) | 14.8 (11.8–15.7) | 1.25 (1.25–1.38) | **1.4: missed** |
