@@ -87,6 +87,7 @@ the test was being written, and the runs of `18eba14` and `604bfec` that passed 
 | `79718f6` | `--observe 60s` with a million rows and no rate limit, while four nodes were killed | 124,467 | 61 | 57 | 17 | None |
 | `9398c89` | All 44 scenarios | 320,898 | 908 | 744 | 151 | None |
 | `7e08a81` | All 44 scenarios, divided over three clusters | 353,739 | 948 | 732 | 172 | None |
+| `e2f2765` | `--tenants 8 --rounds 0 --restarts 300`; one unexplained commit gap of 10.1 s in `diverge-log-tails` | 57,428 | 243 | 403 | 11 | None |
 
 ## Not checked
 
