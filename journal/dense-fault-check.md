@@ -88,6 +88,7 @@ the test was being written, and the runs of `18eba14` and `604bfec` that passed 
 | `9398c89` | All 44 scenarios | 320,898 | 908 | 744 | 151 | None |
 | `7e08a81` | All 44 scenarios, divided over three clusters | 353,739 | 948 | 732 | 172 | None |
 | `e2f2765` | `--tenants 8 --rounds 0 --restarts 300`; one unexplained commit gap of 10.1 s in `diverge-log-tails` | 57,428 | 243 | 403 | 11 | None |
+| `a8afaf1` | The suite's short runs | | | | | `Recovery`: a compute host panicked on an overflow in its CPU average. `Refusals`: an instant was named as reachable, and then refused |
 
 ## Not checked
 
