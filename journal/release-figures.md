@@ -42,7 +42,8 @@ one untested guess. The other losses are not explained.
 
 All three runs of `bench migrations` reached a timeout of 200 s in the phase `idle-transaction`. The timeout came from a
 guess that a run takes 100 s, and the scenario prints its figures only at the end. That used up the time for pgbench and
-the other ingest runs, so those pages keep the figures of 0.1.0, as does the page on space.
+the other ingest runs, so those pages keep the figures of 0.1.0, as does the page on space. Run separately, with a debug build on
+a loaded machine, `idle-transaction` finished in 58 s and `shared-rewrite` in 145 s, so neither hung there.
 
 ## 0.1.0 against `baseline`
 
