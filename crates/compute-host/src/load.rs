@@ -1,6 +1,6 @@
 //! The host's capacity, and the report from which controllers decide to move its computes.
 
-use crate::{host::Host, options::ComputeOptions};
+use crate::{host::Host, options::ComputeOptions, sharing::convert_to_millicores};
 use nix::time::ClockId;
 use parking_lot::Mutex;
 use procfs::{Current, Meminfo};
@@ -53,11 +53,11 @@ impl LoadReporter {
         if time >= sample.time + OWN_SAMPLE_INTERVAL
             && let Ok(cpu_time) = ClockId::CLOCK_PROCESS_CPUTIME_ID.now().map(Duration::from)
         {
-            let core_count = (cpu_time - sample.cpu_time).div_duration_f64(time - sample.time);
+            let used_time = cpu_time.saturating_sub(sample.cpu_time);
             *sample = CpuSample {
                 time,
                 cpu_time,
-                millicores: (core_count * 1000.0) as u32,
+                millicores: convert_to_millicores(used_time, time - sample.time),
             };
         }
         sample.millicores

@@ -25,6 +25,12 @@ const BUSY_MILLICORES_MIN: u32 = 750;
 const SMOOTHING_SAMPLE_COUNT: u32 = 6;
 /// Reading the memory costs a file for each process.
 const MEMORY_SAMPLE_INTERVAL: Duration = Duration::from_secs(8);
+/// Above any real use, and low enough that sums of samples fit a `u32` after a CPU clock has jumped.
+const SAMPLE_MILLICORES_MAX: u32 = 1_000_000;
+
+pub fn convert_to_millicores(cpu_time: Duration, elapsed_time: Duration) -> u32 {
+    ((cpu_time.div_duration_f64(elapsed_time) * 1000.0) as u32).min(SAMPLE_MILLICORES_MAX)
+}
 
 /// One compute during the last sample interval.
 #[derive(Clone, Copy, Debug, Default)]
@@ -117,7 +123,7 @@ impl<'a> UsageMonitor<'a> {
         self.cpu_time += used_time;
         metrics::counter!("bunting_compute_cpu_microseconds_total")
             .increment(used_time.as_micros() as u64);
-        (used_time.div_duration_f64(self.sampled_at - previous_time) * 1000.0) as u32
+        convert_to_millicores(used_time, self.sampled_at - previous_time)
     }
 
     pub fn measure_memory_bytes(&mut self) -> u64 {
@@ -174,6 +180,13 @@ mod tests {
             },
         );
         key
+    }
+
+    #[test]
+    fn bounds_the_sample_of_a_cpu_clock_that_jumps() {
+        let second = Duration::from_secs(1);
+        assert_eq!(convert_to_millicores(second / 4, second), 250);
+        assert_eq!(convert_to_millicores(second * 5_000_000, second), 1_000_000);
     }
 
     #[test]
