@@ -90,6 +90,13 @@ the test was being written, and the runs of `18eba14` and `604bfec` that passed 
 | `e2f2765` | `--tenants 8 --rounds 0 --restarts 300`; one unexplained commit gap of 10.1 s in `diverge-log-tails` | 57,428 | 243 | 403 | 11 | None |
 | `a8afaf1` | The suite's short runs | | | | | `Recovery`: a compute host panicked on an overflow in its CPU average. `Refusals`: an instant was named as reachable, and then refused |
 
+The panic followed a clock step of 30 days, which libfaketime also applies to CPU clocks. A sample is now bounded.
+
+The refusal is not fixed, and the rule is unchanged. A future time was refused with the present as the nearest instant, after the
+head had been archived. The log quorum failed 0.2 s later. The archive alone cannot prove that nothing was committed after its last
+commit, eight seconds earlier, so the second request was refused with that instant. A fix must store the first request's proof
+(the time and the head) where every controller can read it.
+
 ## Not checked
 
 - Separate machines, power loss and one-way partitions.
