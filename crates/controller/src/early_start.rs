@@ -4,7 +4,7 @@
 //! catalog. If the branch is never published, its compute and its log are removed.
 
 use crate::{Controller, purge, routes};
-use catalog::{PasswordSeed, TenantRecord};
+use catalog::{PasswordSeed, Refusal, TenantRecord};
 use control_protocol::{BranchFactory, error::Result};
 use std::{sync::Arc, time::Duration};
 use tokio::task::JoinHandle;
@@ -75,13 +75,15 @@ async fn remove_if_unpublished(
     id: BranchId,
 ) -> Result<()> {
     // A write whose outcome was unknown could still arrive. Any later write makes it fail.
-    let update = controller.catalog.update_tenant(draft, |record| {
+    // A deleted tenant can be undeleted, so its record is written too. The update is refused only
+    // once the tenant's deletion is final.
+    let update = controller.catalog.update_logs(draft, |record| {
         record.version += 1;
         Ok(())
     });
     match update.await {
         Ok(tenant) if tenant.branches.contains_key(&id) => Ok(()),
-        Ok(_) | Err(catalog::Error::Refused(_)) => {
+        Ok(_) | Err(catalog::Error::Refused(Refusal::UnknownTenant { .. })) => {
             purge::purge_unpublished_branch(controller, draft, draft.get_branch(id)?).await
         }
         Err(error) => Err(error.into()),
