@@ -2,6 +2,7 @@
 
 use crate::{ApiError, ErrorCode};
 use jiff::{Span, civil, tz::TimeZone};
+use std::time::Duration;
 use types::Timestamp;
 
 const EXAMPLES: &str = "2027-01-06T13:05:09Z, \"2027-01-06 14:05:09.12+01\" or \"10 minutes ago\"";
@@ -52,7 +53,9 @@ fn parse_expression(text: &str) -> Result<Expression, ApiError> {
         .replace(" +", "+")
         .replace(" -", "-");
     if let Ok(time) = instant.parse::<jiff::Timestamp>() {
-        return Ok(Expression::Instant(truncate_to_microseconds(time)));
+        // The parser reads second 60 as 59. As in PostgreSQL, it is the next minute's second 0.
+        let carry = Duration::from_secs(has_second_60(&instant).into());
+        return Ok(Expression::Instant(truncate_to_microseconds(time) + carry));
     }
     if instant.parse::<civil::DateTime>().is_ok() {
         return Err(refuse_text(
@@ -66,6 +69,13 @@ fn parse_expression(text: &str) -> Result<Expression, ApiError> {
             &format!("expected a date and time with an offset, or a relative time: {EXAMPLES}"),
         )
     })
+}
+
+fn has_second_60(instant: &str) -> bool {
+    let (_, time) = instant.split_once(['T', ' ']).unwrap_or_default();
+    let characters = time.chars().filter(|character| *character != ':');
+    let digits = characters.take_while(char::is_ascii_digit);
+    digits.skip(4).eq(['6', '0'])
 }
 
 fn add_span(text: &str, now: Timestamp, span: Span) -> Result<Timestamp, ApiError> {
@@ -112,6 +122,18 @@ mod tests {
         assert_eq!(parse_time("now", NOW), Ok(NOW));
         let time = parse_time("2 days ago", NOW).unwrap();
         assert_eq!(time.to_string(), "2027-01-04T13:15:09.120000Z");
+    }
+
+    #[test]
+    fn reads_second_60_as_the_next_minute() {
+        for (text, expected) in [
+            ("2026-12-31T23:59:60Z", "2027-01-01T00:00:00.000000Z"),
+            ("2027-01-06 14:05:60.5 +01", "2027-01-06T13:06:00.500000Z"),
+            ("20270106t130560z", "2027-01-06T13:06:00.000000Z"),
+            ("2027-01-06T13:05:59.60Z", "2027-01-06T13:05:59.600000Z"),
+        ] {
+            assert_eq!(parse_time(text, NOW).unwrap().to_string(), expected);
+        }
     }
 
     #[test]
