@@ -1,10 +1,12 @@
 //! Finding the service, and calling it with retries.
 
+mod preconditions;
+
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
-use api::{ErrorBody, ErrorCode};
+use api::{ApiError, ErrorBody, ErrorCode, Preconditions, RequestTarget};
 use reqwest::{Certificate, Url};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -19,6 +21,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A restore or a GET leaves a controller that is silent for this long, if another one answers.
 const EARLY_PROBE_TIMEOUT: Duration = Duration::from_millis(400);
 const EARLY_PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// Background work changes the cluster's version too.
+const CLUSTER_VERSION_RETRY_COUNT: usize = 10;
 
 /// Where the REST API is.
 #[derive(Clone, clap::Args)]
@@ -43,6 +47,40 @@ pub struct Service {
     http: reqwest::Client,
     urls: Vec<Url>,
     token: String,
+}
+
+/// What the attempts of one call share.
+struct CallState<'a> {
+    method: Method,
+    /// The segments after `/v1`.
+    path: &'a [&'a str],
+    idempotency_key: String,
+    preconditions: Preconditions,
+    has_unanswered_attempt: bool,
+}
+
+impl<'a> CallState<'a> {
+    fn new(method: Method, path: &'a [&'a str]) -> Self {
+        Self {
+            method,
+            path,
+            idempotency_key: format!("{:032x}", rand::random::<u128>()),
+            preconditions: Preconditions::default(),
+            has_unanswered_attempt: false,
+        }
+    }
+
+    /// A refusal promises that nothing has changed, but an unanswered attempt may still complete.
+    fn convert_refusal(&self, error: ApiError) -> ApiError {
+        let is_read_only =
+            self.method == Method::GET || matches!(self.path, ["tenants", _, "diff" | "verify"]);
+        if is_read_only || !self.has_unanswered_attempt || error.code == ErrorCode::Unavailable {
+            return error;
+        }
+        ErrorCode::Unavailable.with_message(format!(
+            "an unanswered attempt may still take effect, and its repetition was refused: {error}"
+        ))
+    }
 }
 
 impl ApiOptions {
@@ -115,6 +153,10 @@ fn refuse_value(message: impl std::fmt::Display) -> anyhow::Error {
     ErrorCode::InvalidValue.with_message(message).into()
 }
 
+fn parse_response<T: DeserializeOwned>(base: &Url, body: &[u8]) -> anyhow::Result<T> {
+    serde_json::from_slice(body).with_context(|| format!("{base} is not a Bunting API"))
+}
+
 fn parse_url(text: &str) -> anyhow::Result<Url> {
     if object_client::is_cleartext_outside_loopback(text) {
         return Err(refuse_value(format!(
@@ -136,15 +178,18 @@ impl Service {
         self.query_resource(path, &[] as &[(); 0]).await
     }
 
+    /// Without `tenant_id`, deletes the tenant that has `name` at the start of this call.
     pub async fn delete_tenant(
         &self,
         name: &str,
+        tenant_id: Option<String>,
         parameters: api::DeleteTenant,
     ) -> anyhow::Result<api::TenantName> {
-        self.send_request(Method::DELETE, &["tenants", name], |request| {
-            request.query(&parameters)
-        })
-        .await
+        let path = ["tenants", name];
+        let mut call = CallState::new(Method::DELETE, &path);
+        call.preconditions.tenant_id = tenant_id;
+        self.send_request(call, |request| request.query(&parameters))
+            .await
     }
 
     /// Sends GET with `parameters` as the query string.
@@ -153,8 +198,10 @@ impl Service {
         path: &[&str],
         parameters: &impl Serialize,
     ) -> anyhow::Result<T> {
-        self.send_request(Method::GET, path, |request| request.query(parameters))
-            .await
+        self.send_request(CallState::new(Method::GET, path), |request| {
+            request.query(parameters)
+        })
+        .await
     }
 
     pub async fn call_endpoint<T: DeserializeOwned>(
@@ -163,7 +210,7 @@ impl Service {
         path: &[&str],
         body: &impl Serialize,
     ) -> anyhow::Result<T> {
-        self.send_request(method, path, |request| request.json(body))
+        self.send_request(CallState::new(method, path), |request| request.json(body))
             .await
     }
 
@@ -172,7 +219,8 @@ impl Service {
         method: Method,
         path: &[&str],
     ) -> anyhow::Result<T> {
-        self.send_request(method, path, |request| request).await
+        self.send_request(CallState::new(method, path), |request| request)
+            .await
     }
 
     /// Returns a successful response whose body is still to be read.
@@ -183,8 +231,7 @@ impl Service {
         body: &impl Serialize,
     ) -> anyhow::Result<reqwest::Response> {
         self.exchange_request(
-            method,
-            path,
+            CallState::new(method, path),
             |request| request.json(body),
             async |response| Ok(response),
         )
@@ -193,41 +240,71 @@ impl Service {
 
     async fn send_request<T: DeserializeOwned>(
         &self,
-        method: Method,
-        path: &[&str],
+        call: CallState<'_>,
         complete: impl Fn(reqwest::RequestBuilder) -> reqwest::RequestBuilder,
     ) -> anyhow::Result<T> {
         let read = async |response: reqwest::Response| {
             Ok((response.url().join("/"), response.bytes().await?))
         };
-        let (base, body) = self.exchange_request(method, path, complete, read).await?;
-        let base = base?;
-        serde_json::from_slice(&body).with_context(|| format!("{base} is not a Bunting API"))
+        let (base, body) = self.exchange_request(call, complete, read).await?;
+        parse_response(&base?, &body)
     }
 
-    /// `path` holds the segments after `/v1`. Every attempt carries the same idempotency key.
+    /// Reads the preconditions of `call` first, unless it has some.
     async fn exchange_request<T>(
         &self,
-        method: Method,
-        path: &[&str],
+        mut call: CallState<'_>,
         complete: impl Fn(reqwest::RequestBuilder) -> reqwest::RequestBuilder,
         read: impl AsyncFn(reqwest::Response) -> reqwest::Result<T>,
     ) -> anyhow::Result<T> {
         // An empty or dotted segment would change which operation the URL names.
-        for segment in path {
+        for segment in call.path {
             node::parse_name(segment).map_err(refuse_value)?;
         }
-        let key = format!("{:032x}", rand::random::<u128>());
+        let sample = complete(self.http.post(self.urls[0].clone())).build()?;
+        let bytes = sample.body().and_then(reqwest::Body::as_bytes);
+        let body = serde_json::from_slice(bytes.unwrap_or(b"{}"))?;
+        if call.preconditions == Preconditions::default()
+            && let Some(target) = preconditions::find_target(&call.method, call.path, &body)
+        {
+            call.preconditions = self.read_preconditions(call.path, &target).await?;
+        }
+        let mut retry_count = 0;
+        loop {
+            let error = match self.send_attempts(&mut call, &complete, &read).await {
+                Ok(value) => return Ok(value),
+                Err(error) => error.downcast::<ApiError>()?,
+            };
+            if error.code != ErrorCode::PreconditionFailed
+                || call.preconditions.cluster_version.is_none()
+                || retry_count == CLUSTER_VERSION_RETRY_COUNT
+            {
+                return Err(call.convert_refusal(error).into());
+            }
+            retry_count += 1;
+            call.preconditions = self
+                .read_preconditions(call.path, &RequestTarget::default())
+                .await?;
+        }
+    }
+
+    /// Repeats `call` until a controller answers it.
+    async fn send_attempts<T>(
+        &self,
+        call: &mut CallState<'_>,
+        complete: &impl Fn(reqwest::RequestBuilder) -> reqwest::RequestBuilder,
+        read: &impl AsyncFn(reqwest::Response) -> reqwest::Result<T>,
+    ) -> anyhow::Result<T> {
+        let (method, path) = (call.method.clone(), call.path);
         let mut first_failure_at = None;
-        let mut has_unanswered_attempt = false;
         let mut may_switch_early = self.urls.len() > 1
             && (method == Method::GET || matches!(path, ["tenants", _, "restores"]));
         loop {
             let base = self.choose_controller().await;
             let request = self.http.request(method.clone(), build_url(base, path));
-            let request = request
+            let request = preconditions::add_headers(request, &call.preconditions)
                 .bearer_auth(&self.token)
-                .header(api::IDEMPOTENCY_KEY_HEADER, &key);
+                .header(api::IDEMPOTENCY_KEY_HEADER, &call.idempotency_key);
             let exchange = async {
                 let response = complete(request).send().await?;
                 reqwest::Result::Ok(match response.status() {
@@ -237,16 +314,16 @@ impl Service {
             };
             let result = tokio::select! {
                 result = exchange => result.map_err(|error| {
-                    has_unanswered_attempt |= !error.is_connect();
+                    call.has_unanswered_attempt |= !error.is_connect();
                     anyhow!(error.without_url())
                 }),
                 () = self.wait_until_unresponsive(base) => {
-                    has_unanswered_attempt = true;
+                    call.has_unanswered_attempt = true;
                     Err(anyhow!("it has stopped answering"))
                 }
                 () = self.wait_for_better_controller(base), if may_switch_early => {
                     may_switch_early = false;
-                    has_unanswered_attempt = true;
+                    call.has_unanswered_attempt = true;
                     continue;
                 }
             };
@@ -254,18 +331,6 @@ impl Service {
                 Ok(Ok(value)) => return Ok(value),
                 Ok(Err((status, body))) => {
                     return Err(match serde_json::from_slice::<ErrorBody>(&body) {
-                        // A refusal promises that nothing was created, but an earlier attempt may
-                        // have been accepted while its time was reachable, and still complete.
-                        Ok(ErrorBody { error })
-                            if error.code == ErrorCode::TimeOutOfRange
-                                && has_unanswered_attempt
-                                && method != Method::GET =>
-                        {
-                            let message = format!(
-                                "an unanswered attempt may still take effect, and its repetition was refused: {error}"
-                            );
-                            ErrorCode::Unavailable.with_message(message).into()
-                        }
                         Ok(body) => body.error.into(),
                         Err(_) => anyhow!("{base} answered {status}"),
                     });

@@ -7,6 +7,11 @@ use utoipa::{IntoParams, ToSchema};
 pub struct Branch {
     pub tenant: String,
     pub branch: String,
+    /// Unlike a name, an ID is never reused. The keys of the branch's objects contain both IDs.
+    #[serde(default)]
+    pub tenant_id: String,
+    #[serde(default)]
+    pub branch_id: String,
     pub parent: Option<String>,
     /// The log position at which the branch starts.
     pub lsn: String,
@@ -35,9 +40,6 @@ pub struct BranchDetails {
     #[serde(default)]
     pub standby_page_nodes: Vec<String>,
     pub compute: Option<Compute>,
-    /// The IDs in the keys of the branch's objects.
-    pub tenant_id: String,
-    pub branch_id: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

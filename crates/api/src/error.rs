@@ -29,6 +29,8 @@ pub enum ErrorCode {
     Conflict,
     /// An undo cannot reverse a schema change of the commits, and has changed nothing.
     Irreversible,
+    /// A name or state is no longer the one that the request was meant for. Nothing has changed.
+    PreconditionFailed,
     TimeOutOfRange,
     LimitExceeded,
     /// The request may have taken effect, and is safe to repeat.
@@ -53,6 +55,7 @@ impl ErrorCode {
             Self::Forbidden => 403,
             Self::NotFound => 404,
             Self::AlreadyExists | Self::Conflict => 409,
+            Self::PreconditionFailed => 412,
             Self::TimeOutOfRange | Self::Irreversible => 422,
             Self::LimitExceeded => 429,
             Self::VerificationFailed | Self::Internal => 500,

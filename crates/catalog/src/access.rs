@@ -102,18 +102,13 @@ impl TenantRecord {
         })
     }
 
-    /// Adds a token that was derived in token generation `generation`. A caller whose own token
-    /// (`caller_hash`) has been revoked since its authentication cannot obtain a successor.
+    /// Adds a token that was derived in token generation `generation`.
     pub fn add_token(
         &mut self,
         hash: TokenHash,
         scope: TokenScope,
         generation: u32,
-        caller_hash: Option<TokenHash>,
     ) -> Result<(), Refusal> {
-        if caller_hash.is_some_and(|hash| self.find_authority(hash) != Some(Authority::Tenant)) {
-            return Err(Refusal::RevokedToken);
-        }
         if generation != self.token_generation {
             return Err(Refusal::Outdated);
         }

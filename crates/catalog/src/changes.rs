@@ -12,7 +12,6 @@ use types::{BranchId, LogConfiguration, LogPoint, NodeAddress, Timestamp};
 
 /// Bounds the size of a record. Deleted branches count until they are purged.
 const BRANCH_COUNT_MAX: usize = 50_000;
-const RECENT_OPERATION_COUNT_MAX: usize = 1000;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
@@ -30,6 +29,14 @@ pub enum Refusal {
     TooManyBranches { tenant: String },
     #[error("tenant {tenant:?} has reached the limit of {TOKEN_COUNT_MAX} tokens")]
     TooManyTokens { tenant: String },
+    #[error("the name {tenant:?} now belongs to another tenant than the request was meant for")]
+    OtherTenant { tenant: String },
+    #[error("the name {branch:?} now belongs to another branch than the request was meant for")]
+    OtherBranch { branch: String },
+    #[error("the {subject} that this idempotency key created no longer exists")]
+    RemovedResult { subject: &'static str },
+    #[error("the tenant was deleted during the request, which may have taken effect before that")]
+    DeletedDuringWrite,
     #[error("the API token is revoked")]
     RevokedToken,
     #[error("this API token does not manage branch {branch:?}")]
@@ -60,46 +67,6 @@ pub struct NewBranch {
 }
 
 impl TenantRecord {
-    /// Applies `change` unless `operation` has been applied. An attempt that a paused controller
-    /// completes after the client's retry therefore undoes no later request.
-    pub fn apply_once(
-        &mut self,
-        operation: OperationId,
-        branch: Option<BranchId>,
-        change: impl FnOnce(&mut Self) -> Result<(), Refusal>,
-    ) -> Result<(), Refusal> {
-        if self.find_operation(operation).is_none() {
-            change(self)?;
-            if self.recent_operations.len() >= RECENT_OPERATION_COUNT_MAX {
-                self.recent_operations.remove(0);
-            }
-            self.recent_operations.push((operation, branch));
-        }
-        Ok(())
-    }
-
-    /// Returns the branch to which `operation` has been applied, or else the result of `find`. The
-    /// name in a repeated request may belong to another branch by now.
-    pub fn resolve_branch(
-        &self,
-        operation: OperationId,
-        find: impl FnOnce(&Self) -> Result<&BranchRecord, Refusal>,
-    ) -> Result<BranchId, Refusal> {
-        match self.find_operation(operation) {
-            Some((_, Some(id))) => Ok(*id),
-            _ => Ok(find(self)?.id),
-        }
-    }
-
-    pub(crate) fn find_operation(
-        &self,
-        operation: OperationId,
-    ) -> Option<&(OperationId, Option<BranchId>)> {
-        self.recent_operations
-            .iter()
-            .find(|(applied, _)| *applied == operation)
-    }
-
     pub fn add_branch(&mut self, new: NewBranch) -> Result<(), Refusal> {
         if self.find_created_branch(new.operation).is_some() {
             return Ok(());
@@ -262,6 +229,7 @@ impl TenantRecord {
             ..
         } = self.get_live_branch(replaced)?.clone();
         self.check_name_is_free(replaced_name)?;
+        self.record_operation(operation.derive_replacement_key(), Some(replaced));
         self.get_branch_mut(replaced)?.password_seed = Some(replaced_seed);
         let branch = self.get_branch_mut(promoted)?;
         branch.promotion = Some((operation, replaced));

@@ -4,7 +4,9 @@
 mod access;
 mod changes;
 mod cluster;
+mod final_operations;
 mod record;
+mod requests;
 mod retention;
 mod schedule;
 mod store;
@@ -18,6 +20,7 @@ pub use access::{Authority, PasswordSeed, TokenHash, TokenScope};
 pub use changes::{NewBranch, Refusal};
 pub use cluster::ClusterRecord;
 pub use record::{BranchRecord, BranchState, Horizon, LineageSegment, OperationId, TenantRecord};
+pub use requests::{ClientRequest, Preconditions};
 pub use retention::RetentionRecord;
 pub use schedule::MaintenanceJob;
 pub use store::{Catalog, DeletedTenant, Error};

@@ -213,16 +213,19 @@ impl Catalog {
                 None => {
                     let mut record = record.clone();
                     record.version = snapshot.get_version() + 1;
-                    if let Some((Entry::Tombstone { deletion, .. }, _)) = &snapshot.stored {
-                        record
-                            .recent_operations
-                            .extend(deletion.map(|id| (id, None)));
+                    let inherited = self.read_final_operations(&name, &snapshot).await?;
+                    if operation.is_some_and(|id| inherited.contains(&id)) {
+                        return Err(Refusal::RemovedResult { subject: "tenant" }.into());
                     }
+                    record.inherit_operations(&inherited);
                     let record = Arc::new(record);
                     if self
                         .write_entry(&name, &snapshot, Entry::Tenant(record.clone()))
                         .await?
                     {
+                        if !inherited.is_empty() {
+                            self.remove_final_operations(&record);
+                        }
                         return Ok(record);
                     }
                 }
@@ -284,10 +287,13 @@ impl Catalog {
 
     /// Returns whether the deletion request `operation` has deleted a tenant called `name`.
     pub async fn is_deleted_by(&self, name: &str, operation: OperationId) -> Result<bool, Error> {
-        Ok(match self.read_snapshot(name).await?.stored {
-            Some((Entry::Tombstone { deletion, .. }, _)) => deletion == Some(operation),
-            Some((Entry::Tenant(record), _)) => record.find_operation(operation).is_some(),
-            None => false,
+        let snapshot = self.read_snapshot(name).await?;
+        Ok(match snapshot.get_record() {
+            Some(record) => record.find_operation(operation).is_some(),
+            None => {
+                let operations = self.read_final_operations(name, &snapshot).await?;
+                operations.contains(&operation)
+            }
         })
     }
 
@@ -311,6 +317,7 @@ impl Catalog {
             self.objects
                 .put_object(&get_deleted_key(record.id), deleted.into())
                 .await?;
+            self.store_final_operations(record).await?;
             let tombstone = Entry::Tombstone {
                 version: record.version + 1,
                 // No request follows a deletion.
@@ -377,24 +384,29 @@ impl Catalog {
         expected: &Snapshot,
         entry: Entry,
     ) -> Result<bool, Error> {
+        let outcome = self.swap_entry(name, expected, entry).await?;
+        Ok(matches!(outcome, CasOutcome::Written(_)))
+    }
+
+    pub(crate) async fn swap_entry(
+        &self,
+        name: &str,
+        expected: &Snapshot,
+        entry: Entry,
+    ) -> Result<CasOutcome, Error> {
         let key = stored::get_tenant_key(name);
         let bytes = entry.encode(rand::random()).into();
         let expected = expected.stored.as_ref().map(|(_, version)| version);
         let observed_at = Instant::now();
-        match self.objects.compare_and_swap(&key, expected, bytes).await? {
-            CasOutcome::Written(version) => {
-                let stored = Some((entry, version));
-                self.cache_snapshot(
-                    name,
-                    &Snapshot {
-                        stored,
-                        observed_at,
-                    },
-                );
-                Ok(true)
-            }
-            CasOutcome::Conflict | CasOutcome::Indeterminate => Ok(false),
+        let outcome = self.objects.compare_and_swap(&key, expected, bytes).await?;
+        if let CasOutcome::Written(version) = &outcome {
+            let snapshot = Snapshot {
+                stored: Some((entry, version.clone())),
+                observed_at,
+            };
+            self.cache_snapshot(name, &snapshot);
         }
+        Ok(outcome)
     }
 
     fn cache_snapshot(&self, name: &str, snapshot: &Snapshot) {

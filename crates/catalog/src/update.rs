@@ -6,6 +6,7 @@ use crate::{
     store::{STORE_TIMEOUT, Snapshot, refuse_unknown_tenant},
     stored::Entry,
 };
+use object_client::CasOutcome;
 use parking_lot::Mutex;
 use std::{
     collections::{HashMap, hash_map},
@@ -123,17 +124,18 @@ impl Catalog {
             Some(snapshot) => snapshot,
             None => self.read_snapshot(name).await?,
         };
+        let mut deletion_refusal = refuse_unknown_tenant(name);
         loop {
-            let (mut record, results) = apply_updates(name, &snapshot, updates)?;
+            let (mut record, results) = apply_updates(name, &snapshot, updates, &deletion_refusal)?;
             let current = snapshot.get_stored_tenant(name)?;
             if record != **current {
                 record.version += 1;
                 let record = Arc::new(record);
-                if self
-                    .write_entry(name, &snapshot, Entry::Tenant(record.clone()))
-                    .await?
-                {
-                    return Ok((record, results));
+                let entry = Entry::Tenant(record.clone());
+                match self.swap_entry(name, &snapshot, entry).await? {
+                    CasOutcome::Written(_) => return Ok((record, results)),
+                    CasOutcome::Indeterminate => deletion_refusal = Refusal::DeletedDuringWrite,
+                    CasOutcome::Conflict => {}
                 }
             } else if snapshot.observed_at >= started_at {
                 return Ok((current.clone(), results));
@@ -150,13 +152,14 @@ fn apply_updates(
     name: &str,
     snapshot: &Snapshot,
     updates: &[Update],
+    deletion_refusal: &Refusal,
 ) -> Result<(TenantRecord, Vec<Result<(), Refusal>>), Refusal> {
     let mut record = TenantRecord::clone(snapshot.get_stored_tenant(name)?);
     let results = updates.iter().map(|update| {
         if update.tenant == record.id && (update.accepts_deleted || !record.is_deleted) {
             (update.change)(&mut record)
         } else {
-            Err(refuse_unknown_tenant(name))
+            Err(deletion_refusal.clone())
         }
     });
     let results = results.collect();

@@ -3,12 +3,14 @@
 use crate::{
     Environment, assignments,
     calls::call_while_up,
+    clock::run_until_timeout,
+    deleted_logs::skip_deleted_log,
     error::{Error, Result},
     fences, logs,
     records::{self, try_for_each_branch},
     successors,
 };
-use catalog::{Authority, BranchRecord, BranchState, TenantRecord};
+use catalog::{BranchRecord, BranchState, ClientRequest, TenantRecord};
 use futures::{
     StreamExt,
     future::{join_all, try_join_all},
@@ -17,12 +19,41 @@ use rpc::compute::{
     ComputeStatus, GetCompute, ListComputes, StartCompute, StopCompute, StopMode, UpdateCompute,
 };
 use std::{sync::Arc, time::Duration};
-use types::{BranchId, NodeAddress};
+use types::{BranchId, NodeAddress, Term};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 pub const START_TIMEOUT: Duration = Duration::from_secs(60);
 pub const STOP_TIMEOUT: Duration = Duration::from_secs(120);
+const STOP_RECORD_TIMEOUT: Duration = Duration::from_secs(1);
 const CONCURRENT_UPDATES_MAX: usize = 64;
+
+/// A client's request to restart or suspend a compute.
+#[derive(Clone, Copy)]
+pub struct StopRequest<'a> {
+    pub request: ClientRequest,
+    pub branch_name: &'a str,
+    pub mode: StopMode,
+    /// The result of [`read_compute_term`] before the request's first attempt.
+    pub term_max: Option<Term>,
+    /// Whether another attempt would have the same operation ID.
+    pub is_repeatable: bool,
+}
+
+/// Returns 0 if the branch has no running compute, and `None` if that is unknown.
+pub async fn read_compute_term(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> Option<Term> {
+    let key = tenant.get_key(branch);
+    let host = &branch.compute_host;
+    let status = call_while_up(environment, host, &GetCompute { key }, STATUS_TIMEOUT).await;
+    if let Some(status) = status.ok()? {
+        return Some(status.term);
+    }
+    let successor = get_compute(environment, tenant, branch).await;
+    Some(Term(successor.map_or(0, |compute| compute.term)))
+}
 
 /// Returns `None` also if the compute's host does not answer. While a fence is pending, the
 /// previous writer may run on any host, and so may a successor.
@@ -70,18 +101,44 @@ pub async fn stop_compute(
     .await?)
 }
 
+/// Stops only a compute that the sender of `stop` can have meant.
+async fn stop_requested_compute(
+    environment: &impl Environment,
+    tenant: &Arc<TenantRecord>,
+    id: BranchId,
+    stop: StopRequest<'_>,
+) -> Result<()> {
+    let request = stop.request;
+    if tenant.is_applied(request.operation) {
+        return Ok(());
+    }
+    tenant.check_preconditions(request.operation, &request.expected)?;
+    let branch = tenant.find_expected_branch(stop.branch_name, Some(id), request.authority)?;
+    // A compute that is starting has no term yet, and a clean stop must include it.
+    let term_max = stop
+        .term_max
+        .filter(|term| term.0 > 0 || stop.mode == StopMode::Kill);
+    stop_compute(environment, tenant, branch, stop.mode).await?;
+    if stop.is_repeatable && term_max.is_none() {
+        let update = environment.update_tenant(tenant, move |record| {
+            record.apply_once(&request, Some(id), |_| Ok(()))
+        });
+        // A restart must succeed during an outage of the object store.
+        let _ = run_until_timeout(environment, STOP_RECORD_TIMEOUT, update).await;
+    }
+    Ok(())
+}
+
 pub async fn restart_compute(
     environment: &impl Environment,
     name: &str,
-    branch_name: &str,
-    mode: StopMode,
-    authority: Authority,
+    stop: StopRequest<'_>,
 ) -> Result<api::Compute> {
-    let tenant = records::get_tenant_with_branch(environment, name, branch_name).await?;
-    let id = tenant.find_managed_branch(branch_name, authority)?.id;
+    let tenant = records::get_tenant_with_branch(environment, name, stop.branch_name).await?;
+    let id = tenant.resolve_live_branch(stop.branch_name, &stop.request)?;
     let tenant = successors::record_takeover(environment, tenant, id).await?;
     let restart = |tenant: Arc<TenantRecord>| async move {
-        stop_compute(environment, &tenant, tenant.get_live_branch(id)?, mode).await?;
+        stop_requested_compute(environment, &tenant, id, stop).await?;
         let tenant = assignments::leave_overloaded_host(environment, tenant, id).await;
         start_compute(environment, &tenant, id).await
     };
@@ -127,19 +184,12 @@ pub async fn move_compute(
 pub async fn suspend_compute(
     environment: &impl Environment,
     name: &str,
-    branch_name: &str,
-    authority: Authority,
+    stop: StopRequest<'_>,
 ) -> Result<()> {
     let tenant = environment.get_current_tenant(name).await?;
-    let id = tenant.find_managed_branch(branch_name, authority)?.id;
+    let id = tenant.resolve_live_branch(stop.branch_name, &stop.request)?;
     let suspend = |tenant: Arc<TenantRecord>| async move {
-        stop_compute(
-            environment,
-            &tenant,
-            tenant.get_live_branch(id)?,
-            StopMode::Suspend,
-        )
-        .await
+        stop_requested_compute(environment, &tenant, id, stop).await
     };
     run_or_fence(environment, tenant, id, suspend).await
 }
@@ -182,8 +232,12 @@ async fn store_rotation_marks(environment: &impl Environment, name: &str) -> Res
     let branches = tenant.iter_branches().filter(|branch| {
         branch.state == BranchState::Live && !logs::is_quorum_destroyed(environment, branch)
     });
-    try_for_each_branch(branches, |branch| {
-        logs::resolve_head(environment, &tenant, branch)
+    try_for_each_branch(branches, async |branch| {
+        skip_deleted_log(
+            logs::resolve_head(environment, &tenant, branch)
+                .await
+                .map(drop),
+        )
     })
     .await
 }

@@ -44,6 +44,7 @@ impl From<Refusal> for Error {
         let code = match refusal {
             Refusal::UnknownTenant { .. }
             | Refusal::UnknownBranch { .. }
+            | Refusal::RemovedResult { .. }
             | Refusal::UnknownDeletedBranch { .. } => ErrorCode::NotFound,
             Refusal::DuplicateTenant { .. } | Refusal::DuplicateBranch { .. } => {
                 ErrorCode::AlreadyExists
@@ -54,7 +55,10 @@ impl From<Refusal> for Error {
             Refusal::ForbiddenBranch { .. } => ErrorCode::Forbidden,
             Refusal::RevokedToken => ErrorCode::Unauthorized,
             Refusal::BelowHorizon => ErrorCode::TimeOutOfRange,
-            Refusal::Outdated => ErrorCode::Unavailable,
+            Refusal::OtherTenant { .. } | Refusal::OtherBranch { .. } => {
+                ErrorCode::PreconditionFailed
+            }
+            Refusal::Outdated | Refusal::DeletedDuringWrite => ErrorCode::Unavailable,
         };
         Self::new(code, refusal)
     }

@@ -13,7 +13,9 @@ use crate::{
     window::refuse_time,
 };
 use api::ErrorCode;
-use catalog::{Authority, BranchRecord, NewBranch, OperationId, Refusal, TenantRecord};
+use catalog::{
+    Authority, BranchRecord, NewBranch, OperationId, Preconditions, Refusal, TenantRecord,
+};
 use log_client::Head;
 use rpc::page::{FindCut, ResolveLsn};
 use std::{sync::Arc, time::Duration};
@@ -41,6 +43,7 @@ pub struct ForkRequest {
     pub expires_at: Option<Timestamp>,
     pub clock: RequestClock,
     pub authority: Authority,
+    pub expected: Preconditions,
 }
 
 /// Why one attempt failed.
@@ -49,6 +52,8 @@ enum Failure {
     Transient(Error),
     /// Final, unless the attempt used an outdated record.
     Refused(Error),
+    /// The publication may have taken effect, or still may, so no refusal can follow.
+    Unconfirmed(Error),
 }
 
 impl<E: Into<Error>> From<E> for Failure {
@@ -80,7 +85,11 @@ pub async fn fork_branch(
             Ok(tenant) => return Ok(tenant),
             Err(failure) => failure,
         };
-        let current = records::get_available_tenant(environment, name, Duration::ZERO).await?;
+        let current = records::get_available_tenant(environment, name, Duration::ZERO).await;
+        let current = current.map_err(|error| match &failure {
+            Failure::Unconfirmed(cause) => cause.clone(),
+            _ => error,
+        })?;
         if current.find_created_branch(request.operation).is_some() {
             return Ok(current);
         }
@@ -91,6 +100,7 @@ pub async fn fork_branch(
                 .iter_role(node::Role::PageNode)
                 .any(|node| node.is_answering);
         match failure {
+            Failure::Unconfirmed(error) => return Err(error),
             Failure::Transient(_) if has_time && can_fail_over => {
                 environment.sleep_for(FAILOVER_RETRY_DELAY).await;
             }
@@ -405,12 +415,16 @@ async fn publish_branch(
     new: NewBranch,
 ) -> std::result::Result<Arc<TenantRecord>, Failure> {
     let (source, has_default_name) = (source.clone(), request.name.is_none());
+    let expected = request.expected;
     let update = environment.update_tenant(tenant, move |record| {
         if record.find_created_branch(new.operation).is_some() {
             return Ok(());
         }
+        record.check_preconditions(new.operation, &expected)?;
+        let current =
+            record.find_expected_branch(&source.name, expected.branch, Authority::Tenant)?;
         // The head was read from this configuration, so it must have been current throughout.
-        if !is_same_source(record.find_live_branch(&source.name)?, &source) {
+        if !is_same_source(current, &source) {
             return Err(Refusal::Outdated);
         }
         let mut new = new.clone();
@@ -421,6 +435,9 @@ async fn publish_branch(
     });
     update.await.map_err(|error| match error {
         catalog::Error::Refused(Refusal::Outdated) => Failure::Transient(error.into()),
+        catalog::Error::Refused(Refusal::DeletedDuringWrite) | catalog::Error::Unavailable(_) => {
+            Failure::Unconfirmed(error.into())
+        }
         error => Failure::Refused(error.into()),
     })
 }

@@ -11,6 +11,7 @@ pub mod calls;
 pub mod clock;
 pub mod computes;
 mod confirmation;
+pub mod deleted_logs;
 mod environment;
 pub mod error;
 pub mod fences;

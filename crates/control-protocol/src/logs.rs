@@ -3,6 +3,7 @@
 use crate::{
     Environment,
     clock::run_until_timeout,
+    deleted_logs::skip_deleted_log,
     error::{Error, Result},
     fork,
     placement::Topology,
@@ -216,7 +217,7 @@ pub async fn fence_log(
     let fence = maintain_log(environment, tenant, branch, |log| async move {
         environment.fence_writers(&log).await
     });
-    run_with_timeout(environment, QUORUM_TIMEOUT, NO_QUORUM, fence).await
+    skip_deleted_log(run_with_timeout(environment, QUORUM_TIMEOUT, NO_QUORUM, fence).await)
 }
 
 /// After it succeeds, the catalog may replace the joint configuration by its next members.

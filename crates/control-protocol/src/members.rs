@@ -2,6 +2,7 @@
 
 use crate::{
     Environment, computes, confirmation,
+    deleted_logs::skip_deleted_log,
     error::{Error, Result},
     logs,
     placement::Topology,
@@ -115,7 +116,7 @@ async fn attempt_log_repairs(
         .await?;
         Ok(true)
     });
-    let changes: Result<Vec<bool>> = results.await.into_iter().collect();
+    let changes: Result<Vec<bool>> = results.await.into_iter().map(skip_deleted_log).collect();
     Ok(changes?.contains(&true))
 }
 

@@ -2,10 +2,11 @@
 
 use crate::{Controller, maintenance, promotion};
 use catalog::{
-    Authority, BranchRecord, BranchState, OperationId, PasswordSeed, Refusal, TenantRecord,
+    Authority, BranchRecord, BranchState, ClientRequest, PasswordSeed, Refusal, TenantRecord,
 };
 use control_protocol::{
     ClusterView, Storage, computes,
+    deleted_logs::skip_deleted_log,
     error::{Error, Result},
     fences,
     fork::format_compact_time,
@@ -37,6 +38,8 @@ pub fn describe_branch(
     Ok(api::Branch {
         tenant: tenant.name.clone(),
         branch: branch.name.clone(),
+        tenant_id: tenant.id.to_string(),
+        branch_id: branch.id.to_string(),
         parent: source.map(|source| source.name.clone()),
         lsn: branch.start.lsn.to_string(),
         url: build_url(controller, tenant, branch),
@@ -149,8 +152,6 @@ pub async fn show_branch(
             .filter_map(|shard| Some(shard.standby.as_ref()?.name.clone()))
             .collect(),
         compute,
-        tenant_id: tenant.id.to_string(),
-        branch_id: branch.id.to_string(),
     })
 }
 
@@ -159,19 +160,19 @@ pub async fn delete_branch(
     controller: &Controller,
     name: &str,
     branch_name: &str,
-    operation: OperationId,
-    authority: Authority,
+    request: ClientRequest,
 ) -> Result<api::Branch> {
-    let tenant = controller.get_current_tenant(name).await?;
-    let id = tenant.resolve_branch(operation, |record| record.find_live_branch(branch_name))?;
+    let tenant = controller.read_expected_tenant(name, &request).await?;
+    let id = tenant.resolve_live_branch(branch_name, &request)?;
+    let (expected_name, authority) = (branch_name.to_owned(), request.authority);
     let now = controller.start_request_clock().await.received_at;
     tokio::try_join!(
         fences::schedule_fences(controller, &tenant.name),
         controller
             .schedule_maintenance_after(&tenant.name, controller.get_retention().get_cleanup_age()),
     )?;
-    let update = controller.update_once(&tenant, operation, Some(id), move |record| {
-        record.check_authority(id, authority)?;
+    let update = controller.update_once(&tenant, request, Some(id), move |record| {
+        record.find_expected_branch(&expected_name, Some(id), authority)?;
         record.delete_branch(id, now)
     });
     let tenant = update.await?;
@@ -190,14 +191,16 @@ pub async fn undelete_branch(
     name: &str,
     branch_name: &str,
     new_name: String,
-    operation: OperationId,
-    authority: Authority,
+    request: ClientRequest,
 ) -> Result<api::Branch> {
-    let tenant = controller.get_current_tenant(name).await?;
-    let id = tenant.resolve_branch(operation, |record| record.find_deleted_branch(branch_name))?;
+    let tenant = controller.read_expected_tenant(name, &request).await?;
+    let id = tenant.resolve_branch(request.operation, |record| {
+        record.find_expected_deleted_branch(branch_name, request.expected.branch)
+    })?;
+    let authority = request.authority;
     let tenant = fences::release_name(controller, &tenant, branch_name).await?;
     let tenant = fences::release_name(controller, &tenant, &new_name).await?;
-    let update = controller.update_once(&tenant, operation, Some(id), move |record| {
+    let update = controller.update_once(&tenant, request, Some(id), move |record| {
         record.check_authority(id, authority)?;
         record.undelete_branch(id, &new_name)
     });
@@ -216,13 +219,13 @@ pub async fn set_expiry(
     name: &str,
     branch_name: &str,
     time: Option<Timestamp>,
-    operation: OperationId,
-    authority: Authority,
+    request: ClientRequest,
 ) -> Result<api::Branch> {
-    let tenant = controller.get_current_tenant(name).await?;
-    let id = tenant.resolve_branch(operation, |record| record.find_live_branch(branch_name))?;
-    let update = controller.update_once(&tenant, operation, Some(id), move |record| {
-        record.check_authority(id, authority)?;
+    let tenant = controller.read_expected_tenant(name, &request).await?;
+    let id = tenant.resolve_live_branch(branch_name, &request)?;
+    let (expected_name, authority) = (branch_name.to_owned(), request.authority);
+    let update = controller.update_once(&tenant, request, Some(id), move |record| {
+        record.find_expected_branch(&expected_name, Some(id), authority)?;
         record.set_expiry(id, time)
     });
     let tenant = maintenance::change_expiry(controller, name, time, update.err_into()).await?;
@@ -236,20 +239,24 @@ pub async fn promote_branch(
     promoted_name: String,
     replaced_name: String,
     skips_sequences: bool,
-    operation: OperationId,
-    authority: Authority,
+    request: ClientRequest,
 ) -> Result<api::Promotion> {
     if promoted_name == replaced_name {
         return Err(Error::new_invalid_value(format!(
             "branch {promoted_name:?} cannot replace itself"
         )));
     }
-    let mut tenant = controller.get_current_tenant(name).await?;
-    if tenant.find_promotion(operation).is_none() {
+    let ClientRequest {
+        operation,
+        authority,
+        expected,
+    } = request;
+    let mut tenant = controller.read_expected_tenant(name, &request).await?;
+    if tenant.find_promotion(operation).is_none() && !tenant.is_applied(operation) {
         // A promotion that cannot fence must not begin, and one that begins must end fenced.
         let (promoted, replaced) = (
-            tenant.find_managed_branch(&promoted_name, authority)?,
-            tenant.find_managed_branch(&replaced_name, authority)?,
+            tenant.find_expected_branch(&promoted_name, expected.branch, authority)?,
+            tenant.find_expected_branch(&replaced_name, expected.replaced_branch, authority)?,
         );
         tokio::try_join!(
             logs::resolve_head(controller, &tenant, promoted),
@@ -257,9 +264,8 @@ pub async fn promote_branch(
                 if logs::is_quorum_destroyed(controller, replaced) {
                     Ok(())
                 } else {
-                    logs::resolve_head(controller, &tenant, replaced)
-                        .await
-                        .map(drop)
+                    let head = logs::resolve_head(controller, &tenant, replaced).await;
+                    skip_deleted_log(head.map(drop))
                 }
             },
             // An interrupted promotion may have left an earlier branch of that name unfenced.
@@ -272,9 +278,10 @@ pub async fn promote_branch(
         let prefix = &replaced_name[..replaced_name.len().min(REPLACED_NAME_PREFIX_BYTES_MAX)];
         let base = format!("{prefix}-before-{}", format_compact_time(Timestamp::now()));
         let replaced_seed = PasswordSeed::generate();
-        let update = controller.update_once(&tenant, operation, None, move |record| {
-            let promoted = record.find_managed_branch(&promoted_name, authority)?.id;
-            let replaced = record.find_managed_branch(&replaced_name, authority)?.id;
+        let (promoted, replaced) = (promoted.id, replaced.id);
+        let update = controller.update_once(&tenant, request, Some(promoted), move |record| {
+            record.find_expected_branch(&promoted_name, Some(promoted), authority)?;
+            record.find_expected_branch(&replaced_name, Some(replaced), authority)?;
             let is_pending = |id| record.find_pending_promotion(id).is_some();
             if !skips_sequences && (is_pending(promoted) || is_pending(replaced)) {
                 return Err(Refusal::Outdated);
@@ -293,13 +300,23 @@ pub async fn promote_branch(
         });
         tenant = update.await?;
     }
-    let (promoted, replaced) = tenant.find_promotion(operation).ok_or(Refusal::Outdated)?;
+    let describe = |id| describe_branch(controller, &tenant, tenant.get_branch(id)?, authority);
+    let Some((promoted, replaced)) = tenant.find_promotion(operation) else {
+        // A later promotion of the same branch has superseded this one.
+        let promotion = tenant.find_recent_promotion(operation);
+        let (promoted, replaced) = promotion.ok_or(Refusal::Outdated)?;
+        return Ok(api::Promotion {
+            branch: describe(promoted)?,
+            previous: describe(replaced)?,
+            reset_sequences: None,
+        });
+    };
     promotion::copy_working_set(controller, &tenant, replaced, promoted);
     let fences = tokio::try_join!(
         fences::revoke_writer(controller, &tenant, replaced),
         fences::revoke_writer(controller, &tenant, promoted)
     );
-    let previous = describe_branch(controller, &tenant, tenant.get_branch(replaced)?, authority)?;
+    let previous = describe(replaced)?;
     fences.map_err(|error| {
             Error::new_unavailable(format!(
                 "the branch is promoted, but connections to {:?} stay open until its log nodes answer: {error}",
@@ -322,7 +339,7 @@ pub async fn promote_branch(
             ))
         })?;
     Ok(api::Promotion {
-        branch: describe_branch(controller, &tenant, tenant.get_branch(promoted)?, authority)?,
+        branch: describe(promoted)?,
         previous,
         reset_sequences,
     })

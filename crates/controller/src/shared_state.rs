@@ -1,26 +1,40 @@
 //! The catalog operations that several jobs share.
 
 use crate::Controller;
-use catalog::{ClusterRecord, OperationId, Refusal, TenantRecord};
+use catalog::{ClientRequest, ClusterRecord, Refusal, TenantRecord};
 use control_protocol::{
-    ClusterView,
+    ClusterView, Storage,
     error::{Error, Result},
 };
 use node::Role;
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 use types::BranchId;
 
 impl Controller {
-    /// Applies a client's request to the record, unless an earlier attempt of `operation` has.
+    /// Returns the current record of tenant `name`, provided that `request` is meant for it.
+    pub async fn read_expected_tenant(
+        &self,
+        name: &str,
+        request: &ClientRequest,
+    ) -> Result<Arc<TenantRecord>> {
+        let tenant = self.get_current_tenant(name).await?;
+        tenant.check_preconditions(request.operation, &request.expected)?;
+        Ok(tenant)
+    }
+
+    /// Applies a client's request to the record, unless an earlier attempt of `request` has.
     pub async fn update_once(
         &self,
         tenant: &TenantRecord,
-        operation: OperationId,
+        request: ClientRequest,
         branch: Option<BranchId>,
         change: impl Fn(&mut TenantRecord) -> std::result::Result<(), Refusal> + Send + Sync + 'static,
     ) -> std::result::Result<Arc<TenantRecord>, catalog::Error> {
         let update = self.catalog.update_tenant(tenant, move |record| {
-            record.apply_once(operation, branch, &change)
+            record.apply_once(&request, branch, &change)
         });
         update.await
     }
@@ -58,6 +72,35 @@ impl Controller {
         if cluster.version > known.version {
             *known = cluster;
         }
+    }
+
+    /// Refuses to change a record whose version is not `expected_version`. Otherwise the version
+    /// advances even if `change` does nothing, so that no earlier request can still be applied.
+    pub async fn update_expected_cluster(
+        &self,
+        expected_version: Option<u64>,
+        change: impl Fn(&mut ClusterRecord),
+    ) -> Result<ClusterRecord> {
+        let is_outdated = AtomicBool::new(false);
+        let update = self.catalog.update_cluster(|cluster| {
+            let mut changed = cluster.clone();
+            change(&mut changed);
+            let (is_unchanged, version) = (changed == *cluster, cluster.version);
+            let is_expected = expected_version.is_none_or(|expected| expected == version);
+            // An unconfirmed write of this call may have advanced the version.
+            is_outdated.store(!is_expected && !is_unchanged, Ordering::Relaxed);
+            if is_expected {
+                *cluster = changed;
+                cluster.version += u64::from(is_unchanged);
+            }
+        });
+        let cluster = update.await?;
+        self.remember_cluster(cluster.clone());
+        if is_outdated.into_inner() {
+            let message = "the cluster's record has changed since the request was made";
+            return Err(Error::new(api::ErrorCode::PreconditionFailed, message));
+        }
+        Ok(cluster)
     }
 
     pub async fn update_cluster(&self, change: impl Fn(&mut ClusterRecord)) -> Result<()> {

@@ -4,9 +4,9 @@
 
 use crate::{Controller, maintenance, purge};
 use api::ErrorCode;
-use catalog::{OperationId, TenantRecord};
+use catalog::{ClientRequest, Refusal, TenantRecord};
 use control_protocol::{
-    ClusterView, Storage, computes,
+    ClusterView, computes,
     error::{Error, Result},
     fences,
     records::{RECORD_AGE_MAX, try_for_each_branch},
@@ -20,14 +20,16 @@ pub async fn delete_tenant(
     controller: &Controller,
     name: &str,
     is_final: bool,
-    operation: OperationId,
+    request: ClientRequest,
 ) -> Result<()> {
-    let result = match mark_deleted(controller, name, is_final, operation).await {
-        Err(error) if error.0.code != ErrorCode::NotFound => return Err(error),
-        Err(_) if controller.catalog.is_deleted_by(name, operation).await? => Ok(()),
+    let is_repetition = || controller.catalog.is_deleted_by(name, request.operation);
+    let refusals = [ErrorCode::NotFound, ErrorCode::PreconditionFailed];
+    let result = match mark_deleted(controller, name, is_final, request).await {
+        Err(error) if !refusals.contains(&error.0.code) => return Err(error),
+        Err(_) if is_repetition().await? => Ok(()),
         Err(_) if is_final => {
             let update = controller.catalog.update_deletion(name, |record| {
-                record.apply_once(operation, None, TenantRecord::end_recovery_period)
+                record.apply_once(&request, None, TenantRecord::end_recovery_period)
             });
             update.await.map(drop).map_err(Error::from)
         }
@@ -42,9 +44,9 @@ async fn mark_deleted(
     controller: &Controller,
     name: &str,
     is_final: bool,
-    operation: OperationId,
+    request: ClientRequest,
 ) -> Result<()> {
-    let tenant = controller.get_current_tenant(name).await?;
+    let tenant = controller.read_expected_tenant(name, &request).await?;
     let now = controller.start_request_clock().await.received_at;
     // The job finishes the deletion if this controller stops after the next step.
     tokio::try_join!(
@@ -55,11 +57,18 @@ async fn mark_deleted(
         ),
         async { Ok(controller.catalog.announce_deletion(&tenant).await?) }
     )?;
-    let update = controller.update_once(&tenant, operation, None, move |record| {
+    let update = controller.update_once(&tenant, request, None, move |record| {
         record.delete_tenant((!is_final).then_some(now));
         Ok(())
     });
-    update.await?;
+    update.await.map_err(|error| match error {
+        // The caller reads which request has deleted the tenant.
+        catalog::Error::Refused(Refusal::DeletedDuringWrite) => Refusal::UnknownTenant {
+            tenant: name.to_owned(),
+        }
+        .into(),
+        error => error,
+    })?;
     tracing::info!(tenant = name, id = %tenant.id, "deleted a tenant");
     Ok(())
 }
@@ -138,15 +147,15 @@ pub async fn expire_deletion(controller: &Controller, name: &str) -> Result<Opti
 pub async fn undelete_tenant(
     controller: &Controller,
     name: &str,
-    operation: OperationId,
+    request: ClientRequest,
 ) -> Result<Arc<TenantRecord>> {
     // That job also resumes the tenant's cleanup.
     fences::schedule_fences(controller, name).await?;
     let update = controller.catalog.update_deletion(name, |record| {
-        record.apply_once(operation, None, TenantRecord::undelete_tenant)
+        record.apply_once(&request, None, TenantRecord::undelete_tenant)
     });
     update.await.map_err(|error| match error {
-        catalog::Error::Refused(_) => Error::new(
+        catalog::Error::Refused(Refusal::UnknownTenant { .. }) => Error::new(
             ErrorCode::NotFound,
             format!("there is no recoverable deleted tenant {name:?}"),
         ),

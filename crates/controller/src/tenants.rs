@@ -2,9 +2,11 @@
 
 use crate::{Controller, templates, tenant_deletion::finish_deletion};
 use api::ErrorCode;
-use catalog::{Authority, NewBranch, OperationId, PasswordSeed, Refusal, TenantRecord};
+use catalog::{
+    Authority, ClientRequest, NewBranch, OperationId, PasswordSeed, Refusal, TenantRecord,
+};
 use control_protocol::{
-    ClusterView, Storage, computes,
+    ClusterView, computes,
     error::{Error, Result},
     records::RECORD_AGE_MAX,
     shards::{self, SHARD_COUNT_MAX},
@@ -89,7 +91,7 @@ pub async fn update_settings(
     controller: &Controller,
     name: &str,
     new: api::TenantSettings,
-    operation: OperationId,
+    request: ClientRequest,
 ) -> Result<Arc<TenantRecord>> {
     fn assign_setting<T: Default + PartialEq>(setting: &mut Option<T>, value: Option<T>) {
         if let Some(value) = value {
@@ -97,8 +99,8 @@ pub async fn update_settings(
         }
     }
     check_settings(&new)?;
-    let tenant = controller.get_current_tenant(name).await?;
-    let update = controller.update_once(&tenant, operation, None, move |record| {
+    let tenant = controller.read_expected_tenant(name, &request).await?;
+    let update = controller.update_once(&tenant, request, None, move |record| {
         let settings = &mut record.settings;
         assign_setting(&mut settings.shared_buffers_bytes, new.shared_buffers_bytes);
         assign_setting(&mut settings.disk_budget_bytes, new.disk_budget_bytes);
@@ -133,11 +135,11 @@ pub async fn update_settings(
 pub async fn rotate_password(
     controller: &Controller,
     name: &str,
-    operation: OperationId,
+    request: ClientRequest,
 ) -> Result<Arc<TenantRecord>> {
-    let tenant = controller.get_current_tenant(name).await?;
+    let tenant = controller.read_expected_tenant(name, &request).await?;
     let password_key = generate_password_key();
-    let update = controller.update_once(&tenant, operation, None, move |record| {
+    let update = controller.update_once(&tenant, request, None, move |record| {
         record.rotate_passwords(&password_key);
         Ok(())
     });
@@ -157,8 +159,9 @@ pub async fn split_shards(
     controller: &Controller,
     name: &str,
     shard_count: u8,
+    request: ClientRequest,
 ) -> Result<Arc<TenantRecord>> {
-    let mut tenant = controller.get_current_tenant(name).await?;
+    let mut tenant = controller.read_expected_tenant(name, &request).await?;
     let current_count = tenant.page_shards.len();
     if !shard_count.is_power_of_two()
         || !(current_count..=SHARD_COUNT_MAX.into()).contains(&shard_count.into())
@@ -167,6 +170,10 @@ pub async fn split_shards(
             "shard count {shard_count} is not a power of two from {current_count} to {SHARD_COUNT_MAX}"
         )));
     }
+    // The next tenant of this name must refuse a repetition.
+    tenant = controller
+        .update_once(&tenant, request, None, |_| Ok(()))
+        .await?;
     while tenant.page_shards.len() < shard_count.into() {
         tenant = shards::split_shards(controller, &tenant).await?;
     }

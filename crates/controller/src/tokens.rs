@@ -1,8 +1,8 @@
 //! The API tokens that reach one tenant.
 
 use crate::Controller;
-use catalog::{OperationId, TokenHash, TokenScope};
-use control_protocol::{Storage, error::Result, records::RECORD_AGE_MAX};
+use catalog::{ClientRequest, Refusal, TokenHash, TokenScope};
+use control_protocol::{error::Result, records::RECORD_AGE_MAX};
 
 const TOKEN_SECRET_BYTES: usize = 20;
 
@@ -14,17 +14,14 @@ pub fn format_token_id(hash: TokenHash) -> String {
     blake3::Hash::from(hash).to_hex()[..16].to_owned()
 }
 
-/// The secret is derived from `operation`, so a repeated request returns the same token.
-///
-/// `caller_hash` is the hash of the caller's own token, or `None` for the operator.
+/// The secret is derived from `request.operation`, so a repeated request returns the same token.
 pub async fn create_token(
     controller: &Controller,
     name: &str,
     scope: TokenScope,
-    operation: OperationId,
-    caller_hash: Option<TokenHash>,
+    request: ClientRequest,
 ) -> Result<String> {
-    let tenant = controller.get_current_tenant(name).await?;
+    let tenant = controller.read_expected_tenant(name, &request).await?;
     let token = {
         let key = blake3::derive_key(
             "bunting tenant token",
@@ -37,7 +34,7 @@ pub async fn create_token(
         );
         let input = format!(
             "{:?}",
-            (tenant.id, tenant.token_generation, scope, operation)
+            (tenant.id, tenant.token_generation, scope, request.operation)
         );
         format!(
             "{name}.{}",
@@ -45,10 +42,12 @@ pub async fn create_token(
         )
     };
     let (hash, generation) = (*hash_token(&token).as_bytes(), tenant.token_generation);
-    let update = controller.catalog.update_tenant(&tenant, move |record| {
-        record.add_token(hash, scope, generation, caller_hash)
+    let update = controller.update_once(&tenant, request, None, move |record| {
+        record.add_token(hash, scope, generation)
     });
-    update.await?;
+    if !update.await?.tokens.contains_key(&hash) {
+        return Err(Refusal::RemovedResult { subject: "token" }.into());
+    }
     Ok(token)
 }
 
@@ -56,10 +55,10 @@ pub async fn create_token(
 pub async fn revoke_tokens(
     controller: &Controller,
     name: &str,
-    operation: OperationId,
+    request: ClientRequest,
 ) -> Result<()> {
-    let tenant = controller.get_current_tenant(name).await?;
-    let update = controller.update_once(&tenant, operation, None, |record| {
+    let tenant = controller.read_expected_tenant(name, &request).await?;
+    let update = controller.update_once(&tenant, request, None, |record| {
         record.revoke_tokens();
         Ok(())
     });

@@ -5,6 +5,7 @@ use catalog::{BranchRecord, TenantRecord};
 use control_protocol::{
     Storage, assignments,
     calls::call_while_up,
+    deleted_logs,
     error::Result,
     logs,
     records::{is_purging, iter_shards, map_branches},
@@ -91,6 +92,9 @@ async fn verify_unless_purged(
         let current = controller.get_current_tenant(&tenant.name).await?;
         if current.get_branch(branch.id).ok().is_none_or(is_purging) {
             return Ok(VerifyReport::default());
+        }
+        if let Some(report) = deleted_logs::report_deleted_log(controller, &current, branch).await {
+            return Ok(report);
         }
     }
     result

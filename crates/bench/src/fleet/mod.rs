@@ -84,7 +84,7 @@ impl Fleet {
 
     async fn delete_tenant(&self, name: &str) -> anyhow::Result<()> {
         self.service
-            .delete_tenant(name, api::DeleteTenant { purge: true })
+            .delete_tenant(name, None, api::DeleteTenant { purge: true })
             .await
             .map(drop)
     }

@@ -162,7 +162,7 @@ pub async fn run_tenant_command(
         }
         TenantCommand::Delete { name, purge } => {
             let tenant = service
-                .delete_tenant(&name, api::DeleteTenant { purge })
+                .delete_tenant(&name, None, api::DeleteTenant { purge })
                 .await?;
             output.print_result(&tenant, || {
                 if purge {

@@ -5,6 +5,7 @@ mod console;
 mod diff;
 mod history;
 mod import;
+mod import_rollback;
 mod sequences;
 mod timing;
 mod undo_rows;

@@ -7,8 +7,9 @@ use tokio_postgres::error::SqlState;
 use crate::{access::build_request, rest_api::send_request};
 
 /// The operations that the scope `branches` may call without naming a branch in the path.
-const UNRESTRICTED_OPERATIONS: [&str; 5] = [
+const UNRESTRICTED_OPERATIONS: [&str; 6] = [
     "get_health",
+    "read_tenant_preconditions",
     "list_tenants",
     "list_branches",
     "create_branch",

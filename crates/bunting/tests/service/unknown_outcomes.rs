@@ -7,22 +7,32 @@ use std::process::Command;
 use serde_json::Value;
 use test_cluster::{TestCluster, query_i64, query_text};
 
-/// Returns the URL of a server that leaves `unanswered_count` requests unanswered, and refuses the next.
-fn start_refusing_controller(unanswered_count: usize) -> String {
+/// Returns the URL of a server that leaves `unanswered_count` restores unanswered, and refuses the next.
+/// Like an earlier release, it does not serve preconditions.
+fn start_refusing_controller(mut unanswered_count: usize) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || {
-        let mut stream = listener.incoming().nth(unanswered_count).unwrap().unwrap();
-        BufReader::new(&stream)
-            .read_until(b'}', &mut Vec::new())
-            .unwrap();
-        let body = r#"{"error":{"code":"time_out_of_range","message":"outside the window"}}"#;
-        let length = body.len();
-        write!(
-            stream,
-            "HTTP/1.1 422 Refused\r\ncontent-length: {length}\r\n\r\n{body}"
-        )
-        .unwrap();
+        for stream in listener.incoming() {
+            let (stream, mut head) = (stream.unwrap(), String::new());
+            let mut reader = BufReader::new(&stream);
+            while reader.read_line(&mut head).is_ok_and(|length| length > 2) {}
+            let (status, code) = if !head.starts_with("POST") {
+                (404, "not_found")
+            } else if unanswered_count == 0 {
+                reader.read_until(b'}', &mut Vec::new()).unwrap();
+                (422, "time_out_of_range")
+            } else {
+                unanswered_count -= 1;
+                continue;
+            };
+            let body = format!(r#"{{"error":{{"code":"{code}","message":"refused"}}}}"#);
+            // The client may have exited.
+            let _ = write!(
+                &stream,
+                "HTTP/1.1 {status} Refused\r\nconnection: close\r\n\r\n{body}"
+            );
+        }
     });
     url
 }

@@ -3,5 +3,6 @@
 mod fixture;
 mod passwords;
 mod records;
+mod requests;
 mod restores;
 mod updates;

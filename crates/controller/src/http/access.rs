@@ -5,7 +5,7 @@ use crate::{Controller, tokens::hash_token};
 use api::ErrorCode;
 use axum::{
     extract::{ConnectInfo, MatchedPath, Request},
-    http::header::AUTHORIZATION,
+    http::{StatusCode, header::AUTHORIZATION},
     middleware::Next,
     response::Response,
 };
@@ -26,11 +26,13 @@ use std::{
 const TRACKED_CALLERS_MAX: usize = 10_000;
 const REQUESTS_PER_SECOND: NonZeroU32 = NonZeroU32::new(100).unwrap();
 const BURST_REQUEST_COUNT: NonZeroU32 = NonZeroU32::new(500).unwrap();
+const TOKEN_REVOCATION_OPERATION: &str = "DELETE /v1/tenants/{tenant}/tokens";
 
 /// All that a token of the scope `branches` may call. An operation belongs here only if it checks
 /// the caller's [`Authority`] for each branch that it changes or describes.
 const BRANCH_SCOPE_OPERATIONS: &[&str] = &[
     "GET /v1/tenants",
+    "GET /v1/tenants/{tenant}/preconditions",
     "GET /v1/tenants/{tenant}/branches",
     "POST /v1/tenants/{tenant}/branches",
     "POST /v1/tenants/{tenant}/restores",
@@ -65,6 +67,13 @@ impl Caller {
         match self {
             Self::Operator => Authority::Tenant,
             Self::Tenant { authority, .. } => *authority,
+        }
+    }
+
+    pub fn get_token_hash(&self) -> Option<catalog::TokenHash> {
+        match self {
+            Self::Operator => None,
+            Self::Tenant { token_hash, .. } => Some(*token_hash),
         }
     }
 }
@@ -118,14 +127,53 @@ pub async fn authenticate_request(
     // Otherwise a slow body would let a request begin after the revocation of its token.
     let mut request = receive_body(request).await?;
     let caller = identify_caller(&controller, &token, peer.ip()).await?;
-    check_scope(&caller, &request)?;
     request.extensions_mut().insert(caller.clone());
-    super::audit::run_audited(&controller, caller, request, next).await
+    let (operation, is_read) = (format_operation(&request), request.method().is_safe());
+    let response = super::audit::run_audited(&controller, &caller, request, next).await?;
+    if operation == TOKEN_REVOCATION_OPERATION
+        || response.status() == StatusCode::UNAUTHORIZED
+        || is_still_valid(&controller, &caller).await?
+    {
+        return Ok(response);
+    }
+    // A change may have preceded the revocation.
+    let code = if is_read || response.status().is_client_error() {
+        ErrorCode::Unauthorized
+    } else {
+        ErrorCode::Unavailable
+    };
+    Err(Error::new(
+        code,
+        "the API token was revoked during the request",
+    ))
 }
 
-fn check_scope(caller: &Caller, request: &Request) -> Result<()> {
+/// The cached record is at least as new as any that a handler has read. While it holds the token,
+/// no response has a password from after the revocation, or anything of the name's next tenant.
+async fn is_still_valid(controller: &Controller, caller: &Caller) -> Result<bool> {
+    let Caller::Tenant {
+        name, token_hash, ..
+    } = caller
+    else {
+        return Ok(true);
+    };
+    match controller
+        .catalog
+        .get_tenant(name, std::time::Duration::MAX)
+        .await
+    {
+        Err(catalog::Error::Refused(_)) => Ok(false),
+        tenant => Ok(tenant?.tokens.contains_key(token_hash)),
+    }
+}
+
+fn format_operation(request: &Request) -> String {
     let path = request.extensions().get().map_or("", MatchedPath::as_str);
-    let operation = format!("{} {path}", request.method());
+    format!("{} {path}", request.method())
+}
+
+pub fn check_scope(caller: &Caller, request: &Request) -> Result<()> {
+    let operation = format_operation(request);
     if caller.get_authority() == Authority::Tenant || BRANCH_SCOPE_OPERATIONS.contains(&&*operation)
     {
         return Ok(());
@@ -144,7 +192,12 @@ async fn identify_caller(controller: &Controller, token: &str, address: IpAddr) 
     let name = token
         .split_once('.')
         .and_then(|(name, _)| node::parse_name(name).ok());
-    let name = name.ok_or_else(refusal)?;
+    let Some(name) = name else {
+        controller
+            .rate_limits
+            .count_request(RateKey::Address(address))?;
+        return Err(refusal());
+    };
     let accepts = |tenant: &catalog::TenantRecord| tenant.tokens.contains_key(hash.as_bytes());
     let cached = controller
         .catalog

@@ -4,7 +4,7 @@
 //! it is a GET or is listed here as read-only.
 
 use super::{
-    access::Caller,
+    access::{Caller, check_scope},
     extract::{Body, TenantPath, check_name},
 };
 use crate::{Controller, tokens::format_token_id};
@@ -12,7 +12,7 @@ use axum::{
     body::Bytes,
     extract::{FromRequest, FromRequestParts, MatchedPath, Request},
     middleware::Next,
-    response::Response,
+    response::{IntoResponse, Response},
 };
 use control_protocol::error::{Error, Result};
 use futures::{
@@ -65,9 +65,16 @@ pub fn format_audit_key(tenant: &str, time: Timestamp) -> String {
     )
 }
 
+async fn run_within_scope(caller: &Caller, request: Request, next: Next) -> Response {
+    match check_scope(caller, &request) {
+        Ok(()) => next.run(request).await,
+        Err(error) => error.into_response(),
+    }
+}
+
 pub async fn run_audited(
     controller: &Controller,
-    caller: Caller,
+    caller: &Caller,
     request: Request,
     next: Next,
 ) -> Result<Response> {
@@ -80,14 +87,14 @@ pub async fn run_audited(
     let Some(route) =
         route.filter(|route| !request.method().is_safe() && !READ_ONLY_ROUTES.contains(route))
     else {
-        return Ok(next.run(request).await);
+        return Ok(run_within_scope(caller, request, next).await);
     };
     let (mut parts, body) = request.into_parts();
     let body = Bytes::from_request(Request::new(body), &())
         .await
         .map_err(Error::new_invalid_value)?;
     let tenant = if route.is_empty() {
-        super::extract::require_operator(&caller)?;
+        super::extract::require_operator(caller)?;
         let request = Request::new(body.clone().into());
         check_name(
             &Body::<api::CreateTenant>::from_request(request, &())
@@ -105,7 +112,7 @@ pub async fn run_audited(
         time: time.to_string(),
         token_id: match caller {
             Caller::Operator => "operator".to_owned(),
-            Caller::Tenant { token_hash, .. } => format_token_id(token_hash),
+            Caller::Tenant { token_hash, .. } => format_token_id(*token_hash),
         },
         request: format!("{} {}", parts.method, parts.uri),
         body: String::from_utf8_lossy(&body).chars().take(4096).collect(),
@@ -134,7 +141,7 @@ pub async fn run_audited(
     let response = UPLOAD
         .scope(
             upload.clone(),
-            next.run(Request::from_parts(parts, body.into())),
+            run_within_scope(caller, Request::from_parts(parts, body.into()), next),
         )
         .await;
     record.status = Some(response.status().as_u16());

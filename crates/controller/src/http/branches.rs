@@ -11,7 +11,7 @@ use super::{
 use crate::{branches, maintenance};
 use api::time::{parse_expiry, parse_time};
 use axum::{Extension, Json};
-use catalog::Refusal;
+use catalog::{ClientRequest, Refusal};
 use control_protocol::{
     Storage, computes,
     error::{Error, Result},
@@ -36,8 +36,22 @@ pub fn build_routes() -> Routes {
         .routes(routes!(move_compute))
 }
 
-fn parse_optional_expiry(text: Option<&str>, now: Timestamp) -> Result<Option<Timestamp>> {
-    Ok(text.map(|text| parse_expiry(text, now)).transpose()?)
+/// The expiry time of a repeated request may have passed. Such a request does not use it again.
+async fn parse_optional_expiry(
+    controller: &State,
+    tenant_name: &str,
+    request: &ClientRequest,
+    text: Option<&str>,
+    now: Timestamp,
+) -> Result<Option<Timestamp>> {
+    let result = text.map(|text| parse_expiry(text, now)).transpose();
+    if result.is_err()
+        && let Ok(tenant) = controller.get_current_tenant(tenant_name).await
+        && tenant.is_applied(request.operation)
+    {
+        return Ok(None);
+    }
+    Ok(result?)
 }
 
 async fn run_fork(
@@ -60,7 +74,7 @@ async fn run_fork(
 }
 
 /// Create a branch that holds every commit acknowledged on its parent
-#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches", params(TenantPath, Idempotency),
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches", params(TenantPath, Idempotency, api::Preconditions),
     request_body = api::CreateBranch, responses((status = OK, body = api::Branch)))]
 async fn create_branch(
     controller: State,
@@ -78,37 +92,46 @@ async fn create_branch(
         )?,
         None => Target::Head,
     };
+    let now = idempotency
+        .preconditions
+        .get_request_time(clock.received_at);
+    let (request, expiry) = (idempotency.build_request(&body), body.expires_at.as_deref());
     let request = ForkRequest {
-        operation: idempotency.derive_operation(&body),
+        operation: request.operation,
         source: check_branch_name(body.from.as_deref())?,
         name: Some(check_name(&body.name)?),
         target,
-        expires_at: parse_optional_expiry(body.expires_at.as_deref(), clock.received_at)?,
+        expires_at: parse_optional_expiry(&controller, &path.tenant, &request, expiry, now).await?,
         clock,
-        authority: caller.get_authority(),
+        authority: request.authority,
+        expected: request.expected,
     };
     run_fork(controller, path, request).await
 }
 
 /// Create a branch that holds exactly what was committed by a past instant
-#[utoipa::path(post, path = "/v1/tenants/{tenant}/restores", params(TenantPath, Idempotency),
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/restores", params(TenantPath, Idempotency, api::Preconditions),
     request_body = api::Restore, responses((status = OK, body = api::Branch)))]
 async fn restore_branch(
     controller: State,
-    Extension(caller): Extension<Caller>,
     path: TenantPath,
     idempotency: Idempotency,
     Body(body): Body<api::Restore>,
 ) -> Result<Json<api::Branch>> {
     let clock = controller.start_request_clock().await;
+    let now = idempotency
+        .preconditions
+        .get_request_time(clock.received_at);
+    let (request, expiry) = (idempotency.build_request(&body), body.expires_at.as_deref());
     let request = ForkRequest {
-        operation: idempotency.derive_operation(&body),
+        operation: request.operation,
         source: check_branch_name(body.from.as_deref())?,
         name: body.name.as_deref().map(check_name).transpose()?,
-        target: Target::Time(parse_time(&body.at, clock.received_at)?),
-        expires_at: parse_optional_expiry(body.expires_at.as_deref(), clock.received_at)?,
+        target: Target::Time(parse_time(&body.at, now)?),
+        expires_at: parse_optional_expiry(&controller, &path.tenant, &request, expiry, now).await?,
         clock,
-        authority: caller.get_authority(),
+        authority: request.authority,
+        expected: request.expected,
     };
     run_fork(controller, path, request).await
 }
@@ -164,11 +187,10 @@ async fn get_url(
 }
 
 /// Delete a branch; it stays recoverable for the retention window
-#[utoipa::path(delete, path = "/v1/tenants/{tenant}/branches/{branch}", params(BranchPath, Idempotency),
+#[utoipa::path(delete, path = "/v1/tenants/{tenant}/branches/{branch}", params(BranchPath, Idempotency, api::Preconditions),
     responses((status = OK, body = api::Branch)))]
 async fn delete_branch(
     controller: State,
-    Extension(caller): Extension<Caller>,
     path: BranchPath,
     idempotency: Idempotency,
 ) -> Result<Json<api::Branch>> {
@@ -176,19 +198,17 @@ async fn delete_branch(
         &controller,
         &path.tenant,
         &path.branch,
-        idempotency.derive_operation(&()),
-        caller.get_authority(),
+        idempotency.build_request(&()),
     )
     .await
     .map(Json)
 }
 
 /// Recover the most recently deleted branch of this name
-#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/undelete", params(BranchPath, Idempotency),
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/undelete", params(BranchPath, Idempotency, api::Preconditions),
     request_body = api::Undelete, responses((status = OK, body = api::Branch)))]
 async fn undelete_branch(
     controller: State,
-    Extension(caller): Extension<Caller>,
     path: BranchPath,
     idempotency: Idempotency,
     Body(body): Body<api::Undelete>,
@@ -199,26 +219,24 @@ async fn undelete_branch(
         &path.tenant,
         &path.branch,
         name,
-        idempotency.derive_operation(&body),
-        caller.get_authority(),
+        idempotency.build_request(&body),
     )
     .await
     .map(Json)
 }
 
 /// Give this branch the name and URL of another, which stays under a new name
-#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/promote", params(BranchPath, Idempotency),
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/promote", params(BranchPath, Idempotency, api::Preconditions),
     request_body = api::Promote, responses((status = OK, body = api::Promotion)))]
 async fn promote_branch(
     controller: State,
-    Extension(caller): Extension<Caller>,
     path: BranchPath,
     idempotency: Idempotency,
     Body(body): Body<api::Promote>,
 ) -> Result<Json<api::Promotion>> {
-    let (replaced, operation) = (
+    let (replaced, request) = (
         check_branch_name(body.replace.as_deref())?,
-        idempotency.derive_operation(&body),
+        idempotency.build_request(&body),
     );
     branches::promote_branch(
         &controller,
@@ -226,46 +244,52 @@ async fn promote_branch(
         path.branch,
         replaced,
         body.skip_sequences,
-        operation,
-        caller.get_authority(),
+        request,
     )
     .await
     .map(Json)
 }
 
 /// Set or remove the time at which a branch is deleted
-#[utoipa::path(put, path = "/v1/tenants/{tenant}/branches/{branch}/expiry", params(BranchPath, Idempotency),
+#[utoipa::path(put, path = "/v1/tenants/{tenant}/branches/{branch}/expiry", params(BranchPath, Idempotency, api::Preconditions),
     request_body = api::SetExpiry, responses((status = OK, body = api::Branch)))]
 async fn set_expiry(
     controller: State,
-    Extension(caller): Extension<Caller>,
     path: BranchPath,
     idempotency: Idempotency,
     Body(body): Body<api::SetExpiry>,
 ) -> Result<Json<api::Branch>> {
-    let time = parse_optional_expiry(
-        body.expires_at.as_deref(),
-        controller.start_request_clock().await.received_at,
-    )?;
-    branches::set_expiry(
-        &controller,
-        &path.tenant,
-        &path.branch,
-        time,
-        idempotency.derive_operation(&body),
-        caller.get_authority(),
-    )
-    .await
-    .map(Json)
+    let received_at = controller.start_request_clock().await.received_at;
+    let now = idempotency.preconditions.get_request_time(received_at);
+    let (request, text) = (idempotency.build_request(&body), body.expires_at.as_deref());
+    let time = parse_optional_expiry(&controller, &path.tenant, &request, text, now).await?;
+    branches::set_expiry(&controller, &path.tenant, &path.branch, time, request)
+        .await
+        .map(Json)
+}
+
+fn build_stop_request<'a>(
+    idempotency: &Idempotency,
+    body: &impl std::fmt::Debug,
+    branch_name: &'a str,
+    mode: StopMode,
+) -> computes::StopRequest<'a> {
+    computes::StopRequest {
+        request: idempotency.build_request(body),
+        branch_name,
+        mode,
+        term_max: idempotency.preconditions.compute_term,
+        is_repeatable: idempotency.has_key(),
+    }
 }
 
 /// Stop a branch's compute and start it again
-#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/compute/restart", params(BranchPath),
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/compute/restart", params(BranchPath, Idempotency, api::Preconditions),
     request_body = api::RestartCompute, responses((status = OK, body = api::ComputeState)))]
 async fn restart_compute(
     controller: State,
-    Extension(caller): Extension<Caller>,
     BranchPath { tenant, branch }: BranchPath,
+    idempotency: Idempotency,
     Body(body): Body<api::RestartCompute>,
 ) -> Result<Json<api::ComputeState>> {
     let mode = if body.kill {
@@ -273,16 +297,8 @@ async fn restart_compute(
     } else {
         StopMode::Suspend
     };
-    let compute = Some(
-        computes::restart_compute(
-            controller.as_ref(),
-            &tenant,
-            &branch,
-            mode,
-            caller.get_authority(),
-        )
-        .await?,
-    );
+    let stop = build_stop_request(&idempotency, &body, &branch, mode);
+    let compute = Some(computes::restart_compute(controller.as_ref(), &tenant, stop).await?);
     Ok(Json(api::ComputeState {
         tenant,
         branch,
@@ -291,16 +307,33 @@ async fn restart_compute(
 }
 
 /// Move a branch's compute to another host, with its cache warm
-#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/compute/move", params(BranchPath),
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/compute/move", params(BranchPath, Idempotency, api::Preconditions),
     request_body = api::MoveCompute, responses((status = OK, body = api::ComputeState)))]
 async fn move_compute(
     controller: State,
     BranchPath { tenant, branch }: BranchPath,
     _: Operator,
+    idempotency: Idempotency,
     Body(body): Body<api::MoveCompute>,
 ) -> Result<Json<api::ComputeState>> {
-    let record = controller.get_current_tenant(&tenant).await?;
-    let moved = record.find_live_branch(&branch)?;
+    let request = idempotency.build_request(&body);
+    let record = controller.read_expected_tenant(&tenant, &request).await?;
+    let moved = record.get_branch(record.resolve_live_branch(&branch, &request)?)?;
+    if record.is_applied(request.operation) {
+        let compute = computes::get_compute(controller.as_ref(), &record, moved).await;
+        return Ok(Json(api::ComputeState {
+            tenant,
+            branch,
+            compute,
+        }));
+    }
+    let generation = idempotency.preconditions.writer_generation;
+    if generation.is_some_and(|expected| expected != moved.writer_generation)
+        && body.to.as_ref() != Some(&moved.compute_host.name)
+    {
+        let message = format!("the compute of {branch:?} has moved since the request was made");
+        return Err(Error::new(api::ErrorCode::PreconditionFailed, message));
+    }
     let target = crate::nodes::choose_move_target(
         &controller,
         record.postgres_major_version,
@@ -308,29 +341,28 @@ async fn move_compute(
         body.to.as_deref(),
     )
     .await?;
+    let compute =
+        computes::move_compute(controller.as_ref(), record.clone(), moved.id, target).await?;
+    controller
+        .update_once(&record, request, Some(moved.id), |_| Ok(()))
+        .await?;
     Ok(Json(api::ComputeState {
-        compute: computes::move_compute(controller.as_ref(), record.clone(), moved.id, target)
-            .await?,
+        compute,
         tenant,
         branch,
     }))
 }
 
 /// Stop a branch's compute until the next connection
-#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/compute/suspend", params(BranchPath),
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/compute/suspend", params(BranchPath, Idempotency, api::Preconditions),
     responses((status = OK, body = api::ComputeState)))]
 async fn suspend_compute(
     controller: State,
-    Extension(caller): Extension<Caller>,
     BranchPath { tenant, branch }: BranchPath,
+    idempotency: Idempotency,
 ) -> Result<Json<api::ComputeState>> {
-    computes::suspend_compute(
-        controller.as_ref(),
-        &tenant,
-        &branch,
-        caller.get_authority(),
-    )
-    .await?;
+    let stop = build_stop_request(&idempotency, &(), &branch, StopMode::Suspend);
+    computes::suspend_compute(controller.as_ref(), &tenant, stop).await?;
     Ok(Json(api::ComputeState {
         tenant,
         branch,

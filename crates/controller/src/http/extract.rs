@@ -1,13 +1,13 @@
 //! Checked parts of a request. A handler gets a tenant's name only if the caller may reach it.
 
-use super::access::Caller;
+use super::{access::Caller, preconditions::PreconditionHeaders};
 use api::ErrorCode;
 use axum::{
     body::Bytes,
     extract::{FromRequest, FromRequestParts, Path, Query, Request},
     http::request::Parts,
 };
-use catalog::{Authority, OperationId};
+use catalog::{Authority, ClientRequest, OperationId};
 use control_protocol::{
     error::{Error, Result},
     placement::compute_hash,
@@ -37,7 +37,7 @@ pub fn require_operator(caller: &Caller) -> Result<()> {
     }
 }
 
-fn get_caller(parts: &Parts) -> &Caller {
+pub fn get_caller(parts: &Parts) -> &Caller {
     parts.extensions.get().expect("the route is authenticated")
 }
 
@@ -121,9 +121,23 @@ pub struct Idempotency {
     path: String,
     #[param(ignore, value_type = String)]
     authority: Authority,
+    #[param(ignore, value_type = String)]
+    pub preconditions: PreconditionHeaders,
 }
 
 impl Idempotency {
+    pub fn has_key(&self) -> bool {
+        self.idempotency_key.is_some()
+    }
+
+    pub fn build_request(&self, body: &impl std::fmt::Debug) -> ClientRequest {
+        ClientRequest {
+            operation: self.derive_operation(body),
+            authority: self.authority,
+            expected: self.preconditions.record,
+        }
+    }
+
     /// The ID covers the whole request, so a key that is reused for another one cannot hide it.
     /// Each token of the scope `branches` has its own keys.
     pub fn derive_operation(&self, body: &impl std::fmt::Debug) -> OperationId {
@@ -143,11 +157,13 @@ impl<S: Sync> FromRequestParts<S> for Idempotency {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        let preconditions = PreconditionHeaders::from_request_parts(parts, &()).await?;
         let key = parts.headers.get(api::IDEMPOTENCY_KEY_HEADER);
         Ok(Self {
             idempotency_key: key.map(|key| key.as_bytes().escape_ascii().to_string()),
             path: parts.uri.path().to_owned(),
             authority: get_caller(parts).get_authority(),
+            preconditions,
         })
     }
 }

@@ -8,6 +8,7 @@ mod diff;
 mod extract;
 mod history;
 mod nodes;
+mod preconditions;
 mod reports;
 mod retention;
 mod tenants;
@@ -94,6 +95,7 @@ fn build_router(controller: Arc<Controller>) -> axum::Router {
         .merge(diff::build_routes())
         .merge(undo::build_routes())
         .merge(nodes::build_routes())
+        .merge(preconditions::build_routes())
         .merge(reports::build_routes())
         .merge(retention::build_routes())
         .route_layer(middleware::from_fn_with_state(

@@ -3,6 +3,7 @@
 use super::{
     Routes, State,
     extract::{Body, Operator},
+    preconditions::PreconditionHeaders,
 };
 use axum::Json;
 use catalog::RetentionRecord;
@@ -34,23 +35,22 @@ async fn show_retention(controller: State, _: Operator) -> Result<Json<api::Rete
 }
 
 /// Set how far back a restore reaches; a shortening needs `confirm`
-#[utoipa::path(put, path = "/v1/retention", request_body = api::SetRetention,
+#[utoipa::path(put, path = "/v1/retention", params(api::Preconditions), request_body = api::SetRetention,
     responses((status = OK, body = api::Retention)))]
 async fn set_retention(
     controller: State,
     _: Operator,
+    preconditions: PreconditionHeaders,
     Body(body): Body<api::SetRetention>,
 ) -> Result<Json<api::Retention>> {
     let requested = parse_retention(&body.retention)
         .map_err(|reason| Error::new_invalid_value(format!("invalid retention: {reason}")))?;
     let clock = controller.start_request_clock().await;
-    let update = controller.catalog.update_cluster(|cluster| {
+    let update = controller.update_expected_cluster(preconditions.cluster_version, |cluster| {
         let now = clock.get_current_time(controller.as_ref());
         cluster.retention.set_window(requested.0, body.confirm, now);
     });
-    let cluster = update.await?;
-    let record = cluster.retention;
-    controller.remember_cluster(cluster);
+    let record = update.await?.retention;
     if record.window != requested.0 {
         return Err(Error::new_invalid_value(format!(
             "shortening the retention from {} to {requested} deletes every tenant's older history; repeat with --confirm",

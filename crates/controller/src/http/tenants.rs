@@ -107,7 +107,7 @@ async fn show_tenant(controller: State, path: TenantPath) -> Result<Json<api::Te
 }
 
 /// Delete a tenant with all its branches and history
-#[utoipa::path(delete, path = "/v1/tenants/{tenant}", params(TenantPath, api::DeleteTenant, Idempotency),
+#[utoipa::path(delete, path = "/v1/tenants/{tenant}", params(TenantPath, api::DeleteTenant, Idempotency, api::Preconditions),
     responses((status = OK, body = api::TenantName)))]
 async fn delete_tenant(
     controller: State,
@@ -116,8 +116,8 @@ async fn delete_tenant(
     idempotency: Idempotency,
     Parameters(query): Parameters<api::DeleteTenant>,
 ) -> Result<Json<api::TenantName>> {
-    let operation = idempotency.derive_operation(&query);
-    tenant_deletion::delete_tenant(&controller, &path.tenant, query.purge, operation).await?;
+    let request = idempotency.build_request(&query);
+    tenant_deletion::delete_tenant(&controller, &path.tenant, query.purge, request).await?;
     tracing::info!(tenant = path.tenant, "deleted the tenant");
     Ok(Json(api::TenantName {
         tenant: path.tenant,
@@ -125,7 +125,7 @@ async fn delete_tenant(
 }
 
 /// Recover a tenant that was deleted within the retention window
-#[utoipa::path(post, path = "/v1/tenants/{tenant}/undelete", params(TenantPath, Idempotency),
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/undelete", params(TenantPath, Idempotency, api::Preconditions),
     responses((status = OK, body = api::Tenant)))]
 async fn undelete_tenant(
     controller: State,
@@ -133,13 +133,13 @@ async fn undelete_tenant(
     path: TenantPath,
     idempotency: Idempotency,
 ) -> Result<Json<api::Tenant>> {
-    let operation = idempotency.derive_operation(&());
-    let tenant = tenant_deletion::undelete_tenant(&controller, &path.tenant, operation).await?;
+    let request = idempotency.build_request(&());
+    let tenant = tenant_deletion::undelete_tenant(&controller, &path.tenant, request).await?;
     Ok(describe_tenant(&tenant))
 }
 
 /// Change a tenant's compute size and limits
-#[utoipa::path(patch, path = "/v1/tenants/{tenant}/settings", params(TenantPath, Idempotency),
+#[utoipa::path(patch, path = "/v1/tenants/{tenant}/settings", params(TenantPath, Idempotency, api::Preconditions),
     request_body = api::TenantSettings, responses((status = OK, body = api::Tenant)))]
 async fn update_settings(
     controller: State,
@@ -148,33 +148,34 @@ async fn update_settings(
     idempotency: Idempotency,
     Body(body): Body<api::TenantSettings>,
 ) -> Result<Json<api::Tenant>> {
-    let operation = idempotency.derive_operation(&body);
+    let request = idempotency.build_request(&body);
     Ok(describe_tenant(
-        &*tenants::update_settings(&controller, &path.tenant, body, operation).await?,
+        &*tenants::update_settings(&controller, &path.tenant, body, request).await?,
     ))
 }
 
 /// Split a tenant's pages over more page nodes
-#[utoipa::path(put, path = "/v1/tenants/{tenant}/shards", params(TenantPath),
+#[utoipa::path(put, path = "/v1/tenants/{tenant}/shards", params(TenantPath, Idempotency, api::Preconditions),
     request_body = api::SplitShards, responses((status = OK, body = api::Tenant)))]
 async fn split_shards(
     controller: State,
     _: Operator,
     path: TenantPath,
+    idempotency: Idempotency,
     Body(body): Body<api::SplitShards>,
 ) -> Result<Json<api::Tenant>> {
+    let request = idempotency.build_request(&body);
     Ok(describe_tenant(
-        &*tenants::split_shards(&controller, &path.tenant, body.shard_count).await?,
+        &*tenants::split_shards(&controller, &path.tenant, body.shard_count, request).await?,
     ))
 }
 
 /// Create an API token that reaches only this tenant
-#[utoipa::path(post, path = "/v1/tenants/{tenant}/tokens", params(TenantPath, Idempotency),
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/tokens", params(TenantPath, Idempotency, api::Preconditions),
     request_body = Option<api::CreateToken>, responses((status = OK, body = api::TenantToken)))]
 async fn create_token(
     controller: State,
     path: TenantPath,
-    Extension(caller): Extension<Caller>,
     idempotency: Idempotency,
     Body(body): Body<api::CreateToken>,
 ) -> Result<Json<api::TenantToken>> {
@@ -182,16 +183,11 @@ async fn create_token(
         api::TokenScope::Tenant => TokenScope::Tenant,
         api::TokenScope::Branches => TokenScope::Branches,
     };
-    let caller_hash = match caller {
-        Caller::Operator => None,
-        Caller::Tenant { token_hash, .. } => Some(token_hash),
-    };
     let token = tokens::create_token(
         &controller,
         &path.tenant,
         scope,
-        idempotency.derive_operation(&body),
-        caller_hash,
+        idempotency.build_request(&body),
     )
     .await?;
     Ok(Json(api::TenantToken {
@@ -203,21 +199,21 @@ async fn create_token(
 }
 
 /// Revoke all of a tenant's API tokens
-#[utoipa::path(delete, path = "/v1/tenants/{tenant}/tokens", params(TenantPath, Idempotency),
+#[utoipa::path(delete, path = "/v1/tenants/{tenant}/tokens", params(TenantPath, Idempotency, api::Preconditions),
     responses((status = OK, body = api::TenantName)))]
 async fn revoke_tokens(
     controller: State,
     path: TenantPath,
     idempotency: Idempotency,
 ) -> Result<Json<api::TenantName>> {
-    tokens::revoke_tokens(&controller, &path.tenant, idempotency.derive_operation(&())).await?;
+    tokens::revoke_tokens(&controller, &path.tenant, idempotency.build_request(&())).await?;
     Ok(Json(api::TenantName {
         tenant: path.tenant,
     }))
 }
 
 /// Replace the owner's password on every branch, and return the new URLs
-#[utoipa::path(post, path = "/v1/tenants/{tenant}/rotate-password", params(TenantPath, Idempotency),
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/rotate-password", params(TenantPath, Idempotency, api::Preconditions),
     responses((status = OK, body = api::BranchList)))]
 async fn rotate_password(
     controller: State,
@@ -226,8 +222,7 @@ async fn rotate_password(
     idempotency: Idempotency,
 ) -> Result<Json<api::BranchList>> {
     let tenant =
-        tenants::rotate_password(&controller, &path.tenant, idempotency.derive_operation(&()))
-            .await?;
+        tenants::rotate_password(&controller, &path.tenant, idempotency.build_request(&())).await?;
     Ok(Json(branches::describe_branches(
         &controller,
         &tenant,

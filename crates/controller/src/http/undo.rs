@@ -2,20 +2,16 @@
 
 use super::{
     Routes, State,
-    access::Caller,
     diff::{Permit, check_sql_names, stream_entries},
-    extract::{Body, TenantPath, check_branch_name},
+    extract::{Body, Idempotency, TenantPath, check_branch_name},
 };
 use crate::undo::Undo;
 use api::{UndoEntry, time::parse_time};
-use axum::{Extension, response::Response};
-use control_protocol::{
-    Storage,
-    error::{Error, Result},
-};
+use axum::response::Response;
+use control_protocol::error::{Error, Result};
 use types::changes::CommitSelection;
 use types::names::DEFAULT_DATABASE;
-use types::{Lsn, Timestamp};
+use types::{CLOCK_SKEW_MAX, Lsn, Timestamp};
 use utoipa_axum::routes;
 
 pub fn build_routes() -> Routes {
@@ -23,25 +19,34 @@ pub fn build_routes() -> Routes {
 }
 
 /// Reverse some commits and keep all others, or report what that would do
-#[utoipa::path(post, path = "/v1/tenants/{tenant}/undo", params(TenantPath), request_body = api::Undo,
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/undo", params(TenantPath, api::Preconditions), request_body = api::Undo,
     responses((status = OK, body = api::UndoEntry, content_type = "application/x-ndjson")))]
 async fn undo_commits(
     controller: State,
-    Extension(caller): Extension<Caller>,
     path: TenantPath,
+    idempotency: Idempotency,
     Body(body): Body<api::Undo>,
 ) -> Result<Response> {
     let branch_name = check_branch_name(body.branch.as_deref())?;
     let database = body.database.as_deref().unwrap_or(DEFAULT_DATABASE);
     check_sql_names(database, &body.tables)?;
-    let selection = parse_selection(&body, controller.start_request_clock().await.received_at)?;
-    let tenant = controller.get_current_tenant(&path.tenant).await?;
+    let received_at = controller.start_request_clock().await.received_at;
+    let selection = parse_selection(
+        &body,
+        idempotency.preconditions.get_request_time(received_at),
+    )?;
+    if let CommitSelection::Period { until, .. } = selection {
+        wait_until_past(until, received_at).await?;
+    }
+    let request = idempotency.build_request(&body);
+    let tenant = controller
+        .read_expected_tenant(&path.tenant, &request)
+        .await?;
     let permit = Permit::acquire(tenant.id)?;
-    let authority = caller.get_authority();
     let undo = Undo {
         controller: controller.0,
-        branch: tenant.find_managed_branch(&branch_name, authority)?.id,
-        authority,
+        branch: tenant.resolve_live_branch(&branch_name, &request)?,
+        authority: request.authority,
         tenant,
         database: database.to_owned(),
         selection,
@@ -63,6 +68,16 @@ async fn undo_commits(
     }))
 }
 
+/// A period that has not ended would hold other commits in each attempt.
+async fn wait_until_past(until: Timestamp, now: Timestamp) -> Result<()> {
+    if until > now + CLOCK_SKEW_MAX {
+        let message = format!("until ({until}) is in the future; the time is {now}");
+        return Err(Error::new_invalid_value(message));
+    }
+    tokio::time::sleep(until.max(now).duration_since(now)).await;
+    Ok(())
+}
+
 fn parse_selection(body: &api::Undo, now: Timestamp) -> Result<CommitSelection> {
     match (&body.commits[..], &body.since, &body.until) {
         ([_, ..], None, None) => {
@@ -78,7 +93,7 @@ fn parse_selection(body: &api::Undo, now: Timestamp) -> Result<CommitSelection> 
         }
         ([], Some(since), until) => {
             let since = parse_time(since, now)?;
-            let until = parse_time(until.as_deref().unwrap_or("now"), now)?.min(now);
+            let until = parse_time(until.as_deref().unwrap_or("now"), now)?;
             if since > until {
                 let message = format!("since ({since}) is later than until ({until})");
                 return Err(Error::new_invalid_value(message));

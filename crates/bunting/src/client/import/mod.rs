@@ -9,6 +9,7 @@ mod locale;
 mod omissions;
 mod programs;
 mod progress;
+mod rollback;
 mod source;
 mod target;
 
@@ -94,7 +95,7 @@ pub async fn import_tenant(
     options: ImportOptions,
     output: Output,
 ) -> anyhow::Result<()> {
-    let (name, source_url) = (&options.name, options.from.trim());
+    let source_url = options.from.trim();
     if !["postgresql://", "postgres://"]
         .iter()
         .any(|scheme| source_url.starts_with(scheme))
@@ -146,7 +147,11 @@ pub async fn import_tenant(
     };
     progress.bar.finish_and_clear();
     if let Ok(notes) = &mut result {
-        match target.publish_copy().await {
+        let publish = async {
+            rollback::check_same_branch(service, &branch).await?;
+            target.publish_copy().await
+        };
+        match publish.await {
             Ok(note) => notes.extend(note),
             Err(error) if is_new_tenant => result = Err(error),
             Err(error) => return Err(error),
@@ -161,15 +166,8 @@ pub async fn import_tenant(
             print_branch(&branch, output)
         }
         Err(error) if is_new_tenant => {
-            let deletion = service
-                .delete_tenant(name, api::DeleteTenant { purge: true })
-                .await;
-            Err(error.context(match deletion {
-                Ok(_) => format!("the import failed, and tenant {name} was deleted again"),
-                Err(cause) => {
-                    format!("the import failed, and the incomplete tenant {name} remains ({cause})")
-                }
-            }))
+            let outcome = rollback::delete_new_tenant(service, &branch, &target).await;
+            Err(error.context(format!("the import failed, and {outcome}")))
         }
         Err(error) => Err(error.context(match target.drop_staging_database().await {
             Ok(()) => "the import failed".to_owned(),

@@ -26,6 +26,9 @@ SELECT type || ' ' || identity FROM (
   UNION ALL SELECT classid, objid FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND objid >= 16384
 ) objects, pg_identify_object(classid, objid, 0) WHERE coalesce(schema, '') !~ '^pg_|^information_schema$' LIMIT 1";
 
+const FIND_OTHER_DATABASE: &str = "SELECT datname FROM pg_database
+WHERE datname NOT IN ('postgres', 'template0', 'template1', :'database', :'staging') LIMIT 1";
+
 /// A database with sessions cannot be renamed.
 const SWAP_DATABASES: &str = r#"
 SELECT EXISTS (SELECT FROM pg_database WHERE datname = :'database') AS exists \gset
@@ -90,6 +93,13 @@ impl TargetDatabase {
                 self.replaced_name
             )
         }))
+    }
+
+    /// Returns whether a new tenant has any object outside the staging database.
+    pub async fn has_other_data(&self) -> anyhow::Result<bool> {
+        let mut names = self.run_script(FIND_OTHER_DATABASE, &self.name).await?;
+        names.extend(run_psql(&self.format_url(&self.name), FIND_OBJECT, &[]).await?);
+        Ok(!names.trim_ascii().is_empty())
     }
 
     async fn check_emptiness(&self, name: &str) -> anyhow::Result<()> {

@@ -32,6 +32,7 @@ impl Controller {
             name: None,
             target,
             expires_at: None,
+            expected: Default::default(),
             clock: RequestClock {
                 received_at,
                 origin: world.get_time(),

@@ -1,0 +1,84 @@
+//! An attempt that the command line has abandoned changes nothing when it arrives later.
+
+use std::time::Duration;
+
+use serde_json::Value;
+use test_cluster::{TestCluster, query_i64};
+
+use crate::api_proxy::ApiProxy;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refused_request_does_not_change_the_next_holder_of_its_name() {
+    let cluster = TestCluster::start().await;
+    let proxy = ApiProxy::start(&cluster).await;
+    let list_branches = async || cluster.run_command(&["branch", "list", "shop"]).await;
+    for (refused_command, creation) in [
+        ("tenant delete shop --purge", "tenant create shop"),
+        ("branch delete shop first", "branch create shop first"),
+        ("branch promote shop second", "branch create shop second"),
+        (
+            "branch expire shop third --at 1h",
+            "branch create shop third",
+        ),
+        (
+            "branch create shop copy --from fourth",
+            "branch create shop fourth",
+        ),
+    ] {
+        let create = async {
+            cluster
+                .run_command(&Vec::from_iter(creation.split(' ')))
+                .await;
+            list_branches().await
+        };
+        let (code, expected) = proxy
+            .run_with_late_attempt(&cluster, refused_command, create)
+            .await;
+        assert_eq!(list_branches().await, expected, "{refused_command}");
+        assert_eq!(code, "unavailable", "{refused_command}");
+    }
+    let (split, create) = (
+        "tenant split blog --shards 2",
+        cluster.create_tenant("blog"),
+    );
+    proxy.run_with_late_attempt(&cluster, split, create).await;
+    let tenant = cluster.run_command(&["tenant", "show", "blog"]).await;
+    assert_eq!(tenant["page_nodes"], serde_json::json!(["page-1"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_attempt_does_not_shorten_the_retention_again() {
+    let cluster = TestCluster::start().await;
+    let proxy = ApiProxy::start(&cluster).await;
+    let set_back = cluster.run_command(&["retention", "set", "7d"]);
+    let (code, expected) = proxy
+        .run_with_late_attempt(&cluster, "retention set 1m --confirm", set_back)
+        .await;
+    assert_eq!(code, Value::Null);
+    assert_eq!(cluster.run_command(&["retention", "show"]).await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn relative_time_counts_from_the_start_of_the_command() {
+    const OFFSET: Duration = Duration::from_secs(3);
+    let cluster = TestCluster::start().await;
+    let proxy = ApiProxy::start(&cluster).await;
+    let client = cluster.create_tenant("shop").await.connect_client().await;
+    client
+        .batch_execute("CREATE TABLE orders AS SELECT 1")
+        .await
+        .unwrap();
+    tokio::time::sleep(OFFSET).await;
+    let pause = proxy.forwarding_lock.write().await;
+    let (copy, ()) = tokio::join!(
+        proxy.run_command(&cluster, "restore shop --at=-3s"),
+        async {
+            proxy.request_arrived.notified().await;
+            client.batch_execute("DELETE FROM orders").await.unwrap();
+            tokio::time::sleep(OFFSET + Duration::from_secs(1)).await;
+            drop(pause);
+        }
+    );
+    let copy = test_cluster::Branch::from(copy).connect_client().await;
+    assert_eq!(query_i64(&copy, "SELECT count(*) FROM orders").await, 1);
+}

@@ -1,0 +1,151 @@
+//! A REST request acts only on the tenant and the branches that it was meant for, and once.
+
+use serde_json::Value;
+use test_cluster::{TestCluster, get_current_time, wait_until};
+
+use crate::rest_api::send_request;
+
+/// `request` is a method, a path below `/v1/tenants` and an optional JSON body.
+pub async fn send_with_header(
+    cluster: &TestCluster,
+    request: &str,
+    (name, value): (&str, &str),
+) -> (u16, Value) {
+    let mut parts = request.splitn(3, ' ');
+    let mut read_part = || parts.next().unwrap_or_default().to_owned();
+    let builder = cluster.build_api_request(&read_part(), &format!("/v1/tenants{}", read_part()));
+    send_request(builder.header(name, value).body(read_part())).await
+}
+
+pub async fn send_with_key(cluster: &TestCluster, request: &str) -> (u16, Value) {
+    send_with_header(cluster, request, ("idempotency-key", "1")).await
+}
+
+async fn read_tenant_state(cluster: &TestCluster) -> [Value; 2] {
+    [
+        cluster.run_command(&["tenant", "show", "shop"]).await,
+        cluster.run_command(&["branch", "list", "shop"]).await,
+    ]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn request_with_another_id_changes_nothing() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let mut deleted_copies = Vec::new();
+    for _ in 0..2 {
+        deleted_copies.push(cluster.create_branch(&main, "copy").await);
+        cluster
+            .run_command(&["branch", "delete", "shop", "copy"])
+            .await;
+    }
+    cluster.create_branch(&main, "copy").await;
+    let expected = read_tenant_state(&cluster).await;
+    let expect_refusal = async |request: &str, header| {
+        let (status, body) = send_with_header(&cluster, request, (header, "1234")).await;
+        assert_eq!(status, 412, "{request} with {header}: {body}");
+    };
+    for request in [
+        "DELETE /shop/branches/copy",
+        r#"POST /shop/branches/copy/undelete {"name": "old"}"#,
+        "POST /shop/branches/copy/promote",
+        r#"PUT /shop/branches/copy/expiry {"expires_at": "1h"}"#,
+        "POST /shop/branches/copy/compute/restart",
+        "POST /shop/branches/copy/compute/suspend",
+        "POST /shop/branches/copy/compute/move",
+        r#"POST /shop/branches {"name": "new"}"#,
+        r#"POST /shop/restores {"at": "now"}"#,
+        r#"POST /shop/undo {"since": "now", "mode": "apply"}"#,
+    ] {
+        expect_refusal(request, "Bunting-Branch-Id").await;
+        expect_refusal(request, "Bunting-Tenant-Id").await;
+    }
+    expect_refusal(
+        "POST /shop/branches/copy/promote",
+        "Bunting-Replaced-Branch-Id",
+    )
+    .await;
+    expect_refusal("DELETE /shop?purge=true", "Bunting-Tenant-Id").await;
+    cluster.run_command(&["tenant", "delete", "shop"]).await;
+    for request in ["DELETE /shop?purge=true", "POST /shop/undelete"] {
+        expect_refusal(request, "Bunting-Tenant-Id").await;
+    }
+    cluster.run_command(&["tenant", "undelete", "shop"]).await;
+    assert_eq!(read_tenant_state(&cluster).await, expected);
+
+    let first_id = deleted_copies[0].json["branch_id"].as_str().unwrap();
+    let request = r#"POST /shop/branches/copy/undelete {"name": "first"}"#;
+    let (_, branch) = send_with_header(&cluster, request, ("Bunting-Branch-Id", first_id)).await;
+    assert_eq!(branch["branch_id"], first_id, "{branch}");
+
+    let request = r#"POST /shop/undo {"since": "now", "until": "2200-01-01T00:00:00Z"}"#;
+    assert_eq!(send_with_key(&cluster, request).await.0, 400);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repetition_changes_no_later_tenant_of_the_name() {
+    let cluster = TestCluster::start().await;
+    let requests = [
+        r#"POST  {"name": "shop"}"#,
+        r#"POST /shop/branches {"name": "copy"}"#,
+        "POST /shop/rotate-password",
+        r#"PUT /shop/shards {"shard_count": 2}"#,
+        r#"PUT /shop/branches/main/expiry {"expires_at": "1h"}"#,
+        "DELETE /shop/branches/main",
+        "DELETE /shop",
+    ];
+    for request in requests {
+        assert_eq!(send_with_key(&cluster, request).await.0, 200, "{request}");
+    }
+    for _ in 0..2 {
+        cluster
+            .run_command(&["tenant", "delete", "shop", "--purge"])
+            .await;
+        assert_eq!(send_with_key(&cluster, requests[0]).await.0, 404);
+        cluster.create_tenant("shop").await;
+        let expected = read_tenant_state(&cluster).await;
+        for request in requests {
+            send_with_key(&cluster, request).await;
+            assert_eq!(read_tenant_state(&cluster).await, expected, "{request}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repetition_succeeds_after_later_changes() {
+    let builder = TestCluster::builder().with_arguments(["--compute-hosts", "2"]);
+    let cluster = builder.start().await;
+    let main = cluster.create_tenant("shop").await;
+    let expect_success = async |request: &str| {
+        let (status, body) = send_with_key(&cluster, request).await;
+        assert_eq!(status, 200, "{request}: {body}");
+        body
+    };
+    let expiry = get_current_time() + std::time::Duration::from_secs(10);
+    let creation =
+        format!(r#"POST /shop/branches {{"name": "preview", "expires_at": "{expiry}"}}"#);
+    let created = expect_success(&creation).await;
+
+    let copy = cluster.create_branch(&main, "copy").await;
+    let mut promotion = expect_success("POST /shop/branches/copy/promote").await;
+    for _ in 0..2 {
+        let name = promotion["previous"]["branch"].as_str().unwrap();
+        promotion = cluster
+            .run_command(&["branch", "promote", "shop", name])
+            .await;
+    }
+    let repetition = expect_success("POST /shop/branches/copy/promote").await;
+    assert_eq!(repetition["created_at"], copy.json["created_at"]);
+    assert_eq!(repetition["previous"], promotion["previous"]);
+
+    let _session = main.connect_client().await;
+    let moved = expect_success("POST /shop/branches/main/compute/move").await;
+    let repetition = expect_success("POST /shop/branches/main/compute/move").await;
+    assert_eq!(repetition["compute"]["host"], moved["compute"]["host"]);
+
+    wait_until("the expiry time has passed", async || {
+        get_current_time() > expiry
+    })
+    .await;
+    assert_eq!(expect_success(&creation).await["url"], created["url"]);
+}
