@@ -273,7 +273,7 @@ impl LogClient {
         let mut proposer = Proposer::start(spec.clone(), goal);
         destroyed_disks
             .iter()
-            .for_each(|disk| proposer.handle_lost_disk(*disk));
+            .for_each(|disk| proposer.handle_destroyed_disk(*disk));
         let session = self.driver.add_session(Session::new(proposer, None));
         let check = |proposer: &Proposer| match proposer.get_completion() {
             Some(completion) => Some(Ok((completion.clone(), proposer.get_spec().clone()))),

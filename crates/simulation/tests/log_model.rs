@@ -298,6 +298,17 @@ fn keeps_one_writer_when_a_vote_is_rolled_back() {
     });
 }
 
+/// The first writer must ask node 0 about the rollback, although it has seen that disk as lost.
+#[test]
+fn keeps_one_writer_when_a_lost_disk_returns_before_a_rollback() {
+    let actors = [build_writer(1, 1), build_writer(2, 1)];
+    run_model(LogModel {
+        partitions: vec![(0, 0), (1, 2)],
+        remounted_node: Some(0),
+        ..build_rollback_model(&actors)
+    });
+}
+
 #[test]
 fn discards_a_rolled_back_vote_after_a_confirmation() {
     let actors = [build_writer(1, 1), build_writer(2, 0), build_confirmer()];

@@ -121,6 +121,8 @@ pub struct Proposer {
     inquiry_timer: Option<Duration>,
     /// Each was seen before the current round began.
     known_versions: BTreeSet<(DiskId, StatusVersion)>,
+    /// The lost disks that the caller has declared.
+    destroyed_disks: BTreeSet<DiskId>,
 }
 
 impl Proposer {
@@ -142,6 +144,7 @@ impl Proposer {
             inquiries: Inquiries::default(),
             inquiry_timer: None,
             known_versions: BTreeSet::new(),
+            destroyed_disks: BTreeSet::new(),
         };
         proposer.restart_poll();
         proposer

@@ -5,15 +5,21 @@
 //! latter has a new status version, which starts a new round, and only replies of one round count together.
 
 use super::Proposer;
-use crate::{Answer, MissingConfirmation, Now, Status};
+use crate::{Answer, MissingConfirmation, Now, Status, inquiry::Inquiries};
 use std::time::Duration;
 use types::{Attestation, DiskId, Incarnation};
 
 const INQUIRY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Proposer {
+    /// `disk` counts as lost until it answers, although no node at its address reports that.
+    pub fn handle_destroyed_disk(&mut self, disk: DiskId) {
+        self.destroyed_disks.insert(disk);
+        self.handle_lost_disk(disk);
+    }
+
     /// `disk` is empty, damaged or destroyed, so the other disks of its list are intact.
-    pub fn handle_lost_disk(&mut self, disk: DiskId) {
+    pub(super) fn handle_lost_disk(&mut self, disk: DiskId) {
         self.handle_disconnect(disk);
         if self.outbox.trust.lost_disks.insert(disk)
             && !self.inquiries.is_empty()
@@ -69,6 +75,7 @@ impl Proposer {
         answer: &Answer,
         now: Now,
     ) -> bool {
+        self.forget_outdated_losses(disk, status);
         self.inquiries
             .record_answer(disk, status, answer, &mut self.outbox);
         let knows_of_restart = !status.is_confirmed || status.version.number > 0;
@@ -84,6 +91,26 @@ impl Proposer {
                 .get_or_insert(now.monotonic + INQUIRY_POLL_INTERVAL);
         }
         true
+    }
+
+    /// A lost disk can return, as after a start on an unmounted volume, and a paused proposer can
+    /// miss that. A `Reply::WrongDisk` therefore counts only for the restarts that were seen before it.
+    fn forget_outdated_losses(&mut self, disk: DiskId, status: &Status) {
+        if self.outbox.trust.lost_disks.is_empty() {
+            return;
+        }
+        let is_new_restart = !status.is_confirmed
+            && !self.known_versions.iter().any(|(known_disk, version)| {
+                *known_disk == disk && version.incarnation == status.version.incarnation
+            });
+        let lost_disks = &mut self.outbox.trust.lost_disks;
+        self.destroyed_disks.remove(&disk);
+        if (is_new_restart || lost_disks.contains(&disk)) && *lost_disks != self.destroyed_disks {
+            lost_disks.clone_from(&self.destroyed_disks);
+            // The inquiries omit the forgotten disks. The new round asks each of them again.
+            self.inquiries = Inquiries::default();
+            self.start_round();
+        }
     }
 
     pub(super) fn handle_inquiry_timeout(&mut self, now: Now) {

@@ -53,6 +53,8 @@ pub struct LogModel {
     pub delays_replies: bool,
     /// The first actor is elected by all nodes before the search starts.
     pub has_initial_writer: bool,
+    /// The initial writer has seen this node without its disk, which has returned since.
+    pub remounted_node: Option<usize>,
     /// Each must occur in some execution, which shows that the model reaches the intended cases.
     pub expected_events: Vec<Event>,
 }

@@ -134,6 +134,20 @@ impl LogState {
                 )
             });
         }
+        if let Some(node) = model.remounted_node {
+            state
+                .get_connection(0, node)
+                .replies
+                .push_back(Reply::WrongDisk);
+            state.budget.reconnect_count += 1;
+            let actor = 0;
+            for action in [
+                Action::DeliverReply { actor, node },
+                Action::Reconnect { actor, node },
+            ] {
+                state.violation = state.apply_action(model, action).err();
+            }
+        }
         state
     }
 
