@@ -47,7 +47,7 @@ impl NodeView {
         self.accepts_work() || (self.is_answering && topology.is_down(source))
     }
 
-    fn to_member(&self) -> Option<LogMember> {
+    pub(crate) fn to_member(&self) -> Option<LogMember> {
         Some(LogMember {
             node: self.record.node.clone(),
             disk: self.record.disk?,
@@ -282,8 +282,8 @@ impl Topology {
         })
     }
 
-    /// Returns better members than `current`, if some are faulty or draining and replacements
-    /// exist. With `rebalances`, healthy members are replaced by preferred ones too.
+    /// Returns better members than `current`, if some are faulty, are draining or share a zone, and
+    /// replacements exist. With `rebalances`, healthy members are replaced by preferred ones too.
     pub fn choose_next_members(
         &self,
         branch: BranchId,
@@ -317,7 +317,8 @@ impl Topology {
         }
         // Where replacements are too few, current members stay.
         candidates.extend(&fallback);
-        let members = self.complete_members(kept, &candidates)?;
+        let mut members = self.complete_members(kept, &candidates)?;
+        self.spread_over_zones(branch, &mut members, &candidates);
         members
             .iter()
             .any(|member| !current.contains(member))
@@ -332,12 +333,6 @@ impl Topology {
         candidates: &[&NodeView],
     ) -> Option<Vec<LogMember>> {
         while members.len() < LOG_MEMBER_COUNT {
-            let count_in_zone = |zone: &str| {
-                let nodes = members
-                    .iter()
-                    .filter_map(|member| self.find_node(&member.node.name));
-                nodes.filter(|node| node.record.zone == zone).count()
-            };
             let is_member = |name: &str| members.iter().any(|member| member.node.name == name);
             let next = candidates
                 .iter()
@@ -346,7 +341,7 @@ impl Topology {
                     (
                         !node.accepts_work(),
                         node.down_time,
-                        count_in_zone(&node.record.zone),
+                        self.count_members_in_zone(&members, node),
                     )
                 })?;
             members.push(next.to_member()?);
@@ -561,6 +556,25 @@ pub(crate) mod tests {
         topology.nodes[0].is_answering = false;
         let configuration = topology.choose_log_configuration(BranchId(1)).unwrap();
         assert_eq!(configuration.initial_incarnations, [Incarnation(7)]);
+    }
+
+    #[test]
+    fn moves_a_member_to_a_zone_that_has_returned() {
+        for branch in (0..20).map(BranchId) {
+            let mut topology = create_topology(&["a", "a", "b", "b", "c", "c"]);
+            let healthy = topology.clone();
+            topology.nodes[4..].iter_mut().for_each(mark_lost);
+            let members = topology.choose_log_configuration(branch).unwrap().members;
+            assert_eq!(topology.choose_next_members(branch, &members, false), None);
+
+            let next = healthy
+                .choose_next_members(branch, &members, false)
+                .unwrap();
+            let zone_indexes: Vec<_> = get_disks(&next).iter().map(|disk| disk / 2).collect();
+            assert_eq!(zone_indexes, [0, 1, 2]);
+            assert_eq!(next.iter().filter(|it| members.contains(it)).count(), 2);
+            assert_eq!(healthy.choose_next_members(branch, &next, false), None);
+        }
     }
 
     #[test]

@@ -3,7 +3,7 @@
 
 use crate::placement::{NodeView, Topology, compute_hash};
 use node::Role;
-use types::TenantId;
+use types::{BranchId, LogMember, TenantId};
 
 impl Topology {
     /// Returns the candidates for the tenant's next compute host or page node. The home zone is that
@@ -33,5 +33,43 @@ impl Topology {
             }
         }
         candidates
+    }
+
+    /// Counts the `members` in the zone of `node`.
+    pub(crate) fn count_members_in_zone(&self, members: &[LogMember], node: &NodeView) -> usize {
+        let others = members
+            .iter()
+            .filter_map(|member| self.find_node(&member.node.name));
+        others
+            .filter(|other| other.record.zone == node.record.zone)
+            .count()
+    }
+
+    /// Replaces `members` that share a zone by the first `candidates` of the zones that have none.
+    pub(crate) fn spread_over_zones(
+        &self,
+        branch: BranchId,
+        members: &mut [LogMember],
+        candidates: &[&NodeView],
+    ) {
+        for candidate in candidates.iter().filter(|node| node.accepts_work()) {
+            if self.count_members_in_zone(members, candidate) > 0 {
+                continue;
+            }
+            let sharing_members = members.iter().enumerate().filter(|(_, member)| {
+                self.find_node(&member.node.name)
+                    .is_some_and(|node| self.count_members_in_zone(members, node) > 1)
+            });
+            let replaced = sharing_members.min_by_key(|(_, member)| {
+                (
+                    self.is_member_available(member),
+                    compute_hash(branch.0, &member.node.name),
+                )
+            });
+            if let (Some((index, _)), Some(member)) = (replaced, candidate.to_member()) {
+                members[index] = member;
+            }
+        }
+        members.sort();
     }
 }

@@ -14,3 +14,4 @@ mod standbys;
 mod successors;
 mod upgrade;
 mod workload;
+mod zones;

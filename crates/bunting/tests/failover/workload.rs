@@ -119,3 +119,14 @@ pub async fn wait_for_three_log_copies(cluster: &TestCluster, branch: &Branch) {
     })
     .await;
 }
+
+pub async fn is_repair_pending(cluster: &TestCluster) -> bool {
+    cluster.run_command(&["node", "list"]).await["is_repair_pending"] == true
+}
+
+pub async fn wait_for_repair(cluster: &TestCluster) {
+    wait_until("repair is complete", async || {
+        !is_repair_pending(cluster).await
+    })
+    .await;
+}
