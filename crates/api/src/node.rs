@@ -10,6 +10,9 @@ pub struct Node {
     pub zone: String,
     pub address: String,
     pub state: NodeState,
+    /// Whether the node is draining and holds no work, also while its state is `down`.
+    #[serde(default)]
+    pub is_drained: bool,
     /// The number of active branches.
     pub load: u64,
     /// On a compute host, the share of its cores that PostgreSQL has used in the last seconds.
@@ -32,8 +35,8 @@ pub enum NodeState {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct NodeList {
     pub nodes: Vec<Node>,
-    /// Whether logs may still have to be copied after a change of the log nodes. Take a log node
-    /// out of service only while this is false and the others are up.
+    /// False only if each log has three confirmed members that are up, in as many zones as possible.
+    /// Take a log node out of service only then.
     pub is_repair_pending: bool,
 }
 

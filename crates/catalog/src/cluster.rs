@@ -26,7 +26,7 @@ pub struct ClusterRecord {
     pub repaired_topology: u64,
     /// The log nodes' incarnations that the last completed repair found confirmed for every log.
     pub confirmed_incarnations: BTreeSet<Incarnation>,
-    /// The disks of the log nodes that an operator has removed.
+    /// The log disks that were removed or replaced. One with which a node is registered has returned.
     pub destroyed_disks: BTreeSet<DiskId>,
     /// When each log node that has been down for longer than the repair delay was last up.
     pub lost_log_nodes: BTreeMap<String, Timestamp>,

@@ -2,7 +2,7 @@
 
 use crate::{
     Environment,
-    calls::call_while_up,
+    calls::{call_while_up, get_topology_with},
     clock::run_until_timeout,
     computes::{self, START_TIMEOUT, STOP_TIMEOUT},
     error::Result,
@@ -17,7 +17,7 @@ use rpc::compute::{
     CompleteMove, HandOverCompute, HandOverOutcome, PreloadCompute, ReleaseCompute,
 };
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use types::{BranchId, NodeAddress, TenantId};
+use types::{BranchId, NodeAddress, PageShard, TenantId};
 
 /// Covers the pings that follow a refused connection until its node counts as down.
 const DETECTION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -99,10 +99,18 @@ pub async fn fail_over(
     tenant: Arc<TenantRecord>,
     branch: Option<BranchId>,
 ) -> Result<Arc<TenantRecord>> {
-    let topology = environment
-        .get_topology()
-        .restrict_to_version(tenant.postgres_major_version);
     let branch = branch.map(|id| tenant.get_branch(id)).transpose()?;
+    let mut nodes: Vec<_> = tenant
+        .page_shards
+        .iter()
+        .flat_map(PageShard::iter_nodes)
+        .collect();
+    nodes.extend(branch.map(|branch| &branch.compute_host));
+    let Ok(topology) = get_topology_with(environment, &nodes).await else {
+        // Nothing shows that the unlisted node is down.
+        return Ok(tenant);
+    };
+    let topology = topology.restrict_to_version(tenant.postgres_major_version);
     // No compute can start on this side, and a move would end the one on the other side.
     if branch.is_some_and(|branch| topology.may_be_minority_side(&branch.log_configuration.members))
     {
@@ -279,7 +287,8 @@ async fn hand_over_compute(
     let may_end_sessions = policy != SessionPolicy::KeepAll;
     let branch = tenant.get_branch(planned.subject)?;
     let host = &branch.compute_host;
-    if may_end_sessions && !environment.get_topology().is_down(host) {
+    let is_host_down = get_topology_with(environment, &[host]).await?.is_down(host);
+    if may_end_sessions && !is_host_down {
         let request = PreloadCompute {
             spec: tenant.build_compute_spec(branch),
         };

@@ -1,6 +1,6 @@
 //! Requests that end as soon as their node is found to be down.
 
-use crate::Environment;
+use crate::{Environment, error::Result, placement::Topology};
 use futures::future::{Either, join_all, select};
 use node::Role;
 use std::{collections::BTreeMap, pin::pin, time::Duration};
@@ -69,9 +69,26 @@ pub async fn call_answering_nodes<R: rpc::Request>(
     join_all(calls).await.into_iter().flatten().collect()
 }
 
+/// Returns a topology that lacks one of `nodes` only if it was removed or has changed its address.
+/// Another controller may have given work to a node that this one has not listed yet.
+pub async fn get_topology_with(
+    environment: &impl Environment,
+    nodes: &[&NodeAddress],
+) -> Result<Topology> {
+    let mut topology = environment.get_topology();
+    for node in nodes {
+        if !topology.is_listed(node) {
+            environment.discover_node(&node.name).await?;
+            topology = environment.get_topology();
+        }
+    }
+    Ok(topology)
+}
+
 pub async fn wait_until_down(environment: &impl Environment, node: &NodeAddress) -> rpc::Error {
     environment.sleep_for(DOWN_POLL_INTERVAL).await;
-    if environment.get_topology().is_down(node) {
+    let topology = get_topology_with(environment, &[node]).await;
+    if topology.map_or(true, |topology| topology.is_down(node)) {
         environment.sleep_for(RETURN_TIMEOUT).await;
     }
     while !environment.get_topology().is_down(node) {

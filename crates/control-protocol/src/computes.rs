@@ -201,9 +201,7 @@ pub async fn distribute_password(
 ) -> Result<()> {
     let ids: Vec<BranchId> = tenant
         .iter_branches()
-        .filter(|branch| {
-            branch.state == BranchState::Live || fences::needs_fence(environment, branch)
-        })
+        .filter(|branch| branch.state == BranchState::Live || fences::needs_fence(branch))
         .map(|branch| branch.id)
         .collect();
     let update_branch = |id| {
@@ -229,10 +227,14 @@ pub async fn distribute_password(
 /// A host may lose its disk. A query stores a branch's marked configuration on its log quorum.
 async fn store_rotation_marks(environment: &impl Environment, name: &str) -> Result<()> {
     let tenant = environment.get_current_tenant(name).await?;
-    let branches = tenant.iter_branches().filter(|branch| {
-        branch.state == BranchState::Live && !logs::is_quorum_destroyed(environment, branch)
-    });
+    let branches = tenant
+        .iter_branches()
+        .filter(|branch| branch.state == BranchState::Live);
     try_for_each_branch(branches, async |branch| {
+        if logs::is_quorum_destroyed(environment, branch) {
+            // A fence carries the mark too, and is repeated if the disks return.
+            return logs::fence_log(environment, &tenant, branch).await;
+        }
         skip_deleted_log(
             logs::resolve_head(environment, &tenant, branch)
                 .await

@@ -6,7 +6,7 @@ use crate::{error::Result, placement::Topology, window::Retention};
 use catalog::{ClusterRecord, PasswordSeed, Refusal, RetentionRecord, TenantRecord};
 use log_client::{CatalogLog, Head, LogPosition, MaintenanceError, MemberState};
 use std::{result::Result as StdResult, sync::Arc, time::Duration};
-use types::{BranchId, BranchKey, LogMember, LogSpec, Lsn, NodeAddress, Timestamp};
+use types::{BranchId, BranchKey, DiskId, LogMember, LogSpec, Lsn, NodeAddress, Timestamp};
 
 pub trait Environment: BranchFactory + Clock + ClusterView + LogNodes + Network + Storage {}
 
@@ -68,9 +68,14 @@ pub trait Storage {
     ) -> StdResult<Arc<TenantRecord>, catalog::Error>;
     /// Returns a record that was current during the call.
     async fn read_retention(&self) -> Result<RetentionRecord>;
+    /// Adds `disks` to the cluster record's `destroyed_disks`. A new entry causes a repair pass.
+    async fn record_destroyed_disks(&self, disks: &[DiskId]) -> Result<()>;
+    /// After it succeeds, the topology has the registration that node `name` had during the call.
+    async fn discover_node(&self, name: &str) -> Result<()>;
     /// Stores a maintenance job of tenant `name` that is due after at least `delay`.
     async fn schedule_maintenance_after(&self, name: &str, delay: Duration) -> Result<()>;
-    /// Returns the end of the archive that is contiguous from `start_lsn`.
+    /// Returns the end of the archive that is contiguous from `start_lsn`. Its timeout bounds only
+    /// the time without progress.
     async fn find_archive_end(&self, key: BranchKey, start_lsn: Lsn) -> Result<Lsn>;
     /// Returns the number of deleted objects.
     async fn delete_archive_below(&self, key: BranchKey, lsn: Lsn) -> Result<usize>;
@@ -86,6 +91,7 @@ pub trait LogNodes {
     async fn resolve_head(&self, log: &CatalogLog) -> StdResult<Head, MaintenanceError>;
     async fn archive_head(&self, head: &Head) -> rpc::Result<LogPosition>;
     async fn fence_writers(&self, log: &CatalogLog) -> StdResult<(), MaintenanceError>;
+    async fn fence_members(&self, log: &CatalogLog, members: &[LogMember]) -> rpc::Result<()>;
     async fn synchronize_members(&self, log: &CatalogLog) -> StdResult<(), MaintenanceError>;
     async fn confirm_members(&self, log: &CatalogLog) -> StdResult<(), MaintenanceError>;
     async fn probe_member(&self, spec: &LogSpec, member: &LogMember) -> MemberState;

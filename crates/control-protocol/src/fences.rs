@@ -25,22 +25,17 @@ pub async fn schedule_fences(environment: &impl Environment, name: &str) -> Resu
         .await
 }
 
-/// A log that has lost most of its disks can neither be fenced nor grant a lease.
-pub fn needs_fence(environment: &impl Environment, branch: &BranchRecord) -> bool {
-    branch.is_fence_pending()
-        && !is_purging(branch)
-        && !logs::is_quorum_destroyed(environment, branch)
+pub fn needs_fence(branch: &BranchRecord) -> bool {
+    branch.is_fence_pending() && !is_purging(branch)
 }
 
 pub async fn complete_fences(
     environment: &impl Environment,
     tenant: &Arc<TenantRecord>,
 ) -> Result<()> {
-    record_fences(environment, tenant, |branch| {
-        needs_fence(environment, branch)
-    })
-    .await
-    .map(drop)
+    record_fences(environment, tenant, needs_fence)
+        .await
+        .map(drop)
 }
 
 /// Returns a record in which the branches of `tenant` no longer reserve `name`.
@@ -92,7 +87,7 @@ pub async fn complete_fence(
     tenant: &Arc<TenantRecord>,
     branch: &BranchRecord,
 ) -> Result<()> {
-    if needs_fence(environment, branch) {
+    if needs_fence(branch) {
         logs::fence_log(environment, tenant, branch).await?;
         let fenced = vec![(branch.id, branch.writer_generation)];
         // If the write fails, a maintenance job repeats the fence.
@@ -125,7 +120,7 @@ pub async fn fence_if_needed(
     tenant: &TenantRecord,
     branch: &BranchRecord,
 ) -> Result<()> {
-    if needs_fence(environment, branch) {
+    if needs_fence(branch) {
         logs::fence_log(environment, tenant, branch).await
     } else {
         Ok(())

@@ -221,6 +221,18 @@ async fn get_target_range<'a>(
         .await;
     }
     if is_early() {
+        if logs::is_quorum_destroyed(environment, source) {
+            // The last state of a branch stays restorable, however long it has been idle.
+            let end = logs::get_archived_end(environment, tenant, source).await;
+            let (through_lsn, latest) = end.map_err(Failure::Transient)?;
+            if time == latest {
+                return Ok(SearchRange {
+                    branch: source,
+                    through_lsn,
+                    head: None,
+                });
+            }
+        }
         let now = request.clock.get_current_time(environment);
         return Err(environment
             .get_retention()
@@ -283,7 +295,9 @@ async fn get_archived_range<'a>(
         });
     }
     let now = request.clock.get_current_time(environment);
-    if latest < environment.get_retention().get_suggested_start(tenant, now) {
+    if latest < environment.get_retention().get_suggested_start(tenant, now)
+        && !logs::is_quorum_destroyed(environment, source)
+    {
         return Err(unavailable.into());
     }
     let reason = format!("is past the last archived point of {name:?} ({cause})");

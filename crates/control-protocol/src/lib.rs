@@ -17,6 +17,7 @@ pub mod error;
 pub mod fences;
 pub mod fork;
 pub mod logs;
+mod lost_disks;
 pub mod members;
 pub mod placement;
 pub mod records;

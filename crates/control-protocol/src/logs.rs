@@ -1,17 +1,17 @@
 //! The controller's operations on a branch's log, each with a timeout.
 
 use crate::{
-    Environment,
+    Environment, assignments,
     clock::run_until_timeout,
     deleted_logs::skip_deleted_log,
     error::{Error, Result},
-    fork,
+    fork, lost_disks,
     placement::Topology,
 };
 use catalog::{BranchRecord, TenantRecord};
 use log_client::{CatalogLog, Head, LogPosition, MaintenanceError, MemberState};
-use std::time::Duration;
-use types::{DiskId, LogConfiguration, LogMember, LogSpec, Lsn, Timestamp};
+use std::{sync::Arc, time::Duration};
+use types::{LogConfiguration, LogMember, LogSpec, Lsn, Timestamp};
 
 /// Covers an election that has to wait for a lost writer's lease.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,7 +26,7 @@ pub struct ArchiveEnd {
 }
 
 /// Returns the latest instant that is restorable from an archive that ends at `max_commit_time`.
-pub fn get_latest_instant(branch: &BranchRecord, max_commit_time: Timestamp) -> Timestamp {
+fn get_latest_instant(branch: &BranchRecord, max_commit_time: Timestamp) -> Timestamp {
     // A commit that is not archived yet can carry the same timestamp as the last one that is.
     // A writer starts only once its clock has passed `created_at`.
     (max_commit_time - Duration::from_micros(1)).max(branch.created_at)
@@ -46,27 +46,15 @@ async fn run_with_timeout<T, E: Into<Error>>(
     }
 }
 
-/// A removed node that has registered again with its disk is not destroyed.
-fn is_disk_destroyed(environment: &impl Environment, disk: DiskId) -> bool {
-    let is_declared =
-        environment.inspect_cluster(|cluster| cluster.destroyed_disks.contains(&disk));
-    is_declared
-        && environment
-            .get_topology()
-            .nodes
-            .iter()
-            .all(|node| node.record.disk != Some(disk))
-}
-
 /// Returns whether most members' disks are declared destroyed, or replaced on their nodes.
 pub fn is_quorum_destroyed(environment: &impl Environment, branch: &BranchRecord) -> bool {
     let (topology, members) = (
         environment.get_topology(),
         &branch.log_configuration.members,
     );
-    let destroyed = members.iter().filter(|member| {
-        is_disk_destroyed(environment, member.disk) || topology.is_disk_replaced(member)
-    });
+    let destroyed = members
+        .iter()
+        .filter(|member| lost_disks::is_member_lost(environment, &topology, member));
     destroyed.count() * 2 > members.len()
 }
 
@@ -78,12 +66,7 @@ async fn maintain_log<T, F: Future<Output = std::result::Result<T, MaintenanceEr
     operation: impl Fn(CatalogLog) -> F,
 ) -> Result<T> {
     let mut log = CatalogLog::new(tenant.build_log_spec(branch), branch.writer_generation);
-    log.destroyed_disks = branch
-        .log_configuration
-        .iter_members()
-        .map(|member| member.disk)
-        .filter(|disk| is_disk_destroyed(environment, *disk))
-        .collect();
+    log.destroyed_disks = lost_disks::list_destroyed_disks(environment, branch);
     loop {
         let generation = match operation(log.clone()).await {
             Ok(value) => return Ok(value),
@@ -162,31 +145,24 @@ async fn read_archive_end(
     tenant: &TenantRecord,
     branch: &BranchRecord,
 ) -> Result<ArchiveEnd> {
-    let read = async {
-        let lsn = environment
-            .find_archive_end(tenant.get_key(branch), branch.horizon.cut.lsn)
-            .await?;
-        let last_commit = fork::find_cut(
-            environment,
-            tenant,
-            branch,
-            Timestamp::MAX,
-            lsn,
-            ARCHIVE_TIMEOUT,
-        )
+    let lsn = environment
+        .find_archive_end(tenant.get_key(branch), branch.horizon.cut.lsn)
         .await?;
-        Ok::<_, Error>(ArchiveEnd {
-            lsn,
-            max_commit_time: last_commit.max_commit_time,
-        })
-    };
-    run_with_timeout(
+    // The fault that took the log nodes may have taken the page node too.
+    let tenant = assignments::fail_over(environment, Arc::new(tenant.clone()), None).await?;
+    let last_commit = fork::find_cut(
         environment,
+        &tenant,
+        branch,
+        Timestamp::MAX,
+        lsn,
         ARCHIVE_TIMEOUT,
-        "the archive was not read",
-        read,
     )
-    .await
+    .await?;
+    Ok(ArchiveEnd {
+        lsn,
+        max_commit_time: last_commit.max_commit_time,
+    })
 }
 
 /// Returns an archived LSN, and the latest instant whose cut is certain to lie at or below it.
@@ -214,6 +190,9 @@ pub async fn fence_log(
     tenant: &TenantRecord,
     branch: &BranchRecord,
 ) -> Result<()> {
+    if is_quorum_destroyed(environment, branch) {
+        return lost_disks::fence_lost_log(environment, tenant, branch).await;
+    }
     let fence = maintain_log(environment, tenant, branch, |log| async move {
         environment.fence_writers(&log).await
     });
@@ -272,7 +251,9 @@ pub async fn probe_members(
 ) -> Vec<MemberState> {
     let probes = members.iter().map(|member| async move {
         match topology.is_down(&member.node) {
-            true if is_disk_destroyed(environment, member.disk) => MemberState::Absent,
+            true if lost_disks::is_member_lost(environment, topology, member) => {
+                MemberState::Absent
+            }
             true => MemberState::Unreachable,
             false => environment.probe_member(spec, member).await,
         }

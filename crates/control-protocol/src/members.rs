@@ -4,7 +4,7 @@ use crate::{
     Environment, computes, confirmation,
     deleted_logs::skip_deleted_log,
     error::{Error, Result},
-    logs,
+    logs, lost_disks,
     placement::Topology,
     records::{is_purging, map_branches},
 };
@@ -15,17 +15,69 @@ use types::{BranchId, LogConfiguration, LogMember};
 /// Keeps a tenant that rotates its password continuously from holding up a pass.
 const ROTATION_RETRY_COUNT: usize = 4;
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RepairOutcome {
+    pub is_changed: bool,
+    /// Some log has a member that is unavailable, and that no node can replace yet.
+    pub is_degraded: bool,
+}
+
+/// Returns other members than those to which the log is changing or, without a change, than its own.
+fn choose_target(
+    topology: &Topology,
+    branch: &BranchRecord,
+    rebalances: bool,
+) -> Option<Vec<LogMember>> {
+    let LogConfiguration {
+        members,
+        next_members,
+        ..
+    } = &branch.log_configuration;
+    // A target that has become faulty itself is replaced or reverted, so a change cannot get stuck.
+    let target = next_members.as_ref().unwrap_or(members);
+    let replacement = topology.choose_next_members(branch.id, target, rebalances);
+    let cannot_join = |member: &LogMember| {
+        let node = topology.find_node(&member.node.name);
+        !members.contains(member)
+            && (node.is_none_or(|node| node.is_lost) || topology.is_disk_replaced(member))
+    };
+    if replacement
+        .as_ref()
+        .unwrap_or(target)
+        .iter()
+        .any(cannot_join)
+    {
+        let reverted = topology.choose_next_members(branch.id, members, false);
+        return reverted.or_else(|| Some(members.clone()));
+    }
+    replacement
+}
+
+/// Deleting a branch whose log is beyond repair lets passes and drains complete again.
+fn is_abandoned(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> bool {
+    (tenant.is_deleted || branch.state != BranchState::Live)
+        && logs::is_quorum_destroyed(environment, branch)
+}
+
+fn refuse_repair<T>(branch: &BranchRecord, reason: &str) -> Result<T> {
+    Err(Error::new_unavailable(format!(
+        "log of {}: {reason}",
+        branch.name
+    )))
+}
+
 /// Returns the joint configuration to complete next, or `None` if the members are the best ones.
 fn plan_joint_configuration(
     topology: &Topology,
-    tenant: &TenantRecord,
     branch: &BranchRecord,
     rebalances: bool,
 ) -> Result<Option<LogConfiguration>> {
     let mut joint = branch.log_configuration.clone();
-    // A target that has become faulty itself is replaced, so a change cannot get stuck.
-    let target = joint.next_members.as_ref().unwrap_or(&joint.members);
-    if let Some(members) = topology.choose_next_members(branch.id, target, rebalances) {
+    if let Some(members) = choose_target(topology, branch, rebalances) {
         let is_added = |member: &&LogMember| joint.iter_members().all(|other| other != *member);
         let added = members.iter().filter(is_added);
         let incarnations: Vec<_> = added
@@ -42,47 +94,29 @@ fn plan_joint_configuration(
         joint.generation += 1;
         joint.next_members = Some(members);
     }
-    let refuse = |reason| {
-        Err(Error::new_unavailable(format!(
-            "log of {}: {reason}",
-            branch.name
-        )))
-    };
     if joint.next_members.is_none() {
-        return if joint
-            .members
-            .iter()
-            .any(|member| topology.is_draining(&member.node))
-        {
-            refuse("no node can replace a draining member")
-        } else {
-            Ok(None)
-        };
+        return Ok(None);
     }
     let available = joint
         .members
         .iter()
         .filter(|member| topology.is_member_available(member));
-    match available.count() * 2 > joint.members.len() {
-        true => Ok(Some(joint)),
-        // Deleting a branch whose log is beyond repair lets passes and drains complete again.
-        false if tenant.is_deleted || branch.state != BranchState::Live => Ok(None),
-        false => refuse("no quorum of its members is available"),
+    if available.count() * 2 <= joint.members.len() {
+        return refuse_repair(branch, "no quorum of its members is available");
     }
+    Ok(Some(joint))
 }
 
-/// Returns whether any log's members changed.
-///
 /// A password rotation outdates the planned configurations. They are planned again at once,
 /// because a log lacks a copy until then.
 pub async fn repair_logs(
     environment: &impl Environment,
     mut tenant: Arc<TenantRecord>,
     rebalances: bool,
-) -> Result<bool> {
+) -> Result<RepairOutcome> {
     for _ in 0..ROTATION_RETRY_COUNT {
         let error = match attempt_log_repairs(environment, &tenant, rebalances).await {
-            Ok(is_changed) => return Ok(is_changed),
+            Ok(outcome) => return Ok(outcome),
             Err(error) => error,
         };
         match environment.get_current_tenant(&tenant.name).await {
@@ -97,27 +131,57 @@ async fn attempt_log_repairs(
     environment: &impl Environment,
     tenant: &TenantRecord,
     rebalances: bool,
-) -> Result<bool> {
+) -> Result<RepairOutcome> {
+    lost_disks::record_removed_members(environment, tenant).await?;
     let topology = environment.get_topology();
-    let branches = tenant.iter_branches().filter(|branch| !is_purging(branch));
+    let branches = tenant
+        .iter_branches()
+        .filter(|branch| !is_purging(branch) && !is_abandoned(environment, tenant, branch));
     let results = map_branches(branches, async |branch| {
-        let confirmation = confirmation::confirm_log(environment, &topology, tenant, branch).await;
-        let Some(joint) = plan_joint_configuration(&topology, tenant, branch, rebalances)? else {
-            return confirmation.map(|()| false);
-        };
-        environment.wait_for_repair_permit().await;
-        let tenant = change_members(environment, tenant, branch.id, joint).await?;
-        confirmation::confirm_log(
-            environment,
-            &topology,
-            &tenant,
-            tenant.get_branch(branch.id)?,
-        )
-        .await?;
-        Ok(true)
+        let fence = lost_disks::fence_returned_disks(environment, &topology, tenant, branch).await;
+        let outcome = repair_log(environment, &topology, tenant, branch, rebalances).await;
+        fence.and(outcome)
     });
-    let changes: Result<Vec<bool>> = results.await.into_iter().map(skip_deleted_log).collect();
-    Ok(changes?.contains(&true))
+    let mut total = RepairOutcome::default();
+    for result in results.await {
+        let outcome = skip_deleted_log(result)?;
+        total.is_changed |= outcome.is_changed;
+        total.is_degraded |= outcome.is_degraded;
+    }
+    Ok(total)
+}
+
+async fn repair_log(
+    environment: &impl Environment,
+    topology: &Topology,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+    rebalances: bool,
+) -> Result<RepairOutcome> {
+    let confirmation = confirmation::confirm_log(environment, topology, tenant, branch).await;
+    let Some(joint) = plan_joint_configuration(topology, branch, rebalances)? else {
+        return confirmation.and(check_members(topology, branch, false));
+    };
+    environment.wait_for_repair_permit().await;
+    let tenant = change_members(environment, tenant, branch.id, joint).await?;
+    let branch = tenant.get_branch(branch.id)?;
+    confirmation::confirm_log(environment, topology, &tenant, branch).await?;
+    check_members(topology, branch, true)
+}
+
+fn check_members(
+    topology: &Topology,
+    branch: &BranchRecord,
+    is_changed: bool,
+) -> Result<RepairOutcome> {
+    let iter_members = || branch.log_configuration.iter_members();
+    if iter_members().any(|member| topology.is_draining(&member.node)) {
+        return refuse_repair(branch, "no node can replace a draining member");
+    }
+    Ok(RepairOutcome {
+        is_changed,
+        is_degraded: !iter_members().all(|member| topology.is_member_available(member)),
+    })
 }
 
 async fn change_members(

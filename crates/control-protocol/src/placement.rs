@@ -86,7 +86,12 @@ impl Topology {
             .map(|host| &host.record.node)
     }
 
-    /// A node that is not registered has been removed, unless no node is known yet.
+    pub fn is_listed(&self, address: &NodeAddress) -> bool {
+        self.nodes.iter().any(|node| node.record.node == *address)
+    }
+
+    /// A node that is not listed counts as removed, unless no node is known yet. A caller that
+    /// takes work from it must use [`crate::calls::get_topology_with`].
     pub fn is_down(&self, address: &NodeAddress) -> bool {
         match self.find_node(&address.name) {
             Some(node) => node.is_down || node.record.node != *address,

@@ -10,7 +10,7 @@ use control_protocol::{
     error::{Error, Result},
     fences,
     fork::format_compact_time,
-    logs::{self, get_latest_instant},
+    logs,
     placement::compute_hash,
     records,
 };
@@ -129,11 +129,11 @@ pub async fn show_branch(
         }
     };
     let latest = match archived {
-        Ok(Ok(())) => now,
-        _ => match logs::get_archived_end(controller, &tenant, branch).await {
-            Ok((_, latest)) => latest,
-            Err(_) => get_latest_instant(branch, branch.horizon.cut.max_commit_time),
-        },
+        Ok(Ok(())) => Some(now),
+        _ => logs::get_archived_end(controller, &tenant, branch)
+            .await
+            .ok()
+            .map(|(_, latest)| latest),
     };
     let members = branch.log_configuration.iter_members();
     Ok(api::BranchDetails {
@@ -142,7 +142,7 @@ pub async fn show_branch(
             .get_retention()
             .get_suggested_start(&tenant, now)
             .to_string(),
-        latest_restorable: latest.to_string(),
+        latest_restorable: latest.map(|time| time.to_string()),
         log_nodes: members.map(|member| member.node.name.clone()).collect(),
         available_log_node_count,
         page_nodes: get_page_node_names(&tenant),

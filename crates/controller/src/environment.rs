@@ -1,13 +1,16 @@
 //! The real clocks, object store and network behind `control_protocol`.
 
-use crate::{Controller, maintenance};
+use crate::{Controller, health, maintenance, repair_status};
 use catalog::{RetentionRecord, TenantRecord};
-use control_protocol::{Clock, LogNodes, Network, RecordChange, Storage, error::Result};
+use control_protocol::{
+    Clock, LogNodes, Network, RecordChange, Storage,
+    error::{Error, Result},
+};
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use log_archive::Archive;
 use log_client::{CatalogLog, Head, LogPosition, MaintenanceError, MemberState};
 use std::{num::NonZeroU32, result::Result as StdResult, sync::Arc, time::Duration};
-use types::{BranchKey, LogMember, LogSpec, Lsn, NodeAddress, Timestamp};
+use types::{BranchKey, DiskId, LogMember, LogSpec, Lsn, NodeAddress, Timestamp};
 
 /// Spaces the starts of membership changes evenly.
 pub struct RepairRate(DefaultDirectRateLimiter);
@@ -86,6 +89,25 @@ impl Storage for Controller {
         Ok(self.cluster.lock().retention)
     }
 
+    async fn record_destroyed_disks(&self, disks: &[DiskId]) -> Result<()> {
+        let update = self.update_cluster(|cluster| {
+            for disk in disks {
+                if cluster.destroyed_disks.insert(*disk) {
+                    repair_status::request_pass(cluster);
+                }
+            }
+        });
+        update.await
+    }
+
+    async fn discover_node(&self, name: &str) -> Result<()> {
+        let listing = self.node.directory.discover_node(name).await;
+        if let Some(controller) = self.weak_self.upgrade() {
+            health::update_observations(&controller);
+        }
+        listing.map_err(Error::new_unavailable)
+    }
+
     async fn schedule_maintenance_after(&self, name: &str, delay: Duration) -> Result<()> {
         maintenance::schedule_maintenance(
             self,
@@ -96,8 +118,9 @@ impl Storage for Controller {
     }
 
     async fn find_archive_end(&self, key: BranchKey, start_lsn: Lsn) -> Result<Lsn> {
-        let archive = Archive::new(self.node.objects.clone(), key);
-        Ok(archive.find_contiguous_end(start_lsn).await?)
+        self.archive_ends
+            .find_end(&self.node.objects, key, start_lsn)
+            .await
     }
 
     async fn delete_archive_below(&self, key: BranchKey, lsn: Lsn) -> Result<usize> {
@@ -121,6 +144,10 @@ impl LogNodes for Controller {
 
     async fn fence_writers(&self, log: &CatalogLog) -> StdResult<(), MaintenanceError> {
         self.logs.fence_writers(log).await
+    }
+
+    async fn fence_members(&self, log: &CatalogLog, members: &[LogMember]) -> rpc::Result<()> {
+        self.logs.fence_members(log, members).await
     }
 
     async fn synchronize_members(&self, log: &CatalogLog) -> StdResult<(), MaintenanceError> {

@@ -4,6 +4,7 @@
 //! any controller serves any request, and background work is safe when two of them run it.
 //! Restores, fences, moves, membership changes and horizons are decided in `control_protocol`.
 
+mod archive_ends;
 mod balancing;
 mod branches;
 #[allow(dead_code)]
@@ -15,12 +16,14 @@ mod early_start;
 mod environment;
 mod health;
 mod http;
+mod late_placement;
 mod maintenance;
 mod maintenance_job;
 mod nodes;
 mod promotion;
 mod purge;
 mod repair;
+mod repair_status;
 mod request_clock;
 mod routes;
 mod service_sessions;
@@ -102,6 +105,7 @@ struct Controller {
     catalog: Arc<Catalog>,
     logs: log_client::LogClient,
     health: Health,
+    archive_ends: archive_ends::ArchiveEnds,
     tenant_index: dns::TenantIndex,
     repair_rate: environment::RepairRate,
     rate_limits: http::RateLimits,
@@ -130,6 +134,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         catalog: Catalog::new(&node.objects),
         logs: log_client::LogClient::new(node.client.clone()),
         health: Health::default(),
+        archive_ends: Default::default(),
         tenant_index: Default::default(),
         rate_limits: http::RateLimits::default(),
         cluster: Mutex::default(),

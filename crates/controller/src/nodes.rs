@@ -1,6 +1,6 @@
 //! Listing, draining and removing nodes.
 
-use crate::{Controller, repair};
+use crate::{Controller, repair_status};
 use api::{ErrorCode, NodeState};
 use control_protocol::{
     ClusterView,
@@ -55,7 +55,8 @@ pub fn list_nodes(controller: &Controller) -> Vec<api::Node> {
 }
 
 fn describe_node(controller: &Controller, topology: &Topology, node: &NodeView) -> api::Node {
-    let is_repaired = || repair::is_repaired(controller, topology.compute_repair_hash());
+    let is_drained = node.is_draining
+        && repair_status::is_pass_complete(controller, topology.compute_repair_hash());
     api::Node {
         name: node.record.node.name.clone(),
         role: node.record.role.get_name().to_owned(),
@@ -63,10 +64,11 @@ fn describe_node(controller: &Controller, topology: &Topology, node: &NodeView) 
         address: node.record.node.address.clone(),
         state: match node {
             _ if node.is_down => NodeState::Down,
-            _ if node.is_draining && is_repaired() => NodeState::Drained,
+            _ if is_drained => NodeState::Drained,
             _ if node.is_draining => NodeState::Draining,
             _ => NodeState::Up,
         },
+        is_drained,
         load: node.load,
         compute_cpu_percent: (node.record.role == Role::ComputeHost)
             .then_some(node.compute_cpu_percent),
@@ -163,7 +165,8 @@ pub async fn check_topology<T>(
 pub async fn remove_node(controller: &Controller, name: &str) -> Result<api::Node> {
     let topology = controller.get_topology();
     let node = find_node(&topology, name)?;
-    if !node.is_down {
+    // A node with a wrong clock or a stalled disk is down, but still runs.
+    if !node.is_down || !node.has_missed_ping {
         return Err(Error::new_invalid_value(format!(
             "node {name} is running; drain and stop it first"
         )));
@@ -180,12 +183,31 @@ pub async fn remove_node(controller: &Controller, name: &str) -> Result<api::Nod
 }
 
 async fn store_draining(controller: &Controller, name: &str, is_draining: bool) -> Result<()> {
+    let (topology, outcome) = (controller.get_topology(), parking_lot::Mutex::new(Ok(())));
     let update = controller.update_cluster(|cluster| {
         if is_draining {
-            cluster.draining_nodes.insert(name.to_owned())
+            *outcome.lock() = add_draining_node(cluster, topology.clone(), name);
         } else {
-            cluster.draining_nodes.remove(name)
-        };
+            cluster.draining_nodes.remove(name);
+        }
     });
-    update.await
+    update.await?;
+    outcome.into_inner()
+}
+
+/// `cluster` can hold concurrent drains that `topology` lacks.
+fn add_draining_node(
+    cluster: &mut catalog::ClusterRecord,
+    mut topology: Topology,
+    name: &str,
+) -> Result<()> {
+    for node in &mut topology.nodes {
+        node.is_draining = cluster.draining_nodes.contains(&node.record.node.name);
+    }
+    check_remaining_nodes(&topology, find_node(&topology, name)?)?;
+    if cluster.draining_nodes.insert(name.to_owned()) {
+        // The stored pass can be that of an earlier drain of this node.
+        repair_status::request_pass(cluster);
+    }
+    Ok(())
 }

@@ -5,12 +5,15 @@
 //! controller runs passes until that hash is the current one. Computes and page shards leave a
 //! failed node on demand instead, in `fail_over`.
 
-use crate::Controller;
+use crate::{
+    Controller,
+    repair_status::{self, PassState},
+};
 use catalog::{ClusterRecord, TenantRecord};
 use control_protocol::{
     ClusterView, assignments, computes,
     error::{Error, Result},
-    members,
+    members::{self, RepairOutcome},
     placement::Topology,
 };
 use futures::StreamExt;
@@ -23,7 +26,7 @@ use types::Timestamp;
 const CLUSTER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const TOPOLOGY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// By then, every controller has stopped placing new branches by an earlier topology.
-const TOPOLOGY_PROPAGATION_DELAY: Duration = Duration::from_secs(2);
+pub const TOPOLOGY_PROPAGATION_DELAY: Duration = Duration::from_secs(2);
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(500);
 /// Adding a node also starts a repair pass, whose changes to a log can conflict with a rebalancing's.
 const REBALANCE_RETRY_COUNT: u32 = 4;
@@ -33,12 +36,12 @@ const RETRY_DELAY_MAX: Duration = Duration::from_secs(30);
 const PERIODIC_PASS_INTERVAL: Duration = Duration::from_secs(15 * 60);
 /// The listing only orders a pass, so a paused host must not delay it.
 const COMPUTE_LISTING_TIMEOUT: Duration = Duration::from_millis(200);
-const NO_REPAIRED_TOPOLOGY: u64 = 0;
 
 #[derive(Default)]
 struct PassOutcome {
     changed_tenant_count: u64,
     failed_tenants: Vec<String>,
+    is_degraded: bool,
 }
 
 pub async fn watch_topology(controller: Arc<Controller>) {
@@ -69,13 +72,11 @@ pub async fn watch_topology(controller: Arc<Controller>) {
 
 async fn poll_cluster_record(controller: Arc<Controller>) {
     loop {
-        if let Ok(cluster) = controller.catalog.get_cluster().await {
-            controller.remember_cluster(cluster);
-        }
+        let _ = repair_status::refresh_cluster_record(&controller).await;
         let is_cleanup_paused = !controller.cluster.lock().retention.is_known();
         metrics::gauge!("bunting_controller_cleanup_paused").set(u8::from(is_cleanup_paused));
-        metrics::gauge!("bunting_controller_repair_pending")
-            .set(u8::from(is_repair_pending(&controller)));
+        let is_pending = repair_status::is_repair_pending(&controller, &controller.get_topology());
+        metrics::gauge!("bunting_controller_repair_pending").set(u8::from(is_pending));
         sleep(CLUSTER_POLL_INTERVAL).await;
     }
 }
@@ -94,14 +95,6 @@ fn record_lost_log_nodes(cluster: &mut ClusterRecord, topology: &Topology, now: 
     cluster.lost_log_nodes = entries.collect();
 }
 
-pub fn is_repair_pending(controller: &Controller) -> bool {
-    !is_repaired(controller, controller.get_topology().compute_repair_hash())
-}
-
-pub fn is_repaired(controller: &Controller, topology_hash: u64) -> bool {
-    controller.cluster.lock().repaired_topology == topology_hash
-}
-
 /// Returns the topology's hash if this controller is the one that runs passes.
 fn get_hash_to_repair(controller: &Controller) -> Option<u64> {
     let topology = controller.get_topology();
@@ -110,16 +103,19 @@ fn get_hash_to_repair(controller: &Controller) -> Option<u64> {
         .then(|| topology.compute_repair_hash())
 }
 
-/// The caller drops the future when the topology's hash is no longer `hash`.
+/// The caller drops the future when the topology's hash is no longer `hash`. The first pass runs
+/// even if one is stored as complete, because a controller of an earlier release checks less.
 async fn keep_repaired(controller: &Arc<Controller>, hash: u64) -> Infallible {
     let propagated_at = Instant::now() + TOPOLOGY_PROPAGATION_DELAY;
     loop {
-        let periodic_pass_at = Instant::now() + PERIODIC_PASS_INTERVAL;
-        while is_repaired(controller, hash) && Instant::now() < periodic_pass_at {
+        while let Err(error) = complete_repair(controller, hash, propagated_at).await {
+            tracing::warn!(%error, "repair is incomplete");
             sleep(CLUSTER_POLL_INTERVAL).await;
         }
-        if let Err(error) = complete_repair(controller, hash, propagated_at).await {
-            tracing::warn!(%error, "repair is incomplete");
+        let periodic_pass_at = Instant::now() + PERIODIC_PASS_INTERVAL;
+        sleep(CLUSTER_POLL_INTERVAL).await;
+        while repair_status::is_pass_complete(controller, hash) && Instant::now() < periodic_pass_at
+        {
             sleep(CLUSTER_POLL_INTERVAL).await;
         }
     }
@@ -139,7 +135,7 @@ async fn complete_repair(
     controller
         .update_cluster(|cluster| {
             // The stored topology may return while a pass has left a change half done.
-            cluster.repaired_topology = NO_REPAIRED_TOPOLOGY;
+            cluster.repaired_topology = PassState::Running.encode_for(hash);
             // An incarnation may return too, unconfirmed for the logs created in its absence.
             cluster.confirmed_incarnations = &cluster.confirmed_incarnations & &incarnations;
             record_lost_log_nodes(cluster, &topology, now);
@@ -156,12 +152,34 @@ async fn complete_repair(
     }
     let mut names = list_tenants_by_urgency(controller).await?;
     let (mut retry_delay, started_at) = (RETRY_DELAY_MIN, Instant::now());
+    let mut is_degraded = false;
     while started_at.elapsed() < PERIODIC_PASS_INTERVAL {
-        names = run_pass(controller, names, false).await.failed_tenants;
+        let outcome = run_pass(controller, names, false).await;
+        names = outcome.failed_tenants;
+        is_degraded |= outcome.is_degraded;
+        let is_superseded = |cluster: &ClusterRecord| {
+            cluster.repaired_topology != PassState::Running.encode_for(hash)
+        };
+        if controller.inspect_cluster(is_superseded) {
+            return Ok(());
+        }
         if names.is_empty() {
             let update = controller.update_cluster(|cluster| {
-                cluster.repaired_topology = hash;
-                cluster.confirmed_incarnations = incarnations.clone();
+                if is_superseded(cluster) {
+                    return;
+                }
+                // The logs of the disks that have returned are fenced now.
+                let answering = topology.nodes.iter().filter(|node| node.is_answering);
+                for disk in answering.filter_map(|node| node.record.disk) {
+                    cluster.destroyed_disks.remove(&disk);
+                }
+                if is_degraded {
+                    // A deleted branch's members stay unconfirmed beside an unavailable one.
+                    cluster.repaired_topology = PassState::Degraded.encode_for(hash);
+                } else {
+                    cluster.repaired_topology = PassState::Repaired.encode_for(hash);
+                    cluster.confirmed_incarnations = incarnations.clone();
+                }
             });
             return update.await;
         }
@@ -225,7 +243,10 @@ async fn run_pass(
     let mut outcome = PassOutcome::default();
     while let Some((result, tenant)) = results.next().await {
         match result {
-            Ok(is_changed) => outcome.changed_tenant_count += u64::from(is_changed),
+            Ok(repair) => {
+                outcome.changed_tenant_count += u64::from(repair.is_changed);
+                outcome.is_degraded |= repair.is_degraded;
+            }
             Err(error) => {
                 // A cluster-wide cause fails every tenant with the same error.
                 if outcome.failed_tenants.is_empty() {
@@ -238,10 +259,13 @@ async fn run_pass(
     outcome
 }
 
-/// Returns whether anything moved.
-async fn repair_tenant(controller: &Arc<Controller>, name: &str, rebalances: bool) -> Result<bool> {
+pub async fn repair_tenant(
+    controller: &Arc<Controller>,
+    name: &str,
+    rebalances: bool,
+) -> Result<RepairOutcome> {
     let tenant = match controller.catalog.read_stored_tenant(name).await {
-        Err(catalog::Error::Refused(_)) => return Ok(false),
+        Err(catalog::Error::Refused(_)) => return Ok(RepairOutcome::default()),
         tenant => tenant?,
     };
     if tenant.is_deleted {
@@ -252,7 +276,9 @@ async fn repair_tenant(controller: &Arc<Controller>, name: &str, rebalances: boo
         members::repair_logs(controller.as_ref(), tenant.clone(), rebalances),
         move_assignments(controller, tenant.clone(), rebalances)
     );
-    Ok(logs? | assignments?)
+    let mut outcome = logs?;
+    outcome.is_changed |= assignments?;
+    Ok(outcome)
 }
 
 /// Returns whether anything moved.

@@ -168,6 +168,13 @@ impl LogClient {
             .map(drop)
     }
 
+    /// Makes `members` reject the writers below `log.writer_generation`, without needing a quorum.
+    pub async fn fence_members(&self, log: &CatalogLog, members: &[LogMember]) -> rpc::Result<()> {
+        let term = Term::new(log.writer_generation, 0);
+        self.notify_members(&log.spec, members.iter(), Command::Vote { term })
+            .await
+    }
+
     /// Copies the log to the members that a joint configuration adds. After it succeeds, the
     /// catalog may replace that configuration by its `next_members`.
     pub async fn synchronize_members(&self, log: &CatalogLog) -> Result<(), MaintenanceError> {

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use rpc::{ErrorKind, Request};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::{Duration, Instant, SystemTime},
 };
@@ -40,6 +40,10 @@ pub struct NodeDirectory {
 struct State {
     /// By object key, with the object's modification time.
     records: BTreeMap<String, (SystemTime, NodeRecord)>,
+    /// The keys of the objects that the last complete listing could not decode.
+    damaged_keys: BTreeSet<String>,
+    listing_started_at: Option<Instant>,
+    has_listing_failed: bool,
     preferred_controller: Option<String>,
 }
 
@@ -75,9 +79,31 @@ impl NodeDirectory {
         if refreshed_at.is_some_and(|time| time.elapsed() < LISTING_AGE_MAX) {
             return;
         }
-        if let Err(error) = self.read_records().await {
+        self.run_listing(&mut refreshed_at).await;
+    }
+
+    /// After it succeeds, the known nodes include the record that `name` had during the call, if any.
+    pub async fn discover_node(&self, name: &str) -> anyhow::Result<()> {
+        let called_at = Instant::now();
+        let mut refreshed_at = self.refreshed_at.lock().await;
+        // Concurrent calls share one listing.
+        if self.state.lock().listing_started_at < Some(called_at) {
+            self.run_listing(&mut refreshed_at).await;
+        }
+        let (state, key) = (self.state.lock(), format!("{PREFIX}{name}"));
+        anyhow::ensure!(!state.has_listing_failed, "cannot list the nodes");
+        anyhow::ensure!(!state.damaged_keys.contains(&key), "{key} is damaged");
+        Ok(())
+    }
+
+    async fn run_listing(&self, refreshed_at: &mut Option<Instant>) {
+        let started_at = Instant::now();
+        let result = self.read_records().await;
+        if let Err(error) = &result {
             tracing::debug!("cannot list the nodes: {error:#}");
         }
+        let mut state = self.state.lock();
+        (state.listing_started_at, state.has_listing_failed) = (Some(started_at), result.is_err());
         *refreshed_at = Some(Instant::now());
     }
 
@@ -137,17 +163,32 @@ impl NodeDirectory {
             .map(async |info| {
                 let record = match known.get(&info.key) {
                     Some((modified_at, record)) if *modified_at == info.modified_at => {
-                        record.clone()
+                        Ok(record.clone())
                     }
                     _ => match self.objects.get_object(&info.key).await? {
-                        Some(object) => FORMAT.decode(&object.bytes)?,
+                        Some(object) => FORMAT.decode(&object.bytes),
                         None => return anyhow::Ok(None),
                     },
                 };
-                Ok(Some((info.key, (info.modified_at, record))))
+                Ok(Some((info, record)))
             });
-        let records: Vec<_> = reads.collect::<FuturesUnordered<_>>().try_collect().await?;
-        self.state.lock().records = records.into_iter().flatten().collect();
+        let results: Vec<_> = reads.collect::<FuturesUnordered<_>>().try_collect().await?;
+        let mut state = self.state.lock();
+        let reported_keys = std::mem::take(&mut state.damaged_keys);
+        state.records.clear();
+        for (info, result) in results.into_iter().flatten() {
+            let entry = match result {
+                Ok(record) => Some((info.modified_at, record)),
+                Err(error) => {
+                    if !reported_keys.contains(&info.key) {
+                        tracing::warn!(key = info.key, %error, "a node record is damaged; restart that node, or delete the object if the node is gone");
+                    }
+                    state.damaged_keys.insert(info.key.clone());
+                    known.get(&info.key).cloned()
+                }
+            };
+            state.records.extend(entry.map(|entry| (info.key, entry)));
+        }
         Ok(())
     }
 

@@ -32,7 +32,8 @@ const EXPECTED_EVENTS: [&str; 25] = [
     "truncation",
 ];
 
-fn check_seeds(seeds: Range<u64>) {
+/// Returns the events that the seeds have reached.
+fn check_seeds(seeds: Range<u64>) -> BTreeSet<&'static str> {
     let mut events = BTreeSet::new();
     for seed in seeds {
         let report = run_seed(seed, false).unwrap_or_else(|violation| panic!("{violation}"));
@@ -41,6 +42,7 @@ fn check_seeds(seeds: Range<u64>) {
     for event in EXPECTED_EVENTS {
         assert!(events.contains(event), "no seed reached {event:?}");
     }
+    events
 }
 
 #[test]
@@ -51,6 +53,11 @@ fn passes_seeds_0_to_249() {
 #[test]
 fn passes_seeds_250_to_499() {
     check_seeds(250..500);
+}
+
+#[test]
+fn passes_seeds_with_zones_and_returning_disks() {
+    assert!(check_seeds(50_000..50_250).contains("disk return"));
 }
 
 #[test]

@@ -356,7 +356,10 @@ fn print_details(details: &api::BranchDetails, output: Output) -> anyhow::Result
             "Earliest restorable",
             Some(details.earliest_restorable.clone()),
         ),
-        ("Latest restorable", Some(details.latest_restorable.clone())),
+        (
+            "Latest restorable",
+            details.latest_restorable.clone().or(Some("unknown".into())),
+        ),
         (
             "Log nodes",
             Some(format!(

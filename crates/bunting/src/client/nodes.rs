@@ -90,7 +90,8 @@ async fn drain_node(
         let node: api::Node = service
             .call_without_body(Method::PUT, &["nodes", &options.name, "drain"])
             .await?;
-        if !options.wait || node.state != NodeState::Draining {
+        // A controller of an earlier release reports only the state.
+        if !options.wait || node.is_drained || node.state == NodeState::Drained {
             return print_node(node, output);
         }
         tokio::time::sleep(DRAIN_POLL_INTERVAL).await;

@@ -34,9 +34,34 @@ fn replace_directory(source: &Path, target: &Path) {
 }
 
 /// Without its `run` file, a journal matches no restart record in shared memory.
-async fn reboot_log_node(cluster: &TestCluster, name: &str) {
+pub async fn reboot_log_node(cluster: &TestCluster, name: &str) {
     std::fs::remove_file(get_journal_directory(cluster, name).join("run")).unwrap();
     cluster.restart_node(name).await;
+}
+
+/// Runs log-1 at `address` instead of its own.
+pub fn build_log_node_command(cluster: &TestCluster, address: &str) -> tokio::process::Command {
+    let nodes = cluster.open_local_cluster();
+    let store = nodes.get_object_store_options();
+    let mut command = cluster.build_command();
+    command
+        .args([
+            "log-node",
+            "--name",
+            "log-1",
+            "--listen",
+            address,
+            "--data-dir",
+        ])
+        .arg(cluster.get_node("log-1").data_dir)
+        .env("BUNTING_CLUSTER_SECRET", nodes.get_cluster_secret())
+        .env(
+            "BUNTING_S3_ENDPOINT",
+            format!("http://{}", cluster.get_node("object-store").address),
+        )
+        .env("BUNTING_S3_ACCESS_KEY_ID", store.access_key_id)
+        .env("BUNTING_S3_SECRET_ACCESS_KEY", store.secret_access_key);
+    command
 }
 
 /// Takes a consistent copy of a running node's journal.
@@ -367,25 +392,7 @@ async fn disk_is_refused_at_another_address_and_kept() {
     wait_for_three_log_copies(&cluster, &main).await;
     cluster.stop_node("log-1").await;
     let address = format!("127.0.0.1:{}", cluster.get_base_port() + 80);
-    let nodes = cluster.open_local_cluster();
-    let mut command = cluster.build_command();
-    command
-        .args([
-            "log-node",
-            "--name",
-            "log-1",
-            "--listen",
-            &address,
-            "--data-dir",
-        ])
-        .arg(cluster.get_node("log-1").data_dir)
-        .env("BUNTING_CLUSTER_SECRET", nodes.get_cluster_secret())
-        .env(
-            "BUNTING_S3_ENDPOINT",
-            format!("http://{}", cluster.get_node("object-store").address),
-        )
-        .env("BUNTING_S3_ACCESS_KEY_ID", "unused")
-        .env("BUNTING_S3_SECRET_ACCESS_KEY", "unused");
+    let mut command = build_log_node_command(&cluster, &address);
     let output = timeout(test_cluster::WAIT_TIMEOUT, command.output())
         .await
         .unwrap();

@@ -3,9 +3,12 @@
 mod branch_names;
 mod computes;
 mod control;
+mod discovery;
+mod drains;
 mod fences;
 mod internal_api;
 mod log_repair;
+mod lost_disks;
 mod lost_log;
 mod maintenance;
 mod partial_failures;

@@ -130,3 +130,12 @@ pub async fn wait_for_repair(cluster: &TestCluster) {
     })
     .await;
 }
+
+pub async fn wait_for_node_state(cluster: &TestCluster, name: &str, state: &str) {
+    wait_until(&format!("{name} is {state}"), async || {
+        let list = cluster.run_command(&["node", "list"]).await;
+        let mut nodes = list["nodes"].as_array().unwrap().iter();
+        nodes.any(|node| node["name"] == name && node["state"] == state)
+    })
+    .await;
+}

@@ -16,6 +16,7 @@ pub const FAILED_PINGS_UNTIL_DOWN: u32 = 3;
 /// Once a node has answered this many pings in a row, a compute host that still reports it as
 /// unreachable is not merely late in noticing its return.
 const ANSWERED_PINGS_UNTIL_STABLE: u32 = 15;
+const STARTS_UNTIL_CRASH_LOOP: u32 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -23,6 +24,8 @@ pub enum Fault {
     /// A compute host with a wrong clock refuses to serve, and a log node refuses frames or leases.
     ClockSkew,
     DiskStall,
+    /// A log node restarts again and again, and answers only a few pings each time.
+    CrashLoop,
     /// A node cannot reach the storage nodes that it needs, or most compute hosts cannot reach it.
     Partition,
 }
@@ -37,6 +40,10 @@ pub struct Observation {
     pub answered_ping_count: u32,
     pub unanswered_ping_count: u32,
     pub faulty_ping_count: u32,
+    /// The pings that the node's current process has answered.
+    process_ping_count: u32,
+    /// The node's starts since a process last answered `ANSWERED_PINGS_UNTIL_STABLE` pings.
+    unstable_start_count: u32,
     pub last_healthy_at: Instant,
     pub round_trip: PeakLatency<64>,
 }
@@ -50,8 +57,26 @@ impl Observation {
             answered_ping_count: 0,
             unanswered_ping_count: 0,
             faulty_ping_count: 0,
+            process_ping_count: 0,
+            unstable_start_count: 0,
             last_healthy_at: Instant::now(),
             round_trip: PeakLatency::default(),
+        }
+    }
+
+    /// `start_id` is that of a reply which is not stored in `status` yet.
+    pub fn count_starts(&mut self, start_id: u64) {
+        if self
+            .status
+            .as_ref()
+            .is_some_and(|last| last.start_id != start_id)
+        {
+            self.process_ping_count = 0;
+            self.unstable_start_count += 1;
+        }
+        self.process_ping_count = self.process_ping_count.saturating_add(1);
+        if self.process_ping_count >= ANSWERED_PINGS_UNTIL_STABLE {
+            self.unstable_start_count = 0;
         }
     }
 
@@ -95,6 +120,11 @@ impl Observations {
         let faults = [
             (self.is_clock_skewed(node), Fault::ClockSkew),
             (status.condition.is_disk_stalled, Fault::DiskStall),
+            (
+                node.record.role == Role::LogNode
+                    && node.unstable_start_count >= STARTS_UNTIL_CRASH_LOOP,
+                Fault::CrashLoop,
+            ),
             (is_partitioned, Fault::Partition),
         ];
         faults
@@ -222,6 +252,27 @@ mod tests {
     fn report_unreachable(nodes: &mut Observations, reporter: &str, names: &str) {
         let status = nodes.0.get_mut(reporter).unwrap().status.as_mut().unwrap();
         status.condition.unreachable_nodes = names.split_whitespace().map(Into::into).collect();
+    }
+
+    #[test]
+    fn log_node_in_a_crash_loop_is_faulty_until_one_process_is_stable() {
+        let mut nodes = observe_cluster();
+        let mut answer_pings = |start_id: u32, ping_count| {
+            let node = nodes.0.get_mut("log-1").unwrap();
+            for _ in 0..ping_count {
+                node.count_starts(start_id.into());
+                node.status.as_mut().unwrap().start_id = start_id.into();
+            }
+            list_faulty(&nodes, Fault::CrashLoop)
+        };
+        for start_id in 1..STARTS_UNTIL_CRASH_LOOP {
+            assert_eq!(answer_pings(start_id, 2), "");
+        }
+        assert_eq!(answer_pings(STARTS_UNTIL_CRASH_LOOP, 2), "log-1");
+        assert_eq!(
+            answer_pings(STARTS_UNTIL_CRASH_LOOP, ANSWERED_PINGS_UNTIL_STABLE),
+            ""
+        );
     }
 
     #[test]

@@ -8,7 +8,7 @@ use control_protocol::{
     placement::{NodeView, Topology},
 };
 use diagnosis::{Observation, Observations, PING_TIMEOUT_MAX};
-use node::{NodeRecord, NodeStatus, Ping};
+use node::{NodeStatus, Ping};
 use parking_lot::Mutex;
 use std::{
     sync::Arc,
@@ -23,6 +23,8 @@ const DISCOVERY_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Health {
     nodes: Mutex<Observations>,
     cleanup_clock: Mutex<CleanupClock>,
+    /// When the last successful read of the cluster record began.
+    pub cluster_read_at: Mutex<Option<Instant>>,
 }
 
 impl Health {
@@ -118,8 +120,7 @@ impl ClusterView for Controller {
 pub async fn watch_nodes(controller: Arc<Controller>) {
     loop {
         controller.node.directory.refresh_records().await;
-        let records = controller.node.directory.get_known_nodes();
-        update_observations(&controller, records);
+        update_observations(&controller);
         controller.health.get_trusted_time();
         let metrics = controller.get_topology().format_metrics();
         controller.node.set_transient_metrics(metrics);
@@ -127,8 +128,10 @@ pub async fn watch_nodes(controller: Arc<Controller>) {
     }
 }
 
-fn update_observations(controller: &Arc<Controller>, records: Vec<NodeRecord>) {
+/// Makes the topology match the last listing of the nodes.
+pub fn update_observations(controller: &Arc<Controller>) {
     let nodes = &mut controller.health.nodes.lock().0;
+    let records = controller.node.directory.get_known_nodes();
     nodes.retain(|_, node| records.iter().any(|record| record.node == node.record.node));
     for record in records {
         nodes.entry(record.node.name.clone()).or_insert_with(|| {
@@ -199,6 +202,7 @@ fn record_ping(
     if let Some(status) = status {
         let clock = status.clock.0;
         node.clock_offset = (clock - Timestamp::now().0, clock - sent_at.0);
+        node.count_starts(status.start_id);
         node.record = status.record.clone();
         node.status = Some(status);
     }

@@ -64,12 +64,16 @@ async fn run_fork(
     {
         controller.wait_for_host_clocks(time).await;
     }
+    let placement = crate::late_placement::Placement::start(&controller);
     let fork = fork::fork_branch(controller.as_ref(), &path.tenant, &request);
     let tenant =
         maintenance::change_expiry(&controller, &path.tenant, request.expires_at, fork).await?;
     let branch = tenant
         .find_created_branch(request.operation)
         .ok_or(Refusal::Outdated)?;
+    placement
+        .confirm_branch(&controller, &tenant, branch)
+        .await?;
     branches::describe_branch(&controller, &tenant, branch, request.authority).map(Json)
 }
 

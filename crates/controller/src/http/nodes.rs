@@ -4,7 +4,7 @@ use super::{
     Routes, State,
     extract::{NodePath, Operator},
 };
-use crate::{nodes, repair};
+use crate::{nodes, repair, repair_status};
 use axum::Json;
 use control_protocol::error::Result;
 use utoipa_axum::routes;
@@ -21,9 +21,10 @@ pub fn build_routes() -> Routes {
 /// List the nodes and their states
 #[utoipa::path(get, path = "/v1/nodes", responses((status = OK, body = api::NodeList)))]
 async fn list_nodes(controller: State, _: Operator) -> Json<api::NodeList> {
+    let is_repair_pending = repair_status::check_repair_pending(&controller).await;
     Json(api::NodeList {
         nodes: nodes::list_nodes(&controller),
-        is_repair_pending: repair::is_repair_pending(&controller),
+        is_repair_pending,
     })
 }
 

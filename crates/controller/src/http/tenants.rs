@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{
     branches::{self, get_page_node_names},
-    tenant_deletion, tenants, tokens, verify,
+    late_placement, tenant_deletion, tenants, tokens, verify,
 };
 use api::ErrorCode;
 use axum::{Extension, Json};
@@ -68,6 +68,7 @@ async fn create_tenant(
     Body(body): Body<api::CreateTenant>,
 ) -> Result<Json<api::Branch>> {
     let operation = idempotency.derive_operation(&body);
+    let placement = late_placement::Placement::start(&controller);
     let tenant = tenants::create_tenant(
         &controller,
         &check_name(&body.name)?,
@@ -78,6 +79,9 @@ async fn create_tenant(
     let branch = tenant
         .find_created_branch(operation)
         .ok_or(Refusal::Outdated)?;
+    placement
+        .confirm_branch(&controller, &tenant, branch)
+        .await?;
     branches::describe_branch(&controller, &tenant, branch, Authority::Tenant).map(Json)
 }
 
@@ -135,6 +139,7 @@ async fn undelete_tenant(
 ) -> Result<Json<api::Tenant>> {
     let request = idempotency.build_request(&());
     let tenant = tenant_deletion::undelete_tenant(&controller, &path.tenant, request).await?;
+    late_placement::move_undeleted_tenant(&controller, &tenant).await?;
     Ok(describe_tenant(&tenant))
 }
 

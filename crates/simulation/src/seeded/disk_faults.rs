@@ -12,7 +12,20 @@ pub fn destroy_disk(world: &Rc<World>, end: Duration) {
         world.record_event("disk loss", host);
         restart_node(world, host, end);
         world.log_nodes[host].borrow_mut().replace_disk();
+        if world.profile.has_placement_faults {
+            schedule_remount(world, host, end + world.draw_duration(0..2000));
+        }
     }
+}
+
+fn schedule_remount(world: &Rc<World>, host: usize, time: Duration) {
+    world.schedule_on_host(host, time, move |world| {
+        if world.is_fault_phase() {
+            world.record_event("disk return", host);
+            restart_node(world, host, world.get_time());
+            world.log_nodes[host].borrow_mut().remount_disk();
+        }
+    });
 }
 
 pub fn roll_back_disk(world: &Rc<World>, end: Duration) {
@@ -30,7 +43,7 @@ fn choose_faulty_host(world: &World) -> Option<usize> {
     if world
         .log_nodes
         .iter()
-        .any(|node| node.borrow().disk.0 >= LOG_NODE_COUNT as u64)
+        .any(|node| node.borrow().lost_journal.is_some())
     {
         return None;
     }

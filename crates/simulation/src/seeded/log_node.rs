@@ -39,6 +39,8 @@ pub struct LogNode {
     pub durable: BTreeMap<BranchId, Replica>,
     /// Every record in `durable`, in order. A prefix is an old copy of the disk.
     journal: Vec<(BranchId, Record)>,
+    /// The journal of the disk that `replace_disk` has taken away.
+    pub lost_journal: Option<Vec<(BranchId, Record)>>,
     pub was_rolled_back: bool,
     /// Incremented by a crash, which also closes the node's connections.
     pub incarnation: u64,
@@ -59,6 +61,7 @@ impl LogNode {
             is_disk_full: false,
             durable: BTreeMap::new(),
             journal: Vec::new(),
+            lost_journal: None,
             was_rolled_back: false,
             incarnation: 0,
             first_incarnation: 0,
@@ -81,9 +84,17 @@ impl LogNode {
         assert!(!self.is_running(), "the node must be down");
         self.disk.0 += LOG_NODE_COUNT as u64;
         self.durable.clear();
-        self.journal.clear();
+        self.lost_journal = Some(std::mem::take(&mut self.journal));
         self.first_incarnation = self.incarnation;
         self.restart_record = None;
+    }
+
+    /// Reverses `replace_disk`, which loses the new disk.
+    pub fn remount_disk(&mut self) {
+        self.disk.0 -= LOG_NODE_COUNT as u64;
+        self.journal = self.lost_journal.clone().expect("a disk must be lost");
+        self.first_incarnation = u64::MAX;
+        self.roll_back_disk(0);
     }
 
     /// Removes up to `record_count` of the latest durable records.

@@ -1,12 +1,16 @@
 //! What must hold once the faults have ended.
 
-use super::{control::Controller, page_node::PageNode, world::World};
+use super::{
+    control::{Controller, get_host},
+    page_node::PageNode,
+    world::World,
+};
 use crate::{Violation, require};
 use catalog::{BranchRecord, TenantRecord};
 use control_protocol::{logs, members};
 use futures::TryStreamExt;
 use log_archive::Archive;
-use std::{rc::Rc, time::Duration};
+use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -49,7 +53,12 @@ async fn repair_logs(world: &World, controller: &Controller) -> std::sync::Arc<T
         let record = controller.get_record().await;
         let is_damaged = record.iter_branches().any(|branch| {
             let configuration = &branch.log_configuration;
+            let hosts = configuration
+                .iter_members()
+                .map(|member| get_host(&member.node));
+            let zones: BTreeSet<_> = hosts.map(|host| host % 3).collect();
             configuration.next_members.is_some()
+                || (world.profile.has_placement_faults && zones.len() < 3)
                 || configuration
                     .iter_members()
                     .any(|member| world.is_disk_lost(member.disk))

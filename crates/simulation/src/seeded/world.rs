@@ -22,6 +22,7 @@ pub const LOG_NODE_COUNT: usize = 5;
 pub const HOST_COUNT: usize = 8;
 /// Faults are injected up to this time. Afterwards the system must recover.
 pub const FAULT_PHASE_END: Duration = Duration::from_secs(8);
+const PLACEMENT_FAULTS_SEED_MIN: u64 = 50_000;
 const WALL_CLOCK_ORIGIN: Timestamp = Timestamp(1_800_000_000_000_000);
 
 /// The mix of faults, which differs by seed so that no fault always hides another.
@@ -37,6 +38,8 @@ pub struct Profile {
     pub retention_window: Duration,
     /// Either one log node's wall clock jumps, or those of the other hosts do.
     pub has_log_node_clock_jumps: bool,
+    /// The log nodes are in three zones and are replaced while they are down, and a lost disk can return.
+    pub has_placement_faults: bool,
 }
 
 pub struct Host {
@@ -97,6 +100,7 @@ impl World {
             upload_interval_milliseconds: [300, 2000, 10_000][draw_index()],
             retention_window: Duration::from_millis([100, 500, 2000][draw_index()]),
             has_log_node_clock_jumps: draw_index() == 0,
+            has_placement_faults: seed >= PLACEMENT_FAULTS_SEED_MIN,
         };
         let hosts = (0..HOST_COUNT).map(|host| Host {
             clock_rate: random.random_range(980..=1020),

@@ -101,6 +101,10 @@ impl LogNodes for Controller {
         Ok(())
     }
 
+    async fn fence_members(&self, _: &CatalogLog, _: &[LogMember]) -> rpc::Result<()> {
+        unreachable!("no log loses two disks")
+    }
+
     async fn synchronize_members(&self, log: &CatalogLog) -> Result<(), MaintenanceError> {
         let goal = Goal::SynchronizeMembers {
             writer_generation: log.writer_generation,

@@ -137,7 +137,7 @@ impl Controller {
         &self,
         record: &Arc<TenantRecord>,
         branch: &BranchRecord,
-    ) -> Result<bool> {
+    ) -> Result<members::RepairOutcome> {
         let choose_node = |_| {
             self.world
                 .draw_choice(&branch.log_configuration.members)

@@ -6,7 +6,7 @@ use catalog::{RetentionRecord, TenantRecord};
 use control_protocol::{ClusterView, RecordChange, Storage, error::Result};
 use log_archive::Archive;
 use std::{result::Result as StdResult, sync::Arc, time::Duration};
-use types::{BranchKey, Lsn, Term};
+use types::{BranchKey, DiskId, Lsn, Term};
 
 /// Tells the oracles each log's configuration, and the fences that the record claims.
 fn observe_record(world: &World, record: &TenantRecord) {
@@ -83,6 +83,15 @@ impl Storage for Controller {
 
     async fn read_retention(&self) -> Result<RetentionRecord> {
         Ok(self.inspect_cluster(|cluster| cluster.retention))
+    }
+
+    async fn record_destroyed_disks(&self, _: &[DiskId]) -> Result<()> {
+        unreachable!("a run removes no node, and no log loses two disks")
+    }
+
+    async fn discover_node(&self, _: &str) -> Result<()> {
+        // Each view lists every node.
+        Ok(())
     }
 
     async fn schedule_maintenance_after(&self, _: &str, _: Duration) -> Result<()> {

@@ -38,7 +38,12 @@ impl View {
                     LOG_NODE_COUNT..HOST_COUNT => Role::ComputeHost,
                     HOST_COUNT.. => Role::PageNode,
                 },
-                zone: String::new(),
+                zone: match host {
+                    ..LOG_NODE_COUNT if world.profile.has_placement_faults => {
+                        (host % 3).to_string()
+                    }
+                    _ => String::new(),
+                },
                 disk: world.log_nodes.get(host).map(|node| node.borrow().disk),
             },
             is_down: false,
@@ -56,6 +61,10 @@ impl View {
         cluster
             .retention
             .apply_flag(Some(world.profile.retention_window), true);
+        if world.profile.has_placement_faults {
+            // This node was removed once, and has registered again.
+            cluster.destroyed_disks.insert(types::DiskId(0));
+        }
         Self {
             topology: Topology {
                 nodes: nodes.collect(),
@@ -70,6 +79,7 @@ impl View {
         for (view, node) in self.topology.nodes.iter_mut().zip(&world.log_nodes) {
             let node = node.borrow();
             (view.is_answering, view.is_down) = (node.is_running(), !node.is_running());
+            view.is_lost = view.is_down && world.profile.has_placement_faults;
             if node.is_running() {
                 view.record.disk = Some(node.disk);
                 view.incarnation = Some(node.get_incarnation());

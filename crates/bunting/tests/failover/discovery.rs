@@ -1,0 +1,63 @@
+//! A node that a controller cannot list is not taken for a removed one.
+
+use rpc::controller::BranchSelector;
+use test_cluster::query_i64;
+
+use crate::internal_api::get_spec;
+use crate::workload::{configure_cluster, wait_for_node_state};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn controller_that_has_not_listed_a_new_host_leaves_its_compute_running() {
+    let cluster = configure_cluster("--controllers 2").start().await;
+    cluster.pause_node("controller-2");
+    let main = cluster.create_tenant("shop").await;
+    let sql = "CREATE UNLOGGED TABLE items AS SELECT generate_series(1, 100)";
+    main.connect_client()
+        .await
+        .batch_execute(sql)
+        .await
+        .unwrap();
+    let host = cluster.add_node("compute-host").await;
+    wait_for_node_state(&cluster, &host, "up").await;
+    cluster
+        .run_command(&["compute", "move", "shop", "main", "--to", &host])
+        .await;
+
+    cluster
+        .inject_faults(&["--latency-ms=1000", "--method=LIST", "--prefix=nodes/"])
+        .await;
+    cluster.resume_node("controller-2");
+    get_spec(
+        &cluster,
+        "controller-2",
+        "shop",
+        BranchSelector::Name("main".into()),
+    )
+    .await;
+    let client = main.wait_for_connection().await;
+    assert_eq!(query_i64(&client, "SELECT count(*) FROM items").await, 100);
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
+    let tenant = catalog.read_stored_tenant("shop").await.unwrap();
+    assert_eq!(
+        tenant.find_live_branch("main").unwrap().compute_host.name,
+        host
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_node_record_hides_no_other_node() {
+    let cluster = configure_cluster("").start().await;
+    let main = cluster.create_tenant("shop").await;
+    cluster
+        .connect_object_store()
+        .put_object("nodes/proxy-2", "damaged".into())
+        .await
+        .unwrap();
+    cluster.restart_node("controller-1").await;
+    cluster
+        .create_branch(&main, "copy")
+        .await
+        .connect_client()
+        .await;
+    assert!(cluster.read_log("controller-1").contains("nodes/proxy-2"));
+}

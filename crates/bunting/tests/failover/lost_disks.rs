@@ -1,0 +1,217 @@
+//! Every process treats the same log disks as lost, also after their nodes leave or return.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use test_cluster::{Branch, TestCluster, query_i64, wait_until};
+use tokio::time::timeout;
+use tokio_postgres::Client;
+
+use crate::log_repair::{build_log_node_command, reboot_log_node};
+use crate::workload::{
+    configure_cluster, wait_for_node_state, wait_for_repair, wait_for_three_log_copies,
+};
+
+const LOST_NODES: [&str; 2] = ["log-1", "log-2"];
+
+/// Returns a tenant with 100 archived rows.
+async fn create_shop(cluster: &TestCluster) -> (Branch, Client) {
+    let main = cluster.create_tenant("shop").await;
+    let client = main.connect_client().await;
+    client
+        .batch_execute("CREATE TABLE items AS SELECT generate_series(1, 100)")
+        .await
+        .unwrap();
+    cluster.create_branch(&main, "archived").await;
+    cluster
+        .run_command(&["branch", "delete", "shop", "archived"])
+        .await;
+    (main, client)
+}
+
+async fn check_rows(branch: &Branch) {
+    let client = branch.wait_for_connection().await;
+    assert_eq!(query_i64(&client, "SELECT count(*) FROM items").await, 100);
+}
+
+async fn lose_two_disks(cluster: &TestCluster) {
+    for name in LOST_NODES {
+        cluster.kill_node(name);
+        cluster.wipe_node(name);
+    }
+    for name in LOST_NODES {
+        cluster.start_node(name).await;
+    }
+    wait_until("the controller sees the new disks", async || {
+        let failure = cluster.expect_failure(&["history", "shop"]).await;
+        failure.get_message().contains("are lost")
+    })
+    .await;
+}
+
+async fn restore_latest_instant(cluster: &TestCluster, main: &Branch) -> Branch {
+    let latest = cluster.show_branch(main).await["latest_restorable"].take();
+    cluster.restore_branch(main, latest.as_str().unwrap()).await
+}
+
+async fn recover_main(cluster: &TestCluster, main: &Branch) {
+    let copy = restore_latest_instant(cluster, main).await;
+    let promotion = cluster
+        .run_command(&["branch", "promote", "shop", &copy.name])
+        .await;
+    let previous = promotion["previous"]["branch"].as_str().unwrap();
+    cluster
+        .run_command(&["branch", "delete", "shop", previous])
+        .await;
+}
+
+async fn remove_node(cluster: &TestCluster, name: &str) {
+    wait_until(&format!("{name} is removed"), async || {
+        cluster.try_run(&["node", "remove", name]).await.is_ok()
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn branch_whose_last_commit_has_left_the_window_is_recovered() {
+    let cluster = configure_cluster("--retention 5s").start().await;
+    let (main, _client) = create_shop(&cluster).await;
+    cluster.suspend_compute(&main).await;
+    let (catalog, suspended_at) = (
+        catalog::Catalog::new(&cluster.connect_object_store()),
+        types::Timestamp::now(),
+    );
+    wait_until("the horizon has passed the last commit", async || {
+        let tenant = catalog.get_tenant("shop", Duration::ZERO).await.unwrap();
+        let branch = tenant.find_live_branch("main").unwrap();
+        branch.horizon.cut.lsn > branch.start.lsn
+            && types::Timestamp::now() > suspended_at + Duration::from_secs(5)
+    })
+    .await;
+    lose_two_disks(&cluster).await;
+    recover_main(&cluster, &main).await;
+    check_rows(&main).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn latest_restorable_is_exact_or_absent_without_the_page_node() {
+    let cluster = configure_cluster("--page-nodes 2").start().await;
+    let (main, _client) = create_shop(&cluster).await;
+    cluster.suspend_compute(&main).await;
+    let page_node = cluster.show_branch(&main).await["page_nodes"][0].take();
+    lose_two_disks(&cluster).await;
+    cluster.inject_faults(&["--outage", "--prefix=log/"]).await;
+    let details = cluster.show_branch(&main).await;
+    assert!(details["latest_restorable"].is_null(), "{details}");
+    cluster.clear_faults().await;
+    cluster.kill_node(page_node.as_str().unwrap());
+    wait_for_node_state(&cluster, page_node.as_str().unwrap(), "down").await;
+    check_rows(&restore_latest_instant(&cluster, &main).await).await;
+}
+
+/// The listing takes three pages of 3 s each.
+#[tokio::test(flavor = "multi_thread")]
+async fn archive_that_takes_long_to_list_is_restored() {
+    let cluster = TestCluster::start().await;
+    let (main, _client) = create_shop(&cluster).await;
+    lose_two_disks(&cluster).await;
+    let details = cluster.show_branch(&main).await;
+    let [tenant_id, branch_id, latest] = ["tenant_id", "branch_id", "latest_restorable"]
+        .map(|field| details[field].as_str().unwrap());
+    let objects = &cluster.connect_object_store();
+    futures::stream::iter(0..2100)
+        .for_each_concurrent(64, |index| async move {
+            let key = format!("log/{tenant_id}/{branch_id}/padding-{index}");
+            objects.put_object(&key, "x".into()).await.unwrap();
+        })
+        .await;
+    let prefix = format!("--prefix=log/{tenant_id}/{branch_id}");
+    cluster
+        .inject_faults(&["--latency-ms=3000", "--method=LIST", &prefix])
+        .await;
+    let copy = cluster.restore_branch(&main, latest).await;
+    cluster.clear_faults().await;
+    check_rows(&copy).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_disk_stays_lost_after_its_node_is_removed() {
+    let cluster = TestCluster::start().await;
+    let (main, _client) = create_shop(&cluster).await;
+    cluster.suspend_compute(&main).await;
+    lose_two_disks(&cluster).await;
+    cluster.add_node("log-node").await;
+    cluster.kill_node("log-1");
+    remove_node(&cluster, "log-1").await;
+    wait_until("verify succeeds", async || {
+        cluster.try_run(&["verify", "shop"]).await.is_ok()
+    })
+    .await;
+    recover_main(&cluster, &main).await;
+    check_rows(&main).await;
+    wait_for_repair(&cluster).await;
+    cluster
+        .run_command(&["tenant", "delete", "shop", "--purge"])
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removed_log_nodes_that_return_reject_the_writer_of_a_replaced_branch() {
+    let cluster = configure_cluster("--compute-hosts 2").start().await;
+    let (main, client) = create_shop(&cluster).await;
+    let host = cluster.show_branch(&main).await["compute"]["host"].take();
+    let host = cluster.get_process(host.as_str().unwrap());
+    host.send_signal(test_cluster::Signal::STOP).unwrap();
+    for name in LOST_NODES {
+        cluster.kill_node(name);
+    }
+    for _ in LOST_NODES {
+        cluster.add_node("log-node").await;
+    }
+    for name in LOST_NODES {
+        remove_node(&cluster, name).await;
+    }
+    recover_main(&cluster, &main).await;
+    check_rows(&main).await;
+
+    for name in LOST_NODES {
+        cluster.start_node(name).await;
+        wait_for_node_state(&cluster, name, "up").await;
+    }
+    wait_for_repair(&cluster).await;
+    // Only the nodes that have returned can stop the old writer now.
+    cluster.kill_node("log-3");
+    cluster.kill_node("controller-1");
+    host.send_signal(test_cluster::Signal::CONT).unwrap();
+    let insert = timeout(
+        Duration::from_secs(10),
+        client.batch_execute("INSERT INTO items VALUES (0)"),
+    )
+    .await;
+    assert!(
+        !matches!(insert, Ok(Ok(()))),
+        "the deleted branch acknowledged a commit"
+    );
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
+    assert_eq!(
+        catalog.get_cluster().await.unwrap().destroyed_disks,
+        [].into()
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replacement_at_a_new_address_releases_a_log_with_a_rebooted_member() {
+    let cluster = TestCluster::start().await;
+    let (main, _client) = create_shop(&cluster).await;
+    cluster.suspend_compute(&main).await;
+    cluster.kill_node("log-1");
+    cluster.wipe_node("log-1");
+    reboot_log_node(&cluster, "log-2").await;
+    let address = format!("127.0.0.1:{}", cluster.get_base_port() + 80);
+    let _replacement = build_log_node_command(&cluster, &address)
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    wait_for_three_log_copies(&cluster, &main).await;
+    check_rows(&main).await;
+}

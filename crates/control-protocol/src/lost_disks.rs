@@ -1,0 +1,107 @@
+//! Which log disks count as lost, and what follows when one returns.
+//!
+//! A loss is never final: a volume can be mounted again, and a removed node can start. Whoever
+//! relies on a loss therefore stores the disk in the cluster record first. A repair pass removes
+//! the entry of a disk that has returned only after it has fenced that disk's logs.
+
+use crate::{Environment, calls, error::Result, fences, logs, placement::Topology};
+use catalog::{BranchRecord, TenantRecord};
+use log_client::CatalogLog;
+use std::collections::BTreeSet;
+use types::{DiskId, LogMember};
+
+fn is_recorded(environment: &impl Environment, disk: DiskId) -> bool {
+    environment.inspect_cluster(|cluster| cluster.destroyed_disks.contains(&disk))
+}
+
+/// A disk with which a node is registered is not destroyed, whatever the cluster record says.
+pub fn is_disk_destroyed(
+    environment: &impl Environment,
+    topology: &Topology,
+    disk: DiskId,
+) -> bool {
+    is_recorded(environment, disk)
+        && !topology.nodes.is_empty()
+        && topology
+            .nodes
+            .iter()
+            .all(|node| node.record.disk != Some(disk))
+}
+
+pub fn is_member_lost(
+    environment: &impl Environment,
+    topology: &Topology,
+    member: &LogMember,
+) -> bool {
+    is_disk_destroyed(environment, topology, member.disk) || topology.is_disk_replaced(member)
+}
+
+/// Returns the lost disks that a proposer cannot find by asking at their members' addresses.
+pub fn list_destroyed_disks(environment: &impl Environment, branch: &BranchRecord) -> Vec<DiskId> {
+    let topology = environment.get_topology();
+    let destroyed = branch.log_configuration.iter_members().filter(|member| {
+        is_disk_destroyed(environment, &topology, member.disk)
+            || (topology.is_disk_replaced(member) && !topology.is_listed(&member.node))
+    });
+    destroyed.map(|member| member.disk).collect()
+}
+
+/// Replaces the fence of a log that has lost most of its disks. Unless all of those return, the
+/// remaining members keep an earlier writer from a quorum.
+pub async fn fence_lost_log(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> Result<()> {
+    let topology = environment.get_topology();
+    let (lost, mut remaining): (Vec<_>, Vec<_>) = branch
+        .log_configuration
+        .iter_members()
+        .cloned()
+        .partition(|member| is_member_lost(environment, &topology, member));
+    let disks: Vec<_> = lost.iter().map(|member| member.disk).collect();
+    environment.record_destroyed_disks(&disks).await?;
+    remaining.retain(|member| topology.is_member_available(member));
+    let log = CatalogLog::new(tenant.build_log_spec(branch), branch.writer_generation);
+    Ok(environment.fence_members(&log, &remaining).await?)
+}
+
+/// Runs the fence that `fence_lost_log` may have replaced, if a disk's return has restored the quorum.
+pub async fn fence_returned_disks(
+    environment: &impl Environment,
+    topology: &Topology,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> Result<()> {
+    let has_returned_disk = branch.log_configuration.iter_members().any(|member| {
+        is_recorded(environment, member.disk) && topology.is_member_available(member)
+    });
+    if !has_returned_disk {
+        Ok(())
+    } else if branch.is_fence_pending() {
+        fences::fence_if_needed(environment, tenant, branch).await
+    } else {
+        logs::fence_log(environment, tenant, branch).await
+    }
+}
+
+/// Records the disks of the members whose nodes were removed. The removal records only a node's last disk.
+pub async fn record_removed_members(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+) -> Result<()> {
+    let members: BTreeSet<&LogMember> = tenant
+        .iter_branches()
+        .flat_map(|branch| branch.log_configuration.iter_members())
+        .collect();
+    let mut members = Vec::from_iter(members);
+    members.retain(|member| !is_recorded(environment, member.disk));
+    let nodes: Vec<_> = members.iter().map(|member| &member.node).collect();
+    let topology = calls::get_topology_with(environment, &nodes).await?;
+    members.retain(|member| topology.find_node(&member.node.name).is_none());
+    if members.is_empty() {
+        return Ok(());
+    }
+    let disks: Vec<_> = members.iter().map(|member| member.disk).collect();
+    environment.record_destroyed_disks(&disks).await
+}

@@ -1,0 +1,42 @@
+//! Finds the end of an archive whose log nodes cannot report it. That lists every object, because a
+//! gap ends the restorable range.
+
+use control_protocol::error::{Error, Result};
+use futures::TryStreamExt;
+use log_archive::Archive;
+use object_client::ObjectClient;
+use quick_cache::sync::Cache;
+use std::{ops::Range, pin::pin, time::Duration};
+use types::{BranchKey, Lsn};
+
+/// Applies to each page of a listing.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(8);
+const CACHED_BRANCHES_MAX: usize = 100_000;
+
+/// The ranges that earlier listings have found to be contiguous, even if they did not finish.
+pub struct ArchiveEnds(Cache<BranchKey, Range<Lsn>>);
+
+impl Default for ArchiveEnds {
+    fn default() -> Self {
+        Self(Cache::new(CACHED_BRANCHES_MAX))
+    }
+}
+
+impl ArchiveEnds {
+    pub async fn find_end(
+        &self,
+        objects: &ObjectClient,
+        key: BranchKey,
+        start_lsn: Lsn,
+    ) -> Result<Lsn> {
+        let known = self.0.get(&key).filter(|range| range.contains(&start_lsn));
+        let mut end_lsn = known.map_or(start_lsn, |range| range.end);
+        let archive = Archive::new(objects.with_timeout(LISTING_TIMEOUT), key);
+        let mut listing = pin!(archive.list_contiguous(end_lsn));
+        while let Some(object) = listing.try_next().await.map_err(Error::new_unavailable)? {
+            end_lsn = object.end_lsn;
+            self.0.insert(key, start_lsn..end_lsn);
+        }
+        Ok(end_lsn)
+    }
+}

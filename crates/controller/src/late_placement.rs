@@ -1,0 +1,107 @@
+//! Moves the work that reaches a draining node after a repair pass may have found it empty: by a
+//! delayed catalog write, or by the undeletion of a tenant.
+
+use crate::{Controller, repair, repair_status};
+use catalog::{BranchRecord, TenantRecord};
+use control_protocol::{
+    ClusterView, Storage,
+    error::{Error, Result},
+    placement::Topology,
+};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use types::PageShard;
+
+const ATTEMPT_COUNT: u32 = 5;
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(8);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// When the draining nodes were last read before a request chose its nodes.
+pub struct Placement(Option<Instant>);
+
+impl Placement {
+    pub fn start(controller: &Controller) -> Self {
+        Self(*controller.health.cluster_read_at.lock())
+    }
+
+    /// Returns once the log of the published `branch` is on no node that can count as drained.
+    pub async fn confirm_branch(
+        self,
+        controller: &Arc<Controller>,
+        tenant: &TenantRecord,
+        branch: &BranchRecord,
+    ) -> Result<()> {
+        let is_late = self
+            .0
+            .is_none_or(|time| time.elapsed() >= repair::TOPOLOGY_PROPAGATION_DELAY);
+        if is_late {
+            repair_status::refresh_cluster_record(controller).await?;
+        }
+        let topology = controller.get_topology();
+        let needs_move = has_leaving_member(&topology, branch)
+            || topology.is_draining(&branch.compute_host)
+            || (branch.source.is_none() && has_draining_shard(&topology, tenant));
+        // A quick request can be the repetition of a late one.
+        let is_drained =
+            || repair_status::is_pass_complete(controller, topology.compute_repair_hash());
+        if !(needs_move && (is_late || is_drained())) {
+            return Ok(());
+        }
+        for _ in 0..ATTEMPT_COUNT {
+            repair_at_once(controller, tenant).await?;
+            let current = controller.get_current_tenant(&tenant.name).await?;
+            if !has_leaving_member(&controller.get_topology(), current.get_branch(branch.id)?) {
+                return Ok(());
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+        Err(Error::new_unavailable(format!(
+            "branch {:?} is created, but its log is still on a node that is draining or removed",
+            branch.name
+        )))
+    }
+}
+
+/// A pass moves only the logs of a deleted tenant.
+pub async fn move_undeleted_tenant(
+    controller: &Arc<Controller>,
+    tenant: &TenantRecord,
+) -> Result<()> {
+    repair_status::refresh_cluster_record(controller).await?;
+    let topology = controller.get_topology();
+    let has_draining_host = tenant
+        .iter_branches()
+        .any(|branch| topology.is_draining(&branch.compute_host));
+    if has_draining_host || has_draining_shard(&topology, tenant) {
+        repair_at_once(controller, tenant).await?;
+    }
+    Ok(())
+}
+
+fn has_leaving_member(topology: &Topology, branch: &BranchRecord) -> bool {
+    let mut members = branch.log_configuration.iter_members();
+    members.any(|member| {
+        topology
+            .find_node(&member.node.name)
+            .is_none_or(|node| node.is_draining)
+    })
+}
+
+fn has_draining_shard(topology: &Topology, tenant: &TenantRecord) -> bool {
+    let mut nodes = tenant.page_shards.iter().flat_map(PageShard::iter_nodes);
+    nodes.any(|node| topology.is_draining(node))
+}
+
+/// The requested pass completes what this attempt does not. Until then, no node counts as drained.
+async fn repair_at_once(controller: &Arc<Controller>, tenant: &TenantRecord) -> Result<()> {
+    controller
+        .update_cluster(repair_status::request_pass)
+        .await?;
+    let attempt = Box::pin(repair::repair_tenant(controller, &tenant.name, false));
+    if let Ok(Err(error)) = tokio::time::timeout(ATTEMPT_TIMEOUT, attempt).await {
+        tracing::info!(tenant = tenant.name, %error, "a tenant has not left a draining node yet");
+    }
+    Ok(())
+}
